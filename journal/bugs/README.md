@@ -203,6 +203,7 @@ was found while checking the fix of the bug before that letter. *Narrowed* means
 - [H13e](H13e.md): the keys of an abandoned `rotate` get a working ring into a recovery's plan
 - [H13f](H13f.md): `recover` said that it was done, and had passed over a stopped ring
 - [H13g](H13g.md): a move that was ordered before a recovery seated a named liar, and stopped a ring
+- [H13h](H13h.md): `recover` failed with its work done, if many rings had a silent member
 - [H14](H14.md): after `rotate`, a server that was copying a ring was never admitted
 - [H15](H15.md): a server started on the data of another cluster, and destroyed it
 - [H16](H16.md): ten seconds of clocks 40 days ahead stopped every ring, and erased the history

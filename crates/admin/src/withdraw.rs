@@ -7,6 +7,7 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
+use futures_util::future::join_all;
 use keel_proof::limits::ORDER_LIFETIME;
 use keel_proof::{Command, Committee, MemberChange, ServerId};
 use keel_wire::admin::Instruction;
@@ -59,14 +60,8 @@ impl<T: Transport> Operator<T> {
             self.proven_orders(authority, planned.iter().cloned().map(Command::ChangeMembers))?;
         let (mut open, began) = (Vec::from_iter(planned.iter().zip(proven_orders)), self.transport.now());
         let (mut done, mut withdrawal) = (Vec::new(), Withdrawal::Done);
-        while let Some((first, _)) = open.first() {
-            if self.transport.now().since(began) > PATIENCE {
-                return Err(Error::Stuck {
-                    ring: first.ring,
-                    what: "it to withdraw its unfinished moves".into(),
-                });
-            }
-            let survey = self.survey().await;
+        while !open.is_empty() {
+            let (survey, mut orders) = (self.survey().await, Vec::new());
             for (change, proven_order) in std::mem::take(&mut open) {
                 let Some(ring) = survey.rings.get(&change.ring) else {
                     open.push((change, proven_order));
@@ -86,10 +81,16 @@ impl<T: Transport> Operator<T> {
                         prepared: None,
                     };
                     // A liar may be the only one whose answer arrives, so a refusal does not end the job.
-                    _ = self.instruct(&change.from, &instruction).await;
+                    orders.push(async move { _ = self.instruct(&change.from, &instruction).await });
                     open.push((change, proven_order));
                 }
             }
+            if let Some((first, _)) = open.first().filter(|_| self.transport.now().since(began) > PATIENCE) {
+                let what = "it to withdraw its unfinished moves".into();
+                return Err(Error::Stuck { ring: first.ring, what });
+            }
+            // All are sent at once, since each waits some seconds for a lost member.
+            join_all(orders).await;
             self.transport.pause(POLL).await;
         }
         // Otherwise the catalog may be the ring that has stopped, and the recovery announces every ring.
