@@ -205,6 +205,7 @@ was found while checking the fix of the bug before that letter. *Narrowed* means
 - [H13g](H13g.md): a move that was ordered before a recovery seated a named liar, and stopped a ring
 - [H13h](H13h.md): `recover` failed with its work done, if many rings had a silent member
 - [H14](H14.md): after `rotate`, a server that was copying a ring was never admitted
+- [H14a](H14a.md): a joiner went on asking for its seat with an order of retired administrators
 - [H15](H15.md): a server started on the data of another cluster, and destroyed it
 - [H16](H16.md): ten seconds of clocks 40 days ahead stopped every ring, and erased the history
 - [H17](H17.md): the alert for a stopped ring could not fire after a power cut, and `recover --ring` and `add` reported false successes

@@ -6,7 +6,7 @@ use keel_client::core::Recency;
 use keel_proof::catalog::Record;
 use keel_proof::*;
 use keel_sim::{Ask, Detail, Node, Shape, Sim, key};
-use keel_wire::admin::Instruction;
+use keel_wire::admin::{Activity, Instruction};
 use keel_wire::consensus::{SyncInfo, ToConsensus, ToMember};
 use keel_wire::{Message, Tag};
 
@@ -151,6 +151,33 @@ fn appoint(sim: &mut Sim, rotations: &[Order]) {
     let epochs = epoch_changes(sim, CATALOG);
     assert_eq!(submit(sim, RING, Op::FollowCatalog(epochs)), DONE);
     assert_eq!(submit(sim, RING, Op::Appoint(rotations.to_vec())), DONE);
+}
+
+#[test]
+fn a_joiner_gives_up_an_order_whose_administrators_have_been_replaced() {
+    let mut sim = cluster();
+    let joiner = sim.shape.spare(0);
+    sim.lose(move |from, to, _| from == Node::Server(joiner) && matches!(to, Node::Server(_)));
+    sim.operate(async |operator| {
+        let moves = operator.plan_replacement(&operator.survey().await, &[ServerId(0)])?;
+        operator.carry_out(&vec![key("administrator", 0)], &moves, |_| {}).await
+    });
+    sim.run_for(Duration::from_secs(5));
+    let is_joining = |sim: &mut Sim| {
+        let job = sim.operate(async move |operator| {
+            let survey = operator.survey().await;
+            survey.rings[&RING].seats.get(&joiner).is_some_and(|seat| seat.activity != Activity::Retired)
+        });
+        sim.finish(&job, Duration::from_secs(5)).unwrap()
+    };
+    assert!(is_joining(&mut sim));
+    let rotations = [rotation(&sim, &[], 0, 1)];
+    rotate(&mut sim, &rotations);
+    sim.reconnect();
+    sim.run_for(Duration::from_secs(30));
+    assert!(!sim.members(RING).contains(&joiner));
+    assert!(!is_joining(&mut sim), "it still asks for a seat that the ring will never give");
+    works(&mut sim);
 }
 
 #[test]

@@ -129,6 +129,7 @@ impl Replica {
         let (committee, time) = (self.pbft.committee(), ctx.now.time);
         let applies = |proven_order: &ProvenOrder| {
             proven_order.member_change().is_some_and(|change| change.applies_to(committee, time))
+                && !proven_order.is_retired_by(committee.appointment)
         };
         self.membership.joining.take_if(|proven_order| !applies(proven_order));
         self.membership.left &= !self.wants_a_seat();

@@ -84,6 +84,11 @@ impl ProvenOrder {
         }
     }
 
+    /// Whether this change of administrators is one that the order does not know, so that its signers are retired.
+    pub fn is_retired_by(&self, appointment: Option<Hash>) -> bool {
+        appointment != self.order.appointment && lacks(&self.rotations, appointment)
+    }
+
     pub fn reservation(&self) -> Option<&Reservation> {
         if let Command::Reserve(reservation) = self.command() { Some(reservation) } else { None }
     }
@@ -94,6 +99,10 @@ impl ProvenOrder {
 }
 
 const OTHER_ADMINISTRATORS: Invalid = Invalid::Malformed("the order was signed under other administrators");
+
+fn lacks(rotations: &[Order], appointment: Option<Hash>) -> bool {
+    appointment.is_some_and(|known| rotations.iter().all(|rotation| rotation.digest() != known))
+}
 
 /// The administrators whom an order appoints, with the version of the record that the order replaces.
 fn appointed(rotation: &Order) -> Option<(VersionNumber, &Administrators)> {
@@ -141,7 +150,7 @@ impl Verifier {
         appointment: Option<Hash>,
         rotations: &'a [Order],
     ) -> Result<Verified<&'a Administrators>, Invalid> {
-        if appointment.is_some_and(|known| rotations.iter().all(|rotation| rotation.digest() != known)) {
+        if lacks(rotations, appointment) {
             return Err(Invalid::Malformed("these administrators have been replaced"));
         }
         let (mut administrators, mut previous) = (founders, None);
