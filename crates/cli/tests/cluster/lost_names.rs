@@ -247,9 +247,7 @@ fn a_removed_project_takes_no_save_while_the_catalog_is_down() {
     assert!(!save.status.success(), "the save went to the removed project");
 }
 
-// Known issue K60d.
 #[test]
-#[should_panic(expected = "the save went to the project that the catalog lost")]
 fn a_name_means_its_new_project_at_once_if_only_the_catalog_was_recovered() {
     let mut scene = Scene::new();
     scene.fail(&SPARES, |scene| _ = scene.create("reef"));
@@ -262,6 +260,43 @@ fn a_name_means_its_new_project_at_once_if_only_the_catalog_was_recovered() {
     scene.run("ada", "project ls");
     fails(&mut scene.keel("ada", "cp precious keel://reef/b"), 6, "keel project forget reef");
     assert!(!save.status.success(), "the save went to the project that the catalog lost");
+}
+
+// Known issue K60d.
+#[test]
+#[should_panic(expected = "the save went to the project that the catalog lost")]
+fn a_name_means_its_new_project_even_if_no_copy_in_reach_shows_the_recovery() {
+    let mut scene = Scene::new();
+    scene.run("una", "project create atoll --home b");
+    let other = scene.call(async |una| una.client().project("atoll").await.unwrap().id.born_in());
+    scene.fail(&SPARES, |scene| assert_ne!(scene.create("reef").born_in(), other));
+    for ring in ["0", &other.0.to_string()] {
+        succeeds(&mut scene.0.order(&["recover", "--lost", "b-1,c-1,d-1", "--ring", ring]));
+    }
+    scene.run("una", "project create reef --home b");
+    // The old project's members come back, and reach no server that knows of the recovery.
+    ["a-1"].iter().chain(&SPARES).for_each(|name| _ = scene.0.stop(name, Signal::TERM));
+    ["b-1", "c-1", "d-1"].iter().for_each(|name| scene.0.start(name));
+    let save = scene.keel("ada", "cp precious keel://reef/a").output().unwrap();
+    assert!(!save.status.success(), "the save went to the project that the catalog lost");
+}
+
+// Known issue K60d.
+#[test]
+#[should_panic(expected = "the read showed the project that the catalog lost")]
+fn a_plain_read_shows_no_file_of_a_project_that_the_catalog_lost() {
+    let mut scene = Scene::new();
+    scene.fail(&SPARES, |scene| {
+        scene.create("reef");
+        scene.run("una", "cp precious keel://reef/a");
+    });
+    succeeds(&mut scene.0.order(&["recover", "--lost", "b-1,c-1,d-1", "--ring", "0"]));
+    ["b-1", "c-1", "d-1"].iter().for_each(|name| scene.0.start(name));
+    scene.0.await_all_well();
+    scene.run("una", "project create reef");
+    std::thread::sleep(std::time::Duration::from_secs(4));
+    let read = scene.keel("ada", "cat --max-stale 3s keel://reef/a").output().unwrap();
+    assert!(!read.status.success(), "the read showed the project that the catalog lost");
 }
 
 #[test]

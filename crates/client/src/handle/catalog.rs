@@ -15,12 +15,16 @@ use keel_proof::{KeyRange, Op, ProvenLayout, Refusal, Right};
 use super::names::NAME_LEASE;
 use super::propagation::{PAUSE, REREADS};
 use super::{Client, LeftBehind, Pick, User};
+use crate::core::Session;
 use crate::driver::lock;
 use crate::{Certified, Error, Paging, PrivacyError, Recency};
 
 /// The timeout for reading the layout. It is enough to dial and ask a few servers, and short so that no operation
 /// hangs on the catalog.
 const LAYOUT_PATIENCE: Duration = Duration::from_secs(3);
+
+/// The longest wait for any copy of the catalog, in an operation that can do without one.
+const COPY_PATIENCE: Duration = Duration::from_millis(500);
 
 /// Verified catalog records by path.
 #[derive(Clone, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -161,6 +165,16 @@ impl Client {
     /// Verifies and adopts epoch changes that were obtained some other way.
     pub fn follow(&self, ring: RingId, epoch_changes: &[EpochChange]) -> Result<(), Invalid> {
         self.driver().cluster_view(|cluster_view| cluster_view.follow(ring, epoch_changes))
+    }
+
+    /// Learns the catalog's epoch changes from the nearest copy, if it answers soon. The read is anonymous and names no
+    /// project, so it tells the server nothing.
+    pub(super) async fn catch_up_with_catalog(&self) {
+        let mut brief = self.visitor().with_patience(COPY_PATIENCE);
+        // It leaves no floor, which a later recovery could drop.
+        let visitor = &self.0.visitor;
+        brief.session = Session::new(visitor.secret().clone(), self.directory().cluster, &visitor.user());
+        _ = Box::pin(brief.watermarks(&Key::new(ProjectId::CATALOG, ""), Recency::NEVER_BACKWARD)).await;
     }
 
     /// Asks the catalog even if the name is cached, since the project may have been removed or created again.

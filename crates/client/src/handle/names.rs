@@ -164,13 +164,19 @@ impl User {
             tokio::time::sleep(RING_FIRST).await;
             self.confirm_fresh(key, name).await
         };
-        tokio::select! {
-            Ok(()) = by_ring => {}
-            Ok(()) = if_that_is_slow => {}
-            else => return false,
+        let by_either = async {
+            tokio::select! {
+                Ok(()) = by_ring => true,
+                Ok(()) = if_that_is_slow => true,
+                else => false,
+            }
+        };
+        // The ring knows nothing of a recovery of the catalog alone, which may have dropped the name.
+        let (is_confirmed, ()) = tokio::join!(by_either, self.client.catch_up_with_catalog());
+        if is_confirmed {
+            *last = began;
         }
-        *last = began;
-        true
+        is_confirmed
     }
 
     /// A name is not made private until the old projects' rings have all erased them, so any ring or the catalog can
