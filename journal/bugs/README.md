@@ -31,7 +31,7 @@ was found while checking the fix of the bug before that letter. *Narrowed* means
 - [K54](K54.md): outside the catalog a member keeps its voting key, and the catalog does not hear of a new one
 - [K60](K60.md): a recovery that must drop a save uses its number again
 - [K60b](K60b.md): a recovery that drops a gift of room leaves that room in two rings
-- [K60f](K60f.md): a recovery that drops a whole epoch uses its number again, and the user is not told
+- [K60g](K60g.md): a client that has followed a voided recovery order reports a loss that did not happen
 - [K67](K67.md): on starved machines, storms leave updates unanswered and reads failed
 - [K74](K74.md): on very slow processors, an idle cluster answers nothing
 - [K75](K75.md): slow reads of a map that is larger than memory get honest leaders replaced
@@ -79,6 +79,7 @@ was found while checking the fix of the bug before that letter. *Narrowed* means
 - [K60a](K60a.md): an update that names a dropped save's number hits the save that has it now
 - [K60d](K60d.md): a record that a recovery of the catalog dropped hides the later ones from a profile that saw it
 - [K60e](K60e.md): a recovery that drops a project's freeze leaves its removal unfinished for good
+- [K60f](K60f.md): a recovery that drops a whole epoch uses its number again, and the user is not told
 - [K72](K72.md): a leader that is slow on purpose can cost more than its bar
 - [K73](K73.md): members' memory grows for half an hour
 - [K89](K89.md): the audit left out many commands and faults
@@ -203,7 +204,9 @@ was found while checking the fix of the bug before that letter. *Narrowed* means
 - [H13e](H13e.md): the keys of an abandoned `rotate` get a working ring into a recovery's plan
 - [H13f](H13f.md): `recover` said that it was done, and had passed over a stopped ring
 - [H13g](H13g.md): a move that was ordered before a recovery seated a named liar, and stopped a ring
+- [H13h](H13h.md): `recover` failed with its work done, if many rings had a silent member
 - [H14](H14.md): after `rotate`, a server that was copying a ring was never admitted
+- [H14a](H14a.md): a joiner went on asking for its seat with an order of retired administrators
 - [H15](H15.md): a server started on the data of another cluster, and destroyed it
 - [H16](H16.md): ten seconds of clocks 40 days ahead stopped every ring, and erased the history
 - [H17](H17.md): the alert for a stopped ring could not fire after a power cut, and `recover --ring` and `add` reported false successes
@@ -276,3 +279,4 @@ was found while checking the fix of the bug before that letter. *Narrowed* means
 - [Q13](Q13.md): in an outage beside one liar, a read said that every answer had failed verification
 - [Q13a](Q13a.md): beside one liar, a read that no other server answers exits with 7
 - [Q14](Q14.md): a change of a group that meets a change of administrators ends as a conflict
+- [Q15](Q15.md): a follower that knew of a later epoch than its parent's push accused that parent

@@ -28,7 +28,7 @@ use crate::files::{Write, is_live, number_of};
 
 /// How many of a ring's latest recovery cuts an announcement keeps: as many as fit in a record beside the largest
 /// committee.
-const ANNOUNCED_CUTS: usize = 85;
+const ANNOUNCED_CUTS: usize = 61;
 
 /// The catalog's first state, in which the founding administrators are version 1 of their record.
 pub(crate) fn genesis_state(empty: &State, directory: &Directory) -> Result<State, MissingNode> {
@@ -155,7 +155,13 @@ impl Execution {
             return Ok(());
         }
         for mut new in child_rings.into_iter().chain([known]) {
-            new.cuts.drain(..new.cuts.len().saturating_sub(ANNOUNCED_CUTS));
+            // Keep the cut that began the present lineage, however old, since clients sign for it (rule F7).
+            let excess = new.cuts.len().saturating_sub(ANNOUNCED_CUTS);
+            let began = new.cuts.iter().rposition(|cut| cut.name.is_some());
+            if let Some(at) = began.filter(|at| *at < excess) {
+                new.cuts.swap(at, excess);
+            }
+            new.cuts.drain(..excess);
             self.publish(id, request, &Record::Announcement(Box::new(new)))?;
         }
         Ok(())

@@ -170,6 +170,11 @@ impl Chain {
         if skips_epochs(&self.snapshot.epoch_chain, &push.tip) {
             return Ok(Pushed::OutOfReach);
         }
+        // A former member or joiner may know of later epochs than its state has reached. A header of an epoch that has
+        // ended is then old, and no lie. If the parent only cut its push short, a resend would end there again.
+        if epoch_after(&theirs.header) < self.snapshot.epoch_chain.committee().epoch {
+            return Ok(if push.more { Pushed::OutOfReach } else { Pushed::Stale });
+        }
         let (epoch_chain, certificate) = verify_tip(context, &self.snapshot.epoch_chain, push.tip)?;
         if builds_on(&blocks, &certificate.header)? != self.header().hash() {
             let elsewhere = Invalid::Malformed("pushed blocks do not follow our header");
@@ -179,8 +184,13 @@ impl Chain {
         let mut child_rings = Vec::new();
         for epoch in blocks.chunk_by(|block, next| block.header.epoch == next.header.epoch) {
             let committee = Arc::clone(committee_of(&epoch_chain, &epoch[0].header)?);
-            let rules =
-                Rules { directory: context.directory.clone(), committee, verifier: context.verifier.clone() };
+            let lineage = epoch_chain.lineage(committee.epoch);
+            let rules = Rules {
+                directory: context.directory.clone(),
+                committee,
+                lineage,
+                verifier: context.verifier.clone(),
+            };
             state = rules.replay_all(parent, &state, epoch)?;
             parent = &epoch[epoch.len() - 1].header;
             child_rings.extend(Snapshot::of_child_ring(context, &epoch_chain, parent, &state));

@@ -171,7 +171,7 @@ fn a_directory_keeps_its_proof_of_records_that_a_recovery_lost() {
 /// A profile's `memory` in format 3.
 #[derive(borsh::BorshSerialize, borsh::BorshDeserialize)]
 struct EarlierMemory {
-    floors: BTreeMap<RingId, Floor>,
+    floors: BTreeMap<RingId, (Epoch, Height, View)>,
     epoch_changes: BTreeMap<RingId, (Epoch, Vec<EpochChange>)>,
     records: BTreeMap<String, (VersionNumber, Option<Record>)>,
     confirmation_due: Time,
@@ -190,7 +190,7 @@ async fn a_memory_of_the_format_before_keeps_its_floors_and_its_records() {
     let old = moved(&mut catalog, 0, "old:1");
     let new = Record::Server(Server { address: "new:1".into(), ..catalog.directory.servers[&MOVER].clone() });
     let memory = EarlierMemory {
-        floors: [(RingId(1), floor(7))].into(),
+        floors: [(RingId(1), (Epoch(0), Height(7), View(0)))].into(),
         epoch_changes: [(RingId::CATALOG, (Epoch(1), catalog.epoch_chain.since(Epoch(0)).to_vec()))].into(),
         records: [(new.key().path, (VersionNumber(2), Some(new)))].into(),
         confirmation_due: Time(0),
@@ -204,4 +204,34 @@ async fn a_memory_of_the_format_before_keeps_its_floors_and_its_records() {
         user.session().raise(RingId(2), floor(1));
         profile.remember(&user).unwrap();
     }
+}
+
+/// Format 3 with one record: the tag and the fields of an announcement, whose cuts have no names.
+#[derive(borsh::BorshSerialize, borsh::BorshDeserialize)]
+struct EarlierMemoryWithACut {
+    no_floors_or_epoch_changes: [u32; 2],
+    records: BTreeMap<String, (VersionNumber, Option<EarlierAnnouncement>)>,
+    confirmation_due: Time,
+}
+
+type EarlierAnnouncement = (u8, Committee, Vec<(Epoch, Height, View)>);
+
+impl Document for EarlierMemoryWithACut {
+    const KIND: &'static str = "memory";
+    const FORMAT: u32 = 3;
+}
+
+#[tokio::test]
+async fn a_memory_of_the_format_before_that_lists_a_cut_is_refused_and_left_as_it_is() {
+    let (mut catalog, folder) = (Ring::catalog(), tempfile::tempdir().unwrap());
+    catalog.certify(START, None);
+    let announcement = (7, (**catalog.epoch_chain.committee()).clone(), vec![(Epoch(1), Height(5), View(0))]);
+    let records = [("ring".to_owned(), (VersionNumber(1), Some(announcement)))].into();
+    let text =
+        EarlierMemoryWithACut { no_floors_or_epoch_changes: [0; 2], records, confirmation_due: Time(0) }
+            .to_text();
+    fs::write(folder.path().join("memory"), &text).unwrap();
+    let error = address_after(folder.path(), &moved(&mut catalog, 0, "old:1")).unwrap_err();
+    assert!(format!("{error:?}").contains("found: 3"), "{error:?}");
+    assert_eq!(fs::read_to_string(folder.path().join("memory")).unwrap(), text);
 }

@@ -319,7 +319,9 @@ impl Update {
     }
 
     fn submit(&mut self, ctx: &mut Ctx, server: ServerId, intent: Intent) {
-        let update = self.session.update_for(&self.signed_update, ctx.cluster_view.committee(self.ring));
+        let committee = ctx.cluster_view.committee(self.ring);
+        let lineage = ctx.cluster_view.lineage(self.ring, committee.epoch);
+        let update = self.session.update_for(&self.signed_update, committee, lineage);
         let reply_to = self.reply_to(ctx);
         self.sent_in = Some(reply_to.epoch);
         self.signed_update.set_sent();
@@ -456,7 +458,8 @@ impl Update {
         // If a recovery lost headers that the user has seen, leave the floor alone. Raising it into the new epoch
         // would hide the loss from the user's next read.
         if self.check_kept(ctx).is_ok() {
-            self.session.saw(&outcome.certificate);
+            let lineage = ctx.cluster_view.lineage(self.ring, outcome.certificate.header.epoch);
+            self.session.saw(&outcome.certificate, lineage);
         }
         Some(Ok(Done::Updated(outcome)))
     }
