@@ -151,6 +151,7 @@ was found while checking the fix of the bug before that letter. *Narrowed* means
 - [E15](E15.md): a gateway refused a project for ever once it was made anew as private
 - [E16](E16.md): `sync` missed writes through `mmap`, and then destroyed them
 - [E17](E17.md): a stranger took a removed project's name, and former members' syncs obeyed
+- [E18](E18.md): a command called servers unreachable that had refused it, and did not say why
 - [F1](F1.md): S3 operations that the gateway did not know ran as a put or a delete
 - [F1a](F1a.md): after a refusal, the gateway ended the connection without saying so
 - [F1b](F1b.md): a tool that was still sending a refused body could miss the refusal

@@ -176,7 +176,10 @@ impl Driver {
             }
             LinkEvent::Message(_) | LinkEvent::Down(LinkError::Idle) => return,
             LinkEvent::Up => true,
-            LinkEvent::Down(_) => false,
+            LinkEvent::Down(why) => {
+                self.cluster_view(|cluster_view| cluster_view.link_failed(server, why.into()));
+                false
+            }
         };
         self.step(|state, now, out| state.core.link(now, server, up, out));
         self.settled.send_if_modified(|settled| settled.insert(server));

@@ -2,6 +2,7 @@
 
 use std::{fmt, io, time::Duration};
 
+use keel_net::LinkError;
 use keel_proof::{Height, Invalid, PublicKey, Refusal, RingId, ServerId, VersionNumber};
 use keel_wire::reply::Declined;
 
@@ -125,6 +126,9 @@ pub enum ServerError {
     Silent,
     #[error("is unreachable")]
     Unreachable,
+    /// Something answers at the server's address, and a link to it cannot be made.
+    #[error("{0}")]
+    NoLink(LinkError),
     #[error("{0}")]
     Declined(Declined),
     #[error("holds only what is {:.1} s old", .0.as_secs_f64())]
@@ -141,6 +145,16 @@ pub enum ServerError {
     /// No honest server would have sent this reply.
     #[error("sent a false answer ({0})")]
     Lied(Invalid),
+}
+
+impl From<LinkError> for ServerError {
+    /// Keeps a refusal or a wrong key, since waiting seldom ends those and the user has to act.
+    fn from(why: LinkError) -> Self {
+        match why {
+            LinkError::Refused(_) | LinkError::WrongKey => Self::NoLink(why),
+            _ => Self::Unreachable,
+        }
+    }
 }
 
 impl Error {

@@ -1,11 +1,17 @@
-//! `keel doctor` between two machines, which need no cluster.
+//! What a person is told about links: by `keel doctor` between two machines, and by a command that is refused.
 
 use std::io::{BufRead, BufReader};
 use std::process::Stdio;
+use std::sync::Arc;
 
+use keel_machine::{Link, Peer};
+use keel_net::{Endpoint, Inbox, Network, random_key};
+use keel_proof::{ClusterId, Hash};
+use keel_server::Folder;
+use keel_wire::Message;
 use serde_json::Value;
 
-use crate::harness::keel;
+use crate::harness::{Cluster, RING, fails, keel, succeeds};
 
 #[test]
 fn doctor_measures_a_link_and_says_what_to_do_when_nobody_listens() {
@@ -21,4 +27,35 @@ fn doctor_measures_a_link_and_says_what_to_do_when_nobody_listens() {
     assert!(out > 0.0 && at_most["saved_bytes_per_s"].as_f64().unwrap() < out / 5.0, "{path}");
     assert!(path["share_lost_back"].is_number(), "{path}");
     assert!(String::from_utf8_lossy(&measure().stderr).contains("run `keel doctor --listen` there"));
+}
+
+struct Deaf;
+
+impl Inbox for Deaf {
+    async fn deliver(&self, _: Peer, _: Message, _: usize) {}
+
+    fn gone(&self, _: Link) {}
+}
+
+/// A server of another wire version refuses in the same way as one of another cluster, but no build can play it.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_command_says_why_the_servers_refuse_its_links() {
+    let cluster = Cluster::start();
+    succeeds(&mut cluster.keel(&["ls", "keel://demo"]));
+    cluster.kill_all();
+    let mut foreign = cluster.profile().directory().clone();
+    foreign.cluster = ClusterId(Hash::default());
+    let foreign = Arc::new(foreign);
+    let identity = Folder::new(cluster.server(RING[0])).identity().unwrap();
+    let _networks = [(RING[0], identity), (RING[1], random_key())].map(|(name, key)| {
+        let server = foreign.servers.values().find(|server| server.name == name).unwrap();
+        let network =
+            Arc::new(Network::new(Endpoint::server(foreign.cluster, &key, server), foreign.clone(), None));
+        network.serve(keel_net::listen(&server.address).unwrap(), Arc::new(Deaf));
+        network
+    });
+    let mut list = cluster.keel(&["--timeout", "3", "ls", "keel://demo"]);
+    for saying in ["refused the connection: the server belongs to another cluster", "does not hold the key"] {
+        fails(&mut list, 5, saying);
+    }
 }

@@ -399,6 +399,11 @@ impl ClusterView {
         if up { self.servers.down.remove(&server) } else { self.servers.down.insert(server) }
     }
 
+    /// Records why the link to a server failed, to be reported for as long as it is down.
+    pub(crate) fn link_failed(&mut self, server: ServerId, why: ServerError) {
+        self.servers.link_errors.insert(server, why);
+    }
+
     pub(crate) fn is_down(&self, server: ServerId) -> bool {
         self.servers.is_down(server)
     }

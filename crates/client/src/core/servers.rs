@@ -6,11 +6,15 @@ use keel_machine::flow::BanList;
 use keel_machine::{Hedges, Instant};
 use keel_proof::ServerId;
 
+use crate::ServerError;
+
 /// What the client knows of each server, across all rings.
 #[derive(Default)]
 pub(crate) struct Servers {
     pub hedges: Hedges,
     pub down: BTreeSet<ServerId>,
+    /// Why the link to each server last failed. It goes only into errors.
+    pub link_errors: BTreeMap<ServerId, ServerError>,
     /// How many lies each server was caught in.
     pub lies: BTreeMap<ServerId, u64>,
     pub shunned: BanList,
@@ -21,6 +25,14 @@ pub(crate) struct Servers {
 impl Servers {
     pub fn is_down(&self, server: ServerId) -> bool {
         self.down.contains(&server)
+    }
+
+    /// What to report of a server that gave no answer.
+    pub fn why_silent(&self, server: ServerId) -> ServerError {
+        if !self.is_down(server) {
+            return ServerError::Silent;
+        }
+        self.link_errors.get(&server).cloned().unwrap_or(ServerError::Unreachable)
     }
 
     pub fn is_shunned(&self, now: Instant, server: ServerId) -> bool {

@@ -152,9 +152,7 @@ impl ServerErrors {
     ) -> FailureReport {
         let mut server_errors = self.0.clone();
         for server in awaited {
-            let nothing =
-                if cluster_view.is_down(server) { ServerError::Unreachable } else { ServerError::Silent };
-            server_errors.entry(server).or_insert(nothing);
+            server_errors.entry(server).or_insert_with(|| cluster_view.servers.why_silent(server));
         }
         let entry =
             |(server, server_error)| ServerReport { server, name: cluster_view.name(server), server_error };
