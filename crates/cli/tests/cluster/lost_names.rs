@@ -248,6 +248,24 @@ fn a_removed_project_takes_no_save_while_the_catalog_is_down() {
 }
 
 #[test]
+fn a_client_that_keeps_running_learns_of_a_removal_soon_after_the_catalog_is_back() {
+    let mut scene = Scene::new();
+    let ring = scene.create("reef").born_in().0.to_string();
+    scene.fail(&SPARES, |scene| _ = scene.run("una", "project rm reef"));
+    fails(&mut scene.0.order(&["recover", "--lost", "b-1,c-1,d-1", "--ring", &ring]), 5, "the catalog");
+    let runtime = tokio::runtime::Runtime::new().unwrap();
+    let ada = runtime.block_on(async { Profile::open(scene.0.path("ada")).unwrap().connect().unwrap() });
+    let finds_the_project = || runtime.block_on(ada.project("reef", Recency::Fresh)).is_ok();
+    assert!(finds_the_project(), "a catalog without a quorum stopped the project");
+
+    ["b-1", "c-1", "d-1"].iter().for_each(|name| scene.0.start(name));
+    eventually("the catalog is back", || scene.keel("una", "project ls").output().unwrap().status.success());
+    // This is for how long a lookup that settled nothing holds.
+    std::thread::sleep(std::time::Duration::from_secs(4));
+    assert!(!finds_the_project(), "the name still means the removed project");
+}
+
+#[test]
 fn a_name_means_its_new_project_at_once_if_only_the_catalog_was_recovered() {
     let mut scene = Scene::new();
     scene.fail(&SPARES, |scene| _ = scene.create("reef"));
@@ -281,9 +299,7 @@ fn a_name_means_its_new_project_even_if_no_copy_in_reach_shows_the_recovery() {
     assert!(!save.status.success(), "the save went to the project that the catalog lost");
 }
 
-// Known issue K60d.
 #[test]
-#[should_panic(expected = "the read showed the project that the catalog lost")]
 fn a_plain_read_shows_no_file_of_a_project_that_the_catalog_lost() {
     let mut scene = Scene::new();
     scene.fail(&SPARES, |scene| {

@@ -7,12 +7,14 @@ use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
+use futures_util::future::BoxFuture;
 use keel_proof::catalog::{self, Fact, Project, Record};
 use keel_proof::{Answer, Condition, Epoch, Invalid, Key, Listed, Outcome, ProjectId, RingId};
 use keel_proof::{EpochChange, Hash, SiteId, Version, VersionNumber};
-use keel_proof::{KeyRange, Op, ProvenLayout, Refusal, Right};
+use keel_proof::{KeyRange, Op, ProvenLayout, Refusal, Right, Time};
+use tokio::time::Instant;
 
-use super::names::NAME_LEASE;
+use super::names::{CONFIRMATION_AGE, NAME_LEASE};
 use super::propagation::{PAUSE, REREADS};
 use super::{Client, LeftBehind, Pick, User};
 use crate::core::Session;
@@ -167,14 +169,40 @@ impl Client {
         self.driver().cluster_view(|cluster_view| cluster_view.follow(ring, epoch_changes))
     }
 
-    /// Learns the catalog's epoch changes from the nearest copy, if it answers soon. The read is anonymous and names no
-    /// project, so it tells the server nothing.
-    pub(super) async fn catch_up_with_catalog(&self) {
-        let mut brief = self.visitor().with_patience(COPY_PATIENCE);
-        // It leaves no floor, which a later recovery could drop.
-        let visitor = &self.0.visitor;
-        brief.session = Session::new(visitor.secret().clone(), self.directory().cluster, &visitor.user());
-        _ = Box::pin(brief.watermarks(&Key::new(ProjectId::CATALOG, ""), Recency::NEVER_BACKWARD)).await;
+    /// Learns the catalog's epoch changes from a copy that is at most this old, if one answers soon. The reads are
+    /// anonymous and name no project, so they tell the server nothing.
+    pub(super) async fn catch_up_with_catalog(&self, age: Duration) {
+        // A copy of an idle ring is up to a second old.
+        let read = |age: Duration| self.clone().read_a_copy(age.max(CONFIRMATION_AGE));
+        self.0.catching_up.hold(age.max(CONFIRMATION_AGE), read).await;
+    }
+
+    /// Gives the copy's stamp, or the time at which no copy was recent enough.
+    fn read_a_copy(self, age: Duration) -> BoxFuture<'static, Time> {
+        Box::pin(async move {
+            let (visitor, key) = (self.visitor_without_floor(), Key::new(ProjectId::CATALOG, ""));
+            let until = Instant::now() + COPY_PATIENCE;
+            // Even an old copy may show a recovery. But its server may lag or lie, so the others are then asked.
+            for recency in [Recency::NEVER_BACKWARD, Recency::Within(age)] {
+                let brief = visitor.with_patience(until.saturating_duration_since(Instant::now()));
+                match brief.watermarks(&key, recency).await {
+                    Ok(copy) if copy.age <= age => return copy.certificate.header.time,
+                    Ok(_) => {}
+                    Err(_) => break,
+                }
+            }
+            keel_net::now()
+        })
+    }
+
+    /// Looks a name up, and caches the answer. No floor is used, since a recovery may have dropped it. The cache
+    /// orders the records by itself (rule W17).
+    pub(super) async fn look_up_after_recovery(
+        &self,
+        name: &str,
+        recency: Recency,
+    ) -> Result<Certified<Option<ProjectId>>, Error> {
+        self.look_up_as(self.visitor_without_floor(), name, recency).await
     }
 
     /// Asks the catalog even if the name is cached, since the project may have been removed or created again.
@@ -189,16 +217,25 @@ impl Client {
         name: &str,
         recency: Recency,
     ) -> Result<Option<ProjectId>, Error> {
+        Ok(self.look_up_as(self.visitor(), name, recency).await?.value)
+    }
+
+    async fn look_up_as(
+        &self,
+        visitor: User,
+        name: &str,
+        recency: Recency,
+    ) -> Result<Certified<Option<ProjectId>>, Error> {
         let key = catalog::project_key(name);
         let removal = lock(&self.0.records).removal(&key.path);
-        let found = self.visitor().stat(&key, Pick::Latest, recency).await?;
+        let found = visitor.stat(&key, Pick::Latest, recency).await?;
         if let Some(removal) = removal.filter(|_| recency == Recency::Fresh) {
             lock(&self.0.records).forget_if_lost(&key.path, removal, found.value.as_ref());
         }
         let news = self.record_in(key.path, &found);
         let project = news.project(name).map(|project| project.id);
         self.learn(news);
-        Ok(project)
+        Ok(found.split().1.with(project))
     }
 
     /// The record at this path, or its delete, in an answer of the catalog.
@@ -338,6 +375,13 @@ impl Client {
             patience: *lock(&self.0.visitor_patience),
             private: Arc::default(),
         }
+    }
+
+    /// As [`Self::visitor`], with a session of its own. So it neither has nor leaves a floor that a recovery could drop.
+    fn visitor_without_floor(&self) -> User {
+        let visitor = &self.0.visitor;
+        let session = Session::new(visitor.secret().clone(), self.directory().cluster, &visitor.user());
+        User { session, ..self.visitor() }
     }
 }
 

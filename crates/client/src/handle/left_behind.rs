@@ -9,10 +9,12 @@ use std::fmt;
 use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use futures_util::future::BoxFuture;
 use keel_proof::removal::History;
-use keel_proof::{Epoch, Key, Ledger, ProjectId, RingId};
-use tokio::time::{Instant, timeout};
+use keel_proof::{Epoch, Key, Ledger, ProjectId, RingId, Time};
+use tokio::time::timeout;
 
+use super::names::CONFIRMATION_AGE;
 use super::{Client, User};
 use crate::driver::lock;
 use crate::{Error, Recency};
@@ -23,8 +25,11 @@ const SEPARATOR: char = '~';
 /// The longest wait for the catalog, since a project keeps working without it.
 const CATALOG_PATIENCE: Duration = Duration::from_secs(2);
 
-/// How long a lookup is put off after one that settled nothing.
-const PAUSE: Duration = Duration::from_secs(60);
+/// How long a lookup that settled nothing holds. That leaves time for the next one, in the background.
+const UNSETTLED: Duration = Duration::from_secs(4);
+
+/// Rings, each with the epoch that its latest recovery began.
+pub(super) type Recoveries = Vec<(RingId, Epoch)>;
 
 /// A project that has lost its name, and that a ring still has. It is displayed as advice to a person.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -77,8 +82,48 @@ impl Client {
     }
 
     /// The latest known recovery of the catalog, and of each ring that may hold part of this project.
-    pub(super) fn recoveries(&self, project: ProjectId) -> Vec<(RingId, Epoch)> {
+    pub(super) fn recoveries(&self, project: ProjectId) -> Recoveries {
         self.driver().cluster_view(|cluster_view| cluster_view.last_recoveries(project))
+    }
+
+    /// One lookup of a project's name after these recoveries. Gives the time at which it ended.
+    fn recheck(self, project: ProjectId, name: String, due: Recoveries) -> BoxFuture<'static, Time> {
+        Box::pin(async move {
+            // Until a recovery is announced, the catalog may still commit a removal on a freeze that it dropped.
+            let directory = self.directory();
+            let is_announced = due.iter().all(|(ring, epoch)| {
+                *ring == RingId::CATALOG
+                    || directory.announcements.get(ring).is_some_and(|known| known.committee.epoch >= *epoch)
+            });
+            let is_confirmed = async {
+                tokio::select! {
+                    Ok(fresh) = self.look_up_after_recovery(&name, Recency::Fresh) => fresh.value == Some(project),
+                    true = self.some_copy_ends_name(project, &name) => false,
+                    else => false,
+                }
+            };
+            if timeout(CATALOG_PATIENCE, is_confirmed).await == Ok(true) && is_announced {
+                let checked = due.into_iter().map(|(ring, epoch)| ((project, ring), epoch));
+                self.note_rechecked(Rechecked(checked.collect()));
+            }
+            keel_net::now()
+        })
+    }
+
+    /// Whether a copy of the catalog shows that the name is no longer this project's. That needs no quorum. The nearest
+    /// copy may lag, so each answer is followed by a request for a newer one.
+    async fn some_copy_ends_name(&self, project: ProjectId, name: &str) -> bool {
+        let mut recency = Recency::NEVER_BACKWARD;
+        while let Ok(copy) = self.look_up_after_recovery(name, recency).await {
+            if self.known_project(name).is_none_or(|known| known.id != project) {
+                return true;
+            }
+            if copy.age <= CONFIRMATION_AGE {
+                break;
+            }
+            recency = Recency::Within(copy.age - Duration::from_millis(1));
+        }
+        false
     }
 
     /// The project's first key in the ring after the one that holds this key, as far as this client knows its rings.
@@ -90,29 +135,18 @@ impl Client {
 
 impl User {
     /// Looks the project's name up again, if there has been a recovery since the catalog last confirmed it. Call it
-    /// after the ring has answered, since that answer shows the ring's recoveries.
-    pub(super) async fn recheck_name(&self, project: ProjectId, name: &str) {
+    /// after the ring has answered, since that answer shows the ring's recoveries. A lookup that settled nothing holds
+    /// for a few seconds, or for as long as a plain read may be stale.
+    pub(super) async fn recheck_name(&self, project: ProjectId, name: &str, max_stale: Duration) {
         let (client, mut due) = (&self.client, self.client.recoveries(project));
         due.retain(|(ring, epoch)| lock(&client.0.rechecked).0.get(&(project, *ring)) < Some(epoch));
-        if due.is_empty() || lock(&client.0.recheck_due).get(&project) > Some(&Instant::now()) {
+        if due.is_empty() {
             return;
         }
-        // Until a recovery is announced, the catalog may still commit a removal on a freeze that it dropped.
-        let directory = client.directory();
-        let is_announced = due.iter().all(|(ring, epoch)| {
-            *ring == RingId::CATALOG
-                || directory.announcements.get(ring).is_some_and(|known| known.committee.epoch >= *epoch)
-        });
-        let patience = self.patience.map_or(CATALOG_PATIENCE, |patience| patience.min(CATALOG_PATIENCE));
-        let look_up = |recency| timeout(patience, Box::pin(client.catalogs_project(name, recency)));
-        // A copy of any age may show the removal, even if the catalog has no quorum.
-        let (fresh, _) = tokio::join!(look_up(Recency::Fresh), look_up(Recency::NEVER_BACKWARD));
-        if is_announced && matches!(fresh, Ok(Ok(Some(id))) if id == project) {
-            let checked = due.into_iter().map(|(ring, epoch)| ((project, ring), epoch));
-            client.note_rechecked(Rechecked(checked.collect()));
-        } else {
-            lock(&client.0.recheck_due).insert(project, Instant::now() + PAUSE);
-        }
+        let lease = lock(&client.0.rechecks).entry((project, due.clone())).or_default().clone();
+        let look_up = |_| client.clone().recheck(project, name.into(), due);
+        let patience = self.patience.unwrap_or(Duration::MAX);
+        _ = timeout(patience, lease.hold(max_stale.max(UNSETTLED), look_up)).await;
     }
 
     /// `meant`, if its name is known to mean another project or none, and a recovery has left files of it that this

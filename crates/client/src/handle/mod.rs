@@ -6,6 +6,7 @@ mod catalog;
 mod confirmation;
 mod content;
 mod groups;
+mod lease;
 mod left_behind;
 mod lister;
 mod moves;
@@ -43,8 +44,10 @@ pub(crate) use catalog::{NumberedRecords, Records};
 use confirmation::Confirmation;
 pub use content::{Draft, Staged};
 pub use groups::MissedRings;
+use lease::Lease;
 pub use left_behind::LeftBehind;
 pub(crate) use left_behind::Rechecked;
+use left_behind::Recoveries;
 pub use lister::Lister;
 pub use moves::moves_that_fit;
 pub use past::{Change, DeletedFile, DeletedPage, Earlier};
@@ -72,8 +75,10 @@ struct Shared {
     /// The name of every project that the catalog has shown, even if the name now belongs to another project.
     names: Mutex<BTreeMap<ProjectId, String>>,
     rechecked: Mutex<Rechecked>,
-    /// When each project's name is next looked up, if a lookup after a recovery has settled nothing.
-    recheck_due: Mutex<BTreeMap<ProjectId, tokio::time::Instant>>,
+    /// The lookups of each project's name after these recoveries, which are repeated until one settles it.
+    rechecks: Mutex<BTreeMap<(ProjectId, Recoveries), Lease>>,
+    /// The reads of a copy of the catalog that show its recoveries.
+    catching_up: Lease,
     confirmation: Confirmation,
     windows: Windows,
     next_nonce: AtomicU64,
@@ -117,7 +122,8 @@ impl Client {
             records: Mutex::default(),
             names: Mutex::default(),
             rechecked: Mutex::default(),
-            recheck_due: Mutex::default(),
+            rechecks: Mutex::default(),
+            catching_up: Lease::default(),
             confirmation: Confirmation::default(),
             windows: Windows::default(),
             next_nonce: AtomicU64::new(u64::from_le_bytes(first_nonce)),

@@ -20,7 +20,7 @@ use super::{Client, User};
 use crate::{Error, Recency};
 
 /// A confirmation rests on an answer that is at most this old, and then holds for as long again.
-const CONFIRMATION_AGE: Duration = Duration::from_secs(2);
+pub(super) const CONFIRMATION_AGE: Duration = Duration::from_secs(2);
 
 /// How long after a project's removal its name may still count as confirmed. That is twice the age above, and
 /// 3 s each for a leader's stamp that is ahead and a client's clock that is behind.
@@ -68,7 +68,7 @@ impl User {
         let meant = || self.client.known_project(name).filter(|known| self.means(name) == Some(known.id));
         if let (Some(project), Recency::Fresh) = (meant(), recency) {
             self.try_to_confirm(&Key::new(project.id, ""), name).await;
-            self.recheck_name(project.id, name).await;
+            self.recheck_name(project.id, name, Duration::ZERO).await;
         }
         let project = match meant() {
             Some(project) => project,
@@ -91,24 +91,33 @@ impl User {
             let patient = self.with_patience(self.patience.unwrap_or(UPDATE_PATIENCE));
             Box::pin(patient.confirm_fresh(key, &name)).await?;
         }
-        self.recheck_name(project, &name).await;
+        self.recheck_name(project, &name, Duration::ZERO).await;
         let removed = || Error::NotFound(format!("not saved: the project {name:?} has just been removed"));
         has_name().then_some(()).ok_or_else(removed)
     }
 
-    /// Fails if a recovery has left this project without its name. A plain read has no confirmation before it, so its
-    /// own answer may be the first to show the recovery. This applies only to a project that was found by
-    /// [`Self::project`].
-    pub(super) async fn require_name_after_plain_read(&self, project: ProjectId) -> Result<(), Error> {
-        let is_named = self.private.confirmed.lock().contains_key(&project);
-        if !is_named || self.client.recoveries(project).is_empty() {
-            return Ok(());
+    /// Runs a plain read, and fails if a recovery has left its project without its name. Such a read has no confirmation
+    /// before it. So its own answer may be the first to show a recovery of its ring, and a copy of the catalog is read
+    /// beside it. This applies only to a project that was found by [`Self::project`].
+    pub(super) async fn while_named<T>(
+        &self,
+        project: ProjectId,
+        max_stale: Duration,
+        read: impl Future<Output = Result<T, Error>>,
+    ) -> Result<T, Error> {
+        if !self.private.confirmed.lock().contains_key(&project) {
+            return read.await;
         }
-        let Some(name) = self.client.name_of(project) else { return Ok(()) };
-        Box::pin(self.recheck_name(project, &name)).await;
+        let (answer, ()) = tokio::join!(read, self.client.catch_up_with_catalog(max_stale));
+        let answer = answer?;
+        if self.client.recoveries(project).is_empty() {
+            return Ok(answer);
+        }
+        let Some(name) = self.client.name_of(project) else { return Ok(answer) };
+        Box::pin(self.recheck_name(project, &name, max_stale)).await;
         let has_name = self.client.known_project(&name).is_some_and(|known| known.id == project);
         let removed = || Error::NotFound(format!("the project {name:?} that you knew has been removed"));
-        has_name.then_some(()).ok_or_else(removed)
+        has_name.then_some(answer).ok_or_else(removed)
     }
 
     /// As [`Self::look_up`]. If the project that the name meant has files that a recovery left behind, this fails and
@@ -143,7 +152,10 @@ impl User {
     /// Whether the project is known to have existed just now, or its cached name has been updated.
     async fn try_to_confirm(&self, key: &Key, name: &str) -> bool {
         let patience = self.patience.map_or(NAME_PATIENCE, |patience| patience.min(NAME_PATIENCE));
-        tokio::time::timeout(patience, Box::pin(self.confirm(key, name))).await.unwrap_or(false)
+        let by_ring = tokio::time::timeout(patience, Box::pin(self.confirm(key, name)));
+        // The ring knows nothing of a recovery of the catalog alone, which may have dropped the name.
+        let by_copy = tokio::time::timeout(patience, self.client.catch_up_with_catalog(CONFIRMATION_AGE));
+        tokio::join!(by_ring, by_copy).0.unwrap_or(false)
     }
 
     async fn confirm(&self, key: &Key, name: &str) -> bool {
@@ -164,15 +176,11 @@ impl User {
             tokio::time::sleep(RING_FIRST).await;
             self.confirm_fresh(key, name).await
         };
-        let by_either = async {
-            tokio::select! {
-                Ok(()) = by_ring => true,
-                Ok(()) = if_that_is_slow => true,
-                else => false,
-            }
+        let is_confirmed = tokio::select! {
+            Ok(()) = by_ring => true,
+            Ok(()) = if_that_is_slow => true,
+            else => false,
         };
-        // The ring knows nothing of a recovery of the catalog alone, which may have dropped the name.
-        let (is_confirmed, ()) = tokio::join!(by_either, self.client.catch_up_with_catalog());
         if is_confirmed {
             *last = began;
         }

@@ -230,11 +230,14 @@ impl User {
             query,
             Query::Latest(_) | Query::Version(..) | Query::History { .. } | Query::List { .. }
         );
-        let done = self.run(key, Operation::Read { query, span, recency }, READ_PATIENCE).await?;
+        let read = || self.run(key, Operation::Read { query, span, recency }, READ_PATIENCE);
+        let done = match recency {
+            Recency::Within(max_stale) if is_of_files && recency != Recency::NEVER_BACKWARD => {
+                Box::pin(self.while_named(key.project, max_stale, read())).await?
+            }
+            _ => read().await?,
+        };
         let Done::Read(reading) = done else { unreachable!("a read ends in a reading") };
-        if is_of_files && ![Recency::Fresh, Recency::NEVER_BACKWARD].contains(&recency) {
-            self.require_name_after_plain_read(key.project).await?;
-        }
         Ok(reading.split())
     }
 }

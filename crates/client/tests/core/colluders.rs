@@ -3,6 +3,7 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::time::Duration;
 
 use keel_client::Profile;
 use keel_execution::{Executed, Rules};
@@ -16,7 +17,7 @@ use keel_proof::*;
 use keel_wire::Message;
 use keel_wire::consensus::ToConsensus;
 use keel_wire::reads::{Read, ToReads};
-use keel_wire::reply::Reply;
+use keel_wire::reply::{Declined, Reply};
 use parking_lot::Mutex;
 use tempfile::TempDir;
 
@@ -36,9 +37,14 @@ struct World {
     chunks: BTreeMap<Hash, Blob>,
     /// Every message that any server was sent.
     received: Vec<u8>,
+    /// The catalog's epoch changes.
+    recoveries: Vec<EpochChange>,
+    /// The servers whose copy of the catalog does not advance, each with that copy.
+    old_copies: BTreeMap<ServerId, Moment>,
 }
 
 struct Mouthpiece {
+    id: ServerId,
     network: Network,
     world: Arc<Mutex<World>>,
 }
@@ -62,12 +68,13 @@ impl Colluders {
             (committee.ring, (rules, genesis))
         };
         let rings = directory.rings.values().map(found).collect();
-        let world = Arc::new(Mutex::new(World { rings, chunks: BTreeMap::new(), received: Vec::new() }));
+        let (chunks, received, recoveries, old_copies) = Default::default();
+        let world = Arc::new(Mutex::new(World { rings, chunks, received, recoveries, old_copies }));
         for (id, listener) in listeners {
             let endpoint =
                 Endpoint::server(directory.cluster, &secret("identity", id.0), &directory.servers[&id]);
             let network = Network::new(endpoint, directory.clone(), None);
-            let server = Arc::new(Mouthpiece { network, world: world.clone() });
+            let server = Arc::new(Mouthpiece { id, network, world: world.clone() });
             server.network.serve(listener, server.clone());
         }
         Self { directory, world, homes: tempfile::tempdir().unwrap() }
@@ -115,9 +122,40 @@ impl Colluders {
         to.0.iter().for_each(|(ring, state)| self.world.lock().set_state(*ring, state.clone()));
     }
 
+    /// As [`Self::roll_back`], for the catalog alone.
+    pub fn roll_catalog_back(&self, to: &Snapshot) {
+        self.world.lock().set_state(RingId::CATALOG, to.0[&RingId::CATALOG].clone());
+    }
+
     /// Numbers a ring's next blocks from this height on.
     pub fn set_height(&self, ring: RingId, height: u64) {
         self.world.lock().rings.get_mut(&ring).unwrap().1.header.height = Height(height);
+    }
+
+    /// The administrators recover the catalog at its present header.
+    pub fn recover_catalog(&self) {
+        let mut world = self.world.lock();
+        let (rules, tip) = world.rings.get_mut(&RingId::CATALOG).unwrap();
+        let (old, last) = (&rules.committee, tip.header.clone());
+        let next =
+            Committee { epoch: old.epoch.next(), recovered_from: Some(last.hash()), ..(**old).clone() };
+        rules.committee = next.clone().into();
+        let command = Command::Recover { last: last.into(), next: next.into(), position: None };
+        let order = Order::new(self.directory.cluster, command).signed_by(&secret("admin", 0));
+        let order = ProvenOrder::new(self.directory.founding.founding_summary(), Vec::new(), order);
+        world.recoveries.push(EpochChange::Recovery(order.into()));
+        world.advance(RingId::CATALOG, None);
+    }
+
+    /// From now on these servers show the catalog as it is now, in a header that is already this old.
+    pub fn keep_old_copy(&self, age: Duration, keeps: impl Fn(ServerId) -> bool) {
+        let mut world = self.world.lock();
+        world.advance(RingId::CATALOG, None);
+        let (rules, mut tip) = world.rings[&RingId::CATALOG].clone();
+        tip.header.time = tip.header.time - age;
+        let copy = Moment::of(&rules.committee, View(0), &tip);
+        let keepers = self.directory.servers.keys().filter(|server| keeps(**server));
+        world.old_copies.extend(keepers.map(|server| (*server, copy.clone())));
     }
 
     pub fn keyring(&self, project: ProjectId) -> Vec<Blob> {
@@ -158,7 +196,7 @@ impl World {
         Moment::of(&rules.committee, View(0), tip)
     }
 
-    fn answer(&mut self, message: Message) -> Option<Message> {
+    fn answer(&mut self, server: ServerId, message: Message) -> Option<Message> {
         self.received.extend(encode(&message));
         let (tag, reply) = match message {
             Message::Consensus(ToConsensus::Submit { reply_to, update, .. }) => {
@@ -167,7 +205,7 @@ impl World {
                 let answer = self.advance(reply_to.ring, Some(update.entry)).answer(&query);
                 (reply_to.tag, Reply::Answer { answer, freshness: None, slice: None })
             }
-            Message::Reads(ToReads::Read(read)) => (read.tag, self.read(&read)),
+            Message::Reads(ToReads::Read(read)) => (read.tag, self.read(server, &read)),
             Message::Reads(ToReads::ReadChunk { tag, chunk, span, .. }) => {
                 (tag, Reply::Slice(Slice::cut(self.chunks.get(&chunk.hash)?, span.start..span.end)))
             }
@@ -177,12 +215,22 @@ impl World {
     }
 
     /// Anyone may read anything.
-    fn read(&mut self, read: &Read) -> Reply {
+    fn read(&mut self, server: ServerId, read: &Read) -> Reply {
+        let epoch_changes = |epoch: Epoch| self.recoveries[..epoch.0 as usize].to_vec();
+        if let Some(copy) = self.old_copies.get(&server).filter(|_| read.ring == RingId::CATALOG) {
+            let Header { time, epoch, .. } = copy.certificate.header;
+            if read.nonce.is_some() || time < read.not_before || epoch < read.epoch {
+                return Reply::Declined(Declined::Behind(Some(time)));
+            }
+            let answer = Answer { epoch_changes: epoch_changes(epoch), ..copy.answer(&read.query) };
+            return Reply::Answer { answer, freshness: None, slice: None };
+        }
+        let epoch_changes = if read.ring == RingId::CATALOG { self.recoveries.clone() } else { Vec::new() };
         let moment = self.advance(read.ring, None);
         let latest = read.query.key().and_then(|key| self.rings[&read.ring].1.state.latest(&key).unwrap());
         let chunk = latest.and_then(|version| self.chunks.get(&version.content?.root));
         Reply::Answer {
-            answer: moment.answer(&read.query),
+            answer: Answer { epoch_changes, ..moment.answer(&read.query) },
             freshness: read.nonce.map(|nonce| moment.freshness(nonce)),
             slice: chunk.zip(read.span).map(|(chunk, span)| Slice::cut(chunk, span.start..span.end)),
         }
@@ -191,7 +239,7 @@ impl World {
 
 impl Inbox for Mouthpiece {
     async fn deliver(&self, from: Peer, message: Message, _: usize) {
-        let reply = self.world.lock().answer(message);
+        let reply = self.world.lock().answer(self.id, message);
         reply.inspect(|reply| _ = self.network.send(from, reply));
     }
 

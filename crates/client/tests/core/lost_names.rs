@@ -1,0 +1,99 @@
+//! What a name means after a recovery of the catalog, while some copies of the catalog are old.
+
+use std::time::Duration;
+
+use keel_client::{Error, Pick, Profile, Recency, User};
+use keel_proof::catalog::project_key;
+use keel_proof::{Condition, Key, Metadata, RingId, ServerId};
+
+use crate::colluders::{Colluders, Snapshot};
+use crate::ring::HOME;
+
+const MINUTE: Duration = Duration::from_secs(60);
+const PLAIN: Recency = Recency::Within(Duration::from_secs(30));
+
+/// The secondaries at the user's site, which are asked first.
+fn is_nearest(server: ServerId) -> bool {
+    [1, 2].contains(&server.0)
+}
+
+/// A profile that knows the project `reef`.
+struct Scene {
+    servers: Colluders,
+    profile: Profile,
+    before_the_claim: Snapshot,
+}
+
+impl Scene {
+    async fn new() -> Self {
+        let servers = Colluders::start();
+        let (profile, before_the_claim) = (servers.profile(0), servers.snapshot());
+        let user = profile.connect().unwrap();
+        user.create_project("reef", HOME, 1).await.unwrap();
+        profile.remember(&user).unwrap();
+        Self { servers, profile, before_the_claim }
+    }
+
+    /// A recovery of the catalog alone drops the claim and some headers, and the name is then another project's.
+    async fn lose_the_name(&self) {
+        self.servers.roll_catalog_back(&self.before_the_claim);
+        self.servers.set_height(RingId::CATALOG, 1);
+        self.servers.recover_catalog();
+        self.servers.profile(1).connect().unwrap().create_project("reef", HOME, 1).await.unwrap();
+    }
+}
+
+async fn save(user: &User) -> Result<(), Error> {
+    let key = Key::new(user.project("reef", Recency::Fresh).await?.id, "a");
+    user.save(&key, "precious".into(), Condition::Always).await?.saved().map(drop)
+}
+
+async fn read(user: &User) -> Result<(), Error> {
+    let key = Key::new(user.project("reef", PLAIN).await?.id, "a");
+    user.stat(&key, Pick::Latest, PLAIN).await.map(drop)
+}
+
+#[tokio::test]
+async fn an_old_copy_of_the_catalog_hides_no_recovery_that_another_shows() {
+    let scene = Scene::new().await;
+    scene.servers.keep_old_copy(MINUTE, is_nearest);
+    scene.lose_the_name().await;
+    let saved = save(&scene.profile.connect().unwrap()).await;
+    assert!(matches!(saved, Err(Error::ChangedHands { .. })), "{saved:?}");
+    let read = read(&scene.profile.connect().unwrap()).await;
+    assert!(matches!(read, Err(Error::NotFound(_))), "{read:?}");
+}
+
+#[tokio::test]
+async fn a_client_that_has_seen_dropped_headers_of_the_catalog_still_learns_that_a_name_is_lost() {
+    let scene = Scene::new().await;
+    let gateway = scene.profile.connect().unwrap();
+    scene.servers.set_height(RingId::CATALOG, 1_000_000);
+    gateway.client().look_up_project("reef", Recency::Fresh).await.unwrap();
+    scene.lose_the_name().await;
+    assert!(save(&gateway).await.is_err(), "the save went to the project that the catalog lost");
+}
+
+#[tokio::test]
+async fn the_newest_copy_of_a_stopped_catalog_ends_a_name() {
+    let scene = Scene::new().await;
+    scene.servers.recover_catalog();
+    scene.servers.keep_old_copy(2 * MINUTE, is_nearest);
+    scene.servers.save(&project_key("reef"), None, Metadata::new());
+    scene.servers.keep_old_copy(MINUTE, |server| !is_nearest(server));
+    // The nearest copy is recent enough for this read, and shows the recovery but not the removal.
+    let user = scene.profile.connect().unwrap();
+    let key = Key::new(user.project("reef", PLAIN).await.unwrap().id, "a");
+    let read = user.stat(&key, Pick::Latest, Recency::Within(10 * MINUTE)).await;
+    assert!(matches!(read, Err(Error::NotFound(_))), "{read:?}");
+}
+
+#[tokio::test]
+async fn a_project_works_while_every_copy_of_the_catalog_is_old() {
+    let scene = Scene::new().await;
+    scene.servers.recover_catalog();
+    scene.servers.keep_old_copy(MINUTE, |_| true);
+    let user = scene.profile.connect().unwrap();
+    save(&user).await.unwrap();
+    read(&user).await.unwrap();
+}
