@@ -25,21 +25,31 @@ If the dropped project's ring was not recovered too, nothing showed a profile th
 So each confirmation of a name now also reads the nearest copy of the catalog, while it asks the ring. Every server has a copy, so that needs no quorum. The read is anonymous, names no project, leaves no floor, and is given up after 0.5 s.
 Its answer shows the recovery, and the name is then looked up again.
 
+That left three ways in, which are now closed:
+
+- **A read with `--max-stale` confirmed no name,** and showed the dropped project for up to an hour. It now reads a copy of the catalog while it asks the ring, unless the client has seen a header of the catalog that is within the read's own bound.
+- **The copy could be of any age,** so one server that lagged or lied hid the recovery. If the nearest copy is older than 2 s, or than a plain read allows, the other servers are now asked for one that is not, within the same 0.5 s.
+- **A client that keeps running had a floor in the catalog** from its earlier lookups. If the recovery dropped that header, the new lookup failed each time, and the ring's word held for good. That lookup now uses no floor. Rule W17 already keeps an old copy from taking a record back.
+
+A client's users share these reads, and a client in use repeats them in the background once a second (`client/src/handle/lease.rs`). So a busy gateway waits for none, even while the catalog is down.
+
 ## Cost
 
-- One more small read for each confirmation, which is once in a command, or every 2 s for each user and project in a gateway. If no copy answers, the confirmation takes 0.5 s.
-  On loopback, with the demo's cluster on eight cores of a busy machine, the median of 100 alternating runs went from 26.2 to 28.1 ms for a small `keel cp`, and from 18.2 to 18.1 ms for `keel cat`. It was not measured over a wide area.
+- One more small read in a command, a plain read too, and one a second in a gateway that is in use.
+- While the catalog has no quorum, each command that saves or reads afresh takes 0.5 s longer, and so does a gateway's first request after 2 s of rest. So does a plain read, once the catalog has been down for longer than its bound.
+  A site that is cut off has copies of the catalog and of the ring that are about equally old, so its plain reads wait for nothing until they are nearly too stale.
+  On loopback, with the demo's cluster on eight cores of a busy machine, the median of 100 alternating runs went from 26.2 to 28.1 ms for a small `keel cp`, and from 18.2 to 18.1 ms for `keel cat`. That was for the first read of a copy. Plain reads and a wide area were not measured.
 - The profile's memory has format 4. A file of format 3 is still read. Its records count as read after the last recovery that it knows, so that none is rolled back.
 - A dropped change of administrators, removal of a server or announcement still holds in a profile that saw it, on purpose: the keys that it retired may have been stolen.
 - A project whose claim was dropped keeps its name in a profile that knew it, until another takes the name. Each command then looks the name up.
 
 ## What is left
 
-The first and the last break P19, and let a save go where nobody else looks for it. The second breaks P20.
+Both break P19, and let a save go where nobody else looks for it. The first breaks P20 too.
 
-- The copy may not show the recovery: it is cut off, lags, lies, or takes over 0.5 s. A profile then uses the dropped project until some copy shows it. One lying server is enough, if it is the one that is asked.
-  To demand the word of a quorum would stop every project whenever the catalog is down, against P37.
-- A read with `--max-stale` confirms no name, so a profile that makes only such reads is shown the dropped project for up to an hour. A read of the catalog beside each of those was not tried.
+- No recent copy may show the recovery within 0.5 s: those that have it are cut off or slow, or the members of the ended epoch have resumed and certify new headers. A profile then uses the dropped project until some copy shows it.
+  Where they are cut off, no client can do better. Take two runs in which the client reaches only the project's members. In one, the catalog has merely lost its quorum. In the other, it has been recovered elsewhere, and the name is another's.
+  The client gets the same messages in both. P37 demands that the save succeeds in the first, and P19 that it fails in the second. A longer wait would help only where they are slow, and each command would pay it while the catalog is down.
 - A file of format 3 that knows the recovery does not say which of its records were read before it. A dropped one hides the later ones until the file is removed. To count them all as read before it would let an old copy roll the others back.
 
 ## Tests
@@ -48,9 +58,11 @@ The first and the last break P19, and let a save go where nobody else looks for 
 `a_removal_that_the_catalog_lost_hides_no_later_project` in `cli/tests/cluster/projects.rs` shows the first fix.
 `only_a_recovery_of_the_catalog_lets_a_lower_number_replace_a_record` and `a_memory_of_the_format_before_keeps_its_floors_and_its_records` are in `client/tests/core/profile.rs`, and `a_recovery_of_the_catalog_brings_back_no_retired_keys` and `a_servers_removal_is_final_on_either_side_of_a_recovery` are beside the code.
 
-`a_name_means_its_new_project_at_once_if_only_the_catalog_was_recovered` in `lost_names.rs` was an expected failure, and now passes unchanged.
+`a_name_means_its_new_project_at_once_if_only_the_catalog_was_recovered` in `lost_names.rs` was an expected failure, and now passes unchanged. So was `a_plain_read_shows_no_file_of_a_project_that_the_catalog_lost`.
+`client/tests/core/lost_names.rs` has servers that keep old copies: `an_old_copy_of_the_catalog_hides_no_recovery_that_another_shows`, `a_client_that_has_seen_dropped_headers_of_the_catalog_still_learns_that_a_name_is_lost`
+and `a_project_works_while_every_copy_of_the_catalog_is_old`.
 
-Three that are expected to fail show what is left: `a_name_means_its_new_project_even_if_no_copy_in_reach_shows_the_recovery` and `a_plain_read_shows_no_file_of_a_project_that_the_catalog_lost` in `lost_names.rs`, and `a_lost_project_in_an_earlier_memory_hides_no_later_project` in `projects.rs`.
-The first has copies that are cut off; no test has a lying one. The last is the earlier expected failure, unchanged but for its name.
+Two that are expected to fail show what is left: `a_name_means_its_new_project_even_if_no_copy_in_reach_shows_the_recovery` in `cli/tests/cluster/lost_names.rs`, and `a_lost_project_in_an_earlier_memory_hides_no_later_project` in `projects.rs`.
+The last is the earlier expected failure, unchanged but for its name.
 
-Planted: `ring-alone-confirms-a-name`, `lost-removal-hides-a-project`, `lost-record-hides-a-later-one`, `handover-rolls-a-record-back`, `earlier-memory-is-rolled-back`, `recovery-brings-back-retired-keys`, `recovery-brings-back-a-removed-server` and `recovery-brings-back-a-retired-epoch`.
+Planted: `ring-alone-confirms-a-name`, `plain-read-asks-no-copy-of-the-catalog`, `old-copy-hides-a-recovery`, `dropped-floor-hides-a-lost-name`, `lost-removal-hides-a-project`, `lost-record-hides-a-later-one`, `handover-rolls-a-record-back`, `earlier-memory-is-rolled-back`, `recovery-brings-back-retired-keys`, `recovery-brings-back-a-removed-server` and `recovery-brings-back-a-retired-epoch`.

@@ -40,27 +40,36 @@ An attack on the fix found that a read with `--max-stale` looked no name up, so 
 The new address also reaches a project that still has its name, and `sync` and `mv` compared addresses as text. So a forced `sync --delete` from a folder onto its parent, with the project written in both ways, deleted its own source.
 Both now refuse two addresses that name one project in two ways.
 
+A lookup that settled nothing was put off for a minute, so a gateway went on saving in the removed project for that long after the catalog was back. It now holds for 4 s, which is less than the 10 s that a private project's creation waits under a used name.
+A gateway in use repeats it in the background, and a further recovery ends it at once. And without a quorum only the nearest copy was asked, which may lag. Each answer is now followed by a request for a newer one, until the 2 s are over.
+
 ## Cost
 
 - The profile's memory has format 4.
 - Each profile makes two reads of the catalog for each name after a recovery. It repeats them in each command until it has read the recovery's announcement, which it does within an hour.
-- If the catalog has no quorum then, each command waits up to 2 s for it, a plain read too, and a gateway does so once a minute for each project.
+- If the catalog has no quorum then, each command waits up to 2 s for it, a plain read too, and so does a gateway's first request for a project after 4 s of rest. A gateway's plain reads wait once within their bound.
+- Until a lookup settles the name, a gateway repeats it every second or so for each project that is in use.
 - The gateways refuse the name, and give no way to the old files. Nor does the error for a private project whose name another has taken, though the creator is told.
 
 ## What is left
 
 If no copy of the catalog shows the removal within 2 s, a member still reads the old project, and her save goes there, which breaks P19 and P61. It is kept, and she is told where once a copy answers.
 If the name has become a private project's, and she has not used that one, the save is in the clear.
-With the catalog silent, a client cannot tell this project from one that was never removed. To refuse would stop every project of a recovered ring while the catalog is down, against P37.
+A liar that hands out its old headers one by one can also use up the 2 s, while the catalog has no quorum.
+
+If no server in reach has the removal, no client can do better. Take two runs in which the same members fail and the ring is recovered from the same header. In one, the project was removed after that header, and in the other it was not.
+Only the servers that are down know the difference, so the client gets the same messages in both. P37 demands that the save succeeds in the second, and P61 that it fails in the first.
+That holds for the save in the clear too: the private project's claim is as unknown as the removal, and the members of a plain project have no key to encrypt with.
 
 ## Tests
 
 In `cli/tests/cluster/lost_names.rs`, with real recoveries: `a_removal_that_a_ring_has_lost_is_finished_if_that_erases_no_save`, `a_split_project_that_is_left_behind_keeps_its_files_within_reach` and `a_plain_read_shows_no_file_of_a_project_that_has_lost_its_name`.
 `a_removed_project_takes_no_save_while_the_catalog_is_down` there shows what is left, and is expected to fail.
+`a_client_that_keeps_running_learns_of_a_removal_soon_after_the_catalog_is_back` shows the gateway's case, and `the_newest_copy_of_a_stopped_catalog_ends_a_name` in `client/tests/core/lost_names.rs` the copy that lags.
 `a_project_is_not_synced_or_moved_onto_itself_by_way_of_its_id` is there too, with the planted bug `an-id-hides-an-overlap`.
 `a_forged_removal_gets_no_owner_to_freeze_a_project` is in `client/tests/core/private_projects.rs`.
 
 `a_ring_whose_recovery_drops_a_freeze_can_finish_the_removal` in `execution/tests/execution/removal.rs` was the expected failure. It demanded that the ring take the decision with no new freeze, which it cannot tell from a forgery.
 It now demands the refusal, and then the erasure after an owner's freeze.
 
-Planted: `name-outlives-a-recovery`, `plain-read-outlives-a-name`, `lost-freeze-is-not-made-again`, `lost-freeze-erases-old-versions`, `lost-freeze-erases-part-of-a-project`, `name-is-private-beside-a-plain-project` and `forged-removal-is-frozen-for`.
+Planted: `name-outlives-a-recovery`, `unsettled-name-holds-for-a-minute`, `old-copy-hides-a-removal`, `plain-read-outlives-a-name`, `lost-freeze-is-not-made-again`, `lost-freeze-erases-old-versions`, `lost-freeze-erases-part-of-a-project`, `name-is-private-beside-a-plain-project` and `forged-removal-is-frozen-for`.

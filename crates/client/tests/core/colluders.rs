@@ -150,10 +150,11 @@ impl Colluders {
     /// From now on these servers show the catalog as it is now, in a header that is already this old.
     pub fn keep_old_copy(&self, age: Duration, keeps: impl Fn(ServerId) -> bool) {
         let mut world = self.world.lock();
-        world.advance(RingId::CATALOG, None);
+        let epoch_changes = world.advance(RingId::CATALOG, None).epoch_changes;
         let (rules, mut tip) = world.rings[&RingId::CATALOG].clone();
         tip.header.time = tip.header.time - age;
-        let copy = Moment::of(&rules.committee, View(0), &tip);
+        let mut copy = Moment::of(&rules.committee, View(0), &tip);
+        copy.epoch_changes = epoch_changes;
         let keepers = self.directory.servers.keys().filter(|server| keeps(**server));
         world.old_copies.extend(keepers.map(|server| (*server, copy.clone())));
     }
@@ -193,7 +194,11 @@ impl World {
         // The witness is sent the same request, which already has its outcome by then.
         _ = entry.map(|entry| draft.push(entry));
         *tip = draft.finish().unwrap().1;
-        Moment::of(&rules.committee, View(0), tip)
+        let mut moment = Moment::of(&rules.committee, View(0), tip);
+        if ring == RingId::CATALOG {
+            moment.epoch_changes = self.recoveries.clone();
+        }
+        moment
     }
 
     fn answer(&mut self, server: ServerId, message: Message) -> Option<Message> {
@@ -216,21 +221,18 @@ impl World {
 
     /// Anyone may read anything.
     fn read(&mut self, server: ServerId, read: &Read) -> Reply {
-        let epoch_changes = |epoch: Epoch| self.recoveries[..epoch.0 as usize].to_vec();
         if let Some(copy) = self.old_copies.get(&server).filter(|_| read.ring == RingId::CATALOG) {
             let Header { time, epoch, .. } = copy.certificate.header;
             if read.nonce.is_some() || time < read.not_before || epoch < read.epoch {
                 return Reply::Declined(Declined::Behind(Some(time)));
             }
-            let answer = Answer { epoch_changes: epoch_changes(epoch), ..copy.answer(&read.query) };
-            return Reply::Answer { answer, freshness: None, slice: None };
+            return Reply::Answer { answer: copy.answer(&read.query), freshness: None, slice: None };
         }
-        let epoch_changes = if read.ring == RingId::CATALOG { self.recoveries.clone() } else { Vec::new() };
         let moment = self.advance(read.ring, None);
         let latest = read.query.key().and_then(|key| self.rings[&read.ring].1.state.latest(&key).unwrap());
         let chunk = latest.and_then(|version| self.chunks.get(&version.content?.root));
         Reply::Answer {
-            answer: Answer { epoch_changes, ..moment.answer(&read.query) },
+            answer: moment.answer(&read.query),
             freshness: read.nonce.map(|nonce| moment.freshness(nonce)),
             slice: chunk.zip(read.span).map(|(chunk, span)| Slice::cut(chunk, span.start..span.end)),
         }

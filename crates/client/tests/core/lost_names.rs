@@ -68,6 +68,7 @@ async fn an_old_copy_of_the_catalog_hides_no_recovery_that_another_shows() {
 async fn a_client_that_has_seen_dropped_headers_of_the_catalog_still_learns_that_a_name_is_lost() {
     let scene = Scene::new().await;
     let gateway = scene.profile.connect().unwrap();
+    gateway.client().set_catalog_patience(Some(Duration::from_secs(2)));
     scene.servers.set_height(RingId::CATALOG, 1_000_000);
     gateway.client().look_up_project("reef", Recency::Fresh).await.unwrap();
     scene.lose_the_name().await;
