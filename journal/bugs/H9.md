@@ -40,7 +40,7 @@ Planted: `propagation-lost-membership-`, `propagation-held-off-by-a-trickle`.
 ## A lost `group add`
 
 A membership that the catalog's recovery had lost still held in the rings, where no list showed it. By rule W11, each ring now reads the catalog's log again after a recovery, and ends the memberships that are not in it.
-That costs every ring a second reading of the log, until which `status` reports it as behind. As after any change of a group, `admin add` then waits for a new ring's servers. So a catalog with no group logs nothing, and a recovery that loses the cluster's first group too leaves its memberships in the rings.
+That costs every ring a second reading of the log, until which `status` reports it as behind. As after any change of a group, `admin add` then waits for a new ring's servers. So at first a catalog with no group logged nothing, which [H9a](H9a.md) has mended.
 The proof of a right through a group has one more lookup. A member whose entry comes on a later page than the recovery's lacks her right between the two pages.
 
 The tests are `a_ring_that_is_level_with_a_recovered_catalog_has_no_member_whom_the_catalog_lacks` and `a_recovery_of_the_catalog_ends_no_membership_that_it_kept_and_brings_back_none_that_had_ended`

@@ -82,14 +82,11 @@ impl Execution {
         Ok(self.state.set_note(Note::Catalog, &catalog)?)
     }
 
-    /// In the catalog's first block after a recovery, tells the other rings of that. A cluster without groups is spared it.
+    /// In the catalog's first block after a recovery, tells the other rings of that. Even a catalog with no group does,
+    /// since it may have lost them all.
     pub(crate) fn log_recovery(&mut self) -> Result<(), MissingNode> {
         let Committee { ring, epoch, recovered_from, .. } = *self.rules.committee;
-        if ring == RingId::CATALOG
-            && recovered_from.is_some()
-            && self.parent.epoch != epoch
-            && self.state.has_groups()?
-        {
+        if ring == RingId::CATALOG && recovered_from.is_some() && self.parent.epoch != epoch {
             self.state.add_news(epoch, "recovery", &News::Recovered(epoch))?;
         }
         Ok(())

@@ -8,7 +8,7 @@ use std::io;
 use std::path::Path;
 
 /// Raise this with any change to what a data folder holds.
-const FORMAT: &str = "7";
+const FORMAT: &str = "8";
 
 const PREFIX: &str = "format-";
 
@@ -44,7 +44,7 @@ mod tests {
         let segment = std::fs::read_dir(folder.path().join("log")).unwrap().next().unwrap().unwrap();
         let bytes = std::fs::read(segment.path()).unwrap();
         let (header, group) = (&bytes[..4], &bytes[4096 + 32..][..28]);
-        assert_eq!((super::FORMAT, header), ("7", &[2, 0, 0, 0][..]));
+        assert_eq!((super::FORMAT, header), ("8", &[2, 0, 0, 0][..]));
         assert_eq!(group, [&[24, 0, 0, 0][..], &[0; 13], &[1, 0, 0, 0, 3, 0, 0, 0, 7, 7, 7]].concat());
         assert_eq!(
             Hash::of_bytes(&bytes[..4096 + 32]).to_string(),

@@ -6,7 +6,7 @@
 
 use std::time::Duration;
 
-use keel_proof::propagation::Watermarks;
+use keel_proof::propagation::{News, Watermarks};
 use keel_proof::{Answer, Found, Key, KeyRange, Op, ProjectId, Query, Refusal};
 use tokio::time::{Instant, sleep};
 
@@ -65,6 +65,15 @@ impl User {
             next = reached.next_part(project);
         }
         Ok(())
+    }
+
+    /// Whether the catalog's log has anything that a new ring must learn. A recovery only ends what a ring had before.
+    pub async fn has_news_for_a_new_ring(&self) -> Result<bool, Error> {
+        let catalog = Key::new(ProjectId::CATALOG, "");
+        let (reading, _) = self.ask(&catalog, Query::News { after: 0 }, None, Recency::Fresh).await?;
+        let Found::News(page) = reading.found else { unreachable!("news was looked up") };
+        // The log keeps only its last recovery, so the first page is enough.
+        Ok(page.iter().any(|(_, news)| !matches!(news, News::Recovered(_))))
     }
 
     /// Brings all that the catalog has decided so far into every ring that holds part of this range.

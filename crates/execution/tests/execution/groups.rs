@@ -353,11 +353,16 @@ fn a_ring_shows_a_removal_that_the_catalog_lost_until_a_manager_decides_again() 
 
 /// Two catalogs with one past. The second stands for the first after a recovery that lost its later changes.
 fn catalog_and_recovered(past: &[bool]) -> [Ring; 2] {
-    let [catalog, mut recovered] = [(); 2].map(|()| {
+    let [catalog, recovered] = [(); 2].map(|()| {
         let mut catalog = Ring::with_lab();
         past.iter().for_each(|is_member| _ = catalog.guest_in_lab(*is_member));
         catalog
     });
+    [catalog, recover(recovered)]
+}
+
+/// The administrators recover this catalog at its last header.
+fn recover(mut recovered: Ring) -> Ring {
     let (ended, last) = (recovered.rules.committee.clone(), recovered.tip.header.clone());
     let next = Committee { recovered_from: Some(last.hash()), ..ended.successor(VIEW) };
     let order = Order::new(
@@ -370,7 +375,7 @@ fn catalog_and_recovered(past: &[bool]) -> [Ring; 2] {
     recovered.rules.committee = next.into();
     recovered.wait(Duration::from_secs(1));
     recovered.commit(recovered.draft());
-    [catalog, recovered]
+    recovered
 }
 
 #[test]
@@ -410,6 +415,17 @@ fn a_ring_that_is_level_with_a_recovered_catalog_has_no_member_whom_the_catalog_
     assert_eq!(ring.run(GUEST, file(""), catalog.news_after(0)), DONE);
     assert_eq!(recovered.publish(&[(0, user(NEWCOMER, true))]), DONE);
     ring.read_all_news_of(&recovered);
+    assert_eq!(ring.right_of(GUEST), None, "she still has the group's right");
+}
+
+#[test]
+fn a_recovery_of_the_catalog_that_loses_every_group_ends_their_memberships() {
+    let (mut catalog, mut ring) = (Ring::with_lab(), Ring::with_project());
+    ring.share_with_lab(Right::Write);
+    catalog.guest_in_lab(true);
+    ring.read_all_news_of(&catalog);
+    assert_eq!(ring.right_of(GUEST), Some(Right::Write));
+    ring.read_all_news_of(&recover(Ring::catalog()));
     assert_eq!(ring.right_of(GUEST), None, "she still has the group's right");
 }
 

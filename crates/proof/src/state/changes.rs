@@ -5,7 +5,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 
 use super::schema::{self, Note, OUTCOMES, Part, REVOKED, RING, section};
 use super::{State, long_values};
-use crate::catalog::{GROUPS, Record};
+use crate::catalog::Record;
 use crate::map::{Editor, MissingNode};
 use crate::{Key, Outcome, ProjectId, PublicKey, RequestKey, Right, Takeover, Time, Version, encode};
 
@@ -117,14 +117,6 @@ impl Changes {
     /// [`State::layout`], as it was before this batch.
     pub fn layout(&self) -> Result<Vec<Record>, MissingNode> {
         self.before().layout()
-    }
-
-    /// Whether the catalog had a record of any group before this batch.
-    pub fn has_groups(&self) -> Result<bool, MissingNode> {
-        let mut reader = self.before().0.reader();
-        let mut records = reader.section(&section(ProjectId::CATALOG, Part::Files))?;
-        let first = records.seek(&mut reader, GROUPS.as_bytes())?;
-        Ok(first.is_some_and(|record| record.key().starts_with(GROUPS.as_bytes())))
     }
 
     pub fn note<T: BorshDeserialize>(&self, note: Note) -> Result<Option<T>, MissingNode> {

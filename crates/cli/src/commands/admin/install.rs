@@ -168,6 +168,9 @@ pub async fn add(admin_ctx: &AdminCtx, args: &Files) -> Result<()> {
     let user = &admin_ctx.user_ctx.user;
     let added = new.rings.values().filter(|founded| is_added(&founded.ring));
     for founded in added {
+        if !user.has_news_for_a_new_ring().await? {
+            break;
+        }
         user.import_all_news(&founded.range).await.context(
             "a new ring has not learnt who is revoked and who is in which group; start its servers, and it will, as \
              `keel status` shows",
