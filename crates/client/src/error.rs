@@ -54,6 +54,11 @@ pub enum Error {
         if kept < seen { ", so saved work was lost" } else { " under a later leader, so saved work may be lost" }
     )]
     Rewound { ring: RingId, seen: Height, kept: Height },
+    #[error(
+        "a recovery has left ring {ring} with two histories, and what you have seen may be in the one that was dropped, \
+         so saved work may be lost; the catalog has not said which goes on, so tell the administrators, and try again"
+    )]
+    Disputed { ring: RingId },
     #[error("you may not read this project; ask an owner to share it with you")]
     Denied,
     #[error("refused: {0}")]
@@ -178,7 +183,7 @@ impl Error {
             Self::Denied | Self::ChangedHands { .. } | Self::Refused(Refusal::Denied | Refusal::Quota) => {
                 Class::Denied
             }
-            Self::Unverified(_) | Self::Rewound { .. } => Class::Unverified,
+            Self::Unverified(_) | Self::Rewound { .. } | Self::Disputed { .. } => Class::Unverified,
             Self::Privacy(error) => error.class(),
             Self::Io { .. } => Class::Local,
         }

@@ -88,7 +88,9 @@ impl FloorStore {
     fn has_remembered(&self, seen: &Seen) -> bool {
         let remembered = self.remembered.lock();
         let covers = |kept: &Floor, floor: &Floor| {
-            kept.epoch >= floor.epoch && kept.height >= floor.height && kept.lineage == floor.lineage
+            kept.epoch >= floor.epoch
+                && kept.height >= floor.height
+                && (kept.lineage, kept.forked) == (floor.lineage, floor.forked)
         };
         remembered.trust_revision >= seen.trust_revision
             && seen

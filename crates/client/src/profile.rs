@@ -12,12 +12,12 @@ use std::str::FromStr;
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use keel_proof::{Command, EpochChain, EpochChange, Height, Lineage, Time, Unreadable, Verifier, View};
 use keel_proof::{
     Committee, Directory, DirectoryFile, Document, Epoch, Founding, Hash, RingId, SecretKey, SiteId,
 };
-use keel_proof::{EpochChain, EpochChange, Height, Time, Unreadable, Verifier, View};
 
-use crate::core::Floor;
+use crate::core::{Ancestor, Floor};
 use crate::handle::{NumberedRecords, Rechecked, Records};
 use crate::private::trust::Trust;
 use crate::profile_lock::{self, Writer};
@@ -42,8 +42,8 @@ pub struct Profile {
 
 /// The `memory` file: the user's floors, and what has been verified about rings and the catalog.
 #[derive(Clone, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-struct Memory {
-    floors: BTreeMap<RingId, Floor>,
+struct Memory<F = Floor> {
+    floors: BTreeMap<RingId, F>,
     /// Each ring's epoch changes, with the epoch that they lead to.
     epoch_changes: BTreeMap<RingId, (Epoch, Vec<EpochChange>)>,
     records: Records,
@@ -53,7 +53,44 @@ struct Memory {
 
 impl Document for Memory {
     const KIND: &'static str = "memory";
+    const FORMAT: u32 = 5;
+}
+
+/// The `memory` file in format 4, whose floors name no committees.
+type MemoryWithoutAncestry = Memory<(Epoch, Height, View, Option<Lineage>)>;
+
+impl Document for MemoryWithoutAncestry {
+    const KIND: &'static str = <Memory>::KIND;
     const FORMAT: u32 = 4;
+}
+
+impl From<MemoryWithoutAncestry> for Memory {
+    /// A floor takes its ancestry from the epoch changes that the profile had followed in its ring.
+    fn from(earlier: MemoryWithoutAncestry) -> Self {
+        let Memory { floors, epoch_changes, records, rechecked, confirmation_due } = earlier;
+        let floor = |(ring, (epoch, height, view, lineage))| {
+            let followed = epoch_changes.get(&ring).map_or(&[][..], |(_, changes)| changes);
+            let floor = Floor { epoch, height, view, lineage, ..Floor::default() };
+            (ring, floor.with_ancestry(|epoch| ancestor(ring, followed, epoch)))
+        };
+        let floors = floors.into_iter().map(floor).collect();
+        Self { floors, epoch_changes, records, rechecked, confirmation_due }
+    }
+}
+
+/// The committee with which these epoch changes began this epoch, on their way to `ring`.
+fn ancestor(ring: RingId, epoch_changes: &[EpochChange], epoch: Epoch) -> Option<Ancestor> {
+    let at = epoch_changes.iter().position(|it| it.ends().is_ok_and(|ended| ended.next() == epoch))?;
+    let ring = epoch_changes.get(at + 1).map_or(Ok(ring), EpochChange::ring).ok()?;
+    let first = match &epoch_changes[at] {
+        EpochChange::Handover { successors, .. } => successors.first()?,
+        EpochChange::Recovery(order) => match order.command() {
+            Command::Recover { next, .. } => next,
+            _ => return None,
+        },
+    };
+    let child_ring = epoch_changes[at].child_ring();
+    [first].into_iter().chain(&child_ring).find(|committee| committee.ring == ring).map(Ancestor::of)
 }
 
 /// The `memory` file in format 3, which is still read, so that its floors are not lost.
@@ -66,15 +103,15 @@ struct EarlierMemory {
 }
 
 impl Document for EarlierMemory {
-    const KIND: &'static str = Memory::KIND;
+    const KIND: &'static str = <Memory>::KIND;
     const FORMAT: u32 = 3;
 }
 
-impl From<EarlierMemory> for Memory {
+impl From<EarlierMemory> for MemoryWithoutAncestry {
     fn from(EarlierMemory { floors, epoch_changes, records, confirmation_due }: EarlierMemory) -> Self {
         let catalog = epoch_changes.get(&RingId::CATALOG).map_or(&[][..], |(_, changes)| changes);
         let records = Records::of_numbered(records, catalog);
-        let floor = |(ring, (epoch, height, view))| (ring, Floor { epoch, height, view, lineage: None });
+        let floor = |(ring, (epoch, height, view))| (ring, (epoch, height, view, None));
         let floors = floors.into_iter().map(floor).collect();
         Self { floors, epoch_changes, records, rechecked: Rechecked::default(), confirmation_due }
     }
@@ -337,10 +374,13 @@ fn read_memory(folder: &Path) -> Result<Memory, Error> {
     if !folder.join(MEMORY).exists() {
         return Ok(Memory::default());
     }
-    let either = |bytes: &[u8]| match Memory::from_text(bytes) {
+    let either = |bytes: &[u8]| match <Memory>::from_text(bytes) {
         // One that lists a recovery's cut does not decode. It is not damaged, so it is refused for its format.
         Err(format @ Unreadable::Format { found: EarlierMemory::FORMAT, .. }) => {
-            EarlierMemory::from_text(bytes).map(Memory::from).or(Err(format))
+            EarlierMemory::from_text(bytes).map(MemoryWithoutAncestry::from).map(Memory::from).or(Err(format))
+        }
+        Err(Unreadable::Format { found: MemoryWithoutAncestry::FORMAT, .. }) => {
+            MemoryWithoutAncestry::from_text(bytes).map(Memory::from)
         }
         read => read,
     };

@@ -20,7 +20,7 @@ use super::read::route::Route;
 use super::save::window::UpdateWindow;
 use super::save::witnesses::Witnesses;
 use super::servers::Servers;
-use super::session::{Floor, Session};
+use super::session::Ancestor;
 use crate::{Error, ServerError};
 
 /// After a server is caught lying, it is asked only as a last resort for this long.
@@ -38,7 +38,7 @@ pub struct ClusterView {
     verifier: Verifier,
     entropy: Hash,
     draws: u64,
-    rings: BTreeMap<RingId, Ring>,
+    pub(super) rings: BTreeMap<RingId, Ring>,
     /// Set when some keys may have moved to another ring. The core then reroutes its open operations.
     pub(super) ranges_changed: bool,
     /// The founded rings that the client uses. Links to their servers, and to their child rings', are kept open.
@@ -68,9 +68,11 @@ pub struct ClusterView {
 pub(crate) struct Ring {
     pub epoch_chain: EpochChain,
     /// Set if this ring came from a handover that the catalog has since contradicted. No key is routed to it.
-    disowned: bool,
+    pub(super) disowned: bool,
     /// The height that each recovery of the ring kept, including recoveries from before `epoch_chain` starts.
-    cuts: Vec<Cut>,
+    pub(super) cuts: Vec<Cut>,
+    /// The committees of `epoch_chain` as a floor names them, so that a read need not hash them.
+    ancestors: Vec<Ancestor>,
     /// The view of the newest certificate seen in this epoch.
     view: View,
     /// The network delay of a save from our site under the current leader.
@@ -222,6 +224,7 @@ impl ClusterView {
         let result = ring.epoch_chain.extend(&self.verifier, epoch_changes);
         if ring.committee().epoch > before {
             ring.cuts.extend(ring.epoch_chain.since(before).iter().filter_map(EpochChange::cut));
+            ring.name_committees();
             ring.view = View(0);
             ring.lead(ring.committee().first_view, &self.directory, self.site);
             self.routes.retain(|(ring, _), _| *ring != id);
@@ -344,41 +347,9 @@ impl ClusterView {
         Ok(verified)
     }
 
-    /// Fails if a recovery restarted the ring from before a header that the user has seen. The floor alone would not
-    /// reveal that loss, since the ring reaches the same height again with other contents.
-    pub(crate) fn check_kept(&self, ring: RingId, floor: Floor) -> Result<(), Error> {
-        let cuts = &self.rings[&ring].cuts;
-        let since = cuts.iter().filter(|cut| cut.epoch > floor.epoch);
-        // Lemma 2 vouches only for a header at or past the floor's position. Views start anew in each epoch.
-        let is_on_an_earlier_branch = |cut: &Cut| cut.epoch == floor.epoch.next() && cut.view < floor.view;
-        let lossy = since.filter(|cut| cut.height < floor.height || is_on_an_earlier_branch(cut));
-        // A recovery that drops a handover uses the epoch's number again, so the floor only seems to be after its cut.
-        let bypassed = cuts.iter().filter(|cut| cut.lineage().is_some_and(|it| floor.bypasses(it)));
-        match lossy.chain(bypassed).map(|cut| cut.height).min() {
-            Some(kept) => Err(Error::Rewound { ring, seen: floor.height, kept }),
-            None => Ok(()),
-        }
-    }
-
     /// The lineage of one of the ring's epochs.
     pub(crate) fn lineage(&self, ring: RingId, epoch: Epoch) -> Lineage {
         Lineage::of(epoch, self.rings[&ring].cuts.iter().copied())
-    }
-
-    /// As [`Self::check_kept`], for the user's floors in other rings. If a recovery has dropped a split, this ring has the
-    /// keys of the child ring again. And in a child ring in which the user has no floor yet, the user may have seen headers
-    /// that a related ring lost, so the floors in all rings of the same family are checked.
-    pub(crate) fn check_inherited(&self, ring: RingId, session: &Session) -> Result<(), Error> {
-        // A split that we have yet to hear of comes after every cut that we know, so its floor passes.
-        if !self.rings[&ring].cuts.is_empty() {
-            self.check_kept(ring, session.floor(ring.child_ring(&self.committee(ring).range)))?;
-        }
-        if ring == ring.founded() || session.floor(ring) != Floor::default() {
-            return Ok(());
-        }
-        let mut family =
-            session.floors().into_iter().filter(|(of, _)| of.founded() == ring.founded() && self.knows(*of));
-        family.try_for_each(|(of, floor)| self.check_kept(of, floor))
     }
 
     /// The epoch that the latest known recovery began, for the catalog and each ring of this project's family.
@@ -431,10 +402,11 @@ impl ClusterView {
 
 impl Ring {
     fn new(epoch_chain: EpochChain) -> Self {
-        Self {
+        let mut ring = Self {
             epoch_chain,
             disowned: false,
             cuts: Vec::new(),
+            ancestors: Vec::new(),
             view: View(0),
             save_time: Duration::ZERO,
             update_window: UpdateWindow::default(),
@@ -442,7 +414,21 @@ impl Ring {
             say_leader_is_busy: BanList::default(),
             witnesses: Witnesses::default(),
             checked: None,
-        }
+        };
+        ring.name_committees();
+        ring
+    }
+
+    /// Extends `ancestors` to the end of the epoch chain.
+    fn name_committees(&mut self) {
+        let next = self.epoch_chain.first_epoch().0 + self.ancestors.len() as u64;
+        let committees = (next..=u64::MAX).map_while(|epoch| self.epoch_chain.committee_at(Epoch(epoch)));
+        self.ancestors.extend(committees.map(|committee| Ancestor::of(committee)));
+    }
+
+    pub(super) fn ancestor(&self, epoch: Epoch) -> Option<Ancestor> {
+        let index = epoch.0.checked_sub(self.epoch_chain.first_epoch().0)?;
+        self.ancestors.get(usize::try_from(index).ok()?).copied()
     }
 
     /// Restarts the epoch chain at the catalog's announcement, unless the chain already includes that committee.
@@ -455,6 +441,8 @@ impl Ring {
             (self.epoch_chain, self.view) =
                 (EpochChain::new(Arc::new(committee.clone())), committee.first_view);
             self.cuts.clone_from(cuts);
+            self.ancestors.clear();
+            self.name_committees();
         }
     }
 

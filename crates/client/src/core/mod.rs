@@ -8,6 +8,7 @@
 mod cluster_view;
 mod content;
 mod lateness;
+mod loss;
 mod operation;
 mod owed;
 mod read;
@@ -39,7 +40,7 @@ use save::introduction::Introductions;
 pub use save::introduction::{INTRODUCTION, introduction};
 use save::queued::QueuedUpdate;
 use save::update::Update;
-pub use session::{Floor, Session, SignedUpdate};
+pub use session::{Ancestor, Floor, Session, SignedUpdate};
 use task::{Ctx, Step, Task};
 
 /// An operation that takes this long may be asking members that have all been replaced, so the layout is read

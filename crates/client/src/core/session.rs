@@ -17,12 +17,17 @@ use keel_proof::{Request, RequestKey, RingId, SecretKey, SignedRequest, Time};
 use keel_wire::consensus::Update;
 use parking_lot::Mutex;
 
+use super::ClusterView;
 use crate::private::envelope;
 use crate::{Error, PrivacyError, Ticket};
 
 /// How long a request is valid. It is half of what a ring allows, so that this machine's clock may be off by most
 /// of a minute either way.
 const LIFETIME: Duration = Duration::from_secs(REQUEST_LIFETIME.as_secs() / 2);
+
+/// How many committees a floor names. It needs only those that the catalog has yet to announce, since no recovery drops
+/// the others.
+const ANCESTORS: usize = 8;
 
 /// One user's key and floors. Clones are the same user, and share the floors.
 #[derive(Clone)]
@@ -45,6 +50,18 @@ pub struct Floor {
     pub view: View,
     /// The lineage of that epoch. `None` if the floor is from a profile that did not keep it.
     pub lineage: Option<Lineage>,
+    /// The committee of that epoch, and then those before it, as far back as the client knew them.
+    pub ancestry: [Option<Ancestor>; ANCESTORS],
+    /// The first epoch in which the user is known to have seen two histories of the ring.
+    pub forked: Option<Epoch>,
+}
+
+/// A committee that a floor descends from. Before a split, it is the parent ring's.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
+pub struct Ancestor {
+    pub ring: RingId,
+    /// See [`Committee::name`].
+    pub name: u64,
 }
 
 /// A signed update. However often it is submitted, it applies at most once.
@@ -170,9 +187,12 @@ impl Session {
         self.0.floors.lock().entry(ring).or_default().raise(floor);
     }
 
-    pub(crate) fn saw(&self, certificate: &Certificate, lineage: Lineage) {
+    /// Raises the floor to a header that the client has verified.
+    pub(crate) fn saw(&self, certificate: &Certificate, cluster_view: &ClusterView) {
         let Header { ring, epoch, height, .. } = certificate.header;
-        self.raise(ring, Floor { epoch, height, view: certificate.view, lineage: Some(lineage) });
+        let (view, lineage) = (certificate.view, Some(cluster_view.lineage(ring, epoch)));
+        let floor = Floor { epoch, height, view, lineage, ..Floor::default() };
+        self.raise(ring, floor.with_ancestry(|epoch| cluster_view.rings[&ring].ancestor(epoch)));
     }
 }
 
@@ -184,17 +204,46 @@ fn is_fit_for_a_private_project(request: &Request) -> bool {
 
 impl Floor {
     pub fn raise(&mut self, other: Self) {
-        // If a recovery has dropped the epoch of one of the two, that one stays, so that the loss is still reported.
-        let kept = max_by_key((*self, other), (other, *self), |(floor, rival)| {
-            let is_dropped = rival.lineage.is_some_and(|recovery| floor.bypasses(recovery));
-            (is_dropped, floor.epoch, floor.height, Reverse(floor.view), floor.lineage)
+        // The higher of two histories may be the one that goes on, so the fork is noted, and the loss is still reported.
+        let forks = [self.forked, other.forked, self.fork_from(&other), other.fork_from(self)];
+        let kept = max_by_key(*self, other, |floor| {
+            (floor.epoch, floor.height, Reverse(floor.view), floor.lineage, floor.ancestry)
         });
-        *self = Self { height: self.height.max(other.height), ..kept.0 };
+        *self =
+            Self { height: self.height.max(other.height), forked: forks.into_iter().flatten().min(), ..kept };
+    }
+
+    /// An epoch in which this floor does not descend from what the other does.
+    fn fork_from(&self, other: &Self) -> Option<Epoch> {
+        let bypassed = other.lineage.filter(|recovery| self.bypasses(*recovery)).map(|it| it.since);
+        let differs =
+            |(epoch, ours): &(Epoch, Ancestor)| other.ancestor(*epoch).is_some_and(|it| it != *ours);
+        self.ancestors().filter(differs).map(|(epoch, _)| epoch).chain(bypassed).min()
+    }
+
+    pub(crate) fn with_ancestry(self, ancestor: impl Fn(Epoch) -> Option<Ancestor>) -> Self {
+        let ancestry = std::array::from_fn(|back| ancestor(Epoch(self.epoch.0.checked_sub(back as u64)?)));
+        Self { ancestry, ..self }
+    }
+
+    /// The committees that the floor names, with their epochs, the latest first.
+    pub(crate) fn ancestors(&self) -> impl Iterator<Item = (Epoch, Ancestor)> {
+        (0..=self.epoch.0).rev().zip(&self.ancestry).filter_map(|(epoch, it)| Some((Epoch(epoch), (*it)?)))
+    }
+
+    pub(crate) fn ancestor(&self, epoch: Epoch) -> Option<Ancestor> {
+        *self.ancestry.get(usize::try_from(self.epoch.0.checked_sub(epoch.0)?).ok()?)?
     }
 
     /// Whether the floor is in an epoch that this recovery has dropped whole.
     pub(crate) fn bypasses(&self, recovery: Lineage) -> bool {
         self.lineage.is_some_and(|lineage| lineage.bypasses(self.epoch, recovery))
+    }
+}
+
+impl Ancestor {
+    pub(crate) fn of(committee: &Committee) -> Self {
+        Self { ring: committee.ring, name: committee.name() }
     }
 }
 

@@ -10,6 +10,7 @@ use keel_wire::{Message, Tag};
 
 use super::cluster_view::{ClusterView, UNKNOWN_ADMINISTRATORS};
 use super::operation::{Done, Output};
+use super::session::Session;
 use crate::{Error, FailureReport, ServerError, ServerReport};
 
 /// Without this floor, a short timeout would send its request to every server, however busy they were.
@@ -100,6 +101,15 @@ impl Ctx<'_> {
             }
             declined => ServerError::Declined(declined),
         }
+    }
+
+    /// As [`ClusterView::check_kept`], and has the catalog read if that can settle a dispute.
+    pub fn check_kept(&mut self, ring: RingId, session: &Session) -> Result<(), Error> {
+        let kept = self.cluster_view.check_kept(ring, session);
+        if matches!(kept, Err(Error::Disputed { .. })) && ring != RingId::CATALOG {
+            self.out.push(Output::LayoutOutdated);
+        }
+        kept
     }
 
     fn follow(&mut self, ring: RingId, epoch_changes: &[EpochChange]) -> Result<(), ServerError> {

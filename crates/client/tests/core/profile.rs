@@ -10,6 +10,7 @@ use keel_proof::catalog::{LAYOUT, Record};
 use keel_proof::*;
 
 use crate::ring::{HOME, Moment, Ring, START, founding, owner, secret};
+use crate::splits::{floor_of_a_save, reports_a_loss};
 
 fn floor(height: u64) -> Floor {
     Floor { epoch: Epoch(0), height: Height(height), ..Floor::default() }
@@ -203,6 +204,54 @@ async fn a_memory_of_the_format_before_keeps_its_floors_and_its_records() {
         assert_eq!(user.session().floor(RingId(1)), floor(7));
         user.session().raise(RingId(2), floor(1));
         profile.remember(&user).unwrap();
+    }
+}
+
+/// Format 4 with floors and epoch changes only.
+#[derive(borsh::BorshSerialize, borsh::BorshDeserialize)]
+struct MemoryWithoutAncestry {
+    floors: BTreeMap<RingId, (Epoch, Height, View, Option<Lineage>)>,
+    epoch_changes: BTreeMap<RingId, (Epoch, Vec<EpochChange>)>,
+    no_records_or_names: [u32; 2],
+    confirmation_due: Time,
+}
+
+impl Document for MemoryWithoutAncestry {
+    const KIND: &'static str = "memory";
+    const FORMAT: u32 = 4;
+}
+
+#[tokio::test]
+async fn a_floor_of_an_earlier_format_takes_its_ancestry_from_the_epoch_changes_beside_it() {
+    let mut ring = Ring::new();
+    ring.save("a", b"one");
+    let (mut handed_over, mut split) = (ring.fork(), ring.fork().split("0").split("a"));
+    handed_over.hand_over();
+    ring.recover();
+    for (history, is_lost) in [(&mut handed_over, true), (&mut split, true), (&mut ring.fork(), false)] {
+        let (id, Floor { epoch, height, view, ancestry, .. }) = floor_of_a_save(history);
+        let epoch_changes = BTreeMap::from([(id, (epoch, history.epoch_chain.since(Epoch(0)).to_vec()))]);
+        let format_3 = EarlierMemory {
+            floors: [(id, (epoch, height, view))].into(),
+            epoch_changes: epoch_changes.clone(),
+            records: BTreeMap::new(),
+            confirmation_due: Time(0),
+        };
+        let floors = [(id, (epoch, height, view, None))].into();
+        let format_4 = MemoryWithoutAncestry {
+            floors,
+            epoch_changes,
+            no_records_or_names: [0; 2],
+            confirmation_due: Time(0),
+        };
+        for text in [format_3.to_text(), format_4.to_text()] {
+            let folder = tempfile::tempdir().unwrap();
+            let profile = Profile::create(&folder, &founding(), &owner(), HOME).unwrap();
+            fs::write(folder.path().join("memory"), text).unwrap();
+            let floor = profile.connect().unwrap().session().floor(id);
+            assert_eq!(floor.ancestry[0], ancestry[0]);
+            assert_eq!(reports_a_loss(&mut ring, &[(id, floor)]), is_lost);
+        }
     }
 }
 

@@ -114,15 +114,21 @@ fn a_user_is_told_of_a_lost_save_though_the_recovery_dropped_its_whole_epoch() {
 /// A new process, which knows only the catalog's announcement of the ring's present epoch.
 fn announced(ring: &Ring) -> Stage {
     let mut stage = Stage::new(ring, HOME, owner());
-    let (mut directory, committee) = ((*ring.directory).clone(), (**ring.epoch_chain.committee()).clone());
-    let cuts = epoch_changes(ring).iter().filter_map(EpochChange::cut).collect();
-    directory.amend(Record::Announcement(Box::new(Announcement { committee, cuts })));
-    stage.core.cluster_view().amend(Arc::new(directory));
+    announce(&mut stage, ring);
     stage
 }
 
+/// The process reads the catalog's announcement of the ring's present epoch.
+fn announce(stage: &mut Stage, ring: &Ring) {
+    let mut directory = (**stage.core.cluster_view().directory()).clone();
+    let committee = (**ring.epoch_chain.committee()).clone();
+    let cuts = epoch_changes(ring).iter().filter_map(EpochChange::cut).collect();
+    directory.amend(Record::Announcement(Box::new(Announcement { committee, cuts })));
+    stage.core.cluster_view().amend(Arc::new(directory));
+}
+
 /// Saves, and returns the floor of a process that has followed the ring from its founding and read that save.
-fn floor_of_a_save(ring: &mut Ring) -> (RingId, Floor) {
+pub fn floor_of_a_save(ring: &mut Ring) -> (RingId, Floor) {
     let (mut stage, id) = (Stage::new(ring, HOME, owner()), ring.epoch_chain.ring());
     for epoch_change in epoch_changes(ring) {
         stage.core.cluster_view().follow(epoch_change.ring().unwrap(), &[epoch_change]).unwrap();
@@ -135,7 +141,7 @@ fn floor_of_a_save(ring: &mut Ring) -> (RingId, Floor) {
 }
 
 /// Whether a new process that has merged these floors reports a loss. If not, its read succeeds.
-fn reports_a_loss(ring: &mut Ring, floors: &[(RingId, Floor)]) -> bool {
+pub fn reports_a_loss(ring: &mut Ring, floors: &[(RingId, Floor)]) -> bool {
     let mut stage = announced(ring);
     floors.iter().for_each(|(id, floor)| stage.session.raise(*id, *floor));
     (0..9).for_each(|_| _ = ring.certify(START, None));
@@ -200,9 +206,8 @@ fn a_user_is_told_of_a_save_that_was_lost_with_a_split() {
     assert!(matches!(stage.result(), Some(Ok(_))));
 }
 
-// Known issue K60f. The dropped epochs had a recovery of their own, with a higher number than the one that drops them.
+/// The dropped epochs had a recovery of their own, with a higher number than the one that drops them.
 #[test]
-#[should_panic(expected = "the user is not told of the loss")]
 fn a_user_is_told_of_a_lost_save_though_a_handover_and_a_recovery_were_both_dropped() {
     let mut ring = Ring::new();
     ring.save("a", b"one");
@@ -215,9 +220,8 @@ fn a_user_is_told_of_a_lost_save_though_a_handover_and_a_recovery_were_both_drop
     assert!(reports_a_loss(&mut ring, &[dropped]), "the user is not told of the loss");
 }
 
-// Known issue K60f. Neither handover begins a lineage.
+/// Neither handover begins a lineage.
 #[test]
-#[should_panic(expected = "the user is not told of the loss")]
 fn a_user_is_told_of_a_lost_save_though_an_order_completed_another_handover() {
     let mut ring = Ring::new();
     ring.save("a", b"one");
@@ -231,9 +235,8 @@ fn a_user_is_told_of_a_lost_save_though_an_order_completed_another_handover() {
     assert!(reports_a_loss(&mut ring, &[dropped]), "the user is not told of the loss");
 }
 
-// Known issue K60f. The second split gives the child ring's id to other keys, and the user's file stays in the parent.
+/// The second split gives the child ring's id to other keys, and the user's file stays in the parent.
 #[test]
-#[should_panic(expected = "the user is not told of the loss")]
 fn a_user_is_told_of_a_save_that_was_lost_with_a_split_though_the_ring_has_split_again() {
     let mut ring = Ring::new();
     ring.save("a", b"one");
@@ -243,9 +246,8 @@ fn a_user_is_told_of_a_save_that_was_lost_with_a_split_though_the_ring_has_split
     assert!(reports_a_loss(&mut ring, &[dropped]), "the user is not told of the loss");
 }
 
-// Known issue K60f. The ring's range gives the id of its child, and not of that child's.
+/// The ring's range gives the id of its child, and not of that child's.
 #[test]
-#[should_panic(expected = "the user is not told of the loss")]
 fn a_user_is_told_of_a_save_that_was_lost_with_two_splits() {
     let mut ring = Ring::new();
     ring.save("a", b"one");
@@ -254,7 +256,166 @@ fn a_user_is_told_of_a_save_that_was_lost_with_two_splits() {
     assert!(reports_a_loss(&mut ring, &[dropped]), "the user is not told of the loss");
 }
 
-// Known issue K60f. A memory of format 3 kept no lineage.
+/// The floor without the names of its committees, as if the ones that matter were too far back.
+fn without_ancestry((id, floor): (RingId, Floor)) -> (RingId, Floor) {
+    (id, Floor { ancestry: Default::default(), ..floor })
+}
+
+#[test]
+fn a_floor_of_another_lineage_is_lost_however_many_epochs_were_dropped() {
+    for has_own_recovery in [false, true] {
+        let mut ring = Ring::new();
+        ring.save("a", b"one");
+        let mut lost = ring.fork();
+        lost.hand_over();
+        if has_own_recovery {
+            lost.recover();
+        }
+        let dropped = without_ancestry(floor_of_a_save(&mut lost));
+        ring.recover();
+        ring.split("b");
+        assert!(reports_a_loss(&mut ring, &[dropped]), "{has_own_recovery}");
+    }
+}
+
+/// No answer can reach the floor's epoch, so the read ends only with its time.
+#[test]
+fn a_user_is_told_of_a_lost_save_though_the_ring_has_yet_to_reach_its_epoch() {
+    let mut ring = Ring::new();
+    ring.save("a", b"one");
+    let mut lost = ring.fork();
+    lost.hand_over();
+    lost.recover();
+    let (id, dropped) = floor_of_a_save(&mut lost);
+    ring.recover();
+    let mut stage = announced(&ring);
+    stage.session.raise(id, dropped);
+    stage.read(&ring, PLAIN);
+    assert!(matches!(stage.wait_for_the_end(), Error::Rewound { .. }));
+}
+
+/// Returns the floor of a save after a handover. Then an order completes a split in its place, so many headers later.
+fn complete_another_handover(ring: &mut Ring, later: usize) -> (RingId, Floor) {
+    ring.save("a", b"one");
+    let (mut lost, mut ordered) = (ring.fork(), ring.fork());
+    lost.hand_over();
+    (0..later).for_each(|_| _ = ring.certify(START, None));
+    ring.split("z");
+    let last = epoch_changes(ring)[0].last_header().clone();
+    ordered.follow_recovery(last, (**ring.epoch_chain.committee()).clone()).unwrap();
+    ring.epoch_chain = ordered.epoch_chain;
+    floor_of_a_save(&mut lost)
+}
+
+/// The successor is recovered in its turn, so no announcement names its committee.
+#[test]
+fn a_user_is_told_of_a_lost_save_whatever_the_height_of_the_handover_that_was_completed() {
+    for later in 0..5 {
+        let mut ring = Ring::new();
+        let dropped = complete_another_handover(&mut ring, later);
+        ring.recover();
+        assert!(reports_a_loss(&mut ring, &[dropped]), "{later} headers later");
+    }
+}
+
+// Known issue K60f. A cut does not name the handover that it completed, and the announcement names a later committee.
+#[test]
+#[should_panic(expected = "the user is not told of the loss")]
+fn a_user_is_told_of_a_lost_save_though_the_completed_handover_was_followed_by_another() {
+    let mut ring = Ring::new();
+    let dropped = complete_another_handover(&mut ring, 0);
+    ring.split("y");
+    assert!(reports_a_loss(&mut ring, &[dropped]), "the user is not told of the loss");
+}
+
+#[test]
+fn a_higher_floor_in_the_history_that_goes_on_hides_no_loss() {
+    let mut ring = Ring::new();
+    let dropped = complete_another_handover(&mut ring, 0);
+    (0..9).for_each(|_| _ = ring.certify(START, None));
+    let kept = floor_of_a_save(&mut ring);
+    assert!(!reports_a_loss(&mut ring, &[kept]));
+    assert!(reports_a_loss(&mut ring, &[dropped, kept]) && reports_a_loss(&mut ring, &[kept, dropped]));
+
+    let mut ring = Ring::new();
+    let mut lost = ring.fork();
+    lost.hand_over();
+    let dropped = without_ancestry(floor_of_a_save(&mut lost));
+    ring.recover();
+    ring.split("z");
+    let kept = without_ancestry(floor_of_a_save(&mut ring));
+    assert!(reports_a_loss(&mut ring, &[dropped, kept]) && reports_a_loss(&mut ring, &[kept, dropped]));
+}
+
+/// The child ring had a recovery of its own. The ring's range no longer gives the child's id, which no ring has now.
+#[test]
+fn a_user_is_told_of_a_dropped_child_ring_by_the_ring_that_it_left() {
+    let mut ring = Ring::new();
+    ring.save("a", b"one");
+    let mut lost = ring.fork().split("a");
+    lost.recover();
+    let dropped = floor_of_a_save(&mut lost);
+    ring.recover();
+    ring.split("b");
+    assert!(reports_a_loss(&mut ring, &[dropped]));
+}
+
+#[test]
+fn a_loss_in_one_half_of_a_split_is_not_reported_in_the_other() {
+    let mut ring = Ring::new();
+    ring.recover();
+    let mut upper = ring.split("a");
+    upper.save("a", b"one");
+    let before = floor_of_a_save(&mut upper);
+    ring.certify(START, None);
+    let mut stage = announced(&upper);
+    let lost = Floor { epoch: Epoch(2), height: Height(99), ..Floor::default() };
+    ring.recover();
+    announce(&mut stage, &ring);
+    stage.session.raise(before.0, before.1);
+    stage.session.raise(ring.epoch_chain.ring(), lost);
+    let latest = upper.save("a", b"2nd");
+    let (server, read) = stage.read(&upper, PLAIN);
+    stage.reply(server, honest(&latest, &read, b"2nd"));
+    assert!(matches!(stage.result(), Some(Ok(_))));
+}
+
+/// Checks that the process's read asks for the catalog, takes no answer, and says in the end that work may be lost. The
+/// next read is asked again once the process has the announcement, and its result is returned.
+fn read_through_a_dispute(stage: &mut Stage, ring: &mut Ring) -> Result<Done, Error> {
+    (0..9).for_each(|_| _ = ring.certify(START, None));
+    let latest = ring.save("a", b"2nd");
+    let read_in_vain = |stage: &mut Stage| {
+        let (server, read) = stage.read(ring, PLAIN);
+        stage.reply(server, honest(&latest, &read, b"2nd"));
+        assert!(stage.result().is_none() && stage.wants_the_layout() && stage.liars().is_empty());
+    };
+    stage.timeout = std::time::Duration::from_millis(500);
+    read_in_vain(stage);
+    assert!(matches!(stage.wait_for_the_end(), Error::Disputed { .. }));
+    read_in_vain(stage);
+    announce(stage, ring);
+    let (server, read) = stage.asked();
+    stage.reply(server, honest(&latest, &read, b"2nd"));
+    stage.result().expect("the read ends")
+}
+
+/// Until the announcement, this process has what the one on a voided order has below.
+#[test]
+fn a_floor_from_a_rival_order_is_reported_as_lost_once_the_catalog_says_so() {
+    let mut ring = Ring::new();
+    let mut rival = ring.fork();
+    rival.save("a", b"one");
+    rival.recover();
+    let (id, dropped) = floor_of_a_save(&mut rival);
+    ring.recover();
+    let mut stage = Stage::new(&ring, HOME, owner());
+    stage.core.cluster_view().follow(id, &epoch_changes(&ring)).unwrap();
+    stage.session.raise(id, dropped);
+    assert!(matches!(read_through_a_dispute(&mut stage, &mut ring), Err(Error::Rewound { .. })));
+}
+
+// Known issue K60f. A memory of format 3 kept no lineage, and this one has since lost the epoch changes too.
 #[test]
 #[should_panic(expected = "the user is not told of the loss")]
 fn a_user_is_told_of_a_dropped_epoch_though_her_floor_is_of_the_format_before() {
@@ -264,7 +425,7 @@ fn a_user_is_told_of_a_dropped_epoch_though_her_floor_is_of_the_format_before() 
     lost.hand_over();
     let (id, dropped) = floor_of_a_save(&mut lost);
     ring.recover();
-    let dropped = (id, Floor { lineage: None, ..dropped });
+    let dropped = (id, Floor { lineage: None, ancestry: Default::default(), ..dropped });
     assert!(reports_a_loss(&mut ring, &[dropped]), "the user is not told of the loss");
 }
 
@@ -293,18 +454,13 @@ fn a_user_who_has_read_under_a_voided_order_is_told_of_no_loss() {
     assert!(!reports_a_loss(&mut ring, &floors), "a loss is reported that did not happen");
 }
 
-// Known issue K60g. Until it reads the announcement, the process cannot tell which of the two orders was voided.
+/// Until it reads the announcement, the process cannot tell which of the two orders was voided.
 #[test]
-#[should_panic(expected = "a loss is reported that did not happen")]
 fn a_process_on_a_voided_order_reports_no_loss_for_a_floor_from_the_later_one() {
     let (mut ring, mut stage) = on_a_voided_order();
     let (id, floor) = floor_of_a_save(&mut ring);
     stage.session.raise(id, floor);
-    let latest = ring.save("a", b"2nd");
-    let (server, read) = stage.read(&ring, PLAIN);
-    stage.reply(server, honest(&latest, &read, b"2nd"));
-    let result = stage.result().expect("the read ends");
-    assert!(!matches!(result, Err(Error::Rewound { .. })), "a loss is reported that did not happen");
+    read_through_a_dispute(&mut stage, &mut ring).unwrap();
 }
 
 /// Every history of four steps that loses nothing. Each process starts from the announcement of some step, follows the

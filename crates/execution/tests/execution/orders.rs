@@ -651,6 +651,21 @@ fn a_recovery_applies_to_one_epoch_under_its_own_administrators_and_voids_every_
     assert_eq!([&sound, &retiring_nobody, &early].map(follows), [true, false, false]);
 }
 
+/// Rule F7. The dropped epochs had a recovery of their own, with a number that this ring has yet to reach.
+#[test]
+fn an_update_that_names_a_version_is_invalid_in_any_other_lineage() {
+    let mut ring = Cluster::new().ring;
+    let key_in_ring = ring.rules.committee.range.start.clone();
+    let request = ring.request(GUEST, Key { path: "a".into(), ..key_in_ring }, Op::Erase(VersionNumber(1)));
+    let entry = |lineage| Entry {
+        signed: request.clone().sign_for(Epoch(2), lineage, &key(GUEST)),
+        receipts: Vec::new(),
+    };
+    let why = ring.rejection(entry(Lineage { since: Epoch(2), name: 7 }));
+    assert!(matches!(why, Invalid::Epoch { .. }), "{why:?}");
+    ring.submit(entry(Lineage::default()));
+}
+
 /// A client signs for the lineage that the announcement gives it, and the members refuse any earlier one (rule F7).
 #[test]
 fn an_announcement_keeps_the_last_lineage_however_many_completed_handovers_follow() {

@@ -119,6 +119,12 @@ impl Committee {
         self.recovered_from.or(self.seated)
     }
 
+    /// The start of this committee's hash. It tells apart two committees that a recovery has left with one epoch's number.
+    pub fn name(&self) -> u64 {
+        let [a, b, c, d, e, f, g, h, ..] = Hash::of("keel/lineage/1", self).0;
+        u64::from_le_bytes([a, b, c, d, e, f, g, h])
+    }
+
     /// The same ring in its next epoch, for the caller to amend.
     pub fn successor(&self, first_view: View) -> Self {
         let (epoch, seated) = (self.epoch.next(), self.seating());

@@ -101,8 +101,7 @@ impl EpochChange {
     /// Where a recovery cut the chain. `None` for a handover.
     pub fn cut(&self) -> Option<Cut> {
         let Command::Recover { last, next, position } = self.recovery_order()?.command() else { return None };
-        let [a, b, c, d, e, f, g, h, ..] = crate::Hash::of("keel/lineage/1", next).0;
-        let name = next.recovered_from.map(|_| u64::from_le_bytes([a, b, c, d, e, f, g, h]));
+        let name = next.recovered_from.map(|_| next.name());
         Some(Cut {
             epoch: next.epoch,
             height: last.height,

@@ -381,10 +381,9 @@ fn signed_digest(id: RequestId, epoch: Epoch, lineage: Lineage) -> Hash {
 
 impl SignedRequest {
     /// Rule F7: whether the request names a version, and its author has not signed it for this epoch or a later one.
-    /// An epoch that this one's last recovery has dropped does not count, whatever its number.
+    /// An epoch of another lineage does not count, whatever its number, since a recovery may have dropped it.
     pub fn has_lapsed_in(&self, epoch: Epoch, lineage: Lineage) -> bool {
-        self.request.op.names_a_version()
-            && (self.epoch < epoch || self.lineage.bypasses(self.epoch, lineage))
+        self.request.op.names_a_version() && (self.epoch < epoch || self.lineage != lineage)
     }
 }
 

@@ -121,25 +121,25 @@ impl Read {
 
     fn finish(
         &self,
-        ctx: &Ctx,
+        ctx: &mut Ctx,
         answer: Certified<Found>,
         slice: Option<Slice>,
     ) -> Result<Result<Done, Error>, ServerError> {
         let (found, provenance) = answer.split();
         let bytes = self.bytes(&found, slice)?;
-        Ok(self.raise_floor(ctx, &provenance).and_then(|()| match self.query {
+        Ok(self.raise_floor(ctx, &provenance)?.and_then(|()| match self.query {
             Query::Outcome(request) => recalled(Ticket::new(&self.key, request), &found, provenance),
             _ => Ok(Done::Read(provenance.with(Reading { found, bytes }))),
         }))
     }
 
     /// Raises the user's floor to the answer's header. Fails if a recovery has lost headers that the user has seen.
-    fn raise_floor<T>(&self, ctx: &Ctx, answer: &Certified<T>) -> Result<(), Error> {
-        ctx.cluster_view.check_kept(self.ring, self.floor)?;
-        ctx.cluster_view.check_inherited(self.ring, &self.session)?;
-        let lineage = ctx.cluster_view.lineage(self.ring, answer.certificate.header.epoch);
-        self.session.saw(&answer.certificate, lineage);
-        Ok(())
+    /// If only the catalog can say whether one has, the answer is set aside, and the read goes on while the catalog is read.
+    fn raise_floor<T>(&self, ctx: &mut Ctx, answer: &Certified<T>) -> Result<Result<(), Error>, ServerError> {
+        match ctx.check_kept(self.ring, &self.session) {
+            Err(Error::Disputed { .. }) => Err(ServerError::Retired),
+            kept => Ok(kept.map(|()| self.session.saw(&answer.certificate, ctx.cluster_view))),
+        }
     }
 
     /// Verifies the bytes that came with a version. `None` if none were asked for, or the content has several
@@ -207,7 +207,7 @@ impl Question for Read {
                 if denial.value != Found::Right(None) {
                     return Err(Invalid::Malformed("it denies a right that its proof shows").into());
                 }
-                Ok(self.raise_floor(ctx, &denial).and(Err(Error::Denied)))
+                Ok(self.raise_floor(ctx, &denial)?.and(Err(Error::Denied)))
             }
             Reply::Declined(declined) => Err(ctx.declined(self.ring, declined)),
             _ => Err(Invalid::Malformed("it is no reply to a read").into()),
@@ -215,7 +215,7 @@ impl Question for Read {
     }
 
     fn unanswered(&self, ctx: &Ctx, report: FailureReport, faults: usize) -> Error {
-        match (ctx.cluster_view.check_kept(self.ring, self.floor), &self.query) {
+        match (ctx.cluster_view.check_kept(self.ring, &self.session), &self.query) {
             (Err(loss), _) => loss,
             (_, &Query::Outcome(request)) => {
                 Error::Unknown { request: Ticket::new(&self.key, request), report }

@@ -457,24 +457,17 @@ impl Update {
         }
         // If a recovery lost headers that the user has seen, leave the floor alone. Raising it into the new epoch
         // would hide the loss from the user's next read.
-        if self.check_kept(ctx).is_ok() {
-            let lineage = ctx.cluster_view.lineage(self.ring, outcome.certificate.header.epoch);
-            self.session.saw(&outcome.certificate, lineage);
+        if ctx.check_kept(self.ring, &self.session).is_ok() {
+            self.session.saw(&outcome.certificate, ctx.cluster_view);
         }
         Some(Ok(Done::Updated(outcome)))
-    }
-
-    /// Fails if a recovery has lost headers that the user has seen.
-    fn check_kept(&self, ctx: &Ctx) -> Result<(), Error> {
-        ctx.cluster_view.check_kept(self.ring, self.session.floor(self.ring))?;
-        ctx.cluster_view.check_inherited(self.ring, &self.session)
     }
 
     /// Rule F7: ends an update that names a version, if the user may know that number for a save that was lost. Once the
     /// update has been sent, by this attempt or an earlier one, its outcome is unknown.
     fn stop_if_rewound(&mut self, ctx: &mut Ctx) -> Option<Error> {
-        let rewound =
-            self.signed_update.request().op.names_a_version().then(|| self.check_kept(ctx))?.err()?;
+        let names_a_version = self.signed_update.request().op.names_a_version();
+        let rewound = names_a_version.then(|| ctx.check_kept(self.ring, &self.session))?.err()?;
         Some(if self.signed_update.was_sent() { self.give_up(ctx) } else { rewound })
     }
 
