@@ -494,10 +494,7 @@ impl<T: Transport> Operator<T> {
         let ours = || Reservation {
             attempt: 0,
             is_firm: false,
-            next: successors
-                .first()
-                .cloned()
-                .unwrap_or_else(|| Committee { recovered_from: Some(last.hash()), ..plan.next.clone() }),
+            next: successors.first().cloned().unwrap_or_else(|| plan.next.recovering_from(last.hash())),
             last: last.clone(),
             position: highest.as_ref().map(|it| it.position()),
             may_lose_saves: witnesses(committee, &plan.survivors) == 0,

@@ -59,6 +59,11 @@ pub enum Error {
          so saved work may be lost; the catalog has not said which goes on, so tell the administrators, and try again"
     )]
     Disputed { ring: RingId },
+    #[error(
+        "you have seen height {seen} of ring {ring} after a recovery that was then given up, so saved work may be lost; \
+         tell the administrators, and remove the file `memory` from your profile to accept the loss"
+    )]
+    Voided { ring: RingId, seen: Height },
     #[error("you may not read this project; ask an owner to share it with you")]
     Denied,
     #[error("refused: {0}")]
@@ -183,7 +188,9 @@ impl Error {
             Self::Denied | Self::ChangedHands { .. } | Self::Refused(Refusal::Denied | Refusal::Quota) => {
                 Class::Denied
             }
-            Self::Unverified(_) | Self::Rewound { .. } | Self::Disputed { .. } => Class::Unverified,
+            Self::Unverified(_) | Self::Rewound { .. } | Self::Disputed { .. } | Self::Voided { .. } => {
+                Class::Unverified
+            }
             Self::Privacy(error) => error.class(),
             Self::Io { .. } => Class::Local,
         }

@@ -14,6 +14,7 @@ use keel_proof::catalog::{Announcement, LAYOUT, Record};
 use keel_proof::catalog::{administrators_key, announcement_key, group_key, ring_key, token_of_claim};
 use keel_proof::content::Content;
 use keel_proof::guard::Subject;
+use keel_proof::limits::ANNOUNCED_CUTS;
 use keel_proof::limits::METADATA_BYTES;
 use keel_proof::map::MissingNode;
 use keel_proof::propagation::News;
@@ -25,10 +26,6 @@ use keel_proof::{EpochChange, Refusal, Request, RequestId, RingId, RingPlan, Tim
 use crate::balance::Balancer;
 use crate::execution::{Execution, Step, require};
 use crate::files::{Write, is_live, number_of};
-
-/// How many of a ring's latest recovery cuts an announcement keeps: as many as fit in a record beside the largest
-/// committee.
-const ANNOUNCED_CUTS: usize = 61;
 
 /// The catalog's first state, in which the founding administrators are version 1 of their record.
 pub(crate) fn genesis_state(empty: &State, directory: &Directory) -> Result<State, MissingNode> {

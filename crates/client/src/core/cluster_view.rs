@@ -320,6 +320,7 @@ impl ClusterView {
         known: Epoch,
         certificate: &Certificate,
     ) -> Result<Verified<Certificate>, ServerError> {
+        let announced = self.announced(id);
         let ring = self.rings.get_mut(&id).expect("tasks run only in known rings");
         let (header, expected) = (&certificate.header, ring.committee().epoch);
         if header.epoch < ring.epoch_chain.first_epoch() {
@@ -334,6 +335,14 @@ impl ClusterView {
                 ring.checked.insert((Arc::clone(committee), verified)).1.clone()
             }
         };
+        // Until the catalog announces this epoch, it may be one that was dropped. A floor must not take its names then
+        // from a header of the committee that went on. Nobody announces the catalog's epochs.
+        if header.epoch > announced
+            && id != RingId::CATALOG
+            && !ring.is_own_view(header.epoch, certificate.view)
+        {
+            return Err(ServerError::Retired);
+        }
         match ring.epoch_chain.since(header.epoch).first().map(EpochChange::last_header) {
             None if certificate.view > ring.view => {
                 ring.lead(certificate.view, &self.directory, self.site);
@@ -345,6 +354,12 @@ impl ClusterView {
             _ => {}
         }
         Ok(verified)
+    }
+
+    /// The last epoch of the ring that no recovery can drop: the one that the catalog has announced, or else the first.
+    pub(super) fn announced(&self, ring: RingId) -> Epoch {
+        let announced = self.directory.announcements.get(&ring).map(|it| it.committee.epoch);
+        announced.unwrap_or_default().max(self.rings[&ring].epoch_chain.first_epoch())
     }
 
     /// The lineage of one of the ring's epochs.
@@ -419,6 +434,14 @@ impl Ring {
         ring
     }
 
+    /// Whether this view is one of those that the epoch's lineage counts.
+    fn is_own_view(&self, epoch: Epoch, view: View) -> bool {
+        let mut earlier = (0..=epoch.0).rev().map_while(|epoch| self.epoch_chain.committee_at(Epoch(epoch)));
+        let began =
+            |it: &&Arc<Committee>| it.recovered_from.is_some() || it.epoch == self.epoch_chain.first_epoch();
+        earlier.find(began).is_some_and(|committee| committee.spans(view))
+    }
+
     /// Extends `ancestors` to the end of the epoch chain.
     fn name_committees(&mut self) {
         let next = self.epoch_chain.first_epoch().0 + self.ancestors.len() as u64;
@@ -437,6 +460,9 @@ impl Ring {
     fn anchor(&mut self, Announcement { committee, cuts }: &Announcement) {
         let agreed =
             self.epoch_chain.committee_at(committee.epoch).is_some_and(|known| **known == *committee);
+        // A chain can reach that committee by way of a voided order, if the order that went on has the same keys.
+        let lineage = |cuts: &[Cut]| Lineage::of(committee.epoch, cuts.iter().copied());
+        let agreed = agreed && lineage(&self.cuts) == lineage(cuts);
         if !agreed && committee.epoch >= self.epoch_chain.first_epoch() {
             (self.epoch_chain, self.view) =
                 (EpochChain::new(Arc::new(committee.clone())), committee.first_view);

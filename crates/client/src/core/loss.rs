@@ -1,6 +1,7 @@
 //! Whether a recovery has dropped a header that a user has seen. The floor's height alone would not reveal that, since the
 //! ring reaches the same height again with other contents. Nor would its epoch, whose number a recovery can use again.
 
+use keel_proof::limits::ANNOUNCED_CUTS;
 use keel_proof::{Cut, Epoch, RingId};
 
 use super::cluster_view::{ClusterView, Ring};
@@ -24,10 +25,10 @@ impl ClusterView {
     pub(crate) fn check_kept(&self, id: RingId, session: &Session) -> Result<(), Error> {
         let own_cuts = &self.rings[&id].cuts;
         let is_new_to_user = id != id.founded() && session.floor(id) == Floor::default();
+        let mut verdict = self.check_not_voided(id, session.floor(id));
         if own_cuts.is_empty() && !is_new_to_user {
-            return Ok(());
+            return verdict;
         }
-        let mut verdict = Ok(());
         for (of, floor) in session.floors().into_iter().filter(|(of, _)| of.founded() == id.founded()) {
             let mut judges = Vec::from_iter(floor.ancestors().map(|(_, ancestor)| ancestor.ring));
             judges.retain(|judge| self.rings.get(judge).is_some_and(|ring| !ring.disowned));
@@ -35,18 +36,32 @@ impl ClusterView {
             judges.sort_unstable();
             judges.dedup();
             for (&ring, judge) in judges.iter().filter_map(|judge| self.rings.get_key_value(judge)) {
-                let announced = self.directory().announcements.get(&ring).map(|it| it.committee.epoch);
                 let counts = |cut: &Cut| is_new_to_user || own_cuts.contains(cut);
-                match judge.loss(of, &floor, announced.unwrap_or_default(), counts) {
+                match judge.loss(of, &floor, self.announced(ring), counts) {
                     Some(Loss { cut, is_certain: true }) => {
                         return Err(Error::Rewound { ring, seen: floor.height, kept: cut.height });
                     }
-                    Some(_) => verdict = Err(Error::Disputed { ring }),
+                    Some(_) => verdict = verdict.and(Err(Error::Disputed { ring })),
                     None => {}
                 }
             }
         }
         verdict
+    }
+
+    /// Fails if the floor descends from a recovery, and the ring has passed that epoch with none, so that no cut shows the loss.
+    fn check_not_voided(&self, id: RingId, floor: Floor) -> Result<(), Error> {
+        let (ring, since) = (&self.rings[&id], floor.lineage.unwrap_or_default().since);
+        let is_passed = Epoch(0) < since && since <= ring.committee().epoch;
+        let may_have_its_cut =
+            ring.cuts.len() >= ANNOUNCED_CUTS || ring.cuts.iter().any(|cut| cut.epoch <= since);
+        if !is_passed || may_have_its_cut || id == RingId::CATALOG {
+            Ok(())
+        } else if since <= self.announced(id) {
+            Err(Error::Voided { ring: id, seen: floor.height })
+        } else {
+            Err(Error::Disputed { ring: id })
+        }
     }
 }
 
@@ -77,7 +92,7 @@ impl Ring {
         // Nobody announces the catalog's own epochs, so its recoveries are believed as they are.
         let last_recovery = cuts().rfind(|cut| cut.lineage().is_some_and(|it| floor.bypasses(it)));
         let believed = last_recovery.filter(|_| of == RingId::CATALOG).map(|cut| cut.epoch);
-        let settled = announced.max(self.epoch_chain.first_epoch()).max(believed.unwrap_or_default());
+        let settled = announced.max(believed.unwrap_or_default());
         let differences = self.differences(floor).filter(|epoch| *epoch <= shared);
         let losses = differences.filter_map(|epoch| loss_by(epoch, epoch <= settled));
         losses.min_by_key(|loss| (!loss.is_certain, loss.cut.height))

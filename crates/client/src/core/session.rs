@@ -209,8 +209,14 @@ impl Floor {
         let kept = max_by_key(*self, other, |floor| {
             (floor.epoch, floor.height, Reverse(floor.view), floor.lineage, floor.ancestry)
         });
-        *self =
-            Self { height: self.height.max(other.height), forked: forks.into_iter().flatten().min(), ..kept };
+        // A voided recovery leaves no cut to put a fork down to, so its lineage stays.
+        let lineage = kept.lineage.and(self.lineage.max(other.lineage));
+        *self = Self {
+            height: self.height.max(other.height),
+            forked: forks.into_iter().flatten().min(),
+            lineage,
+            ..kept
+        };
     }
 
     /// An epoch in which this floor does not descend from what the other does.

@@ -278,6 +278,15 @@ fn a_floor_of_another_lineage_is_lost_however_many_epochs_were_dropped() {
     }
 }
 
+#[test]
+fn a_split_that_was_dropped_is_reported_by_the_id_of_its_child_ring_alone() {
+    let mut ring = Ring::new();
+    ring.save("a", b"one");
+    let dropped = without_ancestry(floor_of_a_save(&mut ring.fork().split("a")));
+    ring.recover();
+    assert!(reports_a_loss(&mut ring, &[dropped]));
+}
+
 /// No answer can reach the floor's epoch, so the read ends only with its time.
 #[test]
 fn a_user_is_told_of_a_lost_save_though_the_ring_has_yet_to_reach_its_epoch() {
@@ -441,7 +450,60 @@ fn on_a_voided_order() -> (Ring, Stage) {
     (ring, stage)
 }
 
-// Known issue K60g. A certificate names its epoch only by number, so the process gives its floor the voided lineage.
+/// The two orders name the same members, so the process can follow the other's handovers too.
+#[test]
+fn a_process_on_a_voided_order_takes_no_floor_from_the_other_committee() {
+    for has_handed_over in [false, true] {
+        let mut ring = Ring::new();
+        let (mut stage, mut voided) = (Stage::new(&ring, HOME, owner()), ring.fork());
+        voided.recover_into_own_views();
+        stage.core.cluster_view().follow(ring.epoch_chain.ring(), &epoch_changes(&voided)).unwrap();
+        ring.save("a", b"one");
+        ring.recover_into_own_views();
+        if has_handed_over {
+            ring.hand_over_in(Epoch(1));
+        }
+        let seen = ring.save("a", b"two");
+        let (server, read) = stage.read(&ring, PLAIN);
+        stage.reply(server, honest(&seen, &read, b"two"));
+        assert!(stage.result().is_none() && stage.liars().is_empty());
+        announce(&mut stage, &ring);
+        let (server, read) = stage.asked();
+        stage.reply(server, honest(&seen, &read, b"two"));
+        assert!(matches!(stage.result(), Some(Ok(Done::Read(_)))));
+        assert!(!reports_a_loss(&mut ring, &Vec::from_iter(stage.session.floors())));
+        // What the voided committee has itself saved is lost.
+        assert!(reports_a_loss(&mut ring, &[floor_of_a_save(&mut voided)]));
+    }
+}
+
+/// Members of another committee with the same number can draw a ring into their views (rule V1).
+#[test]
+fn an_announced_committee_is_believed_in_any_view() {
+    let mut ring = Ring::new();
+    ring.recover_into_own_views();
+    ring.view = View(u64::MAX);
+    assert!(!reports_a_loss(&mut ring, &[]));
+}
+
+/// The old members came back and handed over, so the ring that goes on has no cut.
+#[test]
+fn a_user_is_told_of_a_save_under_an_order_that_was_given_up() {
+    let mut ring = Ring::new();
+    let mut voided = ring.fork();
+    voided.recover_into_own_views();
+    let dropped = floor_of_a_save(&mut voided);
+    ring.hand_over();
+    let kept = floor_of_a_save(&mut ring);
+    for floors in [&[dropped][..], &[dropped, kept]] {
+        let mut stage = Stage::new(&ring, HOME, owner());
+        stage.core.cluster_view().follow(dropped.0, &epoch_changes(&ring)).unwrap();
+        floors.iter().for_each(|(id, floor)| stage.session.raise(*id, *floor));
+        assert!(matches!(read_through_a_dispute(&mut stage, &mut ring), Err(Error::Voided { .. })));
+    }
+}
+
+// Known issue K60g. The two committees are in one span of views, so the process gives its floor the voided lineage.
 #[test]
 #[should_panic(expected = "a loss is reported that did not happen")]
 fn a_user_who_has_read_under_a_voided_order_is_told_of_no_loss() {
