@@ -71,7 +71,12 @@ impl From<MemoryWithoutAncestry> for Memory {
         let floor = |(ring, (epoch, height, view, lineage))| {
             let followed = epoch_changes.get(&ring).map_or(&[][..], |(_, changes)| changes);
             let floor = Floor { epoch, height, view, lineage, ..Floor::default() };
-            (ring, floor.with_ancestry(|epoch| ancestor(ring, followed, epoch)))
+            let named = floor.with_ancestry(|epoch| ancestor(ring, followed, epoch));
+            // The profile keeps a chain that a recovery has dropped until it follows a longer one.
+            let is_of_that_chain = named.ancestor(epoch).is_some()
+                && lineage
+                    .is_none_or(|it| named.ancestor(it.since).is_none_or(|began| began.name == it.name));
+            (ring, if is_of_that_chain { named } else { floor })
         };
         let floors = floors.into_iter().map(floor).collect();
         Self { floors, epoch_changes, records, rechecked, confirmation_due }

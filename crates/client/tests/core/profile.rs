@@ -255,6 +255,25 @@ async fn a_floor_of_an_earlier_format_takes_its_ancestry_from_the_epoch_changes_
     }
 }
 
+#[tokio::test]
+async fn a_floor_takes_no_ancestry_from_epoch_changes_that_its_recovery_dropped() {
+    let (mut ring, folder) = (Ring::new(), tempfile::tempdir().unwrap());
+    let mut dropped = ring.fork();
+    dropped.hand_over();
+    ring.recover();
+    let (id, Floor { epoch, height, view, lineage, .. }) = floor_of_a_save(&mut ring);
+    let memory = MemoryWithoutAncestry {
+        floors: [(id, (epoch, height, view, lineage))].into(),
+        epoch_changes: [(id, (epoch, dropped.epoch_chain.since(Epoch(0)).to_vec()))].into(),
+        no_records_or_names: [0; 2],
+        confirmation_due: Time(0),
+    };
+    let profile = Profile::create(&folder, &founding(), &owner(), HOME).unwrap();
+    fs::write(folder.path().join("memory"), memory.to_text()).unwrap();
+    let floor = profile.connect().unwrap().session().floor(id);
+    assert!(floor.lineage == lineage && !reports_a_loss(&mut ring, &[(id, floor)]));
+}
+
 /// Format 3 with one record: the tag and the fields of an announcement, whose cuts have no names.
 #[derive(borsh::BorshSerialize, borsh::BorshDeserialize)]
 struct EarlierMemoryWithACut {

@@ -369,6 +369,37 @@ fn a_user_is_told_of_a_dropped_child_ring_by_the_ring_that_it_left() {
     assert!(reports_a_loss(&mut ring, &[dropped]));
 }
 
+/// The ring that has the key now is none that the floor descends from, and the user already has a floor in it.
+#[test]
+fn a_user_is_told_of_a_dropped_split_in_a_child_ring_that_was_made_later() {
+    let mut ring = Ring::new();
+    ring.save("a", b"one");
+    let dropped = floor_of_a_save(&mut ring.fork().split("0").split("a"));
+    ring.recover();
+    ring.split("b");
+    let mut later = ring.split("a");
+    let kept = floor_of_a_save(&mut later);
+    let mut stage = announced(&ring);
+    announce(&mut stage, &later);
+    [dropped, kept].into_iter().for_each(|(id, floor)| stage.session.raise(id, floor));
+    let latest = later.save("a", b"2nd");
+    let (server, read) = stage.read(&later, PLAIN);
+    stage.reply(server, honest(&latest, &read, b"2nd"));
+    assert!(matches!(stage.result(), Some(Err(Error::Rewound { .. }))));
+}
+
+// Known issue K60f. The floor's ancestry does not reach back to a ring that still exists, or to that ring's child.
+#[test]
+#[should_panic(expected = "the user is not told of the loss")]
+fn a_user_is_told_of_a_save_that_was_lost_with_more_splits_than_a_floor_names() {
+    let mut ring = Ring::new();
+    ring.save("a", b"one");
+    let mut lost = (1..=9).fold(ring.fork(), |mut lost, at| lost.split(&at.to_string()));
+    let dropped = floor_of_a_save(&mut lost);
+    ring.recover();
+    assert!(reports_a_loss(&mut ring, &[dropped]), "the user is not told of the loss");
+}
+
 #[test]
 fn a_loss_in_one_half_of_a_split_is_not_reported_in_the_other() {
     let mut ring = Ring::new();
