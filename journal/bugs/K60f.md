@@ -19,39 +19,56 @@ So the user's floor seems to come from after the cut, and her signature for the 
 ## Fix
 
 A floor now has its epoch's *lineage*: the last recovery that the epoch descends from. The catalog's cuts name their recoveries. If a recovery began an epoch from the lineage's to the floor's, and is not the lineage, it has dropped the floor's epoch.
-An order that only completes a handover begins no lineage, since others have the certificate instead. Of two floors that merge, the dropped one stays. A ring's cuts also apply to the floor in the child ring of a split that was dropped.
+An order that only completes a handover begins no lineage, since others have the certificate instead.
 
-The signature of rule F7 covers the lineage too, and the ring judges it by the same test. A handover keeps the lineage, so a member that is an epoch behind still keeps the update ([K60a](K60a.md)).
+The signature of rule F7 covers the lineage too, and is invalid in any other. A handover keeps the lineage, so a member that is an epoch behind still keeps the update ([K60a](K60a.md)).
 A signature for a dropped epoch may have the higher number, so it does not displace a pooled one.
 
 An announcement keeps the cut that began the present lineage, however old. At first it did not: after 61 completed handovers, a new client would have signed for a lineage that the members refuse.
 
-The committee's hash was set aside, on paper. A client's chain begins at the catalog's last announcement, so it often lacks the floor's epoch. And a member that is behind could not judge a signature.
+That left five cases, with one cause: the floor said too little about where it came from. Dropped epochs could have a later recovery of their own, an order could complete another handover, and a dropped child ring could be one that the ring's range
+no longer gives. So a floor now also has its *ancestry*, the names and rings of its last 8 committees. A client's chain begins at the catalog's last announcement, which is enough, since no recovery drops an announced epoch.
+`client/src/core/loss.rs` compares the floor with each ring that it descends from, and [the protocol](../../docs/protocol.md) has the rule. A floor of an earlier format takes its ancestry from the epoch changes that its profile has kept, unless its lineage contradicts them.
 
-**What remains.** Each has a test that is expected to fail. In the first two, the signature stays good too.
+That work found three more ways to miss a loss, and mended them:
 
-- The dropped epochs had a recovery of their own, which the catalog has not announced, with a higher number than the recovery that drops them. Its lineage looks like one that the client has yet to hear of.
-- An order completes one handover (F5), and so drops the epochs after another. Both have the same lineage.
-- A split was dropped, and the ring splits again before the user reads, or her only floor is in a child of the dropped child. She is not told in every ring that has those keys.
-- A floor from a profile of format 3 has no lineage until it is next raised.
+- A merge kept the higher of two floors if each seemed dropped to the other. It now notes the fork.
+- A user had saved under an order that was given up, and the ring went on by a handover, so no cut showed the loss.
+- A signature for a dropped lineage with a higher number was good until the ring reached that number.
+
+**What remains.**
+
+- *An order completes one handover (F5) and drops another, and the successor saves and hands over by itself.* The cut does not name that successor, and the announcement names a later committee. The signature stays good too. Every quorum of the successor has a member
+  that signed the dropped handover, so one of those must have hidden it, or come back. Otherwise the successor is recovered in its turn, and the loss is reported, whatever the heights.
+  ATTEMPT
+- *The floor is 8 or more dropped epochs on, none of them announced.* Its lineage still shows most such losses, but not those that only the ancestry shows: in a child ring, or in place of a completed handover. A longer ancestry only moves that bound.
+- *A floor of format 3 whose profile has since replaced its epoch changes with the recovered ring's.* No fix is possible. In one run the user read height 4 of the dropped epoch 1, and in another height 4 of the recovered epoch 1, both in view 0. A read leaves no trace
+  in a ring, and format 3 kept only those three numbers. So her profile and every server are the same in both runs, and a report in the first is a false one in the second.
 
 ## Cost
 
-After a voided recovery order, a loss can be reported that did not happen: [K60g](K60g.md).
-A cut has up to 9 more bytes, so an announcement has room for a ring's last 61, where it had 85. A floor has 17 more, and a request that names a version 16. A profile's memory of format 3 that lists a cut is refused, and left as it is.
+A cut has up to 9 more bytes, so an announcement has room for a ring's last 61, where it had 85. A floor has up to 162 more, and a request that names a version 16. A profile's memory has format 5. One of format 3 that lists a cut is refused, and left as it is.
+
+If the catalog has not announced the recovery that dropped a floor's epoch, the user's read now waits for it. At its timeout it says that work may be lost, where it used to say at once that it was ([K60g](K60g.md)).
+A leader that is late for a recovered epoch refuses the updates that were signed for it, and may be replaced for that.
+
+A client takes a floor's names from its chain. If it has followed the dropped handover, and the completed one has the same range and a quorum of the same keys, it can give them to a header that was kept. It then reports a loss.
+The recovery did drop a certified header that this client had verified, but perhaps no save of its user's. The same holds for a floor of format 3 beside a dropped handover. In a ring that was ever recovered, a user who has read from a chain that stolen keys forged is also told of a loss.
 
 ## Tests
 
-In `client/tests/core/splits.rs`, `a_user_is_told_of_a_lost_save_though_the_recovery_dropped_its_whole_epoch` catches `lineage-of-a-floor-is-ignored`,
-`only_a_floor_from_a_dropped_epoch_is_lost_however_floors_merge_and_recoveries_follow` catches `lineage-is-lost-in-a-merge`, `an_order_that_only_completes_a_handover_drops_no_epoch` catches `lineage-begins-at-a-completed-handover`,
-and `a_user_is_told_of_a_save_that_was_lost_with_a_split` catches `lineage-of-a-dropped-split-is-ignored`.
+In `client/tests/core/splits.rs`, `a_user_is_told_of_a_lost_save_though_the_recovery_dropped_its_whole_epoch` is the first case.
+`an_order_that_only_completes_a_handover_drops_no_epoch` catches `lineage-begins-at-a-completed-handover`.
+Four of the five cases are now plain tests: `a_user_is_told_of_a_lost_save_though_a_handover_and_a_recovery_were_both_dropped`, `a_user_is_told_of_a_lost_save_though_an_order_completed_another_handover`,
+`a_user_is_told_of_a_save_that_was_lost_with_a_split_though_the_ring_has_split_again` and `a_user_is_told_of_a_save_that_was_lost_with_two_splits`.
+The fifth is `a_floor_of_an_earlier_format_takes_its_ancestry_from_the_epoch_changes_beside_it`, in `profile.rs`. The planted bugs `lineage-*`, `ancestry-*` and `loss-*` name the tests of each part.
 `no_loss_is_reported_after_recoveries_and_splits_that_lose_nothing` tries 256 histories. These are expected to fail:
 
-- `a_user_is_told_of_a_lost_save_though_a_handover_and_a_recovery_were_both_dropped`
-- `a_user_is_told_of_a_lost_save_though_an_order_completed_another_handover`
-- `a_user_is_told_of_a_save_that_was_lost_with_a_split_though_the_ring_has_split_again` and `a_user_is_told_of_a_save_that_was_lost_with_two_splits`
+- `a_user_is_told_of_a_lost_save_though_the_completed_handover_was_followed_by_another`
+- `a_user_is_told_of_a_save_that_was_lost_with_more_splits_than_a_floor_names`
 - `a_user_is_told_of_a_dropped_epoch_though_her_floor_is_of_the_format_before`
 
+`an_update_that_names_a_version_is_invalid_in_any_other_lineage`, in `execution/tests/execution/orders.rs`, catches `f7-later-lineage-counts`.
 `a_liar_cannot_pass_on_an_update_that_was_signed_for_an_epoch_that_a_recovery_dropped`, in `sim/tests/seats/recoveries.rs`, catches `f7-dropped-epoch-counts` and `f7-lineage-is-not-signed`.
 `a_signature_for_a_dropped_epoch_does_not_displace_a_good_one` catches `f7-dropped-signature-displaces`.
 `an_announcement_keeps_the_last_lineage_however_many_completed_handovers_follow`, in `execution/tests/execution/orders.rs`, catches `lineage-is-trimmed-from-an-announcement`.

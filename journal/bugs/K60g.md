@@ -1,6 +1,6 @@
 # K60g: a client that has followed a voided recovery order reports a loss that did not happen
 
-**State:** open
+**State:** narrowed
 
 ## How it showed
 
@@ -20,13 +20,33 @@ And a process that knows one order cannot tell whether a floor from the other wa
 
 ## Fix
 
-None. Two were weighed, on paper only.
+**A certificate already covers its view.** So `recover` now begins each committee in a *span* of views that the committee's hash picks, one of 2^24. Handovers carry the views on. In an epoch that the catalog has not announced, a client sets aside a certificate
+from another span, and reads the catalog. So its floor never takes the voided lineage. No signed or stored format changes. Letting every vote cover the lineage would do the same, but would change every certificate.
 
-- Name a lineage by its members' keys alone. The two orders above would then have one name, but so would two recoveries of which the first had saved, and that loss would go unreported. Committees that differ in one member would still show this bug.
-- Let every vote cover the lineage. That mends the first case, but changes every certificate and all that verifies one.
+A process can follow the other committee's handover, and so reach the announced committee with the voided cut. It then kept that cut. It now takes the announcement's, if the lineages differ.
 
-The fix of K60f stays, since a loss that nobody is told of is worse than a false report.
+**Only the catalog can say which of two orders went on.** Take a process that has followed order A, and is given a floor from order B. In one run A was voided, and in another B was, after it had saved. The process has the same order and the same floor in both,
+and the members of either committee may answer it. So it no longer gives a verdict by itself. Its read sets the answer aside and has the catalog read, and then succeeds or reports the loss. If the catalog has announced neither by the timeout,
+the read fails, and says that the ring has two histories and that work may be lost. That is true in both runs. An update that names a version fails with that error at once, or has an unknown outcome if it was sent.
+
+**What remains.** The first case still shows where the spans do not tell the committees apart.
+
+- The ring is the catalog. Nobody announces its epochs, so a process that refused the other committee would never read it again. It checks no span there, and believes its own order.
+- An earlier Keel planned both orders, or their hashes pick one span.
+- f+1 members that lie or follow the voided order draw the ring into that order's span (rule V1). Members could refuse such views, but that changes the view change, and was not tried.
+
+There the process may also report a loss if the ring went on by a handover and not by a second order. It used to report none, even if the voided committee had saved ([K60f](K60f.md)).
+
+## Cost
+
+A recovered ring's views are large numbers. A process on a voided order or a dropped handover reads and saves nothing in that ring until the catalog has announced the epoch that went on. If a ring is drawn out of its span, every client waits for each of its announcements.
 
 ## Tests
 
-In `client/tests/core/splits.rs`, `a_user_who_has_read_under_a_voided_order_is_told_of_no_loss` and `a_process_on_a_voided_order_reports_no_loss_for_a_floor_from_the_later_one` are expected to fail.
+In `client/tests/core/splits.rs`, `a_process_on_a_voided_order_takes_no_floor_from_the_other_committee` catches `span-of-a-certificate-is-ignored` and `lineage-of-a-voided-order-outlasts-the-announcement`.
+`an_announced_committee_is_believed_in_any_view` catches `span-binds-an-announced-epoch`. `a_recovered_ring_counts_its_views_in_a_span_of_its_own`, in `sim/tests/seats/recoveries.rs`, catches `span-is-the-same-for-every-order`.
+
+`a_process_on_a_voided_order_reports_no_loss_for_a_floor_from_the_later_one` and `a_floor_from_a_rival_order_is_reported_as_lost_once_the_catalog_says_so` are the two runs. They catch `loss-is-certain-without-the-catalog` and `loss-in-dispute-asks-no-catalog`.
+The first used to demand that the read end on its first answer, with anything but a report of loss. It now demands that the read succeed once the catalog is read.
+
+`a_user_who_has_read_under_a_voided_order_is_told_of_no_loss`, whose two orders share a span, is expected to fail.

@@ -31,7 +31,6 @@ was found while checking the fix of the bug before that letter. *Narrowed* means
 - [K54](K54.md): outside the catalog a member keeps its voting key, and the catalog does not hear of a new one
 - [K60](K60.md): a recovery that must drop a save uses its number again
 - [K60b](K60b.md): a recovery that drops a gift of room leaves that room in two rings
-- [K60g](K60g.md): a client that has followed a voided recovery order reports a loss that did not happen
 - [K67](K67.md): on starved machines, storms leave updates unanswered and reads failed
 - [K74](K74.md): on very slow processors, an idle cluster answers nothing
 - [K75](K75.md): slow reads of a map that is larger than memory get honest leaders replaced
@@ -80,6 +79,7 @@ was found while checking the fix of the bug before that letter. *Narrowed* means
 - [K60d](K60d.md): a record that a recovery of the catalog dropped hides the later ones from a profile that saw it
 - [K60e](K60e.md): a recovery that drops a project's freeze leaves its removal unfinished for good
 - [K60f](K60f.md): a recovery that drops a whole epoch uses its number again, and the user is not told
+- [K60g](K60g.md): a client that has followed a voided recovery order reports a loss that did not happen
 - [K72](K72.md): a leader that is slow on purpose can cost more than its bar
 - [K73](K73.md): members' memory grows for half an hour
 - [K89](K89.md): the audit left out many commands and faults
