@@ -40,7 +40,8 @@ That work found three more ways to miss a loss, and mended them:
 
 - *An order completes one handover (F5) and drops another, and the successor saves and hands over by itself.* The cut does not name that successor, and the announcement names a later committee. The signature stays good too. Every quorum of the successor has a member
   that signed the dropped handover, so one of those must have hidden it, or come back. Otherwise the successor is recovered in its turn, and the loss is reported, whatever the heights.
-  ATTEMPT
+  **A fix is left.** In an experiment each such cut named its successor, for a founded ring only. The expected failure then ended, and the client's other tests passed. It did nothing for the signature.
+  It is not in yet, since a cut is part of the messages, the catalog's state, `founding.keel` and exported certificates, and each would need a new format. The client could instead fetch the order from the ring, which was not tried.
 - *The floor is 8 or more dropped epochs on, none of them announced.* Its lineage still shows most such losses, but not those that only the ancestry shows: in a child ring, or in place of a completed handover. A longer ancestry only moves that bound.
 - *A floor of format 3 whose profile has since replaced its epoch changes with the recovered ring's.* No fix is possible. In one run the user read height 4 of the dropped epoch 1, and in another height 4 of the recovered epoch 1, both in view 0. A read leaves no trace
   in a ring, and format 3 kept only those three numbers. So her profile and every server are the same in both runs, and a report in the first is a false one in the second.
