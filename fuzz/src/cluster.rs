@@ -130,7 +130,8 @@ impl Cluster {
 impl Ring {
     fn new(directory: &Arc<Directory>, ring: RingId) -> Self {
         let committee = Arc::clone(&directory.rings[&ring]);
-        let rules = Rules { directory: Arc::clone(directory), committee, verifier: Verifier::default() };
+        let (directory, lineage) = (Arc::clone(directory), Default::default());
+        let rules = Rules { directory, committee, lineage, verifier: Verifier::default() };
         Self { tip: rules.genesis(Arc::new(MemoryNodes::default())), rules }
     }
 
