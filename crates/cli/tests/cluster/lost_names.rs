@@ -193,6 +193,30 @@ fn a_split_project_that_is_left_behind_keeps_its_files_within_reach() {
     fails(&mut scene.keel("una", &format!("ls {old}")), 6, "may not read");
 }
 
+/// The first ring loses the end of Ada's right, and the second keeps it.
+#[test]
+fn a_listing_by_id_passes_over_no_ring_that_still_has_files() {
+    let mut scene = Scene::new();
+    let project = scene.create("reef");
+    let by_id = address("reef", project);
+    scene.run("una", "cp precious keel://reef/a");
+    scene.run("una", "cp precious keel://reef/z");
+    succeeds(&mut scene.0.order(&["split", "--at", "reef/m"]));
+    scene.run("ada", &format!("sync {by_id} mine"));
+    scene.fail(&SPARES, |scene| _ = scene.run("una", "unshare reef ada"));
+    for ring in ["0", &project.born_in().0.to_string()] {
+        succeeds(&mut scene.0.order(&["recover", "--lost", "b-1,c-1,d-1", "--ring", ring]));
+    }
+    ["b-1", "c-1", "d-1"].iter().for_each(|name| scene.0.start(name));
+    let code = |line: String| scene.keel("ada", &line).output().unwrap().status.code();
+    eventually("the second ring is back", || code(format!("cat {by_id}/z")) == Some(6));
+    assert_eq!(scene.run("ada", &format!("cat {by_id}/a")), "precious");
+
+    let synced = code(format!("sync --delete {by_id} mine"));
+    assert!(scene.0.path("mine/z").exists(), "the sync deleted a file that it could not list");
+    assert_eq!([synced, code(format!("cp -r {by_id} rescued"))], [Some(6); 2]);
+}
+
 #[test]
 fn a_project_that_the_catalog_lost_hides_no_later_project() {
     let mut scene = Scene::new();

@@ -1,6 +1,6 @@
 //! A listing of many pages, which shows each ring's files at one moment (rule Q5). So it never shows half of a move.
 
-use keel_proof::{Header, Key, Listed};
+use keel_proof::{Hash, Header, Key, Listed, Refusal};
 
 use super::{Page, Paging, User};
 use crate::{Certified, Error, Recency};
@@ -15,7 +15,7 @@ pub struct Lister<'a> {
     /// See [`Paging`].
     pub delimiter: Option<&'a str>,
     pub deleted: bool,
-    /// Whether to pass over each ring that denies the user, unless all do. For a project that some have erased.
+    /// Whether to pass over each ring that has erased the project, unless all have.
     pub skips_denied: bool,
     has_read: bool,
     asked: Recency,
@@ -66,7 +66,7 @@ impl<'a> Lister<'a> {
                     return Ok(Some(Vec::new()));
                 }
                 Err(Error::Denied) if self.skips_denied && held.is_empty() => {
-                    self.skip_ring()?;
+                    self.skip_ring().await?;
                     return Ok(Some(Vec::new()));
                 }
                 page => page?,
@@ -102,8 +102,16 @@ impl<'a> Lister<'a> {
         Ok(Some(page))
     }
 
-    fn skip_ring(&mut self) -> Result<(), Error> {
-        let Some((from, _)) = self.next.take() else { return Ok(()) };
+    /// Passes over the ring that has denied the user, if it has erased the project.
+    async fn skip_ring(&mut self) -> Result<(), Error> {
+        let Some((from, _)) = self.next.clone() else { return Ok(()) };
+        // A ring that only lacks her right denies a read in the same way, and may have files. It refuses an update for
+        // another reason, though. This one changes no file.
+        match Box::pin(self.user.use_up(self.key_of(&from), Hash::default())).await {
+            Err(Error::Refused(Refusal::NoProject)) => {}
+            Ok(()) | Err(Error::Refused(_)) => return Err(Error::Denied),
+            Err(error) => return Err(error),
+        }
         let next = self.user.client.next_ring(&self.key_of(&from))?;
         self.next =
             next.filter(|key| key.path.starts_with(&self.prefix.path)).map(|key| (key.path, Recency::Fresh));

@@ -1,0 +1,33 @@
+# K60p: a listing by a project's id left out a ring that denied the user
+
+**State:** fixed
+
+## How it showed
+
+In an attack on the fix of [K60e](K60e.md), with real processes. A member ran `keel sync --delete keel://data~ID mine` on a split project while its owner unshared her.
+In 11 rounds of 12 it deleted her copies of the first ring's files, and exited with 0. The project still had them. That breaks P22, P63 and P64.
+A recovery that drops a change of rights in one ring makes the difference last.
+
+## Cause
+
+A listing by id passed over each ring that denied the user, since a ring that has erased the project does. So does a ring that only lacks her right, and the proof of the denial is the same.
+
+## Fix
+
+A ring refuses an update in those two cases for different reasons. So after a denial the lister sends that ring a request which changes no file, and passes over it only on the certified refusal `NoProject` (`skip_ring` in `client/src/handle/lister.rs`).
+Otherwise the listing is denied, as one by name is. A ring erases only a project with no live files, so nothing is left out.
+
+The first case was run again, and no round of 12 deleted anything: each sync changed nothing, or exited with 6.
+
+## Cost
+
+One update for each ring that denies a listing by id, so that ring needs its quorum. No format changes.
+
+## Tests
+
+`a_listing_by_id_passes_over_no_ring_that_still_has_files` in `cli/tests/cluster/lost_names.rs`. Planted: `listing-takes-a-denial-for-an-erasure`.
+
+## What held in that attack
+
+`sync --delete --force` and `mv` refused all 24 pairs of spellings of one project, with another name, capitals, a sign or zeros in the id. `cp`, `rm`, `restore`, `du`, `log`, `verify` and a move within one spelling did what they said, and a private project's files were read and moved.
+`project rm` by id removed no live project. A mistyped id, or the catalog's, deleted nothing. The name before the `~` is not checked against the id.
