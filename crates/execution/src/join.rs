@@ -18,7 +18,7 @@ use crate::execution::{Execution, Step, require};
 
 /// How long a joiner's request counts. A joiner asks every second, so one that has stopped asking may be down, or
 /// behind again.
-const READY_FOR: Duration = Duration::from_secs(5);
+pub const READY_FOR: Duration = Duration::from_secs(5);
 
 /// The note that a joiner has asked for its seat, while other joiners have not.
 #[derive(BorshSerialize, BorshDeserialize)]

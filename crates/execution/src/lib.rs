@@ -54,6 +54,7 @@ use keel_proof::{Certificate, EpochChange, Outcome, ProvenOrder, RequestKey, Rin
 pub use draft::Draft;
 pub use dry_run::has_upkeep;
 use execution::Execution;
+pub use join::READY_FOR;
 pub use weight::{ENTRY_WEIGHT, weight};
 
 /// A header, with the state that it names.

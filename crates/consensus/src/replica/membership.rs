@@ -13,7 +13,7 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use keel_execution::{ENTRY_WEIGHT, weight};
+use keel_execution::{ENTRY_WEIGHT, READY_FOR, weight};
 use keel_machine::{Action, Event, Instant, Part, RareEvent, Ticket, Write};
 use keel_proof::limits::CLOCK_TOLERANCE;
 use keel_proof::{Entry, Header, Height, Op, ProvenOrder, RingId, ServerId};
@@ -34,6 +34,9 @@ const JOINER_LAG: Duration = Duration::from_secs(3);
 /// (rule H3), and those may be behind the joiner's.
 const STAMP_ERROR: Duration = CLOCK_TOLERANCE.saturating_mul(2);
 
+/// How long after an order has lapsed a request under it may still count, in another order's move.
+const LAST_REQUEST_COUNTS: Duration = READY_FOR.saturating_add(STAMP_ERROR);
+
 /// After this many failed searches, a joiner takes its seat although it lacks some content. That content is gone,
 /// and staying out would not bring it back.
 const SEARCHES: u32 = 3;
@@ -51,8 +54,10 @@ const RECENT_SAVES: usize = 256;
 
 #[derive(Default)]
 pub(super) struct Membership {
-    /// The proven order that gives us a seat, for as long as the order applies.
+    /// The proven order that gives us a seat, for as long as a request under it may count.
     pub joining: Option<ProvenOrder>,
+    /// When we found that the ring can no longer take `joining`.
+    lapsed: Option<Instant>,
     /// The sync that makes `joining` durable. A server that forgot the order in a crash could retire, and erase the
     /// key that it had offered.
     joining_sync: Ticket,
@@ -118,9 +123,10 @@ impl Replica {
     }
 
     pub(super) fn begin_joining(&mut self, ctx: &mut Ctx, proven_order: ProvenOrder) {
-        if self.membership.joining.as_ref().is_none_or(|held| proven_order.supersedes(held)) {
+        let held = self.membership.joining.as_ref().filter(|_| self.membership.lapsed.is_none());
+        if held.is_none_or(|held| proven_order.supersedes(held)) {
             ctx.log(self.ring(), ReplicaRecord::Joining(Box::new(proven_order.clone())));
-            self.membership.joining = Some(proven_order);
+            (self.membership.joining, self.membership.lapsed) = (Some(proven_order), None);
             self.membership.joining_sync = ctx.batch_signer.sync_soon();
         }
     }
@@ -131,7 +137,20 @@ impl Replica {
             proven_order.member_change().is_some_and(|change| change.applies_to(committee, time))
                 && !proven_order.is_retired_by(committee.appointment)
         };
-        self.membership.joining.take_if(|proven_order| !applies(proven_order));
+        let lapsed = self.membership.joining.as_ref().filter(|proven_order| !applies(proven_order));
+        // The ring notes a request that waits for other joiners, whatever its order. We could be seated on that note,
+        // so we keep our copy and our key until it is too old.
+        let change = lapsed.and_then(ProvenOrder::member_change);
+        let is_noted = !self.is_member() && change.is_some_and(|change| change.joiners().count() > 1);
+        self.membership.lapsed = lapsed.map(|_| self.membership.lapsed.unwrap_or(ctx.instant()));
+        if self
+            .membership
+            .lapsed
+            .take_if(|at| !is_noted || *at + LAST_REQUEST_COUNTS <= ctx.instant())
+            .is_some()
+        {
+            self.membership.joining = None;
+        }
         self.membership.left &= !self.wants_a_seat();
         if !self.membership.left && self.membership.next_visit <= ctx.instant() {
             self.membership.next_visit = ctx.instant() + VISIT_SPACING;
@@ -160,7 +179,8 @@ impl Replica {
 
     /// Rule M1: asks for our seat, if we are ready for it.
     pub(super) fn ask_to_join(&mut self, ctx: &mut Ctx) {
-        let Membership { joining: Some(proven_order), inventory: Some(inventory), .. } = &self.membership
+        let Membership { joining: Some(proven_order), lapsed: None, inventory: Some(inventory), .. } =
+            &self.membership
         else {
             return;
         };
