@@ -23,6 +23,8 @@ With real processes, `keel admin announce` then failed after 33 s. That step now
 The minute itself remains, and is B13a. Every other request to the catalog still gives up after its one timeout. So `keel admin remove` can fail in that minute, and so can `rotate` between its publication and its announcements.
 Both can be finished afterwards, the first by running it again and the second by `keel admin announce`.
 
+Someone else then cut the power of three members at 20 moments of a move, in the simulator. With two or three back, each job succeeded and the catalog had the new epoch. With one back, each failed.
+
 ## Cost
 
 If the catalog's members answer but certify nothing, each announcement fails after 90 to 120 s, where it failed after 30. `--timeout` shortens each request, but not the 90 s.

@@ -15,6 +15,8 @@ The client read the record again, which by then was a delete, and the ring refus
 
 After such a refusal the client looks the name up. If it no longer means the project, the creation ends in a conflict, as it does if the removal comes a moment earlier. S3 gives `OperationAborted`.
 
+Someone else then raced 48 creations with removals, with real processes, and none was refused as not valid. Two of the 12 private ones exited with 3, "there is no such project", which was true by then.
+
 ## Cost
 
 One read of the catalog, after that refusal only.

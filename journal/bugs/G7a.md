@@ -28,6 +28,8 @@ A denied read could not serve as the notice. It may only be of another project, 
   The reads part now asks to be polled again while pages are left, and she had lost it when her first calls ended, 0.9 s after the restart.
 - **An administrator who was revoked first, and replaced afterwards, kept her account.** She now loses it when her key leaves the directory.
 
+Someone else then put the accounts through 20,000 random series of revocations, shared connections and closings. No revoked user had an account, and no count of connections went wrong.
+
 ## Cost
 
 No format changes. A server keeps each revoked key in memory, and reads the catalog's log once after each start.

@@ -24,6 +24,7 @@ The client signs only for the ring that holds the key, since the halves of a spl
 
 As first written, the fix had honest leaders blamed. A leader that was late for the new epoch took the new copy for a duplicate, and then dropped the old one, while the members that had forwarded it timed it.
 So a member now takes the later signature in place of the one that it holds.
+An attack on that found [K60q](K60q.md), in which the two signatures are for one number.
 
 Two other designs were set aside, on paper:
 

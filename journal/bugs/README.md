@@ -32,6 +32,7 @@ was found while checking the fix of the bug before that letter. *Narrowed* means
 - [K60](K60.md): a recovery that must drop a save uses its number again
 - [K60b](K60b.md): a recovery that drops a gift of room leaves that room in two rings
 - [K60g](K60g.md): a client that has followed a voided recovery order reports a loss that did not happen
+- [K60q](K60q.md): two signatures of one update get a leader blamed at a recovery
 - [K67](K67.md): on starved machines, storms leave updates unanswered and reads failed
 - [K74](K74.md): on very slow processors, an idle cluster answers nothing
 - [K75](K75.md): slow reads of a map that is larger than memory get honest leaders replaced
@@ -207,6 +208,7 @@ was found while checking the fix of the bug before that letter. *Narrowed* means
 - [H13h](H13h.md): `recover` failed with its work done, if many rings had a silent member
 - [H14](H14.md): after `rotate`, a server that was copying a ring was never admitted
 - [H14a](H14a.md): a joiner went on asking for its seat with an order of retired administrators
+- [H14b](H14b.md): a joiner was seated on a request from before it deleted its copy
 - [H15](H15.md): a server started on the data of another cluster, and destroyed it
 - [H16](H16.md): ten seconds of clocks 40 days ahead stopped every ring, and erased the history
 - [H17](H17.md): the alert for a stopped ring could not fire after a power cut, and `recover --ring` and `add` reported false successes
@@ -246,6 +248,7 @@ was found while checking the fix of the bug before that letter. *Narrowed* means
 - [K57](K57.md): damage to huge files was found late
 - [K57a](K57a.md): a test of the store failed now and then, as the compactor raced it
 - [K60c](K60c.md): a request that had applied was reported as failed when it was sent again after a recovery
+- [K60p](K60p.md): a listing by a project's id left out a ring that denied the user
 - [K73a](K73a.md): an index kept its first size when `memory_bytes` was lowered
 - [K73b](K73b.md): an index could stop flushing for good, and grow in memory
 - [K78](K78.md): the audit excused more unanswered updates than it had to, and had dropped a command that failed
