@@ -37,7 +37,7 @@ Over seven transfers at once have narrower windows than before, which was not ti
 Planted: `transfers-have-no-common-bound`.
 
 One window could also grow to 80 MiB, where P41 promises 60. It now stops at 58, which by arithmetic lowers the top rate over a path of 300 ms from 280 to 200 MB/s.
-The test is `one_transfer_holds_no_more_than_the_documents_say`. Planted: `transfer-holds-more-than-is-promised`.
+The test is `one_transfer_holds_no_more_than_the_documents_say`. Planted: `transfer-holds-more-than-is-promised`. That bounded the window, and not the process: see [K33b](K33b.md).
 
 ## Still open
 

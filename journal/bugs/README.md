@@ -237,6 +237,7 @@ was found while checking the fix of the bug before that letter. *Narrowed* means
 - [K31](K31.md): a primary's memory had no bound while its checkpoints were late
 - [K31a](K31a.md): a member whose checkpoint was late dropped blocks that it had voted for
 - [K33a](K33a.md): strangers can cut off the start of an S3 upload of unknown length
+- [K33b](K33b.md): one transfer took a gateway well over 60 MiB
 - [K40](K40.md): strained members that kept stalling never replaced a dead leader
 - [K45a](K45a.md): one liar could end a copy over a slow link
 - [K51](K51.md): in a private project, more than f liars could show one file under another's name

@@ -27,6 +27,6 @@ pub use error::Error;
 pub use folder::Folder;
 pub use keel_store::space_under;
 pub use metrics::Metrics;
-pub use process::{exit_with_parent, log_to_stderr, raise_file_limit};
+pub use process::{exit_with_parent, log_to_stderr, raise_file_limit, refuse_huge_pages};
 pub use server::{Hooks, Server, Wrap};
 pub use world::Observe;

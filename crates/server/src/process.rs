@@ -62,7 +62,7 @@ pub fn raise_file_limit() -> u64 {
 
 /// Turns transparent huge pages off. The allocator asks for them, and each is then wholly resident, however little
 /// of it is used.
-pub(crate) fn refuse_huge_pages() {
+pub fn refuse_huge_pages() {
     #[cfg(target_os = "linux")]
     if let Err(error) = rustix::thread::disable_transparent_huge_pages(true) {
         tracing::warn!("cannot do without huge pages, so memory may exceed its limit: {error}");

@@ -932,6 +932,23 @@ fn requests_with_much_xml_do_not_fill_the_gateways_memory() {
     assert!(kib < 600 << 10, "the gateway took {} MiB", kib >> 10);
 }
 
+/// A copy may hold three times the window. The process's own figure varies from run to run, so its causes are tested.
+#[test]
+fn a_transfers_window_leaves_the_gateway_room_for_its_other_buffers() {
+    let cluster = Cluster::start();
+    let gateway = keel_s3::Gateway::start(&cluster.profile(), &[], &keel_s3::Options::default()).unwrap();
+    let mib = gateway.widest_window() >> 20;
+    assert!(3 * mib <= 60, "a window may grow to {mib} MiB");
+}
+
+#[test]
+fn a_gateway_uses_no_huge_pages() {
+    let cluster = Cluster::start();
+    let gateway = Gateway::start(&Shell::new(&cluster), "");
+    let status = std::fs::read_to_string(format!("/proc/{}/status", gateway._process.0.id())).unwrap();
+    assert!(!status.contains("THP_enabled:\t1"), "the gateway may use huge pages");
+}
+
 // Known issue K33.
 #[test]
 #[should_panic(expected = "the gateway took")]

@@ -132,6 +132,17 @@ impl Client {
         User { client: self.clone(), session, patience: None, private: Arc::default() }
     }
 
+    /// Keeps the window of each upload and download within this many bytes, or 8 MiB if that is more. This saves
+    /// memory, and slows a transfer over a long path. Only the first call counts.
+    pub fn limit_windows(&self, bytes: u64) {
+        self.0.windows.limit(bytes);
+    }
+
+    /// The bytes to which the window of an upload or download may grow now.
+    pub fn widest_window(&self) -> u64 {
+        self.0.windows.widest()
+    }
+
     /// Connects to the servers of these projects, and of those that this client has used or looked up. From now
     /// on it keeps those links open, and the links of any project that it goes on to use.
     pub async fn warm(&self, projects: &[ProjectId]) {

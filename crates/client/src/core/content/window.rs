@@ -1,8 +1,8 @@
 //! How many bytes of a transfer may be in flight. The window must be wide enough to fill a long path, and narrow
 //! enough on a slow path that no chunk queues until it times out.
 
-use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use keel_machine::flow::{self, Feedback};
@@ -16,8 +16,8 @@ const NARROWEST: u64 = 2 * MIB;
 /// Enough for any path within a site.
 const AMPLE: u64 = 8 * MIB;
 
-/// Enough for 200 MB/s over a path of 300 ms, and with two more chunks the 60 MiB that a transfer may hold. A client's
-/// transfers share it, though each may have `AMPLE` while they have less than this in flight together.
+/// Enough for 200 MB/s over a path of 300 ms, and with two more chunks 60 MiB. A client's transfers share it, though
+/// each may have `AMPLE` while they have less than this in flight together.
 const WIDEST: u64 = 58 * MIB;
 
 /// A chunk that takes longer than this spent most of the time in a queue.
@@ -37,6 +37,8 @@ pub struct Windows {
     grown: Arc<()>,
     /// The bytes that all of them have in flight.
     under_way: AtomicU64,
+    /// What no one window exceeds, if the client's owner has set a limit.
+    limit: OnceLock<u64>,
 }
 
 /// The window of one upload or download.
@@ -54,6 +56,11 @@ impl Windows {
         Window { among: self, _open, share: None, flow: flow::Window::new(self.narrowest(), LIGHTEST) }
     }
 
+    /// Keeps each window within this many bytes, or `AMPLE` if that is more. Only the first call counts.
+    pub fn limit(&self, bytes: u64) {
+        self.limit.set(bytes).ok();
+    }
+
     fn count(&self) -> u64 {
         Arc::strong_count(&self.open) as u64 - 1
     }
@@ -62,9 +69,11 @@ impl Windows {
         LIGHTEST.max(NARROWEST / self.count())
     }
 
-    fn widest(&self) -> u64 {
+    /// The width to which a window may grow now.
+    pub fn widest(&self) -> u64 {
         let grown = Arc::strong_count(&self.grown) as u64 - 1;
-        AMPLE.max(WIDEST / grown.max(1))
+        let limit = self.limit.get().copied().unwrap_or(WIDEST);
+        AMPLE.max(limit.min(WIDEST / grown.max(1)))
     }
 }
 
@@ -148,6 +157,14 @@ mod tests {
     #[test]
     fn one_transfer_holds_no_more_than_the_documents_say() {
         assert!(after(&mut Windows::default().open(), &[150]) + 2 * MIB <= 60 * MIB);
+    }
+
+    #[test]
+    fn no_window_grows_past_the_clients_limit() {
+        let windows = Windows::default();
+        windows.limit(12 * MIB);
+        let mut transfers = [(); 2].map(|()| windows.open());
+        assert_eq!(transfers.each_mut().map(|window| after(window, &[150])), [12 * MIB; 2]);
     }
 
     #[test]
