@@ -540,6 +540,18 @@ fn a_removed_server_is_not_added_again() {
 }
 
 #[test]
+fn the_removal_of_a_site_can_be_run_again() {
+    let mut cluster = Installation::running();
+    cluster.sites.push("e");
+    cluster.prepare("e-cache", &["--secondary"]);
+    succeeds(&mut cluster.order(&["add", "cluster.toml"]));
+    for _ in 0..2 {
+        assert!(succeeds(&mut cluster.order(&["remove", "e", "--lost"])).contains("Removed"));
+    }
+    fails(&mut cluster.order(&["remove", "f"]), 2, "no server is named");
+}
+
+#[test]
 fn no_address_is_published_that_would_cut_a_server_off() {
     let mut cluster = Installation::running();
     cluster.mistype(&["b-1", "c-1"]);

@@ -2,7 +2,7 @@
 
 use anyhow::Result;
 use keel_admin::{Operator, Remote};
-use keel_proof::{Directory, PublicKey, ServerId};
+use keel_proof::{Directory, PublicKey, Server, ServerId};
 
 use super::keyring::Keyring;
 use super::signing::{Signing, confirm};
@@ -50,18 +50,16 @@ impl AdminCtx {
     }
 }
 
-/// Resolves the names of servers. A site's name stands for all its servers. A removed server keeps its name until
-/// another takes it.
+/// Resolves the names of servers. A site's name stands for all its servers. A removed server keeps its name, and
+/// its site's, until another takes it. So a removal can be run again.
 pub fn servers(directory: &Directory, names: &[String]) -> Result<Vec<ServerId>> {
     let mut found = Vec::new();
     for name in names {
         let (site, before) = (directory.site_named(name), found.len());
-        let named =
-            directory.servers.values().filter(|server| server.name == *name || Some(server.site) == site);
-        found.extend(named.map(|server| server.id));
+        let is_named = |server: &&Server| server.name == *name || Some(server.site) == site;
+        found.extend(directory.servers.values().filter(is_named).map(|server| server.id));
         if found.len() == before {
-            let removed = directory.departed.values().filter(|server| server.name == *name);
-            found.extend(removed.map(|server| server.id));
+            found.extend(directory.departed.values().filter(is_named).map(|server| server.id));
         }
         if found.len() == before {
             return usage(format!(
