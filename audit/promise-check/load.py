@@ -357,7 +357,8 @@ class Site:
         self.user, self.address = user, f"{user.world.desks[user.site].ip}:{port}"
         with open(user.world.out / "logs" / f"gateway-web-{user.name}.log", "a") as log:
             self.process = user.world.spawn([*user.world.desks[user.site].enter, "keel", "--json", "web", "--listen", self.address], env={**os.environ, "KEEL_HOME": str(user.profile)}, stdout=subprocess.PIPE, stderr=log)
-        token = json.loads(self.process.stdout.readline())["url"].rpartition("=")[2]
+        self.url = json.loads(self.process.stdout.readline())["url"]
+        token = self.url.rpartition("=")[2]
         _, headers, _ = self.ask("GET", f"/?token={token}", {})
         self.projects, self.headers = headers["location"], {"Cookie": headers["set-cookie"].partition(";")[0], "Origin": f"http://{self.address}"}
 

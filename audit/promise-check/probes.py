@@ -872,12 +872,17 @@ def whole_folders():
     shaken(members(ring_of(ann, "keel://p/first")), lambda: [job() for job in (copies, moves, races, download)])
 
 
-if __name__ == "__main__":
+def main(probes):
+    global out
     out = Path(sys.argv[2]).resolve()
     (out / "scratch").mkdir(parents=True)
     sh(f"mkdir -p /run/netns && mount -t tmpfs none /run/netns && mount -t tmpfs -o size=8G none {out}/scratch")
-    globals()[sys.argv[1]]()
+    probes[sys.argv[1]]()
     panics = [path.name for path in (out / "logs").glob("*.log") if "panicked" in path.read_text(errors="replace")]
     expect("P40", not panics, f"no panic {panics}")
     sys.stdout.flush()
     os._exit(bool(failures))
+
+
+if __name__ == "__main__":
+    main(globals())
