@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """More probes, of the parts of promises that the runs do not reach. It needs root. `edges.py NAME OUT [--doctored] [--big]`
 
-With `--doctored`, each but `divided_quota` spoils its own situation, and must fail. CHECK_SEED seeds their choices.
+With `--doctored`, each but `divided_quota` and `removed_site` spoils its own situation, and must fail. CHECK_SEED seeds their choices.
 CHECK_CASES shortens `watch`.
 """
 
@@ -466,13 +466,31 @@ def removes():
         dead = next(s for s in members(ring) if s.site == "hamburg" or s.site == "miami")
         dead.cut_power()
         job("replace", dead.name), job("remove", "--lost", dead.name)
-        job("drain", "seattle"), job("remove", "seattle")
+        job("drain", "seattle"), job("remove", "seattle-p1")  # `removed_site` names the site.
         gone = {leaver.name, dead.name, "seattle-p1"}
         expect("P83", not gone & listed().union(*seats().values()), f"{sorted(gone)} are in no list and no ring")
         expect("P83", status()[0] == 0, f"all is well, while a removed server still runs: {status()[1]['findings']}")
     saver.judge("P83", "during those jobs")
     w.hosts["seattle-p1"].stop(), each(Server.cut_power, members(ring)[:F])
     expect("P84", saver.all_are_there(), "every save is there without them, and without f more")
+
+
+def removed_site():
+    """P83: `remove` of a site is killed just after it has sent its order, and is run again."""
+    w = cluster(SIX[:5], [])
+    for server in w.servers:
+        server.tapped = True
+    each(Server.stop, w.servers), each(Server.start, w.servers), healthy(w.servers)
+    keel(None, "admin", "drain", "miami")
+    orders = lambda: sum((server.folder / "received").read_bytes().count(b"miami-p1") for server in w.servers)
+    before, command = orders(), w.spawn(["keel", "admin", "remove", "miami", "--yes"], env={**os.environ, "KEEL_HOME": str(w.admin)})
+    while command.poll() is None and orders() == before:
+        time.sleep(0.002)
+    command.kill(), time.sleep(3)
+    expect("the probe", command.wait() < 0, "it is killed before it ends")
+    code = keel(None, "admin", "remove", "miami")[0]
+    expect("P83", "miami-p1" not in {it["name"] for it in status()[1]["servers"]}, "the site is gone")
+    expect("P83", code == 0, f"the second run exits with {code}")
 
 
 def browser():
