@@ -357,12 +357,17 @@ class History:
 
     def presigned(self):
         """A gateway dates a URL by its own clock. If that is over 15 minutes behind, the URL is from the future, and
-        would last for more than seven days. Then it must be refused, and only then may it be refused for its date."""
+        would last for more than seven days. Then it must be refused, and only then may it be refused for its date.
+        A URL that lapsed 2 s ago has not lapsed by a clock that is further behind than that."""
+        a_little_back = [l for l in self.by["fault"] if l["kind"] == "desk clock" and -900 <= l["shift"] < -2]
         set_back = [l for l in self.by["fault"] if l["kind"] == "desk clock" and l["shift"] < -900]
         for line in [l for l in self.by["put"] if "presigned" in l]:
             self.counts["P77"] += 1
             skipped = any(line["t0"] - 4 < s["t0"] < line["t1"] for s in self.by["skip"])
-            behind = [l for l in set_back if l["servers"] == [line["site"] + "-desk"] and l["t0"] < line["t1"] and line["t0"] < l["t1"]]
+            meets = lambda l: l["servers"] == [line["site"] + "-desk"] and l["t0"] < line["t1"] and line["t0"] < l["t1"]
+            behind = list(filter(meets, set_back))
+            if line["presigned"] == "lapsed" and any(map(meets, a_little_back)) and not behind:
+                continue
             if behind and line["status"] == 403 and "RequestTimeTooSkewed" in line["err"]:
                 continue
             # A fault's record begins a moment before the clock is set, and ends a moment after it is right again.

@@ -89,6 +89,10 @@ DOCTORS = [
     ("a fast gateway refuses a date", "P77", sound, lambda l, all: (set_back(l, all, shift=90_000), refuse(l))),
     ("another gateway's clock is slow", "P77", sound, lambda l, all: (set_back(l, all, servers=["other-desk"]), refuse(l))),
     ("a gateway's clock was slow earlier", "P77", sound, lambda l, all: (set_back(l, all, t1=l["t0"] - 1), refuse(l))),
+    ("a fast gateway takes a lapsed URL", "P77", sound, lambda l, all: (set_back(l, all, shift=4), l.update(presigned="lapsed"))),
+    ("a lapsed URL, and another slow clock", "P77", sound, lambda l, all: (set_back(l, all, shift=-4, servers=["other-desk"]), l.update(presigned="lapsed"))),
+    ("a lapsed URL, after a slow clock", "P77", sound, lambda l, all: (set_back(l, all, shift=-4, t1=l["t0"] - 1), l.update(presigned="lapsed"))),
+    ("a slow gateway takes a changed URL", "P77", sound, lambda l, all: (set_back(l, all, shift=-4), l.update(presigned="extended"))),
     ("a refused URL saves", "P74", lambda l: ok(l, "put") and "presigned" in l, lambda l, _: l.update(presigned="lapsed", outcome="denied")),
     ("an honest server is convicted", "P81", lambda l: l["op"] == "status" and l["exit"] == 0, lambda l, _: l["status"]["rings"][0].update(proven_liars=["honest-p1"])),
 ]
