@@ -47,6 +47,24 @@ impl Halves {
         self.upper.run(OWNER, file("m"), Op::TakeRoom(take.clone().into()))
     }
 
+    /// The lower half gives all its room to the upper, and is then recovered from before that. Returns the request that
+    /// shows it the upper's totals.
+    fn drop_a_gift(&mut self) -> TakeRoom {
+        let kept = self.lower.tip.clone();
+        let take = self.give_upwards(0);
+        assert_eq!(self.take(&take), DONE);
+        let next = self.lower.rules.committee.successor(View(0));
+        self.lower.rules.committee = Committee { recovered_from: Some(kept.header.hash()), ..next }.into();
+        self.lower.tip = kept;
+        self.lower.idle(3);
+        let transfers = self.upper.evidence(&Query::Transfers(file("m"), Limit::Quota));
+        TakeRoom { limit: Limit::Quota, from: self.announcement(&self.upper), transfers }
+    }
+
+    fn show_lower(&mut self, author: u32, totals: &TakeRoom) -> Outcome {
+        self.lower.run(author, file(""), Op::TakeRoom(totals.clone().into()))
+    }
+
     fn divide(&mut self, lower: u64, upper: u64) {
         let shares = QuotaShares { quota: 100, shares: vec![("".into(), lower), ("m".into(), upper)] };
         let op = Op::ConfigureRings(Vec::new(), shares).guarded(guard::Moment::of(&self.lower.tip.header));
@@ -80,19 +98,41 @@ fn room_that_one_ring_has_given_up_is_taken_once_however_late() {
     }
 }
 
-// Known issue K60b.
+// Known issue K60b. Nobody has shown the giver the taker's totals.
 #[test]
 #[should_panic(expected = "the room is in both rings")]
 fn a_recovery_that_drops_a_gift_of_room_leaves_that_room_in_one_ring() {
     let mut halves = Halves::holding(0);
-    let kept = halves.lower.tip.clone();
-    let take = halves.give_upwards(0);
-    assert_eq!(halves.take(&take), DONE);
-    let next = halves.lower.rules.committee.successor(View(0));
-    halves.lower.rules.committee = Committee { recovered_from: Some(kept.header.hash()), ..next }.into();
-    halves.lower.tip = kept;
-    halves.lower.idle(3);
+    halves.drop_a_gift();
     assert_eq!(halves.shares().iter().sum::<u64>(), 100, "the room is in both rings");
+}
+
+#[test]
+fn a_ring_that_is_shown_a_gift_which_its_recovery_dropped_gives_that_room_up_once() {
+    let mut halves = Halves::holding(0);
+    let totals = halves.drop_a_gift();
+    for _ in 0..2 {
+        assert_eq!((halves.show_lower(OWNER, &totals), halves.shares()), (DONE, [0, 100]));
+    }
+    // The room can come back, and old totals do not take it away again.
+    assert_eq!(halves.upper.run(OWNER, file("m"), halves.give(70, &halves.lower)), DONE);
+    let transfers = halves.upper.evidence(&Query::Transfers(file("m"), Limit::Quota));
+    for totals in [&TakeRoom { transfers, ..totals.clone() }, &totals] {
+        assert_eq!((halves.show_lower(OWNER, totals), halves.shares()), (DONE, [30, 70]));
+    }
+}
+
+#[test]
+fn only_a_dropped_gift_needs_no_writer_and_only_in_the_epoch_that_the_recovery_began() {
+    let mut halves = Halves::holding(0);
+    let totals = halves.drop_a_gift();
+    assert_eq!([(); 2].map(|()| halves.show_lower(GUEST, &totals)), [DONE, DENIED]);
+    assert_eq!(halves.shares(), [0, 100]);
+
+    let mut later = Halves::holding(0);
+    let totals = later.drop_a_gift();
+    assert_eq!(later.lower.split(Some("f")), DONE);
+    assert_eq!([GUEST, OWNER].map(|author| later.show_lower(author, &totals)), [DENIED, DONE]);
 }
 
 #[test]
