@@ -224,6 +224,22 @@ fn a_ring_that_grows_while_a_quota_is_divided_leaves_the_project_within_it() {
     assert!(held <= 50, "the rings hold {held} bytes under a quota of 50");
 }
 
+// Known issue H20g. The upper half has all the room, and has yet to hear of the new division.
+#[test]
+#[should_panic(expected = "the rings hold 150 bytes")]
+fn a_project_stays_within_a_quota_that_is_set_again_unchanged() {
+    let mut halves = Halves::holding(0);
+    let take = halves.give_upwards(0);
+    assert_eq!(halves.take(&take), DONE);
+    let Halves { mut lower, mut upper, .. } = halves;
+    let shares = QuotaShares { quota: 100, shares: vec![("".into(), 50), ("m".into(), 50)] };
+    assert_eq!(lower.run(OWNER, file(""), Op::ConfigureRings(Vec::new(), shares)), DONE);
+    lower.run(OWNER, file("b"), save(Condition::Always, &[0; 50]));
+    upper.run(OWNER, file("z"), save(Condition::Always, &[0; 100]));
+    let held = lower.counted().bytes() + upper.counted().bytes();
+    assert!(held <= 100, "the rings hold {held} bytes under a quota of 100");
+}
+
 #[test]
 fn a_project_that_is_over_its_quota_cannot_fill_again_what_one_ring_has_freed() {
     let Halves { mut lower, mut upper, .. } = Halves::holding(0);

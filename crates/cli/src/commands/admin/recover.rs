@@ -15,7 +15,7 @@ use crate::commands::user::exit::{note, unavailable, usage};
 use crate::commands::user::show::date;
 
 /// How long each request waits for a ring when dropped gifts of room are sought. That ring may have stopped too.
-const ROOM_PATIENCE: Duration = Duration::from_secs(10);
+const ROOM_PATIENCE: Duration = Duration::from_secs(20);
 
 /// Bring back the rings that have stopped saving for good. It says what is at risk before it acts.
 #[derive(clap::Args)]
