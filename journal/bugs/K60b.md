@@ -1,6 +1,6 @@
 # K60b: a recovery that drops a gift of room leaves that room in two rings
 
-**State:** narrowed
+**State:** open
 
 ## How it showed
 
@@ -13,14 +13,7 @@ The giver's state knows nothing of the dropped gift, and the taker is never aske
 
 ## Fix
 
-Rule W10. The request by which a ring takes room shows it the other ring's certified totals, and these also say what that ring has taken from it. If that is more than it knows to have given, it now gives the difference up again.
-`keel admin recover` ends by showing each recovered ring the totals of the other rings of its split projects, of which it has at most two. It does so again when it is run again. If it cannot, or if the ring then holds more than its share, it names the project
-and says to set the limit again. A writer who brings room from the taker to the giver has the same effect.
-
-An administrator is no writer, so in the epoch that a recovery began this needs no right. Whoever asks has no choice to make: the amount is the taker's certified one, it counts once, and nothing else is done without the right to write.
-
-**What is left** is a save in the seconds before the command ends, a taker that cannot be reached, and an excess that the recovery itself brings back. A command that has no administrator's key at hand, or finds the ring in a later epoch, only says to set the limit again.
-The first could be closed by refusing the ring's saves until the command is done, but a command that was killed would leave them refused. For the next two, no fix keeps all of [the promises](../../audit/PROMISES.md). In both, the quota is 100 bytes, and run B is one in which nothing was dropped.
+None keeps all of [the promises](../../audit/PROMISES.md), for two reasons. In both, the quota is 100 bytes, and run B is one in which nothing was dropped.
 
 **The excess can exist before any further save.** The giver holds a file of 60 bytes. In run A its owner replaces and erases that version, the giver gives all its room, and the taker saves 100 bytes. The recovery drops the giver's part of that.
 An experiment on the two rings' states gave 60 and 100 bytes, with no request after the recovery. Only dropping a latest version would bring that within P50, and P6 forbids it.
@@ -36,15 +29,30 @@ have the same inputs in both runs, so they do the same in both:
 
 Not recovering the ring is the operator's choice, as in [K60](K60.md).
 
+**The second argument does not cover a taker that can be reached. An attempt at that case failed, and was taken out again.** `TakeRoom` shows a ring another's certified totals, and these also say what that ring has taken from it.
+If that was more than it knew to have given, it gave the difference up again. `keel admin recover` ended by showing each recovered ring those totals. An administrator is no writer, so she was allowed the query `Transfers`,
+and the request needed no right in the epoch that a recovery began. With real servers, the room then ended in one ring. But these were seen, all but the last on the rings' states:
+
+| what was tried | what happened | breaks |
+|---|---|---|
+| An administrator, who is no member, asks for the totals | They lie among the project's decisions (rule W8). The proof held the owner's key, and a digest for each of five readers that anyone who knows their keys can match. The proof of a ledger held none. | P44 |
+| A user with no right shows true totals | The ring changed its share. It also took a gift that was waiting, which was meant to need a writer. | P43, P47 |
+| That user shows totals that were forged with a quorum's keys of the other ring | The share fell to 0, and the owner's save of one byte was refused in an empty project. Any announced epoch's keys will do, and a disaster is when old keys go astray. | P27, P39 |
+| A writer shows such totals to a ring that was never recovered | The same. True gifts from the other ring no longer raised the share. | P27 |
+| The giver splits before it is shown the totals | The shares still added up to 125. | P50, as before |
+| `recover`, while another ring of a project that has no quota is down | It waited 20 s for that ring, on every run. | only time |
+
+Those are worse than a quota that is exceeded after a disaster, and no small change mends them. A ring knows the present administrators only by a digest, so it cannot admit them alone unless the request carries their appointment.
+The totals would have to move away from the decisions, which changes the stored state. Rebooking for writers alone needs neither, but happens only if one brings room from the taker to the giver, which nobody need ever do.
+
+Left to try: the administrators' order, with its threshold, by which a recovered ring books the gift again, with the totals stored beside the ledger. That changes the wire version and the data folder. A gift that the taker
+takes only after the recovery, on a certificate from before it, would still escape. Setting the limit again mends every case.
+
 ## Cost
 
-No format has changed. `recover` reads every ring of each such project, and waits 20 s for each read or request that gets no answer. An administrator may now read a project's totals, whose proof can show the digests and moments of nearby decisions (rule W8).
-Whoever has a quorum's keys of an announced epoch of one ring could already forge room, and can now also take another's share away until the limit is set again.
+None.
 
 ## Tests
 
-`a_recovery_that_drops_a_gift_of_room_ends_with_that_room_in_one_ring` in `cli/tests/cluster/propagation.rs`, with real servers, a quota and a cap. In `execution/tests/execution/room.rs`:
-`a_ring_that_is_shown_a_gift_which_its_recovery_dropped_gives_that_room_up_once` and `only_a_dropped_gift_needs_no_writer_and_only_in_the_epoch_that_the_recovery_began`. The planted bugs are
-`w10-dropped-gift-stays-in-both-rings`, `w10-anyone-takes-room`, `w10-any-ring-needs-no-writer` and `w10-recovery-seeks-no-dropped-gift`.
-
-`a_recovery_that_drops_a_gift_of_room_leaves_that_room_in_one_ring`, in which nobody shows the giver anything, is still expected to fail.
+`a_recovery_that_drops_a_gift_of_room_leaves_that_room_in_one_ring` in `execution/tests/execution/room.rs` is expected to fail.
+`only_a_projects_members_read_its_totals_and_only_its_writers_show_them_even_after_a_recovery`, beside it, fails with the attempt in place.

@@ -30,6 +30,7 @@ was found while checking the fix of the bug before that letter. *Narrowed* means
 - [K49](K49.md): any listed server can fetch every project that is not private
 - [K54](K54.md): outside the catalog a member keeps its voting key, and the catalog does not hear of a new one
 - [K60](K60.md): a recovery that must drop a save uses its number again
+- [K60b](K60b.md): a recovery that drops a gift of room leaves that room in two rings
 - [K60g](K60g.md): a client that has followed a voided recovery order reports a loss that did not happen
 - [K67](K67.md): on starved machines, storms leave updates unanswered and reads failed
 - [K74](K74.md): on very slow processors, an idle cluster answers nothing
@@ -76,7 +77,6 @@ was found while checking the fix of the bug before that letter. *Narrowed* means
 - [K55](K55.md): signing out of `keel web` left its token working
 - [K59](K59.md): a member with an old disk votes in one ring before another shows its loss
 - [K60a](K60a.md): an update that names a dropped save's number hits the save that has it now
-- [K60b](K60b.md): a recovery that drops a gift of room leaves that room in two rings
 - [K60d](K60d.md): a record that a recovery of the catalog dropped hides the later ones from a profile that saw it
 - [K60e](K60e.md): a recovery that drops a project's freeze leaves its removal unfinished for good
 - [K60f](K60f.md): a recovery that drops a whole epoch uses its number again, and the user is not told

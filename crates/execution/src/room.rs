@@ -7,7 +7,7 @@ use keel_proof::room::{GiveRoom, HOLD, HoldRoom, Limit, PartName, TakeRoom, Tran
 use keel_proof::state::Note;
 use keel_proof::{Committee, Found, Ledger, ProjectId, Query, Refusal, Request, Right, Time};
 
-use crate::execution::{Execution, Step, Stop, require};
+use crate::execution::{Execution, Step, require};
 
 /// The most requests for which a ring holds room in one project. Each costs every save a lookup while it lasts.
 const HOLDS: usize = 64;
@@ -26,15 +26,8 @@ impl Execution {
         Ok(self.state.set_note(Note::Catalog, &catalog)?)
     }
 
-    /// Brings this ring's totals up to another's. It takes what the other has given it, and gives up again what the other
-    /// has taken from it, if a recovery has dropped that gift.
-    ///
-    /// In the epoch that a recovery began, the latter needs no right, so that whoever has recovered the ring can ask for it.
     pub(crate) fn take_room(&mut self, request: &Request, take: &TakeRoom) -> Step {
-        let is_writer = match self.authorize(request, Right::Write) {
-            Err(Stop::Refused(Refusal::Denied)) if self.rules.committee.recovered_from.is_some() => false,
-            authorized => authorized.map(|()| true)?,
-        };
+        self.authorize(request, Right::Write)?;
         let (project, TakeRoom { limit, from, transfers: (certificate, proof) }) =
             (request.key.project, take);
         let (catalog, other) = self.other_ring(project, from)?;
@@ -49,12 +42,6 @@ impl Execution {
         require(theirs.division == ours.division, Refusal::Outdated)?;
 
         let (from, to) = (other.range.part_name(project), self.rules.committee.range.part_name(project));
-        let dropped = theirs.total(to, from).saturating_sub(ours.total(to, from));
-        require(is_writer || dropped > 0 && !ledger.frozen, Refusal::Denied)?;
-        if dropped > 0 {
-            ledger.cede(*limit, dropped);
-            self.count_transfer(project, *limit, (to, from), dropped)?;
-        }
         let reserved = ledger.reserved_mut(*limit);
         let taken = theirs.total(from, to).saturating_sub(ours.total(from, to)).min(*reserved);
         *reserved -= taken;

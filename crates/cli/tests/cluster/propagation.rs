@@ -14,7 +14,7 @@ use keel_proof::{Hash, Key, Ledger, Outcome, Right, SecretKey, Setting, Settings
 use keel_proof::{KeyRange, Op, ProjectId, RingId, Verifier};
 use rustix::process::Signal;
 
-use crate::harness::{Cluster, PATIENCE, eventually, fails, succeeds};
+use crate::harness::{Cluster, PATIENCE, eventually, succeeds};
 use crate::projects::Shell;
 use crate::site_by_site::{ADMINISTRATORS, Installation};
 
@@ -516,30 +516,6 @@ fn a_change_that_only_the_first_ring_has_lost_is_reported_until_the_rings_agree(
     assert!(status().contains(differs));
     succeeds(&mut cluster.keel("una", &["project", "set", "reef", "--keep-versions", "9"]));
     assert!(!status().contains(differs));
-}
-
-#[test]
-fn a_recovery_that_drops_a_gift_of_room_ends_with_that_room_in_one_ring() {
-    let runtime = tokio::runtime::Runtime::new().unwrap();
-    let Scene { mut cluster, .. } = runtime.block_on(Scene::new());
-    drop(runtime);
-    cluster.prepare("d-2", &[]);
-    succeeds(&mut cluster.order(&["add", "cluster.toml"]));
-    cluster.install("d-2");
-    succeeds(&mut cluster.keel("una", &["project", "set", "reef", "--quota", "20kB"]));
-    succeeds(&mut cluster.order(&["set-quota", "reef", "20kB"]));
-    cluster.await_all_well();
-    // Of the first ring's members, only one that has missed its gifts survives.
-    cluster.stop("a-1", Signal::TERM);
-    std::fs::write(cluster.path("all"), [0; 20_000]).unwrap();
-    succeeds(&mut cluster.keel("una", &["cp", "all", "keel://reef/z"]));
-    ["b-1", "c-1", "d-1"].iter().for_each(|name| _ = cluster.stop(name, Signal::KILL));
-    cluster.start("a-1");
-    succeeds(&mut cluster.order(&["recover", "--lost", "b-1,c-1,d-1"]));
-
-    // Una has seen what was lost, and accepts that.
-    std::fs::remove_file(cluster.path("una").join("memory")).unwrap();
-    fails(&mut cluster.keel("una", &["cp", "cluster.toml", "keel://reef/a"]), 6, "quota");
 }
 
 #[test]

@@ -34,38 +34,6 @@ impl User {
         self.raise_share(key, |ledger| ledger.bytes().saturating_add(bytes)).await
     }
 
-    /// Has the ring that holds `key` give up the room that other rings have taken from it, if a recovery has dropped those
-    /// gifts (rule W10). Returns false if that may not do to keep the project within its limits, which must then be set again.
-    pub async fn restore_gifts(&self, key: &Key) -> Result<bool, Error> {
-        let project = key.project;
-        // A ring that has lost a division applies it again by itself, and only then do its totals compare.
-        let awaited = self.await_rings(project).await;
-        let (here, mut is_bounded) = (self.ledger_at(key, Recency::Fresh).await?, true);
-        if here.allowance().is_some() {
-            awaited?;
-        }
-        let from = here.certificate.header.range.part_name(project);
-        for limit in Limit::BOTH.into_iter().filter(|limit| here.share(*limit).is_some()) {
-            for other in self.ledgers(project, Recency::Fresh).await? {
-                let to = other.certificate.header.range.part_name(project);
-                // The taker is read first, so that a gift which is being made does not look dropped.
-                let theirs = self.transfers(&other, project, limit).await?;
-                let is_level = async || {
-                    let ours = self.transfers(&here, project, limit).await?;
-                    Ok::<_, Error>(
-                        ours.division == theirs.division && ours.total(from, to) >= theirs.total(from, to),
-                    )
-                };
-                if !is_level().await? {
-                    self.take_room(key.clone(), &theirs, limit).await?;
-                    let ledger = self.ledger_at(key, Recency::Fresh).await?;
-                    is_bounded &= is_level().await? && ledger.share(limit) >= Some(ledger.bytes());
-                }
-            }
-        }
-        Ok(is_bounded)
-    }
-
     /// As [`Self::make_room`], for the most that this request can need.
     pub(super) async fn make_room_for(&self, request: &Request) -> Result<bool, Error> {
         self.raise_share(&request.key, share_for(request)).await

@@ -1,5 +1,6 @@
 //! Writers move room under a quota between a project's rings.
 
+use keel_execution::Executed;
 use keel_proof::catalog::{Fact, Record, announcement_key};
 use keel_proof::propagation::QuotaShares;
 use keel_proof::room::{GiveRoom, HOLD, HoldRoom, Limit, TakeRoom};
@@ -47,22 +48,12 @@ impl Halves {
         self.upper.run(OWNER, file("m"), Op::TakeRoom(take.clone().into()))
     }
 
-    /// The lower half gives all its room to the upper, and is then recovered from before that. Returns the request that
-    /// shows it the upper's totals.
-    fn drop_a_gift(&mut self) -> TakeRoom {
-        let kept = self.lower.tip.clone();
-        let take = self.give_upwards(0);
-        assert_eq!(self.take(&take), DONE);
+    /// Recovers the lower half from this earlier state.
+    fn recover_lower(&mut self, kept: Executed) {
         let next = self.lower.rules.committee.successor(View(0));
         self.lower.rules.committee = Committee { recovered_from: Some(kept.header.hash()), ..next }.into();
         self.lower.tip = kept;
         self.lower.idle(3);
-        let transfers = self.upper.evidence(&Query::Transfers(file("m"), Limit::Quota));
-        TakeRoom { limit: Limit::Quota, from: self.announcement(&self.upper), transfers }
-    }
-
-    fn show_lower(&mut self, author: u32, totals: &TakeRoom) -> Outcome {
-        self.lower.run(author, file(""), Op::TakeRoom(totals.clone().into()))
     }
 
     fn divide(&mut self, lower: u64, upper: u64) {
@@ -98,41 +89,32 @@ fn room_that_one_ring_has_given_up_is_taken_once_however_late() {
     }
 }
 
-// Known issue K60b. Nobody has shown the giver the taker's totals.
+// Known issue K60b.
 #[test]
 #[should_panic(expected = "the room is in both rings")]
 fn a_recovery_that_drops_a_gift_of_room_leaves_that_room_in_one_ring() {
     let mut halves = Halves::holding(0);
-    halves.drop_a_gift();
+    let kept = halves.lower.tip.clone();
+    let take = halves.give_upwards(0);
+    assert_eq!(halves.take(&take), DONE);
+    halves.recover_lower(kept);
     assert_eq!(halves.shares().iter().sum::<u64>(), 100, "the room is in both rings");
 }
 
 #[test]
-fn a_ring_that_is_shown_a_gift_which_its_recovery_dropped_gives_that_room_up_once() {
+fn only_a_projects_members_read_its_totals_and_only_its_writers_show_them_even_after_a_recovery() {
     let mut halves = Halves::holding(0);
-    let totals = halves.drop_a_gift();
-    for _ in 0..2 {
-        assert_eq!((halves.show_lower(OWNER, &totals), halves.shares()), (DONE, [0, 100]));
-    }
-    // The room can come back, and old totals do not take it away again.
-    assert_eq!(halves.upper.run(OWNER, file("m"), halves.give(70, &halves.lower)), DONE);
-    let transfers = halves.upper.evidence(&Query::Transfers(file("m"), Limit::Quota));
-    for totals in [&TakeRoom { transfers, ..totals.clone() }, &totals] {
-        assert_eq!((halves.show_lower(OWNER, totals), halves.shares()), (DONE, [30, 70]));
-    }
-}
+    let query = Query::Transfers(file("m"), Limit::Quota);
+    // The proof of the totals shows their neighbours in the map, which name the project's members.
+    let guarded = query.guarded_project(&public(ADMINISTRATORS[0]), &halves.upper.rules.directory);
 
-#[test]
-fn only_a_dropped_gift_needs_no_writer_and_only_in_the_epoch_that_the_recovery_began() {
-    let mut halves = Halves::holding(0);
-    let totals = halves.drop_a_gift();
-    assert_eq!([(); 2].map(|()| halves.show_lower(GUEST, &totals)), [DONE, DENIED]);
-    assert_eq!(halves.shares(), [0, 100]);
-
-    let mut later = Halves::holding(0);
-    let totals = later.drop_a_gift();
-    assert_eq!(later.lower.split(Some("f")), DONE);
-    assert_eq!([GUEST, OWNER].map(|author| later.show_lower(author, &totals)), [DENIED, DONE]);
+    let kept = halves.lower.tip.clone();
+    let take = halves.give_upwards(0);
+    assert_eq!(halves.take(&take), DONE);
+    halves.recover_lower(kept);
+    let (from, transfers) = (halves.announcement(&halves.upper), halves.upper.evidence(&query));
+    let shown = halves.lower.run(GUEST, file(""), Op::TakeRoom(TakeRoom { from, transfers, ..take }.into()));
+    assert_eq!((guarded, shown), (Some(project().id), DENIED));
 }
 
 #[test]

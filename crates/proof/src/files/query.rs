@@ -209,11 +209,11 @@ impl Query {
 
     /// The project in which `user` needs the right to read, or `None` if the query needs no right. Anyone may ask for
     /// their own right, and for the outcome of a request whose id they know. An administrator may ask how much a
-    /// project holds and what room its rings have moved, and a primary for the changes that it must bring into its own rings.
+    /// project holds, and a primary for the changes that it must bring into its own rings.
     pub fn guarded_project(&self, user: &PublicKey, directory: &Directory) -> Option<ProjectId> {
         match self {
             Self::Right(_, whose) if whose == user => None,
-            Self::Transfers(..) | Self::Ledger(_) if directory.administrators.keys.contains(user) => None,
+            Self::Ledger(_) if directory.administrators.keys.contains(user) => None,
             Self::NextChange { .. } if directory.primaries().any(|server| server.identity == *user) => None,
             _ => self.project(),
         }

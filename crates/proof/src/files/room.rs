@@ -46,7 +46,7 @@ pub struct GiveRoom {
     pub to: Fact,
 }
 
-/// Has a ring take the room that another has given it, and give up any that the other has taken and it still counts as its own.
+/// Has a ring take the room that another has given it.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct TakeRoom {
     pub limit: Limit,

@@ -1,21 +1,13 @@
 //! `keel admin recover`
 
-use std::collections::BTreeSet;
-use std::time::Duration;
-
 use anyhow::{Result, ensure};
-use futures_util::future::join_all;
 use keel_admin::{Recovered, Recovery, Withdrawal};
-use keel_client::{Recency, User};
-use keel_proof::{Directory, Epoch, Key, KeyRange, ProjectId, RingId, ServerId};
+use keel_proof::{Directory, Epoch, RingId, ServerId};
 
 use super::admin_ctx::AdminCtx;
-use super::{projects, seats, words};
+use super::{seats, words};
 use crate::commands::user::exit::{note, unavailable, usage};
 use crate::commands::user::show::date;
-
-/// How long each request waits for a ring when dropped gifts of room are sought. That ring may have stopped too.
-const ROOM_PATIENCE: Duration = Duration::from_secs(20);
 
 /// Bring back the rings that have stopped saving for good. It says what is at risk before it acts.
 #[derive(clap::Args)]
@@ -114,12 +106,7 @@ async fn recover_rings(admin_ctx: &AdminCtx, args: &Args, lost: &[ServerId]) -> 
     planned.retain(|ring, _| args.covers(*ring));
     if planned.is_empty() {
         say!("Every ring asked about is saving, so there is nothing to recover.");
-        seats::announce(admin_ctx).await?;
-        // An earlier run may have been cut short, or have missed a ring.
-        let committees = survey.rings.values().map(|ring| ring.committee());
-        let recovered = committees.filter(|it| it.recovered_from.is_some() && args.covers(it.ring));
-        restore_gifts(admin_ctx, recovered.map(|it| (it.ring, it.range.clone())).collect()).await;
-        return Ok(());
+        return seats::announce(admin_ctx).await;
     }
     if let Some(Ok(plan)) = planned.get(&RingId::CATALOG) {
         check_followable(admin_ctx, plan)?;
@@ -134,12 +121,10 @@ async fn recover_rings(admin_ctx: &AdminCtx, args: &Args, lost: &[ServerId]) -> 
     let mut failed = stopped - plans.len();
     if !plans.is_empty() {
         admin_ctx.confirm(&format!("Fence and recover {} rings? This cannot be undone.", plans.len()))?;
-        let mut recovered = Vec::new();
         for outcome in operator.recover(&admin_ctx.keyring, &plans, seats::ticker(directory)).await? {
             match outcome {
                 Ok(Recovered { ring, last }) => {
                     say!("{} saves again, from height {}.", words::ring(directory, ring), last.height);
-                    recovered.push((ring, last.range));
                 }
                 Err(error) => {
                     failed += 1;
@@ -147,45 +132,11 @@ async fn recover_rings(admin_ctx: &AdminCtx, args: &Args, lost: &[ServerId]) -> 
                 }
             }
         }
-        restore_gifts(admin_ctx, recovered).await;
     }
     if failed > 0 {
         return unavailable(format!("{failed} of {} rings still have no quorum", stopped.max(failed)));
     }
     Ok(())
-}
-
-/// Rule W10: has these rings give up again any room whose gift their recovery has dropped. Only the projects at the two
-/// ends of a range can have other rings. A failure is only reported, since the rings do save again.
-async fn restore_gifts(admin_ctx: &AdminCtx, recovered: Vec<(RingId, KeyRange)>) {
-    let reader = projects::administrator(admin_ctx).unwrap_or_else(|_| admin_ctx.user_ctx.user.clone());
-    let (reader, mut parts) = (reader.with_patience(ROOM_PATIENCE), BTreeSet::new());
-    for (ring, range) in &recovered {
-        let cuts = [&range.start, &range.end].into_iter().filter(|bound| !bound.path.is_empty());
-        parts.extend(cuts.map(|cut| (*ring, range.first_key(cut.project))));
-    }
-    let restore = async |(ring, key): &(RingId, Key)| {
-        let advice = match reader.restore_gifts(key).await {
-            Ok(true) => return,
-            Ok(false) => "Have its quota set again".into(),
-            Err(why) => format!(
-                "That could not be checked: {why}. Run this command again with an administrator's key once all rings \
-                 save, or have its quota set again"
-            ),
-        };
-        let project = name_of(&reader, key.project).await;
-        note!("keel: if ring {ring} has lost saves, {project} may now be able to exceed its quota. {advice}");
-    };
-    join_all(parts.iter().map(restore)).await;
-}
-
-async fn name_of(user: &User, project: ProjectId) -> String {
-    let projects = user.projects(Recency::NEVER_BACKWARD).await.unwrap_or_default();
-    let named = projects.into_iter().find(|it| it.id == project);
-    named.map_or_else(
-        || "a project that it shares with other rings".into(),
-        |it| format!("keel://{}", it.name),
-    )
 }
 
 fn findings(directory: &Directory, plan: &Recovery) -> String {
