@@ -16,6 +16,16 @@ The client's driver told its core only that a link was down, and dropped the rea
 The client keeps each link's last failure for its reports. A refusal is shown in its own words, which covers another wire version, another cluster and a full server. So is a server with the wrong key.
 The reason decides nothing, since one liar can give any. So the command still waits for its timeout, and exits with 5.
 
+## Attempts to break it
+
+None succeeded. The test was seen to fail with its planted bug. The rest is from reading the code:
+
+- **A liar** chooses among five refusals, which hold only numbers, so it can put no text of its own before the user. It must hold the server's key, and its reason is shown under its own name alone. It can advise an upgrade that is not needed.
+  Whoever can answer at a server's address can cause "does not hold the key", which is then true.
+- **A stale reason** is replaced by the link's next failure, and is not shown while the link is up. If a server's links fail in different ways, the last one is shown.
+- **No exit code changes.** Nothing that classes an error, counts liars or retries tells the new reason from "unreachable".
+- **The gateway and the web app** pass the text on with their 503, as they did the servers' names. It adds two wire versions or the start of another cluster's id, which that server tells anyone who dials it.
+
 ## Cost
 
 None.

@@ -10,6 +10,10 @@ So it was at 6e88ab5e in storms 6004559 and 6006020, in 6200364 of the handovers
 Storm 6002149 of the full disks was traced. Its leader ignores clients. Three of four clients had heard of an overload, sent to it alone, and brought in a witness after 2.4 to 4 s. Each save then took half a second more.
 One client paid twice, since an honest witness still spoke of an overload 8 s after the faults had ended. Given more time, the next 54 rounds of saves took 0.4 to 0.6 s each, and the storm ended clean.
 
+Storm 8201788 of the handovers, at b440e34e, was traced too. Two liars led in turn, and served only what a member guaranteed. The last client had been told of an overload at 75.81 s. At 80.69 s it sent a save to the liar s1 alone,
+and asked its witness only for the answer. The ring certified 30 more heights, and the client had sent nothing more when the time ran out, 3.1 s later. An earlier client had lost 4.3 s: it waited 2.4 s in the same way, and then
+asked only the two liars and a server that had left. No member had said that it kept those saves, so this is not [G4g](G4g.md).
+
 ## Cause
 
 Rule L10. A client that has heard of an overload sends a save to the leader alone, and brings in a witness after 2 to 4 s. It believes that for 30 s, or until a save is prompt, so each client pays at least once. The members go on saying it
