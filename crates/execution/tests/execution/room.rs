@@ -1,5 +1,6 @@
 //! Writers move room under a quota between a project's rings.
 
+use keel_execution::Executed;
 use keel_proof::catalog::{Fact, Record, announcement_key};
 use keel_proof::propagation::QuotaShares;
 use keel_proof::room::{GiveRoom, HOLD, HoldRoom, Limit, TakeRoom};
@@ -47,6 +48,14 @@ impl Halves {
         self.upper.run(OWNER, file("m"), Op::TakeRoom(take.clone().into()))
     }
 
+    /// Recovers the lower half from this earlier state.
+    fn recover_lower(&mut self, kept: Executed) {
+        let next = self.lower.rules.committee.successor(View(0));
+        self.lower.rules.committee = Committee { recovered_from: Some(kept.header.hash()), ..next }.into();
+        self.lower.tip = kept;
+        self.lower.idle(3);
+    }
+
     fn divide(&mut self, lower: u64, upper: u64) {
         let shares = QuotaShares { quota: 100, shares: vec![("".into(), lower), ("m".into(), upper)] };
         let op = Op::ConfigureRings(Vec::new(), shares).guarded(guard::Moment::of(&self.lower.tip.header));
@@ -88,11 +97,24 @@ fn a_recovery_that_drops_a_gift_of_room_leaves_that_room_in_one_ring() {
     let kept = halves.lower.tip.clone();
     let take = halves.give_upwards(0);
     assert_eq!(halves.take(&take), DONE);
-    let next = halves.lower.rules.committee.successor(View(0));
-    halves.lower.rules.committee = Committee { recovered_from: Some(kept.header.hash()), ..next }.into();
-    halves.lower.tip = kept;
-    halves.lower.idle(3);
+    halves.recover_lower(kept);
     assert_eq!(halves.shares().iter().sum::<u64>(), 100, "the room is in both rings");
+}
+
+#[test]
+fn only_a_projects_members_read_its_totals_and_only_its_writers_show_them_even_after_a_recovery() {
+    let mut halves = Halves::holding(0);
+    let query = Query::Transfers(file("m"), Limit::Quota);
+    // The proof of the totals shows their neighbours in the map, which name the project's members.
+    let guarded = query.guarded_project(&public(ADMINISTRATORS[0]), &halves.upper.rules.directory);
+
+    let kept = halves.lower.tip.clone();
+    let take = halves.give_upwards(0);
+    assert_eq!(halves.take(&take), DONE);
+    halves.recover_lower(kept);
+    let (from, transfers) = (halves.announcement(&halves.upper), halves.upper.evidence(&query));
+    let shown = halves.lower.run(GUEST, file(""), Op::TakeRoom(TakeRoom { from, transfers, ..take }.into()));
+    assert_eq!((guarded, shown), (Some(project().id), DENIED));
 }
 
 #[test]
@@ -182,6 +204,22 @@ fn a_ring_that_grows_while_a_quota_is_divided_leaves_the_project_within_it() {
     upper.run(OWNER, file("z"), save(Condition::Always, &[0; 25]));
     let held = lower.counted().bytes() + upper.counted().bytes();
     assert!(held <= 50, "the rings hold {held} bytes under a quota of 50");
+}
+
+// Known issue H20g. The upper half has all the room, and has yet to hear of the new division.
+#[test]
+#[should_panic(expected = "the rings hold 150 bytes")]
+fn a_project_stays_within_a_quota_that_is_set_again_unchanged() {
+    let mut halves = Halves::holding(0);
+    let take = halves.give_upwards(0);
+    assert_eq!(halves.take(&take), DONE);
+    let Halves { mut lower, mut upper, .. } = halves;
+    let shares = QuotaShares { quota: 100, shares: vec![("".into(), 50), ("m".into(), 50)] };
+    assert_eq!(lower.run(OWNER, file(""), Op::ConfigureRings(Vec::new(), shares)), DONE);
+    lower.run(OWNER, file("b"), save(Condition::Always, &[0; 50]));
+    upper.run(OWNER, file("z"), save(Condition::Always, &[0; 100]));
+    let held = lower.counted().bytes() + upper.counted().bytes();
+    assert!(held <= 100, "the rings hold {held} bytes under a quota of 100");
 }
 
 #[test]
