@@ -65,4 +65,4 @@ and `a_project_works_while_every_copy_of_the_catalog_is_old`.
 Two that are expected to fail show what is left: `a_name_means_its_new_project_even_if_no_copy_in_reach_shows_the_recovery` in `cli/tests/cluster/lost_names.rs`, and `a_lost_project_in_an_earlier_memory_hides_no_later_project` in `projects.rs`.
 The last is the earlier expected failure, unchanged but for its name.
 
-Planted: `ring-alone-confirms-a-name`, `plain-read-asks-no-copy-of-the-catalog`, `old-copy-hides-a-recovery`, `dropped-floor-hides-a-lost-name`, `lost-removal-hides-a-project`, `lost-record-hides-a-later-one`, `handover-rolls-a-record-back`, `earlier-memory-is-rolled-back`, `recovery-brings-back-retired-keys`, `recovery-brings-back-a-removed-server` and `recovery-brings-back-a-retired-epoch`.
+Planted: `ring-alone-confirms-a-name`, `plain-read-asks-no-copy-of-the-catalog`, `old-copy-hides-a-recovery`, `copy-stamped-ahead-hides-a-recovery`, `floor-hides-a-lost-name`, `lost-removal-hides-a-project`, `lost-record-hides-a-later-one`, `handover-rolls-a-record-back`, `earlier-memory-is-rolled-back`, `recovery-brings-back-retired-keys`, `recovery-brings-back-a-removed-server` and `recovery-brings-back-a-retired-epoch`.

@@ -246,6 +246,7 @@ was found while checking the fix of the bug before that letter. *Narrowed* means
 - [K57](K57.md): damage to huge files was found late
 - [K57a](K57a.md): a test of the store failed now and then, as the compactor raced it
 - [K60c](K60c.md): a request that had applied was reported as failed when it was sent again after a recovery
+- [K60h](K60h.md): a gateway looked no name up after a recovery had dropped what it had seen of the catalog
 - [K73a](K73a.md): an index kept its first size when `memory_bytes` was lowered
 - [K73b](K73b.md): an index could stop flushing for good, and grow in memory
 - [K78](K78.md): the audit excused more unanswered updates than it had to, and had dropped a command that failed

@@ -316,6 +316,54 @@ fn a_plain_read_shows_no_file_of_a_project_that_the_catalog_lost() {
 }
 
 #[test]
+fn a_client_that_keeps_running_looks_names_up_after_the_catalog_has_lost_what_it_saw() {
+    let mut scene = Scene::new();
+    let runtime = tokio::runtime::Runtime::new().unwrap();
+    let ada = runtime.block_on(async { Profile::open(scene.0.path("ada")).unwrap().connect().unwrap() });
+    let look_up = |name| runtime.block_on(ada.client().look_up_project(name, Recency::Fresh));
+    scene.fail(&SPARES, |scene| {
+        scene.run("una", "project create reef");
+        assert!(look_up("reef").unwrap().is_some());
+    });
+    succeeds(&mut scene.0.order(&["recover", "--lost", "b-1,c-1,d-1"]));
+    scene.run("una", "project create atoll");
+    assert!(look_up("atoll").unwrap().is_some());
+    runtime.block_on(ada.client().refresh_layout()).unwrap();
+    let listed = runtime.block_on(ada.projects(Recency::Fresh)).unwrap();
+    assert!(listed.iter().any(|project| project.name == "atoll"));
+}
+
+#[test]
+fn a_recovery_of_the_catalog_that_loses_every_group_ends_only_the_groups_rights() {
+    let mut scene = Scene::new();
+    scene.create("atoll");
+    scene.run("una", "project create reef");
+    scene.fail(&SPARES, |scene| {
+        succeeds(&mut scene.0.order(&["group", "lab", "--manager", "una"]));
+        for line in ["group add lab ada", "share reef @lab", "cp precious keel://reef/a"] {
+            scene.run("una", line);
+        }
+        scene.run("ada", "cat keel://reef/a");
+    });
+    fs::remove_file(scene.0.path("ada").join("memory")).unwrap();
+    fs::remove_file(scene.0.path("ann").join("memory")).unwrap();
+    succeeds(&mut scene.0.order(&["recover", "--lost", "b-1,c-1,d-1", "--ring", "0"]));
+    ["b-1", "c-1", "d-1"].iter().for_each(|name| scene.0.start(name));
+    scene.0.await_all_well();
+    fails(&mut scene.keel("ada", "cat keel://reef/a"), 6, "may not read");
+    assert_eq!(scene.run("una", "cat keel://reef/a"), "precious");
+    scene.run("ada", "cp precious keel://atoll/a");
+
+    // A log with nothing but the recovery keeps nobody waiting for a new ring's servers.
+    scene.0.sites.push("e");
+    scene.0.prepare("e-1", &[]);
+    succeeds(&mut scene.0.order(&["add", "cluster.toml"]));
+    scene.0.install("e-1");
+    scene.0.await_all_well();
+    scene.run("una", "project create lagoon --home e");
+}
+
+#[test]
 fn a_project_is_not_synced_or_moved_onto_itself_by_way_of_its_id() {
     let scene = Scene::new();
     let by_id = address("data", scene.create("data"));

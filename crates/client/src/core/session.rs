@@ -170,6 +170,11 @@ impl Session {
         self.0.floors.lock().entry(ring).or_default().raise(floor);
     }
 
+    /// Gives up the floor in this ring, unless it is another by now.
+    pub(crate) fn forget(&self, ring: RingId, floor: Floor) {
+        self.0.floors.lock().retain(|of, kept| (*of, *kept) != (ring, floor));
+    }
+
     pub(crate) fn saw(&self, certificate: &Certificate, lineage: Lineage) {
         let Header { ring, epoch, height, .. } = certificate.header;
         self.raise(ring, Floor { epoch, height, view: certificate.view, lineage: Some(lineage) });

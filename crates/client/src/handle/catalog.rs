@@ -9,6 +9,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use futures_util::future::BoxFuture;
 use keel_proof::catalog::{self, Fact, Project, Record};
+use keel_proof::limits::LEAP;
 use keel_proof::{Answer, Condition, Epoch, Invalid, Key, Listed, Outcome, ProjectId, RingId};
 use keel_proof::{EpochChange, Hash, SiteId, Version, VersionNumber};
 use keel_proof::{KeyRange, Op, ProvenLayout, Refusal, Right, Time};
@@ -186,6 +187,8 @@ impl Client {
             for recency in [Recency::NEVER_BACKWARD, Recency::Within(age)] {
                 let brief = visitor.with_patience(until.saturating_duration_since(Instant::now()));
                 match brief.watermarks(&key, recency).await {
+                    // A stamp that far ahead comes from wrong clocks, so the copy may be of any age (rule H5).
+                    Ok(copy) if copy.certificate.header.time > keel_net::now() + LEAP => {}
                     Ok(copy) if copy.age <= age => return copy.certificate.header.time,
                     Ok(_) => {}
                     Err(_) => break,
@@ -195,8 +198,8 @@ impl Client {
         })
     }
 
-    /// Looks a name up, and caches the answer. No floor is used, since a recovery may have dropped it. The cache
-    /// orders the records by itself (rule W17).
+    /// Looks a name up, and caches the answer. No floor is used, since the only copies in reach may be below it.
+    /// The cache orders the records by itself (rule W17).
     pub(super) async fn look_up_after_recovery(
         &self,
         name: &str,
@@ -217,7 +220,12 @@ impl Client {
         name: &str,
         recency: Recency,
     ) -> Result<Option<ProjectId>, Error> {
-        Ok(self.look_up_as(self.visitor(), name, recency).await?.value)
+        let found = match self.look_up_as(self.visitor(), name, recency).await {
+            // This lookup was the first to show the recovery, so the next has no floor.
+            Err(Error::Rewound { .. }) => self.look_up_as(self.visitor(), name, recency).await,
+            found => found,
+        };
+        Ok(found?.value)
     }
 
     async fn look_up_as(
@@ -314,10 +322,10 @@ impl Client {
 
     /// Reads the layout, and falls back to a copy of any age. Returns whether the copy was as recent as `wanted`.
     pub(super) async fn read_layout(&self, wanted: Recency) -> Result<bool, Error> {
-        let brief = self.visitor().with_patience(LAYOUT_PATIENCE);
-        let (layout, recent) = match brief.proven_layout(wanted).await {
+        let brief = || self.visitor().with_patience(LAYOUT_PATIENCE);
+        let (layout, recent) = match brief().proven_layout(wanted).await {
             Ok(layout) => (layout, true),
-            Err(_) => (brief.proven_layout(Recency::NEVER_BACKWARD).await?, false),
+            Err(_) => (brief().proven_layout(Recency::NEVER_BACKWARD).await?, false),
         };
         self.learn_with(Records::of_layout(&layout), Some(layout));
         Ok(recent)
@@ -367,8 +375,14 @@ impl Client {
         *lock(&self.0.visitor_patience) = patience;
     }
 
-    /// An anonymous user, for reading the catalog.
+    /// An anonymous user, for reading the catalog. It gives up a floor that a recovery has dropped, since nobody could
+    /// accept that loss for it, and each of its reads would fail from then on.
     fn visitor(&self) -> User {
+        let floor = self.0.visitor.floor(RingId::CATALOG);
+        if self.driver().cluster_view(|cluster_view| cluster_view.check_kept(RingId::CATALOG, floor)).is_err()
+        {
+            self.0.visitor.forget(RingId::CATALOG, floor);
+        }
         User {
             client: self.clone(),
             session: self.0.visitor.clone(),
@@ -389,7 +403,7 @@ impl User {
     /// All projects. It is read with this user's floor, so it lacks no change that the user has made or seen.
     pub async fn projects(&self, recency: Recency) -> Result<Vec<Project>, Error> {
         // Names are looked up anonymously.
-        self.session.raise(RingId::CATALOG, self.client.0.visitor.floor(RingId::CATALOG));
+        self.session.raise(RingId::CATALOG, self.client.visitor().session.floor(RingId::CATALOG));
         let mut records = self.records_under(catalog::project_key("").path, recency).await?;
         if recency != Recency::Fresh {
             records.merge(self.unlisted_news(&records).await?);

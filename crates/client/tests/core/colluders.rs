@@ -149,10 +149,15 @@ impl Colluders {
 
     /// From now on these servers show the catalog as it is now, in a header that is already this old.
     pub fn keep_old_copy(&self, age: Duration, keeps: impl Fn(ServerId) -> bool) {
+        self.keep_copy(|stamp| stamp - age, keeps);
+    }
+
+    /// As [`Self::keep_old_copy`], with any change to the header's stamp.
+    pub fn keep_copy(&self, restamp: impl Fn(Time) -> Time, keeps: impl Fn(ServerId) -> bool) {
         let mut world = self.world.lock();
         let epoch_changes = world.advance(RingId::CATALOG, None).epoch_changes;
         let (rules, mut tip) = world.rings[&RingId::CATALOG].clone();
-        tip.header.time = tip.header.time - age;
+        tip.header.time = restamp(tip.header.time);
         let mut copy = Moment::of(&rules.committee, View(0), &tip);
         copy.epoch_changes = epoch_changes;
         let keepers = self.directory.servers.keys().filter(|server| keeps(**server));

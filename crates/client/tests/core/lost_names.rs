@@ -76,6 +76,40 @@ async fn a_client_that_has_seen_dropped_headers_of_the_catalog_still_learns_that
 }
 
 #[tokio::test]
+async fn a_floor_that_a_recovery_has_dropped_stops_no_lookup() {
+    let scene = Scene::new().await;
+    let gateway = scene.profile.connect().unwrap();
+    gateway.client().look_up_project("reef", Recency::Fresh).await.unwrap();
+    scene.lose_the_name().await;
+    // The catalog has passed the floor again, so this lookup's own answer is the first to show the loss.
+    scene.servers.set_height(RingId::CATALOG, 1_000_000);
+    assert_eq!(gateway.client().look_up_project("atoll", Recency::Fresh).await.unwrap(), None);
+}
+
+#[tokio::test]
+async fn a_copy_of_the_catalog_below_the_clients_floor_ends_a_name() {
+    let scene = Scene::new().await;
+    scene.servers.recover_catalog();
+    scene.servers.save(&project_key("reef"), None, Metadata::new());
+    let gateway = scene.profile.connect().unwrap();
+    scene.servers.set_height(RingId::CATALOG, 1_000_000);
+    gateway.client().look_up_project("atoll", Recency::Fresh).await.unwrap();
+    scene.servers.set_height(RingId::CATALOG, 1_000);
+    scene.servers.keep_old_copy(MINUTE, |_| true);
+    let read = read(&gateway).await;
+    assert!(matches!(read, Err(Error::NotFound(_))), "{read:?}");
+}
+
+#[tokio::test]
+async fn a_copy_of_the_catalog_that_is_stamped_ahead_hides_no_recovery() {
+    let scene = Scene::new().await;
+    scene.servers.keep_copy(|stamp| stamp + 60 * MINUTE, is_nearest);
+    scene.lose_the_name().await;
+    let saved = save(&scene.profile.connect().unwrap()).await;
+    assert!(matches!(saved, Err(Error::ChangedHands { .. })), "{saved:?}");
+}
+
+#[tokio::test]
 async fn the_newest_copy_of_a_stopped_catalog_ends_a_name() {
     let scene = Scene::new().await;
     scene.servers.recover_catalog();
