@@ -34,5 +34,12 @@ The first block after such a recovery now gives another state, so messages have 
 
 In `execution/tests/execution/groups.rs`: `a_ring_shows_a_removal_that_the_catalog_lost_until_a_manager_decides_again`, with the planted bug `w11-lost-removal-is-silent`.
 `a_recovery_of_the_catalog_that_loses_every_group_ends_their_memberships` is there too, with `w11-recovery-with-an-empty-log-is-silent`.
-A test in `admin/src/propagation.rs` covers when `status` prints its line, and the command in it, with the planted bug `w11-status-hides-a-lost-removal`. No test runs `status` on real servers in this state.
+A test in `admin/src/propagation.rs` covers when `status` prints its line, and the command in it, with the planted bug `w11-status-hides-a-lost-removal`. No test runs `status` on real servers after a lost removal.
 `a_ring_that_is_level_with_a_recovered_catalog_has_each_member_whom_the_catalog_lists` is still expected to fail.
+
+## The loss of every group, attacked
+
+**Held,** with real servers. The catalog alone was recovered from before its only group. Before the fix, the group's member still read the project. Now she is refused once `status` says that all is well, and rights that were given directly stay.
+`admin add` of a new site did not wait for its server, and a project was then created in its ring. That is `a_recovery_of_the_catalog_that_loses_every_group_ends_only_the_groups_rights` in `cli/tests/cluster/lost_names.rs`.
+
+A folder that a server had written in format 7 was refused by name. No file's bytes or times changed, and the earlier version then served it again.

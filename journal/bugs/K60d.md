@@ -66,3 +66,22 @@ Two that are expected to fail show what is left: `a_name_means_its_new_project_e
 The last is the earlier expected failure, unchanged but for its name.
 
 Planted: `ring-alone-confirms-a-name`, `plain-read-asks-no-copy-of-the-catalog`, `old-copy-hides-a-recovery`, `copy-stamped-ahead-hides-a-recovery`, `floor-hides-a-lost-name`, `lost-removal-hides-a-project`, `lost-record-hides-a-later-one`, `handover-rolls-a-record-back`, `earlier-memory-is-rolled-back`, `recovery-brings-back-retired-keys`, `recovery-brings-back-a-removed-server` and `recovery-brings-back-a-retired-epoch`.
+
+## The reads of a copy, attacked
+
+**Broken, and mended.** A header that was certified while the clocks were far ahead counted as recent until its stamp had passed, so one server that kept it hid the recovery. A copy that is stamped a leap ahead now counts as old, as in any plain read.
+The test is `a_copy_of_the_catalog_that_is_stamped_ahead_hides_no_recovery`. A dropped floor still failed all other lookups, which is [K60h](K60h.md).
+Since that fix ends such a floor, `a_copy_of_the_catalog_below_the_clients_floor_ends_a_name` now shows why the lookup after a recovery has none.
+
+**Held.** Eight real servers on loopback, on a busy machine, with a project whose ring tolerates two faults. Each gateway had eight callers for 6 s at a time. No request failed.
+
+| | gateway, `--max-stale 1h` | gateway, `--max-stale 3s` | gateway, fresh | `keel cat --max-stale 1h` | `keel cat --max-stale 3s` |
+|---|---|---|---|---|---|
+| all well | 0 of 1627 took over 0.4 s | 0 of 1801 | 0 of 1349 | median 55 ms | median 42 ms |
+| two of the catalog's members paused | 0 of 1377 | 8 of 1610 | 8 of 1133 | 44 ms | 551 ms |
+| all other servers paused | 0 of 2084 | not run | not run | 29 ms | not run |
+
+Eight slow requests are one for each caller, as the cost above says of a gateway's first. In each of a gateway's runs, the servers answered fewer than ten reads more than it was asked for.
+
+By reading, a liar cannot end a name with an old copy, since rule W17 orders the records, nor hold a command up for more than the 0.5 s.
+The argument under "What is left" holds for clients. A creation could instead wait until every ring has heard of the recovery, but a ring without a quorum would then stop creations in all others, against P37.

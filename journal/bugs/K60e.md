@@ -73,3 +73,7 @@ In `cli/tests/cluster/lost_names.rs`, with real recoveries: `a_removal_that_a_ri
 It now demands the refusal, and then the erasure after an owner's freeze.
 
 Planted: `name-outlives-a-recovery`, `unsettled-name-holds-for-a-minute`, `old-copy-hides-a-removal`, `plain-read-outlives-a-name`, `lost-freeze-is-not-made-again`, `lost-freeze-erases-old-versions`, `lost-freeze-erases-part-of-a-project`, `name-is-private-beside-a-plain-project` and `forged-removal-is-frozen-for`.
+
+## The shorter pause, attacked
+
+By reading, callers share one lookup, a liar can prolong it only to its 2 s, and an old copy cannot take a record back. The argument under "What is left" holds. No gateway was put under load while a lookup was unsettled.

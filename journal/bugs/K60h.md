@@ -5,7 +5,7 @@
 ## How it showed
 
 It was suspected from reading the fix of [K60d](K60d.md), and then shown with real servers. A client that kept running, as a gateway does, looked a name up. Three of the catalog's four members were lost, and its recovery dropped that header.
-The client's next lookup, of a project that was made after the recovery, failed with the error for lost work.
+The client's next lookup, of a project that was made after the recovery, failed with the error for lost work. A real `keel s3` answered each save in that project with 503.
 
 ## Cause
 
@@ -15,7 +15,7 @@ But this floor is in no profile, so nobody could accept the loss, and only a res
 ## Fix
 
 The client gives that floor up once it has verified a recovery that dropped it. A lookup that is itself the first to show the recovery is made again.
-Only the administrators can order a recovery, so no liar can lower the floor. The remembered records are ordered by rule W17, which needs no floor.
+Only the administrators can order a recovery, so no liar can lower the floor. The remembered records are ordered by rule W17, which needs no floor. The gateway's case was run again, and its first save succeeded.
 
 ## Cost
 
