@@ -187,6 +187,11 @@ impl Session {
         self.0.floors.lock().entry(ring).or_default().raise(floor);
     }
 
+    /// Gives up the floor in this ring, unless it is another by now.
+    pub(crate) fn forget(&self, ring: RingId, floor: Floor) {
+        self.0.floors.lock().retain(|of, kept| (*of, *kept) != (ring, floor));
+    }
+
     /// Raises the floor to a header that the client has verified.
     pub(crate) fn saw(&self, certificate: &Certificate, cluster_view: &ClusterView) {
         let Header { ring, epoch, height, .. } = certificate.header;
