@@ -379,8 +379,8 @@ impl Client {
     /// accept that loss for it, and each of its reads would fail from then on.
     fn visitor(&self) -> User {
         let floor = self.0.visitor.floor(RingId::CATALOG);
-        if self.driver().cluster_view(|cluster_view| cluster_view.check_kept(RingId::CATALOG, floor)).is_err()
-        {
+        let kept = self.driver().cluster_view(|view| view.check_kept(RingId::CATALOG, &self.0.visitor));
+        if kept.is_err() {
             self.0.visitor.forget(RingId::CATALOG, floor);
         }
         User {
