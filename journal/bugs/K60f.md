@@ -73,3 +73,10 @@ The fifth is `a_floor_of_an_earlier_format_takes_its_ancestry_from_the_epoch_cha
 `a_liar_cannot_pass_on_an_update_that_was_signed_for_an_epoch_that_a_recovery_dropped`, in `sim/tests/seats/recoveries.rs`, catches `f7-dropped-epoch-counts` and `f7-lineage-is-not-signed`.
 `a_signature_for_a_dropped_epoch_does_not_displace_a_good_one` catches `f7-dropped-signature-displaces`.
 `an_announcement_keeps_the_last_lineage_however_many_completed_handovers_follow`, in `execution/tests/execution/orders.rs`, catches `lineage-is-trimmed-from-an-announcement`.
+
+## Attacks on the fix
+
+150 random histories of 24 steps lost nothing: recoveries into spans, splits of any ring of the family, and splits that an order completed. Half of them were seldom announced. Processes with old and new directories read in every ring, and merged each other's floors at random.
+None of the 10,800 reads failed, no floor noted a fork, and each had its members' lineage. That test was too slow to keep.
+
+The false reports under Cost were all shown, and are expected failures of [K60g](K60g.md), which also has the other attacks.

@@ -40,6 +40,7 @@ There the process may also report a loss if the ring went on by a handover and n
 ## Cost
 
 A recovered ring's views are large numbers. A process on a voided order or a dropped handover reads and saves nothing in that ring until the catalog has announced the epoch that went on. If a ring is drawn out of its span, every client waits for each of its announcements.
+A leader that has just caught up proposes without a change of view only in view 0, which a recovered epoch no longer has. That was read, and not measured.
 
 ## Tests
 
@@ -48,5 +49,22 @@ In `client/tests/core/splits.rs`, `a_process_on_a_voided_order_takes_no_floor_fr
 
 `a_process_on_a_voided_order_reports_no_loss_for_a_floor_from_the_later_one` and `a_floor_from_a_rival_order_is_reported_as_lost_once_the_catalog_says_so` are the two runs. They catch `loss-is-certain-without-the-catalog` and `loss-in-dispute-asks-no-catalog`.
 The first used to demand that the read end on its first answer, with anything but a report of loss. It now demands that the read succeed once the catalog is read.
+That is stricter about the result and looser about the time, so the old one is kept too. These are expected to fail:
 
-`a_user_who_has_read_under_a_voided_order_is_told_of_no_loss`, whose two orders share a span, is expected to fail.
+- `a_process_on_a_voided_order_needs_no_catalog_to_end_its_read`, which is that old demand
+- `a_user_who_has_read_under_a_voided_order_is_told_of_no_loss`, whose two orders share a span
+- `a_user_who_has_only_followed_an_order_that_was_given_up_is_told_of_no_loss`, where the ring went on by a handover in the order's span. `an_order_in_its_own_span_that_was_given_up_misleads_no_process` is its control.
+- `a_user_who_has_only_followed_a_dropped_handover_is_told_of_no_loss`
+- `a_floor_of_format_3_beside_a_dropped_handover_shows_no_loss`, in `profile.rs`
+- `a_user_who_has_read_a_forged_chain_is_told_of_no_loss_by_an_earlier_recovery`
+
+The last four are new with the fix of [K60f](K60f.md). Each needs more than f faults and a site, or a quorum of stolen keys. They stay, since the old bug hid a loss, and these only report one too many.
+
+## Attacks on the fix
+
+- **A save was confirmed during a dispute, and the floor did not rise.** Once the catalog had shown that nothing was lost, a read could miss that save. An update now sets its outcome aside until the dispute is settled, and otherwise ends as unknown.
+  `a_save_is_confirmed_only_once_a_dispute_is_settled` failed without that, and catches `loss-in-dispute-confirms-a-save`.
+- **A healthy ring that the catalog hears nothing of.** `users_go_on_through_unannounced_recoveries_and_handovers_that_lose_nothing`, in `sim/tests/seats/recoveries.rs`, has two recoveries, a handover after each, and changes of leader.
+  Its second span is below its first. Every read and conditional save succeeds.
+- **A liar that draws the ring out of its span.** By reading, none can. A handover takes its first view from its batch, whose view must be the proposal's. A member enters only a view that f+1 members back, and an honest one asks for at most a round of leaders ahead.
+- **Large views.** By reading, nothing loops over views or is sized by them, and each is below 2^52. The span is a multiple of 4, 7 and 10, so the first leader is the same. The span depends only on the committee and its header, so a second run signs the same order.

@@ -10,7 +10,7 @@ use keel_proof::catalog::{LAYOUT, Record};
 use keel_proof::*;
 
 use crate::ring::{HOME, Moment, Ring, START, founding, owner, secret};
-use crate::splits::{floor_of_a_save, reports_a_loss};
+use crate::splits::{completed_and_dropped_handovers, floor_of_a_save, reports_a_loss};
 
 fn floor(height: u64) -> Floor {
     Floor { epoch: Epoch(0), height: Height(height), ..Floor::default() }
@@ -272,6 +272,24 @@ async fn a_floor_takes_no_ancestry_from_epoch_changes_that_its_recovery_dropped(
     fs::write(folder.path().join("memory"), memory.to_text()).unwrap();
     let floor = profile.connect().unwrap().session().floor(id);
     assert!(floor.lineage == lineage && !reports_a_loss(&mut ring, &[(id, floor)]));
+}
+
+// Known issue K60g. Format 3 does not say which of two handovers the floor is from.
+#[tokio::test]
+#[should_panic(expected = "a loss is reported that did not happen")]
+async fn a_floor_of_format_3_beside_a_dropped_handover_shows_no_loss() {
+    let ((mut ring, dropped), folder) = (completed_and_dropped_handovers(), tempfile::tempdir().unwrap());
+    let (id, Floor { epoch, height, view, .. }) = floor_of_a_save(&mut ring);
+    let memory = EarlierMemory {
+        floors: [(id, (epoch, height, view))].into(),
+        epoch_changes: [(id, (epoch, dropped.epoch_chain.since(Epoch(0)).to_vec()))].into(),
+        records: BTreeMap::new(),
+        confirmation_due: Time(0),
+    };
+    let profile = Profile::create(&folder, &founding(), &owner(), HOME).unwrap();
+    fs::write(folder.path().join("memory"), memory.to_text()).unwrap();
+    let floor = profile.connect().unwrap().session().floor(id);
+    assert!(!reports_a_loss(&mut ring, &[(id, floor)]), "a loss is reported that did not happen");
 }
 
 /// Format 3 with one record: the tag and the fields of an announcement, whose cuts have no names.

@@ -12,8 +12,9 @@ use keel_wire::reads::ToReads;
 use keel_wire::reply::{Declined, Reply};
 
 use crate::reads::{PLAIN, honest};
-use crate::ring::{HOME, Ring, START, owner};
-use crate::stage::Stage;
+use crate::ring::{HOME, Ring, START, owner, secret};
+use crate::stage::{PATIENCE, Stage};
+use crate::updates::{answer, order};
 
 fn epoch_changes(ring: &Ring) -> Vec<EpochChange> {
     ring.epoch_chain.since(Epoch(0)).to_vec()
@@ -547,6 +548,101 @@ fn a_user_who_has_read_under_a_voided_order_is_told_of_no_loss() {
     assert!(!reports_a_loss(&mut ring, &floors), "a loss is reported that did not happen");
 }
 
+/// Ends epoch 0 with a new key for the member that never signs here. Each view gives another committee.
+fn hand_over_to_the_same_quorum(ring: &mut Ring, view: View) {
+    let identity = secret("identity", 30);
+    let voting = OfferedKey::new(&secret("new voting", 30), identity.public());
+    ring.view = view;
+    ring.apply(&identity, "", Op::Rekey { epoch: Epoch(0), voting });
+}
+
+/// A ring whose handover an order has completed, and one in which another handover, which saved nothing, took its place.
+pub fn completed_and_dropped_handovers() -> (Ring, Ring) {
+    let mut ring = Ring::new();
+    let (mut dropped, mut ordered) = (ring.fork(), ring.fork());
+    hand_over_to_the_same_quorum(&mut dropped, View(0));
+    hand_over_to_the_same_quorum(&mut ring, View(1));
+    let last = epoch_changes(&ring)[0].last_header().clone();
+    ordered.follow_recovery(last, (**ring.epoch_chain.committee()).clone()).unwrap();
+    ring.epoch_chain = ordered.epoch_chain;
+    (ring, dropped)
+}
+
+/// Whether a process that has followed `followed`, and has then read from `ring`, fails to read once it has the announcement.
+fn is_misled_by(followed: &Ring, ring: &mut Ring) -> bool {
+    let mut stage = Stage::new(ring, HOME, owner());
+    stage.core.cluster_view().follow(ring.epoch_chain.ring(), &epoch_changes(followed)).unwrap();
+    let seen = ring.save("a", b"two");
+    let read_it = |stage: &mut Stage| {
+        let (server, read) = stage.read(ring, PLAIN);
+        stage.reply(server, honest(&seen, &read, b"two"));
+        stage.result()
+    };
+    read_it(&mut stage);
+    announce(&mut stage, ring);
+    matches!(read_it(&mut stage), Some(Err(Error::Rewound { .. } | Error::Voided { .. })))
+}
+
+// Known issue K60g. Both handovers carry on the same span, so the process gives its floor the dropped one's name.
+#[test]
+#[should_panic(expected = "a loss is reported that did not happen")]
+fn a_user_who_has_only_followed_a_dropped_handover_is_told_of_no_loss() {
+    let (mut ring, dropped) = completed_and_dropped_handovers();
+    assert!(!is_misled_by(&dropped, &mut ring), "a loss is reported that did not happen");
+}
+
+// Known issue K60g. The order is in the ring's own span, as one that an earlier Keel planned.
+#[test]
+#[should_panic(expected = "a loss is reported that did not happen")]
+fn a_user_who_has_only_followed_an_order_that_was_given_up_is_told_of_no_loss() {
+    let mut ring = Ring::new();
+    let mut voided = ring.fork();
+    voided.recover();
+    hand_over_to_the_same_quorum(&mut ring, View(0));
+    assert!(!is_misled_by(&voided, &mut ring), "a loss is reported that did not happen");
+}
+
+#[test]
+fn an_order_in_its_own_span_that_was_given_up_misleads_no_process() {
+    let mut ring = Ring::new();
+    let mut voided = ring.fork();
+    voided.recover_into_own_views();
+    hand_over_to_the_same_quorum(&mut ring, View(0));
+    assert!(!is_misled_by(&voided, &mut ring));
+}
+
+// Known issue K60g. The floor is in another history, and that is put down to a recovery which lost nothing.
+#[test]
+#[should_panic(expected = "a loss is reported that did not happen")]
+fn a_user_who_has_read_a_forged_chain_is_told_of_no_loss_by_an_earlier_recovery() {
+    let mut ring = Ring::new();
+    ring.recover_into_own_views();
+    let mut thief = ring.fork();
+    thief.split("y");
+    let forged = floor_of_a_save(&mut thief);
+    ring.split("z");
+    assert!(!reports_a_loss(&mut ring, &[forged]), "a loss is reported that did not happen");
+}
+
+/// The process is on a voided order, whose span does not give it away. Its floor cannot rise during the dispute.
+#[test]
+fn a_save_is_confirmed_only_once_a_dispute_is_settled() {
+    let (mut ring, mut stage) = on_a_voided_order();
+    let (id, floor) = floor_of_a_save(&mut ring);
+    stage.session.raise(id, floor);
+    let prepared = stage.save(&ring);
+    let saved = order(&mut ring, &stage, &prepared);
+    stage.reply(ServerId(0), answer(&saved, &prepared));
+    assert!(stage.wants_the_layout() && stage.liars().is_empty());
+    announce(&mut stage, &ring);
+    stage.sent();
+    stage.pass_time(PATIENCE / 2);
+    assert!(!stage.sent().is_empty(), "the save has ended, or does not ask again");
+    stage.reply(ServerId(0), answer(&saved, &prepared));
+    assert!(matches!(stage.result(), Some(Ok(Done::Updated(_)))));
+    assert_eq!(stage.session.floor(id).height, saved.certificate.header.height, "a read may miss the save");
+}
+
 /// Until it reads the announcement, the process cannot tell which of the two orders was voided.
 #[test]
 fn a_process_on_a_voided_order_reports_no_loss_for_a_floor_from_the_later_one() {
@@ -554,6 +650,20 @@ fn a_process_on_a_voided_order_reports_no_loss_for_a_floor_from_the_later_one() 
     let (id, floor) = floor_of_a_save(&mut ring);
     stage.session.raise(id, floor);
     read_through_a_dispute(&mut stage, &mut ring).unwrap();
+}
+
+// Known issue K60g. As the test above, with no announcement.
+#[test]
+#[should_panic(expected = "the read ends")]
+fn a_process_on_a_voided_order_needs_no_catalog_to_end_its_read() {
+    let (mut ring, mut stage) = on_a_voided_order();
+    let (id, floor) = floor_of_a_save(&mut ring);
+    stage.session.raise(id, floor);
+    let latest = ring.save("a", b"2nd");
+    let (server, read) = stage.read(&ring, PLAIN);
+    stage.reply(server, honest(&latest, &read, b"2nd"));
+    let result = stage.result().expect("the read ends");
+    assert!(!matches!(result, Err(Error::Rewound { .. })), "a loss is reported that did not happen");
 }
 
 /// Every history of four steps that loses nothing. Each process starts from the announcement of some step, follows the

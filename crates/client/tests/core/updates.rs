@@ -32,7 +32,7 @@ fn witnessed(leader: u32, witness: u32) -> Sent {
 }
 
 impl Stage {
-    fn save(&mut self, ring: &Ring) -> SignedUpdate {
+    pub fn save(&mut self, ring: &Ring) -> SignedUpdate {
         let (op, bytes) = (save_op(b"one"), b"one".to_vec().into());
         let prepared = self.session.prepare(self.now.time, 0, ring.key("a"), op, bytes).unwrap();
         self.start(Operation::Update(prepared.clone()));
@@ -76,12 +76,12 @@ impl Stage {
     }
 }
 
-fn order(ring: &mut Ring, stage: &Stage, prepared: &SignedUpdate) -> Moment {
+pub fn order(ring: &mut Ring, stage: &Stage, prepared: &SignedUpdate) -> Moment {
     let signed = prepared.request().clone().sign(&owner());
     ring.certify(stage.now.time, Some(Entry { signed, receipts: Vec::new() }))
 }
 
-fn answer(moment: &Moment, prepared: &SignedUpdate) -> Reply {
+pub fn answer(moment: &Moment, prepared: &SignedUpdate) -> Reply {
     Reply::Answer {
         answer: moment.answer(&Query::Outcome(prepared.request_key())),
         freshness: None,

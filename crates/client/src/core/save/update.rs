@@ -463,6 +463,13 @@ impl Update {
         Some(Ok(Done::Updated(outcome)))
     }
 
+    /// Whether an outcome must be set aside until the catalog has settled a dispute. The floor cannot rise before that, so if
+    /// nothing turned out to be lost, a later read could miss the update. Nobody settles a dispute about the catalog itself.
+    fn awaits_the_catalog(&self, ctx: &mut Ctx) -> bool {
+        self.ring != RingId::CATALOG
+            && matches!(ctx.check_kept(self.ring, &self.session), Err(Error::Disputed { .. }))
+    }
+
     /// Rule F7: ends an update that names a version, if the user may know that number for a save that was lost. Once the
     /// update has been sent, by this attempt or an earlier one, its outcome is unknown.
     fn stop_if_rewound(&mut self, ctx: &mut Ctx) -> Option<Error> {
@@ -548,6 +555,7 @@ impl Task for Update {
 
     fn hear(&mut self, ctx: &mut Ctx, from: ServerId, reply: Reply) -> Step {
         match self.judge(ctx, from, reply) {
+            Ok(Some(_)) if self.awaits_the_catalog(ctx) => None,
             Ok(outcome) => self.finish(ctx, outcome?),
             Err(server_error) => self.work_around(ctx, from, server_error),
         }
