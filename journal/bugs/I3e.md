@@ -23,6 +23,9 @@ changes anything, and asks for a member that has heard of the handover. A recove
 
 **What remains.** Without such a member, that catalog cannot be recovered. Commands other than `recover` still call the servers liars, since an answer does not show which end of an epoch its server has followed.
 
+The recovered catalog can also stall. In 6 of 8 runs of the first command test below, `recover` did not end until it gave up, after 5 minutes. In the one that was examined, all three joiners copied the catalog's state again and again,
+and one had logged a state whose chain of epochs conflicts with its own. It was as slow in 2 of 4 runs without the spans of [K60g](K60g.md). The cause was not found. The test passes either way, and no test shows the stall yet.
+
 ## Cost
 
 `recover` ends with one more survey, if the catalog has ever changed its epoch.
