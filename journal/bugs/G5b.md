@@ -16,7 +16,13 @@ Not traced. Pulls now wait for the pacer of reads, which gives way to any queue 
 The simulator did not show it at first. There, 80 clients read files that had just been saved, behind links of 25 to 40 Mbit/s, and all servers paused for 2 s. With each of twelve loads, the reads recovered.
 
 It shows the milder form once most reads miss the secondaries' caches. With 350 reads of 20 kB a second behind links of 25 Mbit/s, the median read waits about 9 ms. From 10 to 13 s after a pause of 2 s it waits 100 to 175 ms, in each of six seeds,
-though saves are as quick as before. With no pause it does not. Reads that stay slow for good did not show: in twelve such loads they came back within 40 s to what they were with no pause, or to about twice that.
+though saves are as quick as before. With no pause it does not. Reads that stay slow for good did not show at first: in twelve such loads they came back within 40 s to what they were with no pause, or to about twice that.
+
+With 420 reads a second it shows the lasting form too. In each of six seeds the median read waits 12 to 14 ms before the pause, and 92 to 172 ms in every 3 s from 10 to 61 s after it. Saves recover.
+With no pause, the same seeds stay at 11 to 18 ms for the first 6 s of that time. Each then has slow spells, of up to 129 ms, and one was still in such a spell at the end. So this load has a quick state and a slow one, and a pause is only the surest way into the slow one.
+At 380 reads a second, one seed had recovered after a minute, and at 400 one of two had.
+
+Reads that fail after a pause still show only with real processes. In the simulator, 1% or more failed only under loads that failed some before the pause too.
 
 ## Fix
 
@@ -28,5 +34,9 @@ None.
 
 ## Tests
 
-`reads_behind_narrow_links_recover_from_a_pause_as_soon_as_saves_do` in `sim/tests/trials.rs` is expected to fail, and always does. It shows the milder form only.
-`audit/bugs/G5b.py` looks for the lasting one, and finds it only now and then.
+These two, in `sim/tests/trials.rs`, are expected to fail, and always do. With the pause left out, the second passes in each of six seeds.
+
+- `reads_behind_narrow_links_recover_from_a_pause_as_soon_as_saves_do` shows the milder form.
+- `reads_behind_narrow_links_recover_from_a_pause_within_a_minute` shows reads that stay slow.
+
+`audit/bugs/G5b.py` looks for reads that fail, and finds them only now and then.

@@ -667,11 +667,10 @@ fn a_preload_onto_slow_and_cold_disks_replaces_no_leader() {
     assert!(!sim.rare.contains_key(&RareEvent::DeposedLeader), "an honest leader was replaced");
 }
 
-/// The secondaries' caches hold few of the files, so most reads are pulled over the primaries' links.
-// Known issue G5b.
-#[test]
-#[should_panic(expected = "reads are still slow")]
-fn reads_behind_narrow_links_recover_from_a_pause_as_soon_as_saves_do() {
+/// Pauses every server for 2 s, and checks that reads are about as quick as before in one of this many spans of 3 s,
+/// which begin 10 s later. The secondaries' caches hold few of the files, so most reads are pulled over the primaries'
+/// links.
+fn reads_behind_narrow_links_recover(reads_per_s: u64, spans: usize) {
     let links = Some(Capacity { primary_mbit_s: Some(25), ..Capacity::default() });
     let (processors, shape) = (Some(Processors { slowdown: 1 }), Shape::tidewater_tolerating(1, "tokyo"));
     let mut load =
@@ -685,7 +684,7 @@ fn reads_behind_narrow_links_recover_from_a_pause_as_soon_as_saves_do() {
     }
     load.run(3);
     for step in 1..=5 {
-        load.reads_per_s = 70 * step;
+        load.reads_per_s = reads_per_s * step / 5;
         load.run(1);
     }
     let before = load.run(3);
@@ -695,10 +694,27 @@ fn reads_behind_narrow_links_recover_from_a_pause_as_soon_as_saves_do() {
     load.run(2);
     servers.iter().for_each(|server| load.sim.resume(*server));
     load.run(10);
-    let after = load.run(3);
+    let after = Vec::from_iter((0..spans).map(|_| load.run(3)));
     load.run(1);
-    let (before, after) = (load.waits(before), load.waits(after));
-    assert!(median(&after.saves) < 2 * median(&before.saves), "the saves have not recovered");
-    let (before, after) = (median(&before.reads), median(&after.reads));
+    let (before, after) =
+        (load.waits(before), Vec::from_iter(after.into_iter().map(|span| load.waits(span))));
+    let quickest = |of: fn(&Waits) -> &[Duration]| after.iter().map(|span| median(of(span))).min().unwrap();
+    assert!(quickest(|span| &span.saves) < 2 * median(&before.saves), "the saves have not recovered");
+    let (before, after) = (median(&before.reads), quickest(|span| &span.reads));
     assert!(after < 3 * before, "reads are still slow: {after:?} against {before:?}");
+}
+
+// Known issue G5b.
+#[test]
+#[should_panic(expected = "reads are still slow")]
+fn reads_behind_narrow_links_recover_from_a_pause_as_soon_as_saves_do() {
+    reads_behind_narrow_links_recover(350, 1);
+}
+
+/// With a fifth more reads, they stay slow.
+// Known issue G5b.
+#[test]
+#[should_panic(expected = "reads are still slow")]
+fn reads_behind_narrow_links_recover_from_a_pause_within_a_minute() {
+    reads_behind_narrow_links_recover(420, 17);
 }
