@@ -483,7 +483,7 @@ profile before each request and writes it before each answer, with one write for
 - **Likely cause.** The test gives boto3 0.6 s a request, and boto3 stops retrying after about 36 timeouts. Three clusters side by side all
   failed together, with 46 to 52 timeouts each, and then all passed together, with 3 to 5. With no fault at all, a GET took up to 846 ms.
 - **Fix.** None. The test is unchanged.
-- **Test.** None reproduces it.
+- **Test.** `audit/bugs/K76.py`, which is expected to fail: see [K76](bugs/K76.md).
 
 ## Liars that were caught went on being waited for
 

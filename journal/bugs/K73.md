@@ -1,12 +1,39 @@
-# K73: members' memory grows for half an hour
+# K73: memory grows under a steady load, and takes a small secondary past its limit
 
-**State:** narrowed
+**State:** open
 
 ## How it showed
 
 Under `keel demo -- churn 4000 32 40 30`, each member gained about 50 MiB in 25 minutes, and had not levelled off: see [K67](K67.md).
 
+A heavier load then ran for 67 minutes, at b440e34e, and **broke P41.** Four primaries with `memory_bytes` of 128 MiB, and four secondaries with 100 MB, shared two cores with their users. These offered 500 small saves and 850 reads a second.
+Three saves in five went to 20,000 files that keep every version, and the rest were `churn 4000 1 200 66`. There was no fault and no liar. These are resident MiB, and the secondaries' limit is 95:
+
+| minute | 2 | 6 | 17 | 26 | 35 | 47 | 57 | 67 |
+|---|---|---|---|---|---|---|---|---|
+| secondaries | 76 to 83 | 97 to 101 | 116 to 123 | 151 to 162 | 175 to 183 | 178 to 186 | 188 to 202 | 207 to 212 |
+| primaries | 201 to 205 | 244 to 247 | 287 to 296 | 386 to 397 | 414 to 432 | 411 to 429 | 433 to 462 | 494 to 506 |
+
+Every secondary had passed its limit by minute 6, long before any operation went unanswered, so the allowance for overload does not cover it. From minute 25 on the two cores no longer carried the load, and 7% of the lab's 1.2 million saves got no answer.
+So the later figures include an overload. Neither role had levelled off. No limit is promised for a primary. The run was stopped before its audit.
+
 ## Cause
+
+### Secondaries
+
+One secondary's heap was sampled by call stack in a second run, of 7 minutes. In the long run, the allocator's own records of its pages were read. Three things are in no share of `memory_bytes` (`server/src/memory.rs`):
+
+| | in minute 7 | in minute 67 | bound |
+|---|---|---|---|
+| the place of every node on disk (`store/src/nodes/archive.rs`) | 10 MiB, for 290,000 nodes | about 18 MiB, for 580,000 | none: it grows with the rings' files and versions, as [was decided](../the-map-on-disk.md) |
+| the table of the chunks that are cached on disk (`store/src/chunks/cache.rs`) | under 1 MiB | 17 MiB | one entry for each 4 KiB of `cache_bytes`, which is 2.6 million by default |
+| resident memory that holds no live block | about 60 MiB, beside a heap of 40 | about 105 MiB, beside a heap of 81 | none known |
+
+The figures of minute 67 are by the sizes of blocks, and not by call stack. The program's own pages add 21 MiB.
+
+### Primaries
+
+In the heavier run, one primary's heap was 182 MiB in minute 32, 165 in minute 64 and 136 in minute 67. So its heap did not grow in the second half, and what the allocator kept did. The rest of this part is about the earlier runs.
 
 The index was still filling the memory that it is given. We found no leak. Three runs were made on a crowded machine, with an allocator that counted the live heap and sampled it by call stack. The figures are one member's, in MiB.
 
@@ -29,13 +56,17 @@ The first load was later run for 62 minutes, at 1b8e42a7, and **it levels off.**
 | as shipped | 131 to 139 | 186 to 196 | 188 to 196 | 197 to 210 | 191 to 204 | 194 to 205 |
 | without huge pages | 81 to 89 | 130 to 140 | 115 to 136 | 143 to 155 | 121 to 135 | 126 to 146 |
 
-Without huge pages, each member's memory fell twice by about 20 MiB, as it would when the index writes its table out. Huge pages add 50 to 70 MiB. The heavier load was not run for an hour, and no server has run for a day.
+Without huge pages, each member's memory fell twice by about 20 MiB, as it would when the index writes its table out. Huge pages add 50 to 70 MiB. No server has run for a day.
 
 Nine saves of the second run got no answer. The errors that we read name overloaded members, as in [K67](K67.md).
 
 ## Fix
 
-None is needed for the heap. The runs also showed [K73a](K73a.md).
+None. We tried having the allocator give freed memory back at once (`MIMALLOC_PURGE_DELAY=0`), in one run of 50 s with the script's load. A secondary then took 82 MB after 98,000 saves, against 119 MB after 115,000.
+But it was still growing, and that leaves both tables unbounded, so it was not kept. Also making the allocator reuse its pages sooner gained nothing.
+A fix must take the places out of memory, size the table of cached chunks by `memory_bytes`, and allow for what the allocator keeps.
+
+The earlier runs also showed [K73a](K73a.md).
 
 ## Cost
 
@@ -43,4 +74,4 @@ None.
 
 ## Tests
 
-None. It takes real processes and many minutes, and no growth without a bound has been seen.
+`audit/bugs/K73.py` is expected to fail. It saves faster, and so takes a secondary past its limit in under a minute. No test has the primaries' growth.

@@ -33,8 +33,10 @@ was found while checking the fix of the bug before that letter. *Narrowed* means
 - [K60b](K60b.md): a recovery that drops a gift of room leaves that room in two rings
 - [K60g](K60g.md): a client that has followed a voided recovery order reports a loss that did not happen
 - [K67](K67.md): on starved machines, storms leave updates unanswered and reads failed
+- [K73](K73.md): memory grows under a steady load, and takes a small secondary past its limit
 - [K74](K74.md): on very slow processors, an idle cluster answers nothing
 - [K75](K75.md): slow reads of a map that is larger than memory get honest leaders replaced
+- [K76](K76.md): a test of S3 times out on a starved machine
 - [M7d](M7d.md): one writer can keep a project at its bound on unsaved uploads
 
 ## Narrowed
@@ -81,7 +83,6 @@ was found while checking the fix of the bug before that letter. *Narrowed* means
 - [K60e](K60e.md): a recovery that drops a project's freeze leaves its removal unfinished for good
 - [K60f](K60f.md): a recovery that drops a whole epoch uses its number again, and the user is not told
 - [K72](K72.md): a leader that is slow on purpose can cost more than its bar
-- [K73](K73.md): members' memory grows for half an hour
 - [K89](K89.md): the audit left out many commands and faults
 - [M1](M1.md): `sync` took a restored backup for an edit
 - [M2](M2.md): `sync` lost what a program wrote to a file that it had open

@@ -74,10 +74,10 @@ no design avoids, and matters that were closed. Q1 to Q12 were noticed while oth
 | K70 | Single saves and S3 calls took from 16 to 39 s under faults. | Open: [K67](K67.md), with an expected failure for saves that wait as long under faults. The first records are gone, so their cause may have been another. No test has the S3 calls. |
 | K71 | Many reads failed in runs that passed. | Open: [K67](K67.md), with an expected failure. |
 | K72 | The lab saw 47 changes of view in 22 s under two lying followers, and slow leaders cost more than their bar in some seeds. | Narrowed: [K72](K72.md), with an expected failure. The changes of view did not show again. |
-| K73 | Two members gained 40 to 50 MiB in twelve minutes. No server on record has run for an hour. | Narrowed: the index was filling its bounded memory, and no leak was found. In a run of 62 minutes, that load's memory levelled off: see [K73](K73.md). There is no test. |
+| K73 | Two members gained 40 to 50 MiB in twelve minutes. No server on record has run for an hour. | Open: [K73](K73.md), with an expected failure. In 67 minutes of a heavy load, secondaries that were set to 100 MB reached 212 MiB, and primaries' resident memory had not levelled off. The test shows the secondaries only. |
 | K74 | On a slow virtual machine, an idle cluster kept changing leaders and answered nothing. | Open: [K74](K74.md), with an expected failure. |
 | K75 | With ten million files, saves stalled for 1.6 s, and 20 leaders were replaced during the preload. | Open: [K75](K75.md), with an expected failure for the changes of leader. Ten million files were not tried again. |
-| K76 | `test_a_counter_is_exact_while_leaders_die` times out on a starved machine. | Shown again by hand, on a twenty-first of one core: see [K67](K67.md). It is the test's own timeout of 0.6 s that ends it, and no count was wrong. The test is unchanged, and there is no expected failure. |
+| K76 | `test_a_counter_is_exact_while_leaders_die` times out on a starved machine. | Open: [K76](K76.md), with an expected failure. A patient client gets 503 there too, even with no fault. No count was wrong. |
 | K77 | In a browser without `blocking="render"`, the web site may ignore files that are chosen before its script has run. | No bug for a person. The inputs are hidden, and only the script opens them, so nothing can be chosen before it has run. Only a test's driver could fill them. This is by reading. |
 | K78 | The audit demands no answer from any ring of four between the loss of a site and the end of `recover`. | Fixed: [K78](K78.md). |
 | K80 | `rebalance` was taken out of the audit's full storm after it failed there. | Fixed: [K78](K78.md). |
