@@ -21,7 +21,7 @@ def secondaries_of(pid):
 
 open("load.toml", "w").write(WORKLOAD)
 command = ["keel-lab", "run", "load.toml", "--topology", SITES, "--any-core", "--out", "run", "--", "touch", "began"]
-lab, until, most = subprocess.Popen(command, stdout=subprocess.DEVNULL), time.monotonic() + 60, 0
+lab, until, most = subprocess.Popen(command, stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL), time.monotonic() + 60, 0
 try:
     while most <= SETTING_BYTES and time.monotonic() < until and lab.poll() is None:
         time.sleep(1)
