@@ -2,7 +2,7 @@
 
 **State:** open
 
-This also covers K66 and K69 to K71, and says what was run for K68, K73, [K75](K75.md) and K76. Nothing of the first sightings was kept, so each cause is that of the new runs.
+This also covers K66 and K69 to K71, and says what was first run for [K68](K68.md), [K73](K73.md), [K75](K75.md) and [K76](K76.md). Nothing of the first sightings was kept, so each cause is that of the new runs.
 Those were made once each unless a count is given, with the development build, on 24 cores that others were using, at a load average of 80 to 185. They had the fix of K78a, and not yet that of [K40](K40.md).
 
 ## How it showed
@@ -19,6 +19,16 @@ Those were made once each unless a count is given, with the development build, o
 | K75 | `many-files.toml` with 300,000 files, at a tenth of its load | No leader was replaced, in a preload of 75 s or after it. The longest stall was 112 ms. Ten million files were not tried. |
 | K73 | `churn 4000 32 40 30` | The four members went from 140 to 148 MiB in minute 5 to 192 to 202 MiB in minute 30, in steps, and had not levelled off. No save failed. [K73](K73.md) has the cause. |
 | K68 | nothing at those sizes | Both audits were stopped before their end, as [scaling.md](../../docs/scaling.md) says. The audits of the runs above found every version. |
+
+K66's storm, `audit/machines.py storm` with its seed of 1, was later run three times at b440e34e:
+
+| cores | `--load` | result |
+|---|---|---|
+| 3 | 0.25 | 3,533 updates that were owed an answer got none. Of the lab's 3,495, all but 9 named overloaded members. One machine of users failed, so its folder was not read back. `admin remove` was refused on each try, since the lost server still had a seat. The lab's nine promises were kept. |
+| 3 | 0.02 | 14 got none, and every other rule was kept. The cores were 89 to 100% busy during the faults. The lab's 11 were all given up after 10 s, by rule L10, with four or more members saying that they were overloaded. The other three, of `keel` and boto3, overlapped the last partition or the power cut after it. |
+| 5 | 0.02 | Void, and stopped before its check. Other work had saturated the machine's disk. The site whose log was read came back from two power cuts 20 and 40 s late, and many saves found their members unreachable. Why it was late was not traced. |
+
+So K66's faults bring back its symptom, and where the cause was traced, it was this bug. That cannot prove the cause of the one update whose record is gone. A storm with cores to spare [has passed](../../audit/RESULTS.md#its-storms-and-labs-runs).
 
 The simulator shows the same kinds of failure with no liar, under a load that slow processors carry until a fault comes. Each row is of six seeds or more. With the faults left out, none of these tests' failures showed, in two seeds.
 
@@ -53,9 +63,9 @@ Time.
 
 These are in `sim/tests/trials.rs`, and are expected to fail. They show each symptom under faults of its kind, and cannot show that the first sightings had the same cause.
 
-- K67: `saves_are_answered_once_power_cuts_on_starved_processors_are_over`.
+- K66 and K67: `saves_are_answered_once_power_cuts_on_starved_processors_are_over`.
 - K69: `no_save_waits_out_a_pause_of_two_leaders_on_starved_processors`. It does not show a leader that is never replaced.
 - K70: `power_cuts_on_starved_processors_delay_no_answer_by_16_s`.
 - K71: `reads_are_answered_once_power_cuts_on_starved_processors_are_over`.
 
-`calls_are_answered_once_power_cuts_on_fast_processors_are_over` has the same power cuts, and passes. [K74](K74.md) is the same collapse with no load at all. K66, K68 and K76 have no test.
+`calls_are_answered_once_power_cuts_on_fast_processors_are_over` has the same power cuts, and passes. [K74](K74.md) is the same collapse with no load at all.

@@ -28,4 +28,4 @@ None.
 
 ## Tests
 
-`audit/bugs/K76.py` is expected to fail. It runs the test beside 20 busy loops, and boto3 gave up in each of five runs. With no loops it passed in both of two.
+`audit/bugs/K76.py` is expected to fail. It runs the test beside 20 busy loops, and boto3 gave up in each of six runs. With no loops it passed in both of two.

@@ -281,3 +281,7 @@ was found while checking the fix of the bug before that letter. *Narrowed* means
 - [Q13a](Q13a.md): beside one liar, a read that no other server answers exits with 7
 - [Q14](Q14.md): a change of a group that meets a change of administrators ends as a conflict
 - [Q15](Q15.md): a follower that knew of a later epoch than its parent's push accused that parent
+
+## No bug
+
+- [K68](K68.md): two large runs ended with saved versions not read back

@@ -67,9 +67,9 @@ no design avoids, and matters that were closed. Q1 to Q12 were noticed while oth
 | K57 | Huge files are challenged too seldom, and the scrub skips a map node that is in memory. | Fixed: [K57](K57.md). |
 | K59 | A member with an old disk may vote in one ring before another of its rings shows that it has lost votes. | Narrowed: see [K59](K59.md). |
 | K60 | A recovery that must drop a save, since all its honest signers are gone, uses its version number again. | Open, and no fix keeps numbers consecutive: see [K60](K60.md). What such a number can destroy is narrowed: see [K60a](K60a.md). |
-| K66 | A storm left one update unanswered. | Not traced, since its record is gone, and it has no test of its own. The tests of [K67](K67.md) show the same symptom, and [K78a](K78a.md) was another cause of it. |
+| K66 | A storm left one update unanswered. | Open: [K67](K67.md), whose expected failure shows the symptom. The same storm left 14 updates unanswered, and the 11 that were traced are K67. The first record is gone, so its cause may have been another, such as [K78a](K78a.md). |
 | K67 | Storms on starved machines left from 1 to 1,673 updates unanswered. | Open: [K67](K67.md), with an expected failure. |
-| K68 | Two large runs ended with 162 and 85,165 saved versions not read back. | No failure was seen, so there is none to test. Both audits were stopped before their end, and the versions that they lack are as many as they had yet to read. A later run of ten million files was read back in full. The run on 200 machines was not repeated. |
+| K68 | Two large runs ended with 162 and 85,165 saved versions not read back. | No bug: see [K68](K68.md). Both audits were stopped before their end. Ten million files have since been read back in full, and 1,000 processes on one machine, of which 8 were primaries, answered every save of a light load and passed the audit. The run on 200 machines was not repeated. |
 | K69 | While members were paused, a save took 16.5 s, and no leader was replaced. | Open: [K67](K67.md), with an expected failure for the long wait under those faults. That no leader is replaced has not shown again. |
 | K70 | Single saves and S3 calls took from 16 to 39 s under faults. | Open: [K67](K67.md), with an expected failure for saves that wait as long under faults. The first records are gone, so their cause may have been another. No test has the S3 calls. |
 | K71 | Many reads failed in runs that passed. | Open: [K67](K67.md), with an expected failure. |
