@@ -74,4 +74,4 @@ None.
 
 ## Tests
 
-`audit/bugs/K73.py` is expected to fail. It saves faster, and so takes a secondary past its limit in under a minute. It cannot tell if a slow disk lets too few saves through, as happened once. No test has the primaries' growth.
+`audit/bugs/K73.py` is expected to fail. It saves faster, and so takes a secondary past its limit in under a minute. It did so in three runs of five. In the other two, on a saturated disk, too few saves got through, and it said that it could not tell. No test has the primaries' growth.
