@@ -359,14 +359,16 @@ class History:
         """A gateway dates a URL by its own clock. If that is over 15 minutes behind, the URL is from the future, and
         would last for more than seven days. Then it must be refused, and only then may it be refused for its date.
         A URL that lapsed 2 s ago has not lapsed by a clock that is further behind than that."""
-        a_little_back = [l for l in self.by["fault"] if l["kind"] == "desk clock" and -900 <= l["shift"] < -2]
+        a_little_back = [l for l in self.by["fault"] if l["kind"] == "desk clock" and -900 <= l["shift"] < 0]
         set_back = [l for l in self.by["fault"] if l["kind"] == "desk clock" and l["shift"] < -900]
         for line in [l for l in self.by["put"] if "presigned" in l]:
             self.counts["P77"] += 1
             skipped = any(line["t0"] - 4 < s["t0"] < line["t1"] for s in self.by["skip"])
             meets = lambda l: l["servers"] == [line["site"] + "-desk"] and l["t0"] < line["t1"] and line["t0"] < l["t1"]
             behind = list(filter(meets, set_back))
-            if line["presigned"] == "lapsed" and any(map(meets, a_little_back)) and not behind:
+            # If the clock was set back after the request began, the URL had lapsed for that much longer.
+            hides_the_lapse = lambda l: meets(l) and l["shift"] < -2 - max(0, l["t0"] - line["t0"])
+            if line["presigned"] == "lapsed" and any(map(hides_the_lapse, a_little_back)) and not behind:
                 continue
             if behind and line["status"] == 403 and "RequestTimeTooSkewed" in line["err"]:
                 continue

@@ -14,7 +14,8 @@ ok = lambda l, op: l["op"] == op and l.get("outcome") == "ok"
 plain = lambda l: l.get("project") == "alpha" and l["path"].endswith("/r")
 older = lambda l: next((v for v in range(l["version"] - 1, 0, -1) if true.fact(file_of(l), v, "sha")), None)
 at_floor = lambda l, floors, back=0: floors.at(l["t0"] - back)[0] == l["version"] and older(l)
-sound = lambda l: ok(l, "put") and l.get("presigned") == "sound"
+on_time = lambda l: not any(f["kind"] == "desk clock" and f["t0"] < l["t1"] + 10 and l["t0"] < f["t1"] and f["servers"] == [l["site"] + "-desk"] for f in true.by["fault"])
+sound = lambda l: ok(l, "put") and l.get("presigned") == "sound" and on_time(l)
 refuse = lambda l, code="RequestTimeTooSkewed": l.update(outcome="denied", status=403, err=code)
 
 
@@ -81,7 +82,7 @@ DOCTORS = [
     ("a group's member is refused", "P43", lambda l: l["op"] == "put" and l["user"] == "member" and l["exit"] == 6, lambda l, _: l.update(has_right=True)),
     ("a version expires early", "P6", lambda l: ok(l, "age_get") and any(p["version"] == l["asked"] and l["t1"] - p["t0"] < 12 for p in true.by["age_put"]), lambda l, _: l.update(outcome="gone")),
     ("a version outlasts its age", "P7", lambda l: l["op"] == "age_get" and l["outcome"] == "gone" and any(p["version"] == l["asked"] + 1 and l["t0"] - p["t1"] > 22 for p in true.by["age_put"]), lambda l, _: l.update(outcome="ok")),
-    ("a flawed URL is accepted", "P77", lambda l: ok(l, "put") and "presigned" in l, lambda l, _: l.update(presigned="lapsed")),
+    ("a flawed URL is accepted", "P77", sound, lambda l, _: l.update(presigned="lapsed")),
     ("a sound URL is refused", "P77", lambda l: "presigned" in l and l["outcome"] == "denied", lambda l, _: l.update(presigned="sound")),
     ("a URL from the future is accepted", "P77", sound, lambda l, all: set_back(l, all)),
     ("a slow gateway refuses for no date", "P77", sound, lambda l, all: (set_back(l, all), refuse(l, "AccessDenied"))),
@@ -92,6 +93,9 @@ DOCTORS = [
     ("a fast gateway takes a lapsed URL", "P77", sound, lambda l, all: (set_back(l, all, shift=4), l.update(presigned="lapsed"))),
     ("a lapsed URL, and another slow clock", "P77", sound, lambda l, all: (set_back(l, all, shift=-4, servers=["other-desk"]), l.update(presigned="lapsed"))),
     ("a lapsed URL, after a slow clock", "P77", sound, lambda l, all: (set_back(l, all, shift=-4, t1=l["t0"] - 1), l.update(presigned="lapsed"))),
+    ("a lapsed URL, and a clock 1 s slow", "P77", sound, lambda l, all: (set_back(l, all, shift=-1), l.update(presigned="lapsed"))),
+    ("a lapsed URL, and a clock a day slow", "P77", sound, lambda l, all: (set_back(l, all), l.update(presigned="lapsed"))),
+    ("a lapsed URL, before a slow clock", "P77", sound, lambda l, all: (l.update(presigned="lapsed", t1=l["t0"] + 5), set_back(l, all, shift=-4, t0=l["t0"] + 3))),
     ("a slow gateway takes a changed URL", "P77", sound, lambda l, all: (set_back(l, all, shift=-4), l.update(presigned="extended"))),
     ("a refused URL saves", "P74", lambda l: ok(l, "put") and "presigned" in l, lambda l, _: l.update(presigned="lapsed", outcome="denied")),
     ("an honest server is convicted", "P81", lambda l: l["op"] == "status" and l["exit"] == 0, lambda l, _: l["status"]["rings"][0].update(proven_liars=["honest-p1"])),
