@@ -26,9 +26,10 @@ The first recorder had only the commonest commands, and honest clocks and admini
 | `mv` between rings, or during a split | the load, whose names lie on both sides of the splits. Only single files move, and meeting a split is left to chance. |
 | a power cut on a user's machine | the probe `desk_power` |
 | a quota that is passed | the option `--quota`, and a doctored record in `selftest.py` |
+| forging with stolen keys | the probes `stolen_ring`, `forged_keyring` and `ring_orders` in `forgeries.py` |
 | `keel outcome` while servers fail | the load, and the probe `verdicts` |
 
-**What is left.** No independent check removes a project that has split, which only `cli/tests/cluster/removal.rs` does. None forges with stolen keys: in `robbed` a quorum lies, but forges no epoch. The model of the commands still has no failing server.
+**What is left.** No independent check removes a project that has split, which only `cli/tests/cluster/removal.rs` does. The forgeries are a fixed list, and do not try [K39](K39.md). The model of the commands still has no failing server.
 The build with a doubled quota was not run again.
 
 ## Cost
