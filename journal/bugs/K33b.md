@@ -25,8 +25,8 @@ So a narrower window alone left no slack, and nor did the allocator's settings a
 
 ## Fix
 
-The last row. `keel s3` has the allocator return freed pages at once, and refuses huge pages (`cli/src/commands/s3.rs`). Each of its windows stops at 16 MiB (`s3/src/front/mod.rs`), and together they may still have 58.
-The first case now grows by 21, 19 and 17 MiB. `keel cp` and `keel web`, of which P41 does not speak, are as they were. A large chunk of an `aws-chunked` body is still [K33](K33.md#still-open).
+The last row. Each gateway has the allocator return freed pages at once, and refuses huge pages (`cli/src/commands/gateway.rs`). Each of its windows stops at 16 MiB (`http/src/options.rs`), and together they may still have 58.
+The first case now grows by 21, 19 and 17 MiB. `keel cp`, of which P41 does not speak, is as it was. A large chunk of an `aws-chunked` body is still [K33](K33.md#still-open).
 
 ## Cost
 
@@ -49,5 +49,22 @@ A process's peak memory varies from run to run, so each cause has a test of its 
 |---|---|
 | `no_window_grows_past_the_clients_limit` in `client/src/core/content/window.rs` | `gateway-window-ignores-its-limit` |
 | `a_transfers_window_leaves_the_gateway_room_for_its_other_buffers` in `cli/tests/cluster/s3.rs` | `gateway-window-is-as-wide-as-any` |
-| `a_gateway_uses_no_huge_pages`, in the same file | `gateway-uses-huge-pages` |
-| `a_gateway_returns_freed_memory_at_once` in `cli/src/commands/s3.rs` | `gateway-keeps-freed-memory` |
+| `a_gateway_uses_no_huge_pages`, in the same file, and `the_site_uses_no_huge_pages` in `web.rs` | `gateway-uses-huge-pages` |
+| `a_gateway_returns_freed_memory_at_once` in `cli/src/commands/gateway.rs` | `gateway-keeps-freed-memory` |
+
+## The attack on the fix
+
+**`keel web` was left out.** The documents call it a gateway too, and one slow download of 160 MiB grew it by 78 MiB, or by 89 from a private project. So the limit moved to the code that the two share.
+Those downloads now take 20 MiB, and an upload 10 instead of 38. The web site pays the same cost over a long path.
+
+`keel s3` held, and nothing stalled. This is its growth in MiB for an object of 160 MiB, in single runs:
+
+| | with no delays | with delays between sites |
+|---|---|---|
+| a range | 16 | 19 |
+| a private object, read slowly | 20 | 18 |
+| a private upload in two parts | 8 | 14 |
+| `UploadPartCopy`, to and from a private project | 43, 43 | 40, 42 |
+| a copy from a private project | 26 | 41 |
+
+The first case held again, with 16, 21 and 15 MiB. The `unsafe` call is sound: `main` starts no thread, and each command makes the call before anything else.

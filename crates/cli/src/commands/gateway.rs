@@ -30,8 +30,9 @@ impl GatewayArgs {
     }
 
     /// Prepares the process to be a gateway, and returns its settings. `risk` is what an eavesdropper could do if the
-    /// gateway has no HTTPS.
+    /// gateway has no HTTPS. Must be called before the process starts any thread.
     pub fn prepare(&self, listen: SocketAddr, options: &Options, risk: &str) -> keel_s3::Options {
+        hold_no_spare_memory();
         // The usual limit of 1,024 files is reached before the listener is full, and only a full one makes strangers leave.
         keel_server::raise_file_limit();
         let tls = self.tls_or_warn(listen, risk);
@@ -48,5 +49,25 @@ impl GatewayArgs {
             note!("keel: without --tls-cert, anyone on the way to {listen} can {risk}");
         }
         None
+    }
+}
+
+/// Has the allocator return freed pages at once, and use no huge ones. Either would add tens of MiB to a transfer,
+/// which may hold only 60.
+#[expect(unsafe_code, reason = "mimalloc has no safe way to set an option")]
+fn hold_no_spare_memory() {
+    keel_server::refuse_huge_pages();
+    // SAFETY: this stores an integer in the allocator's table of options, before the gateway starts any thread.
+    unsafe { mimalloc::sys::mi_option_set(mimalloc::sys::mi_option_purge_delay, 0) };
+}
+
+#[cfg(test)]
+mod tests {
+    #[test]
+    #[expect(unsafe_code, reason = "mimalloc has no safe way to read an option")]
+    fn a_gateway_returns_freed_memory_at_once() {
+        super::hold_no_spare_memory();
+        // SAFETY: this reads an integer that no other test writes.
+        assert_eq!(unsafe { mimalloc::sys::mi_option_get(mimalloc::sys::mi_option_purge_delay) }, 0);
     }
 }

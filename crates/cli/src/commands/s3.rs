@@ -29,10 +29,9 @@ pub struct Args {
 }
 
 pub fn run(args: &Args, options: &Options) -> Result<ExitCode> {
-    hold_no_spare_memory();
+    let settings = args.gateway.prepare(args.listen, options, "read and alter files");
     let profile = options.profile()?;
     let others = args.gateway.other_profiles()?;
-    let settings = args.gateway.prepare(args.listen, options, "read and alter files");
     let gateway = Gateway::start(&profile, &others, &settings)?;
 
     for (user, key) in [&profile].into_iter().chain(&others).zip(gateway.keys()) {
@@ -54,15 +53,6 @@ pub fn run(args: &Args, options: &Options) -> Result<ExitCode> {
     }
 }
 
-/// Has the allocator return freed pages at once, and use no huge ones. Either would add tens of MiB to a transfer,
-/// which may hold only 60.
-#[expect(unsafe_code, reason = "mimalloc has no safe way to set an option")]
-fn hold_no_spare_memory() {
-    keel_server::refuse_huge_pages();
-    // SAFETY: this stores an integer in the allocator's table of options, before the gateway starts any thread.
-    unsafe { mimalloc::sys::mi_option_set(mimalloc::sys::mi_option_purge_delay, 0) };
-}
-
 fn what_to_paste(gateway: &Gateway, key: &AccessKey) -> String {
     let exports = gateway.environment(key).map(|(name, value)| format!("export {name}={value}\n")).concat();
     let rclone = gateway.rclone_options().map(|(name, value)| format!("{name}={value}")).join(" ");
@@ -77,15 +67,4 @@ fn what_to_paste(gateway: &Gateway, key: &AccessKey) -> String {
          # and for s3cmd\n\
          export S3CMD_CONFIG=~/.s3cfg-keel; printf '[default]\\n{s3cmd}\\n' > $S3CMD_CONFIG"
     )
-}
-
-#[cfg(test)]
-mod tests {
-    #[test]
-    #[expect(unsafe_code, reason = "mimalloc has no safe way to read an option")]
-    fn a_gateway_returns_freed_memory_at_once() {
-        super::hold_no_spare_memory();
-        // SAFETY: this reads an integer that no other test writes.
-        assert_eq!(unsafe { mimalloc::sys::mi_option_get(mimalloc::sys::mi_option_purge_delay) }, 0);
-    }
 }

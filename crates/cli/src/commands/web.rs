@@ -30,9 +30,9 @@ pub struct Args {
 }
 
 pub fn run(args: &Args, options: &Options) -> Result<ExitCode> {
+    let settings = args.gateway.prepare(args.listen, options, "take a token and act as its user");
     let profile = options.profile()?;
     let others = args.gateway.other_profiles()?;
-    let settings = args.gateway.prepare(args.listen, options, "take a token and act as its user");
     tokio::runtime::Runtime::new()?.block_on(async {
         let site = Site::start(&profile, &others, &settings)?;
         for (user, url) in [&profile].into_iter().chain(&others).zip(site.sign_in_urls()) {

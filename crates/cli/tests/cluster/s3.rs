@@ -936,8 +936,11 @@ fn requests_with_much_xml_do_not_fill_the_gateways_memory() {
 #[test]
 fn a_transfers_window_leaves_the_gateway_room_for_its_other_buffers() {
     let cluster = Cluster::start();
-    let gateway = keel_s3::Gateway::start(&cluster.profile(), &[], &keel_s3::Options::default()).unwrap();
-    let mib = gateway.widest_window() >> 20;
+    let (profile, runtime) = (cluster.profile(), tokio::runtime::Runtime::new().unwrap());
+    let _inside = runtime.enter();
+    let client = profile.connect().unwrap().client().clone();
+    keel_s3::Options::default().session(&client, &profile).unwrap();
+    let mib = client.widest_window() >> 20;
     assert!(3 * mib <= 60, "a window may grow to {mib} MiB");
 }
 

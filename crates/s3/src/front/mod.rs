@@ -38,16 +38,11 @@ use xml_limit::{ReadFailure, Tags, XmlBudget};
 
 const MOST_THREADS: usize = 8;
 
-/// The widest window of one transfer. A transfer may hold 60 MiB in all, and up to three times its window: a copy has
-/// two windows, and a chunk that waits to be sent is also in a frame.
-const WINDOW_BYTES: u64 = 16 << 20;
-
 /// A running gateway. It serves on threads of its own until it is dropped.
 pub struct Gateway {
     runtime: Option<Runtime>,
     url: String,
     keys: Vec<AccessKey>,
-    widest_window: u64,
 }
 
 impl Gateway {
@@ -60,7 +55,6 @@ impl Gateway {
             runtime: Some(runtime.map_err(Error::io("cannot start the gateway"))?),
             url: String::new(),
             keys: Vec::new(),
-            widest_window: 0,
         };
         let runtime = gateway.runtime.as_ref().expect("it was just put there").handle().clone();
         let _inside = runtime.enter();
@@ -69,8 +63,6 @@ impl Gateway {
         gateway.url = listener.url().to_owned();
 
         let client = profile.connect()?.client().clone();
-        client.limit_windows(WINDOW_BYTES);
-        gateway.widest_window = client.widest_window();
         let mut accounts = Vec::new();
         for theirs in [profile].into_iter().chain(others) {
             let (user, floor_store) = options.session(&client, theirs)?;
@@ -103,11 +95,6 @@ impl Gateway {
     /// The access key of each profile, in the order of the profiles.
     pub fn keys(&self) -> &[AccessKey] {
         &self.keys
-    }
-
-    /// The bytes to which the window of one transfer may grow.
-    pub fn widest_window(&self) -> u64 {
-        self.widest_window
     }
 
     /// The environment variables that point S3 tools at this gateway, with this key.
