@@ -21,3 +21,13 @@ None.
 ## Tests
 
 `the_removal_of_a_site_can_be_run_again` in `cli/tests/cluster/orders.rs`. Planted: `removed-site-has-no-name`. The first case is the probe `removed_site` in `audit/promise-check/edges.py`.
+
+## The attack on the fix
+
+**It made a false success.** A command that gets no fresh layout goes on with an old one. If the site had since been given new servers, `remove` found only the removed ones, sent nothing, exited with 0, and said to wipe their disks.
+A server's name that was given out again had the same flaw. Now, when there is nothing to remove, `remove` reads the layout fresh and resolves the names again (`check_removed` in `install.rs`).
+The cost is that the second run needs a quorum of the catalog, as the first did, and otherwise exits with 5.
+The test is `no_site_is_called_removed_by_an_old_layout`. Planted: `site-is-called-removed-by-an-old-layout`.
+
+The other callers were read, and no guard is lifted. `recover` and `sign --lost` count every removed server as lost anyway. `--except` bars only listed primaries. `drain` and `replace` check the seats and copies of the servers that they then name.
+The probe `removed_site` was run again, and held.

@@ -552,6 +552,20 @@ fn the_removal_of_a_site_can_be_run_again() {
 }
 
 #[test]
+fn no_site_is_called_removed_by_an_old_layout() {
+    let mut cluster = Installation::running();
+    cluster.sites.push("e");
+    cluster.prepare("e-cache", &["--secondary"]);
+    succeeds(&mut cluster.order(&["add", "cluster.toml"]));
+    succeeds(&mut cluster.order(&["remove", "e", "--lost"]));
+    // Another administrator may have added a server there since, and only a quorum of the catalog can tell.
+    for name in ["c-1", "d-1"] {
+        cluster.stop(name, Signal::KILL);
+    }
+    fails(&mut cluster.order(&["remove", "e", "--lost", "--timeout", "2s"]), 5, "cannot tell whether");
+}
+
+#[test]
 fn no_address_is_published_that_would_cut_a_server_off() {
     let mut cluster = Installation::running();
     cluster.mistype(&["b-1", "c-1"]);

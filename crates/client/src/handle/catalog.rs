@@ -10,7 +10,7 @@ use bytes::Bytes;
 use futures_util::future::BoxFuture;
 use keel_proof::catalog::{self, Fact, Project, Record};
 use keel_proof::{Answer, Condition, Epoch, Invalid, Key, Listed, Outcome, ProjectId, RingId};
-use keel_proof::{EpochChange, Hash, SiteId, Version, VersionNumber};
+use keel_proof::{Directory, EpochChange, Hash, SiteId, Version, VersionNumber};
 use keel_proof::{KeyRange, Op, ProvenLayout, Refusal, Right, Time};
 use tokio::time::Instant;
 
@@ -323,7 +323,7 @@ impl Client {
         Ok(recent)
     }
 
-    /// Adds servers that the catalog cannot list yet: see [`keel_proof::Directory::introduce`].
+    /// Adds servers that the catalog cannot list yet: see [`Directory::introduce`].
     pub fn introduce(&self, proven_order: &keel_proof::ProvenOrder) -> Result<(), Error> {
         let _records = lock(&self.0.records);
         let mut new = (*self.directory()).clone();
@@ -633,6 +633,13 @@ impl User {
             .driver()
             .cluster_view(|cluster_view| cluster_view.ring(RingId::CATALOG).epoch_chain.clone());
         ProvenLayout::from_pages(catalog, pages).map_err(Error::Invalid)
+    }
+
+    /// The sites, servers and rings as they are now. Unlike [`Client::refresh_layout`], it settles for no older copy.
+    pub async fn fresh_directory(&self) -> Result<Arc<Directory>, Error> {
+        let layout = self.proven_layout(Recency::Fresh).await?;
+        self.client.learn_with(Records::of_layout(&layout), Some(layout));
+        Ok(self.client.directory())
     }
 
     pub(super) async fn records_under(&self, prefix: String, recency: Recency) -> Result<Records, Error> {

@@ -13,7 +13,7 @@ use keel_proof::catalog::Record;
 use keel_proof::{Directory, Document, Layout, RingId, RingPlan, Server, ServerId, SiteId, VotingKeys};
 use keel_server::Folder;
 
-use super::admin_ctx::AdminCtx;
+use super::admin_ctx::{AdminCtx, servers};
 use super::cluster_spec::{ClusterSpec, Keys, Numbered};
 use super::words;
 use crate::commands::files;
@@ -320,7 +320,9 @@ pub async fn remove(admin_ctx: &AdminCtx, args: &Remove) -> Result<()> {
     let mut leavers = admin_ctx.servers(&args.names)?;
     check_removal(admin_ctx, &leavers, args).await?;
     leavers.retain(|server| directory.servers.contains_key(server));
-    if !leavers.is_empty() {
+    if leavers.is_empty() {
+        check_removed(admin_ctx, &args.names).await?;
+    } else {
         admin_ctx
             .confirm(&format!("Remove {} for good?", directory.server_names(leavers.iter().copied())))?;
         let records = leavers.iter().map(|id| Record::Departure(directory.servers[id].clone())).collect();
@@ -338,6 +340,16 @@ pub async fn remove(admin_ctx: &AdminCtx, args: &Remove) -> Result<()> {
     let wipe = if args.lost { "" } else { " wipe their disks," };
     say!("Removed. Stop them,{wipe} and take their lines out of the cluster's file.");
     admin_ctx.user_ctx.remember()
+}
+
+/// Checks that no listed server has one of these names. The command may have begun with an old layout, and a name
+/// that was removed may have been given out again.
+async fn check_removed(admin_ctx: &AdminCtx, names: &[String]) -> Result<()> {
+    let fresh = admin_ctx.user_ctx.user.fresh_directory().await;
+    let directory = fresh.context("cannot tell whether they are removed; run this command again")?;
+    let is_listed = servers(&directory, names)?.iter().any(|server| directory.servers.contains_key(server));
+    ensure!(!is_listed, "a server has been added under such a name; see `keel status`");
+    Ok(())
 }
 
 /// Refuses to remove a server that has a seat, or a copy that a ring still needs, unless that copy is lost. A server
