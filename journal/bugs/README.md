@@ -154,6 +154,7 @@ was found while checking the fix of the bug before that letter. *Narrowed* means
 - [E16](E16.md): `sync` missed writes through `mmap`, and then destroyed them
 - [E17](E17.md): a stranger took a removed project's name, and former members' syncs obeyed
 - [E18](E18.md): a command called servers unreachable that had refused it, and did not say why
+- [E19](E19.md): a former member's large save was refused in either of two wordings
 - [F1](F1.md): S3 operations that the gateway did not know ran as a put or a delete
 - [F1a](F1a.md): after a refusal, the gateway ended the connection without saying so
 - [F1b](F1b.md): a tool that was still sending a refused body could miss the refusal

@@ -41,6 +41,8 @@ struct World {
     recoveries: Vec<EpochChange>,
     /// The servers whose copy of the catalog does not advance, each with that copy.
     old_copies: BTreeMap<ServerId, Moment>,
+    /// Until this time, every read of a keyring is declined.
+    keyrings_from: Time,
 }
 
 struct Mouthpiece {
@@ -68,8 +70,9 @@ impl Colluders {
             (committee.ring, (rules, genesis))
         };
         let rings = directory.rings.values().map(found).collect();
-        let (chunks, received, recoveries, old_copies) = Default::default();
-        let world = Arc::new(Mutex::new(World { rings, chunks, received, recoveries, old_copies }));
+        let (chunks, received, recoveries, old_copies, keyrings_from) = Default::default();
+        let world =
+            Arc::new(Mutex::new(World { rings, chunks, received, recoveries, old_copies, keyrings_from }));
         for (id, listener) in listeners {
             let endpoint =
                 Endpoint::server(directory.cluster, &secret("identity", id.0), &directory.servers[&id]);
@@ -164,6 +167,10 @@ impl Colluders {
         world.old_copies.extend(keepers.map(|server| (*server, copy.clone())));
     }
 
+    pub fn withhold_keyrings(&self, how_long: Duration) {
+        self.world.lock().keyrings_from = keel_net::now() + how_long;
+    }
+
     pub fn keyring(&self, project: ProjectId) -> Vec<Blob> {
         let tip = &self.world.lock().rings[&project.born_in()].1;
         match tip.state.prove(&tip.header.range, &Query::Keyring { project, from: 0 }).unwrap().0 {
@@ -226,6 +233,9 @@ impl World {
 
     /// Anyone may read anything.
     fn read(&mut self, server: ServerId, read: &Read) -> Reply {
+        if matches!(read.query, Query::Keyring { .. }) && keel_net::now() < self.keyrings_from {
+            return Reply::Declined(Declined::Busy);
+        }
         if let Some(copy) = self.old_copies.get(&server).filter(|_| read.ring == RingId::CATALOG) {
             let Header { time, epoch, .. } = copy.certificate.header;
             if read.nonce.is_some() || time < read.not_before || epoch < read.epoch {

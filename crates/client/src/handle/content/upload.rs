@@ -132,6 +132,8 @@ impl User {
         if start.len() as u64 <= Encoder::chunk_bytes(key.project) {
             return self.stage_chunk(key, start.into()).await;
         }
+        // The keyring is read first, so that its error does not race with the check of the right.
+        self.encoder(key.project).await?;
         let began = keel_net::now();
         let stored = tokio::select! {
             stored = self.put_chunks(key, size, start, source) => stored,
