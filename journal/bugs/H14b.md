@@ -24,3 +24,8 @@ Such a joiner deletes its copy, and counts as healthy, 11 s later. No format cha
 ## Tests
 
 `a_joiner_keeps_its_copy_while_its_last_request_can_seat_it` and `a_joiner_deletes_its_copy_once_its_last_request_is_too_old` in `sim/tests/seats/moves.rs`. Planted: `m1-joiner-forgets-its-last-request` and `m1-joiner-keeps-a-lapsed-order`.
+
+## The attack on this fix
+
+Someone who did not write it found [H14c](H14c.md), and the wait now goes by the ring's certificates.
+In the simulator, a joiner that lost power during the wait kept its copy, and deleted it later. By reading, a restart begins the wait again, and a lapsed order that is sent again is not taken, so it does not prolong it.

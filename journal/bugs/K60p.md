@@ -31,3 +31,12 @@ One update for each ring that denies a listing by id, so that ring needs its quo
 
 `sync --delete --force` and `mv` refused all 24 pairs of spellings of one project, with another name, capitals, a sign or zeros in the id. `cp`, `rm`, `restore`, `du`, `log`, `verify` and a move within one spelling did what they said, and a private project's files were read and moved.
 `project rm` by id removed no live project. A mistyped id, or the catalog's, deleted nothing. The name before the `~` is not checked against the id.
+
+## The attack on this fix
+
+Someone who did not write it found [K60r](K60r.md). The rest held, by reading:
+
+- `NoProject` is a certified outcome, and only a ring that holds the key admits the request. So no liar can have a ring passed over, and a stale denial under `--max-stale` ends in an error.
+- If a private project's keyring is denied, the listing fails. A version that cannot be decrypted is still listed.
+- Histories, deleted files, S3 and the web site pass every error of a page on. `rm -r` and `mv -r` change only versions that they were shown.
+- `keeps_versions` in `left_behind.rs` takes a denial for an erasure too. But each ring checks its own freeze, and the first goes last, so no live file or keyring is erased on that word.

@@ -209,6 +209,7 @@ was found while checking the fix of the bug before that letter. *Narrowed* means
 - [H14](H14.md): after `rotate`, a server that was copying a ring was never admitted
 - [H14a](H14a.md): a joiner went on asking for its seat with an order of retired administrators
 - [H14b](H14b.md): a joiner was seated on a request from before it deleted its copy
+- [H14c](H14c.md): a stalled handover, or a fall of the ring's time, outlasted a joiner's wait
 - [H15](H15.md): a server started on the data of another cluster, and destroyed it
 - [H16](H16.md): ten seconds of clocks 40 days ahead stopped every ring, and erased the history
 - [H17](H17.md): the alert for a stopped ring could not fire after a power cut, and `recover --ring` and `add` reported false successes
@@ -249,6 +250,7 @@ was found while checking the fix of the bug before that letter. *Narrowed* means
 - [K57a](K57a.md): a test of the store failed now and then, as the compactor raced it
 - [K60c](K60c.md): a request that had applied was reported as failed when it was sent again after a recovery
 - [K60p](K60p.md): a listing by a project's id left out a ring that denied the user
+- [K60r](K60r.md): a project that was gone was listed as empty
 - [K73a](K73a.md): an index kept its first size when `memory_bytes` was lowered
 - [K73b](K73b.md): an index could stop flushing for good, and grow in memory
 - [K78](K78.md): the audit excused more unanswered updates than it had to, and had dropped a command that failed

@@ -87,7 +87,9 @@ impl Execution {
             return Ok(Some(*member));
         }
         let ready = self.state.note::<Ready>(Note::Joiner(next_member.server))?;
-        let recent = ready.filter(|ready| self.time.since(ready.time) <= READY_FOR);
+        // A note from before the ring's time fell back (rule H5) may be of any age.
+        let recent =
+            ready.filter(|ready| ready.time <= self.time && self.time.since(ready.time) <= READY_FOR);
         Ok(recent
             .map(|ready| ready.member)
             .filter(|member| *member == next_member.voting_with(member.voting)))

@@ -112,6 +112,15 @@ fn address(name: &str, project: ProjectId) -> String {
     format!("keel://{name}~{:x}", project.0)
 }
 
+/// Brings the catalog's removal into the project's first ring alone.
+async fn erase_first_part(owner: &User, project: ProjectId) {
+    let first = Key::new(project, "");
+    let freeze = owner.prepare(first.clone(), Op::Freeze(History::Erase)).unwrap();
+    owner.submit(&freeze).await.unwrap().saved().unwrap();
+    let removal = owner.prove(removal_key(project), Recency::Fresh).await.unwrap();
+    owner.import(removal, &KeyRange { start: first.clone(), end: first }).await.unwrap();
+}
+
 #[test]
 fn a_removal_that_a_ring_has_lost_is_finished_if_that_erases_no_save() {
     let mut scene = Scene::new();
@@ -178,12 +187,9 @@ fn a_split_project_that_is_left_behind_keeps_its_files_within_reach() {
     // The first ring erases its part, as one does that has lost nothing.
     scene.run("una", &format!("rm {old}/a"));
     scene.call(async |una| {
-        let (first, last) = (Key::new(project, ""), Key::new(project, "z"));
+        let last = Key::new(project, "z");
         una.save(&last, "late".into(), Condition::Always).await.unwrap().saved().unwrap();
-        let freeze = una.prepare(first.clone(), Op::Freeze(History::Erase)).unwrap();
-        una.submit(&freeze).await.unwrap().saved().unwrap();
-        let removal = una.prove(removal_key(project), Recency::Fresh).await.unwrap();
-        una.import(removal, &KeyRange { start: first.clone(), end: first }).await.unwrap();
+        erase_first_part(&una, project).await;
     });
     fails(&mut scene.keel("ada", "ls keel://reef"), 3, &old);
     scene.run("ada", &format!("cp -r {old} rescued"));
@@ -215,6 +221,30 @@ fn a_listing_by_id_passes_over_no_ring_that_still_has_files() {
     let synced = code(format!("sync --delete {by_id} mine"));
     assert!(scene.0.path("mine/z").exists(), "the sync deleted a file that it could not list");
     assert_eq!([synced, code(format!("cp -r {by_id} rescued"))], [Some(6); 2]);
+}
+
+/// The first ring has erased the project and the second has not, as in the middle of a removal. The recovery only keeps
+/// the servers from finishing it.
+#[test]
+fn a_removed_project_is_not_listed_as_empty() {
+    let mut scene = Scene::new();
+    let project = scene.create("reef");
+    let by_id = address("reef", project);
+    scene.run("una", "cp precious keel://reef/a");
+    succeeds(&mut scene.0.order(&["split", "--at", "reef/m"]));
+    scene.lose_removals(&["reef"]);
+    fails(&mut scene.keel("ada", "ls keel://reef"), 3, &by_id);
+    scene.run("ada", &format!("sync {by_id} mine"));
+    scene.run("una", &format!("rm -r {by_id}"));
+    assert_eq!(scene.run("ada", &format!("ls {by_id}")), "");
+    scene.call(async |una| erase_first_part(&una, project).await);
+
+    for options in ["", " --max-stale 30"] {
+        let synced = scene.keel("ada", &format!("sync --delete{options} {by_id} mine")).output().unwrap();
+        assert!(scene.0.path("mine/a").exists(), "the sync took a missing source for an empty one");
+        assert_eq!(synced.status.code(), Some(6));
+    }
+    fails(&mut scene.keel("ada", &format!("cp -r {by_id} rescued")), 6, "may not read");
 }
 
 #[test]

@@ -1,6 +1,6 @@
 //! A listing of many pages, which shows each ring's files at one moment (rule Q5). So it never shows half of a move.
 
-use keel_proof::{Hash, Header, Key, Listed, Refusal};
+use keel_proof::{Found, Hash, Header, Key, Listed, PublicKey, Query, Refusal};
 
 use super::{Page, Paging, User};
 use crate::{Certified, Error, Recency};
@@ -18,6 +18,8 @@ pub struct Lister<'a> {
     /// Whether to pass over each ring that has erased the project, unless all have.
     pub skips_denied: bool,
     has_read: bool,
+    /// The key at which the listing began, while nothing has shown that the project exists.
+    in_doubt: Option<Key>,
     asked: Recency,
     /// The `from` of the next page, and the recency that it needs.
     next: Option<(String, Recency)>,
@@ -31,6 +33,9 @@ impl<'a> Lister<'a> {
     pub fn new(user: &'a User, prefix: Key, from: &str, recency: Recency) -> Self {
         let next = Some((from.to_owned(), recency));
         let (deleted, skips_denied, has_read) = (false, false, false);
+        // A fresh read by name comes after a confirmation, and no command takes an empty folder by id for a real one.
+        let is_in_doubt = prefix.path.is_empty() || recency != Recency::Fresh;
+        let in_doubt = is_in_doubt.then(|| Key::new(prefix.project, from.max(&prefix.path)));
         Self {
             user,
             prefix,
@@ -38,6 +43,7 @@ impl<'a> Lister<'a> {
             deleted,
             skips_denied,
             has_read,
+            in_doubt,
             asked: recency,
             next,
             fixed: None,
@@ -57,7 +63,7 @@ impl<'a> Lister<'a> {
         // that is needed, or a header with a later time shows that the first's time names one state. The pages of
         // that time are held back too, since a later one may be torn.
         let (mut held, mut first) = (Vec::new(), None::<Header>);
-        let Some((start, _)) = self.next.clone() else { return Ok(None) };
+        let Some((start, _)) = self.next.clone() else { return self.require_project().await.map(|()| None) };
         loop {
             let page = match self.read(wanted.saturating_sub(held.len())).await {
                 Err(Error::KeepsMoving) if self.restarts < RESTARTS => {
@@ -98,8 +104,23 @@ impl<'a> Lister<'a> {
         let moment = self.fixed.as_ref().map(|fixed| fixed.time);
         let page = self.user.list_at(&self.prefix, paging, moment, *recency).await?;
         self.has_read = true;
+        self.in_doubt.take_if(|_| !page.items.is_empty());
         self.next = page.next.clone().map(|from| (from, page.next_recency(&self.prefix, self.asked)));
         Ok(Some(page))
+    }
+
+    /// ⚠ Fails if the listing is empty because the project is gone. A liar can prove that a ring has no files of a
+    /// project that it has erased or never had, and a sync would then delete every copy.
+    async fn require_project(&mut self) -> Result<(), Error> {
+        let Some(key) = self.in_doubt.clone() else { return Ok(()) };
+        let query = Query::Members { key: key.clone(), from: PublicKey([0; 32]) };
+        let (reading, _) = Box::pin(self.user.ask(&key, query, None, Recency::NEVER_BACKWARD)).await?;
+        if matches!(reading.found, Found::Members { members, .. } if members.is_empty()) {
+            Box::pin(self.user.client.check_not_removed(key.project)).await?;
+            return Err(Error::Denied);
+        }
+        self.in_doubt = None;
+        Ok(())
     }
 
     /// Passes over the ring that has denied the user, if it has erased the project.

@@ -16,7 +16,7 @@ use std::time::Duration;
 use keel_execution::{ENTRY_WEIGHT, READY_FOR, weight};
 use keel_machine::{Action, Event, Instant, Part, RareEvent, Ticket, Write};
 use keel_proof::limits::CLOCK_TOLERANCE;
-use keel_proof::{Entry, Header, Height, Op, ProvenOrder, RingId, ServerId};
+use keel_proof::{Entry, Header, Height, Op, ProvenOrder, RingId, ServerId, Time};
 use keel_wire::admin::Inventory;
 use keel_wire::consensus::ToMember;
 
@@ -34,7 +34,7 @@ const JOINER_LAG: Duration = Duration::from_secs(3);
 /// (rule H3), and those may be behind the joiner's.
 const STAMP_ERROR: Duration = CLOCK_TOLERANCE.saturating_mul(2);
 
-/// How long after an order has lapsed a request under it may still count, in another order's move.
+/// How long after an order has lapsed a request under it may still count, by the ring's time.
 const LAST_REQUEST_COUNTS: Duration = READY_FOR.saturating_add(STAMP_ERROR);
 
 /// After this many failed searches, a joiner takes its seat although it lacks some content. That content is gone,
@@ -57,7 +57,9 @@ pub(super) struct Membership {
     /// The proven order that gives us a seat, for as long as a request under it may count.
     pub joining: Option<ProvenOrder>,
     /// When we found that the ring can no longer take `joining`.
-    lapsed: Option<Instant>,
+    lapsed: Option<Time>,
+    /// Whether `joining`, or an order that it has displaced, has other joiners.
+    may_be_noted: bool,
     /// The sync that makes `joining` durable. A server that forgot the order in a crash could retire, and erase the
     /// key that it had offered.
     joining_sync: Ticket,
@@ -80,6 +82,12 @@ pub(super) struct Membership {
 }
 
 impl Membership {
+    pub fn hold(&mut self, proven_order: ProvenOrder) {
+        let has_others = proven_order.member_change().is_some_and(|change| change.joiners().count() > 1);
+        self.may_be_noted = has_others || (self.may_be_noted && self.joining.is_some());
+        (self.joining, self.lapsed) = (Some(proven_order), None);
+    }
+
     pub fn count(&mut self, held: &Held) {
         self.updates += held.executed.outcomes.len() as u64;
         self.weighed_updates += held.block.batch.entries.iter().map(in_small_saves).sum::<u64>();
@@ -126,7 +134,7 @@ impl Replica {
         let held = self.membership.joining.as_ref().filter(|_| self.membership.lapsed.is_none());
         if held.is_none_or(|held| proven_order.supersedes(held)) {
             ctx.log(self.ring(), ReplicaRecord::Joining(Box::new(proven_order.clone())));
-            (self.membership.joining, self.membership.lapsed) = (Some(proven_order), None);
+            self.membership.hold(proven_order);
             self.membership.joining_sync = ctx.batch_signer.sync_soon();
         }
     }
@@ -138,17 +146,18 @@ impl Replica {
                 && !proven_order.is_retired_by(committee.appointment)
         };
         let lapsed = self.membership.joining.as_ref().filter(|proven_order| !applies(proven_order));
-        // The ring notes a request that waits for other joiners, whatever its order. We could be seated on that note,
-        // so we keep our copy and our key until it is too old.
-        let change = lapsed.and_then(ProvenOrder::member_change);
-        let is_noted = !self.is_member() && change.is_some_and(|change| change.joiners().count() > 1);
-        self.membership.lapsed = lapsed.map(|_| self.membership.lapsed.unwrap_or(ctx.instant()));
-        if self
-            .membership
-            .lapsed
-            .take_if(|at| !is_noted || *at + LAST_REQUEST_COUNTS <= ctx.instant())
-            .is_some()
-        {
+        // The ring notes a request that waits for other joiners, whatever its order. And it may have ordered a request
+        // just before the order expired. Either could still seat us, so we keep our copy and our key.
+        let may_be_seated = !self.is_member()
+            && lapsed.and_then(ProvenOrder::member_change).is_some_and(|change| {
+                self.membership.may_be_noted || (change.is_for(committee) && change.expires < time)
+            });
+        // Only a later certificate rules that out, since a handover may take any time to commit.
+        let certified = self.certified_time();
+        let now = time.max(certified);
+        self.membership.lapsed = lapsed.map(|_| self.membership.lapsed.map_or(now, |at| at.min(now)));
+        let is_over = |at: &mut Time| !may_be_seated || *at + LAST_REQUEST_COUNTS <= certified;
+        if self.membership.lapsed.take_if(is_over).is_some() {
             self.membership.joining = None;
         }
         self.membership.left &= !self.wants_a_seat();

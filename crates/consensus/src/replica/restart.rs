@@ -204,7 +204,7 @@ impl Replica {
                 ReplicaRecord::QuorumCert(quorum) => _ = self.on_unverified_quorum_cert(ctx, quorum),
                 ReplicaRecord::EpochChange(epoch_change) => _ = self.follow_accepted(ctx, &[epoch_change]),
                 ReplicaRecord::Evidence(evidence) => _ = self.on_evidence(ctx, *evidence),
-                ReplicaRecord::Joining(proven_order) => self.membership.joining = Some(*proven_order),
+                ReplicaRecord::Joining(proven_order) => self.membership.hold(*proven_order),
                 ReplicaRecord::Reservation(proven_order) => self.reservations.take(*proven_order),
                 ReplicaRecord::InTouch(in_touch) => self.restart.last_in_touch = Some(in_touch),
             }

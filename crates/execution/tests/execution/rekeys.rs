@@ -75,9 +75,13 @@ fn a_liar_cannot_claim_the_key_that_another_server_offers() {
 
 /// The administrators' order that gives the ring's last seat to this server.
 fn order_to_seat(ring: &Ring, server: u32) -> Box<ProvenOrder> {
-    let committee = ring.rules.committee.clone();
-    let mut to = committee.next_members();
+    let mut to = ring.rules.committee.next_members();
     to[3] = NextMember { server: ServerId(server), identity: public(IDENTITY + server), ..to[3] };
+    order_to_move(ring, to)
+}
+
+fn order_to_move(ring: &Ring, to: Vec<NextMember>) -> Box<ProvenOrder> {
+    let committee = &ring.rules.committee;
     let member_change = MemberChange {
         seating: committee.seating(),
         ring: committee.ring,
@@ -97,6 +101,27 @@ fn a_joiner_must_hold_the_key_that_it_offers() {
     let join = |voting| Op::Join { proven_order: proven_order.clone(), epoch: Epoch(0), voting };
     assert_eq!(ring.run(joiner, file(""), join(offer(50, IDENTITY))), INVALID);
     assert_eq!(ring.run(joiner, file(""), join(offer(50, joiner))), DONE);
+}
+
+#[test]
+fn a_joiners_request_does_not_count_after_the_rings_time_has_fallen_back() {
+    let mut ring = Ring::with_project();
+    let joiner =
+        |n| NextMember { server: ServerId(n), site: SiteId(n as u16), identity: public(IDENTITY + n) };
+    let to = ring.rules.committee.next_members().into_iter().chain((100..103).map(joiner)).collect();
+    let (proven_order, right) = (order_to_move(&ring, to), ring.time);
+    let ask = |ring: &mut Ring, n| {
+        let (proven_order, voting) = (proven_order.clone(), offer(n + 100, IDENTITY + n));
+        assert_eq!(
+            ring.run(IDENTITY + n, file(""), Op::Join { proven_order, epoch: Epoch(0), voting }),
+            DONE
+        );
+        ring.rules.committee.members.len()
+    };
+    assert!(ring.set_clocks(right + Duration::from_secs(3600)));
+    ask(&mut ring, 100);
+    assert!(ring.set_clocks(right + Duration::from_secs(60)));
+    assert_eq!([101, 102, 100].map(|n| ask(&mut ring, n)), [4, 4, 7]);
 }
 
 #[test]
