@@ -24,7 +24,11 @@ changes anything, and asks for a member that has heard of the handover. A recove
 **What remains.** Without such a member, that catalog cannot be recovered. Commands other than `recover` still call the servers liars, since an answer does not show which end of an epoch its server has followed.
 
 The recovered catalog can also stall. In 6 of 8 runs of the first command test below, `recover` did not end until it gave up, after 5 minutes. In the one that was examined, all three joiners copied the catalog's state again and again,
-and one had logged a state whose chain of epochs conflicts with its own. It was as slow in 2 of 4 runs without the spans of [K60g](K60g.md). The cause was not found. The test passes either way, and no test shows the stall yet.
+and one had logged a state whose chain of epochs conflicts with its own. It was as slow in 2 of 4 runs without the spans of [K60g](K60g.md). That test passes either way.
+
+The simulator shows the cause. Every server follows the catalog, so the joiners' mirrors have followed the dropped handover. A joiner that was down then learns of it from another follower. Its replica takes the recovery order, but
+its mirror takes only a chain with a higher epoch (`Mirror::learn`), and both chains end in the same number. So the state transfer passes over the survivor's state as one of an ended epoch, and brings one of the dropped epoch.
+The replica refuses that, and asks again. If no follower has heard of the handover, the same recovery ends. It also ended in a cluster that was 2 seconds old at the handover, where the joiners caught up by blocks, and not at 20, 40 or 80 seconds.
 
 ## Cost
 
@@ -35,3 +39,5 @@ and one had logged a state whose chain of epochs conflicts with its own. It was 
 `whoever_has_followed_a_handover_that_the_catalog_lost_follows_its_recovery` in `execution/tests/execution/orders.rs` is expected to fail. It shows the epoch chain, and not the commands.
 Those are in `cli/tests/cluster/orders.rs`: `a_recovery_that_the_operators_profile_cannot_follow_says_so_and_blames_no_server` and `the_catalog_is_not_recovered_by_administrators_whose_appointment_it_has_lost`, with the planted bug
 `catalog-recovered-where-nobody-can-follow`. The steps with a new profile took minutes, and are in no test.
+
+`the_catalog_is_recovered_though_its_joiners_have_followed_the_handover_that_it_lost`, in `sim/tests/seats/catalog_lost_handover.rs`, shows the stall and is expected to fail. Its control differs only in that the followers are down during the handover.

@@ -4,6 +4,7 @@ mod absences;
 mod announced_handover;
 mod backdating_leader;
 mod catalog_joiner_ahead;
+mod catalog_lost_handover;
 mod fetches;
 mod full_disks;
 mod leavers;
