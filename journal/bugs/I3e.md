@@ -30,6 +30,12 @@ The simulator shows the cause. Every server follows the catalog, so the joiners'
 its mirror takes only a chain with a higher epoch (`Mirror::learn`), and both chains end in the same number. So the state transfer passes over the survivor's state as one of an ended epoch, and brings one of the dropped epoch.
 The replica refuses that, and asks again. If no follower has heard of the handover, the same recovery ends. It also ended in a cluster that was 2 seconds old at the handover, where the joiners caught up by blocks, and not at 20, 40 or 80 seconds.
 
+Even where it ends, the secondaries that had followed the handover stay at its last header, and accuse the recovered catalog's members. They had not moved after 90 seconds. In the control they follow.
+
+A fix was tried: a mirror forgets its chain and its state when its own replica asks for a copy under a conflicting chain. In the simulator the recovery then ended and the catalog certified headers, but the secondaries stayed behind as before.
+It was left out, since it is not known to be safe. By reading, a server's directory never gives a layout back, so the new members would vote with records that the catalog has dropped. An old recovery order that was never used could
+also take a joiner's copy of the catalog back, as it could a client. Restarts and real servers were not tried with it. A whole fix needs a rule for when a recovery displaces a handover, in mirrors, directories and clients alike.
+
 ## Cost
 
 `recover` ends with one more survey, if the catalog has ever changed its epoch.
