@@ -3,11 +3,12 @@
 use std::fs;
 use std::io::{BufRead, BufReader, Read, Write};
 use std::process::Stdio;
+use std::time::{Duration, Instant};
 
 use rustix::process::Signal;
 use serde_json::Value;
 
-use crate::harness::{PATIENCE, eventually, fails, raise_file_limit, succeeds};
+use crate::harness::{PATIENCE, Process, eventually, fails, raise_file_limit, succeeds};
 use crate::site_by_site::Installation;
 
 const FILE: &str = "keel://notes/file";
@@ -321,6 +322,52 @@ fn a_cluster_of_four_sites_is_recovered_onto_new_servers() {
     cluster.stop("a-1", Signal::KILL);
     succeeds(&mut cluster.keel("una", &["cp", "precious", "keel://p/h"]));
     assert_eq!(succeeds(&mut cluster.keel("una", &["cat", "keel://p/f"])), "precious");
+}
+
+fn add_spares(cluster: &mut Installation) {
+    let spares = ["b-2", "c-2", "d-2"];
+    spares.into_iter().for_each(|spare| cluster.prepare(spare, &[]));
+    succeeds(&mut cluster.order(&["add", "cluster.toml"]));
+    spares.into_iter().for_each(|spare| cluster.install(spare));
+    for spare in spares {
+        eventually("it is healthy", || cluster.get(spare, "/health").contains("200 OK"));
+    }
+}
+
+/// Starts `a-1` with the `founding.keel` that it was installed with, once the other members are lost.
+fn recover_from_a_survivor_with_its_first_file(mut cluster: Installation, patience: Duration) {
+    ["b-1", "c-1", "d-1"].into_iter().for_each(|lost| _ = cluster.stop(lost, Signal::KILL));
+    cluster.install("a-1");
+    eventually("it listens", || !cluster.get("a-1", "/health").is_empty());
+    let mut recover = Process(cluster.order(&["recover", "--lost", "b-1,c-1,d-1"]).spawn().unwrap());
+    let start = Instant::now();
+    while recover.0.try_wait().unwrap().is_none() && start.elapsed() < patience {
+        std::thread::sleep(Duration::from_millis(100));
+    }
+    assert!(recover.0.try_wait().unwrap().is_some_and(|it| it.success()), "the recovery did not finish");
+}
+
+// Known issue H1a.
+#[test]
+#[should_panic(expected = "the recovery did not finish")]
+fn a_survivor_with_an_old_file_learns_of_the_spares_from_its_copy_of_the_catalog() {
+    let mut cluster = Installation::running();
+    add_spares(&mut cluster);
+    save_as_a_new_user(&cluster);
+    cluster.await_all_well();
+    cluster.stop("a-1", Signal::TERM);
+    recover_from_a_survivor_with_its_first_file(cluster, Duration::from_secs(30));
+}
+
+// Known issue H1a.
+#[test]
+#[should_panic(expected = "the recovery did not finish")]
+fn a_survivor_that_was_down_while_the_spares_were_added_is_recovered_onto_them() {
+    let mut cluster = Installation::running();
+    save_as_a_new_user(&cluster);
+    cluster.stop("a-1", Signal::TERM);
+    add_spares(&mut cluster);
+    recover_from_a_survivor_with_its_first_file(cluster, Duration::from_secs(30));
 }
 
 #[test]
