@@ -16,7 +16,6 @@ was found while checking the fix of the bug before that letter. *Narrowed* means
 - [G4g](G4g.md): a save that an overloaded member kept waits up to 8 s more if its answer is lost
 - [G5a](G5a.md): a crowd's burst on one ring, behind a narrow link, gets honest leaders replaced
 - [G5b](G5b.md): after a pause, reads can stay slow behind links with little room
-- [H1a](H1a.md): a recovery never ends if the only survivor does not know the spares
 - [H20d](H20d.md): an owner with many keys can put off their removal from a split project's later rings
 - [H20i](H20i.md): a ring that a limit once left no room needs the project's other rings for its next save
 - [K24](K24.md): a lasting overload by a crowd of clients gets almost no save answered
@@ -53,6 +52,7 @@ was found while checking the fix of the bug before that letter. *Narrowed* means
 - [G3a](G3a.md): one ring's epoch chain can still outgrow a frame
 - [G4c](G4c.md): a ring that is slow and idle turns saves away
 - [G5](G5.md): after a pause of 2 s, separate clients kept the primaries' links full for good
+- [H1a](H1a.md): a recovery does not finish if the only survivor does not know the spares
 - [H2](H2.md): a recovery used an old order, and dropped every save since
 - [H9](H9.md): a revoked user went on saving in a ring that `revoke` had missed
 - [H9a](H9a.md): a removal from a group that the catalog lost holds only in the rings that had applied it

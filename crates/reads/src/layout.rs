@@ -24,6 +24,8 @@ pub struct Layout {
     reported: (Epoch, u64),
     /// How far the log has been searched for revocations. Its numbers rise across recoveries too.
     searched: u64,
+    /// The root of the last unserved state that was searched for servers.
+    unserved: Hash,
 }
 
 impl Layout {
@@ -49,6 +51,24 @@ impl Layout {
         }
         out.extend((!keys.is_empty()).then_some(Action::Notice(Notice::Revoked(keys))));
         before < self.searched && self.searched < self.end_of_news
+    }
+
+    /// The amended directory, if this state, which is not current, is newer and lists a server that the directory lacks.
+    /// After a recovery, a member may need that very server to become current.
+    pub fn find_servers(&mut self, catalog: &Snapshot, directory: &Directory) -> Option<Directory> {
+        let Snapshot { epoch_chain, certificate, state } = catalog;
+        if std::mem::replace(&mut self.unserved, certificate.header.root) == certificate.header.root {
+            return None;
+        }
+        let is_known = |id| directory.servers.contains_key(&id) || directory.departed.contains_key(&id);
+        state
+            .layout()
+            .ok()?
+            .iter()
+            .find(|record| matches!(record, Record::Server(it) if !is_known(it.id)))?;
+        let layout = ProvenLayout::from_state(epoch_chain.clone(), certificate, state).ok()?;
+        let mut directory = directory.clone();
+        directory.adopt(Arc::new(layout)).then_some(directory)
     }
 
     /// The amended directory, if this state of the catalog changes it. A new epoch changes its proof, since a

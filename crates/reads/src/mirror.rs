@@ -111,6 +111,12 @@ impl Mirror {
         self.chain.as_ref().filter(|_| self.current).map(|chain| &chain.snapshot)
     }
 
+    /// A member's newest state while that is not current. It is certified, but may be old.
+    pub fn unserved(&self) -> Option<&Snapshot> {
+        let is_waiting = !self.current && !self.damaged && self.following.is_none();
+        self.held.iter().chain(&self.chain).next().filter(|_| is_waiting).map(|chain| &chain.snapshot)
+    }
+
     /// The state that a push from this peer would build on. `None` unless the peer is our parent.
     pub fn followed_from(&self, peer: Peer) -> Option<&Snapshot> {
         if Peer::Server(self.following.as_ref()?.parent.server()) != peer {

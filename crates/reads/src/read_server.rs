@@ -298,6 +298,11 @@ impl ReadServer {
     /// Applies changes in the catalog's layout, and tells the other parts of the server.
     fn follow_layout(&mut self, out: &mut Vec<Action>) {
         self.has_more_news = false;
+        if let Some(catalog) = self.mirrors.get(&RingId::CATALOG).and_then(Mirror::unserved)
+            && let Some(directory) = self.layout.find_servers(catalog, &self.topology.context.directory)
+        {
+            self.adopt(directory, out);
+        }
         let Some(catalog) = self.mirrors.get(&RingId::CATALOG).and_then(Mirror::served) else { return };
         // If a node is missing from the disk, this succeeds once the state has been copied again.
         let amended = self.layout.read(catalog, &self.topology.context.directory);

@@ -347,16 +347,16 @@ fn recover_from_a_survivor_with_its_first_file(mut cluster: Installation, patien
     assert!(recover.0.try_wait().unwrap().is_some_and(|it| it.success()), "the recovery did not finish");
 }
 
-// Known issue H1a.
 #[test]
-#[should_panic(expected = "the recovery did not finish")]
 fn a_survivor_with_an_old_file_learns_of_the_spares_from_its_copy_of_the_catalog() {
     let mut cluster = Installation::running();
     add_spares(&mut cluster);
+    let folder = keel_server::Folder::new(cluster.path("a-1"));
+    eventually("it has heard of them", || folder.directory().unwrap().servers.len() == 7);
     save_as_a_new_user(&cluster);
     cluster.await_all_well();
     cluster.stop("a-1", Signal::TERM);
-    recover_from_a_survivor_with_its_first_file(cluster, Duration::from_secs(30));
+    recover_from_a_survivor_with_its_first_file(cluster, PATIENCE);
 }
 
 // Known issue H1a.
