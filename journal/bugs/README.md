@@ -54,6 +54,7 @@ was found while checking the fix of the bug before that letter. *Narrowed* means
 - [G3a](G3a.md): one ring's epoch chain can still outgrow a frame
 - [G4c](G4c.md): a ring that is slow and idle turns saves away
 - [G5](G5.md): after a pause of 2 s, separate clients kept the primaries' links full for good
+- [H1a](H1a.md): a recovery does not finish if the only survivor does not know the spares
 - [H2](H2.md): a recovery used an old order, and dropped every save since
 - [H9](H9.md): a revoked user went on saving in a ring that `revoke` had missed
 - [H9a](H9a.md): a removal from a group that the catalog lost holds only in the rings that had applied it
