@@ -37,3 +37,25 @@ While it catches up, a member of the catalog lists the layout once for each new 
 
 In `cli/tests/cluster/operations.rs`: `a_survivor_with_an_old_file_learns_of_the_spares_from_its_copy_of_the_catalog`, with the planted bug `survivor-ignores-its-copy-of-the-catalog`.
 `a_survivor_that_was_down_while_the_spares_were_added_is_recovered_onto_them` is expected to fail. It gives the recovery 30 s.
+
+## Attack on the fix
+
+Someone who did not write the fix tried to break it, and found no bug that it causes.
+
+**Run**, once each, with a process for each server and no load. The last three were throwaway tests.
+
+- The fix's own test passes.
+- A lone member has its first file, and a copy in which one of three spares was removed. It lists the other two, and not the removed one. In 6 s it answers no read, is not healthy, and does not write the file again.
+  Killed and started with the others, it opens the file that it wrote, and a saved file reads back.
+- A copy from before a removal, beside a file from after it, leaves that file unchanged.
+- That old copy beside the first file **does list the removed server**, which the first file did not. The member learns of the removal once the others are back. A whole folder of that age would list it too.
+
+**Only read.**
+
+- `Directory::adopt` takes nothing older than the file, so neither servers nor administrators go back. The state is final and certified, and `current` and R1 are untouched.
+- `find_servers` changes none of the fields by which `Layout::read` and the search for revocations tell what is new.
+- The layout is listed once for each change of root. A missing node ends the search without a panic, and the same root is not searched again, even once it is mended.
+- Records that a recovery later drops stay in the directory, as they do on any server that was current when they were saved. A member can now also get them from a state that it never served.
+- `Mirror::unserved` also holds for a server that is no member, in its first poll, before it has a parent. It then takes the layout from its own checkpoint, under the same checks.
+
+**Not tried:** a damaged disk, a forked catalog, a change of administrators, or load.
