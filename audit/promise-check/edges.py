@@ -568,5 +568,152 @@ def browser():
             expect("P78" if is_raced else "the probe", now_there == ("newer" if is_raced else dict(upload="uploaded", delete="", restore="one")[action]), f"{action}, {'after a later save' if is_raced else 'alone'}, leaves {now_there!r}")
 
 
+def s3_code(call, **words):
+    """What the call gives, or its error's code."""
+    try:
+        return call(**words)
+    except L.ClientError as error:
+        return error.response["Error"]["Code"]
+
+
+def empty_listings():
+    """P21, P22, P64: a live project with no files is listed as empty, whoever asks and however. One that is gone is not."""
+    w = cluster(secondaries=["seattle"])
+    ann, bob, cy = users(w, "seattle", "ann", "reader", "member")
+    keel(None, "admin", "group", "lab", "--manager", "ann"), ann.insist("group", "add", "lab", cy.key)
+    readers = {"new": (ann, bob, cy), "split": (ann, bob, cy), "secret": (ann, bob)}
+    for name in readers:
+        ann.insist("project", "create", name, "--home", "bergen", *["--private"] * (name == "secret"))
+        if fingerprint := ann.insist("share", name, bob.key, "--right", "read")[0].get("fingerprint"):
+            bob.insist("project", "accept", name, fingerprint)
+        if name != "secret":
+            ann.insist("share", name, "@lab", "--right", "read")
+        if name != "new":
+            [keel(ann, "cp", "-", f"keel://{name}/{path}", content=b"x") for path in "akz"]
+            [keel(None, "admin", "split", "--at", f"{name}/{at}") for at in "gp"]
+            keel(ann, "rm", *[f"keel://{name}/{path}" for path in "akz"[DOCTORED:]])
+    gateways = {(user, stale): L.Gateway(user, 9000 + n, stale).s3 for n, (user, stale) in enumerate((u, s) for u in (bob, cy) for s in (None, "1h"))}
+    starts = [{}, {"Delimiter": "/"}, *[{"Prefix": it} for it in ("a/", "k", "z/")], *[{"StartAfter": it} for it in ("g", "k", "z", "/", "z//../", "\U0010ffff", "z" * 1024)]]
+    (local := ann.home / "local").mkdir()
+
+    def lists(when, stales, among=lambda user: True):
+        wrong, count = [], 0
+        for name, user, stale in [(n, u, s) for n in readers for u in readers[n] for s in stales if among(u)]:
+            (local / "old").touch()
+            for words in (["ls"], ["ls", "-r"], ["sync", "--delete", "--force"]):
+                code, said, err = quietly(user, *["--max-stale", stale] * bool(stale), *words, f"keel://{name}", *[local] * (words[0] == "sync"))
+                count, wrong = count + 1, wrong + [(user.name, name, stale, words, code, said, err)] * bool(code or words[0] == "ls" and said.strip())
+            if s3 := gateways.get((user, stale)):
+                for start, page in zip(starts, each(lambda start: s3_code(s3.list_objects_v2, Bucket=name, **start), starts, 4)):
+                    count, wrong = count + 1, wrong + [(user.name, name, stale, str(start)[:40], str(page)[:60])] * (isinstance(page, str) or page["KeyCount"] > 0)
+        expect("P21/P22", not wrong, f"{when}, {count - len(wrong)} of {count} listings are empty: {wrong[:6]}")
+
+    time.sleep(2)
+    lists("with no fault", (None, "1h"))
+    if DOCTORED:
+        return
+    attack(w, w.servers[-1:], "lie"), time.sleep(3)
+    lists("beside a lying cache", (None, "1h"), lambda user: user is bob)
+    attack(w, w.servers[-1:], None), healthy(w.servers[-1:])
+    lists("once it is honest", ("1h",))
+    w.cut("c", both_ways([h for h in w.hosts.values() if h.site == "seattle"])), time.sleep(12)
+    lists("at a site that is cut off", ("1h",))
+    w.cut("c", []), healthy(w.servers)
+    expect("the probe", keel(None, "admin", "revoke", "ann")[0] == 0, "the only owner is revoked")
+    lists("with no owner", (None,), lambda user: user is not ann)
+    from forgeries import certificate, project_id  # It imports this file.
+    project(bob, "gone", cy), keel(cy, "ls", "keel://gone")
+    address = f"keel://gone~{project_id(certificate(bob, 'keel://gone/first')):x}"
+    bob.insist("rm", "keel://gone/first"), time.sleep(2)
+    expect("the probe", keel(cy, "ls", address)[0] == 0 and s3_code(gateways[cy, "1h"].list_objects_v2, Bucket="gone")["KeyCount"] == 0, "a project is listed by its id, and by S3")
+    bob.insist("project", "rm", "--erase-history", "gone"), time.sleep(5), (local / "old").touch()
+    codes = [keel(cy, *stale, "sync", "--delete", "--force", source, local)[0] for stale in (["--max-stale", "1h"], []) for source in (address, "keel://gone")]
+    pages = [s3_code(gateways[cy, stale].list_objects_v2, Bucket="gone") for stale in ("1h", None)]
+    expect("P64", set(codes) <= {3, 6} and (local / "old").exists() and all(isinstance(page, str) for page in pages), f"a removed project empties no folder: {codes} {pages}")
+
+
+def lost_lookup():
+    """P86, P71: gateways go on, with no restart, after a recovery of the catalog has dropped what their lookups had seen."""
+    w = cluster(SIX[:4] * 2, [])
+    ann, bob, cy = users(w, "bergen", "ann", "bob", "cy")
+    project(ann, "old", bob, cy)
+    eager, idle = (L.Gateway(user, port).s3 for user, port in ((bob, 9000), (cy, 9001)))
+    lost = members("0")[1:]
+    away = [s for s in w.servers if s not in lost]
+    time.sleep(2), each(Server.stop, away), time.sleep(5)
+    for n in range(5):
+        w.keel(w.admin, "admin", "invite", f"dropped{n}", "--out", w.scratch / f"dropped{n}", "--yes", must=True)
+    expect("the probe", all(s3_code(s3.head_bucket, Bucket="new") == "404" for s3 in (eager, idle)), "both look a name up in what will be dropped")
+    each(Server.stop, lost), each(Server.start, away), time.sleep(3), (w.admin / "memory").unlink()
+    with meanwhile(lambda: (s3_code(eager.head_bucket, Bucket="new"), time.sleep(0.3))):
+        code, said, _ = keel(None, "admin", "recover", "--lost", ",".join(s.name for s in lost))
+    expect("the probe", code == 0 and "dropped4" not in keel(None, "admin", "users")[1], "the recovery drops it")
+    project(ann, "new", *[] if DOCTORED else [bob, cy])
+    for who, s3 in (("a gateway that kept asking", eager), ("one that was idle", idle)):
+        for name in ("new", "old"):
+            put = s3_code(s3.put_object, Bucket=name, Key="k", Body=who.encode())
+            expect("P86", not isinstance(put, str) and put["ResponseMetadata"]["RetryAttempts"] == 0 and keel(ann, "cat", f"keel://{name}/k")[1] == who, f"{who} saves in {name} at once: {str(put)[:40]}")
+        buckets = s3_code(s3.list_buckets)
+        expect("P86", not isinstance(buckets, str) and {it["Name"] for it in buckets["Buckets"]} == {"old", "new"}, f"and lists both: {str(buckets)[:40]}")
+
+
+def lapsed_move():
+    """P83, P84: a move's order expires while its joiner copies, its ring is stalled, and the joiner loses power. Then clocks fall back in a move."""
+    w = cluster(SIX[:4] + ["bergen"], [])
+    (ann,) = users(w, "boston", "ann")
+    ring, saver = project(ann, "p"), Bystander(ann, "p", [3_000_000])
+    [saver() for _ in range(5)]
+    leaver, joiner = sorted((s for s in w.primaries if s.site == "bergen"), key=lambda s: s not in members(ring))
+    others = [s for s in members(ring) if s is not leaver]
+    joiner.narrow(2), keel(None, "admin", "drain", leaver.name, limit=8)
+    expect("the probe", joiner not in members(ring) and joiner.health()[0] != 200, f"the joiner is still copying: {joiner.health()}")
+    [s.send(signal.SIGSTOP) for s in others[:2]]
+    w.skip(61 * 86400), time.sleep(14), joiner.cut_power(), joiner.start(), time.sleep(3)
+    joiner.narrow(1000), [s.send(signal.SIGCONT) for s in others[:2]]
+    t0 = now()
+    expect("P35", healthy(w.servers), f"every server is healthy {now() - t0:.0f} s after the ring is back")
+    expect("P84", joiner not in members(ring), "the joiner has no seat by an order that has expired")
+    [h.shift_clock(3600) for h in w.hosts.values()], time.sleep(4)
+    each(lambda job: job(), [lambda: keel(None, "admin", "drain", leaver.name, limit=8), lambda: (time.sleep(rng.uniform(0.5, 2)), [h.shift_clock(0) for h in w.hosts.values()])])
+    healthy(w.servers)
+    expect("P83", keel(None, "admin", "drain", leaver.name)[0] == 0 and joiner in members(ring), "the drain is completed")
+    each(Server.stop, [leaver, *others[: 1 + DOCTORED]])
+    expect("P84", len(saver.saved) == 5 and saver.all_are_there(), "every save is there without the leaver and one more member")
+
+
+def refused_uploads():
+    """P43, P54, P69: a large save with no right is refused as a small one is, however slow the link."""
+    w = cluster(SIX[:4], [])
+    ann, bob, cy = users(w, "bergen", "ann", "former", "reader")
+    for name in ("open", "secret"):
+        project(ann, name, bob, cy, flags=["--private"] * (name == "secret"))
+        keel(None, "admin", "split", "--at", f"{name}/m"), keel(bob, "cp", "-", f"keel://{name}/z", content=b"x")
+        ann.insist("share", name, cy.key, "--right", "read"), DOCTORED or ann.insist("unshare", name, bob.key)
+    cases = [(user, name, size) for user in (bob, cy) for name in ("open", "secret") for size in (10, 3_000_000)]
+    for pause in (0, 3):
+        w.cut("slow", both_ways([w.desks["bergen"]]) * bool(pause)), threading.Timer(pause, w.cut, ("slow", [])).start()
+        codes = each(lambda it: keel(it[0], "cp", "-", f"keel://{it[1]}/z", content=os.urandom(it[2]))[0], cases)
+        expect("P43/P69", set(codes) == {6}, f"with {pause} s of silence, the saves exit with {codes}")
+    expect("P43", all(keel(ann, "cat", f"keel://{name}/z")[1] == "x" for name in ("open", "secret")), "and none applied")
+    expect("P32", keel(ann, "cp", "-", "keel://secret/z", content=os.urandom(3_000_000))[0] == 0, "the owner's large save succeeds")
+
+
+def lapsed_urls():
+    """P77: a presigned URL lapses exactly by its gateway's clock, which is what the rule in check.py assumes."""
+    w = cluster(SIX[:4], [], wan=0)
+    (ann,) = users(w, "bergen", "ann")
+    project(ann, "p")
+    s3, opener = L.Gateway(ann, 9000).s3, urllib.request.build_opener(urllib.request.ProxyHandler({}))
+    for shift, lasts, is_good in [(0, 1, False), (0, 60, True), (-1, 1, False), (-8, 1, True), (-700, 1, True), (-1000, 1, False), (70, 60, False)]:
+        link = s3.generate_presigned_url("get_object", dict(Bucket="p", Key="first"), lasts + 60 * DOCTORED)
+        time.sleep(3), w.desks["bergen"].shift_clock(shift)
+        try:
+            code = opener.open(link).status
+        except urllib.error.HTTPError as error:
+            code = error.code
+        w.desks["bergen"].shift_clock(0)
+        expect("P77", code == (200 if is_good else 403), f"3 s into a URL's {lasts} s, a gateway whose clock is off by {shift} s answers {code}")
+
+
 if __name__ == "__main__":
     probes.main(globals())
