@@ -39,7 +39,7 @@ for probe in cut_off_site catalog_down dropped_save desk_power verdicts months r
     orders managers lost_keys formats lone_liar late_seat policy erasures whole_folders copies_killed copies_rebooted snapshots_killed snapshots_rebooted; do
     timeout -s KILL 600 python3 "$here/probes.py" $probe "$out/$probe" > "$out/$probe.txt" 2>&1 && echo "$probe: held" || { echo "$probe: BROKEN, see $out/$probe.txt"; failed=1; }
 done
-for probe in edges:{large_uploads,save_flood,memory,quotas,divided_quota,saw_only,sync_kinds,watch,removes,removed_site,browser,empty_listings,lost_lookup,lapsed_move,refused_uploads,lapsed_urls} \
+for probe in edges:{large_uploads,save_flood,memory,quotas,divided_quota,saw_only,sync_kinds,watch,removes,removed_site,removed_twice,browser,empty_listings,lost_lookup,lapsed_move,refused_uploads,lapsed_urls} \
     forgeries:{former_member,forged_keyring,ring_orders,stolen_ring,garbled,junk,other_version}; do
     file=${probe%:*} probe=${probe#*:}
     CHECK_SEED=$seed timeout -s KILL 900 python3 "$here/$file.py" $probe "$out/$probe" > "$out/$probe.txt" 2>&1 && echo "$probe: held" || { echo "$probe: BROKEN, see $out/$probe.txt"; failed=1; }

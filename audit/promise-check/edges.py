@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """More probes, of the parts of promises that the runs do not reach. It needs root. `edges.py NAME OUT [--doctored] [--big]`
 
-With `--doctored`, each but `divided_quota` and `removed_site` spoils its own situation, and must fail. CHECK_SEED seeds their choices.
+With `--doctored`, each but `divided_quota`, `removed_site` and `removed_twice` spoils its own situation, and must fail. CHECK_SEED seeds their choices.
 CHECK_CASES shortens `watch`.
 """
 
@@ -491,6 +491,16 @@ def removed_site():
     code = keel(None, "admin", "remove", "miami")[0]
     expect("P83", "miami-p1" not in {it["name"] for it in status()[1]["servers"]}, "the site is gone")
     expect("P83", code == 0, f"the second run exits with {code}")
+
+
+def removed_twice():
+    """P83: `remove` is run again while the first run's order is still on its way, as it is just after a kill."""
+    cluster(SIX[:5], [])
+    keel(None, "admin", "drain", "miami")
+    remove = lambda pause: (time.sleep(pause), keel(None, "admin", "remove", "miami-p1")[0])[1]
+    codes = each(remove, [0, 0.3])
+    expect("P83", remove(0) == 0, "a later run exits with 0")
+    expect("P83", codes == [0, 0], f"the two that overlap exit with {codes}")
 
 
 def browser():
