@@ -28,7 +28,7 @@ K66's storm, `audit/machines.py storm` with its seed of 1, was later run three t
 | 3 | 0.02 | 14 got none, and every other rule was kept. The cores were 89 to 100% busy during the faults. The lab's 11 were all given up after 10 s, by rule L10, with four or more members saying that they were overloaded. The other three, of `keel` and boto3, overlapped the last partition or the power cut after it. |
 | 5 | 0.02 | Void, and stopped before its check. Other work had saturated the machine's disk. The site whose log was read came back from two power cuts 20 and 40 s late, and many saves found their members unreachable. Why it was late was not traced. |
 
-So K66's faults bring back its symptom, and where the cause was traced, it was this bug. That cannot prove the cause of the one update whose record is gone. A storm with cores to spare [has passed](../../audit/RESULTS.md#its-storms-and-labs-runs).
+So K66's faults bring back its symptom, and where the cause was traced, it was this bug. That cannot prove the cause of the one update whose record is gone. A storm with cores to spare has passed, at 44e9a20e.
 
 The simulator shows the same kinds of failure with no liar, under a load that slow processors carry until a fault comes. Each row is of six seeds or more. With the faults left out, none of these tests' failures showed, in two seeds.
 

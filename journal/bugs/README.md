@@ -196,6 +196,7 @@ was found while checking the fix of the bug before that letter. *Narrowed* means
 - [H4a](H4a.md): a recovery passed over a ring that saved only with a named liar's votes
 - [H5](H5.md): `remove` took out a server that had seats
 - [H5a](H5a.md): `remove` of a site failed when it was run again
+- [H5b](H5b.md): `remove` failed if the order of a killed run applied meanwhile
 - [H6](H6.md): of two commands at once, the later undid the earlier
 - [H7](H7.md): wrong addresses stopped a healthy cluster for good
 - [H8](H8.md): a removed server's key was listed again

@@ -495,6 +495,17 @@ fn a_server_that_gets_seats_meanwhile_is_not_removed() {
     assert!(!succeeded && said.contains("b-2 still has"), "{said}");
 }
 
+#[test]
+fn a_removal_succeeds_if_an_earlier_run_has_applied_meanwhile() {
+    let mut cluster = Installation::running();
+    cluster.add(&["b-2"]);
+    let mut job = cluster.begin(&["remove", "b-2"]);
+    let file = job.next_file();
+    succeeds(&mut cluster.order(&["remove", "b-2"]));
+    let (succeeded, said) = cluster.finish(job, file);
+    assert!(succeeded, "{said}");
+}
+
 /// A cluster in which `b-2` took a seat just after `remove` had last looked, and before the catalog heard of it.
 fn with_a_removed_member() -> Installation {
     let mut cluster = Installation::running();

@@ -316,7 +316,7 @@ fn missing_rings(old: &Directory, wanted: &Numbered, survey: &Survey) -> Vec<Rin
 }
 
 pub async fn remove(admin_ctx: &AdminCtx, args: &Remove) -> Result<()> {
-    let (operator, directory) = (&admin_ctx.operator, admin_ctx.directory());
+    let directory = admin_ctx.directory();
     let mut leavers = admin_ctx.servers(&args.names)?;
     check_removal(admin_ctx, &leavers, args).await?;
     leavers.retain(|server| directory.servers.contains_key(server));
@@ -325,21 +325,35 @@ pub async fn remove(admin_ctx: &AdminCtx, args: &Remove) -> Result<()> {
     } else {
         admin_ctx
             .confirm(&format!("Remove {} for good?", directory.server_names(leavers.iter().copied())))?;
-        let records = leavers.iter().map(|id| Record::Departure(directory.servers[id].clone())).collect();
-        let orders = operator.sign_publication(&admin_ctx.keyring, operator.amending(records)).await?;
-        // They may have been given seats while this waited for its answer and its signatures.
-        let survey = check_removal(admin_ctx, &leavers, args).await?;
-        // The catalog checks too, by the members that it has been told of.
-        for ring in survey.rings.values().filter(|ring| ring.has_certified()) {
-            operator.announce(ring).await?;
+        if let Err(error) = publish_removal(admin_ctx, &leavers, args).await {
+            // The order of an earlier run, which was killed, may have applied meanwhile.
+            let fresh = admin_ctx.user_ctx.user.fresh_directory().await;
+            if !fresh.is_ok_and(|fresh| leavers.iter().all(|server| fresh.departed.contains_key(server))) {
+                return Err(error);
+            }
+            // Being removed does not make a disk safe to wipe.
+            check_removal(admin_ctx, &leavers, args).await?;
         }
-        operator.submit_publication(orders).await.context(
-            "the servers may not be removed; if one is being given a seat (see `keel status`), drain it first",
-        )?;
     }
     let wipe = if args.lost { "" } else { " wipe their disks," };
     say!("Removed. Stop them,{wipe} and take their lines out of the cluster's file.");
     admin_ctx.user_ctx.remember()
+}
+
+async fn publish_removal(admin_ctx: &AdminCtx, leavers: &[ServerId], args: &Remove) -> Result<()> {
+    let (operator, directory) = (&admin_ctx.operator, admin_ctx.directory());
+    let records = leavers.iter().map(|id| Record::Departure(directory.servers[id].clone())).collect();
+    let orders = operator.sign_publication(&admin_ctx.keyring, operator.amending(records)).await?;
+    // They may have been given seats while this waited for its answer and its signatures.
+    let survey = check_removal(admin_ctx, leavers, args).await?;
+    // The catalog checks too, by the members that it has been told of.
+    for ring in survey.rings.values().filter(|ring| ring.has_certified()) {
+        operator.announce(ring).await?;
+    }
+    operator.submit_publication(orders).await.context(
+        "the servers may not be removed; if one is being given a seat (see `keel status`), drain it first",
+    )?;
+    Ok(())
 }
 
 /// Checks that no listed server has one of these names. The command may have begun with an old layout, and a name
