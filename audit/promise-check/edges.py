@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """More probes, of the parts of promises that the runs do not reach. It needs root. `edges.py NAME OUT [--doctored] [--big]`
 
-With `--doctored`, each but `divided_quota`, `removed_site` and `removed_twice` spoils its own situation, and must fail. CHECK_SEED seeds their choices.
+With `--doctored`, each but `divided_quota`, `removed_site`, `removed_twice` and `removed_and_reused` spoils its own situation, and must fail. CHECK_SEED seeds their choices.
 CHECK_CASES shortens `watch`.
 """
 
@@ -501,6 +501,24 @@ def removed_twice():
     codes = each(remove, [0, 0.3])
     expect("P83", remove(0) == 0, "a later run exits with 0")
     expect("P83", codes == [0, 0], f"the two that overlap exit with {codes}")
+
+
+def removed_and_reused():
+    """P83: while `remove` waits for its answer, another run removes the server, and a new one takes its name."""
+    w = cluster(SIX[:5], [], ["miami"])
+    keel(None, "admin", "drain", "miami")
+    late = w.spawn(["keel", "admin", "remove", "miami-p1"], env={**os.environ, "KEEL_HOME": str(w.admin)}, stdin=subprocess.PIPE, stdout=subprocess.PIPE, stderr=subprocess.STDOUT)
+    asked = b""
+    while not asked.endswith(b"[y/N]") and late.poll() is None:
+        asked += late.stdout.read(1)
+    keel(None, "admin", "remove", "miami-p1")
+    w.write_spec(w.spares)
+    spec, made = w.scratch / "cluster.toml", w.scratch / "made"
+    spec.write_text("".join(line for line in spec.read_text().splitlines(True) if "miami-p1" not in line).replace("miami-p2", "miami-p1"))
+    keel(None, "admin", "add", spec, "--out", made)
+    expect("the probe", "miami-p1" in {it["name"] for it in status()[1]["servers"]}, "a new miami-p1 is listed")
+    said = late.communicate(b"y\n")[0].decode().strip()
+    expect("P83", late.returncode != 0, f"the late run exits with {late.returncode}: {said}")
 
 
 def browser():

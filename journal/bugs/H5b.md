@@ -22,3 +22,8 @@ A `remove` that fails makes one more read of the catalog, and waits for that if 
 
 `a_removal_succeeds_if_an_earlier_run_has_applied_meanwhile` in `cli/tests/cluster/orders.rs`. Planted: `removal-conflicts-with-its-own-earlier-run`. The second check of seats and copies has no test of its own.
 The first case is the probe `removed_twice` in `audit/promise-check/edges.py`.
+
+## Attacked
+
+`removed_twice` holds at e7212a12. By reading, the new path accepts only servers that the catalog lists as removed, and checks their seats and copies again. But it looks at their ids, and skips `check_removed`, which looks at their names.
+So if a new server takes the name while `remove` waits, the command exits with 0 and says "Removed. Stop them, wipe their disks", though that name is listed. `edges.py removed_and_reused` shows that. The new server had no seat there, but nothing on that path looks at its seats.
