@@ -27,3 +27,5 @@ The first case is the probe `removed_twice` in `audit/promise-check/edges.py`.
 
 `removed_twice` holds at e7212a12. By reading, the new path accepts only servers that the catalog lists as removed, and checks their seats and copies again. But it looks at their ids, and skips `check_removed`, which looks at their names.
 So if a new server takes the name while `remove` waits, the command exits with 0 and says "Removed. Stop them, wipe their disks", though that name is listed. `edges.py removed_and_reused` shows that. The new server had no seat there, but nothing on that path looks at its seats.
+
+**Mended.** That path now checks the names too, and the probe holds. The test is `an_overtaken_removal_fails_if_its_name_has_been_given_out_again`, which catches `overtaken-removal-ignores-a-reused-name`. The mend had no second attack.

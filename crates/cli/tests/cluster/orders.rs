@@ -506,6 +506,23 @@ fn a_removal_succeeds_if_an_earlier_run_has_applied_meanwhile() {
     assert!(succeeded, "{said}");
 }
 
+#[test]
+fn an_overtaken_removal_fails_if_its_name_has_been_given_out_again() {
+    let mut cluster = Installation::running();
+    cluster.sites.push("e");
+    cluster.prepare("e-cache", &["--secondary"]);
+    succeeds(&mut cluster.order(&["add", "cluster.toml"]));
+    cluster.prepare("e-new", &["--secondary"]);
+    let layout = cluster.file();
+    let lines = Vec::from_iter(layout.lines().filter(|line| !line.starts_with("e-cache")));
+    fs::write(cluster.path("cluster.toml"), lines.join("\n")).unwrap();
+    let said = cluster.fails_if_answered_after(&["remove", "e", "--lost"], || {
+        succeeds(&mut cluster.order(&["remove", "e", "--lost"]));
+        succeeds(&mut cluster.order(&["add", "cluster.toml"]));
+    });
+    assert!(said.contains("has been added under such a name"), "{said}");
+}
+
 /// A cluster in which `b-2` took a seat just after `remove` had last looked, and before the catalog heard of it.
 fn with_a_removed_member() -> Installation {
     let mut cluster = Installation::running();

@@ -333,6 +333,7 @@ pub async fn remove(admin_ctx: &AdminCtx, args: &Remove) -> Result<()> {
             }
             // Being removed does not make a disk safe to wipe.
             check_removal(admin_ctx, &leavers, args).await?;
+            check_removed(admin_ctx, &args.names).await?;
         }
     }
     let wipe = if args.lost { "" } else { " wipe their disks," };
