@@ -1,7 +1,10 @@
 //! Shows that the tests would notice if a rule were missing.
 //!
-//! Each mutant in `mutants.toml` is a patch that breaks one rule, and the test that must then fail. Patches
-//! go only into a scratch copy of the tree, which has a build folder of its own.
+//! Each mutant under `crates/xtask/mutants` is a patch that breaks one rule, and the test that must then fail. That
+//! folder has one file for each source file that is patched. `find` must occur once in `file`, whatever the spacing,
+//! and is replaced by `put`. A ⚠ marks a rule that closes a known attack.
+//!
+//! Patches go only into a scratch copy of the tree, which has a build folder of its own.
 
 mod patch;
 mod scratch;
@@ -48,14 +51,25 @@ impl TryFrom<String> for Test {
 }
 
 fn all() -> anyhow::Result<BTreeMap<String, Mutant>> {
-    toml::from_str(include_str!("../../mutants.toml")).context("cannot read mutants.toml")
+    let mut mutants = BTreeMap::new();
+    for entry in walkdir::WalkDir::new(crate::command::root().join("crates/xtask/mutants")) {
+        let path = entry?.into_path();
+        if path.is_file() {
+            let listed: BTreeMap<String, Mutant> = toml::from_str(&std::fs::read_to_string(&path)?)
+                .with_context(|| format!("cannot read {}", path.display()))?;
+            for (name, mutant) in listed {
+                ensure!(mutants.insert(name.clone(), mutant).is_none(), "two mutants are named {name}");
+            }
+        }
+    }
+    Ok(mutants)
 }
 
 /// Plants each mutant whose name contains one of `names`, and fails if any survives its test.
 pub fn try_all(names: &[String], jobs: NonZero<usize>) -> anyhow::Result<()> {
     let wanted = |name: &str| names.is_empty() || names.iter().any(|part| name.contains(part));
     let mut mutants = Vec::from_iter(all()?.into_iter().filter(|(name, _)| wanted(name)));
-    ensure!(!mutants.is_empty(), "no mutant has such a name; see crates/xtask/mutants.toml");
+    ensure!(!mutants.is_empty(), "no mutant has such a name; see crates/xtask/mutants");
     // Sorting by file keeps each crate's mutants together, so that little has to be built again.
     mutants.sort_by_key(|(_, mutant)| mutant.file.clone());
 
@@ -112,7 +126,7 @@ mod tests {
     fn every_patch_still_applies_and_every_test_still_exists() {
         let crates = crate::command::root().join("crates");
         for (name, Mutant { file, find, put, caught_by }) in all().unwrap() {
-            let stale = |what| format!("mend [{name}] in crates/xtask/mutants.toml: {what}");
+            let stale = |what| format!("mend [{name}] in crates/xtask/mutants: {what}");
             let code = fs::read_to_string(crates.join(&file)).unwrap_or_default();
             assert!(patch::apply(&code, &find, &put).is_ok(), "{}", stale("its patch does not apply"));
 
