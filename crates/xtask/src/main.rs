@@ -3,22 +3,31 @@
 mod bench;
 mod command;
 mod dist;
+mod lint;
 mod mutants;
 mod python;
 mod spec;
+mod system;
 
 use std::num::NonZero;
-use std::process::Command;
+use std::process::{Command, ExitCode};
 
-use anyhow::ensure;
 use clap::Parser;
-use command::{cargo, run};
+use command::{all_of, cargo, run};
 
 #[derive(Parser)]
 #[command(bin_name = "cargo xtask")]
 enum Task {
     /// Check the formatting, run clippy, and run every test.
     Check,
+    /// Lint the Python, JavaScript and shell, and check the Python's types. It takes seconds.
+    Lint {
+        /// First format the Python, and mend what ruff can.
+        #[arg(long)]
+        fix: bool,
+    },
+    /// Run every model in spec/.
+    Models,
     /// Drive the S3 gateway with real tools. Further arguments go to pytest.
     #[command(disable_help_flag = true)]
     S3 {
@@ -56,12 +65,20 @@ enum Task {
     },
 }
 
-fn main() -> anyhow::Result<()> {
-    match Task::parse() {
+fn main() -> ExitCode {
+    let Err(error) = perform(Task::parse()) else { return ExitCode::SUCCESS };
+    eprintln!("error: {error:#}");
+    ExitCode::FAILURE
+}
+
+fn perform(task: Task) -> anyhow::Result<()> {
+    match task {
         Task::Check => check(),
+        Task::Lint { fix } => lint::check(fix),
+        Task::Models => spec::check_models(),
         Task::S3 { arguments } => build_programs().and_then(|()| python::test("s3", &arguments)),
         Task::Web { arguments } => {
-            python::require_browser()?;
+            system::require(&[system::BROWSER])?;
             build_programs()?;
             python::test("web", &arguments)
         }
@@ -74,10 +91,11 @@ fn main() -> anyhow::Result<()> {
 }
 
 fn check() -> anyhow::Result<()> {
-    python::require_browser()?;
+    system::require(&[system::BROWSER])?;
     cargo("fmt --all --check", &[])?;
+    lint::check(false)?;
     run(Command::new("python3").args(["-B", "audit/test_check.py"]))?;
-    let model = std::thread::spawn(spec::check_model);
+    let model = std::thread::spawn(spec::check_models);
     cargo("clippy --workspace --all-targets --locked -- -D warnings", &[])?;
     // This builds `keel` and `keel-lab` too. No later step may build them again, since tests are running them.
     cargo("test --workspace --locked --no-run", &[])?;
@@ -92,10 +110,7 @@ fn check() -> anyhow::Result<()> {
     let tests = cargo("test --workspace --locked --no-fail-fast", &[]);
     let outside = outside.join().expect("running a command does not panic");
     // The open bugs' scripts fill the machine, so they run last.
-    let results = outside.into_iter().chain([tests, python::show_bugs(&[])]);
-    let failures = Vec::from_iter(results.filter_map(Result::err).map(|error| format!("{error:#}")));
-    ensure!(failures.is_empty(), "{}", failures.join("\n"));
-    Ok(())
+    all_of(outside.into_iter().chain([tests, python::show_bugs(&[])]))
 }
 
 fn build_programs() -> anyhow::Result<()> {

@@ -6,7 +6,7 @@ use std::path::{Path, PathBuf};
 use std::process::Command;
 use std::{env, fs};
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result};
 
 use super::command::{root, run};
 
@@ -26,20 +26,6 @@ fn pytest(name: &str, tests: &str) -> Result<Command> {
     let mut pytest = Command::new(tools.join("pytest"));
     pytest.arg(tests).env("PATH", path_with([programs()?, tools])?);
     Ok(pytest)
-}
-
-/// Fails with instructions if there is no chromedriver. No pinned package has a browser, so the contributor
-/// installs one.
-pub fn require_browser() -> Result<()> {
-    let path = env::var_os("PATH").unwrap_or_default();
-    ensure!(
-        env::split_paths(&path).any(|folder| folder.join("chromedriver").is_file()),
-        "the web site's tests drive Chromium, and there is no chromedriver on the path. Install both:\n  \
-         Debian:  sudo apt-get install chromium chromium-driver\n  \
-         Fedora:  sudo dnf install chromium chromedriver\n\
-         Any Chrome with its matching chromedriver will do too."
-    );
-    Ok(())
 }
 
 /// Installs the pinned tools, unless they are there from last time. Returns the folder of their commands.

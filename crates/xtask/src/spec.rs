@@ -1,13 +1,26 @@
 //! Checks that the specification holds, and still describes the code.
 
+use std::fs;
 use std::process::Command;
 
-use anyhow::{Context, Result};
+use anyhow::Result;
 
-use super::command::run;
+use super::command::{all_of, root, run};
 
-pub fn check_model() -> Result<()> {
-    run(Command::new("python3").arg("spec/model.py")).context("the model of the protocol failed")
+/// The checker of certificates, which the Rust tests run.
+const NOT_MODELS: [&str; 2] = ["primitives.py", "verify_certificate.py"];
+
+/// Runs every other Python file in spec/, so that a new model needs no mention here.
+pub fn check_models() -> Result<()> {
+    let mut results = Vec::new();
+    for entry in fs::read_dir(root().join("spec"))? {
+        let name = entry?.file_name().to_string_lossy().into_owned();
+        if name.ends_with(".py") && !NOT_MODELS.contains(&&*name) {
+            eprintln!("$ python3 spec/{name}");
+            results.push(run(Command::new("python3").arg("-B").arg(format!("spec/{name}"))));
+        }
+    }
+    all_of(results)
 }
 
 #[cfg(test)]
@@ -19,7 +32,13 @@ mod tests {
     const PROTOCOL: &str = include_str!("../../../docs/protocol.md");
 
     fn is_rule(word: &str) -> bool {
-        matches!(word.as_bytes(), [b'A'..=b'Z', b'1'..=b'9'])
+        matches!(word.as_bytes(), [b'A'..=b'Z', b'1'..=b'9', digits @ ..] if digits.iter().all(u8::is_ascii_digit))
+    }
+
+    #[test]
+    fn a_rules_number_may_have_several_digits() {
+        assert!(["P1", "W10", "W17"].into_iter().all(is_rule));
+        assert!(!["W", "W0", "K60f", "to"].into_iter().any(is_rule));
     }
 
     /// Collects the rules that comments cite, as in "Rule P1", "rules C1 and C2", or a list item "- R1. ".
