@@ -27,6 +27,7 @@
 
 pub mod core;
 
+mod attributes;
 mod certified;
 mod driver;
 mod error;
@@ -40,6 +41,7 @@ mod text;
 mod ticket;
 
 pub use crate::core::{Recency, SignedUpdate};
+pub use attributes::{Attributes, Kind, Timestamp};
 pub use certified::Certified;
 pub use error::{Class, Error, FailureReport, ServerError, ServerReport};
 pub use etag::{ETAG_LABEL, Md5};

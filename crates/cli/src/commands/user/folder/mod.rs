@@ -3,7 +3,6 @@
 //! In Keel, a link is a file that holds its target, and a folder has a marker: an empty file whose path
 //! ends in a slash, as in S3. Permissions and times are in each version's metadata.
 
-mod attributes;
 mod conflict;
 mod entry;
 mod exclude;
@@ -15,11 +14,11 @@ mod path;
 mod write;
 mod writers;
 
-pub use attributes::{Attributes, Kind, Timestamp};
 pub use conflict::Conflict;
 pub use entry::{Entry, LocalEntry, Stamp, State, link_target, write_back};
 pub use exclude::Excludes;
 pub use expect::Expect;
+pub use keel_client::{Attributes, Kind, Timestamp};
 pub use kept::review_kept;
 pub use links::{DownloadedLinks, require_slash_on_link};
 pub use listing::{Listing, Unstorable, folders_above};

@@ -82,7 +82,7 @@ impl Attributes {
         Self::of_labels(path, version.size(), &version.metadata)
     }
 
-    pub(super) fn of_labels(path: &str, size: u64, metadata: &Metadata) -> Self {
+    pub fn of_labels(path: &str, size: u64, metadata: &Metadata) -> Self {
         let text = |label| str::from_utf8(metadata.get(label)?).ok();
         let mode = text(MODE).and_then(|text| u32::from_str_radix(text, 8).ok());
         let mode_of = |kind: Kind| mode.filter(|mode| mode & KIND_BITS == kind.bits());
