@@ -1,8 +1,9 @@
 //! What Keel keeps of a file besides its bytes: its kind, its permissions and its modification time.
 //!
-//! They are stored as the S3 user metadata `mode` and `mtime`, so an S3 client sees them, and a copy
-//! through S3 keeps them. Any writer may have put anything there, so a label that makes no sense counts
-//! as absent.
+//! A link is a file that holds its target. A folder has a *marker*: an empty file whose path ends in a slash, as in S3.
+//! The kind, the permissions and the time are stored as the S3 user metadata `mode` and `mtime`, so an S3 client sees
+//! them, and a copy through S3 keeps them. Any writer may have put anything there, so a label that makes no sense
+//! counts as absent.
 
 use std::fmt;
 use std::time::{SystemTime, UNIX_EPOCH};
@@ -10,7 +11,8 @@ use std::time::{SystemTime, UNIX_EPOCH};
 use borsh::{BorshDeserialize, BorshSerialize};
 use keel_proof::{Metadata, Time, Version};
 
-/// `st_mode` in octal, with the bits for the kind.
+/// `st_mode`, with the bits for the kind. It is written in octal with a leading zero, which both rclone and s3fs-fuse
+/// read. It is also read without the zero, and in decimal, as s3fs-fuse writes it. The bits for the kind tell which.
 const MODE: &str = "x-amz-meta-mode";
 /// Seconds since 1970, as a decimal fraction.
 const MODIFIED: &str = "x-amz-meta-mtime";
@@ -84,11 +86,14 @@ impl Attributes {
 
     pub fn of_labels(path: &str, size: u64, metadata: &Metadata) -> Self {
         let text = |label| str::from_utf8(metadata.get(label)?).ok();
-        let mode = text(MODE).and_then(|text| u32::from_str_radix(text, 8).ok());
-        let mode_of = |kind: Kind| mode.filter(|mode| mode & KIND_BITS == kind.bits());
+        let octal = text(MODE).and_then(|text| u32::from_str_radix(text, 8).ok());
+        let decimal =
+            text(MODE).filter(|text| !text.starts_with('0')).and_then(|text| text.parse::<u16>().ok());
+        let modes = [octal, decimal.map(u32::from)];
+        let mode_of = |kind: Kind| modes.into_iter().flatten().find(|mode| mode & KIND_BITS == kind.bits());
         let kind = if path.ends_with('/') && size == 0 {
             Kind::Folder
-        } else if mode_of(Kind::Link).is_some() {
+        } else if size > 0 && mode_of(Kind::Link).is_some() {
             Kind::Link
         } else {
             Kind::File
@@ -98,7 +103,7 @@ impl Attributes {
     }
 
     pub fn to_labels(self) -> Metadata {
-        let mode = self.mode.map(|mode| (MODE, format!("{:o}", self.kind.bits() | mode)));
+        let mode = self.mode.map(|mode| (MODE, format!("0{:o}", self.kind.bits() | mode)));
         let modified = self.modified.map(|time| (MODIFIED, time.to_string()));
         mode.into_iter()
             .chain(modified)
@@ -159,21 +164,53 @@ impl fmt::Display for Timestamp {
 mod tests {
     use super::*;
 
+    /// A link's target is never empty.
+    fn size_of_kind(kind: Kind) -> u64 {
+        u64::from(kind == Kind::Link)
+    }
+
     #[test]
     fn attributes_come_back_from_their_labels() {
         for seconds in [i64::MIN, -1, 0, 1_580_601_600, i64::MAX] {
             for (kind, path) in [(Kind::File, "a"), (Kind::Link, "a"), (Kind::Folder, "a/")] {
                 let attributes = Attributes::new(kind, 0o750, Timestamp { seconds, nanos: 5 });
-                assert_eq!(Attributes::of_labels(path, 0, &attributes.to_labels()), attributes);
+                assert_eq!(
+                    Attributes::of_labels(path, size_of_kind(kind), &attributes.to_labels()),
+                    attributes
+                );
             }
         }
         assert_eq!(Timestamp::parse("1.5"), Some(Timestamp { seconds: 1, nanos: 500_000_000 }));
     }
 
     #[test]
+    fn a_mode_is_read_in_octal_and_in_decimal() {
+        for (path, texts, kind, mode) in [
+            ("a", ["0100600", "100600", "33152"], Kind::File, 0o600),
+            ("a", ["0120777", "120777", "41471"], Kind::Link, 0o777),
+            ("a/", ["040755", "40755", "16877"], Kind::Folder, 0o755),
+        ] {
+            for text in texts {
+                let labels = Metadata::from([(MODE.into(), text.as_bytes().to_vec().into())]);
+                let attributes = Attributes::of_labels(path, size_of_kind(kind), &labels);
+                assert_eq!((attributes.kind, attributes.mode), (kind, Some(mode)), "{text}");
+                assert_eq!(&attributes.to_labels()[MODE][..], texts[0].as_bytes());
+            }
+        }
+    }
+
+    /// `keel mv` can give a marker a file's name, and a sticky folder's mode in octal looks like a link's in decimal.
+    #[test]
+    fn a_folders_mode_does_not_make_a_link() {
+        for text in ["41777", "041777", "42775"] {
+            let labels = Metadata::from([(MODE.into(), text.as_bytes().to_vec().into())]);
+            assert_eq!(Attributes::of_labels("a", 0, &labels), Attributes::bare(Kind::File), "{text}");
+        }
+    }
+
+    #[test]
     fn a_label_that_makes_no_sense_counts_as_absent() {
-        // The second is 0o100755 in decimal, as some S3 tools write it.
-        for text in ["yesterday", "33261", "60644", &"9".repeat(60)] {
+        for text in ["yesterday", "644", "60644", &"9".repeat(60)] {
             let labels = Metadata::from([(MODE.into(), text.as_bytes().to_vec().into())]);
             assert_eq!(Attributes::of_labels("a", 1, &labels).mode, None, "{text}");
         }
