@@ -36,7 +36,8 @@ pub use supply::Supply;
 /// answered.
 const OFFERS: Duration = Duration::from_millis(1500);
 const RECENT: Duration = Duration::from_secs(2);
-/// A round that takes longer than `LONG_ROUND` is followed by another, up to `ROUNDS` in all.
+/// A round that takes longer than `LONG_ROUND` is followed by another, up to `ROUNDS` in all, for as long as each is
+/// shorter than the last. Over a slow path even a round with little to fetch is long, and another would be no fresher.
 const LONG_ROUND: Duration = Duration::from_secs(2);
 const ROUNDS: u32 = 6;
 /// How often a transfer that has no room on the disk looks again.
@@ -60,6 +61,8 @@ pub struct Transfer {
     /// Whether this round has all its nodes, and is now fetching their content.
     is_refilling: bool,
     rounds: u32,
+    /// How long the last finished round took.
+    last_round: Duration,
     began: Instant,
     round_began: Instant,
     stage: Stage,
@@ -104,6 +107,7 @@ impl Transfer {
             refill: None,
             is_refilling: false,
             rounds: 0,
+            last_round: Duration::MAX,
             began,
             round_began: began,
             stage,
@@ -344,7 +348,9 @@ impl Transfer {
             Some(refill) if !refill.is_done() => return,
             _ => (self.base, self.rounds) = (Some(Base { serial }), self.rounds + 1),
         }
-        if self.rounds < ROUNDS && ctx.passed(self.round_began + LONG_ROUND) {
+        let took = ctx.now.instant.since(self.round_began);
+        let before = std::mem::replace(&mut self.last_round, took);
+        if self.rounds < ROUNDS && (LONG_ROUND..before).contains(&took) {
             self.begin_round(ctx);
         } else {
             self.stage = Stage::Storing(snapshot.clone(), ctx.checkpoint(snapshot.clone()));
