@@ -3,7 +3,7 @@
 
     python3 spec/verify_certificate.py FILE CLUSTER_ID
 
-It prints what the file proves, as JSON, or exits with 1 and the reason.
+It prints what the file proves, as JSON, or exits with 1 and the reason. For a format that it does not know, it exits with 2.
 """
 
 import json
@@ -21,6 +21,10 @@ FILES, HISTORY = 1, 2
 
 
 class Invalid(Exception):
+    pass
+
+
+class OtherFormat(Exception):
     pass
 
 
@@ -68,8 +72,19 @@ class Reader:
         kind = kind if kind in TYPES else f"{kind}/{self.read('u8')}"
         require(kind in TYPES, f"there is no type {kind}")
         variant, fields = TYPES[kind]
-        values = {name: self.read(kind) for name, kind in fields}
+        values = {}
+        for name, kind in fields:
+            values |= self.read_extended(name, *kind.split("?+")) if "?+" in kind else {name: self.read(kind)}
         return SimpleNamespace(**values, variant=variant, raw=self.data[start : self.at])
+
+    def read_extended(self, name: str, kind: str, added: str) -> dict[str, object]:
+        """Reads an optional field, and the numbers that a later format added after it."""
+        flags = self.read("u8")
+        require(flags <= 3, "an option has fields of an unknown format")
+        value = self.read(kind) if flags & 1 else None
+        numbers = {field: self.read(size) if flags & 2 else 0 for field, size in TYPES[added][1]}
+        require(any(numbers.values()) == bool(flags & 2), "an option's added fields are empty")
+        return {name: value, **numbers}
 
 
 def decode(kind, data):
@@ -102,7 +117,9 @@ def bounds(key_range):
 def check_file(text, cluster):
     """Step 1."""
     words = text.split()
-    require(words[:3] == ["keel", "certificate", "2"], "it is not a certificate of format 2")
+    require(words[:2] == ["keel", "certificate"] and len(words) > 2 and words[2].isdigit(), "it is not a certificate")
+    if words[2] not in ("2", "3"):
+        raise OtherFormat(f"it is in format {words[2]}, and this verifier reads formats 2 and 3")
     data = bytes.fromhex("".join(words[3:]))
     require(blake3(data[:-8])[:8] == data[-8:], "the checksum is wrong")
     save_proof = decode("SaveProof", data[:-8])
@@ -135,7 +152,8 @@ def check_file(text, cluster):
 
 def planned_committee(cluster, plan):
     start, end = (little(ring << 96, 16) + little(0, 4) for ring in (plan.ring, plan.ring + 1))
-    fields = [cluster, little(plan.ring, 8), bytes(8), start, end, bytes(8), b"\0", encode_option(plan.appointment), b"\0"]
+    rules = b"\2" + little(plan.ruleset, 4) + bytes(8) if plan.ruleset else b"\0"
+    fields = [cluster, little(plan.ring, 8), bytes(8), start, end, bytes(8), rules, encode_option(plan.appointment), b"\0"]
     return decode("Committee", b"".join(fields) + encode_list(plan.members))
 
 
@@ -186,7 +204,7 @@ def check_certificate(committee, certificate):
     """Step 4."""
     header, keys = certificate.header, {member.server: member.voting for member in committee.members}
     require(certificate.phase == 1, "the votes are not commit votes")
-    for field in ("cluster", "ring", "epoch", "range"):
+    for field in ("cluster", "ring", "epoch", "range", "ruleset", "era"):
         require(getattr(header, field) == getattr(committee, field), f"a header's {field} is not its committee's")
     signers = [vote.server for vote in certificate.votes]
     require(signers == sorted(set(signers) & set(keys)), "a signer is repeated, out of order, or no member")
@@ -194,9 +212,10 @@ def check_certificate(committee, certificate):
 
     statement = header.cluster + little(header.ring, 8) + little(header.epoch, 8) + b"\0\1"
     statement += little(certificate.view, 8) + little(header.height, 8) + H("keel/head/1", header.raw)
+    digest = H("keel/statement/2", statement + little(header.era, 8)) if header.era else H("keel/statement/1", statement)
     for vote in certificate.votes:
         require(len(vote.path) <= 24, "a vote's path is too long")
-        x = H("keel/list/leaf/1", H("keel/statement/1", statement))
+        x = H("keel/list/leaf/1", digest)
         for sibling in vote.path:
             x = H("keel/list/inner/1", sibling.hash + x if sibling.variant == "Left" else x + sibling.hash)
         require(is_signed(keys[vote.server], x, vote.signature), "a vote's signature is wrong")
@@ -261,6 +280,8 @@ def check_epoch_change(present, epoch_change):
     elif len(successors) == 1:
         require((first.cluster, first.range) == (present.cluster, present.range), "an epoch changes its ring's range")
     require((first.ring, first.epoch) == (present.ring, present.epoch + 1), "a successor is not the next epoch")
+    require(present.ruleset <= first.ruleset <= 1, "a ring goes back to earlier rules, or on to unknown ones")
+    require(first.ruleset or not first.era, "the first rules have no eras")
     require(len(members) in (4, 7, 10), "a ring must have 4, 7 or 10 members")
     for field in ("server", "site", "voting"):
         require(len({getattr(it, field) for it in members}) == len(members), f"two members share a {field}")
@@ -296,6 +317,7 @@ def check_halves(present, lower, upper):
     for half in (lower, upper):
         found = (half.cluster, half.epoch, half.first_view, half.recovered_from, half.appointment, half.members)
         require(found == expected, "a split changes more than the range")
+        require((half.ruleset, half.era) == (present.ruleset, present.era), "a split changes more than the range")
         require(half.seated == (present.recovered_from or present.seated), "a split changes more than the range")
 
 
@@ -361,5 +383,8 @@ if __name__ == "__main__":
         sys.exit(__doc__)
     try:
         print(json.dumps(check_file(Path(sys.argv[1]).read_text(), bytes.fromhex(sys.argv[2]))))
+    except OtherFormat as why:
+        print(f"cannot check {sys.argv[1]}: {why}", file=sys.stderr)
+        sys.exit(2)
     except (Invalid, OSError, ValueError) as why:
         sys.exit(f"{sys.argv[1]} proves nothing: {why}")

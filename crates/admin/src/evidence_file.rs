@@ -14,7 +14,8 @@ pub struct EvidenceFile {
 
 impl Document for EvidenceFile {
     const KIND: &'static str = "evidence";
-    const FORMAT: u32 = 2;
+    const FORMAT: u32 = 3;
+    const OLDEST_FORMAT: u32 = 2;
 }
 
 impl EvidenceFile {

@@ -29,7 +29,8 @@ pub struct Invite {
 
 impl Document for Invite {
     const KIND: &'static str = "invite";
-    const FORMAT: u32 = 3;
+    const FORMAT: u32 = 4;
+    const OLDEST_FORMAT: u32 = 3;
 }
 
 impl Invite {

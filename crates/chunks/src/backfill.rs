@@ -181,7 +181,12 @@ mod tests {
             administrators: Administrators { keys: [key(8).public()].into(), threshold: 1 },
             sites: members.iter().map(site).collect(),
             servers: members.iter().map(server).collect(),
-            rings: vec![RingPlan { ring: RingId::CATALOG, appointment: None, members }],
+            rings: vec![RingPlan {
+                ring: RingId::CATALOG,
+                appointment: None,
+                ruleset: keel_proof::Ruleset::NEWEST,
+                members,
+            }],
         };
         let context = Context {
             me: ServerId(0),

@@ -30,6 +30,8 @@ impl Rules {
         let request = &entry.signed.request;
         if !self.committee.range.contains(&request.key) {
             Err(Invalid::Range)
+        } else if !request.op.rulesets().contains(&self.committee.ruleset) {
+            Err(Invalid::Malformed("the ring's present rules have no such operation"))
         } else if request.expires < time {
             // Rule X1: the request's outcome may have been dropped by now, so the request could apply twice.
             Err(Invalid::Expired)

@@ -52,6 +52,7 @@ fn put(
         request,
         time,
         content,
+        born: Default::default(),
         metadata,
         stack: Default::default(),
     };

@@ -14,7 +14,7 @@ use keel_proof::limits::{BATCH_BYTES, BATCH_ENTRIES, ENTRY_BYTES, INLINE_BYTES, 
 use keel_proof::map::MissingNode;
 use keel_proof::state::{Changes, Note, State, Timeline};
 use keel_proof::{Batch, Block, Committee, Entry, Header, Invalid, Op, Outcome, ProjectId, Refusal, Request};
-use keel_proof::{Ledger, ProvenOrder, RequestId, RequestKey, Right, Time, View};
+use keel_proof::{Height, Ledger, ProvenOrder, RequestId, RequestKey, Right, Ruleset, Term, Time, View};
 
 use crate::admit::encoded_size;
 use crate::files::Write;
@@ -137,7 +137,7 @@ impl Execution {
         if timeline != before {
             state.set_note(Note::Timeline, &timeline)?;
         }
-        Ok(Self {
+        let mut execution = Self {
             rules: rules.clone(),
             view,
             time,
@@ -156,7 +156,22 @@ impl Execution {
             updates: 0,
             bytes: 0,
             weight: 0,
-        })
+        };
+        if parent.ruleset < Ruleset::SECOND && execution.follows(Ruleset::SECOND) {
+            execution.upgrade_to_second()?;
+        }
+        Ok(execution)
+    }
+
+    /// Whether this batch is under these rules or later ones. Whatever changes a root or a header depends on this, so
+    /// that old blocks replay (rule E5).
+    pub(crate) fn follows(&self, ruleset: Ruleset) -> bool {
+        self.rules.committee.ruleset >= ruleset
+    }
+
+    /// The [`Version::born`](keel_proof::Version::born) of the versions that this batch makes.
+    pub(crate) fn born(&self) -> Height {
+        if self.follows(Ruleset::SECOND) { self.parent.height.next() } else { Height(0) }
     }
 
     /// The header's time without the ring's leaps. Ages and waits go by this (rule H5).
@@ -259,6 +274,7 @@ impl Execution {
             Op::Invite(invitation) => self.invite(id, request, invitation)?,
             Op::SetMember(membership) => self.set_member(id, request, *membership)?,
             Op::Rekey { epoch, voting } => self.rekey(request, *epoch, voting)?,
+            Op::RaiseRules { epoch, ruleset } => self.raise_rules(request, *epoch, *ruleset)?,
             Op::NextKeys(keys) => self.note_next_keys(request, keys)?,
             Op::Appoint(rotations) => self.appoint(rotations)?,
             Op::Join { proven_order, epoch, voting } => self.join(request, proven_order, *epoch, voting)?,
@@ -324,6 +340,9 @@ impl Execution {
             batch: batch.hash(),
             root: state.root(),
             handover: (!self.successors.is_empty()).then(|| Header::digest_of_successors(&self.successors)),
+            ruleset: committee.ruleset,
+            era: committee.era,
+            term: Term(0),
             updates: self.parent.updates.saturating_add(self.updates),
         };
         Ok(Executed {

@@ -68,7 +68,16 @@ impl Execution {
     ) -> Step<Version> {
         let (number, time) = (number_of(previous).next(), self.time);
         let stack = StackInfo::after(previous, self.ledger(request.key.project)?.settings.versioning);
-        Ok(Version { number, author: request.author, request: id, time, content, metadata, stack })
+        Ok(Version {
+            number,
+            author: request.author,
+            request: id,
+            time,
+            content,
+            born: self.born(),
+            metadata,
+            stack,
+        })
     }
 }
 

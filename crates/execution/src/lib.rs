@@ -40,6 +40,7 @@ mod sharing;
 mod split;
 mod sweep;
 mod takeover;
+mod upgrade;
 mod uploads;
 mod vouching;
 mod weight;
@@ -50,6 +51,7 @@ use keel_proof::map::{MissingNode, NodeSource};
 use keel_proof::state::{State, Timeline};
 use keel_proof::{Batch, Block, Committee, Directory, Entry, Epoch, Hash, Header, Height, Invalid, KeyRange};
 use keel_proof::{Certificate, EpochChange, Outcome, ProvenOrder, RequestKey, RingId, Time, Verifier, View};
+use keel_proof::{Era, Ruleset, Term};
 
 pub use draft::Draft;
 pub use dry_run::has_upkeep;
@@ -127,6 +129,9 @@ impl Rules {
             batch: Batch::default().hash(),
             root: state.root(),
             handover: None,
+            ruleset: Ruleset::FIRST,
+            era: Era(0),
+            term: Term(0),
             updates: 0,
         };
         Executed::at(header, state)

@@ -32,6 +32,7 @@ impl Execution {
             author: request.author,
             request: id,
             time: self.time,
+            born: self.born(),
             stack: latest.stack_of_restoration(old.as_ref()),
             content: old.as_ref().and_then(|old| old.content),
             metadata: old.map(|old| old.metadata).unwrap_or_default(),

@@ -51,6 +51,7 @@ impl Execution {
         require_room_for_records(&before, &ledger)?;
 
         let part = Version {
+            born: self.born(),
             number: VersionNumber(number.into()),
             author: *author,
             request: id,

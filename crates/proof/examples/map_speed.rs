@@ -65,6 +65,7 @@ impl Ring {
                 content,
                 metadata: Metadata::new(),
                 stack: Default::default(),
+                born: Default::default(),
             };
             ledger.replace_latest(previous.as_ref(), &version);
             previous.iter().for_each(|previous| ledger.add_old(previous));
@@ -92,8 +93,13 @@ impl Ring {
             let voting = key(n).public();
             Member { server: ServerId(n.into()), site: SiteId(n.into()), identity: voting, voting }
         };
-        let ring = RingPlan { ring: RingId(1), appointment: None, members: (0..4).map(member).collect() }
-            .committee(ClusterId::default());
+        let ring = RingPlan {
+            ring: RingId(1),
+            appointment: None,
+            ruleset: keel_proof::Ruleset::NEWEST,
+            members: (0..4).map(member).collect(),
+        }
+        .committee(ClusterId::default());
         let header = Header {
             cluster: ring.cluster,
             ring: ring.ring,
@@ -106,6 +112,9 @@ impl Ring {
             root: self.state.root(),
             handover: None,
             updates: 0,
+            era: Default::default(),
+            ruleset: keel_proof::Ruleset::NEWEST,
+            term: Default::default(),
         };
         let statement = ring.statement(Claim::Vote(Phase::Commit, header.vote_target(View(0))));
         let votes = (0..3).map(|n| (member(n).server, BatchSignature::alone(&key(n), &statement))).collect();

@@ -64,7 +64,7 @@ counter!(
     Epoch
 );
 counter!(
-    /// One leader's term.
+    /// One leader's turn.
     View
 );
 counter!(
@@ -75,6 +75,29 @@ counter!(
     /// A file's versions count from 1, deletes included. 0 stands for a file that never existed.
     VersionNumber
 );
+
+id!(
+    /// The number of the rules by which an epoch's blocks are executed and encoded. Only an epoch change raises it, so
+    /// a block replays by the rules under which it was made (rule E5).
+    Ruleset(u32)
+);
+id!(
+    /// Tells apart a ring's histories before and after a recovery. It is 0 at the founding.
+    Era(u64)
+);
+id!(
+    /// Names a stretch of a ring's chain that one leader built without a break. It is 0 under [`Ruleset::FIRST`].
+    Term(u64)
+);
+
+impl Ruleset {
+    /// The rules of Keel 0.1.
+    pub const FIRST: Self = Self(0);
+    /// The rules of Keel 0.2. `docs/formats.md` lists what they change.
+    pub const SECOND: Self = Self(1);
+    /// The latest rules that this build knows. New rings begin under them.
+    pub const NEWEST: Self = Self::SECOND;
+}
 
 impl RingId {
     pub const CATALOG: Self = Self(0);

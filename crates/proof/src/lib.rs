@@ -7,6 +7,7 @@
 
 mod cluster;
 pub mod content;
+pub mod extension;
 mod files;
 pub mod limits;
 pub mod map;
@@ -55,7 +56,8 @@ pub use files::save_proof::{ProvenSave, SaveProof};
 pub use files::version::{Metadata, Restored, StackInfo, Version, Versioning};
 pub use files::{call, guard, propagation, removal, room, upload};
 pub use ids::{
-    ClusterId, Epoch, Height, ProjectId, RequestId, RingId, ServerId, SiteId, VersionNumber, View,
+    ClusterId, Epoch, Era, Height, ProjectId, RequestId, RingId, Ruleset, ServerId, SiteId, Term,
+    VersionNumber, View,
 };
 pub use key::{Key, KeyRange};
 pub use time::Time;

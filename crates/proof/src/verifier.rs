@@ -10,7 +10,7 @@ use quick_cache::sync::Cache;
 
 use crate::crypto::batch_verify::{Signed, all_signed};
 use crate::crypto::keys::ParsedKey;
-use crate::{Epoch, Hash, PublicKey, RingId, SecretKey, ServerId, Signature, Work};
+use crate::{Epoch, Hash, PublicKey, RingId, Ruleset, SecretKey, ServerId, Signature, Work};
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Verified<T>(pub(crate) T);
@@ -58,6 +58,8 @@ pub enum Invalid {
     Content,
     #[error("it has expired")]
     Expired,
+    #[error("it follows ruleset {0}, which this version of Keel does not know; upgrade Keel")]
+    Ruleset(Ruleset),
     #[error("it is malformed: {0}")]
     Malformed(&'static str),
 }

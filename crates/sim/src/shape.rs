@@ -140,6 +140,7 @@ impl Shape {
             members: (0..self.sites())
                 .map(|nth| member(ring, &servers[(ring.0 as usize + nth) % self.sites()]))
                 .collect(),
+            ruleset: keel_proof::Ruleset::NEWEST,
         };
         Founding {
             name: "simulated".into(),

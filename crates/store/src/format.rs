@@ -8,7 +8,10 @@ use std::io;
 use std::path::Path;
 
 /// Raise this with any change to what a data folder holds.
-const FORMAT: &str = "8";
+pub const FORMAT: &str = "9";
+
+/// The earlier formats, whose bytes this version reads as they are.
+pub const EARLIER: [&str; 1] = ["8"];
 
 const PREFIX: &str = "format-";
 
@@ -16,17 +19,21 @@ const PREFIX: &str = "format-";
 pub fn check(folder: &Path) -> io::Result<()> {
     for entry in fs::read_dir(folder)? {
         let name = entry?.file_name();
-        if let Some(other) =
-            name.to_str().and_then(|name| name.strip_prefix(PREFIX)).filter(|format| *format != FORMAT)
+        if let Some(other) = name
+            .to_str()
+            .and_then(|name| name.strip_prefix(PREFIX))
+            .filter(|format| *format != FORMAT && !EARLIER.contains(format))
         {
-            let why =
-                format!("its data is in format {other}, and this version of Keel reads format {FORMAT}");
+            let why = format!(
+                "its data is in format {other}, which this version of Keel cannot read (it writes format {FORMAT})"
+            );
             return Err(io::Error::new(io::ErrorKind::Unsupported, why));
         }
     }
     Ok(())
 }
 
+/// Marks the folder with the present format. An earlier mark stays, and an earlier version refuses a folder that has both.
 pub fn mark(folder: &Path) -> io::Result<()> {
     File::create(folder.join(format!("{PREFIX}{FORMAT}"))).map(drop)
 }
@@ -44,7 +51,7 @@ mod tests {
         let segment = std::fs::read_dir(folder.path().join("log")).unwrap().next().unwrap().unwrap();
         let bytes = std::fs::read(segment.path()).unwrap();
         let (header, group) = (&bytes[..4], &bytes[4096 + 32..][..28]);
-        assert_eq!((super::FORMAT, header), ("8", &[2, 0, 0, 0][..]));
+        assert_eq!((super::FORMAT, header), ("9", &[2, 0, 0, 0][..]));
         assert_eq!(group, [&[24, 0, 0, 0][..], &[0; 13], &[1, 0, 0, 0, 3, 0, 0, 0, 7, 7, 7]].concat());
         assert_eq!(
             Hash::of_bytes(&bytes[..4096 + 32]).to_string(),

@@ -281,8 +281,8 @@ fn files_of_another_format_are_refused_by_name() {
     fs::write(cluster.path("a-1/server.toml"), "").unwrap();
     for (text, reason) in [
         (
-            directory_file.replace("keel cluster 3", "keel cluster 4"),
-            "in format 4, and this version of Keel reads format 3",
+            directory_file.replace("keel cluster 4", "keel cluster 5"),
+            "in format 5, which this version of Keel cannot read (it writes format 4)",
         ),
         (directory_file[..directory_file.len() - 9].to_owned(), "damaged or cut short"),
     ] {
@@ -290,7 +290,7 @@ fn files_of_another_format_are_refused_by_name() {
         fails(&mut cluster.keel("nobody", &["serve", "a-1"]), 1, reason);
     }
     fs::write(cluster.path("a-1/founding.keel"), directory_file).unwrap();
-    fs::rename(cluster.path("a-1/data/format-8"), cluster.path("a-1/data/format-99")).unwrap();
+    fs::rename(cluster.path("a-1/data/format-9"), cluster.path("a-1/data/format-99")).unwrap();
     fails(&mut cluster.keel("nobody", &["serve", "a-1"]), 1, "its data is in format 99");
 }
 

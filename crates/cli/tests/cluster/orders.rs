@@ -34,7 +34,7 @@ struct Orders(Vec<Order>, Grounds);
 
 impl Document for Orders {
     const KIND: &'static str = "orders";
-    const FORMAT: u32 = 2;
+    const FORMAT: u32 = 3;
 }
 
 fn thiefs_key() -> PublicKey {

@@ -102,8 +102,16 @@ impl Colluders {
             let previous = state.latest(key).unwrap();
             let number = previous.as_ref().map_or(VersionNumber(0), |it| it.number).next();
             let (author, (request, stack)) = (secret("user", 0).public(), Default::default());
-            let version =
-                Version { number, author, request, time: keel_net::now(), content, metadata, stack };
+            let version = Version {
+                number,
+                author,
+                request,
+                time: keel_net::now(),
+                content,
+                metadata,
+                stack,
+                born: Default::default(),
+            };
             state.add_version(key, previous.as_ref(), &version).unwrap();
         });
     }

@@ -360,6 +360,9 @@ mod tests {
             root,
             handover: None,
             updates: 0,
+            era: Default::default(),
+            ruleset: keel_proof::Ruleset::NEWEST,
+            term: Default::default(),
         };
         Arc::new(Block { header, batch: Batch { view: View(0), entries: Vec::new() } })
     }

@@ -196,6 +196,7 @@ impl Replica {
         self.tick_evidence(ctx);
         if self.may_vote(ctx) {
             self.tick_renewal(ctx);
+            self.tick_upgrade(ctx);
         }
         self.agree(ctx, |pbft, ctx| pbft.continue_view_change(ctx));
         self.check_leader(ctx, stalled);

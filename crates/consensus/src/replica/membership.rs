@@ -79,6 +79,7 @@ pub(super) struct Membership {
     pub stopping: bool,
     next_visit: Instant,
     pub next_renewal: Instant,
+    pub next_upgrade: Instant,
 }
 
 impl Membership {

@@ -36,6 +36,7 @@ mod renewal;
 mod restart;
 mod serve_blocks;
 mod split;
+mod upgrade;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;

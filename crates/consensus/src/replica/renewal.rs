@@ -9,7 +9,7 @@ use keel_proof::{OfferedKey, Op, PublicKey, RingId, SecretKey};
 use super::Replica;
 use crate::ctx::Ctx;
 
-const REPEAT: Duration = Duration::from_secs(2);
+pub(super) const REPEAT: Duration = Duration::from_secs(2);
 
 impl Replica {
     /// Brings the keyring up to date with the epoch chain. Call this once the chain's new epochs are in the log.

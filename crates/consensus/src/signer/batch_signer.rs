@@ -270,8 +270,13 @@ mod tests {
     fn no_statement_that_waits_is_signed_once_its_key_is_erased() {
         let mut batch_signer = BatchSigner::new(Keyring::new(Seeds::fresh(Hash::default())));
         let claim = Claim::ViewChange { view: View(1), lock: None };
-        let statement =
-            Statement { cluster: ClusterId(Hash::default()), ring: RingId(1), epoch: Epoch(0), claim };
+        let statement = Statement {
+            cluster: ClusterId(Hash::default()),
+            ring: RingId(1),
+            epoch: Epoch(0),
+            claim,
+            era: Default::default(),
+        };
         let (now, key, mut out) = (Instant::default(), batch_signer.keys.newest().clone(), Vec::new());
         let pending = || PendingSignature {
             statement: statement.clone(),

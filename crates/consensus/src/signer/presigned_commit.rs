@@ -72,7 +72,13 @@ mod tests {
     fn vote(phase: Phase, height: u64) -> Statement {
         let position = Position { view: View(0), height: Height(height) };
         let claim = Claim::Vote(phase, VoteTarget { position, header: Hash::default() });
-        Statement { cluster: ClusterId(Hash::default()), ring: RingId(1), epoch: Epoch(0), claim }
+        Statement {
+            cluster: ClusterId(Hash::default()),
+            ring: RingId(1),
+            epoch: Epoch(0),
+            claim,
+            era: Default::default(),
+        }
     }
 
     /// The encoded paths of the statements, and the encoded paths of the hidden commit votes.

@@ -202,7 +202,13 @@ fn a_copy_from_a_fork_of_the_epochs_crashes_nobody() {
                 let successors = vec![to.clone()];
                 let (height, handover) =
                     (Height(to.epoch.0), Some(Header::digest_of_successors(&successors)));
-                let last = Header { epoch: from.epoch, height, handover, ..stage.peers.genesis.clone() };
+                let last = Header {
+                    epoch: from.epoch,
+                    ruleset: from.ruleset,
+                    height,
+                    handover,
+                    ..stage.peers.genesis.clone()
+                };
                 stage.peers.rules.committee = Arc::new(from.clone());
                 let certificate = Certificate(stage.peers.quorum(&[0, 1, 2], Phase::Commit, 0, &last));
                 EpochChange::Handover { certificate, successors, split: None }

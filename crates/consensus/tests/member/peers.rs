@@ -83,7 +83,12 @@ fn founding() -> Founding {
             })
             .collect(),
         servers: (0..=SPARE).map(server).collect(),
-        rings: vec![RingPlan { ring: RING, appointment: None, members: (0..MEMBERS).map(member).collect() }],
+        rings: vec![RingPlan {
+            ring: RING,
+            appointment: None,
+            ruleset: keel_proof::Ruleset::NEWEST,
+            members: (0..MEMBERS).map(member).collect(),
+        }],
     }
 }
 

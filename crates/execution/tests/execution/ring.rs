@@ -52,7 +52,12 @@ pub fn plan(ring: u64) -> RingPlan {
         identity: public(IDENTITY + n),
         voting: public(n),
     };
-    RingPlan { ring: RingId(ring), appointment: None, members: (0..4).map(member).collect() }
+    RingPlan {
+        ring: RingId(ring),
+        appointment: None,
+        ruleset: Ruleset::NEWEST,
+        members: (0..4).map(member).collect(),
+    }
 }
 
 pub fn project() -> Project {
@@ -81,13 +86,18 @@ pub fn saved(number: u64) -> Outcome {
 
 impl Ring {
     pub fn new(ring: RingId) -> Self {
+        Self::under(Ruleset::NEWEST, ring)
+    }
+
+    /// A ring of a cluster that was founded under these rules.
+    pub fn under(ruleset: Ruleset, ring: RingId) -> Self {
         let founding = Founding {
             name: "test".into(),
             time: Time(1 << 50),
             administrators: Administrators { keys: ADMINISTRATORS.map(public).into(), threshold: 2 },
             sites: Vec::new(),
             servers: Vec::new(),
-            rings: vec![plan(0), plan(1)],
+            rings: [0, 1].map(|ring| RingPlan { ruleset, ..plan(ring) }).into(),
         };
         let (directory, nodes) =
             (Arc::new(Directory::new(founding).unwrap()), Arc::new(MemoryNodes::default()));
@@ -110,15 +120,23 @@ impl Ring {
 
     /// With the owner and the guest enrolled, and the owner's project recorded.
     pub fn catalog() -> Self {
-        let (mut catalog, record) = (Self::new(RingId::CATALOG), Record::Project(project()));
+        Self::catalog_under(Ruleset::NEWEST)
+    }
+
+    pub fn catalog_under(ruleset: Ruleset) -> Self {
+        let (mut catalog, record) = (Self::under(ruleset, RingId::CATALOG), Record::Project(project()));
         assert_eq!(catalog.publish(&[(0, user(OWNER, false)), (0, user(GUEST, false))]), DONE);
         assert_eq!(catalog.run(OWNER, record.key(), create(&record)), saved(1));
         catalog
     }
 
     pub fn with_project() -> Self {
-        let mut ring = Self::new(RingId(1));
-        assert_eq!(ring.import(Self::catalog().fact(&Record::Project(project()))), DONE);
+        Self::with_project_under(Ruleset::NEWEST)
+    }
+
+    pub fn with_project_under(ruleset: Ruleset) -> Self {
+        let mut ring = Self::under(ruleset, RingId(1));
+        assert_eq!(ring.import(Self::catalog_under(ruleset).fact(&Record::Project(project()))), DONE);
         ring
     }
 
@@ -250,7 +268,7 @@ impl Ring {
     fn certificate(&self) -> Certificate {
         let header = self.tip.header.clone();
         let vote = self.rules.committee.statement(Claim::Vote(Phase::Commit, header.vote_target(VIEW)));
-        let vote = Statement { epoch: header.epoch, ..vote };
+        let vote = Statement { epoch: header.epoch, era: header.era, ..vote };
         let votes = (0..3).map(|n| (ServerId(n), BatchSignature::alone(&key(n), &vote))).collect();
         Certificate(Arc::new(QuorumCert { phase: Phase::Commit, view: VIEW, header, votes }))
     }

@@ -57,7 +57,8 @@ pub struct DirectoryFile {
 
 impl Document for DirectoryFile {
     const KIND: &'static str = "cluster";
-    const FORMAT: u32 = 3;
+    const FORMAT: u32 = 4;
+    const OLDEST_FORMAT: u32 = 3;
 }
 
 impl From<Founding> for DirectoryFile {

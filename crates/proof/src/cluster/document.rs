@@ -15,6 +15,8 @@ pub trait Document: BorshSerialize + BorshDeserialize {
     const KIND: &'static str;
     /// The format's number. Raise it with any change to the type's bytes.
     const FORMAT: u32;
+    /// The oldest format that is read. The type must decode the bytes of every format from this one on.
+    const OLDEST_FORMAT: u32 = Self::FORMAT;
 
     fn to_text(&self) -> String {
         let mut bytes = encode(self);
@@ -29,7 +31,7 @@ pub trait Document: BorshSerialize + BorshDeserialize {
             return Err(Unreadable::Kind(Self::KIND));
         }
         let found = words.next().and_then(|format| format.parse().ok()).ok_or(Unreadable::Damaged)?;
-        if found != Self::FORMAT {
+        if !(Self::OLDEST_FORMAT..=Self::FORMAT).contains(&found) {
             return Err(Unreadable::Format { found, known: Self::FORMAT });
         }
         let bytes = hex::decode(words.collect::<String>()).map_err(|_| Unreadable::Damaged)?;
@@ -43,7 +45,7 @@ pub trait Document: BorshSerialize + BorshDeserialize {
 pub enum Unreadable {
     #[error("it does not begin with \"keel {0}\"")]
     Kind(&'static str),
-    #[error("it is in format {found}, and this version of Keel reads format {known}")]
+    #[error("it is in format {found}, which this version of Keel cannot read (it writes format {known})")]
     Format { found: u32, known: u32 },
     #[error("it is damaged or cut short")]
     Damaged,

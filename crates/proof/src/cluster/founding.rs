@@ -2,10 +2,12 @@
 //!
 //! It holds the first layout as well as the first catalog, so a cluster can start without asking anyone.
 
+use std::io;
+
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::{Administrators, ClusterId, Committee, Epoch, Hash, KeyRange, Member, PublicKey, RingId};
-use crate::{FoundingSummary, ServerId, SiteId, Time, View};
+use crate::{Era, FoundingSummary, Ruleset, ServerId, SiteId, Time, View, extension};
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Founding {
@@ -44,12 +46,31 @@ pub enum Role {
 }
 
 /// A ring's first members, beginning with the home member.
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub struct RingPlan {
     pub ring: RingId,
     /// As in [`Committee::appointment`].
     pub appointment: Option<Hash>,
+    pub ruleset: Ruleset,
     pub members: Vec<Member>,
+}
+
+impl BorshSerialize for RingPlan {
+    fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
+        let Self { ring, appointment, ruleset, members } = self;
+        ring.serialize(writer)?;
+        extension::write(appointment, *ruleset, writer)?;
+        members.serialize(writer)
+    }
+}
+
+impl BorshDeserialize for RingPlan {
+    fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
+        let ring = BorshDeserialize::deserialize_reader(reader)?;
+        let (appointment, ruleset) = extension::read(reader)?;
+        let members = BorshDeserialize::deserialize_reader(reader)?;
+        Ok(Self { ring, appointment, ruleset, members })
+    }
 }
 
 impl Founding {
@@ -74,6 +95,8 @@ impl RingPlan {
             range: KeyRange::born_in(self.ring),
             first_view: View(0),
             recovered_from: None,
+            ruleset: self.ruleset,
+            era: Era(0),
             appointment: self.appointment,
             seated: None,
             members: self.members.clone(),

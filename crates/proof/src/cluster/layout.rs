@@ -49,7 +49,12 @@ impl Layout {
         }
         let rings = (0..)
             .zip(rings)
-            .map(|(id, members)| RingPlan { ring: RingId(id), appointment: None, members })
+            .map(|(id, members)| RingPlan {
+                ring: RingId(id),
+                appointment: None,
+                ruleset: crate::Ruleset::NEWEST,
+                members,
+            })
             .collect();
         let Self { name, time, administrators, sites, servers, .. } = self;
         let founding = Founding { name, time, administrators, sites, servers, rings };

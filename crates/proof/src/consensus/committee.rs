@@ -1,6 +1,7 @@
 //! A ring during one epoch: its range of file keys, its 3f+1 members, and who leads which view.
 
 use std::collections::BTreeSet;
+use std::io;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
@@ -9,6 +10,7 @@ use crate::{
     Claim, ClusterId, Epoch, Hash, Invalid, Key, KeyRange, NextMember, PublicKey, RingId, SecretKey,
     ServerId, Signature, SiteId, Statement, Verifier, View,
 };
+use crate::{Era, Ruleset, extension};
 
 /// How many views a lineage has for itself. It is a multiple of every size of ring, so each span begins with the same leader.
 const VIEW_SPAN: u64 = 140 << 20;
@@ -39,7 +41,7 @@ pub struct Endorsement {
     pub signature: Signature,
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Committee {
     pub cluster: ClusterId,
     pub ring: RingId,
@@ -49,6 +51,9 @@ pub struct Committee {
     pub first_view: View,
     /// After a recovery, the header that this epoch builds on. Otherwise it builds on a handover.
     pub recovered_from: Option<Hash>,
+    pub ruleset: Ruleset,
+    /// It is 0 under [`Ruleset::FIRST`].
+    pub era: Era,
     /// The digest of the order that appointed the administrators, or `None` under the founders. The administrators
     /// whom that order replaced have no say in this epoch.
     pub appointment: Option<Hash>,
@@ -56,6 +61,48 @@ pub struct Committee {
     pub seated: Option<Hash>,
     /// The home member first, and then the order in which the others lead.
     pub members: Vec<Member>,
+}
+
+impl BorshSerialize for Committee {
+    fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
+        let Self {
+            cluster,
+            ring,
+            epoch,
+            range,
+            first_view,
+            recovered_from,
+            ruleset,
+            era,
+            appointment,
+            seated,
+            members,
+        } = self;
+        (cluster, ring, epoch, range, first_view).serialize(writer)?;
+        extension::write(recovered_from, (*ruleset, *era), writer)?;
+        (appointment, seated, members).serialize(writer)
+    }
+}
+
+impl BorshDeserialize for Committee {
+    fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
+        let (cluster, ring, epoch, range, first_view) = BorshDeserialize::deserialize_reader(reader)?;
+        let (recovered_from, (ruleset, era)) = extension::read(reader)?;
+        let (appointment, seated, members) = BorshDeserialize::deserialize_reader(reader)?;
+        Ok(Self {
+            cluster,
+            ring,
+            epoch,
+            range,
+            first_view,
+            recovered_from,
+            ruleset,
+            era,
+            appointment,
+            seated,
+            members,
+        })
+    }
 }
 
 impl VotingKeys {
@@ -162,16 +209,21 @@ impl Committee {
     }
 
     pub fn statement(&self, claim: Claim) -> Statement {
-        Statement { cluster: self.cluster, ring: self.ring, epoch: self.epoch, claim }
+        Statement { cluster: self.cluster, ring: self.ring, epoch: self.epoch, era: self.era, claim }
     }
 
-    /// Refuses a committee whose size, sites or keys would make its quorums unsafe.
+    /// Refuses a committee whose size, sites or keys would make its quorums unsafe, or whose rules are unknown.
     pub fn check_shape(&self) -> Result<(), Invalid> {
         fn distinct<T: Ord>(members: &[Member], by: impl Fn(&Member) -> T) -> bool {
             members.iter().map(by).collect::<BTreeSet<_>>().len() == members.len()
         }
+        if self.ruleset > Ruleset::NEWEST {
+            return Err(Invalid::Ruleset(self.ruleset));
+        }
         let members = &self.members;
-        let flaw = if members.len() % 3 != 1 || !(4..=RING_MEMBERS).contains(&members.len()) {
+        let flaw = if self.ruleset == Ruleset::FIRST && self.era != Era(0) {
+            "the first rules have no eras"
+        } else if members.len() % 3 != 1 || !(4..=RING_MEMBERS).contains(&members.len()) {
             "a ring needs 3f+1 members: 4, 7 or 10"
         } else if !distinct(members, |member| member.site) || !distinct(members, |member| member.server) {
             "two members of a ring are at one site"

@@ -389,6 +389,9 @@ impl Verifier {
             successors.iter().find(|next| next.ring == current.ring && next.epoch == current.epoch.next());
         let next = next.ok_or(Invalid::Malformed("a handover does not continue its ring"))?;
         next.check_shape()?;
+        if next.ruleset < current.ruleset {
+            return Err(Invalid::Malformed("a ring goes back to earlier rules"));
+        }
         Ok(Some(Verified(next.clone())))
     }
 

@@ -1,14 +1,17 @@
 //! A ring's history is a chain of blocks. A block is a batch of requests, with the header that results from executing
 //! it.
 
+use std::io;
+
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::{
     ClusterId, Committee, Entry, Epoch, Hash, Height, KeyRange, Position, RingId, Time, View, VoteTarget,
 };
+use crate::{Era, Ruleset, Term, extension};
 
 /// A block's header. It names its parent, its batch and the state after that batch, and it is what members vote on.
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Header {
     pub cluster: ClusterId,
     pub ring: RingId,
@@ -22,9 +25,62 @@ pub struct Header {
     pub root: Hash,
     /// Set on the last header of an epoch: the [`Header::digest_of_successors`] of what follows it.
     pub handover: Option<Hash>,
+    /// The ruleset and the era are those of the epoch's committee.
+    pub ruleset: Ruleset,
+    pub era: Era,
+    pub term: Term,
     /// How many updates of files the ring has applied, including those before a split. The difference between two
     /// certified headers proves the ring's load.
     pub updates: u64,
+}
+
+impl BorshSerialize for Header {
+    fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
+        let Self {
+            cluster,
+            ring,
+            range,
+            epoch,
+            height,
+            parent,
+            time,
+            batch,
+            root,
+            handover,
+            ruleset,
+            era,
+            term,
+            updates,
+        } = self;
+        (cluster, ring, range, epoch, height, parent, time, batch, root).serialize(writer)?;
+        extension::write(handover, (*ruleset, *era, *term), writer)?;
+        updates.serialize(writer)
+    }
+}
+
+impl BorshDeserialize for Header {
+    fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
+        let (cluster, ring, range, epoch, height, parent, time, batch, root) =
+            BorshDeserialize::deserialize_reader(reader)?;
+        let (handover, (ruleset, era, term)) = extension::read(reader)?;
+        let updates = BorshDeserialize::deserialize_reader(reader)?;
+        Ok(Self {
+            cluster,
+            ring,
+            range,
+            epoch,
+            height,
+            parent,
+            time,
+            batch,
+            root,
+            handover,
+            ruleset,
+            era,
+            term,
+            updates,
+        })
+    }
 }
 
 /// The requests of one block, in the order in which they apply.

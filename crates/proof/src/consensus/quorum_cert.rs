@@ -92,6 +92,8 @@ fn check_belongs(header: &Header, committee: &Committee) -> Result<(), Invalid> 
         Err(Invalid::Epoch { expected: committee.epoch, found: header.epoch })
     } else if header.range != committee.range {
         Err(Invalid::Range)
+    } else if (header.ruleset, header.era) != (committee.ruleset, committee.era) {
+        Err(Invalid::Malformed("a header's rules or era are not those of its committee"))
     } else {
         Ok(())
     }

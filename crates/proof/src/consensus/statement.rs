@@ -3,14 +3,17 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::content::Content;
-use crate::{ClusterId, Epoch, Hash, Height, ProjectId, RingId, Time, View};
+use crate::{ClusterId, Epoch, Era, Hash, Height, ProjectId, RingId, Time, View};
 
-/// A claim, with the cluster, ring and epoch in which it is made. A signature on it therefore counts nowhere else.
+/// A claim, with the cluster, ring, epoch and era in which it is made. A signature on it therefore counts nowhere else.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Statement {
     pub cluster: ClusterId,
     pub ring: RingId,
     pub epoch: Epoch,
+    /// Only the digest covers this. A statement is never sent or stored: its reader rebuilds it from the committee.
+    #[borsh(skip)]
+    pub era: Era,
     pub claim: Claim,
 }
 
@@ -57,6 +60,9 @@ pub struct VoteTarget {
 
 impl Statement {
     pub fn digest(&self) -> Hash {
-        Hash::of("keel/statement/1", self)
+        match self.era {
+            Era(0) => Hash::of("keel/statement/1", self),
+            era => Hash::of("keel/statement/2", &(self, era)),
+        }
     }
 }

@@ -4,6 +4,7 @@
 //! Receipts are not covered by the id, so they can be renewed without making a second request. Nor is the epoch for which
 //! a request is signed.
 
+use std::ops::RangeInclusive;
 use std::str::FromStr;
 use std::{fmt, io};
 
@@ -26,7 +27,7 @@ use crate::{
 };
 use crate::{
     Blob, ClusterId, Epoch, Hash, Invalid, Key, Metadata, Move, OfferedKey, Order, PublicKey, Receipt,
-    RequestId, SecretKey,
+    RequestId, Ruleset, SecretKey,
 };
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -149,6 +150,11 @@ pub enum Op {
     HoldRoom(HoldRoom),
     /// Shows a ring an order for a project's owner or cap, before the project's first ring applies it. Anyone may submit it.
     Foretell(Box<ProvenOrder>),
+    /// A member asks, under its identity key, to end this epoch and go on under later rules (rule E5).
+    RaiseRules {
+        epoch: Epoch,
+        ruleset: Ruleset,
+    },
 }
 
 /// What must be true of a file for a save or a delete to apply. Otherwise the outcome is a conflict.
@@ -273,6 +279,15 @@ impl FromStr for RequestKey {
 }
 
 impl Op {
+    /// The rules under which a batch may hold this operation. A retired operation keeps its place and its bytes, so
+    /// that old blocks still decode.
+    pub fn rulesets(&self) -> RangeInclusive<Ruleset> {
+        match self {
+            Self::Guarded(guarded) => guarded.op.rulesets(),
+            _ => Ruleset::FIRST..=Ruleset::NEWEST,
+        }
+    }
+
     /// Whether the operation names a version of a file by its number. A recovery that drops a save may give that number
     /// to another. The encoding of a [`SignedRequest`] depends on this.
     pub fn names_a_version(&self) -> bool {
@@ -351,6 +366,12 @@ impl Request {
         }
         if matches!(&self.op, Op::Guarded(guarded) if guarded.op.subjects().is_none()) {
             return Err(Invalid::Malformed("only a change of rights, settings or a group may be guarded"));
+        }
+        // A member that does not know the rules must not vote to go on to them (rule E5).
+        if let Op::RaiseRules { ruleset, .. } = self.op
+            && ruleset > Ruleset::NEWEST
+        {
+            return Err(Invalid::Ruleset(ruleset));
         }
         let needs_path = match &self.op {
             Op::Save { .. } | Op::Delete { .. } => true,

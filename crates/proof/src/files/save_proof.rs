@@ -36,7 +36,8 @@ pub struct ProvenSave {
 
 impl Document for SaveProof {
     const KIND: &'static str = "certificate";
-    const FORMAT: u32 = 2;
+    const FORMAT: u32 = 3;
+    const OLDEST_FORMAT: u32 = 2;
 }
 
 impl Verifier {

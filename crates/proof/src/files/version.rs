@@ -6,12 +6,12 @@ use std::io;
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::content::Content;
-use crate::{Blob, PublicKey, RequestId, Time, VersionNumber};
+use crate::{Blob, Height, PublicKey, RequestId, Time, VersionNumber, extension};
 
 /// The user's own labels, which servers never interpret outside the catalog.
 pub type Metadata = BTreeMap<String, Blob>;
 
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Version {
     pub number: VersionNumber,
     pub author: PublicKey,
@@ -19,9 +19,28 @@ pub struct Version {
     pub time: Time,
     /// `None` for a delete.
     pub content: Option<Content>,
-    #[borsh(deserialize_with = "decode_metadata")]
+    /// The height of the block that made this version of a user's file. It is 0 if that was under the first rules.
+    pub born: Height,
     pub metadata: Metadata,
     pub stack: StackInfo,
+}
+
+impl BorshSerialize for Version {
+    fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
+        let Self { number, author, request, time, content, born, metadata, stack } = self;
+        (number, author, request, time).serialize(writer)?;
+        extension::write(content, *born, writer)?;
+        (metadata, stack).serialize(writer)
+    }
+}
+
+impl BorshDeserialize for Version {
+    fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
+        let (number, author, request, time) = BorshDeserialize::deserialize_reader(reader)?;
+        let (content, born) = extension::read(reader)?;
+        let (metadata, stack) = (decode_metadata(reader)?, StackInfo::deserialize_reader(reader)?);
+        Ok(Self { number, author, request, time, content, born, metadata, stack })
+    }
 }
 
 /// S3's three states of a bucket. Keel keeps a file's history in each; the state decides what S3 shows of it.

@@ -17,8 +17,13 @@ pub fn committee(faults: u32) -> Committee {
         identity: key(100 + n).public(),
         voting: key(n).public(),
     };
-    RingPlan { ring: RingId(1), appointment: None, members: (0..=3 * faults).map(member).collect() }
-        .committee(ClusterId(Hash([7; 32])))
+    RingPlan {
+        ring: RingId(1),
+        appointment: None,
+        ruleset: Ruleset::FIRST,
+        members: (0..=3 * faults).map(member).collect(),
+    }
+    .committee(ClusterId(Hash([7; 32])))
 }
 
 pub fn header(committee: &Committee) -> Header {
@@ -34,6 +39,9 @@ pub fn header(committee: &Committee) -> Header {
         root: Hash([3; 32]),
         handover: None,
         updates: 0,
+        era: committee.era,
+        ruleset: committee.ruleset,
+        term: Default::default(),
     }
 }
 
@@ -74,5 +82,6 @@ pub fn version(number: u64, live: bool) -> Version {
         content: live.then(|| Content::of_chunk(&number.to_le_bytes())),
         metadata: Metadata::new(),
         stack: StackInfo::default(),
+        born: Default::default(),
     }
 }

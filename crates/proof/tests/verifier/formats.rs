@@ -123,4 +123,5 @@ fn document_text() {
     assert_eq!(Note::from_text(text.replace('\n', "\r\n").as_bytes()), Ok(Note(0x201)));
     assert_eq!(Note::from_text(text.replace("0102", "0103").as_bytes()), Err(Unreadable::Damaged));
     assert_eq!(Note::from_text(b"keel note 4"), Err(Unreadable::Format { found: 4, known: 3 }));
+    assert_eq!(Note::from_text(b"keel note 2"), Err(Unreadable::Format { found: 2, known: 3 }));
 }

@@ -44,7 +44,12 @@ impl Server {
             administrators: Administrators { keys: [administrator().public()].into(), threshold: 1 },
             sites: Vec::new(),
             servers: Vec::new(),
-            rings: vec![RingPlan { ring: RING, appointment: None, members: (0..4).map(member).collect() }],
+            rings: vec![RingPlan {
+                ring: RING,
+                appointment: None,
+                ruleset: Ruleset::NEWEST,
+                members: (0..4).map(member).collect(),
+            }],
         };
         let directory = Directory::new(founding).unwrap();
         Self { folder: tempfile::tempdir().unwrap(), config: Config::new(role), directory }
@@ -112,6 +117,9 @@ pub fn certify(epoch_chain: EpochChain, height: u64, state: &State, handover: Op
         root: state.root(),
         handover,
         updates: 0,
+        era: Default::default(),
+        ruleset: keel_proof::Ruleset::NEWEST,
+        term: Default::default(),
     };
     let statement = committee.statement(Claim::Vote(Phase::Commit, header.vote_target(View(0))));
     let votes = (0..3).map(ServerId).map(|id| (id, BatchSignature::alone(&voting(id), &statement))).collect();
@@ -160,6 +168,7 @@ pub fn saved(state: &State, files: impl IntoIterator<Item = u64>) -> State {
             content: Some(Content::of_chunk(&unique.0[1..])),
             metadata: Metadata::new(),
             stack: Default::default(),
+            born: Default::default(),
         };
         changes.add_version(&key(file), previous.as_ref(), &version).unwrap();
     }

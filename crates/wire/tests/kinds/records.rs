@@ -22,6 +22,7 @@ pub fn pin(pins: &mut Pins) {
     administration(pins);
     balancing(pins);
     agreement(pins);
+    extensions(pins);
 }
 
 fn requests(pins: &mut Pins) {
@@ -79,6 +80,7 @@ fn requests(pins: &mut Pins) {
         })),
         Op::HoldRoom(room::HoldRoom { request: RequestKey { expires: TIME, id: RequestId(HASH) }, bytes: 1 }),
         Op::Foretell(proven_order()),
+        Op::RaiseRules { epoch: EPOCH, ruleset: Ruleset::SECOND },
     ]);
     pins.variants([
         News::Revoked(USER),
@@ -169,6 +171,20 @@ fn calls(pins: &mut Pins) {
     pins.structure(Upload { id: UPLOAD, author: USER, metadata: metadata(), bytes: 2, parts: 3 });
 }
 
+/// The fields that the second rules have added.
+fn extensions(pins: &mut Pins) {
+    let (ruleset, era) = (Ruleset::SECOND, Era(5));
+    pins.line("Header+", &Header { ruleset, era, term: Term(6), ..header() });
+    pins.line("Committee+", &Committee { ruleset, era, ..committee() });
+    pins.line("RingPlan+", &RingPlan { ruleset, ..plan() });
+    let (request, content, stack) = (RequestId(HASH), Some(CONTENT), StackInfo::default());
+    let (number, author, metadata) = (NUMBER, USER, metadata());
+    pins.line(
+        "Version+",
+        &Version { number, author, request, time: TIME, content, born: HEIGHT, metadata, stack },
+    );
+}
+
 fn state(pins: &mut Pins) {
     let (request, content) = (RequestId(HASH), Some(CONTENT));
     pins.structure(Version {
@@ -184,6 +200,7 @@ fn state(pins: &mut Pins) {
             restores: Some(Restored { number: VersionNumber(3), time: TIME }),
             replaced_again: Some(TIME),
         },
+        born: Default::default(),
     });
     pins.structure(Ledger {
         settings: SETTINGS,
@@ -327,7 +344,7 @@ fn agreement(pins: &mut Pins) {
         Claim::Fresh { nonce: HASH, position: POSITION },
         Claim::Receipt { project: PROJECT, content: CONTENT, expires: TIME },
     ]);
-    pins.structure(Statement { cluster: CLUSTER, ring: RING, epoch: EPOCH, claim });
+    pins.structure(Statement { cluster: CLUSTER, ring: RING, epoch: EPOCH, claim, era: Default::default() });
     pins.variants([Phase::Prepare, Phase::Commit]);
     pins.variants(epoch_changes().into_iter().chain([EpochChange::Recovery(proven_order())]));
 }

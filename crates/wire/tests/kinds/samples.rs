@@ -83,6 +83,9 @@ pub fn header() -> Header {
         root,
         handover: Some(HASH),
         updates: 4,
+        era: Default::default(),
+        ruleset: keel_proof::Ruleset::FIRST,
+        term: Default::default(),
     }
 }
 
@@ -111,6 +114,8 @@ pub fn committee() -> Committee {
         appointment: Some(HASH),
         seated: Some(HASH),
         members,
+        era: Default::default(),
+        ruleset: keel_proof::Ruleset::FIRST,
     }
 }
 
@@ -198,7 +203,7 @@ pub fn server() -> Server {
 }
 
 pub fn plan() -> RingPlan {
-    RingPlan { ring: RING, appointment: None, members: vec![MEMBER] }
+    RingPlan { ring: RING, appointment: None, ruleset: Ruleset::FIRST, members: vec![MEMBER] }
 }
 
 pub fn founding() -> Founding {

@@ -55,7 +55,8 @@ struct Orders {
 
 impl Document for Orders {
     const KIND: &'static str = "orders";
-    const FORMAT: u32 = 2;
+    const FORMAT: u32 = 3;
+    const OLDEST_FORMAT: u32 = 2;
 }
 
 /// The administrators' keys that this command has, and the folder in which orders wait for other signatures.

@@ -56,7 +56,8 @@ struct KeyBackup {
 
 impl Document for KeyBackup {
     const KIND: &'static str = "key-backup";
-    const FORMAT: u32 = 3;
+    const FORMAT: u32 = 4;
+    const OLDEST_FORMAT: u32 = 3;
 }
 
 pub async fn back_up(BackUp { file }: &BackUp, options: &Options) -> Result<()> {

@@ -4,7 +4,8 @@ use std::fs::{self, File};
 use std::io::Read;
 use std::path::{Path, PathBuf};
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, bail};
+use keel_proof::Unreadable;
 use keel_proof::content::{Builder, CHUNK_BYTES, Content};
 use keel_proof::{ClusterId, Directory, Document, Hash, Metadata, ProvenSave, SaveProof, Verifier};
 use serde_json::json;
@@ -65,7 +66,10 @@ pub fn check(Check { file, local, cluster }: &Check, options: &Options) -> Resul
     };
     let text = fs::read(file).with_context(|| format!("cannot read {}", file.display()))?;
     let unsound = |why: &dyn std::fmt::Display| Mismatch(format!("{} proves nothing: {why}", file.display()));
-    let save_proof = SaveProof::from_text(&text).map_err(|why| unsound(&why))?;
+    let save_proof = match SaveProof::from_text(&text) {
+        Err(why @ Unreadable::Format { .. }) => bail!("cannot check {}: {why}", file.display()),
+        read => read.map_err(|why| unsound(&why))?,
+    };
     if save_proof.founding.cluster() != trusted {
         return Err(unsound(&"it is from another cluster").into());
     }

@@ -116,7 +116,12 @@ mod tests {
             let key = PublicKey([0; 32]);
             Member { server: ServerId(id.into()), site: SiteId(id), identity: key, voting: key }
         };
-        let plan = RingPlan { ring: RingId(0), appointment: None, members: (0..7).map(member).collect() };
+        let plan = RingPlan {
+            ring: RingId(0),
+            appointment: None,
+            ruleset: keel_proof::Ruleset::NEWEST,
+            members: (0..7).map(member).collect(),
+        };
         let delay = |SiteId(a), SiteId(b)| {
             Duration::from_millis(ROUND_TRIPS_MS[usize::from(a.max(b))][usize::from(a.min(b))]) / 2
         };

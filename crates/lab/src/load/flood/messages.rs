@@ -277,6 +277,9 @@ impl Messages {
             root: hash,
             handover: None,
             updates: 0,
+            era: Default::default(),
+            ruleset: keel_proof::Ruleset::NEWEST,
+            term: Default::default(),
         }
     }
 
