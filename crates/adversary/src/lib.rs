@@ -55,6 +55,8 @@ pub enum Attack {
     WithholdCommits,
     /// Stamps its headers as early as the members will take.
     Backdate,
+    /// Hides blocks that are stamped far ahead beneath one that has the true time.
+    HideStamps,
     /// Declines every request as busy.
     FalseBusy,
     /// Tells automatic balancing that every ring is overloaded, and that every honest primary is dead.

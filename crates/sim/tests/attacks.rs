@@ -8,8 +8,8 @@ use std::time::Duration;
 use keel_adversary::{Attack, Tally};
 use keel_client::core::Recency;
 use keel_machine::RareEvent;
-use keel_proof::{Condition, Key, Outcome, RingId, ServerId, SiteId};
-use keel_sim::{Ask, Call, Detail, Identity, Shape, Sim};
+use keel_proof::{Condition, Key, Op, Outcome, RingId, ServerId, Setting, SiteId, VersionNumber};
+use keel_sim::{Ask, Call, Detail, Identity, Shape, Sim, Told};
 
 const RING: RingId = RingId(1);
 const STEP: Duration = Duration::from_millis(50);
@@ -162,6 +162,40 @@ fn blocks_that_are_hard_to_fetch_cost_time_only() {
         sim.attack(&[liar], Attack::Silent);
         save(&mut sim, 100);
         assert!(tallies[0].acted() > 0 && sim.rare.contains_key(&RareEvent::FetchedBlocks), "{attack:?}");
+        assert_eq!(sim.check(), Ok(()));
+    }
+}
+
+/// The hidden stamps would bar the true time from 10 s after the attack begins.
+#[test]
+fn h3_a_leader_that_hides_wrong_stamps_stops_no_ring() {
+    for (seed, faults) in (0..8).zip([1, 2].into_iter().cycle()) {
+        let (_, deposed) = withstand(seed, Attack::HideStamps, faults, LONG);
+        assert!(deposed);
+    }
+}
+
+/// Hidden steps of 420 s would add 11 hours to every age. They need a pause of 7 minutes first.
+#[test]
+fn h3_a_leader_that_hides_wrong_stamps_expires_no_version_early() {
+    for seed in 0..8 {
+        let mut sim = Sim::new(seed, Shape::tolerating(1), Detail::Nothing);
+        let key = sim.file("notes");
+        let keep = Ask::Administer(sim.file(""), Op::Configure(vec![Setting::KeepSeconds(Some(3600))]));
+        let save = |text: &str| Ask::Save(key.clone(), text.as_bytes().to_vec().into(), Condition::Always);
+        for ask in [keep, save("first"), save("second")] {
+            assert!(matches!(sim.call(0, ask).outcome(), Some(Outcome::Saved(_))));
+        }
+        sim.shape.servers().into_iter().for_each(|server| sim.pause(server));
+        sim.run_for(Duration::from_secs(430));
+        let tallies = sim.attack(&[sim.leader(RING)], Attack::HideStamps);
+        sim.shape.servers().into_iter().for_each(|server| sim.resume(server));
+        sim.run_for(SHORT);
+        let version = Some(VersionNumber(1));
+        let read = sim.call(2, Ask::Read { key, version, range: 0..5, recency: Recency::Fresh });
+        let Some(Told::Found(_, bytes)) = read.told() else { panic!("seed {seed}: {:?}", read.ended) };
+        assert_eq!(bytes[..], *b"first", "seed {seed}: the old version has expired");
+        assert!(tallies[0].acted() > 0);
         assert_eq!(sim.check(), Ok(()));
     }
 }

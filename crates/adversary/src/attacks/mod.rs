@@ -9,6 +9,7 @@ mod delay_queue;
 mod equivocate;
 mod false_load;
 mod false_sizes;
+mod hide_stamps;
 mod lie;
 mod messages;
 mod mutate;
@@ -39,6 +40,7 @@ pub(crate) fn behaviour(attack: Attack) -> Box<dyn Behaviour> {
         Attack::FalseSizes => Box::<false_sizes::FalseSizes>::default(),
         Attack::WithholdCommits => Box::new(withhold::WithholdCommits),
         Attack::Backdate => Box::new(backdate::Backdate),
+        Attack::HideStamps => Box::<hide_stamps::HideStamps>::default(),
         Attack::Lie => Box::<lie::Lie>::default(),
         Attack::Mutate => Box::new(mutate::Mutate),
         Attack::Equivocate => Box::<equivocate::Equivocate>::default(),

@@ -436,6 +436,7 @@ impl FaultInjector {
             Attack::Backdate,
             Attack::FalseSizes,
             Attack::WithholdCommits,
+            Attack::HideStamps,
         ]);
         let liars = self.pick_liars(sim, first);
         sim.attack(&liars, attack);
