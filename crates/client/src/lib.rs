@@ -53,5 +53,5 @@ pub use handle::{
 };
 pub use private::{Fingerprint, Holder, PrivacyError, Role};
 pub use profile::{HOME_VARIABLE, Profile};
-pub use text::printable;
+pub use text::{are_twins, printable, tidy_name};
 pub use ticket::Ticket;

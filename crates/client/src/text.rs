@@ -1,11 +1,24 @@
 //! Showing text that other people wrote.
 
+use icu_normalizer::ComposingNormalizerBorrowed;
+
 /// Escapes the characters with which a name could drive a terminal, fake a line, reverse the text around it or hide
 /// a difference from another name. The result is plain text: a web page must still escape it as HTML.
 pub fn printable(name: &str) -> String {
     let escape =
         |letter: char| if is_invisible(letter) { letter.escape_default().to_string() } else { letter.into() };
     name.chars().map(escape).collect()
+}
+
+/// A user's name as it is enrolled: composed (NFC), with single spaces, and none at its ends.
+pub fn tidy_name(name: &str) -> String {
+    Vec::from_iter(ComposingNormalizerBorrowed::new_nfc().normalize(name).split_whitespace()).join(" ")
+}
+
+/// Whether people would take these for one name: they differ at most in case, spaces or Unicode form.
+pub fn are_twins(one: &str, other: &str) -> bool {
+    let folded = |name| tidy_name(&ComposingNormalizerBorrowed::new_nfkc().normalize(name)).to_lowercase();
+    folded(one) == folded(other)
 }
 
 /// The joiners U+200C and U+200D are left out, because Persian, Indic scripts and emoji need them.

@@ -56,7 +56,7 @@ pub enum Invalid {
     Proof,
     #[error("its content does not match the hash")]
     Content,
-    #[error("it has expired")]
+    #[error("it has expired; check this machine's clock")]
     Expired,
     #[error("it follows ruleset {0}, which this version of Keel does not know; upgrade Keel")]
     Ruleset(Ruleset),

@@ -38,7 +38,7 @@ def test_a_copy_made_without_s3_has_no_bearing_on_other_versions(user, bucket):
 
 def test_deleting_a_version_evicts_no_other(user, bucket):
     bucket.versioning("Enabled")
-    user.run("keel", "project", "set", bucket.name, "--keep-versions", "2")
+    user.run("keel", "project", "set", bucket.name, "--keep-versions", "2", "--yes")
     for body in [b"good", b"bad", b"worse"]:
         bucket.put("a", body)
     for id, left in [("3", ["2", "1"]), ("2", ["1"])]:

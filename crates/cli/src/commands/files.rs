@@ -5,12 +5,30 @@ use std::io::Write;
 use std::path::Path;
 
 use anyhow::{Context, Result};
+use encoding_rs::UTF_8;
 use keel_proof::Document;
 use tempfile::NamedTempFile;
 
 pub fn read<T: Document>(path: &Path) -> Result<T> {
-    let parse = || anyhow::Ok(T::from_text(&fs::read(path)?)?);
+    let parse = || anyhow::Ok(T::from_text(&document_in(&fs::read(path)?))?);
     parse().with_context(|| format!("cannot read {}", path.display()))
+}
+
+/// The document in a file as an editor or a mail program saved it: with a byte order mark, in UTF-16, quoted, or between
+/// a greeting and a signature. Its checksum shows whether that was all of it.
+pub fn document_in(file: &[u8]) -> Vec<u8> {
+    let text = UTF_8.decode(file).0;
+    let lines = Vec::from_iter(text.lines().map(|line| line.trim_start_matches(['>', ' ', '\t']).trim_end()));
+    let is_heading = |line: &&str| {
+        let words = Vec::from_iter(line.split_whitespace());
+        matches!(words[..], ["keel", _, format, ..] if format.parse::<u32>().is_ok())
+    };
+    let Some(heading) = lines.iter().position(is_heading) else { return text.as_bytes().into() };
+    // Documents are written in small letters, so a signature such as "Ada" ends one.
+    let is_hex =
+        |line: &&&str| line.chars().all(|it| matches!(it, '0'..='9' | 'a'..='f') || it.is_whitespace());
+    let length = lines[heading + 1..].iter().take_while(is_hex).count();
+    lines[heading..=heading + length].join("\n").into()
 }
 
 /// Writes a file atomically and durably. Only its owner can read it.

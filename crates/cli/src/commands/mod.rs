@@ -6,5 +6,6 @@ mod files;
 mod gateway;
 pub mod s3;
 pub mod serve;
+mod typed;
 pub mod user;
 pub mod web;

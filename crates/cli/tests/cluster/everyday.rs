@@ -95,7 +95,7 @@ fn what_is_moved_or_deleted_can_be_restored_until_it_expires() {
 
     shell.run("rm keel://demo/t/a");
     shell.fails("project set demo --keep-for 30", 2, "unit");
-    shell.run("project set demo --keep-for 1s");
+    shell.run("project set demo --keep-for 1s --yes");
     eventually("the old versions expire", || shell.json("project show demo", "old_versions") == [0]);
     shell.fails("cat --version 1 keel://demo/t/a", 3, "has expired");
     shell.fails("cat --version 9 keel://demo/t/a", 3, "there is no version 9");

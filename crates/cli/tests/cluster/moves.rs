@@ -72,7 +72,7 @@ fn a_listing_of_many_pages_sees_a_move_whole_or_not_at_all() {
 fn a_listing_of_many_pages_shows_no_half_of_a_move_where_no_old_version_is_kept() {
     let cluster = Cluster::start();
     let shell = Shell::new(&cluster);
-    shell.run("project set demo --keep-versions 0");
+    shell.run("project set demo --keep-versions 0 --yes");
     shell.script("mkdir -p f/a1; cd f; touch a1/x $(seq -f m%g 2500); keel cp -r . keel://demo/f");
     // Each listing's count of the names of one file, or `None` if it gave up.
     let seen_during = |work: &str| {

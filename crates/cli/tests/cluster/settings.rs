@@ -275,7 +275,7 @@ fn a_split_project_that_was_over_its_quota_can_use_only_what_it_has_freed_beyond
         "keel project create reef; keel admin split --at reef/m --yes
          for kb in 1 5 10 11 30; do head -c ${kb}000 /dev/urandom > $kb; done
          keel cp 30 keel://reef/a; keel cp 10 keel://reef/b; keel cp 10 keel://reef/c; keel cp 30 keel://reef/y
-         keel project set reef --quota 40kB --keep-versions 0; keel rm keel://reef/y",
+         keel project set reef --quota 40kB --keep-versions 0 --yes; keel rm keel://reef/y",
     );
     shell.fails("cp 1 keel://reef/z", 6, "quota");
     shell.script("keel project set reef --quota 45kB; keel rm keel://reef/b; keel cp 5 keel://reef/z");

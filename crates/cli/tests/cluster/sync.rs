@@ -259,7 +259,7 @@ fn a_file_makes_way_for_a_folder_only_if_every_copy_can_be_made() {
     shell.fails("sync up keel://reef/d", 6, "quota");
     assert_eq!(shell.run("cat keel://reef/d/a"), "1\n");
 
-    shell.script("keel mv keel://reef/d/a keel://reef/d/../a; echo 2 | keel cp - keel://reef/d/a/b");
+    shell.script("keel mv --yes keel://reef/d/a keel://reef/d/../a; echo 2 | keel cp - keel://reef/d/a/b");
     shell.fails("sync keel://reef/d down", 1, "not safe as a local path");
     assert_eq!(text(&shell, "down/a"), "1\n");
 }

@@ -9,7 +9,7 @@ use keel_proof::catalog::{INVITATIONS, Invitation, Record, group_key, invitation
 use keel_proof::{Invalid, OfferedKey, Op, ProjectId, PublicKey, Right};
 
 use super::User;
-use crate::{Error, Recency, Role, printable};
+use crate::{Error, Recency, Role, printable, tidy_name};
 
 /// The longest wait for names. It is short, since projects must keep working while the catalog is unreachable.
 const NAME_PATIENCE: Duration = Duration::from_secs(2);
@@ -174,7 +174,11 @@ impl User {
             return Ok(self.group(group).await?.key());
         }
         let mut users = self.client.users(Recency::Fresh).await?;
-        users.retain(|user| user.name == name && !user.revoked);
+        users.retain(|user| !user.revoked && tidy_name(&user.name) == tidy_name(name));
+        // Names that differ only in spaces or Unicode form may have been enrolled by an earlier release.
+        if users.iter().any(|user| user.name == name) {
+            users.retain(|user| user.name == name);
+        }
         match users.as_slice() {
             [user] => Ok(user.key),
             [] => Err(Error::NotFound(format!("nobody is enrolled as {name:?}; give their key instead"))),

@@ -30,7 +30,7 @@ impl User {
     }
 
     /// The ledger of the project's part in the ring that holds this key.
-    pub(super) async fn ledger_at(&self, key: &Key, recency: Recency) -> Result<Certified<Ledger>, Error> {
+    pub async fn ledger_at(&self, key: &Key, recency: Recency) -> Result<Certified<Ledger>, Error> {
         let (reading, provenance) = self.ask(key, Query::Ledger(key.clone()), None, recency).await?;
         let Found::Ledger(ledger) = reading.found else { unreachable!("a ledger was looked up") };
         Ok(provenance.with(ledger))

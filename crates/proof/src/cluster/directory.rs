@@ -404,8 +404,11 @@ impl Directory {
         self.sites.get(&id).map_or_else(|| format!("site {id}"), |site| site.name.clone())
     }
 
+    /// Case and outer spaces matter only if they tell two sites apart.
     pub fn site_named(&self, name: &str) -> Option<SiteId> {
-        self.sites.values().find(|site| site.name == name).map(|site| site.id)
+        let folded = |name: &str| name.trim().to_lowercase();
+        let alike = Vec::from_iter(self.sites.values().filter(|site| folded(&site.name) == folded(name)));
+        alike.iter().find(|site| alike.len() == 1 || site.name == name).map(|site| site.id)
     }
 
     /// The configured one-way delay between two sites.

@@ -1,9 +1,6 @@
 //! `keel admin balance`.
 
-use std::time::Duration;
-
 use anyhow::{Context, Result};
-use bytesize::ByteSize;
 use keel_admin::balance::{decisions, new_policy};
 use keel_admin::{Operator, Remote};
 use keel_client::Recency;
@@ -12,6 +9,7 @@ use keel_proof::balance::{Limits, Policy};
 use keel_proof::catalog::Record;
 
 use super::admin_ctx::AdminCtx;
+use crate::commands::typed;
 use crate::commands::user::exit::{note, usage};
 use crate::commands::user::show::date;
 
@@ -34,8 +32,8 @@ pub struct Changes {
     #[arg(long, value_name = "RATE")]
     busier_than: Option<u32>,
     /// Split a ring whose versions take more than this. [default: 1TB]
-    #[arg(long, value_name = "SIZE")]
-    larger_than: Option<ByteSize>,
+    #[arg(long, value_name = "SIZE", value_parser = typed::size)]
+    larger_than: Option<u64>,
     /// Split nothing once there are this many rings. [default: 1024]
     #[arg(long, value_name = "COUNT")]
     most_rings: Option<u32>,
@@ -128,7 +126,7 @@ impl Changes {
         policy.limits = Limits {
             period_s: self.period.unwrap_or(old.period_s),
             ring_updates_per_s: self.busier_than.unwrap_or(old.ring_updates_per_s),
-            ring_bytes: self.larger_than.map_or(old.ring_bytes, |size| size.0),
+            ring_bytes: self.larger_than.unwrap_or(old.ring_bytes),
             most_rings: self.most_rings.unwrap_or(old.most_rings),
             at_once: self.at_once.unwrap_or(old.at_once),
             rest_s: self.rest.unwrap_or(old.rest_s),
@@ -143,6 +141,6 @@ impl Changes {
 }
 
 fn seconds(text: &str) -> Result<u32> {
-    let time: Duration = humantime::parse_duration(text)?;
+    let time = typed::duration(text).map_err(anyhow::Error::msg)?;
     time.as_secs().try_into().context("that is too long")
 }

@@ -92,7 +92,7 @@ pub async fn run(args: &Args, options: &Options) -> Result<()> {
     if args.backup {
         return restore(&files::read(&args.file)?, options);
     }
-    let text = fs::read(&args.file).unwrap_or_default();
+    let text = files::document_in(&fs::read(&args.file).unwrap_or_default());
     if !matches!(DirectoryFile::from_text(&text), Err(Unreadable::Kind(_))) {
         return pin(&files::read(&args.file)?, None, None, options).map(drop);
     }

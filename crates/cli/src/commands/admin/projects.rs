@@ -10,9 +10,10 @@ use keel_proof::catalog::Project;
 use serde_json::json;
 
 use super::admin_ctx::AdminCtx;
+use crate::commands::typed::{self, Limit};
 use crate::commands::user::address::project_name;
 use crate::commands::user::exit::{self, usage};
-use crate::commands::user::settings::{Limit, bytes, quota_in_words};
+use crate::commands::user::settings::quota_in_words;
 use crate::commands::user::show::{Line, size};
 
 const PROJECTS_AT_ONCE: usize = 128;
@@ -29,7 +30,7 @@ Examples:
 pub struct SetQuota {
     #[arg(value_parser = project_name)]
     project: String,
-    #[arg(value_parser = bytes)]
+    #[arg(value_parser = typed::size_limit)]
     size: Limit,
 }
 

@@ -1,13 +1,13 @@
 //! `keel admin split`.
 
 use anyhow::Result;
-use bytesize::ByteSize;
 use keel_admin::{Halves, Limits};
 use keel_client::Recency;
 use keel_proof::{Key, RingId, Split};
 
 use super::admin_ctx::AdminCtx;
 use super::words;
+use crate::commands::typed;
 use crate::commands::user::exit::{note, usage};
 
 /// Split a ring's keys between it and a new ring of the same members. `rebalance` can then move either.
@@ -21,8 +21,8 @@ pub struct Args {
     #[arg(long, group = "which", value_name = "PROJECT/PATH", conflicts_with_all = ["larger_than", "busier_than"])]
     at: Option<String>,
     /// Split every ring whose versions take more than this, such as 2TB.
-    #[arg(long, group = "which", value_name = "SIZE")]
-    larger_than: Option<ByteSize>,
+    #[arg(long, group = "which", value_name = "SIZE", value_parser = typed::size)]
+    larger_than: Option<u64>,
     /// Split every ring that takes more updates a second than this, over the next five seconds.
     #[arg(long, group = "which", value_name = "RATE")]
     busier_than: Option<u64>,
@@ -55,8 +55,7 @@ async fn plan(admin_ctx: &AdminCtx, args: &Args) -> Result<Vec<Split>> {
         return Ok(vec![operator.plan_split(&operator.survey_and_watch().await, ring, None)?]);
     }
     let Some(at) = &args.at else {
-        let limits =
-            Limits { bytes: args.larger_than.map(|size| size.0), updates_a_second: args.busier_than };
+        let limits = Limits { bytes: args.larger_than, updates_a_second: args.busier_than };
         return Ok(operator.plan_growth(limits).await?);
     };
     let (project, path) = at.split_once('/').unwrap_or((at, ""));

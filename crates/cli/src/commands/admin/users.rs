@@ -5,18 +5,18 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use keel_admin::Amendment;
-use keel_client::Recency;
+use keel_client::{Recency, tidy_name};
 use keel_proof::catalog::{Record, User};
 use keel_proof::{Document, PublicKey};
 use serde_json::json;
 
 use super::admin_ctx::AdminCtx;
 use super::{cluster_spec, words};
-use crate::commands::files;
 use crate::commands::user::address::project_name;
 use crate::commands::user::exit::{note, unavailable, usage};
-use crate::commands::user::group::invitee;
+use crate::commands::user::group::{invitee, refuse_twin};
 use crate::commands::user::show::{Line, date, printable};
+use crate::commands::{files, typed};
 
 /// Write a file with which one person can run `keel login`, once. Their site is yours, or --site. An earlier invitation
 /// for that name no longer works.
@@ -28,7 +28,7 @@ pub struct Invite {
     #[arg(long, value_name = "FILE")]
     out: Option<PathBuf>,
     /// How long the invitation can be used.
-    #[arg(long, value_name = "TIME", default_value = "7d", value_parser = humantime::parse_duration)]
+    #[arg(long, value_name = "TIME", default_value = "7d", value_parser = typed::duration)]
     valid: Duration,
 }
 
@@ -64,13 +64,20 @@ pub struct Rotate {
 }
 
 pub async fn invite(admin_ctx: &AdminCtx, args: &Invite) -> Result<()> {
-    let (name, expires) = (&args.name, keel_net::now() + args.valid);
+    let (name, expires) = (&tidy_name(&args.name), keel_net::now() + args.valid);
     let taken = everyone(admin_ctx).await?.iter().any(|user| user.name == *name && !user.revoked);
     // Other commands would mistake such a name for a group or a key.
-    if name.starts_with('@') || name.parse::<PublicKey>().is_ok() || printable(name) != *name {
-        return usage("a user's name may not start with @, look like a key, or hold invisible characters");
+    if name.is_empty()
+        || name.starts_with('@')
+        || name.parse::<PublicKey>().is_ok()
+        || printable(args.name.trim()) != args.name.trim()
+    {
+        return usage(
+            "a user's name may not be empty, start with @, look like a key, or hold invisible characters",
+        );
     }
     ensure!(!taken, "{name} is enrolled already; revoke that key first, or choose another name");
+    refuse_twin(&admin_ctx.user_ctx, name).await?;
     let file = args.out.clone().unwrap_or_else(|| format!("{name}.invite").into());
     files::write(&file, &admin_ctx.operator.invite(&admin_ctx.keyring, name, expires).await?.to_text())?;
     say!("Send {} to {name} privately. `keel login` takes it once, until {}.", file.display(), date(expires));
@@ -90,9 +97,14 @@ pub async fn list(admin_ctx: &AdminCtx) -> Result<()> {
 
 pub async fn revoke(admin_ctx: &AdminCtx, args: &Revoke) -> Result<()> {
     let (key, mut users) = (args.user.parse::<PublicKey>().ok(), everyone(admin_ctx).await?);
-    users.retain(|user| user.name == args.user || Some(user.key) == key);
+    let name = if users.iter().any(|user| user.name == args.user) {
+        args.user.clone()
+    } else {
+        tidy_name(&args.user)
+    };
+    users.retain(|user| user.name == name || Some(user.key) == key);
     // Revoking a user ends her name's invitation by itself.
-    if users.iter().all(|user| user.revoked) && withdraw(admin_ctx, &args.user).await? && users.is_empty() {
+    if users.iter().all(|user| user.revoked) && withdraw(admin_ctx, &name).await? && users.is_empty() {
         return Ok(());
     }
     let is_enrolled = !users.is_empty();

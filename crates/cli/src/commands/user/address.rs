@@ -1,6 +1,6 @@
 //! How a file is named on the command line.
 
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::{fmt, str::FromStr};
 
 use clap::builder::{OsStringValueParser, TypedValueParser, ValueParser, ValueParserFactory};
@@ -58,6 +58,11 @@ impl Address {
         format!("{SCHEME}{}/{}", self.project, self.path)
     }
 
+    /// Whether a disk would read the path as it stands: it has no part that is empty, `.` or `..`.
+    pub fn is_plain(&self) -> bool {
+        !self.path.split_terminator('/').any(|part| matches!(part, "" | "." | ".."))
+    }
+
     /// Parses an address that must name a file.
     pub fn of_file(text: &str) -> Result<Self, String> {
         Some(text.parse::<Self>()?)
@@ -94,10 +99,29 @@ impl FromStr for Place {
         match text {
             "" => Err("a path may not be empty; the current folder is .".into()),
             "-" => Ok(Self::Standard),
-            // A mistyped address must not become a local folder named "keel:".
             _ if text.starts_with("keel:") => text.parse().map(Self::Keel),
-            _ => Ok(Self::Local(text.into())),
+            _ => Self::local(text.into()),
         }
+    }
+}
+
+impl Place {
+    /// Refuses another tool's address, such as `s3://bucket` or `host:path`, which would otherwise become a local
+    /// folder that looks like a copy made elsewhere. As for `scp`, a colon before the first slash makes one. A name such as
+    /// `run-09:30.log` is spared if it exists already.
+    fn local(path: PathBuf) -> Result<Self, String> {
+        let text = path.to_string_lossy();
+        let first = text.split('/').next().unwrap_or_default();
+        // An earlier mistake may have left a folder named `s3:`, which must not hide the next.
+        let is_here = !first.ends_with(':') && Path::new(first).symlink_metadata().is_ok();
+        if !first.contains(':') || is_here {
+            return Ok(Self::Local(path));
+        }
+        Err(format!(
+            "that looks like another tool's address. Keel copies only between this machine and {SCHEME}project/path; \
+             rclone can copy between `keel s3` and other stores. For a local path, write ./{}",
+            printable(&text)
+        ))
     }
 }
 
@@ -109,7 +133,7 @@ impl ValueParserFactory for Place {
         ValueParser::new(OsStringValueParser::new().try_map(|text| match text.to_str() {
             Some(text) => text.parse(),
             None if text.as_encoded_bytes().starts_with(b"keel:") => Err("a path in Keel is UTF-8".into()),
-            None => Ok(Self::Local(text.into())),
+            None => Self::local(text.into()),
         }))
     }
 }
@@ -131,6 +155,25 @@ mod tests {
         }
         assert!("keel:/demo/a".parse::<Place>().is_err());
         assert!(Address::of_file("keel://demo/").is_err());
+    }
+
+    #[test]
+    fn another_tools_address_is_no_local_path() {
+        for foreign in
+            ["s3://backup/a", "me@store.example:/backup/", "store:backup", "store:", "Keel://demo/a", "C:\\a"]
+        {
+            assert!(foreign.parse::<Place>().is_err_and(|why| why.contains("./")), "{foreign}");
+        }
+        for local in ["./s3:/a", "/data/09:30", "logs/09:30.log"] {
+            assert_eq!(local.parse(), Ok(Place::Local(local.into())));
+        }
+    }
+
+    #[test]
+    fn a_destination_has_no_part_that_a_disk_would_resolve() {
+        let is_plain = |path| Address { project: "demo".into(), path: String::from(path) }.is_plain();
+        assert!(["", "a", "a/", "a/.b/..c", "a../b"].map(is_plain) == [true; 5]);
+        assert!(["/", "/a", "a//b", "a//", ".", "./a", "a/../b", "a/.."].map(is_plain) == [false; 8]);
     }
 
     #[test]

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result};
 use keel_admin::Invite;
-use keel_client::{Error, Identity, MissedRings, Recency};
+use keel_client::{Error, Identity, MissedRings, Recency, are_twins, tidy_name};
 use keel_proof::catalog::Invitation;
 use keel_proof::group::{Group, INVITATION_LIFETIME, Membership};
 use keel_proof::{Document, Refusal, Time};
@@ -14,7 +14,7 @@ use serde_json::json;
 use super::exit::{Reworded, usage};
 use super::show::{Line, date, printable};
 use super::user_ctx::UserCtx;
-use crate::commands::files;
+use crate::commands::{files, typed};
 
 /// List groups, such as labs, and manage your own. The administrators create a group with `keel admin group`.
 #[derive(clap::Subcommand)]
@@ -54,7 +54,7 @@ pub struct Invitee {
     #[arg(long, value_name = "FILE")]
     out: Option<PathBuf>,
     /// How long the invitation can be used: less than 30 days.
-    #[arg(long, value_name = "TIME", default_value = "7d", value_parser = humantime::parse_duration)]
+    #[arg(long, value_name = "TIME", default_value = "7d", value_parser = typed::duration)]
     valid: Duration,
 }
 
@@ -149,7 +149,7 @@ async fn set_member(user_ctx: &UserCtx, Member { group, user }: &Member, is_memb
 async fn invite(user_ctx: &UserCtx, args: &Invitee) -> Result<()> {
     let group = user_ctx.user.group(&args.group).await?;
     let suffix = format!("@{}", group.name);
-    let name = format!("{}{suffix}", args.name.trim_end_matches(&suffix));
+    let name = format!("{}{suffix}", tidy_name(&args.name).trim_end_matches(&suffix));
     if args.valid >= INVITATION_LIFETIME {
         return usage("a manager's invitation must be valid for less than 30 days");
     }
@@ -163,6 +163,7 @@ async fn invite(user_ctx: &UserCtx, args: &Invitee) -> Result<()> {
     {
         return usage(format!("{name} is enrolled already; choose another name, or use `keel group add`"));
     }
+    refuse_twin(user_ctx, &name).await?;
     let expires = keel_net::now() + args.valid;
     let invite = Invite::by_manager(&user_ctx.user, &group, &name, expires).await;
     let file = args.out.clone().unwrap_or_else(|| format!("{name}.invite").into());
@@ -172,6 +173,22 @@ async fn invite(user_ctx: &UserCtx, args: &Invitee) -> Result<()> {
         text: format!("Send {file} to {name} privately. `keel login` takes it once, until {expires}."),
         json: json!({ "name": name, "file": file, "expires": expires }),
     }])
+}
+
+/// Refuses a name that people could not tell from that of another user, enrolled or invited. An owner who shares with
+/// one would mean the other.
+pub async fn refuse_twin(user_ctx: &UserCtx, name: &str) -> Result<()> {
+    let user = &user_ctx.user;
+    let (enrolled, invited) =
+        tokio::try_join!(user.client().users(Recency::Fresh), user.open_invitations(Recency::Fresh))?;
+    let enrolled = enrolled.into_iter().filter(|user| !user.revoked).map(|user| user.name);
+    let mut others = enrolled.chain(invited.into_iter().map(|invitation| invitation.name));
+    match others.find(|other| other != name && are_twins(other, name)) {
+        Some(twin) => usage(format!(
+            "{twin:?} is enrolled or invited already, and people would take {name:?} for the same name; choose another"
+        )),
+        None => Ok(()),
+    }
 }
 
 /// Fails if any ring was missed. A change of membership is complete only when every ring has it.

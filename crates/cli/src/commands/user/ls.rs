@@ -11,7 +11,7 @@ use super::project;
 use super::show::{self, Line, printable};
 use super::user_ctx::{UserCtx, not_found};
 
-/// List a folder, or the paths that start with a prefix. With no address, list the projects.
+/// List a folder, or the paths that start with a prefix. With no address, list the projects that you may read.
 #[derive(clap::Args)]
 #[command(after_help = "Examples:
   keel ls keel://demo
@@ -32,7 +32,7 @@ pub struct Args {
 }
 
 pub async fn run(user_ctx: &UserCtx, args: &Args) -> Result<()> {
-    let Some(address) = &args.address else { return project::list(user_ctx).await };
+    let Some(address) = &args.address else { return project::list_readable(user_ctx).await };
     if args.deleted {
         return list_deleted(user_ctx, &address.join("")).await;
     }

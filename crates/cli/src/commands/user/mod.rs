@@ -4,9 +4,12 @@ pub mod address;
 mod batch;
 mod cat;
 mod certificate;
+mod consent;
 mod cp;
 mod du;
+mod elsewhere;
 pub mod exit;
+mod expiry;
 mod folder;
 pub mod group;
 mod log;
@@ -64,6 +67,10 @@ pub enum Command {
     Group(group::Command),
     /// Show your key, your site and your cluster.
     Whoami,
+    #[command(hide = true)]
+    Find(elsewhere::Anything),
+    #[command(hide = true)]
+    Diff(elsewhere::Anything),
 }
 
 pub fn run(command: &Command, options: &Options) -> Result<ExitCode> {
@@ -102,6 +109,8 @@ async fn run_command(command: &Command, options: &Options) -> Result<()> {
         Command::Unshare(args) => share::unshare(&user_ctx, args).await,
         Command::Group(command) => group::run(&user_ctx, command).await,
         Command::Whoami => whoami::run(&user_ctx).await,
+        Command::Find(_) => exit::usage(elsewhere::FIND),
+        Command::Diff(_) => exit::usage(elsewhere::DIFF),
     };
     // Remember what was seen even after an error, since "no such file" and "conflict" are verified answers too.
     result.and(user_ctx.remember())

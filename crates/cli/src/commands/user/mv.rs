@@ -4,11 +4,12 @@ use std::collections::BTreeMap;
 
 use anyhow::{Context, Result};
 use futures_util::{StreamExt, TryStreamExt, stream};
-use keel_client::{Certified, Error, Pick, Recency, moves_that_fit};
+use keel_client::{Certified, Error, Paging, Pick, Recency, moves_that_fit};
 use keel_proof::{Condition, Key, Move, Outcome, VersionNumber};
 
 use super::address::Address;
 use super::batch::Batch;
+use super::consent::{self, Consent, Script};
 use super::cp::{Source, save};
 use super::exit::{note, usage};
 use super::folder::Kind;
@@ -31,6 +32,9 @@ names exist. The command says so when it is not one step.
 A file that someone saves meanwhile, under either name, is never lost: the move fails with a conflict. Old versions stay \
 with the old name.
 
+It asks before it replaces a file, or takes files out of a private project. A script needs --yes for that, unless it names \
+the one file to replace, and the project keeps old versions for at least a day.
+
 Examples:
   keel mv keel://demo/draft.txt keel://demo/paper.txt
   keel mv -r keel://demo/run-7 keel://demo/archive/run-7"
@@ -45,6 +49,8 @@ pub struct Args {
     /// Move nothing if that would replace a file.
     #[arg(long)]
     if_absent: bool,
+    #[command(flatten)]
+    consent: Consent,
 }
 
 /// One file to move, with the latest version that was seen at its destination.
@@ -54,6 +60,8 @@ struct Item {
     to: Address,
     to_key: Key,
     replaces: VersionNumber,
+    /// The file at the destination, if it has other bytes.
+    displaces: Option<Stored>,
 }
 
 pub async fn run(user_ctx: &UserCtx, args: &Args) -> Result<()> {
@@ -69,7 +77,10 @@ pub async fn run(user_ctx: &UserCtx, args: &Args) -> Result<()> {
     }
     let lookups =
         stream::iter(pairs).map(|(file, to)| look_at_destination(user_ctx, file, to, args.if_absent));
-    let (requests, copies) = divide(user_ctx, lookups.buffered(LOOKUPS_AT_ONCE).try_collect().await?)?;
+    let items: Vec<_> = lookups.buffered(LOOKUPS_AT_ONCE).try_collect().await?;
+    args.consent.to_save(user_ctx, [&args.source], &args.destination).await?;
+    ask_before_replacing(user_ctx, args, &items).await?;
+    let (requests, copies) = divide(user_ctx, items)?;
     if !user_ctx.json {
         warn_unless_atomic(requests.len(), copies.len());
     }
@@ -127,9 +138,22 @@ async fn pairs(
         usage(format!("{source} is a folder; use -r"))
     } else if to == *source {
         usage("the source and the destination are the same file")
+    } else if !destination.is_folder() && is_only_a_folder(user_ctx, &to).await? {
+        usage(format!("{to} is a folder; to move the file into it, end the address with /"))
     } else {
         Ok(vec![(user_ctx.find(source, None).await?.0, to)])
     }
+}
+
+/// Whether there is a folder at this address, and no file. A disk cannot hold both.
+async fn is_only_a_folder(user_ctx: &UserCtx, address: &Address) -> Result<bool> {
+    let (user, key) = (&user_ctx.user, user_ctx.key(address).await?);
+    let folder = Key::new(key.project, address.join("").path);
+    let (inside, file) = tokio::try_join!(
+        user.list(&folder, Paging { limit: 1, ..Paging::starting_at("") }, Recency::Fresh),
+        user.stat_stored(&key, Pick::Latest, Recency::Fresh)
+    )?;
+    Ok(!inside.items.is_empty() && file.as_ref().is_none_or(|version| version.content.is_none()))
 }
 
 async fn look_at_destination(user_ctx: &UserCtx, file: Stored, to: Address, if_absent: bool) -> Result<Item> {
@@ -146,14 +170,32 @@ async fn look_at_destination(user_ctx: &UserCtx, file: Stored, to: Address, if_a
         .await
         .with_context(|| to.to_string())?
         .value;
-    let (replaces, live) =
-        latest.map_or((VersionNumber(0), false), |version| (version.number, version.content.is_some()));
+    let (replaces, live) = latest
+        .as_ref()
+        .map_or((VersionNumber(0), false), |version| (version.number, version.content.is_some()));
     // Two folders of the same name are merged, so an existing marker is no conflict.
     if if_absent && live && !to.is_folder() {
         return Err(Error::Conflict { latest: replaces, live })
             .with_context(|| format!("{to} exists, so nothing was moved"));
     }
-    Ok(Item { file, to, to_key, replaces })
+    let displaces = latest.and_then(|version| Stored::of(to.clone(), to_key.project, version));
+    let displaces = displaces.filter(|old| old.content != file.content);
+    Ok(Item { file, to, to_key, replaces, displaces })
+}
+
+/// A script that names the very file means to replace it. One that names a folder cannot know what is in the way.
+async fn ask_before_replacing(user_ctx: &UserCtx, args: &Args, items: &[Item]) -> Result<()> {
+    let displaced = || items.iter().filter_map(|item| item.displaces.as_ref());
+    let Some(first) = displaced().next() else { return Ok(()) };
+    let (fate, script) = consent::fate_of_old_versions(user_ctx, &first.key).await?;
+    let others = if displaced().nth(1).is_some() { " and others" } else { "" };
+    let what =
+        format!("this replaces {}{others}: {}; {fate}", first.address, consent::amount_of(displaced()));
+    args.consent.ask(
+        user_ctx,
+        &what,
+        if first.address == args.destination { script } else { Script::IsRefused },
+    )
 }
 
 /// Divides the files into groups that each move in one request, and files that must be copied because their two

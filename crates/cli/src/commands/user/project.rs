@@ -3,22 +3,25 @@
 use std::path::PathBuf;
 
 use anyhow::{Context, Result};
+use futures_util::{StreamExt, stream};
 use keel_client::Error;
 use keel_proof::Refusal;
 use keel_proof::catalog::Project;
 use serde_json::json;
 
 use super::address::project_name;
-use super::exit::note;
+use super::exit::{note, usage};
 use super::show::Line;
 use super::user_ctx::{UserCtx, site_named};
 use super::{private, settings, share};
+
+const LOOKUPS_AT_ONCE: usize = 1024;
 
 /// Create, list, set up and remove projects.
 #[derive(clap::Subcommand)]
 pub enum Command {
     Create(Create),
-    /// List the cluster's projects.
+    /// List all of the cluster's projects. `keel ls` lists those that you may read.
     Ls,
     /// Show how much a project holds, what it keeps, its quota, and any owner whom the administrators gave it.
     Show {
@@ -43,6 +46,8 @@ pub enum Command {
     Recover {
         file: PathBuf,
     },
+    #[command(hide = true, alias = "mv")]
+    Rename(super::elsewhere::Anything),
 }
 
 /// Create a project that you own. Running it again is harmless.
@@ -71,7 +76,7 @@ pub struct Create {
 pub async fn run(user_ctx: &UserCtx, command: &Command) -> Result<()> {
     match command {
         Command::Create(args) => create(user_ctx, args).await,
-        Command::Ls => list(user_ctx).await,
+        Command::Ls => list(user_ctx, user_ctx.user.projects(user_ctx.recency).await?).await,
         Command::Show { name } => settings::show(user_ctx, name).await,
         Command::Members { name } => share::members(user_ctx, name).await,
         Command::Set(args) => settings::set(user_ctx, args).await,
@@ -80,6 +85,7 @@ pub async fn run(user_ctx: &UserCtx, command: &Command) -> Result<()> {
         Command::Forget { name } => private::forget(user_ctx, name).await,
         Command::RecoveryKey(args) => private::new_recovery_key(user_ctx, args).await,
         Command::Recover { file } => private::recover(user_ctx, file).await,
+        Command::Rename(_) => usage(super::elsewhere::RENAME),
     }
 }
 
@@ -119,8 +125,29 @@ async fn create(
     user_ctx.show([Line { text, ..line(user_ctx, &project, "you") }])
 }
 
-pub async fn list(user_ctx: &UserCtx) -> Result<()> {
-    let projects = user_ctx.user.projects(user_ctx.recency).await?;
+/// Lists the projects in which this user has a right. Only a project's ring knows that, so each is asked.
+pub async fn list_readable(user_ctx: &UserCtx) -> Result<()> {
+    let (user, recency) = (&user_ctx.user, user_ctx.recency);
+    let with_right = |project: Project| async move { (user.right(project.id, recency).await, project) };
+    let answers = stream::iter(user.projects(recency).await?).map(with_right).buffered(LOOKUPS_AT_ONCE);
+    let (mut readable, mut unknown) = (Vec::new(), Vec::new());
+    for (right, project) in answers.collect::<Vec<_>>().await {
+        match right {
+            Ok(Some(_)) => readable.push(project),
+            // A project that has taken the name of the user's private one is not theirs.
+            Ok(None) | Err(Error::Privacy(_)) => {}
+            Err(error) => unknown.push((project.name, error)),
+        }
+    }
+    list(user_ctx, readable).await?;
+    let count = unknown.len();
+    let Some((name, error)) = unknown.pop() else { return Ok(()) };
+    Err(error).context(format!(
+        "the list may lack {count} projects, such as {name}; `keel project ls` lists them all"
+    ))
+}
+
+async fn list(user_ctx: &UserCtx, projects: Vec<Project>) -> Result<()> {
     let founders = user_ctx.user.identities(projects.iter().map(|project| project.owner)).await;
     let founder = |key| if key == user_ctx.user.key() { "you".into() } else { founders[&key].to_string() };
     user_ctx.show(projects.iter().map(|project| line(user_ctx, project, &founder(project.owner))))

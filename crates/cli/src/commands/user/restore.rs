@@ -1,19 +1,20 @@
 //! `keel restore`
 
-use std::time::{Duration, UNIX_EPOCH};
+use std::time::UNIX_EPOCH;
 
 use anyhow::{Context, Result};
 use keel_client::{Change, Earlier, Pick};
-use keel_proof::limits::CLOCK_TOLERANCE;
 use keel_proof::{Condition, Time, Version, VersionNumber};
 use serde_json::json;
 
 use super::address::Address;
 use super::batch::Batch;
+use super::consent::{self, Consent};
 use super::exit::{note, usage};
 use super::rm;
 use super::show::{self, Line};
 use super::user_ctx::{UserCtx, not_found};
+use crate::commands::typed;
 
 /// Bring back a deleted file, an old version, or a folder as it was. Each is saved as a new version.
 #[derive(clap::Args)]
@@ -31,9 +32,9 @@ pub struct Args {
     /// Work on this folder, and all below it.
     #[arg(short, short_alias = 'R', long)]
     recursive: bool,
-    /// Bring back what was there at this time, or this long ago (90m, 2d). A time with no offset is in UTC, as in
-    /// `keel log`.
-    #[arg(long, value_name = "TIME", value_parser = moment)]
+    /// Bring back what was there at this time, or this long ago (90min, 2d). A time with no offset is in UTC, as in
+    /// `keel log`, and a date alone is the start of that day.
+    #[arg(long, value_name = "TIME", value_parser = typed::moment)]
     at: Option<Time>,
     /// Also delete the files that were not there at that time, once every other file has come back.
     #[arg(long, requires_all = ["at", "recursive"])]
@@ -41,6 +42,8 @@ pub struct Args {
     /// Say what would be done, and change nothing.
     #[arg(short = 'n', long)]
     dry_run: bool,
+    #[command(flatten)]
+    consent: Consent,
 }
 
 /// A change to one file, which applies only while `latest` is still the file's latest version.
@@ -53,12 +56,23 @@ struct Step {
 
 pub async fn run(user_ctx: &UserCtx, args: &Args) -> Result<()> {
     let (mut batch, folder) = (Batch::new(user_ctx), args.address.join(""));
+    if let Some(moment) = args.at.filter(|_| !user_ctx.json) {
+        // Print the exact time, since an age such as 2h would mean another moment in a second run.
+        let exact = humantime::format_rfc3339_micros(UNIX_EPOCH + moment.since(Time(0)));
+        note!("keel: going back to {exact}");
+    }
     let steps = match (args.recursive, args.at) {
         (false, _) => vec![plan_file(user_ctx, args).await?],
         (true, None) => plan_deleted(user_ctx, &folder).await?,
         (true, Some(moment)) => plan_folder(user_ctx, &folder, moment, args.delete, &mut batch).await?,
     };
     let (restores, deletes): (Vec<_>, Vec<_>) = steps.into_iter().partition(|step| step.old.is_some());
+    if folder.path.is_empty() && restores.is_empty() && !deletes.is_empty() && !args.dry_run {
+        let files = user_ctx.files_in(&folder).await?;
+        if files.len() <= deletes.len() {
+            consent::to_empty(args.consent, user_ctx, &folder, &files).await?;
+        }
+    }
     carry_out(user_ctx, &restores, "restored", args.dry_run, &mut batch).await?;
     // Delete only if every restore worked. A file that was moved since that time may be the only copy of a file
     // that did not come back.
@@ -145,11 +159,6 @@ async fn plan_folder(
     delete: bool,
     batch: &mut Batch<'_>,
 ) -> Result<Vec<Step>> {
-    if !user_ctx.json {
-        // Print the exact time, since an age such as 2h would mean another moment in a second run.
-        let exact = humantime::format_rfc3339_micros(UNIX_EPOCH + moment.since(Time(0)));
-        note!("keel: going back to {exact}");
-    }
     let (project, mut lister) =
         (user_ctx.key(folder).await?.project, user_ctx.lister_with_deleted(folder).await?);
     let (mut steps, mut newer, mut count) = (Vec::new(), 0, 0);
@@ -200,64 +209,5 @@ impl Step {
         let mut line = line.with_context(|| address.to_string())?;
         line.json["restored"] = old.number.0.into();
         Ok(Line { text: format!("brought back version {}: {}", old.number, line.text), ..line })
-    }
-}
-
-/// Parses a time or an age. `keel log` shows whole seconds, so a time without a fraction means the end of that
-/// second.
-fn moment(text: &str) -> Result<Time, String> {
-    if let Ok(ago) = humantime::parse_duration(text) {
-        return Ok(keel_net::now() - ago);
-    }
-    let time = Time(0)
-        + since_1970(text).ok_or(
-            "give a time such as 2027-03-01T09:00:00Z or 2027-03-01T18:00:00+09:00, or an age such as 2h",
-        )?;
-    if time > keel_net::now() + CLOCK_TOLERANCE {
-        return Err(format!("that is in the future; in UTC it is now {}", show::date(keel_net::now())));
-    }
-    Ok(if text.contains('.') { time } else { Time(time.0 + 999_999) })
-}
-
-/// Parses a time that is in UTC, or ends in its offset from UTC.
-fn since_1970(text: &str) -> Option<Duration> {
-    // The date has dashes of its own.
-    let sign = text.rfind(['+', '-']).filter(|at| *at > "2027-03-01".len());
-    let (local, offset) = text.split_at(sign.unwrap_or(text.len()));
-    // humantime skips whatever follows a plus, and a time that says Z can have no offset.
-    if local.contains('+')
-        || local.trim_end_matches('Z').contains('Z')
-        || sign.is_some() && local.contains('Z')
-    {
-        return None;
-    }
-    let local = humantime::parse_rfc3339_weak(local).ok()?.duration_since(UNIX_EPOCH).ok()?;
-    let Some((sign, offset)) = offset.split_at_checked(1) else { return Some(local) };
-    let offset = humantime::parse_rfc3339(&format!("1970-01-01T{offset}:00Z"))
-        .ok()?
-        .duration_since(UNIX_EPOCH)
-        .ok()?;
-    if sign == "+" { local.checked_sub(offset) } else { local.checked_add(offset) }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn a_time_is_taken_with_its_offset() {
-        for fraction in ["", ".250000"] {
-            let at = |time: &str, zone: &str| moment(&format!("2020-03-01T{time}:00{fraction}{zone}"));
-            let utc = Ok(at("09:00", "Z").unwrap());
-            for (time, zone) in [("09:00", ""), ("09:00", "+00:00"), ("18:00", "+09:00"), ("05:30", "-03:30")]
-            {
-                assert_eq!(at(time, zone), utc, "{time}{fraction}{zone}");
-            }
-            for zone in
-                ["+", "+09", "+0900", "+hello", "+25:00", "Z+09:00", "+09:00Z", "+09:00+09:00", " CET"]
-            {
-                assert!(at("09:00", zone).is_err(), "{fraction}{zone}");
-            }
-        }
     }
 }

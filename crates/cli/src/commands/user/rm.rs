@@ -1,22 +1,29 @@
 //! `keel rm`
 
 use anyhow::{Context, Result};
-use keel_proof::{Condition, Outcome, VersionNumber};
+use keel_client::{Error, Pick};
+use keel_proof::{Condition, Outcome, Refusal, VersionNumber};
 use serde_json::json;
 
 use super::address::Address;
 use super::batch;
+use super::consent::{self, Consent, Script};
 use super::exit::usage;
 use super::show::{self, Line};
 use super::user_ctx::{UserCtx, not_found};
 
 /// Delete files. A delete is a version, so the older ones can be read until they expire.
 #[derive(clap::Args)]
-#[command(after_help = "Examples:
+#[command(
+    after_help = "Before it empties a project or erases a version, it says how much, and asks. A script is only told, unless the project \
+keeps old versions for under a day. It then needs --yes to empty it.
+
+Examples:
   keel rm keel://demo/notes.txt
   keel rm --if-version 3 keel://demo/notes.txt
   keel rm --erase-version 2 keel://demo/notes.txt
-  keel rm -r keel://demo/scratch/")]
+  keel rm -r --dry-run keel://demo/scratch/"
+)]
 pub struct Args {
     #[arg(required = true, value_name = "ADDRESS")]
     addresses: Vec<Address>,
@@ -30,6 +37,11 @@ pub struct Args {
     /// Instead, erase this old version for good. Only an owner may.
     #[arg(long, value_name = "N", conflicts_with_all = ["recursive", "if_version"])]
     erase_version: Option<u64>,
+    /// Say what would be deleted or erased, and change nothing.
+    #[arg(short = 'n', long)]
+    dry_run: bool,
+    #[command(flatten)]
+    consent: Consent,
 }
 
 pub async fn run(user_ctx: &UserCtx, args: &Args) -> Result<()> {
@@ -39,6 +51,9 @@ pub async fn run(user_ctx: &UserCtx, args: &Args) -> Result<()> {
         if args.recursive {
             // A file that is saved after the listing is newer than the command, and stays.
             let listed = user_ctx.files_in(address).await?;
+            if address.path.is_empty() && !args.dry_run {
+                consent::to_empty(args.consent, user_ctx, address, &listed).await?;
+            }
             files.extend(listed.into_iter().map(|file| (file.address, Condition::Version(file.number))));
         } else if address.path.is_empty() {
             return usage(format!("{address} is a whole project; -r deletes all its files"));
@@ -46,7 +61,21 @@ pub async fn run(user_ctx: &UserCtx, args: &Args) -> Result<()> {
             files.push((address.clone(), asked));
         }
     }
+    if args.dry_run {
+        return rehearse(user_ctx, args, files.into_iter().map(|(address, _)| address)).await;
+    }
     if let Some(number) = args.erase_version.map(VersionNumber) {
+        let mut sizes = Vec::new();
+        for (address, _) in &files {
+            // Whatever stands in the way of this lookup is reported by the erasure.
+            let key = user_ctx.key(address).await?;
+            let found = user_ctx.user.stat_stored(&key, Pick::Version(number), user_ctx.recency).await;
+            sizes.extend(found.ok().and_then(|found| found.value).map(|version| version.size()));
+        }
+        if !sizes.is_empty() {
+            let amount = show::amount(sizes.len() as u64, "version", sizes.iter().sum());
+            args.consent.ask(user_ctx, &format!("this erases for good: {amount}"), Script::IsTold)?;
+        }
         return batch::run(
             user_ctx,
             "erased",
@@ -56,6 +85,35 @@ pub async fn run(user_ctx: &UserCtx, args: &Args) -> Result<()> {
     }
     let jobs = files.iter().map(|(file, condition)| (0, delete(user_ctx, file, *condition)));
     batch::run(user_ctx, "deleted", jobs.collect()).await
+}
+
+/// Shows what the command would do, and fails where that would.
+async fn rehearse(user_ctx: &UserCtx, args: &Args, addresses: impl Iterator<Item = Address>) -> Result<()> {
+    let mut lines = Vec::new();
+    for address in addresses {
+        let (text, outcome) = if let Some(number) = args.erase_version {
+            let key = user_ctx.key(&address).await?;
+            let stat = async |pick| user_ctx.user.stat_stored(&key, pick, user_ctx.recency).await;
+            let found =
+                stat(Pick::Version(VersionNumber(number))).await.with_context(|| address.to_string())?;
+            if found.is_none() {
+                return Err(not_found(&address, format!("no version {number} is kept")));
+            } else if stat(Pick::Latest).await?.value == found.value {
+                return Err(Error::Refused(Refusal::Latest)).with_context(|| address.to_string());
+            }
+            (format!("would erase version {number} of {address}"), "would erase")
+        } else {
+            if !args.recursive {
+                let latest = user_ctx.find(&address, None).await?.0.number;
+                if args.if_version.is_some_and(|expected| expected != latest.0) {
+                    return Err(Error::Conflict { latest, live: true }).with_context(|| address.to_string());
+                }
+            }
+            (format!("would delete {address}"), "would delete")
+        };
+        lines.push(Line { text, json: json!({ "url": address.url(), "outcome": outcome }) });
+    }
+    user_ctx.show(lines)
 }
 
 pub async fn delete(user_ctx: &UserCtx, address: &Address, condition: Condition) -> Result<Line> {

@@ -1,23 +1,20 @@
 //! `keel project show`, `set` and `rm`: a project's retention and quota, and its removal.
 
-use std::time::Duration;
-
 use anyhow::Result;
 use keel_client::{Certified, Error, LeftBehind, Recency};
 use keel_proof::removal::History;
-use keel_proof::{Ledger, ProjectId, Refusal, Setting, Settings, Takeover, Versioning};
+use keel_proof::{Ledger, ProjectId, Refusal, Right, Setting, Settings, Takeover, Versioning};
 use serde_json::json;
 
 use super::address::project_name;
+use super::consent::{Consent, Script};
 use super::exit::usage;
+use super::expiry;
 use super::show::{self, Line};
 use super::user_ctx::UserCtx;
+use crate::commands::typed::{self, Limit};
 
-/// A number, or `None` for no limit.
-#[derive(Clone, Copy)]
-pub struct Limit(pub Option<u64>);
-
-/// Set what a project that you own keeps, and its quota. Tighter limits delete old versions for good.
+/// Set what a project that you own keeps, and its quota. If tighter limits would erase old versions, it says how many, and asks.
 #[derive(clap::Args)]
 #[command(
     after_help = "An old version is kept while both limits allow it. A file's latest version is always kept.
@@ -29,15 +26,17 @@ Examples:
 pub struct Set {
     #[arg(value_parser = project_name)]
     name: String,
-    /// How long a version is kept after it was replaced or deleted, or `unlimited`. At first it is 30 days.
-    #[arg(long, value_name = "TIME", value_parser = seconds)]
+    /// How long a version is kept after it was replaced or deleted, such as 7d or 6months, or `unlimited`. At first it is 30 days.
+    #[arg(long, value_name = "TIME", value_parser = typed::retention)]
     keep_for: Option<Limit>,
     /// How many old versions of each file are kept, or `unlimited`.
-    #[arg(long, value_name = "N", value_parser = count)]
+    #[arg(long, value_name = "N", value_parser = typed::count)]
     keep_versions: Option<Limit>,
     /// The most that all kept versions may take together, or `unlimited`.
-    #[arg(long, value_name = "SIZE", value_parser = bytes)]
+    #[arg(long, value_name = "SIZE", value_parser = typed::size_limit)]
     quota: Option<Limit>,
+    #[command(flatten)]
+    consent: Consent,
 }
 
 /// Remove a project that you own, once it has no files. This cannot be undone.
@@ -89,8 +88,39 @@ pub async fn set(user_ctx: &UserCtx, args: &Set) -> Result<()> {
         args.keep_versions.map(|Limit(count)| Setting::KeepVersions(count)),
         args.quota.map(|Limit(bytes)| Setting::Quota(bytes)),
     ];
-    user_ctx.user.configure(project, changes.into_iter().flatten().collect()).await?.saved()?;
+    let changes = Vec::from_iter(changes.into_iter().flatten());
+    if args.keep_for.is_some() || args.keep_versions.is_some() {
+        ask_before_erasing(user_ctx, args, project, &changes).await?;
+    }
+    user_ctx.user.configure(project, changes).await?.saved()?;
     report(user_ctx, &args.name, project, Recency::Fresh).await
+}
+
+async fn ask_before_erasing(
+    user_ctx: &UserCtx,
+    args: &Set,
+    project: ProjectId,
+    changes: &[Setting],
+) -> Result<()> {
+    // The ring refuses anyone else, which says more than a question would.
+    if user_ctx.user.right(project, Recency::Fresh).await? != Some(Right::Own) {
+        return Ok(());
+    }
+    let ledger = whole(&user_ctx.user.ledgers(project, Recency::Fresh).await?);
+    let new = changes.iter().copied().fold(ledger.settings, Settings::with);
+    let Some(erased) = expiry::erased_by(&user_ctx.user, project, &ledger, new).await? else { return Ok(()) };
+    args.consent.ask(
+        user_ctx,
+        &format!("these limits erase for good, from {}: {erased}", args.name),
+        Script::IsRefused,
+    )
+}
+
+/// The ledgers of a project's rings, added up.
+pub fn whole(parts: &[Certified<Ledger>]) -> Ledger {
+    let mut whole = parts[0].value;
+    parts[1..].iter().for_each(|part| whole.add(part));
+    whole
 }
 
 pub async fn remove(user_ctx: &UserCtx, Remove { name, erase_history }: &Remove) -> Result<()> {
@@ -111,9 +141,7 @@ pub async fn remove(user_ctx: &UserCtx, Remove { name, erase_history }: &Remove)
 
 /// `parts` has a ledger for each of the project's rings.
 fn line(name: &str, parts: &[Certified<Ledger>]) -> Line {
-    let mut whole = parts[0].value;
-    parts[1..].iter().for_each(|part| whole.add(part));
-    let Ledger { settings, cap, files, live_bytes, old_versions, old_bytes, .. } = whole;
+    let Ledger { settings, cap, files, live_bytes, old_versions, old_bytes, .. } = whole(parts);
     let Settings { keep_seconds, keep_versions, quota, versioning, .. } = settings;
     let versioning = match versioning {
         Versioning::Never => "never enabled",
@@ -130,11 +158,10 @@ fn line(name: &str, parts: &[Certified<Ledger>]) -> Line {
         _ => String::new(),
     };
     let or_none = |limit: Option<String>| limit.unwrap_or("unlimited".into());
-    let time = |seconds| humantime::format_duration(Duration::from_secs(seconds)).to_string();
     let mut rows = vec![
         ("files", format!("{files}, {}", show::size(live_bytes))),
         ("history", format!("{old_versions} old versions, {}", show::size(old_bytes))),
-        ("kept for", or_none(keep_seconds.map(time))),
+        ("kept for", or_none(keep_seconds.map(show::age))),
         (
             "at most",
             format!("{} old versions of each file", or_none(keep_versions.map(|count| count.to_string()))),
@@ -178,22 +205,4 @@ pub fn quota_in_words(quota: Option<u64>, cap: Option<u64>) -> String {
         (None, Some(cap)) => format!("{cap} (set by the administrators)"),
         (Some(quota), Some(cap)) => format!("{quota} (the administrators allow {cap})"),
     }
-}
-
-fn limit<E: ToString>(text: &str, parse: impl Fn(&str) -> Result<u64, E>) -> Result<Limit, String> {
-    (text != "unlimited").then(|| parse(text)).transpose().map(Limit).map_err(|error| error.to_string())
-}
-
-/// Parses a duration, which must have a unit. A 30 that meant days, taken as seconds, would delete a month's
-/// history.
-fn seconds(text: &str) -> Result<Limit, String> {
-    limit(text, |text| humantime::parse_duration(text).map(|time| time.as_secs()))
-}
-
-fn count(text: &str) -> Result<Limit, String> {
-    limit(text, str::parse)
-}
-
-pub fn bytes(text: &str) -> Result<Limit, String> {
-    limit(text, |text| text.parse().map(|size: bytesize::ByteSize| size.0))
 }

@@ -1,6 +1,7 @@
 //! Formatting results, as text for people and as JSON for programs.
 
 use std::io::{self, BufWriter, Write};
+use std::time::Duration;
 
 pub use keel_admin::words::{date, signers, size};
 use keel_client::Certified;
@@ -34,6 +35,19 @@ pub fn print(lines: impl IntoIterator<Item = Line>, as_json: bool) -> anyhow::Re
 
 pub fn table(rows: &[(&str, String)]) -> String {
     rows.iter().map(|(name, value)| format!("{name:<10} {value}")).collect::<Vec<_>>().join("\n")
+}
+
+/// A count with its size, as in "3 files, 1.2 MB".
+pub fn amount(count: u64, thing: &str, bytes: u64) -> String {
+    format!("{count} {thing}{}, {}", if count == 1 { "" } else { "s" }, size(bytes))
+}
+
+/// A length of time, in units that cannot be misread.
+pub fn age(seconds: u64) -> String {
+    let text = humantime::format_duration(Duration::from_secs(seconds)).to_string();
+    let parts =
+        text.split(' ').map(|part| if part.ends_with('m') { format!("{part}in") } else { part.into() });
+    Vec::from_iter(parts).join(" ")
 }
 
 pub fn certificate<T>(directory: &Directory, evidence: &Certified<T>) -> Value {

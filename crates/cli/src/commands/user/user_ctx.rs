@@ -4,6 +4,7 @@
 //! the next command show something older.
 
 use std::collections::BTreeMap;
+use std::io::ErrorKind::{PermissionDenied, ReadOnlyFilesystem};
 use std::sync::{Mutex, PoisonError};
 use std::time::Duration;
 
@@ -16,6 +17,7 @@ use keel_proof::{Directory, Key, Listed, Metadata, ProjectId, SiteId, Time, Vers
 use super::address::Address;
 use super::exit::usage;
 use super::show::{self, Line};
+use crate::commands::typed;
 
 #[derive(clap::Args)]
 #[command(next_help_heading = "Options for files and projects")]
@@ -24,10 +26,10 @@ pub struct Options {
     #[arg(long, global = true)]
     pub json: bool,
     /// Take what the nearest server has, if it is at most this old (30, 30s, 5m). Reads are fresh without it.
-    #[arg(long, global = true, value_name = "TIME", value_parser = duration)]
+    #[arg(long, global = true, value_name = "TIME", value_parser = typed::wait)]
     max_stale: Option<Duration>,
     /// Give up on a request after this long [default: 10s for a read, 30s for an update].
-    #[arg(long, global = true, value_name = "TIME", value_parser = duration)]
+    #[arg(long, global = true, value_name = "TIME", value_parser = typed::wait)]
     pub timeout: Option<Duration>,
     /// Work from this site, rather than your profile's.
     #[arg(long, global = true, env = "KEEL_SITE")]
@@ -203,7 +205,15 @@ impl UserCtx {
     }
 
     pub fn remember(&self) -> Result<()> {
-        Ok(self.profile.remember(&self.user)?)
+        self.profile.remember(&self.user).map_err(|error| match &error {
+            Error::Io { cause, .. } if matches!(cause.kind(), PermissionDenied | ReadOnlyFilesystem) => {
+                anyhow::Error::new(error).context(
+                    "the profile records what you have read, so that no later read goes back. If it is read-only, \
+                     copy it to a folder that you can write, and set KEEL_HOME to the copy",
+                )
+            }
+            _ => error.into(),
+        })
     }
 
     pub fn show(&self, lines: impl IntoIterator<Item = Line>) -> Result<()> {
@@ -237,12 +247,4 @@ fn later_site(profile: &Profile, name: &str) -> Result<SiteId> {
     let run = || tokio::runtime::Builder::new_current_thread().enable_all().build()?.block_on(find);
     std::thread::scope(|threads| threads.spawn(run).join())
         .unwrap_or_else(|panic| std::panic::resume_unwind(panic))
-}
-
-/// Parses a duration. A bare number means seconds.
-fn duration(text: &str) -> Result<Duration, String> {
-    match text.parse() {
-        Ok(seconds) => Duration::try_from_secs_f64(seconds).map_err(|error| error.to_string()),
-        Err(_) => humantime::parse_duration(text).map_err(|error| error.to_string()),
-    }
 }

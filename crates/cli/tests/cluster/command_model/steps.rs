@@ -172,13 +172,16 @@ fn delete(user: &mut Terminal) {
 fn move_file(user: &mut Terminal) {
     let [from, to] = two_of(user, &NAMES).map(|name| format!("{}/{name}", user.pick(&FOLDERS)));
     let (option, condition) = absent_or_always(user);
-    user.at_risk()
-        .run(&format!("mv {} {}{option}", url(&from), url(&to)), Ask::Move(vec![(from, to)], condition));
+    user.at_risk().run(
+        &format!("mv --yes {} {}{option}", url(&from), url(&to)),
+        Ask::Move(vec![(from, to)], condition),
+    );
 }
 
 fn move_between(user: &mut Terminal, [from, to]: [&str; 2]) {
     let pairs = paths_in(from).into_iter().zip(paths_in(to)).collect();
-    user.at_risk().run(&format!("mv -r {} {}", url(from), url(to)), Ask::Move(pairs, Condition::Always));
+    user.at_risk()
+        .run(&format!("mv --yes -r {} {}", url(from), url(to)), Ask::Move(pairs, Condition::Always));
 }
 
 fn move_folder(user: &mut Terminal) {

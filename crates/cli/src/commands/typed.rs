@@ -1,0 +1,189 @@
+//! Times, ages and sizes as people type them. Every command reads them here.
+//!
+//! Case and spaces do not matter. What people read in two ways is refused, with both spellings that would do.
+
+use std::time::Duration;
+
+use bytesize::ByteSize;
+use jiff::civil::DateTime;
+use jiff::tz::TimeZone;
+use jiff::{Timestamp, fmt::rfc2822};
+use keel_proof::Time;
+use keel_proof::limits::CLOCK_TOLERANCE;
+
+use super::user::show;
+
+/// A number, or `None` for no limit.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Limit(pub Option<u64>);
+
+/// Parses a length of time, which must have a unit. `m` is minutes.
+pub fn duration(text: &str) -> Result<Duration, String> {
+    refuse_units(text, &["M"])?;
+    let mut plain = text.trim().to_owned();
+    for unit in units(text) {
+        let known = if unit.eq_ignore_ascii_case("mo") { "months".into() } else { unit.to_lowercase() };
+        plain = plain.replacen(unit, &known, 1);
+    }
+    humantime::parse_duration(&plain).map_err(|error| error.to_string())
+}
+
+/// As [`duration`], for a short wait. A bare number means seconds.
+pub fn wait(text: &str) -> Result<Duration, String> {
+    match text.trim().parse() {
+        Ok(seconds) => Duration::try_from_secs_f64(seconds).map_err(|error| error.to_string()),
+        Err(_) => duration(text),
+    }
+}
+
+/// Parses how long versions are kept, in seconds. Backup tools take `6m` for six months, and a wrong guess here erases
+/// for good.
+pub fn retention(text: &str) -> Result<Limit, String> {
+    refuse_units(text, &["m", "M", "ms", "MS"])?;
+    limit(text, |text| duration(text).map(|time| time.as_secs()))
+}
+
+pub fn count(text: &str) -> Result<Limit, String> {
+    limit(text, |text| text.parse().map_err(|_| "give a whole number, or unlimited".into()))
+}
+
+/// Parses a size, which must have a unit. Other tools take a bare number for KB, MB or GB.
+pub fn size(text: &str) -> Result<u64, String> {
+    let text = text.trim();
+    if text.parse::<f64>().is_ok_and(|number| number != 0.0) {
+        return Err(format!("give a unit, as in {text}GB, {text}GiB or {text}B"));
+    }
+    let size = text.parse::<ByteSize>().map_err(|_| "give a size such as 500GB, 1.5TB or 64GiB")?;
+    Ok(size.0)
+}
+
+pub fn size_limit(text: &str) -> Result<Limit, String> {
+    limit(text, size)
+}
+
+/// Parses a time in the past, or an age. `keel log` shows whole seconds, so a time without a fraction means the end
+/// of that second.
+pub fn moment(text: &str) -> Result<Time, String> {
+    let text = text.trim();
+    let Some(stamp) = timestamp(text) else {
+        let age = text.strip_suffix("ago").unwrap_or(text);
+        refuse_units(age, &["M"])?;
+        return duration(age).map(|age| keel_net::now() - age).map_err(|_| {
+            "give a time such as 2027-03-01, 2027-03-01T09:00:00Z or \"2027-03-01 18:00 +09:00\", or an age such as 2h"
+                .into()
+        });
+    };
+    let time = Time(stamp.as_microsecond().try_into().map_err(|_| "that is before 1970")?);
+    if time > keel_net::now() + CLOCK_TOLERANCE {
+        return Err(format!("that is in the future; in UTC it is now {}", show::date(keel_net::now())));
+    }
+    let has_fraction =
+        text.as_bytes().windows(2).any(|pair| b".,".contains(&pair[0]) && pair[1].is_ascii_digit());
+    Ok(if has_fraction { time } else { Time(time.0 + 999_999) })
+}
+
+/// A time with its offset from UTC, or else in UTC. A date alone is the start of that day.
+fn timestamp(text: &str) -> Option<Timestamp> {
+    // A zone's name in brackets would be skipped, and a row of digits could be a date or a number of seconds.
+    if text.contains('[') || !text.contains(['-', ':']) {
+        return None;
+    }
+    let joined = text.replace(" UTC", "Z").replace(" +", "+").replace(" -", "-");
+    let in_utc = || TimeZone::UTC.to_timestamp(joined.parse::<DateTime>().ok()?).ok();
+    joined.parse().ok().or_else(in_utc).or_else(|| Some(rfc2822::parse(text).ok()?.timestamp()))
+}
+
+fn limit(text: &str, parse: impl Fn(&str) -> Result<u64, String>) -> Result<Limit, String> {
+    let text = text.trim();
+    (!text.eq_ignore_ascii_case("unlimited")).then(|| parse(text)).transpose().map(Limit)
+}
+
+fn units(text: &str) -> impl Iterator<Item = &str> {
+    text.split(|letter: char| !letter.is_alphabetic()).filter(|unit| !unit.is_empty())
+}
+
+/// Refuses these units, each of which could stand for minutes or for months.
+fn refuse_units(text: &str, refused: &[&str]) -> Result<(), String> {
+    match units(text).find(|unit| refused.contains(unit)) {
+        Some(unit) => {
+            let [minutes, months] = ["min", "months"].map(|clear| text.replacen(unit, clear, 1));
+            Err(format!("{unit} could mean minutes or months; write {minutes} or {months}"))
+        }
+        None => Ok(()),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_unit_that_people_read_in_two_ways_is_refused() {
+        for text in ["6m", "6M", "6 m", "1y6m", "6ms"] {
+            assert!(retention(text).is_err_and(|why| why.contains("minutes or months")), "{text}");
+        }
+        assert!(retention("6m").unwrap_err().ends_with("write 6min or 6months"));
+        assert!(retention("30").is_err() && retention("").is_err() && retention("-1d").is_err());
+        assert!(duration("6M").is_err() && wait("6M").is_err() && moment("6M").is_err());
+        for text in ["500", "1.5", "1,5GB", "-1GB", "lots", ""] {
+            assert!(size(text).is_err(), "{text}");
+        }
+    }
+
+    #[test]
+    fn ordinary_spellings_of_a_value_mean_the_same() {
+        let day = 24 * 3600;
+        for (texts, seconds) in [
+            (&["30d", "30D", " 30 days ", "30 Days", "4w 2D"][..], 30 * day),
+            (&["6min", "6 Minutes", "360s"], 360),
+            (&["6months", "6mo", "6 Months"], 6 * 2_630_016),
+            (&["0", "0s"], 0),
+        ] {
+            texts.iter().for_each(|text| assert_eq!(retention(text), Ok(Limit(Some(seconds))), "{text}"));
+        }
+        for parse in [retention, count, size_limit] {
+            assert_eq!(parse("Unlimited "), Ok(Limit(None)));
+        }
+        for text in ["500GB", "500 GB", "500gb", "500G", "0.5TB", " 500GB\r"] {
+            assert_eq!(size(text), Ok(500_000_000_000), "{text}");
+        }
+        assert_eq!([size("0"), size("500B"), size("1KiB")], [Ok(0), Ok(500), Ok(1024)]);
+        assert_eq!([wait("5m"), wait("300")], [const { Ok(Duration::from_secs(300)) }; 2]);
+    }
+
+    #[test]
+    fn a_time_is_taken_with_its_offset() {
+        let nine = 1_583_053_200_000_000;
+        for (fraction, micros) in [("", 999_999), (".250000", 250_000), (",250000000", 250_000), (".000", 0)]
+        {
+            let at = |time: &str, zone: &str| moment(&format!("2020-03-01T{time}:00{fraction}{zone}"));
+            for (time, zone) in [
+                ("09:00", "Z"),
+                ("09:00", ""),
+                ("09:00", " UTC"),
+                ("09:00", "+00:00"),
+                ("18:00", "+09:00"),
+                ("18:00", "+09"),
+                ("18:00", " +0900"),
+                ("05:30", "-03:30"),
+            ] {
+                assert_eq!(at(time, zone), Ok(Time(nine + micros)), "{time}{fraction}{zone}");
+            }
+            for zone in
+                ["+", "+hello", "+26:00", "Z+09:00", "+09:00Z", "+09:00+09:00", " CET", "[Asia/Tokyo]"]
+            {
+                assert!(at("09:00", zone).is_err(), "{fraction}{zone}");
+            }
+        }
+        for text in ["2020-03-01 09:00", "2020-03-01 10:00+0100", "Sun, 01 Mar 2020 10:00:00 +0100"] {
+            assert_eq!(moment(text), Ok(Time(nine + 999_999)), "{text}");
+        }
+        assert_eq!(moment("2020-03-01"), moment("2020-03-01T00:00:00Z"));
+        assert!(moment("2 hours ago").is_ok());
+        for text in
+            ["01/03/2020", "01-03-2020", "20200301", "2020-02-30", "1960-01-01", "9999-01-01", "09:00"]
+        {
+            assert!(moment(text).is_err(), "{text}");
+        }
+    }
+}

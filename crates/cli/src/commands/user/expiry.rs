@@ -1,0 +1,73 @@
+//! How much of a project's history tighter limits would erase at once.
+
+use anyhow::Result;
+use futures_util::{StreamExt, TryStreamExt, stream};
+use keel_client::{Lister, Recency, User};
+use keel_proof::limits::PAGE_ITEMS;
+use keel_proof::{Key, Ledger, Listed, ProjectId, Settings, Time, Version};
+
+use super::show;
+
+/// With more files and old versions than this, counting would take minutes, and all the history is named instead.
+const MOST_COUNTED: u64 = 200_000;
+const HISTORIES_AT_ONCE: usize = 256;
+
+/// What would be erased, in words. `None` if nothing would. `ledger` is that of the whole project.
+pub async fn erased_by(
+    user: &User,
+    project: ProjectId,
+    ledger: &Ledger,
+    new: Settings,
+) -> Result<Option<String>> {
+    let is_lower = |new: Option<u64>, old: Option<u64>| new.unwrap_or(u64::MAX) < old.unwrap_or(u64::MAX);
+    let is_tighter = is_lower(new.keep_seconds, ledger.settings.keep_seconds)
+        || is_lower(new.keep_versions, ledger.settings.keep_versions);
+    if !is_tighter || ledger.old_versions == 0 {
+        return Ok(None);
+    }
+    if ledger.files.saturating_add(ledger.old_versions) > MOST_COUNTED {
+        return Ok(Some(format!(
+            "up to {}",
+            show::amount(ledger.old_versions, "old version", ledger.old_bytes)
+        )));
+    }
+    let (mut lister, mut sizes) = (Lister::new(user, Key::new(project, ""), "", Recency::Fresh), Vec::new());
+    lister.deleted = true;
+    while let Some(items) = lister.next().await? {
+        let keys = items.into_iter().filter_map(|item| match item {
+            Listed::File { path, version } if version.number.0 > 1 => Some(Key::new(project, path)),
+            _ => None,
+        });
+        let mut histories =
+            stream::iter(keys).map(|key| history(user, key)).buffer_unordered(HISTORIES_AT_ONCE);
+        while let Some(versions) = histories.try_next().await? {
+            sizes.extend(past_limits(&versions, new, keel_net::now()));
+        }
+    }
+    let bytes = sizes.iter().copied().fold(0, u64::saturating_add);
+    Ok((!sizes.is_empty()).then(|| show::amount(sizes.len() as u64, "old version", bytes)))
+}
+
+/// All of a file's kept versions, newest first. The listing raised the user's floor, so any age will do.
+async fn history(user: &User, key: Key) -> Result<Vec<Version>> {
+    let mut versions = Vec::<Version>::new();
+    while versions.last().is_none_or(|oldest| oldest.number.0 > 1) {
+        let before = versions.last().map(|oldest| oldest.number);
+        let page = user.history(&key, before, PAGE_ITEMS, Recency::NEVER_BACKWARD).await?.value;
+        if page.is_empty() {
+            break;
+        }
+        versions.extend(page);
+    }
+    Ok(versions)
+}
+
+/// The sizes of a file's old versions that these settings do not keep. A version's age runs from the next one.
+fn past_limits(newest_first: &[Version], settings: Settings, now: Time) -> impl Iterator<Item = u64> {
+    let is_past = move |newer_ones: u64, replaced: Time| {
+        settings.keep_versions.is_some_and(|most| newer_ones >= most)
+            || settings.keep_for().is_some_and(|age| now.since(replaced) >= age)
+    };
+    let old = newest_first.windows(2).zip(0..);
+    old.filter(move |(pair, newer_ones)| is_past(*newer_ones, pair[0].time)).map(|(pair, _)| pair[1].size())
+}
