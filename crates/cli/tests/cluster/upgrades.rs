@@ -5,10 +5,16 @@ use std::path::Path;
 use std::process::{Command, Stdio};
 
 use keel_client::HOME_VARIABLE;
+use keel_proof::{Document, Ruleset, SaveProof};
+use sha2::{Digest, Sha256};
 
 use crate::harness::{Process, eventually, keel, succeeds};
 
 const FIXTURES: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/fixtures");
+
+/// Each release, with the SHA-256 of its archive.
+const RELEASES: [(&str, &str); 1] =
+    [("0.1.0", "11ef3dcacfeca5551487c0c4688b7a0d39ff0fcb3e2718610b6217bd45e76f8b")];
 
 /// Prints advice if the test fails while this exists.
 struct Advice<'a>(&'a Path);
@@ -17,8 +23,7 @@ impl Drop for Advice<'_> {
     fn drop(&mut self) {
         if std::thread::panicking() {
             eprintln!(
-                "This build cannot use the cluster in {}.\nIf that version has been released, make this build read \
-                 its formats. If it has not, make the archive again with:\n    crates/cli/tests/fixtures/make",
+                "This build cannot use the cluster in {}. Make it read those formats, and never make the archive again.",
                 self.0.display()
             );
         }
@@ -27,13 +32,43 @@ impl Drop for Advice<'_> {
 
 #[test]
 fn the_folders_of_every_release_open_with_all_that_they_held() {
-    let own = Path::new(FIXTURES).join(concat!(env!("CARGO_PKG_VERSION"), ".tar.xz"));
-    assert!(own.exists(), "this version has no archive; make it with crates/cli/tests/fixtures/make");
     // A cluster's addresses are part of its id, so two runs of this test on one machine must take turns.
     let turn = File::create(std::env::temp_dir().join("keel-fixtures.lock")).unwrap();
     turn.lock().unwrap();
-    let files = fs::read_dir(FIXTURES).unwrap().map(|entry| entry.unwrap().path());
-    files.filter(|path| path.extension().is_some_and(|end| end == "xz")).for_each(|archive| check(&archive));
+    for (release, sha256) in RELEASES {
+        let archive = Path::new(FIXTURES).join(format!("{release}.tar.xz"));
+        let found = hex::encode(Sha256::digest(fs::read(&archive).unwrap()));
+        assert_eq!(found, sha256, "the archive of {release} has been made again; put it back");
+        check(&archive);
+    }
+}
+
+#[test]
+fn every_release_in_the_changelog_has_an_archive() {
+    let changelog = include_str!("../../../../CHANGELOG.md");
+    let headings = changelog.lines().filter_map(|line| line.strip_prefix("## ")?.split(' ').next());
+    for release in headings.filter(|heading| *heading != "Unreleased") {
+        assert!(
+            RELEASES.iter().any(|(it, _)| *it == release),
+            "run crates/cli/tests/fixtures/make for {release}"
+        );
+    }
+}
+
+#[test]
+fn a_certificate_of_an_unknown_format_is_not_called_a_forgery() {
+    let folder = tempfile::tempdir().unwrap();
+    let sound = include_str!("../../../../spec/vectors/valid-plain.cert");
+    let cluster = SaveProof::from_text(sound.as_bytes()).unwrap().founding.cluster().to_string();
+    for (format, code) in [(1, 1), (2, 0), (SaveProof::FORMAT, 0), (SaveProof::FORMAT + 1, 1)] {
+        let text = sound.replace("keel certificate 2", &format!("keel certificate {format}"));
+        fs::write(folder.path().join("proof"), text).unwrap();
+        let mut check = keel(&["certificate", "check", "proof", "--cluster", &cluster]);
+        let output = check.env(HOME_VARIABLE, folder.path()).current_dir(&folder).output().unwrap();
+        let said = String::from_utf8_lossy(&output.stderr);
+        assert_eq!(output.status.code(), Some(code), "format {format}: {said}");
+        assert_eq!(said.contains(&format!("it is in format {format}")), code != 0, "{said}");
+    }
 }
 
 fn check(archive: &Path) {
@@ -71,6 +106,18 @@ fn check(archive: &Path) {
     assert!(run("vera", "restore keel://reef/deleted").contains("as version 3"));
     assert_eq!(run("ada", "cat keel://reef/deleted"), "gone\n");
     run("vera", "cp keel://reef/notes keel://reef/z");
+
+    // Rule E5: both halves of the split project, and the catalog, go on to the newest rules by themselves.
+    for line in ["certificate export keel://reef/notes new", "certificate export keel://reef/deleted new"] {
+        eventually("the rings follow the newest rules", || {
+            run("vera", line);
+            let proof = SaveProof::from_text(&fs::read(folder.path().join("new")).unwrap()).unwrap();
+            [proof.answer, proof.project.answer]
+                .iter()
+                .all(|it| it.certificate.header.ruleset == Ruleset::NEWEST)
+        });
+        run("vera", "certificate check new");
+    }
 
     // A server takes what it cannot decode for damage, and its peers would hide the loss from the reads above.
     for log in servers.each_ref().map(|(name, _)| log_of(*name)) {
