@@ -23,6 +23,7 @@ Then come the problem, the options, the figures, and our wrong guesses. Those ar
 - [Judging a ring by its certificates](judging-a-ring.md): `status`, `recover`, and jobs that end
 - [Changing a whole project](changing-a-whole-project.md): settings, removal and new owners, when it spans rings
 - [Keys that are stolen later](keys-that-are-stolen-later.md): past members and retired administrators
+- [A change of administrators needs a confirmation](confirmed-rotations.md): why a nomination cannot be withdrawn
 - [Changes that outlive their command](changes-that-outlive-their-command.md): a log in the deciding ring, and a watermark in each other
 - [Groups, caps, and a folder at a moment](groups-and-caps.md): where a membership lives, and a quota that no owner can raise
 

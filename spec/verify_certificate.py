@@ -128,16 +128,16 @@ def check_file(text, cluster):
     require(H("keel/founding/1", founding_summary) == cluster, "it is from another cluster")
 
     founders = {plan.ring: planned_committee(cluster, plan) for plan in founding.rings}
-    record, published = check_fact(founders[0], save_proof.project)
+    record = check_fact(founders[0], save_proof.project)
     require(record.variant == "Project", "the project's record is of another kind")
     if save_proof.ring:
-        ring, _ = check_fact(founders[0], save_proof.ring)
+        ring = check_fact(founders[0], save_proof.ring)
         require(ring.variant in ("Announcement", "Ring"), "the ring's record is of another kind")
         start = ring.committee if ring.variant == "Announcement" else planned_committee(cluster, ring.plan)
     else:
         start = founders.get(save_proof.answer.certificate.header.ring % 2**32)
         require(start, "no such ring was founded")
-    check_answer(start, save_proof.answer.epoch_changes, save_proof.answer.certificate, published)
+    check_answer(start, save_proof.answer.epoch_changes, save_proof.answer.certificate)
     version = look_up(save_proof.answer, record.project.id, save_proof.path, save_proof.number)
     content = version.content
     return {
@@ -158,9 +158,9 @@ def planned_committee(cluster, plan):
 
 
 def check_fact(catalog, fact):
-    """Step 2. Returns the record, and the appointments that the catalog has had."""
-    committees = check_answer(catalog, fact.answer.epoch_changes, fact.answer.certificate)
-    return record_in(look_up(fact.answer, 0, fact.path)), {it.appointment for it in committees}
+    """Step 2. Returns the record."""
+    check_answer(catalog, fact.answer.epoch_changes, fact.answer.certificate)
+    return record_in(look_up(fact.answer, 0, fact.path))
 
 
 def record_in(version):
@@ -169,7 +169,7 @@ def record_in(version):
     return decode("Record", labels[b"record"])
 
 
-def check_answer(start, epoch_changes, certificate, published=()):
+def check_answer(start, epoch_changes, certificate):
     """Step 3. Returns the committees."""
     committees, child = [start], None
 
@@ -188,9 +188,6 @@ def check_answer(start, epoch_changes, certificate, published=()):
         if epoch >= committees[-1].epoch:
             turn_to(ring)
             successor, *others = check_epoch_change(committees[-1], epoch_change)
-            if epoch_change.variant == "Recovery" and published is not None:
-                is_known = epoch_change.proven_order.order.appointment in (committees[-1].appointment, *published)
-                require(is_known, "the catalog never published the administrators who signed a recovery")
             committees.append(successor)
             child = others[0] if others else None
     turn_to(certificate.header.ring)
@@ -367,7 +364,7 @@ def check_decision(policy, decision):
     epoch_changes = decode("[EpochChange]", decision.epoch_changes)
     nested = [it.split if it.variant == "Handover" else it.proven_order.decision for it in epoch_changes]
     require(not any(nested), "the catalog's own epochs rest on a split or a decision")
-    catalog = check_answer(policy.catalog, epoch_changes, decision.certificate, published=None)[-1]
+    catalog = check_answer(policy.catalog, epoch_changes, decision.certificate)[-1]
     require(catalog.epoch == decision.certificate.header.epoch, "a decision is from a past epoch of the catalog")
     require(catalog.epoch == policy.catalog.epoch + len(epoch_changes), "a decision holds epochs that it does not need")
     branch, founded = divmod(decision.command.split.ring, 2**32)

@@ -1,6 +1,6 @@
 # I3: a retired administrator came back with an order that he had kept
 
-**State:** narrowed
+**State:** fixed, by [confirmed rotations](../confirmed-rotations.md). The rule O4 that is described below is gone.
 
 ## How it showed
 

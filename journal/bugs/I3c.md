@@ -1,6 +1,6 @@
 # I3c: a proof from while the clocks were ahead refuses later administrators
 
-**State:** narrowed
+**State:** fixed, by [confirmed rotations](../confirmed-rotations.md). The rule O4 that is described below is gone.
 
 ## How it showed
 

@@ -64,8 +64,6 @@ was found while checking the fix of the bug before that letter. *Narrowed* means
 - [H20j](H20j.md): rounding keeps a split project from the last bytes of its limit
 - [H20g](H20g.md): a division by figures that are out of date lets a project exceed its limit
 - [H21](H21.md): a retried `DeleteBucket` removed a project that had been made since
-- [I3](I3.md): a retired administrator came back with an order that he had kept
-- [I3c](I3c.md): a proof from while the clocks were ahead refuses later administrators
 - [I3e](I3e.md): a profile could not follow a recovery of the catalog that had lost a handover
 - [K17](K17.md): false conflicts and a lost `chmod` in `sync`, and certificates of joined files
 - [K20](K20.md): an upload can lose chunks before it is saved
@@ -231,6 +229,8 @@ was found while checking the fix of the bug before that letter. *Narrowed* means
 - [H20h](H20h.md): a split project that is over its limit can fill again what one ring frees
 - [I1](I1.md): a user who was removed and revoked came back with a spare invitation
 - [I2](I2.md): whoever invited a user could give her a key that he held too
+- [I3](I3.md): a retired administrator came back with an order that he had kept
+- [I3c](I3c.md): a proof from while the clocks were ahead refuses later administrators
 - [I3a](I3a.md): a split project's rings disagreed for good about an owner or a cap
 - [I3b](I3b.md): a server that had followed unpublished administrators could never start again
 - [I3d](I3d.md): `set-owner` failed because an earlier, killed run had just applied

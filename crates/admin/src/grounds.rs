@@ -20,6 +20,7 @@ use keel_proof::{
     Verified, Verifier,
 };
 
+use crate::rotation::Nominations;
 use crate::{Operator, RingSurvey, Transport, words};
 
 /// How far the clocks of two administrators' machines may differ.
@@ -31,6 +32,7 @@ pub struct Grounds {
     rotations: Vec<Order>,
     endorsements: Vec<Endorsement>,
     rings: BTreeMap<RingId, RingGrounds>,
+    nominations: Nominations,
 }
 
 #[derive(Clone, BorshSerialize, BorshDeserialize)]
@@ -66,6 +68,11 @@ pub enum Objection {
         "it passes over members to whom the ring may have handed over, and would drop what they have saved"
     )]
     SkipsAnEpoch,
+    #[error(
+        "it appoints administrators, and the file does not prove that the catalog has published their nomination; have \
+         `keel admin rotate` run again"
+    )]
+    NotNominated,
 }
 
 impl<T: Transport> Operator<T> {
@@ -73,13 +80,14 @@ impl<T: Transport> Operator<T> {
     pub async fn grounds(&self, orders: &[Order]) -> Grounds {
         let rotations = self.directory.rotations.values().cloned().collect();
         let rings = BTreeSet::from_iter(orders.iter().flat_map(|order| rings_with_keys_in(&order.command)));
+        let nominations = Nominations::for_orders(&self.directory, orders);
         if rings.is_empty() {
-            return Grounds { rotations, ..Grounds::default() };
+            return Grounds { rotations, nominations, ..Grounds::default() };
         }
         let survey = self.survey().await;
         let named = survey.rings.iter().filter(|(id, _)| rings.contains(id));
         let rings = named.map(|(id, ring)| (*id, RingGrounds::of(ring))).collect();
-        Grounds { rotations, endorsements: survey.endorsements, rings }
+        Grounds { rotations, endorsements: survey.endorsements, rings, nominations }
     }
 }
 
@@ -125,6 +133,7 @@ impl Grounds {
         {
             return Err(Objection::OtherAdministrators);
         }
+        self.nominations.check(directory, order)?;
         let check = Check { grounds: self, directory, verifier };
         match &order.command {
             Command::Publish(records) => records.iter().try_for_each(|(_, record)| check.record(record)),
@@ -313,7 +322,6 @@ impl Check<'_> {
         };
         let chain =
             self.directory.trace(self.verifier, ring, epoch_changes).ok().filter(agrees).filter(is_no_fork);
-        let chain = chain.filter(|_| self.directory.check_recoveries(epoch_changes).is_ok());
         chain.ok_or_else(|| Objection::Unproven(format!("which members ring {ring} has had")))
     }
 }

@@ -24,6 +24,7 @@ mod publish;
 mod recover;
 mod release;
 mod remote;
+mod rotation;
 mod split;
 mod survey;
 mod takeover;

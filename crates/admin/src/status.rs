@@ -457,6 +457,11 @@ impl Judge<'_> {
             let text = "retired administrators could still take it over; run `keel admin announce`";
             self.find(Severity::Degraded, true, Some(ring), text.into());
         }
+        if ring == RingId::CATALOG && directory.open_nominations().next().is_some() {
+            let text = "a change of administrators is not finished, and its keys may have power already; run `keel admin \
+                        rotate` to its end, with those keys or with the present ones";
+            self.find(Severity::Degraded, true, Some(ring), text.into());
+        }
         if ring != RingId::CATALOG
             && announced.is_some_and(|announced| !announced.servers().eq(committee.servers()))
         {

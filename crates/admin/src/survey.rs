@@ -181,7 +181,6 @@ impl<T: Transport> Operator<T> {
             let mut epoch_chain = known.clone();
             let mut own = report.epoch_changes.iter().filter(|epoch_change| epoch_change.ring() == Ok(ring));
             _ = own.try_for_each(|epoch_change| {
-                self.directory.check_extension(verifier, &epoch_chain, std::slice::from_ref(epoch_change))?;
                 epoch_chain.extend(verifier, std::slice::from_ref(epoch_change))
             });
             epoch_chain
@@ -370,10 +369,9 @@ impl Seat {
         };
         let committee = epoch_chain.committee();
         let is_signed = |proven_order: &&ProvenOrder| {
-            directory.check_administrators(proven_order).is_ok()
-                && [directory.appointment(), committee.appointment]
-                    .into_iter()
-                    .all(|known| verifier.proven_order(directory.cluster, known, proven_order).is_ok())
+            [directory.appointment(), committee.appointment]
+                .into_iter()
+                .all(|known| verifier.proven_order(directory.cluster, known, proven_order).is_ok())
         };
         let reservations = report.reservations.iter().take(2).filter(is_signed);
         // A fence holds for good, even if its signers have been replaced since.
@@ -384,9 +382,7 @@ impl Seat {
                 Command::Reserve(it) => (it.next.ring, it.next.epoch) == (fenced.ring, fenced.epoch.next()),
                 _ => false,
             };
-            is_for_it
-                && verifier.proven_order(directory.cluster, fenced.appointment, order).is_ok()
-                && directory.check_administrators(order).is_ok()
+            is_for_it && verifier.proven_order(directory.cluster, fenced.appointment, order).is_ok()
         };
         Self {
             shows_fence: [committee].into_iter().chain(epoch_chain.handed_over_from()).any(fences),

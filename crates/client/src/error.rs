@@ -147,11 +147,6 @@ pub enum ServerError {
     Ahead,
     #[error("answered for members that have since been replaced")]
     Retired,
-    #[error(
-        "answered for a recovery by administrators whom the catalog is not known to have published; if that lasts, \
-         ask an administrator for a newer founding.keel"
-    )]
-    UnknownAdministrators,
     /// No honest server would have sent this reply.
     #[error("sent a false answer ({0})")]
     Lied(Invalid),
@@ -271,11 +266,7 @@ impl FailureReport {
         let explained = server_errors().any(|server_error| {
             matches!(
                 server_error,
-                ServerError::Declined(_)
-                    | ServerError::Stale(_)
-                    | ServerError::Ahead
-                    | ServerError::Retired
-                    | ServerError::UnknownAdministrators
+                ServerError::Declined(_) | ServerError::Stale(_) | ServerError::Ahead | ServerError::Retired
             )
         });
         if liars > faults && !explained { Error::Unverified(self) } else { Error::Unavailable(self) }
@@ -313,16 +304,10 @@ mod tests {
 
     #[test]
     fn a_read_that_honest_servers_answer_for_an_ended_epoch_is_an_outage_beside_a_liar_too() {
-        for honest in [ServerError::Retired, ServerError::UnknownAdministrators] {
-            let servers = [honest, ServerError::Lied(Invalid::NotFresh)].into_iter().zip(0..).map(
-                |(server_error, id)| ServerReport {
-                    server: ServerId(id),
-                    name: id.to_string(),
-                    server_error,
-                },
-            );
-            let error = FailureReport { signatures: None, servers: servers.collect() }.into_failed_read(0);
-            assert_eq!(error.class(), Class::Unavailable, "an outage was called a failed verification");
-        }
+        let servers = [ServerError::Retired, ServerError::Lied(Invalid::NotFresh)].into_iter().zip(0..).map(
+            |(server_error, id)| ServerReport { server: ServerId(id), name: id.to_string(), server_error },
+        );
+        let error = FailureReport { signatures: None, servers: servers.collect() }.into_failed_read(0);
+        assert_eq!(error.class(), Class::Unavailable, "an outage was called a failed verification");
     }
 }

@@ -91,7 +91,6 @@ impl Replicas {
     pub fn open_child_ring(&mut self, ctx: &mut Ctx, ring: RingId, epoch_changes: &[EpochChange]) {
         if let Entry::Vacant(vacant) = self.0.entry(ring)
             && ring != ring.founded()
-            && ctx.context.directory.check_recoveries(epoch_changes).is_ok()
             && let Ok(epoch_chain) = ctx.context.directory.trace(&ctx.context.verifier, ring, epoch_changes)
         {
             vacant.insert(Replica::new(ctx, epoch_chain, None)).log_and_pin(ctx);

@@ -4,15 +4,15 @@
 //! epoch, but nobody who knows of a later epoch would follow it.
 //!
 //! Two checks protect the change. It must continue the chain of orders that the ring knows, so a forged catalog is
-//! not enough. And the catalog must have published it, so an order that was signed and then abandoned is not enough
-//! either.
+//! not enough. And the catalog must have published it, so that all rings take the same one of two that were confirmed.
 
 use std::time::Duration;
 
 use keel_proof::catalog::{Record, rotation_key};
 use keel_proof::state::Note;
-use keel_proof::{Committee, Hash, Order, Refusal, RingId, Time};
+use keel_proof::{Committee, Hash, Order, Refusal, Request, RequestId, RingId, Ruleset, Time, encode};
 
+use crate::catalog::fits;
 use crate::execution::{Execution, Step, require};
 
 /// How long a project's later ring has, after a change of administrators, to apply what the first ring took from the
@@ -21,12 +21,12 @@ const CATCHING_UP: Duration = Duration::from_secs(600);
 
 impl Execution {
     /// Ends the epoch, with the last of these orders as the next committee's appointment. If the ring has that
-    /// appointment already, this succeeds and changes nothing.
-    pub(crate) fn appoint(&mut self, rotations: &[Order]) -> Step {
+    /// appointment already, this succeeds and ends no epoch.
+    pub(crate) fn appoint(&mut self, id: RequestId, request: &Request, rotations: &[Order]) -> Step {
         let (current, founders) = (&self.rules.committee, &self.rules.directory.founding.administrators);
         let appointment = rotations.last().map(Order::digest);
         if appointment == current.appointment {
-            return Ok(());
+            return self.list_rotations(id, request, rotations);
         }
         require(appointment == self.published_appointment(rotations.len() as u64)?, Refusal::Outdated)?;
         let verdict =
@@ -37,6 +37,30 @@ impl Execution {
         self.state.set_note(Note::Retired, &retired)?;
         self.successors.push(next);
         Ok(())
+    }
+
+    /// In a catalog that was recovered under these administrators, writes the records of theirs that it lacks. Until
+    /// then it takes none of their orders.
+    fn list_rotations(&mut self, id: RequestId, request: &Request, rotations: &[Order]) -> Step {
+        if self.rules.committee.ring != RingId::CATALOG || !self.follows(Ruleset::SECOND) {
+            return Ok(());
+        }
+        let listed = self.published_directory()?;
+        let Some(lacking) = rotations.get(listed.rotations.len()..).filter(|it| !it.is_empty()) else {
+            return Ok(());
+        };
+        let founders = &listed.founding.administrators;
+        let verdict =
+            self.rules.verifier.rotations(listed.cluster, founders, listed.appointment(), rotations);
+        verdict.map_err(|_| Refusal::Denied)?;
+        let mut records = Vec::new();
+        for (generation, order) in (listed.rotations.len() as u64 + 1..).zip(lacking) {
+            let (_, administrators) = order.appointed().ok_or(Refusal::Invalid)?;
+            records.push(Record::Administrators(administrators.clone()));
+            records.push(Record::Rotation { generation, order: encode(order).into() });
+        }
+        require(records.iter().all(fits), Refusal::Invalid)?;
+        records.iter().try_for_each(|record| self.publish(id, request, record))
     }
 
     /// The appointments that the ring gave up within [`CATCHING_UP`], each with the time at which it did.

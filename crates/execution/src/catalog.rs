@@ -10,7 +10,7 @@
 use std::collections::BTreeSet;
 
 use keel_proof::balance::Policy;
-use keel_proof::catalog::{Announcement, LAYOUT, Record};
+use keel_proof::catalog::{Announcement, LAYOUT, Nomination, Record};
 use keel_proof::catalog::{administrators_key, announcement_key, group_key, ring_key, token_of_claim};
 use keel_proof::content::Content;
 use keel_proof::guard::Subject;
@@ -20,8 +20,8 @@ use keel_proof::map::MissingNode;
 use keel_proof::propagation::News;
 use keel_proof::state::{Changes, Note, State};
 use keel_proof::{Administrators, Command, Condition, Directory, Key, Op, Order, ProjectId, PublicKey};
-use keel_proof::{Committee, ProvenOrder, Server, ServerId, VersionNumber, encode};
 use keel_proof::{EpochChange, Refusal, Request, RequestId, RingId, RingPlan, Time, Version};
+use keel_proof::{Server, ServerId, VersionNumber, encode};
 
 use crate::balance::Balancer;
 use crate::execution::{Execution, Step, require};
@@ -139,7 +139,7 @@ impl Execution {
             let next = self.rules.verifier.epoch_change(&known.committee, epoch_change);
             if let Some(next) = next.map_err(|_| Refusal::Invalid)? {
                 if let Some(order) = epoch_change.recovery_order() {
-                    self.require_published(&known.committee, order)?;
+                    self.first_rules_on_recovery(&known.committee, order)?;
                 }
                 // Announce the child ring too, so that a reader who sees the range shrink can find the rest of it.
                 if let Some(committee) = epoch_change.child_ring() {
@@ -163,13 +163,6 @@ impl Execution {
             self.publish(id, request, &Record::Announcement(Box::new(new)))?;
         }
         Ok(())
-    }
-
-    /// Rule O4: a recovery of the `ended` committee may name later administrators only if they were published.
-    fn require_published(&self, ended: &Committee, recovery: &ProvenOrder) -> Step {
-        let published = self.published_appointment(recovery.rotations.len() as u64)?;
-        let known = [ended.appointment, self.rules.committee.appointment, published];
-        require(known.contains(&recovery.order.appointment), Refusal::Outdated)
     }
 
     /// The newest epoch of a ring that the catalog knows. Until one is announced, that is the ring's founding
@@ -270,7 +263,8 @@ impl Execution {
 
     fn check_record(&self, record: &Record) -> Step {
         let sound = match record {
-            Record::Administrators(Administrators { keys, threshold }) => {
+            Record::Administrators(Administrators { keys, threshold })
+            | Record::Nomination(Nomination { nominees: Administrators { keys, threshold }, .. }) => {
                 (1..=keys.len()).contains(&usize::from(*threshold)) && !keys.iter().any(PublicKey::is_weak)
             }
             Record::Site(_) | Record::Departure(_) => true,
@@ -325,6 +319,7 @@ impl Execution {
                 plan.appointment == directory.appointment()
                     && plan.members.iter().all(|member| !directory.departed.contains_key(&member.server))
             }
+            Record::Nomination(nomination) => nomination.appointment == directory.appointment(),
             _ => true,
         })
     }
@@ -361,6 +356,6 @@ impl Execution {
     }
 }
 
-fn fits(record: &Record) -> bool {
+pub(crate) fn fits(record: &Record) -> bool {
     encode(&record.to_metadata()).len() <= METADATA_BYTES
 }

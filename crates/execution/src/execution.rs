@@ -276,7 +276,7 @@ impl Execution {
             Op::Rekey { epoch, voting } => self.rekey(request, *epoch, voting)?,
             Op::RaiseRules { epoch, ruleset } => self.raise_rules(request, *epoch, *ruleset)?,
             Op::NextKeys(keys) => self.note_next_keys(request, keys)?,
-            Op::Appoint(rotations) => self.appoint(rotations)?,
+            Op::Appoint(rotations) => self.appoint(id, request, rotations)?,
             Op::Join { proven_order, epoch, voting } => self.join(request, proven_order, *epoch, voting)?,
             Op::Observe(observation) => self.observe(id, request, observation)?,
             Op::Split(proven_order) => self.split(request, proven_order)?,

@@ -98,7 +98,7 @@ impl Execution {
     }
 
     /// Counts a member's word that this is the catalog's first committee under other administrators than the ring
-    /// knows it to have (rule W7). The ring cannot check a recovery by earlier or later ones than its own.
+    /// knows it to have (rule W7). The ring cannot check a recovery by earlier ones than its own.
     pub(crate) fn vouch_for_catalog(&mut self, request: &Request, catalog: &Committee) -> Step {
         let (server, known) = (self.member_who_signed(request)?, self.catalog_after(&[], Epoch(0))?);
         require(catalog.appointment != known.appointment, Refusal::Outdated)?;
@@ -127,9 +127,7 @@ impl Execution {
                         .verifier
                         .proven_order(cluster, appointment, order)
                         .map_err(|_| Refusal::Invalid)?;
-                    // The same goes for later ones, whose appointment may never have been published.
-                    let is_known = [appointment, catalog.appointment].contains(&order.order.appointment);
-                    require(is_known, Refusal::Invalid)?;
+                    self.first_rules_on_recovery(&catalog, order)?;
                 }
                 catalog = next.map_or(catalog, |next| next.into_inner());
             }

@@ -21,6 +21,7 @@ mod draft;
 mod dry_run;
 mod execution;
 mod files;
+mod first_rules;
 mod groups;
 mod guard;
 mod import;

@@ -58,8 +58,7 @@ impl Execution {
         let current = &*self.rules.committee;
         let command = self.rules.verifier.proven_order(current.cluster, current.appointment, proven_order);
         let command = command.map_err(|_| Refusal::Denied)?.into_inner();
-        // A proven order may end in a change of administrators that was signed and then abandoned. The ring takes an
-        // appointment only once the catalog has published it.
+        // Rule O1. A ring takes an appointment only once the catalog has published it.
         require(proven_order.order.appointment == current.appointment, Refusal::Outdated)?;
         if proven_order.decision.is_some() {
             // Refuse a decision from a catalog epoch that we know to have ended, since that epoch's keys may have

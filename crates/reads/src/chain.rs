@@ -202,11 +202,10 @@ impl Chain {
 /// Verifies a tip, and returns its certificate with the epoch chain that belongs in its [`Snapshot`]. `known` must
 /// not be ahead of the tip.
 pub fn verify_tip(
-    Context { verifier, directory, .. }: &Context,
+    Context { verifier, .. }: &Context,
     known: &EpochChain,
     tip: Tip,
 ) -> Result<(EpochChain, Verified<Certificate>), Invalid> {
-    directory.check_extension(verifier, known, &tip.epoch_changes)?;
     let mut epoch_chain = known.clone();
     epoch_chain.extend(verifier, &tip.epoch_changes)?;
     let certificate =

@@ -1,16 +1,12 @@
 //! Keeps the directory up to date with the catalog's layout records, and reports what is new in the catalog's log.
 
 use std::sync::Arc;
-use std::time::Duration;
 
 use keel_machine::{Action, Notice, Snapshot};
 use keel_proof::catalog::Record;
 use keel_proof::map::MissingNode;
 use keel_proof::propagation::News;
 use keel_proof::{Directory, Epoch, Hash, ProjectId, ProvenLayout};
-
-/// How old the directory's proof may grow. Its date shows which changes of administrators have expired unpublished.
-pub const LAYOUT_PROOF_AGE: Duration = Duration::from_secs(600);
 
 #[derive(Default)]
 pub struct Layout {
@@ -79,14 +75,7 @@ impl Layout {
         directory: &Directory,
     ) -> Result<Option<Directory>, MissingNode> {
         let header = &catalog.certificate.header;
-        // After a jump of the clocks, the proof may be dated ahead.
-        let age =
-            |held: &Arc<ProvenLayout>| header.time.since(held.time()).max(held.time().since(header.time));
-        let is_old = directory
-            .layouts()
-            .last()
-            .is_some_and(|held| age(held) > LAYOUT_PROOF_AGE && held.as_of() < (header.epoch, header.height));
-        if (header.epoch, header.root) == (self.epoch, self.root) && !is_old {
+        if (header.epoch, header.root) == (self.epoch, self.root) {
             return Ok(None);
         }
         self.end_of_news = catalog.state.watermarks(ProjectId::CATALOG)?.news;
@@ -95,8 +84,7 @@ impl Layout {
             return Ok(None);
         }
         let records = catalog.state.layout()?;
-        let is_news =
-            is_old || records != self.records || (header.epoch != self.epoch && !records.is_empty());
+        let is_news = records != self.records || (header.epoch != self.epoch && !records.is_empty());
         let prove =
             || ProvenLayout::from_state(catalog.epoch_chain.clone(), &catalog.certificate, &catalog.state);
         let layout = is_news.then(prove).transpose()?;

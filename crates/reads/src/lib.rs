@@ -27,5 +27,4 @@ mod serve;
 mod state_transfer;
 mod topology;
 
-pub use layout::LAYOUT_PROOF_AGE;
 pub use read_server::ReadServer;

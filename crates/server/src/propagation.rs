@@ -17,7 +17,7 @@ use keel_machine::{Event, Snapshot};
 use keel_proof::propagation::Watermarks;
 use keel_proof::state::Note;
 use keel_proof::{Committee, Directory, Epoch, EpochChain, Key, Op, RingId, SecretKey, SiteId, Verifier};
-use keel_proof::{EpochChange, Hash, KeyRange, ProjectId};
+use keel_proof::{KeyRange, ProjectId};
 use parking_lot::Mutex;
 use tokio::runtime;
 use tokio::time::{Instant, sleep};
@@ -247,14 +247,15 @@ impl Propagation {
         })
     }
 
-    /// The catalog's first committee under the ring's administrators, or under later ones who have recovered the
-    /// catalog, if the ring knows only earlier ones (rule W7). It comes with a key of the ring.
+    /// The catalog's first committee under the ring's administrators, if the ring knows only earlier ones (rule W7). It
+    /// comes with a key of the ring.
     fn catalog_to_vouch_for(&self, ring: RingId) -> Option<(Key, Committee)> {
         let Snapshot { epoch_chain, state, .. } = self.snapshots.lock().get(&ring)?.clone();
         let (ours, catalog) = (epoch_chain.committee(), self.catalog.lock().clone()?);
         let known = state.note::<Committee>(Note::Catalog).ok()?.map_or(Epoch(0), |known| known.epoch);
-        let first = first_unknown(&catalog, ours.appointment, known)?;
-        Some((ours.range.start.clone(), first.clone()))
+        let mut committees = (0..).map(Epoch).map_while(|epoch| catalog.committee_at(epoch));
+        let first = committees.find(|committee| committee.appointment == ours.appointment)?;
+        (known < first.epoch).then(|| (ours.range.start.clone(), Committee::clone(first)))
     }
 
     /// A user with no floors, since a floor that a recovery has cut off would fail every read. Its client is shown
@@ -279,59 +280,9 @@ impl Propagation {
     }
 }
 
-/// The first of the catalog's committees under `ours`, or else under the administrators of a later recovery, that comes
-/// after the epoch `known`.
-fn first_unknown(catalog: &EpochChain, ours: Option<Hash>, known: Epoch) -> Option<&Committee> {
-    let recoverers = catalog.since(known).iter().filter_map(EpochChange::recovery_order);
-    [ours].into_iter().chain(recoverers.map(|it| it.order.appointment)).find_map(|appointment| {
-        let mut committees = (0..).map(Epoch).map_while(|epoch| catalog.committee_at(epoch));
-        let first = committees.find(|committee| committee.appointment == appointment)?;
-        (known < first.epoch).then_some(&**first)
-    })
-}
-
 #[cfg(test)]
 mod tests {
-    use borsh::BorshDeserialize;
-    use keel_proof::catalog::Record;
-    use keel_proof::{Administrators, Command, FoundingSummary, Header, Member, Order, ProvenOrder};
-    use keel_proof::{ServerId, VersionNumber};
-
     use super::*;
-
-    fn zeroed<T: BorshDeserialize>() -> T {
-        T::deserialize_reader(&mut std::io::repeat(0)).unwrap()
-    }
-
-    /// The ring was down while the administrators changed, and the catalog was then recovered.
-    #[test]
-    fn members_vouch_for_a_catalog_that_later_administrators_have_recovered() {
-        let key = |number| SecretKey::from_seed([number; 32]);
-        let administrators = Administrators { keys: [key(9).public()].into(), threshold: 1 };
-        let summary = FoundingSummary { administrators: administrators.clone(), layout: Hash::default() };
-        let (cluster, last) = (summary.cluster(), zeroed::<Header>());
-        let member = |n: u8| Member {
-            server: ServerId(n.into()),
-            site: SiteId(n.into()),
-            voting: key(n).public(),
-            ..zeroed()
-        };
-        let founders = Committee { cluster, members: (0..4).map(member).collect(), ..zeroed() };
-        let rotate = Command::Publish(vec![(VersionNumber(1), Record::Administrators(administrators))]);
-        let rotation = Order::new(cluster, rotate).signed_by(&key(9));
-        let appointment = Some(rotation.digest());
-        let next =
-            Committee { recovered_from: Some(last.hash()), appointment, ..founders.successor(zeroed()) };
-        let recover = Order::new(
-            cluster,
-            Command::Recover { last: last.into(), next: next.clone().into(), position: None },
-        );
-        let order =
-            ProvenOrder::new(summary, vec![rotation], Order { appointment, ..recover }.signed_by(&key(9)));
-        let mut catalog = EpochChain::new(founders.into());
-        catalog.extend(&Verifier::default(), &[EpochChange::Recovery(order.into())]).unwrap();
-        assert_eq!([0, 1].map(|known| first_unknown(&catalog, None, Epoch(known))), [Some(&next), None]);
-    }
 
     #[test]
     fn a_trickle_of_news_does_not_keep_a_member_from_its_turn() {

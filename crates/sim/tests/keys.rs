@@ -126,6 +126,14 @@ fn rotation(sim: &Sim, before: &[Order], from: u32, to: u32) -> Order {
     order_after(sim, before, command).signed_by(&old).signed_by(&new)
 }
 
+/// All that is signed of a change of administrators before the catalog has published it (rule O4).
+fn nomination(sim: &Sim, to: u32) -> Order {
+    let nominees = Administrators { keys: [key("administrator", to).public()].into(), threshold: 1 };
+    let record = Record::Nomination(keel_proof::catalog::Nomination { appointment: None, nominees });
+    let order = order_after(sim, &[], Command::Publish(vec![(VersionNumber(1), record)]));
+    order.signed_by(&key("administrator", 0)).signed_by(&key("administrator", to))
+}
+
 fn order_after(sim: &Sim, rotations: &[Order], command: Command) -> Order {
     Order { appointment: rotations.last().map(Order::digest), ..Order::new(sim.directory.cluster, command) }
 }
@@ -280,12 +288,9 @@ fn a_change_of_administrators_that_the_catalog_never_took_binds_no_ring() {
 }
 
 #[test]
-fn no_server_obeys_a_change_of_administrators_that_has_expired_unpublished() {
+fn no_server_obeys_a_change_of_administrators_that_was_never_published() {
     let (mut sim, usurper) = (cluster(), key("administrator", 9));
-    let planned = sim.directory.founding.time - limits::ORDER_LIFETIME + Duration::from_secs(60);
-    let given_up = Order { planned, signatures: Vec::new(), ..rotation(&sim, &[], 0, 9) };
-    let given_up = vec![given_up.signed_by(&key("administrator", 0)).signed_by(&usurper)];
-    sim.run_for(keel_reads::LAYOUT_PROOF_AGE + Duration::from_secs(5));
+    let given_up = vec![nomination(&sim, 9)];
 
     let told = sim.call(0, Ask::List(sim.projects[0], Recency::Fresh)).told().cloned();
     let Some(keel_sim::Told::Found(found, _)) = told else { panic!("the ring is read") };
@@ -361,7 +366,7 @@ fn proven_directory(sim: &mut Sim) -> Directory {
 }
 
 #[test]
-fn a_member_restarts_though_it_has_followed_administrators_who_were_never_published() {
+fn a_member_restarts_though_it_has_followed_administrators_whom_the_catalog_does_not_list() {
     let (mut sim, usurper, member) = (cluster(), key("administrator", 9), ServerId(0));
     let planned = sim.directory.founding.time - limits::ORDER_LIFETIME + Duration::from_secs(60);
     let given_up = Order { planned, signatures: Vec::new(), ..rotation(&sim, &[], 0, 9) };
@@ -398,55 +403,8 @@ fn a_member_restarts_though_it_has_followed_administrators_who_were_never_publis
     list(&mut sim, ProjectId::CATALOG);
 }
 
+/// Nothing but the order itself speaks for these administrators.
 #[test]
-fn a_proof_from_while_the_clocks_were_ahead_refuses_no_administrators_to_whom_the_catalog_has_handed_over() {
-    let mut sim = cluster();
-    let restart = |sim: &mut Sim, ahead: Duration| {
-        for server in sim.members(CATALOG) {
-            sim.kill(server);
-            sim.set_clock(server, ahead.as_millis() as i64);
-            sim.start(server);
-        }
-        sim.run_for(Duration::from_secs(60));
-    };
-    restart(&mut sim, 40 * limits::ORDER_LIFETIME);
-    let away = proven_directory(&mut sim);
-    restart(&mut sim, Duration::ZERO);
-
-    let planned = keel_sim::START_TIME + sim.now();
-    let change = Order { planned, signatures: Vec::new(), ..rotation(&sim, &[], 0, 1) };
-    let rotations = vec![change.signed_by(&key("administrator", 0)).signed_by(&key("administrator", 1))];
-    rotate(&mut sim, &rotations);
-    let recovery_of = |ended: &Committee, last: &Header| {
-        let (recovered_from, appointment) = (Some(last.hash()), Some(rotations[0].digest()));
-        let next = Committee { recovered_from, appointment, ..ended.successor(View(0)) };
-        let recover = Command::Recover { last: last.clone().into(), next: next.into(), position: None };
-        let order = Order { appointment, ..away.order(planned, recover) }.signed_by(&key("administrator", 1));
-        EpochChange::Recovery(
-            ProvenOrder::new(away.founding.founding_summary(), rotations.clone(), order).into(),
-        )
-    };
-    let (handover, founded) =
-        (epoch_changes(&mut sim, CATALOG).remove(0), away.epoch_chain(CATALOG).unwrap());
-    let recovery = recovery_of(sim.committee(CATALOG), handover.last_header());
-    let check = |known: &EpochChain, shown: &[&EpochChange]| {
-        away.check_extension(&Verifier::default(), known, &Vec::from_iter(shown.iter().copied().cloned()))
-    };
-    assert_eq!(check(&founded, &[&handover, &recovery]), Ok(()));
-
-    // A handover proves nothing if the chain does not go through it.
-    let rival = recovery_of(founded.committee(), handover.last_header());
-    let mut recovered = founded.clone();
-    recovered.extend(&Verifier::default(), std::slice::from_ref(&rival)).unwrap();
-    let again = recovery_of(recovered.committee(), handover.last_header());
-    assert!(
-        check(&founded, &[&rival, &handover]).is_err() && check(&recovered, &[&handover, &again]).is_err()
-    );
-}
-
-// Known issue I3c. Nothing but the order itself speaks for these administrators.
-#[test]
-#[should_panic(expected = "the catalog never published these administrators")]
 fn a_proof_from_while_the_clocks_were_ahead_refuses_no_later_administrators() {
     let (mut sim, ahead) = (cluster(), 40 * limits::ORDER_LIFETIME);
     for server in sim.members(CATALOG) {
@@ -461,8 +419,15 @@ fn a_proof_from_while_the_clocks_were_ahead_refuses_no_later_administrators() {
     let planned = directory.founding.time + limits::ORDER_LIFETIME;
     let change = Order { planned, signatures: Vec::new(), ..rotation(&sim, &[], 0, 1) };
     let rotations = vec![change.signed_by(&key("administrator", 0)).signed_by(&key("administrator", 1))];
-    let order = order_after(&sim, &rotations, Command::Fence { ring: CATALOG, epoch: Epoch(0) });
-    let order = order.signed_by(&key("administrator", 1));
-    let proven_order = ProvenOrder::new(directory.founding.founding_summary(), rotations, order);
-    directory.check_administrators(&proven_order).unwrap();
+    let (last, appointment) =
+        (list(&mut sim, ProjectId::CATALOG).certificate.header.clone(), Some(rotations[0].digest()));
+    let next = sim.committee(CATALOG).successor(View(0));
+    let next = Committee { recovered_from: Some(last.hash()), appointment, ..next };
+    let recover = Command::Recover { last: last.into(), next: next.clone().into(), position: None };
+    let order = order_after(&sim, &rotations, recover).signed_by(&key("administrator", 1));
+    let recovery = ProvenOrder::new(directory.founding.founding_summary(), rotations, order);
+    let mut core =
+        keel_client::core::Core::new(directory.into(), SiteId(0), Verifier::default(), Hash::default());
+    core.cluster_view().follow(CATALOG, &[EpochChange::Recovery(recovery.into())]).unwrap();
+    assert!(core.cluster_view().epoch_chains().any(|chain| **chain.committee() == next));
 }

@@ -407,7 +407,8 @@ fn a_client_follows_no_recovery_under_a_change_of_administrators_that_was_never_
     let (profile, usurper) = (Profile::open(cluster.path("ann")).unwrap(), keel_net::random_key());
     let (directory, ring) = (profile.directory(), RingId(1));
     let administrators = Administrators { keys: [usurper.public()].into(), threshold: 1 };
-    let rotate = Command::Publish(vec![(VersionNumber(1), Record::Administrators(administrators))]);
+    let nomination = keel_proof::catalog::Nomination { appointment: None, nominees: administrators };
+    let rotate = Command::Publish(vec![(VersionNumber(1), Record::Nomination(nomination))]);
     let recovery_under_change_at = |planned| {
         let rotation = cluster.signed(directory.order(planned, rotate.clone())).signed_by(&usurper);
         let (ended, appointment) = (&directory.rings[&ring], Some(rotation.digest()));
@@ -429,6 +430,49 @@ fn a_client_follows_no_recovery_under_a_change_of_administrators_that_was_never_
 }
 
 #[test]
+fn o4_nobody_confirms_administrators_whose_nomination_the_catalog_has_not_published() {
+    let cluster = Installation::running();
+    let keys = ["ann", "bo", "cy", "di"].map(|person| cluster.key_of(person));
+    let rotate_to = |count| {
+        [vec!["rotate", "--threshold", "2"], keys[..count].iter().map(String::as_str).collect()].concat()
+    };
+    let appointing = |administrators: Administrators| {
+        move |order: &mut Order| {
+            records(order)
+                .for_each(|it| *it = (VersionNumber(1), Record::Administrators(administrators.clone())))
+        }
+    };
+    let nominees = Administrators { keys: keys.iter().map(|it| it.parse().unwrap()).collect(), threshold: 2 };
+    let refusal = "does not prove that the catalog has published their nomination";
+
+    let mut job = cluster.begin(&rotate_to(4));
+    let nomination = job.next_file().unwrap();
+    fails(cluster.sign_forged(&nomination, appointing(nominees)).arg("--unproven"), 1, refusal);
+    cluster.await_all_well();
+
+    // The certificate is for these nominees alone.
+    succeeds(cluster.keel("bo", &["admin", "sign", "--yes"]).arg(nomination));
+    let confirmation = job.next_file().unwrap();
+    let thief = Administrators { keys: [thiefs_key()].into(), threshold: 1 };
+    fails(&mut cluster.sign_forged(&confirmation, appointing(thief)), 1, refusal);
+
+    // The command is given up here, and somebody keeps the confirmed order. That shows until another change ends it.
+    drop(job);
+    assert!(
+        succeeds(&mut cluster.sign_forged(&confirmation, |_| {}))
+            .contains("only a later change ends their power")
+    );
+    let status = cluster.keel("cy", &["status"]).output().unwrap();
+    let said = String::from_utf8_lossy(&status.stdout);
+    assert!(
+        !status.status.success() && said.contains("a change of administrators is not finished"),
+        "{said}"
+    );
+    succeeds(&mut cluster.order(&rotate_to(3)));
+    cluster.await_all_well();
+}
+
+#[test]
 fn nobody_signs_an_order_that_could_be_kept_for_later() {
     let cluster = Installation::running();
     let successors = ["ann", "bo", "cy", "di"].map(|person| cluster.key_of(person));
@@ -446,7 +490,12 @@ fn nobody_signs_an_order_that_could_be_kept_for_later() {
     assert!(succeeds(&mut cluster.sign_forged(&file, for_a_later_version)).contains("in place of version 3"));
 
     // A job that is run again finds the signatures that it was given meanwhile.
-    succeeds(cluster.keel("bo", &["admin", "sign", "--yes"]).arg(file));
+    succeeds(cluster.keel("bo", &["admin", "sign", "--yes"]).arg(&file));
+    let mut job = cluster.begin(&rotate);
+    let confirmation = job.next_file().unwrap();
+    assert_ne!(confirmation, file);
+    drop(job);
+    succeeds(cluster.keel("bo", &["admin", "sign", "--yes"]).arg(confirmation));
     assert_eq!(cluster.begin(&rotate).next_file(), None);
 
     succeeds(&mut cluster.order(&["invite", "una"]));

@@ -96,14 +96,21 @@ impl Installation {
         let mut job =
             Process(self.admin(arguments).stdout(Stdio::null()).stderr(Stdio::piped()).spawn().unwrap());
         let mut said = BufReader::new(job.0.stderr.take().unwrap()).lines().map(Result::unwrap);
-        let file = said.find(|line| line.ends_with(".keel")).expect("it asks for signatures");
-        fs::copy(file.trim(), self.path("carried.keel")).unwrap();
-        for other in others {
-            assert!(job.0.try_wait().unwrap().is_none(), "it went ahead with too few signatures");
-            succeeds(&mut self.keel(other, &["admin", "sign", "carried.keel", "--yes"]));
+        let (mut rest, mut files) = (Vec::new(), 0);
+        for line in &mut said {
+            if !line.ends_with(".keel") {
+                rest.push(line);
+                continue;
+            }
+            files += 1;
+            fs::copy(line.trim(), self.path("carried.keel")).unwrap();
+            for other in others {
+                assert!(job.0.try_wait().unwrap().is_none(), "it went ahead with too few signatures");
+                succeeds(&mut self.keel(other, &["admin", "sign", "carried.keel", "--yes"]));
+            }
+            fs::copy(self.path("carried.keel"), line.trim()).unwrap();
         }
-        fs::copy(self.path("carried.keel"), file.trim()).unwrap();
-        let rest: Vec<_> = said.collect();
+        assert_eq!(files, if arguments[0] == "rotate" { 2 } else { 1 }, "{rest:?}");
         assert!(job.0.wait().unwrap().success(), "{rest:?}");
     }
 

@@ -26,11 +26,6 @@ use crate::{Error, ServerError};
 /// After a server is caught lying, it is asked only as a last resort for this long.
 const SHUN: Duration = Duration::from_secs(60);
 
-/// Why a recovery is not followed although its signatures are right. An honest server may have sent it.
-pub(super) const UNKNOWN_ADMINISTRATORS: Invalid = Invalid::Malformed(
-    "a ring was recovered by administrators whom the catalog is not known to have published",
-);
-
 /// One client's knowledge of the cluster. All the client's users and tasks share it.
 pub struct ClusterView {
     directory: Arc<Directory>,
@@ -196,29 +191,6 @@ impl ClusterView {
         if !self.knows(id) {
             return Ok(());
         }
-        // Each recovery is judged by the committee that it ends, so the changes before it are followed first.
-        for run in epoch_changes.chunk_by(|_, next| next.recovery_order().is_none()) {
-            self.check_published(id, &run[0])?;
-            self.extend(id, run)?;
-        }
-        Ok(())
-    }
-
-    /// Rule O4: a recovery may bring in other administrators only if we know that the catalog has published them. The
-    /// keys of a change that was signed and then abandoned can sign the very same order.
-    fn check_published(&self, id: RingId, epoch_change: &EpochChange) -> Result<(), Invalid> {
-        let Some(recovery) = epoch_change.recovery_order() else { return Ok(()) };
-        let (ended, appointment) = (self.committee(id), recovery.order.appointment);
-        let is_known = appointment == ended.appointment
-            || self.rings[&RingId::CATALOG].epoch_chain.has_appointed(appointment)
-            || appointment.is_some_and(|it| self.directory.published_appointments().contains(&it));
-        if is_known || self.verifier.epoch_change(ended, epoch_change)?.is_none() {
-            return Ok(());
-        }
-        Err(UNKNOWN_ADMINISTRATORS)
-    }
-
-    fn extend(&mut self, id: RingId, epoch_changes: &[EpochChange]) -> Result<(), Invalid> {
         let ring = self.rings.get_mut(&id).expect("the ring is known");
         let before = ring.committee().epoch;
         let result = ring.epoch_chain.extend(&self.verifier, epoch_changes);

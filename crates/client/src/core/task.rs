@@ -8,7 +8,7 @@ use keel_proof::{Answer, Certificate, Epoch, EpochChange, Invalid, RingId, Serve
 use keel_wire::reply::{Declined, Reply};
 use keel_wire::{Message, Tag};
 
-use super::cluster_view::{ClusterView, UNKNOWN_ADMINISTRATORS};
+use super::cluster_view::ClusterView;
 use super::operation::{Done, Output};
 use super::session::Session;
 use crate::{Error, FailureReport, ServerError, ServerReport};
@@ -114,13 +114,7 @@ impl Ctx<'_> {
 
     fn follow(&mut self, ring: RingId, epoch_changes: &[EpochChange]) -> Result<(), ServerError> {
         if !epoch_changes.is_empty() {
-            let followed = self.cluster_view.follow(ring, epoch_changes);
-            if followed == Err(UNKNOWN_ADMINISTRATORS) {
-                // The catalog may have published them since we read it. It cannot vouch for its own recovery.
-                self.out.extend((ring != RingId::CATALOG).then_some(Output::LayoutOutdated));
-                return Err(ServerError::UnknownAdministrators);
-            }
-            followed?;
+            self.cluster_view.follow(ring, epoch_changes)?;
             if self.cluster_view.lacks_a_member(ring) {
                 self.out.push(Output::LayoutOutdated);
             }

@@ -18,8 +18,7 @@ impl User {
         let mut attempt = 1;
         loop {
             let save_proof = self.gather_save_proof(name, key, number).await?;
-            match verifier.save_proof_knowing(&self.client.directory().published_appointments(), &save_proof)
-            {
+            match verifier.save_proof(&save_proof) {
                 Ok(_) => return Ok(save_proof),
                 Err(why) if attempt == ATTEMPTS => return Err(Error::Invalid(why)),
                 Err(_) => attempt += 1,

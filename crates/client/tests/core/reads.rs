@@ -466,7 +466,7 @@ fn a_recall_proves_never_only_between_expiry_and_pruning() {
 }
 
 #[test]
-fn a_recovery_by_unknown_administrators_is_believed_only_once_the_catalog_has_shown_them() {
+fn a_recovery_by_unknown_administrators_is_believed_on_their_confirmation_alone() {
     let (mut ring, _, _, mut stage) = two_versions();
     let (successor, mut directory) = (secret("admin", 9), (*ring.directory).clone());
     let record = Record::Administrators(Administrators { keys: [successor.public()].into(), threshold: 1 });
@@ -483,11 +483,6 @@ fn a_recovery_by_unknown_administrators_is_believed_only_once_the_catalog_has_sh
     ring.epoch_chain.extend(&Verifier::default(), &[EpochChange::Recovery(recovery.into())]).unwrap();
     let later = ring.certify(START, None);
 
-    let (server, read) = stage.read(&ring, PLAIN);
-    stage.reply(server, honest(&later, &read, b"two"));
-    assert!(stage.result().is_none() && stage.liars().is_empty());
-    assert!(stage.wants_the_layout());
-    stage.core.cluster_view().amend(directory.into());
     stage.read_from(&later, &ring, b"two");
 }
 

@@ -47,26 +47,6 @@ impl Replica {
     /// Enters the newest epoch that these epoch changes prove, and applies the certificate of the handover that
     /// began that epoch.
     pub(super) fn follow(&mut self, ctx: &mut Ctx, epoch_changes: &[EpochChange]) -> Result<(), Invalid> {
-        self.check_administrators(ctx, epoch_changes)?;
-        self.follow_accepted(ctx, epoch_changes)
-    }
-
-    /// Rule O4, for each recovery among these epoch changes.
-    pub(super) fn check_administrators(
-        &self,
-        ctx: &Ctx,
-        epoch_changes: &[EpochChange],
-    ) -> Result<(), Invalid> {
-        ctx.context.directory.check_extension(&ctx.context.verifier, &self.epoch_chain, epoch_changes)
-    }
-
-    /// As [`Self::follow`], without rule O4. That rule's verdict changes with time, and a restart must reach every
-    /// epoch in which we may have voted.
-    pub(super) fn follow_accepted(
-        &mut self,
-        ctx: &mut Ctx,
-        epoch_changes: &[EpochChange],
-    ) -> Result<(), Invalid> {
         let old = self.pbft.committee().epoch;
         let verdict = self.enter_epoch(ctx, epoch_changes);
         if let Some(EpochChange::Handover { certificate, .. }) = self.epoch_chain.since(old).last() {

@@ -33,7 +33,6 @@ pub(crate) fn check_order(ctx: &Ctx, instruction: &Instruction) -> Result<Opens,
     let Context { me, verifier, directory, .. } = ctx.context;
     let command =
         verifier.proven_order(directory.cluster, directory.appointment(), &instruction.proven_order)?;
-    directory.check_administrators(&instruction.proven_order)?;
     let (ring, gives_us_a_seat) = match command.into_inner() {
         Command::ChangeMembers(member_change) => (
             member_change.ring,
@@ -160,10 +159,7 @@ impl Replica {
         let Some(reservation) = proven_order.reservation().filter(is_new).cloned() else { return };
         // An honest sender may not have heard of new administrators yet, so it is not blamed.
         let is_signed = |known| verifier.proven_order(directory.cluster, known, &proven_order).is_ok();
-        if is_signed(directory.appointment())
-            && is_signed(self.pbft.committee().appointment)
-            && directory.check_administrators(&proven_order).is_ok()
-        {
+        if is_signed(directory.appointment()) && is_signed(self.pbft.committee().appointment) {
             self.reserve(ctx, &reservation, proven_order);
         }
     }

@@ -48,7 +48,6 @@ impl Replica {
         epoch_changes: &[EpochChange],
         command: &Command,
     ) -> Result<bool, Invalid> {
-        self.check_administrators(ctx, epoch_changes)?;
         let mut extended = self.epoch_chain.clone();
         let verdict = extended.extend(&ctx.context.verifier, epoch_changes);
         let (new, next) = (extended.since(self.pbft.committee().epoch), extended.committee());
@@ -57,7 +56,7 @@ impl Replica {
         let is_settled = matches!(command, Command::ChangeMembers(change) if change.is_for(next));
         match new.split_last() {
             Some((EpochChange::Recovery(order), earlier)) if next.recovered_from.is_some() => {
-                self.follow_accepted(ctx, earlier)?;
+                self.follow(ctx, earlier)?;
                 if !is_settled && self.has_outdated(ctx, order) {
                     return Err(Invalid::Malformed(
                         "the ring has saved since this order was signed; run `keel admin recover` again",
@@ -70,7 +69,7 @@ impl Replica {
             }
             _ => {}
         }
-        self.follow_accepted(ctx, new).and(verdict).map(|()| true)
+        self.follow(ctx, new).and(verdict).map(|()| true)
     }
 
     /// Whether we have taken this order's firm reservation, and that was made with f+1 survivors. They are fenced, so the

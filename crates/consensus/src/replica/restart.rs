@@ -202,7 +202,7 @@ impl Replica {
                 ReplicaRecord::Block(block) => self.recover_block(ctx, block),
                 ReplicaRecord::VoteState(vote_state) => logged_state = Some(vote_state),
                 ReplicaRecord::QuorumCert(quorum) => _ = self.on_unverified_quorum_cert(ctx, quorum),
-                ReplicaRecord::EpochChange(epoch_change) => _ = self.follow_accepted(ctx, &[epoch_change]),
+                ReplicaRecord::EpochChange(epoch_change) => _ = self.follow(ctx, &[epoch_change]),
                 ReplicaRecord::Evidence(evidence) => _ = self.on_evidence(ctx, *evidence),
                 ReplicaRecord::Joining(proven_order) => self.membership.hold(*proven_order),
                 ReplicaRecord::Reservation(proven_order) => self.reservations.take(*proven_order),

@@ -4,7 +4,7 @@
 use std::time::Duration;
 
 use keel_proof::balance::{Limits, Policy};
-use keel_proof::catalog::{Invitation, Record};
+use keel_proof::catalog::{Invitation, Nomination, Record};
 use keel_proof::group::{Group, Membership};
 use keel_proof::limits::ORDER_LIFETIME;
 use keel_proof::*;
@@ -350,56 +350,128 @@ fn a_change_of_administrators_that_was_never_published_orders_no_ring() {
     }
 }
 
-/// A recovery of this ring from its tip, which the only key of an abandoned change of administrators has signed. The
-/// new members have the same keys, so the ring's harness can go on as the usurper's.
+/// A recovery of this ring from its tip, by the only key of a change of administrators that the catalog has not heard of.
+/// The new members have the same keys, so the ring's harness can go on as the usurper's.
 pub fn usurpation(ring: &Ring) -> EpochChange {
+    recovery_under(ring, publishing(1, Record::Administrators(usurper())))
+}
+
+fn usurper() -> Administrators {
+    Administrators { keys: [public(22)].into(), threshold: 1 }
+}
+
+fn recovery_under(ring: &Ring, change: Command) -> EpochChange {
     let (directory, ended) = (&ring.rules.directory, &ring.rules.committee);
-    let usurper = Record::Administrators(Administrators { keys: [public(22)].into(), threshold: 1 });
-    let abandoned = signed(directory.order(ring.time, publishing(1, usurper))).signed_by(&key(22));
-    let (last, appointment) = (ring.tip.header.clone(), Some(abandoned.digest()));
+    let change = signed(directory.order(ring.time, change)).signed_by(&key(22));
+    let (last, appointment) = (ring.tip.header.clone(), Some(change.digest()));
     let next = Committee { recovered_from: Some(last.hash()), appointment, ..ended.successor(VIEW) };
     let recover = Command::Recover { last: last.into(), next: next.into(), position: None };
     let order = Order { appointment, ..directory.order(ring.time, recover) }.signed_by(&key(22));
-    let proven_order = ProvenOrder::new(directory.founding.founding_summary(), vec![abandoned], order);
+    let proven_order = ProvenOrder::new(directory.founding.founding_summary(), vec![change], order);
     EpochChange::Recovery(proven_order.into())
 }
 
-/// Whoever has only the cluster's id cannot tell this from the recovery of a ring that missed a true change.
-// Known issue I3.
+fn nomination() -> Record {
+    Record::Nomination(Nomination { appointment: None, nominees: usurper() })
+}
+
+/// A nomination is all that `keel admin sign` signs before the catalog has published it.
 #[test]
-#[should_panic(expected = "an abandoned appointment has recovered the ring")]
 fn a_change_of_administrators_that_was_never_published_recovers_no_ring() {
     let ring = Ring::with_project();
-    let verdict = Verifier::default().epoch_change(&ring.rules.committee, &usurpation(&ring));
-    assert!(verdict.is_err(), "an abandoned appointment has recovered the ring");
+    let follow = |recovery| Verifier::default().epoch_change(&ring.rules.committee, &recovery);
+    for replaces in [0, 1] {
+        let verdict = follow(recovery_under(&ring, publishing(replaces, nomination())));
+        assert!(verdict.is_err(), "an abandoned appointment has recovered the ring");
+    }
+    assert!(follow(usurpation(&ring)).is_ok(), "a confirmed one proves itself");
 }
 
 #[test]
-fn the_catalog_announces_a_recovery_only_under_administrators_whom_it_has_published() {
-    let Cluster { mut catalog, ring } = Cluster::new();
-    let (recovery, anywhere) = (usurpation(&ring), Key::new(ProjectId::CATALOG, ""));
-    let announce = Op::Announce { ring: RingId(1), epoch_changes: vec![recovery.clone()] };
-    assert_eq!(catalog.run(GUEST, anywhere.clone(), announce.clone()), OUTDATED);
-    let EpochChange::Recovery(order) = recovery else { unreachable!() };
-    let publish = Op::Order(order.rotations[0].clone().into());
-    assert_eq!([publish, announce].map(|op| catalog.run(GUEST, anywhere.clone(), op)), [DONE; 2]);
+fn o4_a_published_nomination_gives_no_power_and_is_open_until_its_signers_have_left_office() {
+    let mut cluster = Cluster::new();
+    let order = cluster.sign(publishing(0, nomination()));
+    assert_eq!(cluster.submit(&order), DONE);
+    let (directory, anywhere) = (cluster.catalog.directory(), Key::new(ProjectId::CATALOG, ""));
+    assert_eq!((directory.appointment(), directory.open_nominations().count()), (None, 1));
+    let theirs = directory.order(cluster.catalog.time, publishing(1, lab(&[GUEST]))).signed_by(&key(22));
+    assert_eq!(cluster.submit(&theirs), DENIED);
+    let epoch_changes = vec![recovery_under(&cluster.ring, order.command)];
+    assert_eq!(
+        cluster.catalog.run(GUEST, anywhere, Op::Announce { ring: RingId(1), epoch_changes }),
+        INVALID
+    );
+
+    let other = Nomination {
+        appointment: None,
+        nominees: Administrators { keys: [public(24)].into(), threshold: 1 },
+    };
+    let other = cluster.sign(publishing(0, Record::Nomination(other)));
+    assert_eq!((cluster.submit(&other), cluster.catalog.directory().open_nominations().count()), (DONE, 2));
+    cluster.apply(cluster.replacing(administrators(23)));
+    assert_eq!(cluster.catalog.directory().open_nominations().count(), 0);
+    let again = cluster.sign(cluster.replacing(nomination()));
+    assert_eq!(cluster.submit(&again), INVALID);
 }
 
 #[test]
-fn a_ring_follows_the_catalogs_recovery_under_unknown_administrators_only_on_its_members_word() {
-    let Cluster { mut catalog, mut ring } = Cluster::new();
+fn the_catalog_announces_a_recovery_under_confirmed_administrators_and_the_first_rules_wanted_them_published()
+{
+    for (ruleset, at_first) in [(Ruleset::FIRST, OUTDATED), (Ruleset::SECOND, DONE)] {
+        let (mut catalog, ring) = (Ring::catalog_under(ruleset), Ring::with_project_under(ruleset));
+        let (recovery, anywhere) = (usurpation(&ring), Key::new(ProjectId::CATALOG, ""));
+        let announce = Op::Announce { ring: RingId(1), epoch_changes: vec![recovery.clone()] };
+        catalog.wait(10 * SECOND);
+        assert_eq!(catalog.run(GUEST, anywhere.clone(), announce.clone()), at_first);
+        let publish = Op::Order(recovery.recovery_order().unwrap().rotations[0].clone().into());
+        assert_eq!([publish, announce].map(|op| catalog.run(GUEST, anywhere.clone(), op)), [DONE; 2]);
+    }
+}
+
+fn recovered_by_unknown_administrators(ruleset: Ruleset) -> Ring {
+    let mut catalog = Ring::catalog_under(ruleset);
     let recovery = usurpation(&catalog);
     let next = Verifier::default().epoch_change(&catalog.rules.committee, &recovery).unwrap().unwrap();
     catalog.rules.committee = next.into_inner().into();
     catalog.epoch_changes.push(recovery);
     catalog.commit(catalog.draft());
-    let (follow, news) = (Op::FollowCatalog(catalog.epoch_changes.clone()), catalog.news_after(0));
-    assert_eq!([follow, news.clone()].map(|op| ring.run(GUEST, file(""), op)), [INVALID; 2]);
-    for member in 0..2 {
-        let vouch = Op::VouchForCatalog(Committee::clone(&catalog.rules.committee).into());
-        assert_eq!(ring.run(IDENTITY + member, file(""), vouch), DONE);
+    catalog
+}
+
+#[test]
+fn a_ring_follows_the_catalogs_recovery_under_confirmed_administrators_and_the_first_rules_wanted_its_members_word()
+ {
+    for (ruleset, at_first) in [(Ruleset::FIRST, INVALID), (Ruleset::SECOND, DONE)] {
+        let (catalog, mut ring) =
+            (recovered_by_unknown_administrators(ruleset), Ring::with_project_under(ruleset));
+        let (follow, news) = (Op::FollowCatalog(catalog.epoch_changes.clone()), catalog.news_after(0));
+        assert_eq!([follow, news.clone()].map(|op| ring.run(GUEST, file(""), op)), [at_first; 2]);
+        for member in (0..2).filter(|_| ruleset == Ruleset::FIRST) {
+            let vouch = Op::VouchForCatalog(Committee::clone(&catalog.rules.committee).into());
+            assert_eq!(ring.run(IDENTITY + member, file(""), vouch), DONE);
+        }
+        assert_eq!(ring.run(GUEST, file(""), news), DONE);
     }
-    assert_eq!(ring.run(GUEST, file(""), news), DONE);
+}
+
+#[test]
+fn o4_a_catalog_that_has_lost_its_administrators_records_takes_them_from_their_confirmation() {
+    let mut catalog = recovered_by_unknown_administrators(Ruleset::SECOND);
+    let (recovery, anywhere) =
+        (catalog.epoch_changes[0].recovery_order().unwrap().clone(), Key::new(ProjectId::CATALOG, ""));
+    let unsigned = Order { signatures: Vec::new(), ..recovery.rotations[0].clone() };
+    assert_eq!(catalog.run(GUEST, anywhere.clone(), Op::Appoint(vec![unsigned])), DENIED);
+    catalog.wait(2 * ORDER_LIFETIME);
+    for _ in 0..2 {
+        assert_eq!(catalog.run(GUEST, anywhere.clone(), Op::Appoint(recovery.rotations.clone())), DONE);
+    }
+    let directory = catalog.directory();
+    assert_eq!(
+        (directory.appointment(), &directory.administrators),
+        (recovery.order.appointment, &usurper())
+    );
+    let order = directory.order(catalog.time, publishing(0, lab(&[]))).signed_by(&key(22));
+    assert_eq!(catalog.run(GUEST, anywhere, Op::Order(order.into())), DONE);
 }
 
 /// The leader picks which requests share a block.

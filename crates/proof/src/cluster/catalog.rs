@@ -53,6 +53,16 @@ pub enum Record {
     /// The encoded order that published the policy. The catalog keeps it so that proven orders can include it.
     PolicyOrder(Blob),
     Decision(Box<Decision>),
+    Nomination(Nomination),
+}
+
+/// The first step of a change of administrators (rule O4). It gives no power, but it lets those in office confirm the
+/// change. So it is never withdrawn or replaced, and is open until they have left office.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Nomination {
+    /// Those in office, as in [`Committee::appointment`].
+    pub appointment: Option<Hash>,
+    pub nominees: Administrators,
 }
 
 /// The newest epoch of a ring that the catalog has been shown. A client that knows it accepts no earlier epoch.
@@ -213,6 +223,7 @@ impl Record {
             Self::Server(server) | Self::Departure(server) => key(format!("{LAYOUT}servers/{}", server.id)),
             Self::Announcement(announcement) => announcement_key(announcement.committee.ring),
             Self::Rotation { generation, .. } => rotation_key(*generation),
+            Self::Nomination(it) => key(format!("{LAYOUT}nominations/{}", Hash::of("keel/nomination/1", it))),
             Self::Invitation(invitation) => invitation_key(&invitation.name),
             Self::Policy(_) => policy_key(),
             Self::PolicyOrder(_) => policy_order_key(),

@@ -7,7 +7,7 @@ use std::time::Duration;
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::balance::Policy;
-use crate::catalog::{Announcement, Record, in_runs};
+use crate::catalog::{Announcement, Nomination, Record, in_runs};
 use crate::{
     Administrators, ClusterId, Command, Committee, Document, EpochChain, Founding, Hash, Invalid, Key, Order,
     Time,
@@ -151,6 +151,7 @@ impl Directory {
                 self.announcements.insert(new.committee.ring, *new);
             }
             Record::Policy(policy) => self.policy = Some(*policy),
+            Record::Nomination(_) => {}
             Record::PolicyOrder(_) | Record::Decision(_) => return,
             Record::Rotation { generation, order } => {
                 self.rotations.extend(borsh::from_slice(&order).ok().map(|order| (generation, order)));
@@ -170,7 +171,6 @@ impl Directory {
     /// recovery may need those servers to give it one. The order changes nothing that is listed, or ever was.
     pub fn introduce(&mut self, verifier: &Verifier, proven_order: &ProvenOrder) -> Result<(), Invalid> {
         let command = verifier.proven_order(self.cluster, self.appointment(), proven_order)?.into_inner();
-        self.check_administrators(proven_order)?;
         let is_new = |(replaces, record): &(VersionNumber, Record)| {
             *replaces == VersionNumber(0)
                 && match record {
@@ -230,59 +230,18 @@ impl Directory {
         self.rotations.values().last().map(Order::digest)
     }
 
-    /// The changes of administrators that the catalog is known to have published.
-    pub fn published_appointments(&self) -> BTreeSet<Hash> {
-        // A recovery of the catalog may have lost the record of a change that rings have taken.
-        let catalog = (0..).map_while(|epoch| self.layouts.last()?.catalog().committee_at(Epoch(epoch)));
-        let announced = self.announcements.values().map(|known| &known.committee);
-        let taken = catalog.map(|it| &**it).chain(announced).filter_map(|committee| committee.appointment);
-        self.rotations.values().map(Order::digest).chain(taken).collect()
+    /// The nominations that the present administrators have published. Any of them may have been confirmed (rule O4).
+    pub fn open_nominations(&self) -> impl Iterator<Item = &Nomination> {
+        self.amendments.values().filter_map(|record| match record {
+            Record::Nomination(it) if it.appointment == self.appointment() => Some(it),
+            _ => None,
+        })
     }
 
     /// Whether the catalog has published administrators who came after those of this committee.
     pub fn has_retired_administrators_of(&self, committee: &Committee) -> bool {
         let mut replaced = self.rotations.values().map(|rotation| rotation.appointment);
         replaced.any(|appointment| appointment == committee.appointment)
-    }
-
-    /// Rule O4: refuses an order that rests on a change of administrators which expired before the catalog published
-    /// it. A change that is only unknown must pass, since this directory may be old.
-    pub fn check_administrators(&self, proven_order: &ProvenOrder) -> Result<(), Invalid> {
-        let Some(layout) = self.layouts.last() else { return Ok(()) };
-        let known = self.published_appointments();
-        let mut unknown = proven_order.rotations.iter().rev().take_while(|it| !known.contains(&it.digest()));
-        if unknown.any(|rotation| rotation.has_expired(layout.time())) {
-            return Err(Invalid::Malformed("the catalog never published these administrators"));
-        }
-        Ok(())
-    }
-
-    /// [`Self::check_administrators`], for each recovery among these epoch changes.
-    pub fn check_recoveries(&self, epoch_changes: &[EpochChange]) -> Result<(), Invalid> {
-        let mut orders = epoch_changes.iter().filter_map(EpochChange::recovery_order);
-        orders.try_for_each(|order| self.check_administrators(order))
-    }
-
-    /// As [`Self::check_recoveries`], for changes that are to extend `known`. A ring hands over to new administrators only
-    /// once they are published. That outweighs the date of our proof, which wrong clocks may have put ahead.
-    pub fn check_extension(
-        &self,
-        verifier: &Verifier,
-        known: &EpochChain,
-        epoch_changes: &[EpochChange],
-    ) -> Result<(), Invalid> {
-        let Err(why) = self.check_recoveries(epoch_changes) else { return Ok(()) };
-        let mut epoch_chain = known.clone();
-        for epoch_change in epoch_changes.chunks(1) {
-            let order = epoch_change[0].recovery_order();
-            if !order.is_some_and(|it| epoch_chain.has_appointed(it.order.appointment)) {
-                self.check_recoveries(epoch_change)?;
-            }
-            if epoch_chain.extend(verifier, epoch_change).is_err() {
-                return Err(why);
-            }
-        }
-        Ok(())
     }
 
     /// An order for the present administrators to sign.

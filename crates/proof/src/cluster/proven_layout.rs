@@ -9,7 +9,7 @@ use crate::limits::PAGE_ITEMS;
 use crate::map::MissingNode;
 use crate::state::State;
 use crate::{Certificate, Epoch, EpochChain, EpochChange, Found, Height, Invalid, Key, Listed, ProjectId};
-use crate::{Proof, Query, Time, Verified, Verifier, Version};
+use crate::{Proof, Query, Verified, Verifier, Version};
 
 /// A whole listing of the catalog's layout, not yet verified.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -67,11 +67,6 @@ impl ProvenLayout {
     pub fn as_of(&self) -> (Epoch, Height) {
         let headers = self.pages.iter().map(|(certificate, _)| &certificate.header);
         headers.map(|header| (header.epoch, header.height)).min().expect("a listing has a page")
-    }
-
-    /// The time of the oldest page.
-    pub fn time(&self) -> Time {
-        self.pages.iter().map(|(certificate, _)| certificate.header.time).min().expect("a listing has a page")
     }
 
     /// The versions of the files that hold the records.

@@ -26,7 +26,7 @@ pub struct FoundingSummary {
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct ProvenOrder {
     pub founding_summary: FoundingSummary,
-    /// The orders that published new administrators, oldest first.
+    /// The orders that confirmed new administrators, oldest first (rule O4).
     pub rotations: Vec<Order>,
     pub order: Order,
     /// If the order is a policy: the catalog's decision under that policy. The decision's command is then the one to
@@ -104,13 +104,15 @@ fn lacks(rotations: &[Order], appointment: Option<Hash>) -> bool {
     appointment.is_some_and(|known| rotations.iter().all(|rotation| rotation.digest() != known))
 }
 
-/// The administrators whom an order appoints, with the version of the record that the order replaces.
-fn appointed(rotation: &Order) -> Option<(VersionNumber, &Administrators)> {
-    let Command::Publish(records) = &rotation.command else { return None };
-    records.iter().find_map(|(replaces, record)| match record {
-        Record::Administrators(administrators) => Some((*replaces, administrators)),
-        _ => None,
-    })
+impl Order {
+    /// The administrators whom this order appoints, with the version of the record that it replaces.
+    pub fn appointed(&self) -> Option<(VersionNumber, &Administrators)> {
+        let Command::Publish(records) = &self.command else { return None };
+        records.iter().find_map(|(replaces, record)| match record {
+            Record::Administrators(administrators) => Some((*replaces, administrators)),
+            _ => None,
+        })
+    }
 }
 
 impl Verifier {
@@ -161,7 +163,7 @@ impl Verifier {
             if rotation.appointment != previous.replace(rotation.digest()) {
                 return Err(OTHER_ADMINISTRATORS);
             }
-            let next = appointed(rotation).filter(|(replaces, _)| *replaces == generation);
+            let next = rotation.appointed().filter(|(replaces, _)| *replaces == generation);
             (_, administrators) =
                 next.ok_or(Invalid::Malformed("a change of administrators is out of place"))?;
             self.order(cluster, administrators, rotation)?;

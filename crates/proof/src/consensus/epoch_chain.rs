@@ -221,23 +221,6 @@ impl EpochChain {
         self.committees.iter().nth_back(1).filter(|_| self.committee().recovered_from.is_none())
     }
 
-    /// Whether a certified handover brought in these administrators. A recovery could bring in its own signers.
-    pub fn has_appointed(&self, appointment: Option<crate::Hash>) -> bool {
-        self.committees.windows(2).zip(self.epoch_changes.iter()).any(|(pair, epoch_change)| {
-            epoch_change.recovery_order().is_none()
-                && pair[0].appointment != appointment
-                && pair[1].appointment == appointment
-        })
-    }
-
-    /// The appointments of the administrators who recovered an epoch that was under others. Nothing in this chain shows
-    /// that the catalog ever published them (rule O4).
-    pub(crate) fn appointed_by_recoveries(&self) -> impl Iterator<Item = Option<crate::Hash>> {
-        self.committees.iter().zip(self.epoch_changes.iter()).filter_map(|(ended, epoch_change)| {
-            Some(epoch_change.recovery_order()?.order.appointment).filter(|it| *it != ended.appointment)
-        })
-    }
-
     /// Whether this header is above the end of its epoch or a later one. It is then lost to a recovery, or was forged.
     pub fn has_lost(&self, epoch: Epoch, height: Height) -> bool {
         self.since(epoch).iter().any(|next| next.last_header().height < height)

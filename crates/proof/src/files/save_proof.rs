@@ -3,14 +3,13 @@
 //! `docs/certificate.md` specifies its bytes and its checks. It shows what was true at one header. It cannot show
 //! that the version is still kept, nor that the keys of an epoch that has ended were not stolen since.
 
-use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::catalog::{Fact, Project, Record};
 use crate::{Answer, Certificate, Committee, Directory, Document, EpochChain, Found, Founding, Invalid, Key};
-use crate::{Hash, ProjectId, Query, RingId, Verified, Verifier, Version, VersionNumber};
+use crate::{ProjectId, Query, RingId, Verified, Verifier, Version, VersionNumber};
 
 /// The content of a certificate file.
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
@@ -44,24 +43,11 @@ impl Verifier {
     /// Verifies a certificate file. The caller must still check that the founding document's hash is the id of the
     /// cluster that it trusts.
     pub fn save_proof(&self, save_proof: &SaveProof) -> Result<Verified<ProvenSave>, Invalid> {
-        self.save_proof_knowing(&BTreeSet::new(), save_proof)
-    }
-
-    /// As [`Self::save_proof`], for whoever knows that the catalog has published these changes of administrators. That
-    /// matters only if it was recovered before it had handed over to them.
-    pub fn save_proof_knowing(
-        &self,
-        published: &BTreeSet<Hash>,
-        save_proof: &SaveProof,
-    ) -> Result<Verified<ProvenSave>, Invalid> {
         let directory = Directory::new(save_proof.founding.clone())?;
         let misplaced = Invalid::Malformed("a record is not the one that it stands for");
-        let is_published = |appointment: Option<Hash>| appointment.is_some_and(|it| published.contains(&it));
-        let record = |fact| self.record(&directory, fact, is_published);
-        let (catalog, Record::Project(project)) = record(&save_proof.project)? else {
-            return Err(misplaced);
-        };
-        let epoch_chain = match save_proof.ring.as_ref().map(record).transpose()?.map(|(_, record)| record) {
+        let record = |fact| self.record(&directory, fact);
+        let Record::Project(project) = record(&save_proof.project)? else { return Err(misplaced) };
+        let epoch_chain = match save_proof.ring.as_ref().map(record).transpose()? {
             Some(Record::Announcement(known)) => EpochChain::new(Arc::new(known.committee)),
             Some(Record::Ring(plan)) => EpochChain::new(Arc::new(plan.committee(directory.cluster))),
             None => {
@@ -70,40 +56,21 @@ impl Verifier {
             Some(_) => return Err(misplaced),
         };
         let query = Query::Version(Key::new(project.id, &save_proof.path), save_proof.number);
-        let is_published = |appointment| is_published(appointment) || catalog.has_appointed(appointment);
-        let epoch_chain = self.epochs_to(&save_proof.answer, epoch_chain, is_published)?;
+        let epoch_chain = self.epochs_to(&save_proof.answer, epoch_chain)?;
         let (committee, certificate, version) = self.version(&epoch_chain, &query, &save_proof.answer)?;
         Ok(Verified(ProvenSave { project, version, committee, certificate }))
     }
 
-    /// A fact's record, with the catalog's epoch chain.
-    fn record(
-        &self,
-        directory: &Directory,
-        Fact { path, answer }: &Fact,
-        is_published: impl Fn(Option<Hash>) -> bool,
-    ) -> Result<(EpochChain, Record), Invalid> {
+    fn record(&self, directory: &Directory, Fact { path, answer }: &Fact) -> Result<Record, Invalid> {
         let founded = directory.epoch_chain(RingId::CATALOG).expect("a directory has a catalog");
-        let catalog = self.epochs_to(answer, founded, is_published)?;
+        let catalog = self.epochs_to(answer, founded)?;
         let (.., version) =
             self.version(&catalog, &Query::Latest(Key::new(ProjectId::CATALOG, path)), answer)?;
-        Ok((catalog, Record::from_metadata(&version.metadata).ok_or(Invalid::Proof)?))
+        Record::from_metadata(&version.metadata).ok_or(Invalid::Proof)
     }
 
-    /// Follows an answer's epoch changes. A recovery may bring in only administrators who were published (rule O4).
-    fn epochs_to(
-        &self,
-        answer: &Answer,
-        start: EpochChain,
-        is_published: impl Fn(Option<Hash>) -> bool,
-    ) -> Result<EpochChain, Invalid> {
-        let epoch_chain = start.trace(self, answer.certificate.header.ring, &answer.epoch_changes)?;
-        if !epoch_chain.appointed_by_recoveries().all(is_published) {
-            return Err(Invalid::Malformed(
-                "nothing shows that the catalog published the administrators who signed a recovery",
-            ));
-        }
-        Ok(epoch_chain)
+    fn epochs_to(&self, answer: &Answer, start: EpochChain) -> Result<EpochChain, Invalid> {
+        start.trace(self, answer.certificate.header.ring, &answer.epoch_changes)
     }
 
     fn version(

@@ -11,10 +11,10 @@ use std::time::Duration;
 
 use keel_admin::{Authority, Error as JobError, Move, Objection, Recovered};
 use keel_client::core::Recency;
+use keel_proof::RingId;
 use keel_proof::catalog::Record;
 use keel_proof::{Administrators, Committee, Directory, Epoch, EpochChange, ServerId, SiteId, VersionNumber};
 use keel_proof::{Command, Condition, Hash, Order, Outcome, Phase, ProvenOrder, Reservation};
-use keel_proof::{ProvenLayout, RingId};
 use keel_sim::{Ask, Detail, Node, Shape, Sim, Told, key};
 use keel_wire::admin::{Activity, Instruction};
 use keel_wire::consensus::{SyncInfo, ToConsensus, ToMember};
@@ -237,22 +237,16 @@ fn a_liar_that_says_it_is_fenced_gets_no_working_ring_recovered() {
 
 #[test]
 fn a_fence_by_administrators_who_were_never_published_gets_no_working_ring_recovered() {
-    let (mut sim, usurper) = (cluster(1, []), key("administrator", 9));
-    let Directory { cluster, founding, .. } = &*sim.directory;
-    let record = Record::Administrators(Administrators { keys: [usurper.public()].into(), threshold: 1 });
+    let (sim, usurper) = (cluster(1, []), key("administrator", 9));
+    let Directory { founding, .. } = &*sim.directory;
+    let nominees = Administrators { keys: [usurper.public()].into(), threshold: 1 };
+    let record = Record::Nomination(keel_proof::catalog::Nomination { appointment: None, nominees });
     let rotate = Command::Publish(vec![(VersionNumber(1), record)]);
     let given_up = sim.directory.order(founding.time - keel_proof::limits::ORDER_LIFETIME, rotate);
     let given_up = given_up.signed_by(&key("administrator", 0)).signed_by(&usurper);
     let fence = sim.directory.order(founding.time, Command::Fence { ring: RING, epoch: Epoch(0) });
     let fence = Order { appointment: Some(given_up.digest()), ..fence }.signed_by(&usurper);
     let fence = ProvenOrder::new(founding.founding_summary(), vec![given_up], fence);
-    keel_proof::Verifier::default().proven_order(*cluster, None, &fence).unwrap();
-    sim.run_for(secs(3));
-    let catalog = Ask::List(keel_proof::ProjectId::CATALOG, Recency::Fresh);
-    let Some(Told::Found(found, _)) = sim.call(0, catalog).told().cloned() else { panic!("it is read") };
-    // Rule O4 goes by the date of the operator's proof of the layout.
-    let (chain, pages) = (sim.directory.epoch_chain(RingId::CATALOG), vec![(found.certificate, found.proof)]);
-    Arc::make_mut(&mut sim.directory).adopt(ProvenLayout::from_pages(chain.unwrap(), pages).unwrap().into());
     plan_while_a_liar_says_it_is_fenced(sim, Some(fence.into()));
 }
 

@@ -252,6 +252,10 @@ fn administration(pins: &mut Pins) {
         Record::Policy(Box::new(policy())),
         Record::PolicyOrder(blob()),
         Record::Decision(Box::new(decision())),
+        Record::Nomination(keel_proof::catalog::Nomination {
+            appointment: Some(HASH),
+            nominees: administrators(),
+        }),
     ]);
     let to = vec![NextMember { server: SERVER, site: SITE, identity: USER }];
     pins.variants([

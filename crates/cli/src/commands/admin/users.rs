@@ -191,9 +191,14 @@ async fn spread(admin_ctx: &AdminCtx, users: &[User]) -> Result<()> {
 pub async fn rotate(admin_ctx: &AdminCtx, args: &Rotate) -> Result<()> {
     let successors =
         cluster_spec::administrators(args.administrators.iter().copied().collect(), args.threshold)?;
-    let record = Record::Administrators(successors);
+    let record = Record::Administrators(successors.clone());
     say!("{}", words::record(admin_ctx.directory(), &record));
     admin_ctx.confirm("Go ahead?")?;
+    admin_ctx.operator.nominate(&admin_ctx.keyring, &successors).await?;
+    say!(
+        "The nomination is published. The present administrators and the new ones must now confirm it, so keep the \
+         present keys until this command has ended."
+    );
     admin_ctx.operator.publish(&admin_ctx.keyring, vec![record]).await?;
     admin_ctx.user_ctx.remember()?;
     retire_administrators(admin_ctx).await?;

@@ -2,8 +2,8 @@
 
 pub use keel_admin::words::{ring, stage, used_percent};
 use keel_proof::catalog::{Project, Record};
+use keel_proof::{Administrators, SetCap, SetOwner, Split, VersionNumber};
 use keel_proof::{Command, Directory, KeyRange, Member, MemberChange, NextMember, Order, PublicKey, Role};
-use keel_proof::{SetCap, SetOwner, Split, VersionNumber};
 
 use crate::commands::user::show::{date, printable, size};
 
@@ -90,11 +90,21 @@ fn project_named(project: &Project) -> String {
     })
 }
 
+fn any_of(Administrators { keys, threshold }: &Administrators) -> String {
+    format!("any {threshold} of [{}]", Vec::from_iter(keys.iter().map(ToString::to_string)).join(", "))
+}
+
 pub fn record(directory: &Directory, record: &Record) -> String {
     match record {
+        Record::Nomination(it) => format!(
+            "nominate as the administrators, with no power until a second order confirms it, {}",
+            any_of(&it.nominees)
+        ),
         Record::Administrators(new) => {
-            let keys = Vec::from_iter(new.keys.iter().map(ToString::to_string)).join(", ");
-            format!("make any {} of these the administrators: {keys}", new.threshold)
+            format!(
+                "make {} the administrators. Once this is signed, only a later change ends their power",
+                any_of(new)
+            )
         }
         Record::Site(site) => {
             let trips =

@@ -73,12 +73,7 @@ pub fn check(Check { file, local, cluster }: &Check, options: &Options) -> Resul
     if save_proof.founding.cluster() != trusted {
         return Err(unsound(&"it is from another cluster").into());
     }
-    let profile = options.profile().ok().filter(|profile| profile.directory().cluster == trusted);
-    let published = profile.map(|it| it.directory().published_appointments()).unwrap_or_default();
-    let proven = Verifier::default()
-        .save_proof_knowing(&published, &save_proof)
-        .map_err(|why| unsound(&why))?
-        .into_inner();
+    let proven = Verifier::default().save_proof(&save_proof).map_err(|why| unsound(&why))?.into_inner();
     if let Some(path) = local
         && !is_of_file(&proven, &save_proof.path, path, options)?
     {

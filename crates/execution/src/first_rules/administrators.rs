@@ -1,0 +1,16 @@
+//! Under the first rules, a ring took a recovery only from administrators whom it knew the catalog to have published.
+
+use keel_proof::{Committee, ProvenOrder, Refusal, RingId, Ruleset};
+
+use crate::execution::{Execution, Step, require};
+
+impl Execution {
+    pub(crate) fn first_rules_on_recovery(&self, ended: &Committee, recovery: &ProvenOrder) -> Step {
+        let (ours, theirs) = (&self.rules.committee, recovery.order.appointment);
+        if self.follows(Ruleset::SECOND) || [ended.appointment, ours.appointment].contains(&theirs) {
+            return Ok(());
+        }
+        require(ours.ring == RingId::CATALOG, Refusal::Invalid)?;
+        require(self.published_appointment(recovery.rotations.len() as u64)? == theirs, Refusal::Outdated)
+    }
+}
