@@ -4,8 +4,9 @@
     python3 spec/rotation.py               checks the rule, and that each weakening breaks a property
     python3 spec/rotation.py no-proof      applies one weakening, and prints a run that goes wrong
 
-Those in office sign whatever `keel admin sign` lets them. Whoever runs the command may stop at any step, keep any signed
-order, and submit it at any time. The catalog may be recovered from any earlier state, and so lose what it has published.
+Those in office sign whatever `keel admin sign` lets them. Whoever runs the command may stop at any step, keep any
+signed order, and submit it at any time. The catalog may be recovered from any earlier state, and so lose what it has
+published.
 
 An appointment is the string of the sets of keys that have held office, so the founders are "" and "bc" is their
 successors' successors. Someone who knows an appointment obeys each signed one that begins with it.
