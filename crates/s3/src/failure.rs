@@ -41,6 +41,17 @@ impl Failure {
         matches!(self.0.code(), S3ErrorCode::AccessDenied | S3ErrorCode::NoSuchBucket)
     }
 
+    /// What a read is told in place of this failure. Tools repeat a request that got 503 without a word, so a failure
+    /// that lasts until a person acts must be a 4xx. A write keeps its 503, since it may have applied.
+    pub fn of_a_read(self) -> Self {
+        match self.0.source().and_then(|source| source.downcast_ref()) {
+            Some(error @ (Error::Rewound { .. } | Error::Voided { .. } | Error::RingDiffers(_))) => {
+                Self::custom("NeedsAttention", http::StatusCode::CONFLICT, error.to_string())
+            }
+            _ => self,
+        }
+    }
+
     /// What a retry is told in place of this failure, if it could not cancel its call.
     pub fn of_one_attempt(self) -> Self {
         let why = self.0.message().unwrap_or_default();
@@ -68,10 +79,27 @@ impl From<Error> for Failure {
             (_, Class::Usage) => S3ErrorCode::InvalidArgument,
             (_, Class::NotFound) => S3ErrorCode::NoSuchBucket,
             (_, Class::Conflict) => S3ErrorCode::OperationAborted,
-            (_, Class::Denied) => S3ErrorCode::AccessDenied,
+            // The profile refuses the project or its keys until a person acts.
+            (_, Class::Denied) | (Error::Privacy(_), Class::Unverified) => S3ErrorCode::AccessDenied,
             (_, Class::Unavailable | Class::Unverified) => S3ErrorCode::ServiceUnavailable,
             (_, Class::Local) => S3ErrorCode::InternalError,
         };
-        Self(S3Error::with_message(code, error.to_string()))
+        let mut failure = S3Error::with_message(code, error.to_string());
+        failure.set_source(Box::new(error));
+        Self(failure)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use keel_proof::RingId;
+
+    use super::*;
+
+    #[test]
+    fn a_failure_that_only_a_person_can_end_is_final_for_a_read_and_unknown_for_a_write() {
+        let lasting = || Failure::from(Error::RingDiffers(RingId::CATALOG));
+        assert!(lasting().of_a_read().is_final() && !lasting().is_final());
+        assert!(!Failure::from(Error::Unavailable(Default::default())).of_a_read().is_final());
     }
 }

@@ -4,6 +4,7 @@ import base64
 import hashlib
 import json
 import secrets
+import subprocess
 import zlib
 from pathlib import Path
 
@@ -143,3 +144,39 @@ def test_no_server_stores_or_is_sent_the_plain_text_or_a_hash_of_it(user, tmp_pa
 
         assert found(sought["open"][1]) == sought["open"][1]
         assert not found(set().union(*sought["secret"]))
+
+
+def test_a_slip_in_a_private_buckets_name_saves_nothing(user, client, private, tmp_path):
+    (tmp_path / "people.csv").write_text("confidential")
+    name = private.name
+    slips = [name[:-1], name + "2", "privtae" + name[7:], name.replace("-", ""), name.replace("-", ".")[1:]]
+    for slip in slips:
+        with refused("AccessDenied") as caught:
+            client.create_bucket(Bucket=slip)
+        assert name in str(caught.value)
+
+    # The printed remote creates no bucket at all. One that was set up by hand asks for it, and is refused.
+    by_hand = f":s3,provider=Other,env_auth,endpoint='{user.url}':"
+    other = "other-" + secrets.token_hex(6)
+    for place, why in [("keel:" + other, b"NoSuchBucket"), (by_hand + slips[2], b"did you mean")]:
+        command = ["rclone", "copy", "--retries", "1", tmp_path, place]
+        done = subprocess.run(command, env=user.environment, capture_output=True, timeout=120, check=False)
+        assert done.returncode != 0 and why in done.stderr, done.stderr
+    assert not {other, *slips} & {it["Name"] for it in client.list_buckets()["Buckets"]}
+
+    client.create_bucket(Bucket=other)
+    client.create_bucket(Bucket=other + "2")
+    user.run("keel", "project", "create", slips[0])
+    Bucket(client, slips[0]).put("meant")
+
+
+def test_a_refusal_that_only_a_person_can_lift_is_no_503(user, private):
+    once = Bucket(user.boto(retries={"total_max_attempts": 1}), private.name)
+    once.list_objects_v2()
+    once.delete_bucket()
+    with refused("AccessDenied") as caught:
+        once.create_bucket()
+    assert "keel project forget" in str(caught.value)
+    for call in [once.list_objects_v2, lambda: once.put("a")]:
+        with refused("NoSuchBucket"):
+            call()

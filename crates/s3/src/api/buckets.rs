@@ -159,6 +159,7 @@ async fn try_to_create(
         }
     } else {
         check_new_name(&name)?;
+        super::mistyped::check(account, &name).await?;
     }
     let directory = client.directory();
     let location = configuration.and_then(|configuration| configuration.location_constraint);
@@ -168,7 +169,8 @@ async fn try_to_create(
     // A creation that was cut short keeps its home, which another gateway may have chosen.
     let (home, faults) =
         claimed.map_or((home, directory.usual_faults(home)), |project| (project.home, project.faults));
-    let project = match user.create_project_once(&name, home, faults, attempt.token, condition).await {
+    let token = attempt.token_of_claim();
+    let project = match user.create_project_once(&name, home, faults, Some(token), condition).await {
         Err(Error::NameTaken(_))
             if client.known_project(&name).is_none_or(|project| project.owner == user.key()) =>
         {

@@ -8,6 +8,7 @@ mod copy;
 mod delete;
 mod get;
 mod list;
+mod mistyped;
 mod multipart;
 mod named;
 mod put;

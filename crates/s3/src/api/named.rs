@@ -13,6 +13,7 @@ use crate::failure::{Result, fail};
 /// The bucket of a request, and that of its source if it is a copy.
 pub struct NamedBuckets {
     names: [Option<String>; 2],
+    is_read: bool,
     /// Whether the request is a write, of which another attempt may be in transit.
     is_retried_write: bool,
 }
@@ -24,6 +25,7 @@ impl NamedBuckets {
         let forwarded = request.extensions.get::<Forwarded>().map(|copy| copy.source_bucket.clone());
         Self {
             names: [bucket(request.uri.path()), forwarded.or(source.and_then(bucket))],
+            is_read: request.method.is_safe(),
             is_retried_write: !request.method.is_safe() && Attempt::of(&request.headers, "").is_retry,
         }
     }
@@ -36,6 +38,7 @@ impl NamedBuckets {
     pub async fn run<T>(self, account: &Account, operation: impl Future<Output = Result<T>>) -> Result<T> {
         match self.recheck_if_denied(account, operation).await {
             Err(failure) if failure.is_denial() && self.is_retried_write => Err(failure.of_one_attempt()),
+            Err(failure) if self.is_read => Err(failure.of_a_read()),
             result => result,
         }
     }

@@ -33,6 +33,12 @@ impl Attempt {
         Self { token, alias: None, is_retry: token.is_some() && !is_first }
     }
 
+    /// The token for the claim of a new bucket's name. A call with no id gets one too, since a token is what marks a
+    /// project as made by S3.
+    pub fn token_of_claim(&self) -> Hash {
+        self.token.unwrap_or_else(|| Hash::of("keel/s3/call/1", &keel_http::new_secret()))
+    }
+
     /// An attempt to complete an upload. Once the upload is complete, every request to complete it with the same
     /// parts gets the same answer.
     pub fn to_complete(headers: &HeaderMap, upload: &str, etag: &str) -> Self {

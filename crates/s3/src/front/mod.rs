@@ -112,12 +112,15 @@ impl Gateway {
     ///
     /// Each request waits for a wide-area round trip, so rclone's usual four transfers leave the cluster idle. A PUT's
     /// reply is certified and has the MD5, so the HEAD with which rclone follows each PUT shows nothing new.
-    pub fn rclone_options(&self) -> [(&'static str, &str); 7] {
+    ///
+    /// ⚠ By default rclone creates a bucket that is missing, so a wrong name would save private data in the clear.
+    pub fn rclone_options(&self) -> [(&'static str, &str); 8] {
         [
             ("provider", "Other"),
             ("endpoint", &self.url),
             ("region", REGION),
             ("env_auth", "true"),
+            ("no_check_bucket", "true"),
             ("no_head", "true"),
             ("global.transfers", "64"),
             ("global.checkers", "64"),
