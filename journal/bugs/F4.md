@@ -12,7 +12,7 @@ s3s applies S3's rules to the bucket in `x-amz-copy-source`, and has no setting 
 
 ## Fix
 
-`front/keel_source.rs` takes such a request once s3s has checked its signature, checks its parameters, and passes it to a second service with a stand-in for the name. That avoids a fork of s3s.
+`front/detour.rs` takes such a request once s3s has checked its signature, checks its parameters, and passes it to a second service with a stand-in for the name. That avoids a fork of s3s.
 
 ## Cost
 

@@ -1,12 +1,15 @@
 //! Copies an object, or a range of an object into a part. Within a project, the copy shares the source's chunks.
 
 use std::ops::Range;
+use std::sync::Arc;
 
 use http::{Extensions, HeaderMap};
 use keel_client::Error;
+use keel_proof::content::CHUNK_BYTES;
 use s3s::dto::{CopyObjectInput, CopyObjectOutput, CopyObjectResult, CopyPartResult, CopySource};
 use s3s::dto::{MetadataDirective, UploadPartCopyInput, UploadPartCopyOutput};
 use s3s::{S3ErrorCode, S3Request, S3Response};
+use tokio::sync::Notify;
 use tokio_util::io::InspectWriter;
 
 use super::Forwarded;
@@ -19,6 +22,24 @@ use crate::bucket::{ROUNDS, contended};
 use crate::checksum::{Algorithm, Checksum, Hasher, with_checksum};
 use crate::failure::{Result, fail};
 
+/// Tells the front end that a copy has passed its checks, and has enough bytes to move that it may take long.
+#[derive(Clone, Default)]
+pub struct Underway(Arc<Notify>);
+
+impl Underway {
+    pub fn begin(&self) {
+        self.0.notify_one();
+    }
+
+    pub async fn wait(&self) {
+        self.0.notified().await;
+    }
+
+    fn note(request: &Extensions, bytes: u64) {
+        request.get().filter(|_| bytes > CHUNK_BYTES).into_iter().for_each(Self::begin);
+    }
+}
+
 pub async fn copy_object(account: &Account, request: S3Request<CopyObjectInput>) -> Reply<CopyObjectOutput> {
     let S3Request { mut input, headers, extensions, .. } = request;
     restore_bucket(&mut input.copy_source, &extensions);
@@ -30,6 +51,7 @@ pub async fn copy_object(account: &Account, request: S3Request<CopyObjectInput>)
         for _ in 0..ROUNDS {
             let (source, is_of_a_version) = source(account, &input.copy_source, &headers).await?;
             let is_onto_itself = source.key == key && !is_of_a_version;
+            Underway::note(&extensions, source.content.size);
             let labels = labels_of_copy(account, &input, &headers, &source, is_onto_itself).await?;
             let staged = bucket.user.stage_copy(&source.key, source.content, &key).await?;
             own = Some((labels.clone(), source.id));
@@ -81,6 +103,8 @@ async fn labels_of_copy(
     };
     let mut checksum = old.checksum();
     let wanted = input.checksum_algorithm.as_ref().and_then(|name| Algorithm::named(name.as_str()));
+    // An empty object gets S3's default checksum, since a folder's marker without one would pass for Keel's.
+    let wanted = wanted.or((source.content.size == 0 && checksum.is_none()).then_some(Algorithm::Crc64Nvme));
     if wanted.is_some() && wanted != checksum.as_ref().map(|checksum| checksum.algorithm) {
         checksum = digests(account, source, 0..source.content.size, wanted).await?.1;
     }
@@ -105,6 +129,7 @@ pub async fn upload_part_copy(
             source(account, &input.copy_source, &headers)
         )?;
         let range = source_range(input.copy_source_range.as_deref(), source.content.size)?;
+        Underway::note(&extensions, range.end - range.start);
         let ranges = [(source.content, range.clone())];
         let ((md5, checksum), staged) = tokio::try_join!(
             digests(account, &source, range, upload.plan.algorithm),
@@ -137,7 +162,7 @@ pub async fn upload_part_copy(
 
 /// Puts back the name of the source's bucket, if the front end took it out.
 fn restore_bucket(source: &mut CopySource, request: &Extensions) {
-    if let (CopySource::Bucket { bucket, .. }, Some(Forwarded { source_bucket, .. })) =
+    if let (CopySource::Bucket { bucket, .. }, Some(Forwarded { source_bucket: Some(source_bucket), .. })) =
         (source, request.get())
     {
         *bucket = source_bucket.as_str().into();

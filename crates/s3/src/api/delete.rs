@@ -28,6 +28,7 @@ pub async fn delete_object(
     let conditions = Conditions::of_delete_request(&headers, input.if_match_size, modified_at)?;
     let bucket = account.fresh_bucket(&input.bucket).await?;
     let deleted = delete(bucket, &input.key, input.version_id, &conditions, &headers).await?;
+    bucket.drop_emptied_folders([input.key.as_str()].into_iter()).await;
     let version_id = deleted.version_id.or(deleted.delete_marker_version_id);
     Ok(S3Response::new(DeleteObjectOutput {
         delete_marker: deleted.delete_marker,
@@ -53,7 +54,9 @@ pub async fn delete_objects(
     let results = stream::iter(keys).map(|(_, objects)| delete_in_turn(bucket, objects, &headers));
     let (mut deleted, mut errors) = (Vec::new(), Vec::new());
     let is_retry = Attempt::of(&headers, "").is_retry;
-    for result in results.buffered(KEYS_AT_ONCE).concat().await {
+    let results = results.buffered(KEYS_AT_ONCE).concat().await;
+    bucket.drop_emptied_folders(results.iter().flatten().filter_map(|object| object.key.as_deref())).await;
+    for result in results {
         match result {
             Ok(_) if input.delete.quiet == Some(true) => {}
             Ok(object) => deleted.push(object),

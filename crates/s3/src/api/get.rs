@@ -3,7 +3,7 @@
 use std::ops;
 
 use bytes::Bytes;
-use http::header::{CACHE_CONTROL, CONTENT_RANGE, CONTENT_TYPE, ETAG, EXPIRES, LAST_MODIFIED};
+use http::header::{CACHE_CONTROL, CONTENT_RANGE, CONTENT_TYPE, ETAG, EXPIRES, IF_RANGE, LAST_MODIFIED};
 use http::{HeaderMap, HeaderName, HeaderValue, StatusCode};
 use keel_client::{Pick, WHOLE};
 use keel_proof::content::{CHUNK_BYTES, Content};
@@ -59,7 +59,7 @@ pub async fn get_object(account: &Account, request: S3Request<GetObjectInput>) -
     };
     let (range, headers) = read.prepare_reply(&found)?;
     let Found { key, content, bytes, .. } = found;
-    let body = match bytes {
+    let body = match bytes.filter(|_| asked.start <= range.start && range.end <= asked.end) {
         Some(bytes) => {
             whole(bytes.slice((range.start - asked.start) as usize..(range.end - asked.start) as usize))
         }
@@ -120,7 +120,10 @@ pub async fn find(
     let is_versioned =
         id.is_some() || latest.stack.versioning != Versioning::Never || latest.is_restoration();
     let object = match id {
-        Some(id) => bucket.find(&key, &latest, id).await?,
+        Some(id) => match bucket.find(&key, &latest, id).await? {
+            None => bucket.find_in_history(&key, &latest, id).await?,
+            shown => shown,
+        },
         None => Object::current(latest.clone()),
     };
     let object = object.ok_or_else(missing)?;
@@ -199,7 +202,11 @@ impl ReadRequest<'_> {
     /// The range that the request asks for, directly or by a part's number. `None` means the whole object.
     fn range(&self, found: &Found, headers: &mut Vec<(&str, String)>) -> Result<Option<ops::Range<u64>>> {
         let (size, labels) = (found.content.size, &found.object.labels);
-        let range = match (self.range, self.part) {
+        // Two versions may have one date, so only an ETag shows that a resumed download is of the same bytes.
+        let is_resumable =
+            |sent: &HeaderValue| sent.to_str().is_ok_and(|sent| sent.trim_matches('"') == found.etag());
+        let asked = self.range.filter(|_| self.headers.get_all(IF_RANGE).iter().all(is_resumable));
+        let range = match (asked, self.part) {
             (None, None) => return Ok(None),
             (Some(_), Some(_)) => fail!(InvalidRequest, "ask for a range or for a part, not both"),
             (Some(range), None) => range.check(size).unwrap_or_default(),
@@ -264,7 +271,9 @@ fn streamed(bucket: Bucket<'_>, key: Key, content: Content, range: ops::Range<u6
 fn header_map<Name: TryInto<HeaderName>>(headers: impl IntoIterator<Item = (Name, String)>) -> HeaderMap {
     headers
         .into_iter()
-        .filter_map(|(name, value)| Some((name.try_into().ok()?, value.try_into().ok()?)))
+        .filter_map(|(name, value)| {
+            Some((name.try_into().ok()?, HeaderValue::from_bytes(value.as_bytes()).ok()?))
+        })
         .collect()
 }
 

@@ -99,7 +99,7 @@ impl ListRequest<'_> {
         let mut listing = Listing::new(bucket, bucket.key(self.prefix), self.after);
         (listing.delimiter, listing.wanted) = (self.delimiter, self.size as u32 + 1);
         let (mut page, mut last) = (Page::default(), None);
-        while let Some(item) = listing.next().await? {
+        while let Some(item) = listing.next_shown().await? {
             if page.objects.len() + page.folders.len() == self.size {
                 page.continues_after = last;
                 break;
@@ -115,7 +115,7 @@ impl ListRequest<'_> {
                     page.objects.extend(version.content.map(|content| dto::Object {
                         key: Some(self.names.of(&path)),
                         size: Some(content.size as i64),
-                        last_modified: render::time(time),
+                        last_modified: render::time_in_seconds(time),
                         checksum_algorithm: render::algorithms(checksum.as_ref()),
                         checksum_type: render::checksum_type(checksum.as_ref()),
                         owner: self.owners.then(|| render::owner(version.author)).flatten(),

@@ -27,6 +27,7 @@ use crate::bucket::Account;
 pub use attributes::BareETag;
 pub use body::{UnknownLength, unreadable};
 pub use chunk_limit::ChunkLimit;
+pub use copy::Underway;
 use named::NamedBuckets;
 pub use xml::{XmlBody, escape_returns};
 
@@ -34,11 +35,25 @@ pub use xml::{XmlBody, escape_returns};
 #[derive(Clone)]
 pub struct Api(Arc<BTreeMap<String, Account>>);
 
-/// Marks a copy that the front end has passed on, after it checked the signature and took out the source's bucket.
+/// Marks a request that the front end has passed on, after it checked the signature and took out what s3s cannot parse.
 #[derive(Clone)]
 pub struct Forwarded {
     pub access_key: String,
-    pub source_bucket: String,
+    /// The bucket of a copy's source, if a stand-in has taken its place.
+    pub source_bucket: Option<String>,
+    /// The URL, the headers and the trailers as they were sent.
+    pub uri: http::Uri,
+    pub headers: http::HeaderMap,
+    pub trailers: Option<s3s::TrailingHeaders>,
+}
+
+impl Forwarded {
+    /// Gives a request back what was taken out of it.
+    fn restore<T>(request: &mut S3Request<T>) {
+        if let Some(Self { uri, headers, trailers, .. }) = request.extensions.get().cloned() {
+            (request.uri, request.headers, request.trailing_headers) = (uri, headers, trailers);
+        }
+    }
 }
 
 /// Marks a request whose signature the front end has checked and taken out, in order to decode its XML.
@@ -65,7 +80,8 @@ macro_rules! operations {
     ($($module:ident::$name:ident($input:ty) -> $output:ty;)*) => {
         #[async_trait::async_trait]
         impl S3 for Api {
-            $(async fn $name(&self, request: S3Request<$input>) -> S3Result<S3Response<$output>> {
+            $(async fn $name(&self, mut request: S3Request<$input>) -> S3Result<S3Response<$output>> {
+                Forwarded::restore(&mut request);
                 XmlBody::check(&request).map_err(|failure| failure.0)?;
                 let (account, names) = (self.account(&request)?, NamedBuckets::by(&request));
                 let answer = names.run(account, $module::$name(account, request));

@@ -22,7 +22,7 @@ impl NamedBuckets {
     pub fn by<T>(request: &S3Request<T>) -> Self {
         let source = request.headers.get("x-amz-copy-source").and_then(|source| source.to_str().ok());
         let bucket = |path: &str| path.split('/').find(|part| !part.is_empty()).map(str::to_owned);
-        let forwarded = request.extensions.get::<Forwarded>().map(|copy| copy.source_bucket.clone());
+        let forwarded = request.extensions.get::<Forwarded>().and_then(|copy| copy.source_bucket.clone());
         Self {
             names: [bucket(request.uri.path()), forwarded.or(source.and_then(bucket))],
             is_read: request.method.is_safe(),

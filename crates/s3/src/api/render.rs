@@ -64,6 +64,11 @@ pub fn time(time: Time) -> Option<Timestamp> {
     Some(system_time(time).into())
 }
 
+/// The time in whole seconds, as an object's headers have it. Tools compare the two.
+pub fn time_in_seconds(time: Time) -> Option<Timestamp> {
+    self::time(Time(time.0 - time.0 % 1_000_000))
+}
+
 pub fn date_of(timestamp: Timestamp) -> SystemTime {
     time::OffsetDateTime::from(timestamp).into()
 }

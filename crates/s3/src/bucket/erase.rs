@@ -6,7 +6,7 @@ use keel_proof::{Key, Refusal, VersionNumber};
 
 use super::write::{ROUNDS, contended};
 use super::{Attempt, Bucket, Conditions, VersionId};
-use crate::failure::Result;
+use crate::failure::{Result, fail};
 
 /// No version has this number.
 const NONE: VersionNumber = VersionNumber(0);
@@ -39,6 +39,13 @@ impl Bucket<'_> {
         };
         // The action names the version by its number, and a version never changes, so this check cannot go stale.
         let object = self.find(key, &latest, id).await?;
+        if object.is_none() && self.find_in_history(key, &latest, id).await?.is_some() {
+            fail!(
+                InvalidRequest,
+                "this version is in Keel's history, which S3 may only read; it goes when the project's retention \
+                 rule says so"
+            );
+        }
         conditions.admit(object.as_ref())?;
         Ok(match object {
             Some(object) if object.number == latest.original_number() => {

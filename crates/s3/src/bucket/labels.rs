@@ -21,6 +21,8 @@ const PART_CHECKSUMS: &str = "s3.part-checksums";
 /// latest version at the time.
 const COPIED_OVER: &str = "s3.copied-over";
 
+const MODE: &str = "x-amz-meta-mode";
+
 const USER_METADATA_PREFIX: &str = "x-amz-meta-";
 pub const STANDARD_HEADERS: [&str; 6] = [
     "cache-control",
@@ -48,6 +50,22 @@ const MOST_SIZE_RUNS: usize = 16;
 pub struct Labels(pub Metadata);
 
 impl Labels {
+    /// The labels of a stored version.
+    ///
+    /// s3fs-fuse reads a mode in decimal unless it begins with 0, and rclone always in octal. So an octal mode that
+    /// `keel` saved without that 0 gets it here. What an S3 tool saved is returned as it was.
+    pub fn of_version(metadata: Metadata) -> Self {
+        let mut labels = Self(metadata);
+        let is_bare = |mode: &&str| {
+            let kind = u32::from_str_radix(mode, 8).map(|mode| mode >> 12);
+            matches!(kind, Ok(0o10 | 0o12 | 0o4)) && !mode.starts_with('0')
+        };
+        if let Some(mode) = labels.text(MODE).filter(is_bare).filter(|_| !is_from_s3(&labels.0)) {
+            labels.set(MODE, format!("0{mode}"));
+        }
+        labels
+    }
+
     /// The headers of a request that describe the object it writes.
     pub fn of_request(headers: &HeaderMap) -> Result<Self> {
         let mut labels = Self::default();
@@ -180,6 +198,32 @@ impl Labels {
     }
 }
 
+/// Whether the gateway saved a version with this metadata. It gives each upload a checksum or its parts' sizes.
+pub(super) fn is_from_s3(metadata: &Metadata) -> bool {
+    metadata.contains_key(CHECKSUM) || metadata.contains_key(PARTS)
+}
+
 fn describes(header: &str) -> bool {
     header.starts_with(USER_METADATA_PREFIX) || STANDARD_HEADERS.contains(&header)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_mode_that_keel_saved_without_a_leading_zero_gets_one() {
+        let served = |labels: &[(&str, &str)]| {
+            let metadata =
+                labels.iter().map(|(name, text)| ((*name).into(), text.as_bytes().to_vec().into()));
+            Labels::of_version(metadata.collect()).text(MODE).unwrap().to_owned()
+        };
+        for mode in ["100644", "120777", "40755", "42775"] {
+            assert_eq!(served(&[(MODE, mode), (ETAG_LABEL, "ab")]), format!("0{mode}"));
+            assert_eq!(served(&[(MODE, mode), (CHECKSUM, "crc32:AAAAAA==")]), mode);
+        }
+        for mode in ["0100644", "33188", "644", "rwx"] {
+            assert_eq!(served(&[(MODE, mode)]), mode);
+        }
+    }
 }

@@ -7,6 +7,7 @@ use keel_proof::limits::PAGE_ITEMS;
 use keel_proof::{Key, Listed};
 
 use super::Bucket;
+use super::folders::keels_marker;
 use crate::failure::Result;
 
 pub struct Listing<'a> {
@@ -28,16 +29,38 @@ impl<'a> Listing<'a> {
     }
 
     pub async fn next(&mut self) -> Result<Option<Listed>> {
+        self.fill().await?;
+        self.wanted = self.wanted.saturating_sub(1);
+        Ok(self.page.pop_front())
+    }
+
+    /// As [`Self::next`], but passes over Keel's marker of a folder that holds anything.
+    pub async fn next_shown(&mut self) -> Result<Option<Listed>> {
+        while let Some(item) = self.next().await? {
+            let Some((folder, _)) = keels_marker(&item) else { return Ok(Some(item)) };
+            self.wanted += 1;
+            self.fill().await?;
+            if !self.page.front().is_some_and(|next| path_of(next).starts_with(folder)) {
+                self.wanted -= 1;
+                return Ok(Some(item));
+            }
+        }
+        Ok(None)
+    }
+
+    /// Reads until there is a next item, or the listing has ended.
+    async fn fill(&mut self) -> Result<()> {
         (self.lister.delimiter, self.lister.deleted) = (self.delimiter, self.deleted);
         while self.page.is_empty() {
             // One extra name is requested, since the first may be `after` itself.
             let wanted = if self.wanted == 0 { PAGE_ITEMS } else { self.wanted + 1 };
-            let Some(items) = self.lister.next_of(wanted as usize).await? else { return Ok(None) };
-            let is_above =
-                |(Listed::File { path, .. } | Listed::Folder { path }): &Listed| path.as_str() > self.after;
-            self.page = items.into_iter().filter(is_above).collect();
+            let Some(items) = self.lister.next_of(wanted as usize).await? else { break };
+            self.page = items.into_iter().filter(|item| path_of(item) > self.after).collect();
         }
-        self.wanted = self.wanted.saturating_sub(1);
-        Ok(self.page.pop_front())
+        Ok(())
     }
+}
+
+fn path_of((Listed::File { path, .. } | Listed::Folder { path }): &Listed) -> &str {
+    path
 }

@@ -6,6 +6,8 @@
 mod attempt;
 mod conditions;
 mod erase;
+mod folders;
+mod history;
 mod labels;
 mod listing;
 mod stack;
@@ -37,6 +39,7 @@ pub struct Account {
 pub struct Bucket<'a> {
     pub user: &'a User,
     pub project: ProjectId,
+    pub name: &'a str,
     /// The recency of the request's first read. That read raises the user's floor, so later reads need not limit
     /// the age.
     pub recency: Recency,
@@ -58,15 +61,15 @@ impl Account {
     }
 
     /// The bucket of a request that only reads.
-    pub async fn bucket(&self, name: &str) -> Result<Bucket<'_>> {
+    pub async fn bucket<'a>(&'a self, name: &'a str) -> Result<Bucket<'a>> {
         let project = self.user.project(name, self.recency).await?.id;
-        Ok(Bucket { user: &self.user, project, recency: self.recency })
+        Ok(Bucket { user: &self.user, project, name, recency: self.recency })
     }
 
     /// The bucket of a request that writes. A write never rests on a stale read, whatever `--max-stale` allows.
-    pub async fn fresh_bucket(&self, name: &str) -> Result<Bucket<'_>> {
+    pub async fn fresh_bucket<'a>(&'a self, name: &'a str) -> Result<Bucket<'a>> {
         let project = self.user.project(name, Recency::Fresh).await?.id;
-        Ok(Bucket { user: &self.user, project, recency: Recency::Fresh })
+        Ok(Bucket { user: &self.user, project, name, recency: Recency::Fresh })
     }
 }
 

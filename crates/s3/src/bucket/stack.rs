@@ -47,22 +47,27 @@ pub struct Stack<'a> {
     /// The next page has the versions below this number.
     reached: VersionNumber,
     page_size: u32,
+    /// Whether the versions that S3 would have dropped are shown too. See [`Bucket::shows_history`].
+    pub shows_history: bool,
 }
 
 impl Object {
     /// `None` if S3 does not show the version. `null` is the number of the file's null version, as its latest
     /// version records it.
     fn of(version: Version, null: Option<VersionNumber>) -> Option<Self> {
-        let (number, time, versioning) =
-            (version.original_number(), version.original_time(), version.stack.versioning);
+        let (number, versioning) = (version.original_number(), version.stack.versioning);
         let is_shown = match versioning {
             Versioning::Enabled => true,
             Versioning::Suspended => null == Some(number),
             Versioning::Never => null == Some(number) && version.content.is_some(),
         };
+        is_shown.then(|| Self::with_id(version, VersionId::of(number, versioning)))
+    }
+
+    pub(super) fn with_id(version: Version, id: VersionId) -> Self {
+        let (number, time) = (version.original_number(), version.original_time());
         let Version { author, content, metadata, .. } = version;
-        let id = VersionId::of(number, versioning);
-        is_shown.then_some(Self { id, number, time, author, content, labels: Labels(metadata) })
+        Self { id, number, time, author, content, labels: Labels::of_version(metadata) }
     }
 
     /// The current version, if S3 shows any.
@@ -110,7 +115,11 @@ impl FromStr for VersionId {
 impl Stack<'_> {
     pub async fn next(&mut self) -> Result<Option<Object>> {
         while let Some(version) = self.next_version().await? {
-            if version.stack.versioning == Versioning::Never {
+            if self.shows_history && (Some(version.number) != self.null || version.content.is_none()) {
+                let id = VersionId::Number(version.number);
+                return Ok(Some(Object::with_id(version, id)));
+            }
+            if version.stack.versioning == Versioning::Never && !self.shows_history {
                 // Every older version was a null version too, and has been replaced, so the iteration ends here.
                 (self.page, self.reached) = Default::default();
             }
@@ -143,7 +152,15 @@ impl<'a> Bucket<'a> {
         // A restoration is not shown itself, because the version that it restores is in the history.
         let top = (latest.number < after && !latest.is_restoration()).then(|| latest.clone());
         let (null, reached) = (latest.null_version(), after.min(latest.number));
-        Stack { bucket: *self, key, null, page: top.into_iter().collect(), reached, page_size: FIRST_PAGE }
+        Stack {
+            bucket: *self,
+            key,
+            null,
+            page: top.into_iter().collect(),
+            reached,
+            page_size: FIRST_PAGE,
+            shows_history: false,
+        }
     }
 
     pub async fn find(&self, key: &Key, latest: &Version, id: VersionId) -> Result<Option<Object>> {

@@ -1,11 +1,12 @@
 //! The gateway's HTTP front end: the listener, the access keys, and the checks that come before any operation.
 
 mod chunked_xml;
+mod detour;
 mod early;
 mod errors;
-mod keel_source;
 mod keys;
 mod length;
+mod long_copy;
 mod quirks;
 mod signed;
 mod supported;
@@ -21,12 +22,12 @@ use hyper::service::service_fn;
 use keel_client::{Error, Profile};
 use keel_http::{Listener, Options};
 use s3s::config::{S3Config, StaticConfigProvider};
-use s3s::header::X_AMZ_CONTENT_SHA256;
+use s3s::header::{X_AMZ_CONTENT_SHA256, X_AMZ_COPY_SOURCE};
 use s3s::service::{S3Service, S3ServiceBuilder};
 use s3s::{Body, HttpRequest, HttpResponse, S3Result, s3_error};
 use tokio::runtime::Runtime;
 
-use crate::api::{Api, ChunkLimit, XmlBody, escape_returns};
+use crate::api::{Api, ChunkLimit, Underway, XmlBody, escape_returns};
 use crate::bucket::{Account, Attempt};
 use crate::failure::Failure;
 use chunked_xml::ChunkedXml;
@@ -73,13 +74,18 @@ impl Gateway {
 
         let (api, mut config) = (Api::new(accounts), S3Config::default());
         config.xml_max_body_size = xml_limit::MOST_BYTES;
-        let mut service = S3ServiceBuilder::new(api.clone());
-        service.set_config(Arc::new(StaticConfigProvider::new(Arc::new(config))));
-        service.set_route(keel_source::KeelSource::new(api));
-        service.set_auth(keys::Secrets::of(&gateway.keys));
-        service
-            .set_access(supported::Supported(XmlBudget::new(gateway.keys.iter().map(|key| key.id.clone()))));
-        service.set_validation(supported::ProjectNames);
+        let config = Arc::new(StaticConfigProvider::new(Arc::new(config)));
+        let budget = Arc::new(XmlBudget::new(gateway.keys.iter().map(|key| key.id.clone())));
+        let builder = || {
+            let mut service = S3ServiceBuilder::new(api.clone());
+            service.set_config(config.clone());
+            service.set_auth(keys::Secrets::of(&gateway.keys));
+            service.set_access(supported::Supported(budget.clone()));
+            service.set_validation(supported::ProjectNames);
+            service
+        };
+        let mut service = builder();
+        service.set_route(detour::Detour(builder().build()));
         let (service, early) = (service.build(), EarlyCheck::new(&gateway.keys));
         let chunked = ChunkedXml::new(&gateway.keys);
         let answer = move |request| answer(service.clone(), early.clone(), chunked.clone(), request);
@@ -155,15 +161,24 @@ async fn answer(
 ) -> Result<HttpResponse, Infallible> {
     let (quirks, resource) = (Quirks::of(&request), request.uri().path().to_owned());
     let response = match admit(request.map(Body::from), &early).await {
+        Ok(mut request) if request.headers().contains_key(X_AMZ_COPY_SOURCE) => {
+            let underway = Underway::default();
+            request.extensions_mut().insert(underway.clone());
+            let copy = async move { call(service, &chunked, request).await.unwrap_or_else(internal_error) };
+            long_copy::answer(copy, underway).await
+        }
         Ok(request) => call(service, &chunked, request).await,
         Err(refusal) => refusal.to_http_response().ok(),
     };
-    let response = response.or_else(|| s3_error!(InternalError).to_http_response().ok());
-    let mut response = response.expect("an error with no details can be written");
+    let mut response = response.unwrap_or_else(internal_error);
     quirks.mend(&mut response);
     escape_returns(&mut response);
     errors::complete(&mut response, &resource);
     Ok(response)
+}
+
+fn internal_error() -> HttpResponse {
+    s3_error!(InternalError).to_http_response().expect("an error with no details can be written")
 }
 
 async fn call(service: S3Service, chunked: &ChunkedXml, request: HttpRequest) -> Option<HttpResponse> {

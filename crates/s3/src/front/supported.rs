@@ -11,7 +11,7 @@ use s3s::access::{S3Access, S3AccessContext};
 use s3s::validation::NameValidation;
 
 use super::xml_limit::{MOST_BYTES, XmlBudget};
-use crate::api::{Decoded, UnknownLength, XmlBody};
+use crate::api::{Decoded, Forwarded, UnknownLength, XmlBody};
 use crate::checksum::Algorithm;
 use crate::failure::fail;
 
@@ -27,18 +27,23 @@ pub(super) const PRESIGNING: [&str; 8] = [
     "X-Amz-SignedHeaders",
 ];
 
-pub(super) struct Supported(pub XmlBudget);
+pub(super) struct Supported(pub Arc<XmlBudget>);
 
 #[async_trait::async_trait]
 impl S3Access for Supported {
     async fn check(&self, request: &mut S3AccessContext<'_>) -> S3Result<()> {
         let decoded = request.extensions_mut().get::<Decoded>().map(|decoded| decoded.access_key.clone());
-        let Some(key) = request.credentials().map(|signer| signer.access_key.clone()).or(decoded) else {
+        let forwarded = request.extensions_mut().get::<Forwarded>().cloned();
+        let checked = decoded.or(forwarded.as_ref().map(|sent| sent.access_key.clone()));
+        let Some(key) = request.credentials().map(|signer| signer.access_key.clone()).or(checked) else {
             fail!(AccessDenied, "the request is not signed");
         };
         keel_http::keep_connection(request.extensions_mut());
         let operation = request.s3_op().name();
-        check(operation, request.uri(), request.headers())?;
+        match &forwarded {
+            Some(sent) => check(operation, &sent.uri, &sent.headers)?,
+            None => check(operation, request.uri(), request.headers())?,
+        }
         if !matches!(operation, "PutObject" | "UploadPart") {
             // s3s would refuse such XML too, but only at its end, which may never come.
             if request.extensions_mut().get::<UnknownLength>().is_some() {
@@ -59,7 +64,7 @@ impl S3Access for Supported {
     }
 }
 
-pub(super) fn check(operation: &str, uri: &Uri, headers: &HeaderMap) -> S3Result<()> {
+fn check(operation: &str, uri: &Uri, headers: &HeaderMap) -> S3Result<()> {
     for (name, value) in headers {
         if !takes_header(operation, name.as_str(), &String::from_utf8_lossy(value.as_bytes())) {
             fail!(NotImplemented, "{operation} does not support {name}, or not with that value");
@@ -126,7 +131,7 @@ fn takes_header(operation: &str, name: &str, value: &str) -> bool {
         "if-none-match" => reads || writes,
         "if-modified-since" | "if-unmodified-since" => reads,
         "x-amz-if-match-size" | "x-amz-if-match-last-modified-time" => operation == "DeleteObject",
-        "range" => matches!(operation, "GetObject" | "HeadObject"),
+        "range" | "if-range" => matches!(operation, "GetObject" | "HeadObject"),
         "x-amz-max-parts" | "x-amz-object-attributes" | "x-amz-part-number-marker" => {
             operation == "GetObjectAttributes"
         }

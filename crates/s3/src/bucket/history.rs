@@ -1,0 +1,48 @@
+//! Shows Keel's history to S3 in a project that has no S3 versioning.
+//!
+//! A tool that asks for a folder as it was lists the versions, and leaves out each object that has none so old. So a
+//! project that `keel` made shows all that it keeps: the current version as `null`, and the others under their numbers.
+//! Those can only be read, since tools that tidy up delete every version that they see. A bucket that S3 made has no
+//! history, as in S3.
+
+use keel_client::{Pick, Recency};
+use keel_proof::catalog::{Record, project_key, token_of_claim};
+use keel_proof::{Key, Version, Versioning};
+
+use super::{Bucket, Object, VersionId};
+use crate::failure::Result;
+
+impl Bucket<'_> {
+    /// Whether the history is shown, going by the ring that holds this key.
+    pub async fn shows_history(&self, key: &Key) -> Result<bool> {
+        let is_ours = |claim: &Version| matches!(Record::from_metadata(&claim.metadata), Some(Record::Project(it)) if it.id == self.project);
+        // A claim does not change, so any copy will do that has it. Then the catalog's ring need not be up.
+        let name = project_key(self.name);
+        let claim = async {
+            match self.user.stat(&name, Pick::Latest, Recency::NEVER_BACKWARD).await?.value.filter(is_ours) {
+                None => Ok(self.user.stat(&name, Pick::Latest, Recency::Fresh).await?.value),
+                claim => Ok(claim),
+            }
+        };
+        let (claim, versioning) = tokio::try_join!(claim, self.user.versioning_at(key, self.recency))?;
+        let is_made_by_s3 = claim.is_some_and(|claim| token_of_claim(&claim.metadata).is_some());
+        Ok(versioning == Versioning::Never && !is_made_by_s3)
+    }
+
+    /// The version with this id, if the history is shown and has it.
+    pub async fn find_in_history(
+        &self,
+        key: &Key,
+        latest: &Version,
+        id: VersionId,
+    ) -> Result<Option<Object>> {
+        let VersionId::Number(number) = id else { return Ok(None) };
+        if number > latest.number
+            || latest.stack.versioning != Versioning::Never
+            || !self.shows_history(key).await?
+        {
+            return Ok(None);
+        }
+        Ok(self.kept(key, number).await?.map(|version| Object::with_id(version, id)))
+    }
+}
