@@ -244,8 +244,11 @@ def look_up(answer, project, path, number=None):
     latest = get(FILES, path)
     if number in (None, latest.number):
         return latest
-    require(1 <= number < latest.number, "the state has no such version")
-    return get(HISTORY, bytes(byte + 1 for byte in path) + b"\0" + (2**64 - 1 - number).to_bytes(8, "big"))
+    count = number % 10**9
+    require(number < latest.number and 1 <= count < latest.number % 10**9, "the state has no such version")
+    old = get(HISTORY, bytes(byte + 1 for byte in path) + b"\0" + (2**64 - 1 - count).to_bytes(8, "big"))
+    require(old.number == number, "the state has no such version")
+    return old
 
 
 def check_epoch_change(present, epoch_change):
@@ -279,6 +282,8 @@ def check_epoch_change(present, epoch_change):
     require((first.ring, first.epoch) == (present.ring, present.epoch + 1), "a successor is not the next epoch")
     require(present.ruleset <= first.ruleset <= 1, "a ring goes back to earlier rules, or on to unknown ones")
     require(first.ruleset or not first.era, "the first rules have no eras")
+    begins_an_era = epoch_change.variant != "Handover" and first.recovered_from is not None and first.ruleset
+    require(first.era > present.era if begins_an_era else first.era == present.era, "only a recovery begins an era, and it must")
     require(len(members) in (4, 7, 10), "a ring must have 4, 7 or 10 members")
     for field in ("server", "site", "voting"):
         require(len({getattr(it, field) for it in members}) == len(members), f"two members share a {field}")

@@ -120,7 +120,7 @@ impl Cluster {
     /// A recovery in which the administrator restarts the ring from its tip.
     pub fn recovery(&self) -> EpochChange {
         let (last, committee) = (&self.ring.tip.header, &self.ring.rules.committee);
-        let next = Committee { recovered_from: Some(last.hash()), ..committee.successor(View(0)) };
+        let next = committee.successor(View(0)).recovering_from(last.hash());
         let command = Command::Recover { last: last.clone().into(), next: next.into(), position: None };
         let order = Order::new(committee.cluster, command).signed_by(&key(USER));
         EpochChange::Recovery(ProvenOrder::new(self.founding.founding_summary(), Vec::new(), order).into())
@@ -130,8 +130,8 @@ impl Cluster {
 impl Ring {
     fn new(directory: &Arc<Directory>, ring: RingId) -> Self {
         let committee = Arc::clone(&directory.rings[&ring]);
-        let (directory, lineage) = (Arc::clone(directory), Default::default());
-        let rules = Rules { directory, committee, lineage, verifier: Verifier::default() };
+        let directory = Arc::clone(directory);
+        let rules = Rules { directory, committee, verifier: Verifier::default() };
         Self { tip: rules.genesis(Arc::new(MemoryNodes::default())), rules }
     }
 

@@ -282,7 +282,7 @@ impl Check<'_> {
             return chain.since(Epoch(before))[0].last_header().clone();
         }
         let (directory, committee) = (Arc::new(self.directory.clone()), Arc::clone(committee));
-        Rules { directory, committee, lineage: Default::default(), verifier: self.verifier.clone() }
+        Rules { directory, committee, verifier: self.verifier.clone() }
             .genesis(Arc::new(MemoryNodes::default()))
             .header
     }

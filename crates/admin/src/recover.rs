@@ -23,7 +23,7 @@ use futures_util::future::join_all;
 use keel_execution::Rules;
 use keel_proof::map::MemoryNodes;
 use keel_proof::{Command, Committee, Epoch, Header, Member, ProvenOrder, QuorumCert, RingId, ServerId};
-use keel_proof::{EpochChain, EpochChange, Reservation, Verified, View};
+use keel_proof::{EpochChain, EpochChange, Era, Reservation, Verified, View};
 use keel_wire::admin::{Activity, Instruction};
 
 use crate::moves::{Goal, Means};
@@ -494,7 +494,7 @@ impl<T: Transport> Operator<T> {
         let ours = || Reservation {
             attempt: 0,
             is_firm: false,
-            next: successors.first().cloned().unwrap_or_else(|| plan.next.recovering_from(last.hash())),
+            next: successors.first().cloned().unwrap_or_else(|| self.in_new_era(plan, fence, &now, &last)),
             last: last.clone(),
             position: highest.as_ref().map(|it| it.position()),
             may_lose_saves: witnesses(committee, &plan.survivors) == 0,
@@ -512,6 +512,23 @@ impl<T: Transport> Operator<T> {
             return Err(Error::BehindTheCatalog(committee.ring).into());
         }
         Ok(Proposal { reservation: chosen, seen: highest_firm(&now).cloned() })
+    }
+
+    /// Rule T1: the planned committee, as the one that goes on from `last` in an era that no other history has.
+    fn in_new_era(&self, plan: &Recovery, fence: &ProvenOrder, now: &RingSurvey, last: &Header) -> Committee {
+        let least = plan.next.recovering_from(last.hash());
+        let in_era = |era| Committee { era, ..least.clone() };
+        // A run that repeats the last attempt needs the same orders, whose signatures it may have already.
+        let repeated = reservations(now).max_by_key(|taken| taken.rank()).map(|taken| &taken.next);
+        if let Some(repeated) = repeated.filter(|it| **it == in_era(it.era)) {
+            return repeated.clone();
+        }
+        let announced = self.directory.announcements.values().map(|it| &it.committee);
+        let family = announced.filter(|it| it.ring.founded() == least.ring.founded());
+        let seen = reservations(now).map(|taken| &taken.next).chain(family).map(|it| Era(it.era.0 + 1));
+        // The date tells apart two recoveries that know nothing of each other. A fence's stays the same while it is valid.
+        let minutes = fence.order.planned.since(self.directory.founding.time).as_secs() / 60;
+        in_era(seen.fold(least.era.max(Era(minutes)), Era::max))
     }
 
     /// Rule F1. Sends an order that fences to every member, since one that is named as lost may be running. A member
@@ -783,7 +800,6 @@ impl<T: Transport> Operator<T> {
                 let rules = Rules {
                     directory: Arc::clone(&self.directory),
                     committee,
-                    lineage: Default::default(),
                     verifier: self.verifier.clone(),
                 };
                 rules.genesis(Arc::new(MemoryNodes::default())).header

@@ -97,12 +97,6 @@ impl Observer {
         newest.or_else(|| self.context.directory.rings.get(&ring))
     }
 
-    /// The lineage of the epoch that [`Self::committee`] gives.
-    pub fn lineage(&self, ring: RingId) -> keel_proof::Lineage {
-        let epoch_chain = self.snapshot(ring).map(|snapshot| &snapshot.epoch_chain);
-        epoch_chain.map(|it| it.lineage(it.committee().epoch)).unwrap_or_default()
-    }
-
     pub fn leader(&self, ring: RingId) -> Option<ServerId> {
         let first = || self.committee(ring).map(|committee| committee.leader(committee.first_view).server);
         self.rings.get(&ring).and_then(|ring| ring.leader).or_else(first)

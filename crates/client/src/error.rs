@@ -194,9 +194,9 @@ impl Error {
             | Self::NotStored(_)
             | Self::KeepsMoving
             | Self::Unavailable(_) => Class::Unavailable,
-            Self::Denied | Self::ChangedHands { .. } | Self::Refused(Refusal::Denied | Refusal::Quota) => {
-                Class::Denied
-            }
+            Self::Denied
+            | Self::ChangedHands { .. }
+            | Self::Refused(Refusal::Denied | Refusal::Quota | Refusal::TooManyVersions) => Class::Denied,
             Self::Unverified(_) | Self::Rewound { .. } | Self::Disputed { .. } | Self::Voided { .. } => {
                 Class::Unverified
             }

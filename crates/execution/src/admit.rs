@@ -1,5 +1,4 @@
-//! The checks on an entry that need no state: its signature (rule H2), its expiry (rule X1), its receipts (rule X2) and
-//! its epoch (rule F7).
+//! The checks on an entry that need no state: its signature (rule H2), its expiry (rule X1) and its receipts (rule X2).
 
 use keel_proof::limits::{ENTRY_BYTES, LEAP, REQUEST_LIFETIME};
 use keel_proof::{Entry, Invalid, RequestKey, Time};
@@ -7,14 +6,10 @@ use keel_proof::{Entry, Invalid, RequestKey, Time};
 use crate::Rules;
 
 impl Rules {
-    /// Checks an entry's signature, shape, size, key range, expiry, epoch and receipts.
+    /// Checks an entry's signature, shape, size, key range, expiry and receipts.
     pub fn admit(&self, entry: &Entry, time: Time) -> Result<RequestKey, Invalid> {
         self.check_bounds(entry, time)?;
         let key = self.verifier.request(self.committee.cluster, &entry.signed)?;
-        // Rule F7: a recovery that the author has not heard of may have given her number to another version.
-        if entry.signed.has_lapsed_in(self.committee.epoch, self.lineage) {
-            return Err(Invalid::Epoch { expected: self.committee.epoch, found: entry.signed.epoch });
-        }
         self.check_receipts(entry, time)?;
         Ok(key.into_inner())
     }

@@ -31,7 +31,14 @@ use crate::files::{Write, is_live, number_of};
 pub(crate) fn genesis_state(empty: &State, directory: &Directory) -> Result<State, MissingNode> {
     let (founding, mut state) = (&directory.founding, empty.change());
     let record = Record::Administrators(founding.administrators.clone());
-    put(&mut state, &record, PublicKey([0; 32]), RequestId(directory.cluster.0), founding.time)?;
+    put(
+        &mut state,
+        &record,
+        VersionNumber(1),
+        PublicKey([0; 32]),
+        RequestId(directory.cluster.0),
+        founding.time,
+    )?;
     state.finish()
 }
 
@@ -40,6 +47,7 @@ pub(crate) fn genesis_state(empty: &State, directory: &Directory) -> Result<Stat
 fn put(
     state: &mut Changes,
     record: &Record,
+    number: VersionNumber,
     author: PublicKey,
     request: RequestId,
     time: Time,
@@ -47,7 +55,7 @@ fn put(
     let (key, content, metadata) = (record.key(), Some(Content::of_chunk(&[])), record.to_metadata());
     let previous = state.latest(&key)?;
     let version = Version {
-        number: number_of(previous.as_ref()).next(),
+        number,
         author,
         request,
         time,
@@ -105,8 +113,10 @@ impl Execution {
             directory.amend(record.clone());
         }
         let rotation = records.iter().find(|(_, record)| matches!(record, Record::Administrators(_)));
-        let rotation = rotation
-            .map(|(replaces, _)| Record::Rotation { generation: replaces.0, order: encode(order).into() });
+        let rotation = rotation.map(|(replaces, _)| Record::Rotation {
+            generation: replaces.count(),
+            order: encode(order).into(),
+        });
         require(rotation.as_ref().is_none_or(fits), Refusal::Invalid)?;
         let policy = Policy::published_by(&order.command).map(|_| Record::PolicyOrder(encode(order).into()));
         require(policy.as_ref().is_none_or(fits), Refusal::Invalid)?;
@@ -153,7 +163,7 @@ impl Execution {
             return Ok(());
         }
         for mut new in child_rings.into_iter().chain([known]) {
-            // Keep the cut that began the present lineage, however old, since clients sign for it (rule F7).
+            // Keep the cut that began the present lineage, however old.
             let excess = new.cuts.len().saturating_sub(ANNOUNCED_CUTS);
             let began = new.cuts.iter().rposition(|cut| cut.name.is_some());
             if let Some(at) = began.filter(|at| *at < excess) {
@@ -176,7 +186,8 @@ impl Execution {
     }
 
     pub(crate) fn publish(&mut self, id: RequestId, request: &Request, record: &Record) -> Step {
-        put(&mut self.state, record, request.author, id, self.time)?;
+        let number = self.number_after(self.state.latest(&record.key())?.as_ref())?;
+        put(&mut self.state, record, number, request.author, id, self.time)?;
         if record.key().path.starts_with(LAYOUT) {
             self.amendments.push(record.clone());
         }

@@ -2,7 +2,7 @@
 
 use keel_proof::content::Content;
 use keel_proof::upload::UploadId;
-use keel_proof::{Condition, Metadata, Outcome, ProjectId, Request, RequestId, StackInfo};
+use keel_proof::{Condition, Metadata, Outcome, ProjectId, Refusal, Request, RequestId, StackInfo};
 use keel_proof::{Version, VersionNumber};
 
 use crate::execution::{Execution, Step};
@@ -57,6 +57,11 @@ impl Execution {
         Ok(Outcome::Saved(version.number))
     }
 
+    /// Rule T2: the number of the version that follows `previous`.
+    pub(crate) fn number_after(&self, previous: Option<&Version>) -> Step<VersionNumber> {
+        Ok(number_of(previous).next_in(self.rules.committee.era).ok_or(Refusal::TooManyVersions)?)
+    }
+
     /// The version that this request makes after `previous`. Nothing is written.
     pub(crate) fn next_version(
         &self,
@@ -66,7 +71,7 @@ impl Execution {
         content: Option<Content>,
         metadata: Metadata,
     ) -> Step<Version> {
-        let (number, time) = (number_of(previous).next(), self.time);
+        let (number, time) = (self.number_after(previous)?, self.time);
         let stack = StackInfo::after(previous, self.ledger(request.key.project)?.settings.versioning);
         Ok(Version {
             number,

@@ -106,8 +106,6 @@ pub struct Rules {
     /// Only the founding document in it is read, since the rest of a directory differs between servers.
     pub directory: Arc<Directory>,
     pub committee: Arc<Committee>,
-    /// The lineage of the committee's epoch. Only [`Self::admit`] reads it.
-    pub lineage: keel_proof::Lineage,
     pub verifier: Verifier,
 }
 

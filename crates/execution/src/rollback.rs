@@ -28,7 +28,7 @@ impl Execution {
         };
         require(to < latest.original_number(), Refusal::Invalid)?;
         let restoration = Version {
-            number: latest.number.next(),
+            number: self.number_after(Some(latest))?,
             author: request.author,
             request: id,
             time: self.time,

@@ -71,9 +71,10 @@ counter!(
     /// A header's place in its ring's chain. Heights carry on across epochs.
     Height
 );
-counter!(
-    /// A file's versions count from 1, deletes included. 0 stands for a file that never existed.
-    VersionNumber
+id!(
+    /// Rule T2: the [`Era`] in which a version was made times 10^9, plus its [count](Self::count). So numbers only rise,
+    /// and one that a recovery dropped names nothing. 0 stands for a file that never existed.
+    VersionNumber(u64)
 );
 
 id!(
@@ -82,13 +83,46 @@ id!(
     Ruleset(u32)
 );
 id!(
-    /// Tells apart a ring's histories before and after a recovery. It is 0 at the founding.
+    /// Rule T1: tells apart a ring's histories before and after a recovery. It is 0 at the founding.
     Era(u64)
 );
 id!(
     /// Names a stretch of a ring's chain that one leader built without a break. It is 0 under [`Ruleset::FIRST`].
     Term(u64)
 );
+
+impl VersionNumber {
+    const PER_ERA: u64 = 1_000_000_000;
+
+    /// `None` if the count or the era is too large for a number.
+    pub fn new(era: Era, count: u64) -> Option<Self> {
+        era.0.checked_mul(Self::PER_ERA)?.checked_add(count).filter(|_| count < Self::PER_ERA).map(Self)
+    }
+
+    /// The version's place in its file's history. Counts run from 1 without a gap, deletes included.
+    pub fn count(self) -> u64 {
+        self.0 % Self::PER_ERA
+    }
+
+    pub fn era(self) -> Era {
+        Era(self.0 / Self::PER_ERA)
+    }
+
+    /// The next number if no recovery comes between. A ring numbers its versions by [`Self::next_in`].
+    pub fn next(self) -> Self {
+        Self(self.0.saturating_add(1))
+    }
+
+    /// The number of the version that a ring of this era makes after this one.
+    pub fn next_in(self, era: Era) -> Option<Self> {
+        Self::new(era, self.count() + 1)
+    }
+
+    /// Whether this version can have come straight after `previous`.
+    pub fn follows(self, previous: Self) -> bool {
+        self > previous && self.count() == previous.count() + 1
+    }
+}
 
 impl Ruleset {
     /// The rules of Keel 0.1.

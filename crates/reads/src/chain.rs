@@ -184,13 +184,8 @@ impl Chain {
         let mut child_rings = Vec::new();
         for epoch in blocks.chunk_by(|block, next| block.header.epoch == next.header.epoch) {
             let committee = Arc::clone(committee_of(&epoch_chain, &epoch[0].header)?);
-            let lineage = epoch_chain.lineage(committee.epoch);
-            let rules = Rules {
-                directory: context.directory.clone(),
-                committee,
-                lineage,
-                verifier: context.verifier.clone(),
-            };
+            let rules =
+                Rules { directory: context.directory.clone(), committee, verifier: context.verifier.clone() };
             state = rules.replay_all(parent, &state, epoch)?;
             parent = &epoch[epoch.len() - 1].header;
             child_rings.extend(Snapshot::of_child_ring(context, &epoch_chain, parent, &state));

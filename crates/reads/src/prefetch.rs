@@ -214,7 +214,7 @@ fn read_children(ring: RingId, node: Node) -> Lookup {
 fn dry_runs(context: &Context, base: &Snapshot, blocks: &[Arc<Block>]) -> Vec<Lookup> {
     let (directory, verifier) = (Arc::clone(&context.directory), context.verifier.clone());
     let committee = Arc::clone(base.epoch_chain.committee());
-    let rules = Rules { directory, lineage: base.epoch_chain.lineage(committee.epoch), committee, verifier };
+    let rules = Rules { directory, committee, verifier };
     let shared = Arc::new((rules, base.certificate.header.clone(), base.state.clone()));
     let entries = blocks.iter().flat_map(|block| (0..block.batch.entries.len()).map(move |at| (block, at)));
     let dry_run = |(block, at): (&Arc<Block>, usize)| {

@@ -208,11 +208,8 @@ fn takes_over(sim: &mut Sim, signer: u32, rotations: &[Order]) -> bool {
     let Some(keel_sim::Told::Found(found, _)) = told else { panic!("the ring is read") };
     let last = found.certificate.header.clone();
     let appointment = rotations.last().map(Order::digest);
-    let next = Committee {
-        recovered_from: Some(last.hash()),
-        appointment,
-        ..sim.committee(RING).successor(View(0))
-    };
+    let next =
+        Committee { appointment, ..sim.committee(RING).successor(View(0)).recovering_from(last.hash()) };
     let command = Command::Recover { last: Box::new(last), next: Box::new(next), position: None };
     let order = order_after(sim, rotations, command).signed_by(&key("administrator", signer));
     let proven_order = ProvenOrder::new(sim.directory.founding.founding_summary(), rotations.to_vec(), order);
@@ -254,8 +251,7 @@ fn no_fence_reservation_or_recovery_outlasts_its_administrators_even_if_its_sign
     let late = list(&mut sim, project).certificate.header.clone();
     let changes = epoch_changes(&mut sim, RING);
     for (ended, last) in [(founders, early), (sim.committee(RING).clone(), late)] {
-        let next =
-            Committee { recovered_from: Some(last.hash()), appointment: None, ..ended.successor(View(0)) };
+        let next = Committee { appointment: None, ..ended.successor(View(0)).recovering_from(last.hash()) };
         let firm =
             Reservation { attempt: 0, is_firm: true, last, next, position: None, may_lose_saves: true };
         let (fence, recovery) = (Command::Fence { ring: RING, epoch: ended.epoch }, firm.recovery());
@@ -296,7 +292,7 @@ fn no_server_obeys_a_change_of_administrators_that_was_never_published() {
     let Some(keel_sim::Told::Found(found, _)) = told else { panic!("the ring is read") };
     let (last, appointment) = (found.certificate.header.clone(), Some(given_up[0].digest()));
     let next = sim.committee(RING).successor(View(0));
-    let next = Committee { recovered_from: Some(last.hash()), appointment, ..next };
+    let next = Committee { appointment, ..next.recovering_from(last.hash()) };
     let prove = |rotations: &[Order], command, signer| {
         let order = order_after(&sim, rotations, command).signed_by(signer);
         ProvenOrder::new(sim.directory.founding.founding_summary(), rotations.to_vec(), order)
@@ -376,7 +372,7 @@ fn a_member_restarts_though_it_has_followed_administrators_whom_the_catalog_does
     let (project, appointment) = (sim.projects[0], Some(given_up[0].digest()));
     let last = list(&mut sim, project).certificate.header.clone();
     let next = sim.committee(RING).successor(View(0));
-    let mut next = Committee { recovered_from: Some(last.hash()), appointment, ..next };
+    let mut next = Committee { appointment, ..next.recovering_from(last.hash()) };
     for other in next.members.iter_mut().filter(|it| it.server != member) {
         other.voting = key("nobody", other.server.0).public();
     }
@@ -422,7 +418,7 @@ fn a_proof_from_while_the_clocks_were_ahead_refuses_no_later_administrators() {
     let (last, appointment) =
         (list(&mut sim, ProjectId::CATALOG).certificate.header.clone(), Some(rotations[0].digest()));
     let next = sim.committee(CATALOG).successor(View(0));
-    let next = Committee { recovered_from: Some(last.hash()), appointment, ..next };
+    let next = Committee { appointment, ..next.recovering_from(last.hash()) };
     let recover = Command::Recover { last: last.into(), next: next.clone().into(), position: None };
     let order = order_after(&sim, &rotations, recover).signed_by(&key("administrator", 1));
     let recovery = ProvenOrder::new(directory.founding.founding_summary(), rotations, order);

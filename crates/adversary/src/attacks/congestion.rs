@@ -97,10 +97,7 @@ impl Congestion {
             op: Op::Delete { condition: Condition::Version(VersionNumber(u64::MAX)) },
         };
         let from = Peer::Client(Link { number: OWN_LINK, key: request.author });
-        let entry = Entry {
-            signed: request.sign_for(committee.epoch, ctx.observer.lineage(ring), writer),
-            receipts: Vec::new(),
-        };
+        let entry = Entry { signed: request.sign(writer), receipts: Vec::new() };
         let (reply_to, update) = (
             ReplyTo { tag: Tag(0), ring, epoch: committee.epoch },
             Update { entry, content: Blob::default() },

@@ -155,7 +155,6 @@ pub(super) fn rules_of(observer: &Observer, ring: RingId) -> Option<Rules> {
     Some(Rules {
         directory: Arc::clone(&observer.context.directory),
         committee: Arc::clone(observer.committee(ring)?),
-        lineage: observer.lineage(ring),
         verifier: observer.context.verifier.clone(),
     })
 }

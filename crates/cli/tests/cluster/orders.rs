@@ -249,12 +249,7 @@ fn nobody_signs_a_recovery_from_an_earlier_header_than_the_survivors_hold() {
         if let Command::Recover { last, next, position } = &mut order.command {
             *position = None;
             let (committee, verifier) = (directory.rings[&next.ring].clone(), Default::default());
-            let rules = keel_execution::Rules {
-                directory: directory.clone().into(),
-                committee,
-                lineage: Default::default(),
-                verifier,
-            };
+            let rules = keel_execution::Rules { directory: directory.clone().into(), committee, verifier };
             **last = rules.genesis(Arc::new(keel_proof::map::MemoryNodes::default())).header;
             next.recovered_from = Some(last.hash());
         }
@@ -306,12 +301,8 @@ fn nobody_signs_a_step_of_a_recovery_that_the_fenced_members_do_not_confirm() {
     orders.truncate(1);
     let Command::Reserve(old) = &mut orders[0].command else { panic!("it reserves nothing") };
     let (committee, verifier) = (directory.rings[&old.next.ring].clone(), Default::default());
-    let rules = keel_execution::Rules {
-        directory: directory.clone().into(),
-        committee: committee.clone(),
-        lineage: Default::default(),
-        verifier,
-    };
+    let rules =
+        keel_execution::Rules { directory: directory.clone().into(), committee: committee.clone(), verifier };
     old.last = rules.genesis(Arc::new(keel_proof::map::MemoryNodes::default())).header;
     (old.position, old.next.recovered_from) = (None, Some(old.last.hash()));
     let promised = Some(old.rank());
@@ -383,7 +374,7 @@ fn nobody_signs_on_the_grounds_of_another_catalog_than_their_profile_knows() {
         borsh::from_slice(&encode(&grounds)).unwrap();
     let chain = &mut chains.get_mut(&RingId::CATALOG).unwrap().0;
     let (last, ended) = (chain[0].last_header().clone(), &founded.rings[&RingId::CATALOG]);
-    let mut next = Committee { recovered_from: Some(last.hash()), ..ended.successor(ended.first_view) };
+    let mut next = ended.successor(ended.first_view).recovering_from(last.hash());
     next.members.iter_mut().for_each(|member| member.voting = thiefs_key());
     let recover = Command::Recover { last: last.into(), next: next.clone().into(), position: None };
     let order = cluster.signed(founded.order(keel_net::now(), recover));
@@ -414,7 +405,7 @@ fn a_client_follows_no_recovery_under_a_change_of_administrators_that_was_never_
         let (ended, appointment) = (&directory.rings[&ring], Some(rotation.digest()));
         let last = Header { ring, ..BorshDeserialize::deserialize_reader(&mut std::io::repeat(0)).unwrap() };
         let next =
-            Committee { recovered_from: Some(last.hash()), appointment, ..ended.successor(ended.first_view) };
+            Committee { appointment, ..ended.successor(ended.first_view).recovering_from(last.hash()) };
         let recover = Command::Recover { last: last.into(), next: next.into(), position: None };
         let order = Order { appointment, ..directory.order(keel_net::now(), recover) }.signed_by(&usurper);
         let proven_order = ProvenOrder::new(directory.founding.founding_summary(), vec![rotation], order);

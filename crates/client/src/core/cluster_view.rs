@@ -292,7 +292,6 @@ impl ClusterView {
         known: Epoch,
         certificate: &Certificate,
     ) -> Result<Verified<Certificate>, ServerError> {
-        let announced = self.announced(id);
         let ring = self.rings.get_mut(&id).expect("tasks run only in known rings");
         let (header, expected) = (&certificate.header, ring.committee().epoch);
         if header.epoch < ring.epoch_chain.first_epoch() {
@@ -300,6 +299,10 @@ impl ClusterView {
         }
         let committee = ring.epoch_chain.committee_at(header.epoch);
         let committee = committee.ok_or(Invalid::Epoch { expected, found: header.epoch })?;
+        // One of us is in a history that a recovery has dropped. That is no lie.
+        if header.era != committee.era {
+            return Err(ServerError::Retired);
+        }
         let verified = match &ring.checked {
             Some((by, checked)) if Arc::ptr_eq(by, committee) && **checked == *certificate => checked.clone(),
             _ => {
@@ -307,14 +310,6 @@ impl ClusterView {
                 ring.checked.insert((Arc::clone(committee), verified)).1.clone()
             }
         };
-        // Until the catalog announces this epoch, it may be one that was dropped. A floor must not take its names then
-        // from a header of the committee that went on. Nobody announces the catalog's epochs.
-        if header.epoch > announced
-            && id != RingId::CATALOG
-            && !ring.is_own_view(header.epoch, certificate.view)
-        {
-            return Err(ServerError::Retired);
-        }
         match ring.epoch_chain.since(header.epoch).first().map(EpochChange::last_header) {
             None if certificate.view > ring.view => {
                 ring.lead(certificate.view, &self.directory, self.site);
@@ -409,14 +404,6 @@ impl Ring {
         };
         ring.name_committees();
         ring
-    }
-
-    /// Whether this view is one of those that the epoch's lineage counts.
-    fn is_own_view(&self, epoch: Epoch, view: View) -> bool {
-        let mut earlier = (0..=epoch.0).rev().map_while(|epoch| self.epoch_chain.committee_at(Epoch(epoch)));
-        let began =
-            |it: &&Arc<Committee>| it.recovered_from.is_some() || it.epoch == self.epoch_chain.first_epoch();
-        earlier.find(began).is_some_and(|committee| committee.spans(view))
     }
 
     /// Extends `ancestors` to the end of the epoch chain.

@@ -3,7 +3,6 @@
 use std::cmp::{Reverse, max_by_key};
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -79,8 +78,6 @@ struct Signed {
     receipts: Mutex<Vec<Receipt>>,
     /// When the upload of that content began, or else when the update was signed.
     upload_began: Mutex<Time>,
-    /// Whether any attempt has sent the update to a server, so that it may have applied.
-    was_sent: AtomicBool,
 }
 
 impl Session {
@@ -133,8 +130,7 @@ impl Session {
         }
         let (key, signed) = (request.request_key(), request.sign(&self.0.key));
         let (receipts, upload_began) = (Mutex::default(), Mutex::new(time));
-        let was_sent = AtomicBool::new(false);
-        Ok(SignedUpdate { key, shared: Arc::new(Signed { signed, bytes, receipts, upload_began, was_sent }) })
+        Ok(SignedUpdate { key, shared: Arc::new(Signed { signed, bytes, receipts, upload_began }) })
     }
 
     /// A new request for the same update as `refused`. Its nonce comes from the refused request's id, so every call
@@ -145,29 +141,7 @@ impl Session {
         let (key, signed) = (request.request_key(), request.sign(&self.0.key));
         let (bytes, receipts) = (refused.shared.bytes.clone(), refused.shared.receipts.lock().clone());
         let (receipts, upload_began) = (Mutex::new(receipts), Mutex::new(refused.upload_began()));
-        // An earlier call may have sent the same successor.
-        let was_sent = AtomicBool::new(true);
-        SignedUpdate { key, shared: Arc::new(Signed { signed, bytes, receipts, upload_began, was_sent }) }
-    }
-
-    /// The update as it is sent to these members. If it names a version, it is signed for their epoch, so the caller
-    /// must have checked that no recovery up to that epoch has dropped what the user has seen (rule F7).
-    pub(crate) fn update_for(
-        &self,
-        signed_update: &SignedUpdate,
-        committee: &Committee,
-        lineage: Lineage,
-    ) -> Update {
-        let (mut update, request) = (signed_update.update(), signed_update.request());
-        // The two halves of a split count their epochs alike, and only one half's recoveries have been checked.
-        let is_its_ring = committee.range.contains(&request.key);
-        if update.entry.signed.has_lapsed_in(committee.epoch, lineage)
-            && is_its_ring
-            && request.author == self.user()
-        {
-            update.entry.signed = request.clone().sign_for(committee.epoch, lineage, &self.0.key);
-        }
-        update
+        SignedUpdate { key, shared: Arc::new(Signed { signed, bytes, receipts, upload_began }) }
     }
 
     pub fn floor(&self, ring: RingId) -> Floor {
@@ -283,14 +257,6 @@ impl SignedUpdate {
 
     pub(crate) fn set_upload_began(&self, time: Time) {
         *self.shared.upload_began.lock() = time;
-    }
-
-    pub(crate) fn was_sent(&self) -> bool {
-        self.shared.was_sent.load(Ordering::SeqCst)
-    }
-
-    pub(crate) fn set_sent(&self) {
-        self.shared.was_sent.store(true, Ordering::SeqCst);
     }
 
     pub(crate) fn has_receipts(&self) -> bool {

@@ -101,7 +101,7 @@ impl User {
                         return Ok(Some(effect));
                     }
                 }
-                if version.time < keel_net::now() - REMEMBERED || version.number.0 == 1 {
+                if version.time < keel_net::now() - REMEMBERED || version.number.count() == 1 {
                     return Ok(None);
                 }
                 is_removed = true;

@@ -293,7 +293,10 @@ impl Client {
 
     /// Whether the project that has this name, or had it last, is known not to be the first of that name.
     pub(super) fn is_reused(&self, name: &str) -> bool {
-        lock(&self.0.records).0.get(&catalog::project_key(name).path).is_some_and(|known| known.number.0 > 1)
+        lock(&self.0.records)
+            .0
+            .get(&catalog::project_key(name).path)
+            .is_some_and(|known| known.number.count() > 1)
     }
 
     pub(super) fn name_of(&self, project: ProjectId) -> Option<String> {
@@ -546,7 +549,7 @@ impl User {
             return Err(Error::NameTaken(project.name));
         }
         let mut left = None;
-        if found.as_ref().is_some_and(|record| record.number.0 > 1) {
+        if found.as_ref().is_some_and(|record| record.number.count() > 1) {
             // The name has been used before. Finish that project's removal, or a client that remembers it would go
             // on reading it.
             left = Box::pin(self.finish_earlier_removal(&name)).await?;

@@ -110,15 +110,17 @@ impl User {
     pub async fn file_at(&self, key: &Key, latest: &Version, moment: Time) -> Result<Earlier, Error> {
         let mut search = DateSearch::new(moment, keel_net::now());
         let (found, successor) = if search.ends_at(latest.time) {
-            (Some(latest.clone()), latest.number.next())
+            (Some(latest.clone()), latest.number.count() + 1)
         } else {
-            self.search_history(key, latest, |version| search.ends_at(version.time)).await?
+            let (found, passed) =
+                self.search_history(key, latest, |version| search.ends_at(version.time)).await?;
+            (found, passed.count())
         };
         if search.is_in_doubt {
             return Ok(Earlier::Unknown);
         }
-        // Versions are numbered consecutively. So a gap means that a version is gone, and its time is unknown.
-        if found.as_ref().map_or(VersionNumber(0), |version| version.number).next() != successor {
+        // Versions are counted consecutively. So a gap means that a version is gone, and its time is unknown.
+        if found.as_ref().map_or(0, |version| version.number.count()) + 1 != successor {
             return Ok(Earlier::Unknown);
         }
         Ok(found
@@ -148,7 +150,7 @@ impl User {
         mut wanted: impl FnMut(&Version) -> bool,
     ) -> Result<(Option<Version>, VersionNumber), Error> {
         let (mut passed, mut limit) = (latest.number, FIRST_HISTORY_PAGE);
-        while passed > VersionNumber(1) {
+        while passed.count() > 1 {
             // Reading `latest` raised this user's floor, so any age will do.
             let page = self.history(key, Some(passed), limit, Recency::NEVER_BACKWARD).await?.value;
             if page.is_empty() {

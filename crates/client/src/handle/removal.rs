@@ -297,7 +297,7 @@ impl User {
                     return Err(Error::LeftBehind(LeftBehind { name: name.into(), project: project.id }));
                 }
             }
-            before = versions.last().map(|oldest| oldest.number).filter(|number| number.0 > 1);
+            before = versions.last().map(|oldest| oldest.number).filter(|number| number.count() > 1);
             if before.is_none() {
                 return Ok(());
             }

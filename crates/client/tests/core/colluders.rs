@@ -63,7 +63,6 @@ impl Colluders {
             let rules = Rules {
                 directory: directory.clone(),
                 committee: committee.clone(),
-                lineage: Default::default(),
                 verifier: Verifier::default(),
             };
             let genesis = rules.genesis(Arc::new(MemoryNodes::default()));
@@ -148,8 +147,7 @@ impl Colluders {
         let mut world = self.world.lock();
         let (rules, tip) = world.rings.get_mut(&RingId::CATALOG).unwrap();
         let (old, last) = (&rules.committee, tip.header.clone());
-        let next =
-            Committee { epoch: old.epoch.next(), recovered_from: Some(last.hash()), ..(**old).clone() };
+        let next = Committee { epoch: old.epoch.next(), ..(**old).clone().recovering_from(last.hash()) };
         rules.committee = next.clone().into();
         let command = Command::Recover { last: last.into(), next: next.into(), position: None };
         let order = Order::new(self.directory.cluster, command).signed_by(&secret("admin", 0));

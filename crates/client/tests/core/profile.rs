@@ -133,7 +133,7 @@ async fn only_a_recovery_of_the_catalog_lets_a_lower_number_replace_a_record() {
     assert_eq!(address_after(deceived.path(), &moved(&mut liars, 0, "liars:1")).unwrap(), "lost:2");
 
     recovered.recover();
-    let files = [moved(&mut recovered, 0, "new:1"), moved(&mut recovered, 1, "new:2"), lost];
+    let files = [moved(&mut recovered, 0, "new:1"), moved(&mut recovered, 1_000_000_001, "new:2"), lost];
     let addresses = [0, 2, 1, 0].map(|at| address_after(folder.path(), &files[at]).unwrap());
     assert_eq!(addresses, ["new:1", "new:1", "new:2", "new:2"]);
 }
@@ -193,7 +193,7 @@ async fn a_memory_of_the_format_before_keeps_its_floors_and_its_records() {
     let memory = EarlierMemory {
         floors: [(RingId(1), (Epoch(0), Height(7), View(0)))].into(),
         epoch_changes: [(RingId::CATALOG, (Epoch(1), catalog.epoch_chain.since(Epoch(0)).to_vec()))].into(),
-        records: [(new.key().path, (VersionNumber(2), Some(new)))].into(),
+        records: [(new.key().path, (VersionNumber(1_000_000_002), Some(new)))].into(),
         confirmation_due: Time(0),
     };
     fs::write(folder.path().join("memory"), memory.to_text()).unwrap();

@@ -475,7 +475,7 @@ fn a_recovery_by_unknown_administrators_is_believed_on_their_confirmation_alone(
     directory.amend(Record::Rotation { generation: 1, order: encode(&rotation).into() });
     let (last, appointment) = (ring.certify(START, None).certificate.header.clone(), directory.appointment());
     let next = ring.epoch_chain.committee().successor(View(0));
-    let next = Committee { recovered_from: Some(last.hash()), appointment, ..next };
+    let next = Committee { appointment, ..next.recovering_from(last.hash()) };
     let order =
         directory.order(START, Command::Recover { last: last.into(), next: next.into(), position: None });
     let summary = directory.founding.founding_summary();

@@ -7,7 +7,6 @@ use keel_client::{Error, Recency};
 use keel_proof::catalog::{Announcement, Record};
 use keel_proof::*;
 use keel_wire::Message;
-use keel_wire::consensus::ToConsensus;
 use keel_wire::reads::ToReads;
 use keel_wire::reply::{Declined, Reply};
 
@@ -488,10 +487,10 @@ fn a_process_on_a_voided_order_takes_no_floor_from_the_other_committee() {
     for has_handed_over in [false, true] {
         let mut ring = Ring::new();
         let (mut stage, mut voided) = (Stage::new(&ring, HOME, owner()), ring.fork());
-        voided.recover_into_own_views();
+        voided.recover();
         stage.core.cluster_view().follow(ring.epoch_chain.ring(), &epoch_changes(&voided)).unwrap();
         ring.save("a", b"one");
-        ring.recover_into_own_views();
+        ring.recover_into(Era(2));
         if has_handed_over {
             ring.hand_over_in(Epoch(1));
         }
@@ -513,7 +512,7 @@ fn a_process_on_a_voided_order_takes_no_floor_from_the_other_committee() {
 #[test]
 fn an_announced_committee_is_believed_in_any_view() {
     let mut ring = Ring::new();
-    ring.recover_into_own_views();
+    ring.recover();
     ring.view = View(u64::MAX);
     assert!(!reports_a_loss(&mut ring, &[]));
 }
@@ -523,7 +522,7 @@ fn an_announced_committee_is_believed_in_any_view() {
 fn a_user_is_told_of_a_save_under_an_order_that_was_given_up() {
     let mut ring = Ring::new();
     let mut voided = ring.fork();
-    voided.recover_into_own_views();
+    voided.recover();
     let dropped = floor_of_a_save(&mut voided);
     ring.hand_over();
     let kept = floor_of_a_save(&mut ring);
@@ -591,9 +590,7 @@ fn a_user_who_has_only_followed_a_dropped_handover_is_told_of_no_loss() {
     assert!(!is_misled_by(&dropped, &mut ring), "a loss is reported that did not happen");
 }
 
-// Known issue K60g. The order is in the ring's own span, as one that an earlier Keel planned.
 #[test]
-#[should_panic(expected = "a loss is reported that did not happen")]
 fn a_user_who_has_only_followed_an_order_that_was_given_up_is_told_of_no_loss() {
     let mut ring = Ring::new();
     let mut voided = ring.fork();
@@ -602,21 +599,12 @@ fn a_user_who_has_only_followed_an_order_that_was_given_up_is_told_of_no_loss() 
     assert!(!is_misled_by(&voided, &mut ring), "a loss is reported that did not happen");
 }
 
-#[test]
-fn an_order_in_its_own_span_that_was_given_up_misleads_no_process() {
-    let mut ring = Ring::new();
-    let mut voided = ring.fork();
-    voided.recover_into_own_views();
-    hand_over_to_the_same_quorum(&mut ring, View(0));
-    assert!(!is_misled_by(&voided, &mut ring));
-}
-
 // Known issue K60g. The floor is in another history, and that is put down to a recovery which lost nothing.
 #[test]
 #[should_panic(expected = "a loss is reported that did not happen")]
 fn a_user_who_has_read_a_forged_chain_is_told_of_no_loss_by_an_earlier_recovery() {
     let mut ring = Ring::new();
-    ring.recover_into_own_views();
+    ring.recover();
     let mut thief = ring.fork();
     thief.split("y");
     let forged = floor_of_a_save(&mut thief);
@@ -747,23 +735,4 @@ fn an_order_completes_only_the_split_that_its_header_names() {
     assert_eq!(unaware.epoch_chain.committee(), ring.epoch_chain.committee());
     let ordered = unaware.epoch_chain.child_rings(Epoch(0)).next().unwrap();
     assert_eq!(ordered.committee(), child_ring.epoch_chain.committee());
-}
-
-/// A signature for an epoch of the lower half would also be good in the upper, which may have been recovered.
-#[test]
-fn an_update_that_names_a_version_is_signed_for_no_epoch_of_the_other_half() {
-    let mut ring = Ring::new();
-    let mut stage = Stage::new(&ring, HOME, owner());
-    let erasure = Op::Erase(VersionNumber(1));
-    let prepared = stage.session.prepare(stage.now.time, 0, ring.key("a"), erasure, Blob::default()).unwrap();
-    stage.start(Operation::Update(prepared));
-    let (leader, _) = stage.sent().remove(0);
-    let split = ring.split("a").epoch_chain.committee().epoch;
-    ring.recover();
-    stage.reply(leader, Reply::Declined(Declined::NotHere(epoch_changes(&ring))));
-    let signed_for = stage.sent().into_iter().filter_map(|(_, message)| match message {
-        Message::Consensus(ToConsensus::Submit { update, .. }) => Some(update.entry.signed.epoch),
-        _ => None,
-    });
-    assert_eq!(signed_for.max(), Some(split));
 }

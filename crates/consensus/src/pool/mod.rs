@@ -17,7 +17,7 @@ use keel_execution::{ENTRY_WEIGHT, Rules, weight};
 use keel_machine::admission::KnownUser;
 use keel_machine::{GroupFairQueue, Instant};
 use keel_proof::limits::CLOCK_TOLERANCE;
-use keel_proof::{PublicKey, RequestKey, ServerId, SignedRequest, Time};
+use keel_proof::{PublicKey, RequestKey, ServerId, Time};
 use keel_wire::consensus::Update;
 
 const POOL_BYTES: usize = 96 * 1024 * 1024;
@@ -261,13 +261,6 @@ impl Pool {
         *self.weights.entry(account.group()).or_default() += weight;
         self.by_author.entry(pending.author()).or_default().insert((now, request));
         self.requests.insert(request, pending);
-    }
-
-    /// Gives a pooled request the signature for a later epoch. It keeps its size, its place and its clock.
-    pub fn renew_signature(&mut self, request: &RequestKey, signed: SignedRequest) {
-        if let Some(pending) = self.requests.get_mut(request) {
-            pending.update.entry.signed = signed;
-        }
     }
 
     pub fn remove(&mut self, request: &RequestKey) {

@@ -94,9 +94,8 @@ impl Replica {
         }
     }
 
-    /// Drops the pooled requests that a new epoch cannot order, and tells their clients of that epoch. Their keys have
-    /// gone to a child ring, or they name a version and must be signed again (rule F7).
-    pub(super) fn redirect_lapsed_requests(&mut self, ctx: &mut Ctx) {
+    /// Drops the pooled requests whose keys have gone to a child ring, and tells their clients of the split.
+    pub(super) fn redirect_moved_requests(&mut self, ctx: &mut Ctx) {
         // An overloaded ring has thousands of waiters, and a proof of the epoch for each would fill every member's
         // link. So each connection gets the proof once, with its newest request, which the client is least likely
         // to have given up on.
@@ -104,7 +103,7 @@ impl Replica {
         for request in self.pool.keys().into_iter().rev() {
             let signed = self.pool.get(&request).map(|pending| &pending.update.entry.signed);
             let range = &self.pbft.committee().range;
-            if signed.is_some_and(|it| !range.contains(&it.request.key) || self.has_lapsed(it)) {
+            if signed.is_some_and(|it| !range.contains(&it.request.key)) {
                 self.pool.remove(&request);
                 for waiter in self.waiters.take(&request) {
                     if shown.insert((waiter.link, waiter.reply_to.epoch)) {

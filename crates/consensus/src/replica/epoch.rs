@@ -42,7 +42,7 @@ impl Replica {
             self.announce_child_rings(old);
             self.pass_on_uncertified_splits(ctx);
         }
-        self.redirect_lapsed_requests(ctx);
+        self.redirect_moved_requests(ctx);
         // Every certificate that we know is of an epoch that has now ended. One above that end is lost to a recovery,
         // or was forged with the epoch's keys (rule E1).
         let end = new.iter().map(|it| it.last_header().height).fold(last.last_header().height, Ord::min);

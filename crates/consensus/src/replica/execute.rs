@@ -194,7 +194,7 @@ impl Replica {
         if self.catch_up.is_damaged() || end.is_some_and(|end| header.height > end) {
             return None;
         }
-        Some(rules(ctx, &self.epoch_chain, self.epoch_chain.committee_at(header.epoch)?))
+        Some(rules(ctx, self.epoch_chain.committee_at(header.epoch)?))
     }
 
     /// Logs an executed block with its content, and casts the votes and applies the certificates that were waiting

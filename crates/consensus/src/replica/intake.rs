@@ -43,10 +43,6 @@ impl Replica {
         if reply_to.epoch < committee.epoch && !committee.range.contains(&update.entry.signed.request.key) {
             return self.redirect(ctx, &waiter);
         }
-        // Rule F7. The client must learn whether a recovery has dropped the version that it means, and sign again.
-        if reply_to.epoch < committee.epoch && self.has_lapsed(&update.entry.signed) {
-            return self.redirect(ctx, &waiter);
-        }
         let is_open = match intent {
             Intent::Witness(_) if !self.is_decided(&request) => self.is_member(),
             // A witness answers only a copy that comes after the outcome, since the client may have missed that.
@@ -159,15 +155,6 @@ impl Replica {
         update: Update,
         source: Source,
     ) -> Result<(), Declined> {
-        // Rule F7. The sender may be an epoch ahead of us. If we kept the old signature, we would drop the request as we
-        // enter that epoch, while the members that have forwarded it time us on it.
-        let signed = &update.entry.signed;
-        if self.pool.get(&request).is_some_and(|pending| pending.update.entry.signed.epoch < signed.epoch)
-            && !self.has_lapsed(signed)
-            && ctx.context.verifier.request(self.pbft.committee().cluster, signed).is_ok()
-        {
-            self.pool.renew_signature(&request, signed.clone());
-        }
         // A pooled request is replaced only by a copy with renewed receipts, and only if the old copy is about to
         // become invalid.
         match self.pool.get(&request) {

@@ -177,13 +177,7 @@ impl Replica {
     }
 
     fn rules(&self, ctx: &Ctx) -> Rules {
-        rules(ctx, &self.epoch_chain, self.pbft.committee())
-    }
-
-    /// Rule F7: whether this epoch may not order the request as it is signed.
-    fn has_lapsed(&self, signed: &keel_proof::SignedRequest) -> bool {
-        let epoch = self.pbft.committee().epoch;
-        signed.has_lapsed_in(epoch, self.epoch_chain.lineage(epoch))
+        rules(ctx, self.pbft.committee())
     }
 
     fn envelope(&self, message: ToMember) -> Message {
@@ -290,14 +284,13 @@ impl Replica {
 
 fn genesis(ctx: &Ctx, epoch_chain: &EpochChain) -> Executed {
     let founders = epoch_chain.committee_at(Epoch(0)).expect("an epoch chain starts with its founders");
-    rules(ctx, epoch_chain, founders).genesis(ctx.context.disk.nodes(epoch_chain.ring()))
+    rules(ctx, founders).genesis(ctx.context.disk.nodes(epoch_chain.ring()))
 }
 
-fn rules(ctx: &Ctx, epoch_chain: &EpochChain, committee: &Arc<Committee>) -> Rules {
+fn rules(ctx: &Ctx, committee: &Arc<Committee>) -> Rules {
     Rules {
         directory: Arc::clone(&ctx.context.directory),
         committee: Arc::clone(committee),
-        lineage: epoch_chain.lineage(committee.epoch),
         verifier: ctx.context.verifier.clone(),
     }
 }

@@ -96,8 +96,7 @@ impl Peers {
     pub fn new() -> Self {
         let directory = Arc::new(Directory::new(founding()).unwrap());
         let committee = Arc::clone(&directory.rings[&RING]);
-        let rules =
-            Rules { directory, committee, lineage: Default::default(), verifier: Verifier::default() };
+        let rules = Rules { directory, committee, verifier: Verifier::default() };
         let genesis = rules.genesis(Arc::new(MemoryNodes::default()));
         let header = genesis.header.clone();
         Self { rules, built: [(header.hash(), (None, genesis))].into(), genesis: header, requests: 0 }

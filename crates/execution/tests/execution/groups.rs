@@ -364,7 +364,7 @@ fn catalog_and_recovered(past: &[bool]) -> [Ring; 2] {
 /// The administrators recover this catalog at its last header.
 fn recover(mut recovered: Ring) -> Ring {
     let (ended, last) = (recovered.rules.committee.clone(), recovered.tip.header.clone());
-    let next = Committee { recovered_from: Some(last.hash()), ..ended.successor(VIEW) };
+    let next = ended.successor(VIEW).recovering_from(last.hash());
     let order = Order::new(
         ended.cluster,
         Command::Recover { last: last.into(), next: next.clone().into(), position: None },

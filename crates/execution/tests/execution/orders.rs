@@ -364,7 +364,7 @@ fn recovery_under(ring: &Ring, change: Command) -> EpochChange {
     let (directory, ended) = (&ring.rules.directory, &ring.rules.committee);
     let change = signed(directory.order(ring.time, change)).signed_by(&key(22));
     let (last, appointment) = (ring.tip.header.clone(), Some(change.digest()));
-    let next = Committee { recovered_from: Some(last.hash()), appointment, ..ended.successor(VIEW) };
+    let next = Committee { appointment, ..ended.successor(VIEW).recovering_from(last.hash()) };
     let recover = Command::Recover { last: last.into(), next: next.into(), position: None };
     let order = Order { appointment, ..directory.order(ring.time, recover) }.signed_by(&key(22));
     let proven_order = ProvenOrder::new(directory.founding.founding_summary(), vec![change], order);
@@ -700,7 +700,7 @@ fn a_recovery_applies_to_one_epoch_under_its_own_administrators_and_voids_every_
     let (mut cluster, verifier) = (Cluster::new(), Verifier::default());
     let recovery = |cluster: &mut Cluster, appointment| {
         let (last, ended) = (cluster.ring.tip.header.clone(), &cluster.ring.rules.committee);
-        let next = Committee { recovered_from: Some(last.hash()), appointment, ..ended.successor(VIEW) };
+        let next = Committee { appointment, ..ended.successor(VIEW).recovering_from(last.hash()) };
         cluster.sign(Command::Recover { last: last.into(), next: next.into(), position: None })
     };
     let (founded, early) = (cluster.ring.rules.committee.clone(), recovery(&mut cluster, None));
@@ -723,46 +723,6 @@ fn a_recovery_applies_to_one_epoch_under_its_own_administrators_and_voids_every_
     assert_eq!([&sound, &retiring_nobody, &early].map(follows), [true, false, false]);
 }
 
-/// Rule F7. The dropped epochs had a recovery of their own, with a number that this ring has yet to reach.
-#[test]
-fn an_update_that_names_a_version_is_invalid_in_any_other_lineage() {
-    let mut ring = Cluster::new().ring;
-    let key_in_ring = ring.rules.committee.range.start.clone();
-    let request = ring.request(GUEST, Key { path: "a".into(), ..key_in_ring }, Op::Erase(VersionNumber(1)));
-    let entry = |lineage| Entry {
-        signed: request.clone().sign_for(Epoch(2), lineage, &key(GUEST)),
-        receipts: Vec::new(),
-    };
-    let why = ring.rejection(entry(Lineage { since: Epoch(2), name: 7 }));
-    assert!(matches!(why, Invalid::Epoch { .. }), "{why:?}");
-    ring.submit(entry(Lineage::default()));
-}
-
-/// A client signs for the lineage that the announcement gives it, and the members refuse any earlier one (rule F7).
-#[test]
-fn an_announcement_keeps_the_last_lineage_however_many_completed_handovers_follow() {
-    let mut cluster = Cluster::new();
-    let mut chain = EpochChain::new(cluster.ring.rules.committee.clone());
-    for _ in 0..100 {
-        let (ended, tip) = (chain.committee(), cluster.ring.tip.header.clone());
-        let (mut last, mut next) = (Header { epoch: ended.epoch, ..tip }, ended.successor(VIEW));
-        if ended.epoch == Epoch(0) {
-            next.recovered_from = Some(last.hash());
-        } else {
-            last.handover = Some(Header::digest_of_successors(std::slice::from_ref(&next)));
-        }
-        let order = cluster.sign(Command::Recover { last: last.into(), next: next.into(), position: None });
-        let epoch_changes = vec![EpochChange::Recovery(cluster.proven(&[], &order))];
-        chain.extend(&Verifier::default(), &epoch_changes).unwrap();
-        let announce = Op::Announce { ring: RingId(1), epoch_changes };
-        assert_eq!(cluster.catalog.run(GUEST, Key::new(ProjectId::CATALOG, ""), announce), DONE);
-        let (epoch, cuts) =
-            (chain.committee().epoch, cluster.catalog.directory().announcements[&RingId(1)].cuts.clone());
-        assert!(cuts.is_sorted_by_key(|cut| cut.epoch) && cuts.len() <= 61);
-        assert_eq!(Lineage::of(epoch, cuts.into_iter()), chain.lineage(epoch), "in {epoch:?}");
-    }
-}
-
 /// The catalog's only survivor has missed its last handover, so the recovery ends the same epoch a second time.
 // Known issue I3e.
 #[test]
@@ -772,7 +732,7 @@ fn whoever_has_followed_a_handover_that_the_catalog_lost_follows_its_recovery() 
     let (ended, last) = (cluster.catalog.rules.committee.clone(), cluster.catalog.tip.header.clone());
     let appointment = Some(cluster.apply(cluster.replacing(administrators(23))).digest());
     cluster.appoint();
-    let next = Committee { recovered_from: Some(last.hash()), appointment, ..ended.successor(VIEW) };
+    let next = Committee { appointment, ..ended.successor(VIEW).recovering_from(last.hash()) };
     let order =
         cluster.sign(Command::Recover { last: last.into(), next: next.clone().into(), position: None });
     let recovery = [EpochChange::Recovery(cluster.proven(&cluster.rotations(), &order))];

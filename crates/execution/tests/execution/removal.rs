@@ -194,7 +194,7 @@ fn a_ring_whose_recovery_drops_a_freeze_can_finish_the_removal() {
     let kept = ring.tip.clone();
     assert_eq!([ring.freeze(), catalog.remove(OWNER, &ring)], [DONE; 2]);
     let next = ring.rules.committee.successor(View(0));
-    ring.rules.committee = Committee { recovered_from: Some(kept.header.hash()), ..next }.into();
+    ring.rules.committee = next.recovering_from(kept.header.hash()).into();
     ring.tip = kept;
     ring.idle(3);
     assert_eq!([ring.follow(&catalog), ring.freeze()], [INVALID, DONE]);

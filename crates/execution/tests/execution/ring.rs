@@ -101,12 +101,8 @@ impl Ring {
         };
         let (directory, nodes) =
             (Arc::new(Directory::new(founding).unwrap()), Arc::new(MemoryNodes::default()));
-        let rules = Rules {
-            committee: directory.rings[&ring].clone(),
-            directory,
-            lineage: Default::default(),
-            verifier: Verifier::default(),
-        };
+        let rules =
+            Rules { committee: directory.rings[&ring].clone(), directory, verifier: Verifier::default() };
         Self {
             tip: rules.genesis(nodes.clone()),
             rules,
@@ -156,14 +152,7 @@ impl Ring {
     }
 
     pub fn entry(&mut self, author: u32, name: Key, op: Op) -> Entry {
-        Entry {
-            signed: self.request(author, name, op).sign_for(
-                self.rules.committee.epoch,
-                self.rules.lineage,
-                &key(author),
-            ),
-            receipts: Vec::new(),
-        }
+        Entry { signed: self.request(author, name, op).sign(&key(author)), receipts: Vec::new() }
     }
 
     pub fn draft(&self) -> Draft {

@@ -51,7 +51,7 @@ impl Halves {
     /// Recovers the lower half from this earlier state.
     fn recover_lower(&mut self, kept: Executed) {
         let next = self.lower.rules.committee.successor(View(0));
-        self.lower.rules.committee = Committee { recovered_from: Some(kept.header.hash()), ..next }.into();
+        self.lower.rules.committee = next.recovering_from(kept.header.hash()).into();
         self.lower.tip = kept;
         self.lower.idle(3);
     }

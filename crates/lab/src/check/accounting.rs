@@ -6,6 +6,8 @@
 
 use std::collections::{HashMap, HashSet};
 
+use keel_proof::VersionNumber;
+
 use super::content::{Version, Versions};
 use super::file::{Contents, File};
 use super::tolerance::Tolerance;
@@ -14,6 +16,7 @@ use crate::formats::history::{Operation, Outcome};
 
 /// A version that no update was told it made.
 struct UnattributedVersion<'a> {
+    /// Only the count, if nobody saw the version.
     number: u64,
     contents: Contents,
     /// The update that made the version began by this time, when the version or a later one had been seen.
@@ -93,9 +96,9 @@ fn unattributed_versions<'a>(
             });
         }
         let below = downward.peek().map_or(0, |(below, _)| **below);
-        let gap = (below + 1..number).rev().take(open + 1);
-        unattributed_versions.extend(gap.map(|number| UnattributedVersion {
-            number,
+        let gap = (VersionNumber(below).count() + 1..VersionNumber(number).count()).rev().take(open + 1);
+        unattributed_versions.extend(gap.map(|count| UnattributedVersion {
+            number: count,
             contents: Contents::Anything,
             begun_by_us,
             shown_by: version.shown_by,
@@ -144,7 +147,10 @@ fn check_enough_updates<'a>(
 impl<'a> UnattributedVersion<'a> {
     fn fits(&self, update: &Operation) -> bool {
         update.start_us <= self.begun_by_us
-            && update.details().if_version.is_none_or(|latest| latest == self.number - 1)
+            && update
+                .details()
+                .if_version
+                .is_none_or(|latest| VersionNumber(latest).count() + 1 == VersionNumber(self.number).count())
             && Contents::of_operation(update).merge(self.contents).is_some()
     }
 

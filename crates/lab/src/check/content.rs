@@ -3,6 +3,8 @@
 use std::collections::hash_map::Entry;
 use std::collections::{BTreeMap, HashMap};
 
+use keel_proof::VersionNumber;
+
 use super::file::{Bytes, Contents, File, Observation, made_a_version};
 use super::tolerance::Tolerance;
 use super::{Promise, Violation};
@@ -60,7 +62,10 @@ fn check_alone<'a>(observation: &Observation<'a>) -> Option<Violation<'a>> {
     let (condition, asked) = (by.details().if_version, by.details().asked);
     let (promise, what) = match by.outcome {
         Outcome::Ok if version == 0 && by.op != Op::List => (Promise::OneOrder, "a success names no version"),
-        Outcome::Ok if by.op.is_update() && condition.is_some_and(|latest| latest != version - 1) => {
+        Outcome::Ok
+            if by.op.is_update()
+                && condition.is_some_and(|latest| !VersionNumber(version).follows(VersionNumber(latest))) =>
+        {
             (Promise::AtMostOnce, "an update applied although its condition did not hold")
         }
         Outcome::Conflict if condition == Some(version) => {

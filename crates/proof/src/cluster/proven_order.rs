@@ -156,14 +156,14 @@ impl Verifier {
             return Err(Invalid::Malformed("these administrators have been replaced"));
         }
         let (mut administrators, mut previous) = (founders, None);
-        for (generation, rotation) in (1..).map(VersionNumber).zip(rotations) {
+        for (generation, rotation) in (1..).zip(rotations) {
             self.order(cluster, administrators, rotation)?;
             // Each change must name the change before it. Otherwise it could be kept for later, or shown again, while
             // its signers are still or again in office.
             if rotation.appointment != previous.replace(rotation.digest()) {
                 return Err(OTHER_ADMINISTRATORS);
             }
-            let next = rotation.appointed().filter(|(replaces, _)| *replaces == generation);
+            let next = rotation.appointed().filter(|(replaces, _)| replaces.count() == generation);
             (_, administrators) =
                 next.ok_or(Invalid::Malformed("a change of administrators is out of place"))?;
             self.order(cluster, administrators, rotation)?;

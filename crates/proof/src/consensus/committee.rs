@@ -12,9 +12,6 @@ use crate::{
 };
 use crate::{Era, Ruleset, extension};
 
-/// How many views a lineage has for itself. It is a multiple of every size of ring, so each span begins with the same leader.
-const VIEW_SPAN: u64 = 140 << 20;
-
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Member {
     pub server: ServerId,
@@ -175,21 +172,10 @@ impl Committee {
         u64::from_le_bytes([a, b, c, d, e, f, g, h])
     }
 
-    /// This committee as the one that a recovery begins on the header `last`, under the same first leader.
-    ///
-    /// Its views are in a span that its name picks. A certificate names its epoch only by number, but it covers its view, so
-    /// it then shows which of two committees with the same number and keys has made it.
+    /// This committee as the one that a recovery begins on the header `last`, in the first era that it may have.
     pub fn recovering_from(&self, last: Hash) -> Self {
-        let first_view = View(self.first_view.0 % VIEW_SPAN);
-        let next = Self { recovered_from: Some(last), first_view, ..self.clone() };
-        // The first span is the founders'. All views stay below 2^53, so that a metric shows them exactly.
-        let span = 1 + next.name() % (1 << 24);
-        Self { first_view: View(span * VIEW_SPAN + first_view.0), ..next }
-    }
-
-    /// Whether this view is in the same span as the committee's first. See [`Self::recovering_from`].
-    pub fn spans(&self, view: View) -> bool {
-        view.0 / VIEW_SPAN == self.first_view.0 / VIEW_SPAN
+        let era = Era(self.era.0.saturating_add(1));
+        Self { recovered_from: Some(last), ruleset: Ruleset::NEWEST, era, ..self.clone() }
     }
 
     /// The same ring in its next epoch, for the caller to amend.

@@ -3,6 +3,7 @@
 //! At a split the chain branches. The ring goes on with the lower keys, and its *child ring* with the upper.
 //! A child ring's epoch chain is its parent's up to the split, so its epochs and heights carry on from there.
 
+use std::cmp::Ordering;
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
@@ -13,7 +14,7 @@ use crate::{
     Certificate, Command, Committee, Epoch, Header, Height, Invalid, ProvenOrder, ServerId, Verified,
     Verifier,
 };
-use crate::{KeyRange, RingId, View};
+use crate::{KeyRange, RingId, Ruleset, View};
 
 /// How one epoch gave way to the next.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -374,6 +375,13 @@ impl Verifier {
         next.check_shape()?;
         if next.ruleset < current.ruleset {
             return Err(Invalid::Malformed("a ring goes back to earlier rules"));
+        }
+        // Rule T1. Members could otherwise give themselves an era that outranks every recovery.
+        let begins_an_era = epoch_change.recovery_order().is_some()
+            && next.recovered_from.is_some()
+            && next.ruleset > Ruleset::FIRST;
+        if next.era.cmp(&current.era) != if begins_an_era { Ordering::Greater } else { Ordering::Equal } {
+            return Err(Invalid::Malformed("a recovery must begin a later era, and nothing else may"));
         }
         Ok(Some(Verified(next.clone())))
     }

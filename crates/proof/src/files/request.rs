@@ -1,8 +1,7 @@
 //! An update as its author signs it, and its possible outcomes.
 //!
 //! A request's id is the hash of the request without its signature, and a retry sends the same request again.
-//! Receipts are not covered by the id, so they can be renewed without making a second request. Nor is the epoch for which
-//! a request is signed.
+//! Receipts are not covered by the id, so they can be renewed without making a second request.
 
 use std::ops::RangeInclusive;
 use std::str::FromStr;
@@ -10,7 +9,6 @@ use std::{fmt, io};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use crate::Lineage;
 use crate::balance::Observation;
 use crate::call::{Action, Call, Effect};
 use crate::catalog::{Fact, Invitation};
@@ -179,11 +177,9 @@ pub enum Right {
 pub struct SignedRequest {
     pub request: Request,
     pub signature: Signature,
-    /// If the request names a version, the last epoch of its ring that may order it (rule F7). Otherwise it is 0, and is
-    /// not encoded.
-    pub epoch: Epoch,
-    /// The lineage of that epoch. It is encoded only if the epoch is.
-    pub lineage: Lineage,
+    /// Keel 0.1 signed a request that named a version for one epoch and one history of its ring. Nothing reads these
+    /// now, and new requests have zeros. They are kept so that old blocks decode and verify.
+    pub retired: [u64; 3],
 }
 
 /// A request in a batch.
@@ -258,6 +254,8 @@ pub enum Refusal {
     Overtaken,
     #[error("you have changed the project faster than its rings can follow; wait a minute")]
     TooOften,
+    #[error("the file has had 999,999,999 versions, which is the most; save it under another name")]
+    TooManyVersions,
 }
 
 /// The form that is shown to people: `ID@EXPIRY`.
@@ -288,9 +286,8 @@ impl Op {
         }
     }
 
-    /// Whether the operation names a version of a file by its number. A recovery that drops a save may give that number
-    /// to another. The encoding of a [`SignedRequest`] depends on this.
-    pub fn names_a_version(&self) -> bool {
+    /// Whether a signed request with this operation is encoded with [`SignedRequest::retired`]. The list is closed.
+    fn has_retired_fields(&self) -> bool {
         let names = |condition: &Condition| matches!(condition, Condition::Version(number) if number.0 > 0);
         match self {
             Self::Save { condition, .. } | Self::Delete { condition } => names(condition),
@@ -316,14 +313,8 @@ impl Request {
     }
 
     pub fn sign(self, author: &SecretKey) -> SignedRequest {
-        self.sign_for(Epoch(0), Lineage::default(), author)
-    }
-
-    /// Signs the request for this epoch of its ring. That matters only if it names a version.
-    pub fn sign_for(self, epoch: Epoch, lineage: Lineage, author: &SecretKey) -> SignedRequest {
-        let (epoch, lineage) = if self.op.names_a_version() { (epoch, lineage) } else { Default::default() };
-        let signature = author.sign(&signed_digest(self.id(), epoch, lineage));
-        SignedRequest { request: self, signature, epoch, lineage }
+        let signature = author.sign(&self.id().0);
+        SignedRequest { request: self, signature, retired: [0; 3] }
     }
 
     /// The content that the request saves, if any.
@@ -395,35 +386,23 @@ impl Request {
 }
 
 /// What an author signs.
-fn signed_digest(id: RequestId, epoch: Epoch, lineage: Lineage) -> Hash {
-    let is_first = (epoch, lineage) == Default::default();
-    if is_first { id.0 } else { Hash::of("keel/request-for-epoch/1", &(id, epoch, lineage)) }
-}
-
-impl SignedRequest {
-    /// Rule F7: whether the request names a version, and its author has not signed it for this epoch or a later one.
-    /// An epoch of another lineage does not count, whatever its number, since a recovery may have dropped it.
-    pub fn has_lapsed_in(&self, epoch: Epoch, lineage: Lineage) -> bool {
-        self.request.op.names_a_version() && (self.epoch < epoch || self.lineage != lineage)
-    }
+fn signed_digest(id: RequestId, retired: [u64; 3]) -> Hash {
+    if retired == [0; 3] { id.0 } else { Hash::of("keel/request-for-epoch/1", &(id, retired)) }
 }
 
 impl BorshSerialize for SignedRequest {
     fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
         (&self.request, &self.signature).serialize(writer)?;
-        if self.request.op.names_a_version() { (self.epoch, self.lineage).serialize(writer) } else { Ok(()) }
+        if self.request.op.has_retired_fields() { self.retired.serialize(writer) } else { Ok(()) }
     }
 }
 
 impl BorshDeserialize for SignedRequest {
     fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
         let (request, signature) = <(Request, Signature)>::deserialize_reader(reader)?;
-        let (epoch, lineage) = if request.op.names_a_version() {
-            <(Epoch, Lineage)>::deserialize_reader(reader)?
-        } else {
-            Default::default()
-        };
-        Ok(Self { request, signature, epoch, lineage })
+        let retired =
+            if request.op.has_retired_fields() { <[u64; 3]>::deserialize_reader(reader)? } else { [0; 3] };
+        Ok(Self { request, signature, retired })
     }
 }
 
@@ -440,22 +419,14 @@ impl Verifier {
         }
         request.check_shape()?;
         let key = request.request_key();
-        self.signature(
-            &request.author,
-            &signed_digest(key.id, signed.epoch, signed.lineage),
-            &signed.signature,
-        )?;
+        self.signature(&request.author, &signed_digest(key.id, signed.retired), &signed.signature)?;
         Ok(Verified(key))
     }
 
     /// Checks these entries' signatures as a batch, so that [`Self::request`] later finds them in the cache.
     pub fn preverify<'a>(&self, entries: impl IntoIterator<Item = &'a Entry>) -> Result<(), Invalid> {
         let claim = |Entry { signed, .. }: &Entry| {
-            (
-                signed.request.author,
-                signed_digest(signed.request.id(), signed.epoch, signed.lineage),
-                signed.signature,
-            )
+            (signed.request.author, signed_digest(signed.request.id(), signed.retired), signed.signature)
         };
         self.signatures(entries.into_iter().map(claim).collect())
     }

@@ -68,14 +68,14 @@ fn members(map: &mut Reader<impl Fetch>, project: ProjectId, from: &PublicKey) -
     Ok(Found::Members { members, next: None })
 }
 
-/// One version of a file. Version numbers run from 1 without a gap. So if a number below the latest is not in the
-/// history, that version has expired or been erased.
+/// One version of a file. Counts run from 1 without a gap. So if a count below the latest is not in the history, that
+/// version has expired or been erased. If the version with that count is of another era, the number names none (rule T2).
 pub(super) fn version(map: &mut Reader<impl Fetch>, key: &Key, number: VersionNumber) -> Lookup<Found> {
     match latest(map, key)? {
-        Some(latest) if (1..latest.number.0).contains(&number.0) => {
-            let old =
+        Some(latest) if number < latest.number && (1..latest.number.count()).contains(&number.count()) => {
+            let old: Option<Version> =
                 map.get(&section(key.project, Part::History), &schema::history_key(&key.path, number))?;
-            Ok(old.map_or(Found::Gone(number), |old| Found::Version(Some(old))))
+            Ok(old.map_or(Found::Gone(number), |old| Found::Version((old.number == number).then_some(old))))
         }
         latest => Ok(Found::Version(latest.filter(|latest| latest.number == number))),
     }
@@ -87,8 +87,10 @@ fn history(
     before: Option<VersionNumber>,
     limit: u32,
 ) -> Lookup<Vec<Version>> {
-    let newest = VersionNumber(before.map_or(u64::MAX, |before| before.0.saturating_sub(1)));
-    let mut versions = Vec::from_iter(latest(map, key)?.filter(|latest| latest.number <= newest));
+    let Some(latest) = latest(map, key)? else { return Ok(Vec::new()) };
+    let before = before.filter(|before| *before <= latest.number);
+    let newest = before.map_or(latest.number, |before| VersionNumber(before.count().saturating_sub(1)));
+    let mut versions = Vec::from_iter(before.is_none().then_some(latest));
     let prefix = schema::history_prefix(&key.path);
     let mut cursor = map.section(&section(key.project, Part::History))?;
     let mut item = cursor.seek(map, &schema::history_key(&key.path, newest))?;
@@ -103,7 +105,7 @@ fn history(
 }
 
 /// The version that was a file's latest at `moment`, or `latest` if that one is no longer kept. The search halves
-/// the numbers, so a long history cannot make the proof large.
+/// the counts, so a long history cannot make the proof large.
 fn version_at(
     map: &mut Reader<impl Fetch>,
     key: &Key,
@@ -117,18 +119,18 @@ fn version_at(
     }
     let prefix = schema::history_prefix(&key.path);
     // No kept version up to `low` is newer, and `found` is the last of them. Version `high` is newer.
-    let (mut low, mut high, mut found) = (0, latest.number.0, None);
+    let (mut low, mut high, mut found) = (0, latest.number.count(), None);
     while low + 1 < high {
         let middle = low.midpoint(high);
         let mut cursor = map.section(&section(key.project, Part::History))?;
         let item = cursor.seek(map, &schema::history_key(&key.path, VersionNumber(middle)))?;
         let kept = item.filter(|item| item.key().starts_with(&prefix)).map(|item| item.decode());
         match kept.transpose()? {
-            Some(kept) if is_newer(&kept) => high = kept.number.0.min(middle),
+            Some(kept) if is_newer(&kept) => high = kept.number.count().min(middle),
             kept => (low, found) = (middle, kept),
         }
     }
-    let is_kept = found.as_ref().map_or(0, |found| found.number.0) == low;
+    let is_kept = found.as_ref().map_or(0, |found| found.number.count()) == low;
     Ok(if is_kept { found } else { Some(latest) })
 }
 

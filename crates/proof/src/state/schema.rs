@@ -8,7 +8,7 @@
 //! | memberships | user | `Groups` |
 //! | a project's rights | user | `Right` |
 //! | a project's files | path | the latest `Version` |
-//! | a project's history | path, falling number | an earlier `Version` |
+//! | a project's history | path, falling count | an earlier `Version` |
 //! | a project's history lengths | path | how many versions the file's history has, unless none |
 //! | a project's ledger | nothing | `Ledger` |
 //! | a project's ledger | `takeovers` | every `Takeover`, oldest first |
@@ -194,7 +194,7 @@ pub(super) fn history_prefix(path: &str) -> Vec<u8> {
 
 pub(super) fn history_key(path: &str, number: VersionNumber) -> Vec<u8> {
     let mut key = history_prefix(path);
-    key.extend((!number.0).to_be_bytes());
+    key.extend((!number.count()).to_be_bytes());
     key
 }
 

@@ -42,7 +42,9 @@ impl Changes {
     }
 
     pub fn old_version(&self, key: &Key, number: VersionNumber) -> Result<Option<Version>, MissingNode> {
-        self.map.get(&section(key.project, Part::History), &schema::history_key(&key.path, number))
+        let old: Option<Version> =
+            self.map.get(&section(key.project, Part::History), &schema::history_key(&key.path, number))?;
+        Ok(old.filter(|old| old.number == number))
     }
 
     /// The oldest version in the file's history whose number is above `above`.

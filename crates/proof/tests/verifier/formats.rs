@@ -51,11 +51,15 @@ fn request_bytes() {
          01000000 01000000 62 01000000 08",
     );
     assert_bytes(&request.id().0.0, "04360a8fffc1e9ce05e8c48a61995415c6cd2a1ea5c02d844407ac1c1103252d");
-    let later = encode(&request.clone().sign_for(
-        Epoch(9),
-        keel_proof::Lineage { since: Epoch(8), name: 7 },
-        &key(0),
-    ));
+    // Keel 0.1 signed it for an epoch and a history. Old blocks hold such requests.
+    let digest = Hash::of("keel/request-for-epoch/1", &(request.id(), [9u64, 8, 7]));
+    let old = Request { author: key(0).public(), ..request.clone() };
+    let later = [encode(&request), encode(&key(0).sign(&digest)), encode(&[9u64, 8, 7])].concat();
+    assert_eq!(encode(&borsh::from_slice::<SignedRequest>(&later).unwrap()), later);
+    let signature = key(0).sign(&Hash::of("keel/request-for-epoch/1", &(old.id(), [9u64, 8, 7])));
+    let old = SignedRequest { request: old, signature, retired: [9, 8, 7] };
+    assert!(Verifier::default().request(request.cluster, &old).is_ok());
+    assert!(Verifier::default().request(request.cluster, &SignedRequest { retired: [0; 3], ..old }).is_err());
     let (signature, epoch) = later[encode(&request).len()..].split_at(64);
     assert_bytes(epoch, "09 00*7 08 00*7 07 00*7");
     assert_bytes(&signature[..32], "2cc34524520f8f1f8002dc05bf601235e7a4c580c136c94913c8e1e32bbea87a");

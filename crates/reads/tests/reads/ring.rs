@@ -27,7 +27,6 @@ impl Ring {
         let rules = Rules {
             directory: directory.clone(),
             committee: epoch_chain.committee().clone(),
-            lineage: Default::default(),
             verifier: verifier.clone(),
         };
         let last = rules.genesis(Arc::new(MemoryNodes::default()));
@@ -75,12 +74,7 @@ impl Ring {
     /// Certifies a block in which every entry is saved.
     pub fn certify(&mut self, time: Time, entries: Vec<Entry>) -> Event {
         let committee = self.epoch_chain.committee().clone();
-        let rules = Rules {
-            directory: self.directory.clone(),
-            committee,
-            lineage: Default::default(),
-            verifier: self.verifier.clone(),
-        };
+        let rules = Rules { directory: self.directory.clone(), committee, verifier: self.verifier.clone() };
         let mut draft = rules.draft(&self.last.header, &self.last.state, self.view, time);
         for entry in entries {
             let outcome = draft.push(entry).unwrap();
@@ -93,10 +87,7 @@ impl Ring {
 
     /// The administrators order a new epoch that builds on this header.
     pub fn recover(&mut self, last: Executed) {
-        let next = Committee {
-            recovered_from: Some(last.header.hash()),
-            ..self.epoch_chain.committee().successor(self.view)
-        };
+        let next = self.epoch_chain.committee().successor(self.view).recovering_from(last.header.hash());
         let command =
             Command::Recover { last: Box::new(last.header.clone()), next: Box::new(next), position: None };
         let order = Order::new(self.directory.cluster, command).signed_by(&key("administrator", 0));

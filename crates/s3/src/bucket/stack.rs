@@ -131,7 +131,7 @@ impl Stack<'_> {
     }
 
     async fn next_version(&mut self) -> Result<Option<Version>> {
-        if self.page.is_empty() && self.reached > VersionNumber(1) {
+        if self.page.is_empty() && self.reached.count() > 1 {
             let page = self.bucket.user.history(
                 self.key,
                 Some(self.reached),

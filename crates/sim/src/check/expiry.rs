@@ -57,7 +57,8 @@ fn successors(history: &History, key: &Key, number: VersionNumber, by: Duration)
             *outcome = outcome.or(call.outcome());
         }
     }
-    let is_later =
-        |outcome: &Option<_>| outcome.is_none_or(|it| matches!(it, Outcome::Saved(later) if later > number));
+    let is_later = |outcome: &Option<_>| {
+        outcome.is_none_or(|it| matches!(it, Outcome::Saved(later) if later.count() > number.count()))
+    };
     outcomes.into_iter().filter(|(_, outcome)| is_later(outcome)).map(|(began, _)| began.at).collect()
 }

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use keel_client::Error;
-use keel_proof::{Condition, Outcome, VersionNumber};
+use keel_proof::{Condition, Outcome};
 
 use super::observation::Updates;
 use super::order::Ledger;
@@ -20,11 +20,13 @@ pub fn at_most_once(history: &History, ledger: &Ledger, updates: &Updates) -> Ve
             format!("one request made versions {twice:?} and {number} of {key:?}")
         })?;
 
-        let before = VersionNumber(number.0.saturating_sub(1));
-        let replaced = ledger.get(&(key.clone(), before)).map(|request| &updates[request].ask);
+        // If nobody saw the version before this one, its era is not known.
+        let earlier = ledger.range(..(key.clone(), *number)).next_back();
+        let before = earlier.filter(|((of, before), _)| of == key && number.follows(*before));
+        let replaced = before.map(|(_, request)| &updates[request].ask);
         let held = match updates[request].ask {
             Ask::Save(.., Condition::Version(named)) | Ask::Delete(_, Condition::Version(named)) => {
-                named == before
+                number.follows(named) && before.is_none_or(|((_, before), _)| named == *before)
             }
             Ask::Save(.., Condition::Absent) => !matches!(replaced, Some(Ask::Save(..))),
             _ => true,

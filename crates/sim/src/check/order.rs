@@ -1,4 +1,5 @@
-//! Checks that each file has one total order of versions: no two clients see different versions with one number.
+//! Checks that each file has one total order of versions: no two clients see different versions with one number, or
+//! at one place in the file's history.
 
 use std::collections::BTreeMap;
 
@@ -13,10 +14,18 @@ pub type Ledger = BTreeMap<(Key, VersionNumber), RequestId>;
 pub fn one_order(observations: &[Observation]) -> Result<Ledger, Violation> {
     let mut first = BTreeMap::new();
     for observation in observations.iter().filter(|observation| observation.request.is_some()) {
-        let earlier = *first.entry((observation.key.clone(), observation.number)).or_insert(observation);
-        require(earlier.request == observation.request, "one order of versions", || {
-            format!("{earlier} and {observation}, made by different requests")
+        let earlier =
+            *first.entry((observation.key.clone(), observation.number.count())).or_insert(observation);
+        require(
+            (earlier.request, earlier.number) == (observation.request, observation.number),
+            "one order of versions",
+            || format!("{earlier} and {observation}, made by different requests"),
+        )?;
+    }
+    for (earlier, later) in first.values().zip(first.values().skip(1)) {
+        require(earlier.key != later.key || earlier.number < later.number, "one order of versions", || {
+            format!("{earlier} comes before {later}")
         })?;
     }
-    Ok(first.into_iter().filter_map(|(version, observation)| Some((version, observation.request?))).collect())
+    Ok(first.into_values().filter_map(|it| Some(((it.key.clone(), it.number), it.request?))).collect())
 }

@@ -37,7 +37,9 @@ pub fn ceilings<'a>(
     for call in &history.calls {
         let Some((ended, Ok(Told::Found(found, _)))) = &call.ended else { continue };
         match (&call.ask, &found.value) {
-            (Ask::Read { key, version: Some(asked), .. }, Found::Version(None)) if asked.0 > 0 => {
+            (Ask::Read { key, version: Some(asked), .. }, Found::Version(None))
+                if asked.count() > 0 && !may_be_of_another_era(key, *asked, observations) =>
+            {
                 ceilings.push(Ceiling { call, key: key.clone(), number: VersionNumber(asked.0 - 1) });
             }
             (Ask::List(project, _), Found::Page { next: None, .. }) => {
@@ -52,6 +54,14 @@ pub fn ceilings<'a>(
         }
     }
     ceilings
+}
+
+/// Whether the file's version with the count of `asked` may have another number, so that `asked` names none.
+fn may_be_of_another_era(key: &Key, asked: VersionNumber, observations: &[Observation]) -> bool {
+    let numbers = || observations.iter().filter(|seen| seen.key == *key).map(|seen| seen.number);
+    let below = numbers().filter(|number| number.count() <= asked.count()).max().unwrap_or_default();
+    let above = numbers().filter(|number| number.count() >= asked.count()).min();
+    below.era() != asked.era() || above.is_some_and(|above| above.era() != asked.era())
 }
 
 /// The highest version number that the file can have had, given that it was absent at `by`: that of its last

@@ -85,7 +85,9 @@ impl Load {
             1 => Ask::History(key, recency),
             2..5 => {
                 let likely = self.likely_version(sim, &key);
-                let version = Some(VersionNumber(1 + self.rng.within(0..likely.0 + 1)));
+                let count = 1 + self.rng.within(0..likely.count() + 1);
+                let known = saved_numbers(sim, &key).find(|number| number.count() == count);
+                let version = known.or(VersionNumber::new(likely.era(), count));
                 let start = self.rng.within(0..50);
                 Ask::Read { key, version, range: start..start + self.rng.within(0..100_000), recency }
             }
@@ -95,10 +97,15 @@ impl Load {
 
     /// A version number at or just above the last that any user was told of for this file.
     fn likely_version(&mut self, sim: &Sim, key: &Key) -> VersionNumber {
-        let known = sim.history.calls.iter().rev().find_map(|call| match (&call.ask, call.outcome()?) {
-            (Ask::Save(of, ..), Outcome::Saved(number)) if of == key => Some(number.0),
-            _ => None,
-        });
-        VersionNumber(known.unwrap_or(0) + self.rng.pick(&[0, 0, 1, 2]))
+        let known = saved_numbers(sim, key).next().unwrap_or_default();
+        VersionNumber(known.0 + self.rng.pick(&[0, 0, 1, 2]))
     }
+}
+
+/// The numbers that users were told for their saves of this file, the last call's first.
+fn saved_numbers<'a>(sim: &'a Sim, key: &'a Key) -> impl Iterator<Item = VersionNumber> + 'a {
+    sim.history.calls.iter().rev().filter_map(move |call| match (&call.ask, call.outcome()?) {
+        (Ask::Save(of, ..), Outcome::Saved(number)) if of == key => Some(number),
+        _ => None,
+    })
 }

@@ -107,7 +107,7 @@ fn a_block_can_be_fetched_whatever_chunks_its_refused_saves_name() {
     sim.run_for(Duration::from_millis(600));
     sim.cut_power(liar);
     let (directory, committee) = (Arc::clone(&sim.directory), Arc::new(sim.committee(RING).clone()));
-    let rules = Rules { directory, committee, lineage: Default::default(), verifier: Default::default() };
+    let rules = Rules { directory, committee, verifier: Default::default() };
     let mut tip = rules.genesis(Arc::new(MemoryNodes::default()));
     while let Some(block) = blocks.borrow().iter().find(|block| block.header.parent == tip.header.hash()) {
         tip = rules.replay(&tip.header, &tip.state, block).unwrap();
@@ -258,7 +258,7 @@ fn a_survivor_that_has_restarted_gives_its_state_to_one_that_is_behind() {
     });
     [intact, behind].into_iter().for_each(|server| sim.start(server));
     recover(&mut sim, &lost);
-    assert_eq!(save(&mut sim, 0, 100), number.next());
+    assert_eq!(save(&mut sim, 0, 100).count(), number.count() + 1);
     audit(&mut sim, number.next());
 }
 
@@ -303,7 +303,7 @@ fn a_leaver_gives_the_new_members_the_blocks_or_the_state_that_nobody_else_has()
             assert_eq!(sim.rare.get(&RareEvent::CopiedState).copied(), copies, "a few blocks need no copy");
         }
         recover(&mut sim, &lost);
-        assert_eq!(save(&mut sim, 0, 100), number.next());
+        assert_eq!(save(&mut sim, 0, 100).count(), number.count() + 1);
         audit(&mut sim, number.next());
     }
 }

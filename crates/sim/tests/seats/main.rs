@@ -74,6 +74,27 @@ fn save(sim: &mut Sim, user: usize, size: usize) -> VersionNumber {
     saved(sim, call)
 }
 
+/// The number of the file's version with this count. If no save was told it, the ring is asked.
+fn number_of(sim: &mut Sim, path: &str, count: u64) -> VersionNumber {
+    let of_file = |call: &&keel_sim::Call| matches!(&call.ask, Ask::Save(key, ..) if key.path == path);
+    let told = sim.history.calls.iter().filter(of_file).filter_map(|call| match call.outcome()? {
+        Outcome::Saved(number) => Some(number),
+        _ => None,
+    });
+    let told = Vec::from_iter(told);
+    let below = told.iter().copied().filter(|it| it.count() <= count).max().unwrap_or_default();
+    let above = told.iter().copied().filter(|it| it.count() > count).min().unwrap_or(below);
+    let [earlier, later] = [below, above].map(|it| VersionNumber::new(it.era(), count).unwrap());
+    if earlier == below || earlier == later {
+        return earlier;
+    }
+    let ask = Ask::Read { key: sim.file(path), version: Some(later), range: 0..0, recency: Recency::Fresh };
+    match sim.call(sim.auditor(), ask).told() {
+        Some(Told::Found(found, _)) if found.value != keel_proof::Found::Version(None) => later,
+        _ => earlier,
+    }
+}
+
 fn read(sim: &mut Sim, user: usize, recency: Recency) -> Result<(ServerId, Blob), &Error> {
     match &sim.call(user, Ask::read(sim.file("file"), recency)).ended.as_ref().unwrap().1 {
         Ok(Told::Found(found, bytes)) => Ok((found.server, bytes.clone())),
@@ -85,11 +106,11 @@ fn read(sim: &mut Sim, user: usize, recency: Recency) -> Result<(ServerId, Blob)
 /// members come to hold all content.
 #[track_caller]
 fn audit(sim: &mut Sim, latest: VersionNumber) {
-    let ask = |n| {
-        let (version, range) = (Some(VersionNumber(n)), 0..u64::MAX);
+    let ask = |count| {
+        let (version, range) = (Some(number_of(sim, "file", count)), 0..u64::MAX);
         sim.ask(sim.auditor(), Ask::Read { key: sim.file("file"), version, range, recency: Recency::Fresh })
     };
-    for call in Vec::from_iter((1..=latest.0).map(ask)) {
+    for call in Vec::from_iter((1..=latest.count()).map(ask)) {
         let call = sim.wait(call);
         assert!(matches!(call.told(), Some(Told::Found(_, bytes)) if !bytes.is_empty()), "{call:?}");
     }

@@ -13,7 +13,7 @@ use keel_admin::{Authority, Error as JobError, Move, Objection, Recovered};
 use keel_client::core::Recency;
 use keel_proof::RingId;
 use keel_proof::catalog::Record;
-use keel_proof::{Administrators, Committee, Directory, Epoch, EpochChange, ServerId, SiteId, VersionNumber};
+use keel_proof::{Administrators, Directory, Epoch, EpochChange, ServerId, SiteId, VersionNumber};
 use keel_proof::{Command, Condition, Hash, Order, Outcome, Phase, ProvenOrder, Reservation};
 use keel_sim::{Ask, Detail, Node, Shape, Sim, Told, key};
 use keel_wire::admin::{Activity, Instruction};
@@ -83,7 +83,7 @@ fn a_recovery_from_a_handover_waits_for_the_joiner_and_keeps_what_the_next_epoch
     sim.start(joiner);
     sim.run_for(secs(3));
     recover(&mut sim, &lost).unwrap();
-    assert_eq!(save_text(&mut sim, 0, "another"), Some(Outcome::Saved(VersionNumber(3))));
+    assert!(matches!(save_text(&mut sim, 0, "another"), Some(Outcome::Saved(it)) if it.count() == 3));
     let (version, range) = (Some(VersionNumber(2)), 0..u64::MAX);
     let ask = Ask::Read { key: sim.file("file"), version, range, recency: Recency::Fresh };
     let Some(Told::Found(_, bytes)) = sim.call(3, ask).told().cloned() else { panic!("the read fails") };
@@ -191,7 +191,7 @@ fn an_order_that_was_signed_before_later_saves_is_not_used_again() {
         sim.cut_power(ServerId(3));
         let job = begin_recovering_all(&mut sim, &archive, &servers([3]));
         assert_eq!(sim.finish(&job, JOB).expect("the job ends").unwrap().len(), 2);
-        assert_eq!(save(&mut sim, 2, 100), latest.next());
+        assert_eq!(save(&mut sim, 2, 100).count(), latest.count() + 1);
         audit(&mut sim, latest.next());
     }
 }
@@ -203,7 +203,7 @@ fn a_recovery_that_is_run_again_frees_a_fenced_member_of_a_ring_that_has_resumed
     assert_eq!(activities(&mut sim, ServerId(0)), [Activity::Fenced; 2]);
     recover(&mut sim, &[]).unwrap();
     assert_eq!(activities(&mut sim, ServerId(0)), [Activity::Voting; 2]);
-    assert_eq!(save(&mut sim, 2, 100), latest.next());
+    assert_eq!(save(&mut sim, 2, 100).count(), latest.count() + 1);
     audit(&mut sim, latest.next());
 }
 
@@ -227,7 +227,7 @@ fn a_ring_whose_quorum_needs_a_named_member_in_place_of_a_keyless_one_is_recover
     });
     sim.finish(&job, JOB).expect("the job ends").unwrap();
     sim.cut_power(ServerId(3));
-    assert_eq!(save(&mut sim, 1, 100), number.next());
+    assert_eq!(save(&mut sim, 1, 100).count(), number.count() + 1);
 }
 
 #[test]
@@ -305,7 +305,7 @@ fn members_that_are_named_as_lost_and_answer_are_fenced() {
     assert_eq!(sim.history.call(during).outcome(), None, "the ring saves after the fence");
     is_signed.set(true);
     sim.finish(&job, JOB).expect("the job ends").unwrap();
-    assert_eq!(crate::saved(&mut sim, during), number.next());
+    assert_eq!(crate::saved(&mut sim, during).count(), number.count() + 1);
     audit(&mut sim, number.next());
 }
 
@@ -331,7 +331,7 @@ fn a_recovery_keeps_what_only_the_members_that_are_named_as_lost_prove() {
     sim.start(ServerId(3));
     sim.run_for(secs(2));
     recover(&mut sim, &servers(0..3)).unwrap();
-    assert_eq!(save(&mut sim, 1, 100), number.next());
+    assert_eq!(save(&mut sim, 1, 100).count(), number.count() + 1);
     audit(&mut sim, number.next());
 }
 
@@ -364,7 +364,7 @@ fn a_recovery_keeps_what_members_save_that_come_back_while_its_order_is_signed()
     is_signed.set(true);
     sim.finish(&job, JOB).expect("the job ends").unwrap();
     assert_eq!(archive.recoveries().len(), 2, "an order was signed that would drop the save");
-    assert_eq!(save(&mut sim, 2, 100), number.next());
+    assert_eq!(save(&mut sim, 2, 100).count(), number.count() + 1);
     audit(&mut sim, number.next());
 }
 
@@ -423,7 +423,7 @@ fn of_two_recoveries_at_once_only_one_sends_its_order() {
         assert!(matches!(second, Err(JobError::Rival(RING))), "{second:?}");
         sim.reconnect();
         recover(&mut sim, &servers([1, 2])).unwrap();
-        assert_eq!(save(&mut sim, 0, 100), number.next());
+        assert_eq!(save(&mut sim, 0, 100).count(), number.count() + 1);
         audit(&mut sim, number.next());
     }
 }
@@ -454,7 +454,7 @@ fn a_recovery_goes_on_from_what_only_followers_prove() {
     for (order, saved) in archive.recoveries().iter().zip(saved) {
         assert!(matches!(&order.command, Command::Recover { last, .. } if last.height >= saved));
     }
-    assert_eq!(save(&mut sim, 1, 100), number.next());
+    assert_eq!(save(&mut sim, 1, 100).count(), number.count() + 1);
 }
 
 /// Hands each of these orders for the ring to every primary, as anyone can who has seen their file.
@@ -476,7 +476,7 @@ fn survive_the_orders_of(sim: &mut Sim, archive: &Archive, latest: VersionNumber
     hand_out(sim, archive.orders());
     sim.run_for(secs(10));
     recover(sim, &[]).unwrap();
-    assert_eq!(save(sim, 2, 100), latest.next(), "a save is lost");
+    assert_eq!(save(sim, 2, 100).count(), latest.count() + 1, "a save is lost");
     audit(sim, latest.next());
 }
 
@@ -505,7 +505,7 @@ fn members_that_come_back_save_nothing_that_a_signed_order_would_drop() {
     sim.run_for(secs(10));
     assert_eq!(sim.history.call(during).outcome(), None, "the order would drop this save");
     recover(&mut sim, &[]).unwrap();
-    assert_eq!(crate::saved(&mut sim, during), number.next());
+    assert_eq!(crate::saved(&mut sim, during).count(), number.count() + 1);
     audit(&mut sim, number.next());
 }
 
@@ -516,7 +516,7 @@ fn a_signed_order_drops_nothing_that_members_save_out_of_the_survivors_reach() {
     hand_out(&mut sim, archive.orders());
     sim.run_for(secs(10));
     recover(&mut sim, &[]).unwrap();
-    assert_eq!(save(&mut sim, 2, 100), latest.next(), "a save is lost");
+    assert_eq!(save(&mut sim, 2, 100).count(), latest.count() + 1, "a save is lost");
 }
 
 #[test]
@@ -546,7 +546,7 @@ fn epoch_change_in(sim: &Sim, archive: &Archive) -> ProvenOrder {
 fn keeps_the_saves_up_to(sim: &mut Sim, latest: VersionNumber) {
     sim.run_for(secs(10));
     recover(sim, &[]).unwrap();
-    assert_eq!(save(sim, 2, 100), latest.next(), "a save is lost");
+    assert_eq!(save(sim, 2, 100).count(), latest.count() + 1, "a save is lost");
 }
 
 #[test]
@@ -585,7 +585,7 @@ fn a_move_does_not_take_its_joiner_to_an_abandoned_successor_with_the_same_membe
     [ServerId(0), spare].into_iter().for_each(|server| sim.start(server));
     sim.run_for(secs(70));
     recover(&mut sim, &lost).unwrap();
-    assert_eq!(save(&mut sim, 0, 100), number.next());
+    assert_eq!(save(&mut sim, 0, 100).count(), number.count() + 1);
 
     let abandoned = epoch_change_in(&sim, &archive);
     let Command::Recover { next, .. } = abandoned.command().clone() else { unreachable!() };
@@ -598,7 +598,7 @@ fn a_move_does_not_take_its_joiner_to_an_abandoned_successor_with_the_same_membe
         operator.carry_out(&vec![key("administrator", 0)], &[planned], |_| {}).await
     });
     let moved = sim.finish(&job, JOB);
-    assert_eq!(save(&mut sim, 0, 100), number.next().next());
+    assert_eq!(save(&mut sim, 0, 100).count(), number.next().count() + 1);
     assert!(matches!(moved, Some(Ok(()))), "the joiner is stranded: {moved:?}");
 }
 
@@ -772,7 +772,7 @@ fn an_outdated_order_drops_nothing_of_a_child_ring() {
     lost.iter().for_each(|server| sim.start(*server));
     sim.isolate(&[Node::Server(ServerId(0))]);
     sim.run_for(keel_consensus::LONG_GRACE + secs(1));
-    assert_eq!(save(&mut sim, 1, 100), first.next());
+    assert_eq!(save(&mut sim, 1, 100).count(), first.count() + 1);
     sim.reconnect();
 
     let is_ours = |it: &Order| matches!(&it.command, Command::Recover { next, .. } if next.ring == child);
@@ -794,14 +794,14 @@ fn a_child_ring_is_recovered_twice_onto_servers_that_never_held_it() {
     crate::leavers::split_at(&mut sim, "a");
     let (child, mut lost) = (*sim.rings().last().unwrap(), Vec::new());
     for number in 1..3 {
-        assert_eq!(save(&mut sim, 0, 100), VersionNumber(number));
+        assert_eq!(save(&mut sim, 0, 100).count(), number);
         sim.run_for(secs(2));
         let victims = Vec::from_iter(sim.members(child).into_iter().filter(|it| *it != ServerId(0)));
         victims.iter().for_each(|server| sim.cut_power(*server));
         lost.extend(victims);
         assert!(recover(&mut sim, &lost).unwrap().iter().any(|it| it.ring == child));
     }
-    assert_eq!(save(&mut sim, 0, 100), VersionNumber(3));
+    assert_eq!(save(&mut sim, 0, 100).count(), 3);
     audit(&mut sim, VersionNumber(3));
 }
 
@@ -845,7 +845,7 @@ fn an_order_is_not_sent_if_saves_have_turned_up_while_it_was_signed() {
     assert!(sim.run_until(JOB, |_| archive.proposals() > 0));
     let number = save(&mut sim, 1, 100);
     sim.finish(&job, JOB).expect("the job ends").unwrap();
-    assert_eq!(save(&mut sim, 2, 100), number.next());
+    assert_eq!(save(&mut sim, 2, 100).count(), number.count() + 1);
     audit(&mut sim, number.next());
 }
 
@@ -922,7 +922,7 @@ fn a_liar_that_alone_has_another_reservation_cannot_hold_up_a_recovery() {
             }
         };
         assert!(told > 0 && ended.is_ok(), "{ended:?}");
-        assert_eq!(save(&mut sim, 0, 100), number.next());
+        assert_eq!(save(&mut sim, 0, 100).count(), number.count() + 1);
     }
 }
 
@@ -950,7 +950,7 @@ fn a_survivor_that_has_lost_its_disk_since_the_plan_does_not_count_for_the_fence
     sim.reconnect();
     sim.run_for(secs(5));
     recover(&mut sim, &[]).unwrap();
-    assert_eq!(save(&mut sim, 0, 100), number.next());
+    assert_eq!(save(&mut sim, 0, 100).count(), number.count() + 1);
     audit(&mut sim, number.next());
 }
 
@@ -963,7 +963,7 @@ fn a_member_that_was_removed_from_the_cluster_need_not_be_named_as_lost() {
     Arc::make_mut(&mut sim.directory).amend(Record::Departure(listed.servers[&ServerId(3)].clone()));
     recover(&mut sim, &servers([2])).unwrap();
     sim.directory = listed;
-    assert_eq!(save(&mut sim, 0, 100), number.next());
+    assert_eq!(save(&mut sim, 0, 100).count(), number.count() + 1);
 }
 
 /// Server 3 is replaced while server 0 is down, and servers 1 and 2 are lost as the handover is certified. No other
@@ -994,7 +994,7 @@ fn no_successor_is_proposed_until_the_survivors_hold_the_handover_that_their_epo
     assert!(archive.proposals() == 0 && matches!(ended, Some(Err(JobError::Stuck { .. }))), "{ended:?}");
     sim.reconnect();
     recover(&mut sim, &lost).unwrap();
-    assert_eq!(save(&mut sim, 0, 100), number.next());
+    assert_eq!(save(&mut sim, 0, 100).count(), number.count() + 1);
     audit(&mut sim, number.next());
 }
 
@@ -1023,7 +1023,7 @@ fn a_recovery_ends_though_a_power_cut_takes_its_order_from_every_member() {
     next.iter().for_each(|server| sim.start(*server));
     sim.reconnect();
     sim.finish(&job, JOB).expect("the job ends").unwrap();
-    assert_eq!(save(&mut sim, 0, 100), number.next());
+    assert_eq!(save(&mut sim, 0, 100).count(), number.count() + 1);
     audit(&mut sim, number.next());
 }
 
@@ -1055,7 +1055,7 @@ fn a_next_member_that_refuses_the_recovery_order_does_not_fail_the_recovery() {
     }
     sim.reconnect();
     sim.finish(&job, JOB).expect("the job ends").unwrap();
-    assert_eq!(save(&mut sim, 0, 100), number.next());
+    assert_eq!(save(&mut sim, 0, 100).count(), number.count() + 1);
 }
 
 /// Servers 0 and 3 would confirm this recovery, since they hold nothing above the handover. It would drop version 2.
@@ -1068,8 +1068,7 @@ fn nobody_signs_a_recovery_that_passes_over_the_epoch_which_a_handover_began() {
         let ring = operator.survey().await.rings.remove(&RING).unwrap();
         let (held, ended) = (ring.seats[&ServerId(0)].held_lock.clone().unwrap(), ring.committee());
         assert!(held.header.handover.is_some() && held.header.epoch == ended.epoch);
-        let next =
-            Committee { recovered_from: Some(held.header.hash()), ..ended.successor(ended.first_view) };
+        let next = ended.successor(ended.first_view).recovering_from(held.header.hash());
         let (last, position) = (held.header.clone(), Some(held.position()));
         let reservation =
             Reservation { attempt: 0, is_firm: true, last, next, position, may_lose_saves: false };
@@ -1170,7 +1169,7 @@ fn a_recovery_waits_for_a_survivor_that_is_still_starting() {
     sim.run_for(secs(20));
     sim.start(survivor);
     sim.finish(&job, JOB).expect("the job ends").unwrap();
-    assert_eq!(save(&mut sim, 0, 100), number.next());
+    assert_eq!(save(&mut sim, 0, 100).count(), number.count() + 1);
 }
 
 /// Server 3 has missed a save. Someone who has seen the fence sends it again and again, with the header that server 3
@@ -1212,7 +1211,7 @@ fn a_fence_that_is_replayed_with_a_lower_header_does_not_hold_up_a_recovery() {
         sim.finish(&job, Duration::ZERO)
     });
     ended.unwrap().unwrap();
-    assert_eq!(save(&mut sim, 0, 100), number.next());
+    assert_eq!(save(&mut sim, 0, 100).count(), number.count() + 1);
 }
 
 /// The second recovery comes at many moments after the first, and the first may drop what the secondaries have.

@@ -99,7 +99,7 @@ fn history_card(
     let (links, path) = (target.links(), target.path());
     let can_restore = |old: &Version, latest| old.number != latest && old.content.is_some();
     let is_full = history.len() == PAGE_VERSIONS as usize;
-    let continues_below = history.last().filter(|oldest| is_full && oldest.number.0 > 1);
+    let continues_below = history.last().filter(|oldest| is_full && oldest.number.count() > 1);
     html! {
         section.card {
             h2 { "History" }

@@ -226,8 +226,21 @@ fn state(pins: &mut Pins) {
     ]);
     use Refusal::*;
     pins.variants([
-        NoProject, Denied, Quota, Outdated, Invalid, Latest, NotEmpty, HasHistory, Frozen, Cancelled,
-        NoUpload, SpansRings, Overtaken, TooOften,
+        NoProject,
+        Denied,
+        Quota,
+        Outdated,
+        Invalid,
+        Latest,
+        NotEmpty,
+        HasHistory,
+        Frozen,
+        Cancelled,
+        NoUpload,
+        SpansRings,
+        Overtaken,
+        TooOften,
+        TooManyVersions,
     ]);
 }
 

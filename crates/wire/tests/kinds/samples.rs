@@ -157,12 +157,7 @@ pub fn entry() -> Entry {
         op: Op::Erase(NUMBER),
     };
     Entry {
-        signed: SignedRequest {
-            request,
-            signature: SIGNATURE,
-            epoch: EPOCH,
-            lineage: keel_proof::Lineage { since: EPOCH, name: 7 },
-        },
+        signed: SignedRequest { request, signature: SIGNATURE, retired: [EPOCH.0, EPOCH.0, 7] },
         receipts: vec![receipt()],
     }
 }

@@ -35,7 +35,7 @@ pub async fn erased_by(
     lister.deleted = true;
     while let Some(items) = lister.next().await? {
         let keys = items.into_iter().filter_map(|item| match item {
-            Listed::File { path, version } if version.number.0 > 1 => Some(Key::new(project, path)),
+            Listed::File { path, version } if version.number.count() > 1 => Some(Key::new(project, path)),
             _ => None,
         });
         let mut histories =
@@ -51,7 +51,7 @@ pub async fn erased_by(
 /// All of a file's kept versions, newest first. The listing raised the user's floor, so any age will do.
 async fn history(user: &User, key: Key) -> Result<Vec<Version>> {
     let mut versions = Vec::<Version>::new();
-    while versions.last().is_none_or(|oldest| oldest.number.0 > 1) {
+    while versions.last().is_none_or(|oldest| oldest.number.count() > 1) {
         let before = versions.last().map(|oldest| oldest.number);
         let page = user.history(&key, before, PAGE_ITEMS, Recency::NEVER_BACKWARD).await?.value;
         if page.is_empty() {

@@ -319,12 +319,8 @@ impl Update {
     }
 
     fn submit(&mut self, ctx: &mut Ctx, server: ServerId, intent: Intent) {
-        let committee = ctx.cluster_view.committee(self.ring);
-        let lineage = ctx.cluster_view.lineage(self.ring, committee.epoch);
-        let update = self.session.update_for(&self.signed_update, committee, lineage);
-        let reply_to = self.reply_to(ctx);
+        let (update, reply_to) = (self.signed_update.update(), self.reply_to(ctx));
         self.sent_in = Some(reply_to.epoch);
-        self.signed_update.set_sent();
         if intent == Intent::Order {
             self.answering.insert(server);
         }
@@ -470,19 +466,8 @@ impl Update {
             && matches!(ctx.check_kept(self.ring, &self.session), Err(Error::Disputed { .. }))
     }
 
-    /// Rule F7: ends an update that names a version, if the user may know that number for a save that was lost. Once the
-    /// update has been sent, by this attempt or an earlier one, its outcome is unknown.
-    fn stop_if_rewound(&mut self, ctx: &mut Ctx) -> Option<Error> {
-        let names_a_version = self.signed_update.request().op.names_a_version();
-        let rewound = names_a_version.then(|| ctx.check_kept(self.ring, &self.session))?.err()?;
-        Some(if self.signed_update.was_sent() { self.give_up(ctx) } else { rewound })
-    }
-
     /// Responds to a reply that is not an outcome.
     fn work_around(&mut self, ctx: &mut Ctx, from: ServerId, server_error: ServerError) -> Step {
-        if let Some(error) = self.stop_if_rewound(ctx) {
-            return Some(Err(error));
-        }
         if server_error == ServerError::Declined(Declined::Lacking) {
             if self.offered.remove(&from) {
                 self.submit(ctx, from, Intent::Order);
@@ -539,9 +524,6 @@ fn rejects(server_error: &ServerError, epoch: Epoch) -> bool {
 
 impl Task for Update {
     fn advance(&mut self, ctx: &mut Ctx) -> Step {
-        if let Some(error) = self.stop_if_rewound(ctx) {
-            return Some(Err(error));
-        }
         (self.last_try, self.is_pausing_long) = (ctx.now.instant, false);
         if self.sent_in.is_none() {
             self.begin(ctx);
@@ -562,9 +544,6 @@ impl Task for Update {
     }
 
     fn lost(&mut self, ctx: &mut Ctx, server: ServerId) -> Step {
-        if let Some(error) = self.stop_if_rewound(ctx) {
-            return Some(Err(error));
-        }
         self.kept.remove(&server);
         if self.retries == 0 && ctx.cluster_view.ring(self.ring).leader() == server {
             self.tell_another(ctx);
