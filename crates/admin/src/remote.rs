@@ -57,6 +57,7 @@ impl Operator<Remote> {
 
     /// Whether this server answers at the address in this record, with the record's key.
     pub async fn answers_at(&self, server: &Server) -> bool {
+        self.user().client().endpoint().look_up(server).await;
         let (sender, mut events) = mpsc::unbounded_channel();
         let link =
             self.user().client().endpoint().link(server, Lane::Batches, move |event| _ = sender.send(event));
@@ -72,6 +73,8 @@ impl Operator<Remote> {
 
 impl Remote {
     async fn call(&self, to: ServerId, question: Question) -> Option<Heard> {
+        let client = self.user.client();
+        client.endpoint().look_up(client.directory().servers.get(&to)?).await;
         let (began, (sender, receiver)) = (Instant::now(), oneshot::channel());
         let tag = {
             let mut calls = self.calls.lock().expect("no holder panics");

@@ -16,15 +16,12 @@ use tokio::time::{sleep, timeout};
 use tokio_rustls::{TlsConnector, client::TlsStream};
 
 use crate::hello::{GREETING_BYTES, Hello, Welcome};
+use crate::names::Names;
 use crate::outbox::{Outbox, Pool};
 use crate::probe_rtt::BbrRestarts;
 use crate::tcp_info::{Payload, TcpSampler};
 use crate::traffic::Traffic;
 use crate::{Endpoint, Frame, LinkError, Meter, Refusal, bulk_runtime, entropy, frame, padding, socket, tls};
-
-/// The timeout for connecting. It covers the kernel's first retransmission of a SYN. Later ones are slower than
-/// dialling again.
-const CONNECT: Duration = Duration::from_millis(1800);
 
 /// The timeout for the TLS handshake, and again for the greeting.
 pub(crate) const HANDSHAKE: Duration = Duration::from_secs(5);
@@ -72,6 +69,7 @@ type OnEvent = Box<dyn Fn(LinkEvent) + Send + Sync>;
 struct Task {
     shared: Arc<Shared>,
     address: String,
+    names: Arc<Names>,
     connector: TlsConnector,
     hello: Frame,
     lane: Lane,
@@ -106,6 +104,7 @@ impl Stripe {
         let task = Task {
             shared: Arc::clone(&shared),
             address: to.address.clone(),
+            names: Arc::clone(&from.names),
             connector: from.credentials.connector(to.identity),
             is_bulk_within_site: hello.lane == Lane::Bulk && hello.dialer.site == to.site,
             is_padded: is_between_primaries && hello.lane == Lane::Batches && hello.dialer.site != to.site,
@@ -183,12 +182,11 @@ impl Task {
     }
 
     async fn connect(self: &Arc<Self>) -> Result<Infallible, LinkError> {
-        let began = Instant::now();
-        let mut stream = timeout(CONNECT, socket::connect(&self.address)).await??;
+        let (mut stream, took) = self.names.connect(&self.address).await?;
         stream.bbr_restarts = BbrRestarts::for_lane(self.lane);
         stream.tcp_feedback =
             self.tcp_feedback.clone().map(|(payload, feedback)| TcpSampler::new(payload, feedback));
-        if self.is_bulk_within_site && self.traffic.quickest_dial(began.elapsed()) < socket::NEARBY {
+        if self.is_bulk_within_site && self.traffic.quickest_dial(took) < socket::NEARBY {
             socket::keep_queue_short(&stream)?;
         }
         let _counted = self.meter.count_connection();

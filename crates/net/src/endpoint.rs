@@ -9,6 +9,7 @@ use keel_wire::{Lane, VERSION};
 
 use crate::frame::HEADER_BYTES;
 use crate::hello::Hello;
+use crate::names::Names;
 use crate::tls::Credentials;
 use crate::{Dialer, Dialled, Frame, LinkEvent};
 
@@ -19,6 +20,7 @@ pub struct Endpoint {
     pub(crate) is_primary: bool,
     key: PublicKey,
     pub(crate) credentials: Arc<Credentials>,
+    pub(crate) names: Arc<Names>,
     meter: Arc<Meter>,
     pub(crate) tcp_feedback: TcpFeedback,
     /// The most bytes that may wait to be written to one link. `None` means the default.
@@ -57,6 +59,7 @@ impl Endpoint {
             is_primary: false,
             key: key.public(),
             credentials,
+            names: Arc::default(),
             meter: Arc::default(),
             tcp_feedback: TcpFeedback::default(),
             unsent_bytes: None,
@@ -68,6 +71,14 @@ impl Endpoint {
     pub fn link(&self, to: &Server, lane: Lane, on_event: impl FnMut(LinkEvent) + Send + 'static) -> Dialled {
         let hello = Hello { version: VERSION, cluster: self.cluster, lane, stripe: 0, dialer: self.dialer };
         Dialled::spawn(self, to, hello, on_event)
+    }
+
+    /// Waits until this server's name has been looked up, so that a slow name server does not count against the
+    /// time that the server has to answer. If the look-up fails, so will the link, with the reason.
+    pub async fn look_up(&self, server: &Server) {
+        if !self.names.was_looked_up(&server.address) {
+            let _ = self.names.resolve(&server.address).await;
+        }
     }
 
     pub fn key(&self) -> PublicKey {

@@ -9,6 +9,7 @@
 //! An [`Endpoint`] dials; that is all a client needs. A server's [`Network`] also accepts.
 
 mod accept;
+mod address;
 mod buffers;
 mod bulk_runtime;
 mod clock;
@@ -19,6 +20,8 @@ mod error;
 mod frame;
 mod hello;
 mod inbox;
+mod listener;
+mod names;
 mod network;
 mod outbox;
 mod padding;
@@ -36,6 +39,7 @@ mod tls;
 mod traffic;
 mod wan;
 
+pub use address::{Address, Host};
 pub use buffers::Buffers;
 pub use bulk_runtime::{BULK_THREAD, HANDSHAKE_THREAD};
 pub use clock::{now, rest, sleep_until};
@@ -46,9 +50,9 @@ pub use error::LinkError;
 pub use frame::Frame;
 pub use hello::{Dialer, Refusal};
 pub use inbox::Inbox;
+pub use listener::{Listener, listen, listen_as};
 pub use network::Network;
 pub use per_key::PerKey;
 pub use places::{Claim, Place, Places};
-pub use socket::listen;
 pub use stripes::Dialled;
 pub use wan::{Direction, Queueing, Wan};

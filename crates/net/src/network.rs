@@ -7,7 +7,6 @@ use keel_machine::{Peer, TcpFeedback};
 use keel_proof::{Directory, Server, ServerId};
 use keel_wire::{Lane, Message};
 use parking_lot::RwLock;
-use tokio::net::TcpListener;
 use tokio::runtime::Handle;
 
 use crate::accept::{Acceptor, Clients, Servers};
@@ -38,7 +37,7 @@ impl Network {
     }
 
     /// Accepts connections in the background, for as long as the runtime lives.
-    pub fn serve(&self, listener: TcpListener, inbox: Arc<impl Inbox>) {
+    pub fn serve(&self, listener: crate::Listener, inbox: Arc<impl Inbox>) {
         let (directory, peers) =
             (Arc::clone(&self.directory), (Arc::clone(&self.accepted), Arc::clone(&self.clients)));
         let acceptor = Acceptor::new(&self.endpoint, directory, peers, self.buffers, self.wan.clone(), inbox);

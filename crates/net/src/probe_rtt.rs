@@ -48,7 +48,8 @@ mod tests {
     use tokio::io::AsyncWriteExt;
 
     use super::*;
-    use crate::socket::{connect, listen};
+    use crate::listen;
+    use crate::socket::connect;
 
     /// A restart leaves no trace that a process can read, so the socket is first set to Reno.
     #[tokio::test]
@@ -57,7 +58,7 @@ mod tests {
         let restarts = BbrRestarts::for_lane(Lane::Votes);
         assert_eq!(restarts.is_some(), congestion_control() == Some("bbr"));
         let listener = listen("127.0.0.1:0").unwrap();
-        let mut stream = connect(&listener.local_addr().unwrap().to_string()).await.unwrap();
+        let mut stream = connect(listener.local_addr().unwrap()).await.unwrap();
         stream.bbr_restarts = restarts.map(|_| BbrRestarts { due: Instant::now() });
         let began = Instant::now();
         for is_due in [stream.bbr_restarts.is_some(), false] {

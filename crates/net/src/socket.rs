@@ -1,12 +1,12 @@
 //! Socket options, so that Keel needs no tuned kernel.
 
 use std::io;
-use std::net::{SocketAddr, ToSocketAddrs};
+use std::net::SocketAddr;
 use std::sync::LazyLock;
 use std::time::Duration;
 
 use socket2::{Domain, SockRef, Socket, TcpKeepalive, Type};
-use tokio::net::{TcpListener, TcpSocket, TcpStream};
+use tokio::net::{TcpSocket, TcpStream};
 
 use crate::congestion::{congestion_control, use_congestion_control};
 use crate::read_ahead::ReadAhead;
@@ -42,24 +42,8 @@ static LARGE_BUFFERS_ALLOWED: LazyLock<bool> = LazyLock::new(|| {
 
 pub(crate) type Stream = ReadAhead;
 
-/// Opens a listening socket with Keel's options. Must be called within a tokio runtime.
-pub fn listen(address: &str) -> io::Result<TcpListener> {
-    let address = address.to_socket_addrs()?.next().ok_or(io::ErrorKind::AddrNotAvailable)?;
-    let socket = open(address)?;
-    socket.set_reuseaddr(true)?;
-    socket.bind(address)?;
-    socket.listen(4096)
-}
-
-pub(crate) async fn connect(address: &str) -> io::Result<Stream> {
-    let mut failure = io::ErrorKind::AddrNotAvailable.into();
-    for address in tokio::net::lookup_host(address).await? {
-        match open(address)?.connect(address).await {
-            Ok(stream) => return prepare(stream),
-            Err(error) => failure = error,
-        }
-    }
-    Err(failure)
+pub(crate) async fn connect(address: SocketAddr) -> io::Result<Stream> {
+    prepare(open(address)?.connect(address).await?)
 }
 
 pub(crate) fn prepare(stream: TcpStream) -> io::Result<Stream> {
@@ -80,7 +64,7 @@ pub(crate) fn keep_queue_short(stream: &Stream) -> io::Result<()> {
 
 /// Opens a socket. Buffers are sized before the TCP handshake, which fixes the window's scale. An accepted
 /// connection inherits these options from its listener.
-fn open(address: SocketAddr) -> io::Result<TcpSocket> {
+pub(crate) fn open(address: SocketAddr) -> io::Result<TcpSocket> {
     let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
     if *LARGE_BUFFERS_ALLOWED {
         enlarge(&SockRef::from(&socket))?;
@@ -104,8 +88,8 @@ mod tests {
     async fn both_ends_use_the_best_congestion_control_that_the_kernel_allows() {
         let probe = Socket::new(Domain::IPV4, Type::STREAM, None).unwrap();
         _ = probe.set_tcp_congestion(b"bbr").or_else(|_| probe.set_tcp_congestion(b"cubic"));
-        let listener = listen("127.0.0.1:0").unwrap();
-        let dialled = connect(&listener.local_addr().unwrap().to_string()).await.unwrap();
+        let listener = crate::listen("127.0.0.1:0").unwrap();
+        let dialled = connect(listener.local_addr().unwrap()).await.unwrap();
         let accepted = prepare(listener.accept().await.unwrap().0).unwrap();
         for stream in [dialled, accepted] {
             let in_use = SockRef::from(&stream.socket).tcp_congestion().unwrap();

@@ -151,7 +151,8 @@ mod tests {
     use tokio::io::{AsyncReadExt, AsyncWriteExt};
 
     use super::*;
-    use crate::socket::{connect, listen};
+    use crate::listen;
+    use crate::socket::connect;
 
     #[test]
     fn one_acknowledgement_shows_a_new_queue_in_full_and_so_does_the_end_of_the_queue() {
@@ -181,7 +182,7 @@ mod tests {
     #[tokio::test]
     async fn each_delivered_byte_is_reported_once_unless_it_is_old() {
         let (listener, feedback) = (listen("127.0.0.1:0").unwrap(), TcpFeedback::default());
-        let mut sender = connect(&listener.local_addr().unwrap().to_string()).await.unwrap().socket;
+        let mut sender = connect(listener.local_addr().unwrap()).await.unwrap().socket;
         let mut receiver = listener.accept().await.unwrap().0;
         let mut sampler = TcpSampler::new(Payload::Proposals(ServerId(1)), feedback.clone());
         for _ in 0..3 {

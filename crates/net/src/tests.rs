@@ -10,7 +10,7 @@ use keel_proof::{Server, ServerId, Site, SiteId, Time};
 use keel_wire::reply::{Declined, Reply};
 use keel_wire::{Lane, Message, Tag, VERSION};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
-use tokio::net::{TcpListener, TcpStream};
+use tokio::net::TcpStream;
 use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender, unbounded_channel};
 
 use crate::hello::Hello;
@@ -42,7 +42,7 @@ impl Inbox for Echo {
 }
 
 impl Cluster {
-    fn new() -> (Self, TcpListener) {
+    fn new() -> (Self, crate::Listener) {
         let listener = crate::listen("127.0.0.1:0").unwrap();
         let keys: Vec<_> = (0..4).map(|_| random_key()).collect();
         let site = |id: u16| Site { id: SiteId(id), name: id.to_string(), round_trips_ms: vec![] };
@@ -78,7 +78,7 @@ impl Cluster {
 
     fn serve(
         &self,
-        listener: TcpListener,
+        listener: crate::Listener,
         wan: Option<Arc<dyn Wan>>,
     ) -> (Arc<Network>, UnboundedReceiver<(Peer, Message)>) {
         let (network, (from_servers, received)) = (self.network(0, wan), unbounded_channel());

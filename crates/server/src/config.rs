@@ -1,15 +1,24 @@
 //! `server.toml`: what one server's operator may choose. Every key is optional.
 
+use std::io;
 use std::num::NonZero;
 use std::time::Duration;
 
+use bytesize::ByteSize;
 use keel_chunks::Periods;
-use keel_proof::Role;
-use serde::{Deserialize, Serialize};
+use keel_net::{Address, Listener};
+use keel_proof::{Role, Server};
+use serde::de::Error as _;
+use serde::{Deserialize, Deserializer, Serialize};
 
 use crate::memory::Shares;
 
 const GIB: u64 = 1 << 30;
+
+/// A size below this was meant in MB or GB.
+const LEAST_BYTES: u64 = 100_000;
+
+const LEAST_SECONDARY_MEMORY: u64 = 100_000_000;
 
 #[derive(Clone, Debug, PartialEq, Eq, Deserialize, Serialize)]
 #[serde(default, deny_unknown_fields)]
@@ -23,9 +32,11 @@ pub struct Config {
     /// A delay added to each disk sync, to imitate a slower disk.
     pub sync_ms: u64,
     /// The disk space for cached content.
+    #[serde(deserialize_with = "size")]
     pub cache_bytes: u64,
     /// A secondary's memory limit, which should be at least 100 MB. On a primary it only sizes the queues and
     /// caches. 0 means 1 GiB.
+    #[serde(deserialize_with = "size")]
     pub memory_bytes: u64,
     /// The threads for the network and for checking signatures. With 0, the number depends on the role and the
     /// cores.
@@ -34,6 +45,7 @@ pub struct Config {
     /// time. At least 10.
     pub upload_minutes: u64,
     /// How fast a primary reads back what it stores, to find damage.
+    #[serde(deserialize_with = "size")]
     pub scrub_bytes_per_second: NonZero<u64>,
 }
 
@@ -53,7 +65,63 @@ impl Default for Config {
     }
 }
 
+/// Reads a number of bytes, or a size with its unit, such as "10GB".
+fn size<'de, D: Deserializer<'de>, T: TryFrom<u64>>(from: D) -> Result<T, D::Error> {
+    let bytes = match toml::Value::deserialize(from)? {
+        toml::Value::Integer(bytes) => bytes.try_into().ok(),
+        toml::Value::Float(bytes) => (bytes >= 0.0 && bytes.fract() == 0.0).then_some(bytes as u64),
+        toml::Value::String(text) => text.trim().parse().ok().map(|size: ByteSize| size.0),
+        _ => None,
+    };
+    let bytes = bytes.ok_or_else(|| D::Error::custom("give a size, such as \"10GB\" or \"64GiB\""))?;
+    bytes.try_into().map_err(|_| D::Error::custom("this cannot be 0"))
+}
+
 impl Config {
+    /// Refuses settings with which a server at this `address` cannot work.
+    pub fn check(&self, role: Role, address: &Address) -> Result<(), String> {
+        for (key, bytes) in [
+            ("cache_bytes", self.cache_bytes),
+            ("memory_bytes", self.memory_bytes),
+            ("scrub_bytes_per_second", self.scrub_bytes_per_second.get()),
+        ] {
+            if (1..LEAST_BYTES).contains(&bytes) {
+                return Err(format!(
+                    "{key} is only {bytes} bytes; give it a unit, as in \"{bytes}MB\" or \"{bytes}GB\""
+                ));
+            }
+        }
+        if role == Role::Secondary && (1..LEAST_SECONDARY_MEMORY).contains(&self.memory_bytes) {
+            return Err("a secondary needs a memory_bytes of at least \"100MB\"".into());
+        }
+        let (own, metrics) = self.addresses(address)?;
+        let overlaps = |it: &Address| it.host == own.host || it.host.is_wildcard() || own.host.is_wildcard();
+        match metrics {
+            Some(it) if it.port == own.port && overlaps(&it) => {
+                Err(format!("metrics needs a port of its own, and {} is the server's", own.port))
+            }
+            _ => Ok(()),
+        }
+    }
+
+    /// Where a server at this `address` listens, and where it serves its metrics.
+    pub fn addresses(&self, address: &Address) -> Result<(Address, Option<Address>), String> {
+        let parse = |key: &str, text: &Option<String>| {
+            text.as_ref()
+                .map(|text| text.parse().map_err(|why| format!("{key} = {text:?} {why}")))
+                .transpose()
+        };
+        Ok((
+            parse("listen", &self.listen)?.unwrap_or_else(|| address.clone()),
+            parse("metrics", &self.metrics)?,
+        ))
+    }
+
+    /// Opens the server's own port. Must be called within a tokio runtime.
+    pub fn open_port(&self, me: &Server) -> io::Result<Listener> {
+        self.listen.as_deref().map_or_else(|| keel_net::listen_as(&me.address), keel_net::listen)
+    }
+
     pub(crate) fn sign_time(&self) -> Duration {
         Duration::from_millis(self.sign_ms)
     }

@@ -9,7 +9,6 @@ use keel_machine::{Context, Event, Input, Machine, Now, Part, Recovered};
 use keel_net::{Endpoint, Network, Wan};
 use keel_proof::{Role, Verifier};
 use keel_store::{Completion, Store};
-use tokio::net::TcpListener;
 use tokio::runtime::{self, Runtime};
 use tokio::signal::unix::{SignalKind, signal};
 use tokio::time::{sleep, timeout};
@@ -90,8 +89,11 @@ impl Server {
         }
         let store = Arc::new(store);
 
-        let address = config.listen.as_ref().unwrap_or(&me.address);
-        let (listener, scrapes) = (listen(address)?, config.metrics.as_deref().map(listen).transpose()?);
+        let listener =
+            config.open_port(&me).map_err(cannot_listen(config.listen.as_ref().unwrap_or(&me.address)))?;
+        let scrapes =
+            config.metrics.as_ref().map(|at| keel_net::listen(at).map_err(cannot_listen(at))).transpose()?;
+        let address = listener.to_string();
         let endpoint = Endpoint::server(directory.cluster, &identity, &me);
         let network =
             Arc::new(Network::new(endpoint, Arc::clone(&directory), hooks.wan).with_buffers(memory.buffers));
@@ -195,8 +197,8 @@ fn fit_the_process(memory: &Shares) -> usize {
     memory.clients.min(usize::try_from(raise_file_limit() / 4 * 3).unwrap_or(usize::MAX))
 }
 
-fn listen(address: &str) -> Result<TcpListener, Error> {
-    keel_net::listen(address).map_err(|error| Error::Listen { address: address.to_owned(), error })
+fn cannot_listen(address: &str) -> impl FnOnce(std::io::Error) -> Error {
+    move |error| Error::Listen { address: address.to_owned(), error }
 }
 
 fn parts(role: Role) -> &'static [Part] {

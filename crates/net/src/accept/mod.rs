@@ -24,7 +24,7 @@ use keel_machine::{Link, Peer, TcpFeedback};
 use keel_proof::{Directory, PublicKey, ServerId};
 use keel_wire::{FRAME_BYTES, Lane};
 use parking_lot::{Mutex, RwLock};
-use tokio::net::{TcpListener, TcpStream, lookup_host};
+use tokio::net::TcpStream;
 use tokio::sync::oneshot;
 use tokio::time::{sleep, timeout};
 use tokio_rustls::{TlsAcceptor, server::TlsStream};
@@ -37,6 +37,8 @@ use self::reader::Reader;
 use self::turns::{Turns, in_turn};
 use crate::dial::{HANDSHAKE, IDLE, unused_for};
 use crate::hello::{GREETING_BYTES, Hello};
+use crate::listener::Listener;
+use crate::names::Names;
 use crate::outbox::Outbox;
 use crate::probe_rtt::BbrRestarts;
 use crate::stripes::STRIPES;
@@ -59,6 +61,7 @@ pub(crate) type Servers = Mutex<HashMap<(ServerId, Lane, u8), Lease>>;
 
 pub(crate) struct Acceptor<I> {
     tls: TlsAcceptor,
+    names: Arc<Names>,
     meter: Arc<Meter>,
     /// `None` on a secondary.
     tcp_feedback: Option<TcpFeedback>,
@@ -90,6 +93,7 @@ impl<I: Inbox> Acceptor<I> {
         let (arriving, client_frame_bytes) = (Arriving::new(buffers.arriving), buffers.client_frame);
         Self {
             tls,
+            names: Arc::clone(&endpoint.names),
             meter,
             tcp_feedback: endpoint.is_primary.then(|| endpoint.tcp_feedback.clone()),
             directory,
@@ -106,7 +110,7 @@ impl<I: Inbox> Acceptor<I> {
         }
     }
 
-    pub async fn run(self: Arc<Self>, listener: TcpListener) {
+    pub async fn run(self: Arc<Self>, listener: Listener) {
         tokio::spawn(Arc::clone(&self).keep_places_for_servers());
         for number in 0_u64.. {
             if number.is_multiple_of(ACCEPTS_IN_A_ROW) {
@@ -128,20 +132,17 @@ impl<I: Inbox> Acceptor<I> {
         }
     }
 
-    /// Looks up the listed servers' addresses from time to time, so that their handshakes find places. A name that
-    /// cannot be looked up keeps the addresses that it had.
+    /// Looks up the listed servers' addresses from time to time, so that their handshakes find places.
     async fn keep_places_for_servers(self: Arc<Self>) {
-        let mut found = HashMap::<ServerId, Vec<IpAddr>>::new();
         loop {
             let directory = Arc::clone(&self.directory.read());
-            found.retain(|server, _| directory.servers.contains_key(server));
+            let mut found = Vec::<Vec<IpAddr>>::new();
             for server in directory.servers.values() {
-                if let Ok(addresses) = lookup_host(&server.address).await {
-                    found.insert(server.id, addresses.map(|address| address.ip()).collect());
-                }
+                let addresses = self.names.resolve(&server.address).await;
+                found.extend(addresses.map(|addresses| addresses.iter().map(SocketAddr::ip).collect()));
             }
-            self.silent.lock().keep_places_for(found.values());
-            self.handshakes.lock().keep_places_for(found.values());
+            self.silent.lock().keep_places_for(found.iter());
+            self.handshakes.lock().keep_places_for(found.iter());
             sleep(BETWEEN_LOOKUPS).await;
         }
     }

@@ -23,7 +23,6 @@ use keel_wire::consensus::ToConsensus;
 use keel_wire::reads::ToReads;
 use keel_wire::reply::Reply;
 use keel_wire::{Message, Tag};
-use tokio::net::TcpListener;
 use tokio::sync::{Mutex, mpsc};
 use tokio::time::{sleep, timeout};
 
@@ -60,7 +59,7 @@ impl Monitor {
         Self { me, mailboxes, metrics, replies: Mutex::new((Tag(0), replies)) }
     }
 
-    pub async fn serve(self, listener: TcpListener) {
+    pub async fn serve(self, listener: keel_net::Listener) {
         let (monitor, mut places) = (Arc::new(self), Places::new(CONNECTIONS, PROTECTED_FOR));
         loop {
             let Ok((stream, _)) = listener.accept().await else {

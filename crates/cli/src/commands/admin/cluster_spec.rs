@@ -2,13 +2,15 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
-use std::net::IpAddr;
-use std::path::{Path, PathBuf};
+use std::path::Path;
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, anyhow, bail, ensure};
+use keel_net::Address;
 use keel_proof::{Administrators, PublicKey, Role, Server, ServerId, Site, SiteId, VotingKeys};
 use keel_server::Config;
 use serde::Deserialize;
+
+use super::unit;
 
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -18,14 +20,19 @@ pub struct ClusterSpec {
     threshold: u8,
     /// Where each server keeps its keys and data.
     #[serde(default = "usual_folder")]
-    pub folder: PathBuf,
+    pub folder: String,
     /// Settings for every server's `server.toml`.
     #[serde(default)]
     config: toml::Table,
     /// Each site, with its round trips to other sites in milliseconds.
-    sites: BTreeMap<String, BTreeMap<String, u16>>,
+    sites: BTreeMap<String, BTreeMap<String, RoundTrip>>,
     servers: BTreeMap<String, Listed>,
 }
+
+/// Whole milliseconds. It may be written as `ping` prints it: 30.5, or "30.5 ms".
+#[derive(Clone, Copy, PartialEq, Deserialize)]
+#[serde(try_from = "toml::Value")]
+struct RoundTrip(u16);
 
 /// One server in the cluster's file.
 #[derive(Deserialize)]
@@ -54,7 +61,7 @@ pub struct Numbered {
     pub voting: BTreeMap<ServerId, VotingKeys>,
 }
 
-fn usual_folder() -> PathBuf {
+fn usual_folder() -> String {
     "/var/lib/keel".into()
 }
 
@@ -63,6 +70,7 @@ impl ClusterSpec {
         let read = || {
             let cluster_spec: Self = toml::from_slice(&std::fs::read(file)?)?;
             cluster_spec.administrators()?;
+            unit::check_folder(&cluster_spec.folder)?;
             cluster_spec.check_sites()?;
             cluster_spec.check_servers()?;
             anyhow::Ok(cluster_spec)
@@ -70,9 +78,17 @@ impl ClusterSpec {
         read().with_context(|| format!("cannot use {}", file.display()))
     }
 
+    /// Reads the file of a cluster that is yet to be founded. A running cluster has shown that it works, so these
+    /// further checks would only stand in its way.
+    pub fn read_to_found(file: &Path) -> Result<Self> {
+        let cluster_spec = Self::read(file)?;
+        cluster_spec.check_founding().with_context(|| format!("cannot use {}", file.display()))?;
+        Ok(cluster_spec)
+    }
+
     pub fn administrators(&self) -> Result<Administrators> {
         let parse = |key: &String| {
-            key.parse().with_context(|| format!("{key:?} is not what `keel admin keygen` prints"))
+            key.trim().parse().with_context(|| format!("{key:?} is not what `keel admin keygen` prints"))
         };
         administrators(self.administrators.iter().map(parse).collect::<Result<_>>()?, self.threshold)
     }
@@ -81,6 +97,26 @@ impl ClusterSpec {
         let mut table = self.config.clone();
         table.extend(self.servers[server].config.clone());
         table.try_into().with_context(|| format!("the config of {server} is not valid"))
+    }
+
+    /// The server's systemd unit.
+    pub fn unit(&self, server: &str) -> Result<String> {
+        let (own, metrics) =
+            self.config(server)?.addresses(&self.address(server)?).map_err(anyhow::Error::msg)?;
+        let ports = Vec::from_iter([own].into_iter().chain(metrics).map(|address| address.port));
+        Ok(unit::text(server, &self.folder, &ports))
+    }
+
+    fn address(&self, server: &str) -> Result<Address> {
+        let text = &self.servers[server].address;
+        let address: Address =
+            text.parse().map_err(|why| anyhow!("the address of {server}, {text:?}, {why}"))?;
+        ensure!(
+            !address.host.is_wildcard(),
+            "the address of {server}, {text:?}, is not one that others can dial. Give the machine's name or \
+             address, and to listen on all of them add config.listen = {text:?}"
+        );
+        Ok(address)
     }
 
     /// Assigns ids. `site` and `server` give the id for a name, and are called once for each name.
@@ -93,11 +129,11 @@ impl ClusterSpec {
         let sites = self.sites.iter().map(|(name, trips)| Site {
             id: ids[name],
             name: name.clone(),
-            round_trips_ms: trips.iter().map(|(to, ms)| (ids[to], *ms)).collect(),
+            round_trips_ms: trips.iter().map(|(to, ms)| (ids[to], ms.0)).collect(),
         });
         let mut numbered = Numbered { sites: sites.collect(), servers: Vec::new(), voting: BTreeMap::new() };
         for (name, Listed { site, address, key, .. }) in &self.servers {
-            let (id, role) = (server(name), key.voting.map_or(Role::Secondary, |_| Role::Primary));
+            let (id, role) = (server(name), key.role());
             let (name, address) = (name.clone(), address.clone());
             numbered.servers.push(Server {
                 id,
@@ -116,8 +152,16 @@ impl ClusterSpec {
         for (site, trips) in &self.sites {
             check_name(site)?;
             ensure!(!self.servers.contains_key(site), "{site} names both a site and a server");
+            if let Some(twin) = self.sites.keys().find(|it| *it != site && it.eq_ignore_ascii_case(site)) {
+                bail!("the sites {site} and {twin} differ only in case; if they are one place, list it once");
+            }
             if let Some(unknown) = trips.keys().find(|to| !self.sites.contains_key(*to)) {
                 bail!("{site} has a round trip to {unknown}, which is not under [sites]");
+            }
+            for (to, RoundTrip(there)) in trips {
+                if let Some(RoundTrip(back)) = self.sites[to].get(site).filter(|back| back.0 != *there) {
+                    bail!("{site} and {to} have two round trips, {there} and {back}; give each pair once");
+                }
             }
             let unmeasured = |(to, back): &(&String, &BTreeMap<_, _>)| {
                 *to != site && !trips.contains_key(*to) && !back.contains_key(site)
@@ -139,36 +183,71 @@ impl ClusterSpec {
     }
 
     fn check_servers(&self) -> Result<()> {
+        let mut earlier = Vec::<(&String, &Listed, Address)>::new();
         for (name, server) in &self.servers {
             check_name(name)?;
-            self.config(name)?;
             ensure!(
                 self.sites.contains_key(&server.site),
                 "{name} is at {}, which is not under [sites]",
                 server.site
             );
-            let host = server.host().with_context(|| format!("the address of {name} is not host:port"))?;
-            let local = host == "localhost" || host.parse::<IpAddr>().is_ok_and(|ip| ip.is_loopback());
-            for (other, earlier) in self.servers.range(..name.clone()) {
-                ensure!(earlier.address != server.address, "{other} and {name} have one address");
+            let address = self.address(name)?;
+            let config = self.config(name)?.check(server.key.role(), &address);
+            config.map_err(|why| anyhow!("the config of {name} is not valid: {why}"))?;
+            for (other, listed, its_address) in &earlier {
+                ensure!(*its_address != address, "{other} and {name} have one address");
                 ensure!(
-                    earlier.key.identity != server.key.identity,
+                    listed.key.identity != server.key.identity,
                     "{other} and {name} have one key; each makes its own"
                 );
                 ensure!(
-                    local || earlier.site == server.site || earlier.host() != Some(host),
-                    "{other} and {name} are on one machine, {host}, so they cannot be at two sites"
+                    address.host.is_loopback()
+                        || listed.site == server.site
+                        || its_address.host != address.host,
+                    "{other} and {name} are on one machine, {}, so they cannot be at two sites",
+                    address.host
                 );
             }
+            earlier.push((name, server, address));
+        }
+        Ok(())
+    }
+
+    fn check_founding(&self) -> Result<()> {
+        ensure!(!self.name.trim().is_empty(), "the cluster's name is empty");
+        let mut by_loopback = BTreeMap::new();
+        for name in self.servers.keys() {
+            by_loopback.insert(self.address(name)?.host.is_loopback(), name);
+        }
+        if let (Some(local), Some(remote)) = (by_loopback.get(&true), by_loopback.get(&false)) {
+            bail!(
+                "the address of {local} is on loopback, where {remote} cannot reach it; use loopback for every \
+                 server or for none"
+            );
         }
         Ok(())
     }
 }
 
-impl Listed {
-    fn host(&self) -> Option<&str> {
-        let (host, port) = self.address.rsplit_once(':')?;
-        port.parse::<u16>().ok().map(|_| host.trim_matches(['[', ']']))
+impl TryFrom<toml::Value> for RoundTrip {
+    type Error = &'static str;
+
+    fn try_from(value: toml::Value) -> Result<Self, Self::Error> {
+        let ms = match value {
+            toml::Value::Integer(ms) => Some(ms as f64),
+            toml::Value::Float(ms) => Some(ms),
+            toml::Value::String(text) => text.trim().trim_end_matches("ms").trim_end().parse().ok(),
+            _ => None,
+        };
+        let ms = ms.filter(|ms| (0.0..=u16::MAX.into()).contains(ms));
+        ms.map(|ms| Self(ms.ceil() as u16))
+            .ok_or("a round trip is from 0 to 65535 milliseconds, as in 30 or 30.5")
+    }
+}
+
+impl Keys {
+    fn role(&self) -> Role {
+        self.voting.map_or(Role::Secondary, |_| Role::Primary)
     }
 }
 
@@ -205,7 +284,7 @@ impl TryFrom<String> for Keys {
 
     fn try_from(text: String) -> Result<Self, Self::Error> {
         let key = |text: &str| text.parse::<PublicKey>().ok().filter(|key| !key.is_weak());
-        let keys = || match Vec::from_iter(text.split(':'))[..] {
+        let keys = || match Vec::from_iter(text.trim().split(':'))[..] {
             ["primary", identity, rings, catalog] => {
                 let voting = VotingKeys { rings: key(rings)?, catalog: key(catalog)? };
                 Some(Self { identity: key(identity)?, voting: Some(voting) })

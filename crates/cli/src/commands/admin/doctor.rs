@@ -95,8 +95,10 @@ fn at_server(folder: &Folder) -> Result<(User, Vec<Check>)> {
             .push("every save waits for two syncs, and leaders here may be deposed: use an SSD".into());
     }
     disk.add_disk_usage(space_under(folder.path()));
-    let ports = [config.listen.unwrap_or(me.address)].into_iter().chain(config.metrics).map(|address| {
-        let (measured, problems) = match std::net::TcpListener::bind(&address) {
+    let own = (config.listen.clone().unwrap_or(me.address.clone()), config.open_port(&me));
+    let metrics = config.metrics.iter().map(|address| (address.clone(), keel_net::listen(address)));
+    let ports = [own].into_iter().chain(metrics).map(|(address, listener)| {
+        let (measured, problems) = match listener {
             Ok(_) => ("free".into(), Vec::new()),
             // If some other program has the port, calling this server will fail below.
             Err(error) if error.kind() == std::io::ErrorKind::AddrInUse => ("in use".into(), Vec::new()),

@@ -19,8 +19,6 @@ use super::words;
 use crate::commands::files;
 use crate::commands::user::exit::{unavailable, usage};
 
-const UNIT: &str = include_str!("keel.service");
-
 /// On a new server: make its private keys, and print its public keys as a line for the cluster's file.
 #[derive(clap::Args)]
 pub struct Prepare {
@@ -66,7 +64,8 @@ pub fn prepare(args: &Prepare) -> Result<()> {
 }
 
 pub fn init(args: &Files) -> Result<()> {
-    let (cluster_spec, directory_file) = (ClusterSpec::read(&args.file)?, args.out.join("founding.keel"));
+    let (cluster_spec, directory_file) =
+        (ClusterSpec::read_to_found(&args.file)?, args.out.join("founding.keel"));
     ensure!(
         !directory_file.exists(),
         "{} exists; founding again would make another cluster",
@@ -87,11 +86,7 @@ pub fn init(args: &Files) -> Result<()> {
     let faults = directory.rings[&RingId::CATALOG].faults();
     say!("Founded {}, cluster {}.", cluster_spec.name, directory.cluster);
     say!("It has {} rings, of which the largest have f = {faults}.", directory.rings.len());
-    say!(
-        "Copy the files in {}/NAME into {} on each server.",
-        args.out.display(),
-        cluster_spec.folder.display()
-    );
+    say!("Copy the files in {}/NAME into {} on each server.", args.out.display(), cluster_spec.folder);
     Ok(())
 }
 
@@ -103,8 +98,7 @@ fn write_server_files(
     out: &Path,
 ) -> Result<()> {
     let folder = Folder::new(out.join(&server.name));
-    let unit =
-        UNIT.replace("{name}", &server.name).replace("{folder}", &cluster_spec.folder.to_string_lossy());
+    let unit = cluster_spec.unit(&server.name)?;
     let unit_file = folder.path().join("keel.service");
     fs::create_dir_all(folder.path())
         .and_then(|()| fs::write(&unit_file, unit))

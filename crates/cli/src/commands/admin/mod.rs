@@ -25,6 +25,7 @@ mod seats;
 mod signing;
 mod split;
 mod status;
+mod unit;
 mod users;
 mod words;
 
