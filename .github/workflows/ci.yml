@@ -9,8 +9,6 @@ permissions:
   contents: read
 
 env:
-  # The oldest Rust that Keel supports, as in Cargo.toml.
-  RUSTUP_TOOLCHAIN: "1.95"
   CARGO_INCREMENTAL: "0"
 
 jobs:
@@ -20,15 +18,19 @@ jobs:
     timeout-minutes: 120
     steps:
       - uses: actions/checkout@v4
-      - run: rustup toolchain install "$RUSTUP_TOOLCHAIN" --profile minimal --component clippy,rustfmt
+      - run: rustup toolchain install
+      # The tests of host names make network namespaces of their own.
+      - run: sudo sysctl kernel.apparmor_restrict_unprivileged_userns=0
       - run: .ci/run
+      # The one test that needs root.
+      - run: sudo env "PATH=$PATH" target/debug/xtask --built promises
 
   documents-and-dependencies:
     runs-on: ubuntu-24.04
     timeout-minutes: 30
     steps:
       - uses: actions/checkout@v4
-      - run: rustup toolchain install "$RUSTUP_TOOLCHAIN" --profile minimal
+      - run: rustup toolchain install
       - run: cargo doc --workspace --no-deps --document-private-items --locked
       - run: cargo check --manifest-path fuzz/Cargo.toml --locked
       - run: cargo install --locked cargo-deny@0.22.3

@@ -9,7 +9,7 @@ use std::process::Command;
 use anyhow::{Result, ensure};
 
 use super::command::{all_of, root, run};
-use super::{python, system};
+use super::{python, system, tools};
 
 const SETTINGS: &str = ".config/lint";
 
@@ -101,7 +101,7 @@ fn check_python(files: &[&Path], fix: bool) -> Result<()> {
 fn check_javascript(files: &[&Path]) -> Result<()> {
     system::require(&[system::NPM])?;
     // ESLint's settings import its packages, so they are copied to where those are installed.
-    let (settings, tools) = (root().join(SETTINGS), python::programs()?.with_file_name("eslint-tools"));
+    let (settings, tools) = (root().join(SETTINGS), tools::folder("eslint-tools")?);
     let (pins, installed) = (settings.join("package-lock.json"), tools.join("installed.json"));
     fs::create_dir_all(&tools)?;
     for name in ["eslint.config.mjs", "package.json", "package-lock.json"] {

@@ -1,25 +1,43 @@
 //! The project's development tasks, run as `cargo xtask`.
 
 mod bench;
+mod check;
 mod command;
 mod dist;
 mod lint;
+mod long;
 mod mutants;
+mod promises;
 mod python;
 mod spec;
 mod system;
+mod tools;
 
 use std::num::NonZero;
-use std::process::{Command, ExitCode};
+use std::process::ExitCode;
 
-use clap::Parser;
-use command::{all_of, cargo, run};
+use clap::{Parser, Subcommand};
+use command::cargo;
 
 #[derive(Parser)]
 #[command(bin_name = "cargo xtask")]
+struct Arguments {
+    /// Test `keel` and `keel-lab` as they are, and do not build them first.
+    #[arg(long)]
+    built: bool,
+    #[command(subcommand)]
+    task: Task,
+}
+
+#[derive(Subcommand)]
 enum Task {
-    /// Check the formatting, run clippy, and run every test.
+    /// Run the linters, the models and the tests, and install what they need: all that must pass before a merge.
     Check,
+    /// Run what takes hours, or only shows an open bug.
+    Long {
+        /// Only these.
+        parts: Vec<long::Part>,
+    },
     /// Lint the Python, JavaScript and shell, and check the Python's types. It takes seconds.
     Lint {
         /// First format the Python, and mend what ruff can.
@@ -40,6 +58,8 @@ enum Task {
         #[arg(trailing_var_arg = true, allow_hyphen_values = true)]
         arguments: Vec<String>,
     },
+    /// Record what users get while servers fail, for one round, and check it against the promises. It needs root.
+    Promises,
     /// Run the scripts that show the open bugs, as tests that are expected to fail.
     Bugs {
         /// Only those of these bugs, such as G4b.
@@ -66,23 +86,26 @@ enum Task {
 }
 
 fn main() -> ExitCode {
-    let Err(error) = perform(Task::parse()) else { return ExitCode::SUCCESS };
+    let Err(error) = perform(Arguments::parse()) else { return ExitCode::SUCCESS };
     eprintln!("error: {error:#}");
     ExitCode::FAILURE
 }
 
-fn perform(task: Task) -> anyhow::Result<()> {
+fn perform(Arguments { built, task }: Arguments) -> anyhow::Result<()> {
+    let build = || if built { Ok(()) } else { build_programs() };
     match task {
-        Task::Check => check(),
+        Task::Check => check::check(),
+        Task::Long { parts } => long::check(&parts),
         Task::Lint { fix } => lint::check(fix),
         Task::Models => spec::check_models(),
-        Task::S3 { arguments } => build_programs().and_then(|()| python::test("s3", &arguments)),
+        Task::S3 { arguments } => build().and_then(|()| python::test("s3", &arguments)),
         Task::Web { arguments } => {
             system::require(&[system::BROWSER])?;
-            build_programs()?;
+            build()?;
             python::test("web", &arguments)
         }
-        Task::Bugs { ids } => build_programs().and_then(|()| python::show_bugs(&ids)),
+        Task::Promises => build().and_then(|()| promises::check_briefly()),
+        Task::Bugs { ids } => build().and_then(|()| python::show_bugs(&ids)),
         Task::Bench(args) => bench::command(&args),
         Task::Dist => dist::make(),
         Task::Sim { arguments } => cargo("run --release --package keel-sim --", &arguments),
@@ -90,39 +113,6 @@ fn perform(task: Task) -> anyhow::Result<()> {
     }
 }
 
-fn check() -> anyhow::Result<()> {
-    system::require(&[system::BROWSER])?;
-    cargo("fmt --all --check", &[])?;
-    lint::check(false)?;
-    run(Command::new("python3").args(["-B", "audit/test_check.py"]))?;
-    let model = std::thread::spawn(spec::check_models);
-    cargo("clippy --workspace --all-targets --locked -- -D warnings", &[])?;
-    // This builds `keel` and `keel-lab` too. No later step may build them again, since tests are running them.
-    cargo("test --workspace --locked --no-run", &[])?;
-    model.join().expect("running the model does not panic")?;
-    // Without this, the syncs of the tests' servers would wait behind the gigabytes that the build has just
-    // written.
-    run(&mut Command::new("sync"))?;
-
-    // The tests that drive the programs from outside mostly wait, so they run beside Cargo's.
-    let outside =
-        std::thread::spawn(|| [move_a_large_file(), python::test("s3", &[]), python::test("web", &[])]);
-    let tests = cargo("test --workspace --locked --no-fail-fast", &[]);
-    let outside = outside.join().expect("running a command does not panic");
-    // The open bugs' scripts fill the machine, so they run last.
-    all_of(outside.into_iter().chain([tests, python::show_bugs(&[])]))
-}
-
 fn build_programs() -> anyhow::Result<()> {
     cargo("build --locked --package keel-cli --package keel-lab", &[])
-}
-
-/// Saves and reads one large file, and checks every byte but no rate. It is not a Cargo test because it needs both
-/// `keel` and `keel-lab`, and a package's tests can count only on that package's program.
-fn move_a_large_file() -> anyhow::Result<()> {
-    let this = std::env::current_exe()?;
-    let words = "large --topology lab/four-sites.toml --site hamburg --abroad boston --megabytes 20";
-    let mut lab = Command::new(this.with_file_name("keel-lab"));
-    lab.args(words.split(' ')).args(["--set", "faults_tolerated=1", "--out"]);
-    run(lab.arg(this.with_file_name("large-run")))
 }

@@ -1,18 +1,27 @@
 //! The programs that only the system's packages provide.
 
 use std::env;
+use std::path::PathBuf;
 use std::process::Command;
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 
 use super::command::run;
+use super::tools;
 
 /// A command, and the Debian packages that provide it.
 #[derive(Clone, Copy)]
 pub struct Program(pub &'static str, pub &'static str);
 
 pub const BROWSER: Program = Program("chromedriver", "chromium chromium-driver");
+pub const CURL: Program = Program("curl", "curl");
+pub const FAKETIME: Program = Program("faketime", "faketime");
+pub const IP: Program = Program("ip", "iproute2");
+pub const MKFS: Program = Program("mkfs.ext4", "e2fsprogs");
+pub const NFT: Program = Program("nft", "nftables");
 pub const NPM: Program = Program("npm", "npm");
+pub const PGREP: Program = Program("pgrep", "procps");
+pub const SCRIPT: Program = Program("script", "bsdutils");
 pub const SHELLCHECK: Program = Program("shellcheck", "shellcheck");
 
 /// Installs those that are not on the path.
@@ -39,10 +48,29 @@ pub fn require(programs: &[Program]) -> Result<()> {
     apt(&format!("install --no-install-recommends {packages}"))
 }
 
+/// Unpacks promtool if it is not on the path. Installing Debian's package would start a Prometheus server.
+pub fn promtool() -> Result<PathBuf> {
+    let folder = tools::folder("promtool-tools")?;
+    let unpacked = folder.join("usr/bin/promtool");
+    if is_on_path("promtool") {
+        return Ok("promtool".into());
+    }
+    if !unpacked.exists() {
+        // Releases after Debian 12 have it in a package of its own.
+        let script = r#"mkdir -p "$0" && cd "$0" && fetch() { apt-get -qq -o APT::Sandbox::User=root download "$1"; }
+            { fetch promtool 2>/dev/null || fetch prometheus; } && dpkg-deb --extract ./*.deb . && rm ./*.deb"#;
+        run(Command::new("sh").args(["-c", script]).arg(folder))
+            .context("run `sudo apt-get update`, or put Prometheus's promtool on the path")?;
+    }
+    Ok(unpacked)
+}
+
 pub fn is_root() -> bool {
     rustix::process::geteuid().is_root()
 }
 
 fn is_on_path(command: &str) -> bool {
-    env::split_paths(&env::var_os("PATH").unwrap_or_default()).any(|folder| folder.join(command).is_file())
+    // Only root has /usr/sbin on its path, and only root's tests use what is there.
+    let path = env::var_os("PATH").unwrap_or_default();
+    env::split_paths(&path).chain(["/usr/sbin".into()]).any(|folder| folder.join(command).is_file())
 }

@@ -14,7 +14,7 @@ use std::process::Command;
 use anyhow::{Context, Result, ensure};
 
 use super::command::{root, run};
-use crate::python;
+use crate::{python, tools};
 use files::{GLIBC, VERSION, copy_tree, output, write, write_program};
 
 const LARGEST_BINARY_BYTES: u64 = 30_000_000;
@@ -27,7 +27,7 @@ const COMPLETIONS: [(&str, &str); 3] = [
 ];
 
 pub fn make() -> Result<()> {
-    let target = python::programs()?.parent().context("xtask is in no build folder")?.to_owned();
+    let target = tools::programs()?.parent().context("xtask is in no build folder")?.to_owned();
     let tools = python::install("dist", Path::new("deploy/requirements.txt"))?;
     let binary = build(&tools, &target)?;
     let bytes = fs::metadata(&binary)?.len();
@@ -62,7 +62,7 @@ fn build(tools: &Path, target: &Path) -> Result<PathBuf> {
     let triple = format!("{ARCH}-unknown-linux-gnu");
     let mut cargo = Command::new(tools.join("cargo-zigbuild"));
     cargo.args("zigbuild --locked --package keel-cli --profile dist --target".split(' '));
-    run(cargo.arg(format!("{triple}.{GLIBC}")).env("PATH", python::path_with([tools.to_owned()])?))?;
+    run(cargo.arg(format!("{triple}.{GLIBC}")).env("PATH", tools::path_with([tools.to_owned()])?))?;
     Ok(target.join(triple).join("dist/keel"))
 }
 

@@ -1,0 +1,100 @@
+//! `cargo xtask check`: all that must pass before a merge.
+//!
+//! It has two halves, and the steps of each run side by side. First come the build, the linters, the models and the
+//! tools' installation, which can use every core. Then come the tests, among which nextest shares the cores as
+//! `.config/nextest.toml` says. Nothing is compiled meanwhile, since a starved cluster misses its deadlines.
+
+use std::process::Command;
+use std::thread;
+use std::time::Instant;
+
+use anyhow::{Context, Result};
+
+use super::command::{all_of, cargo, cargo_command, run};
+use super::system::Program;
+use super::{lint, promises, python, spec, system, tools};
+
+const NEXTEST: &str = "cargo-nextest@0.9.132";
+
+/// All that the steps need. They are installed first, since apt runs only once at a time.
+const PROGRAMS: [Program; 9] = {
+    use system::*;
+    [BROWSER, CURL, FAKETIME, IP, MKFS, NFT, NPM, SCRIPT, SHELLCHECK]
+};
+
+type Step<'a> = (&'a str, &'a (dyn Fn() -> Result<()> + Sync));
+
+pub fn check() -> Result<()> {
+    let began = Instant::now();
+    system::require(&PROGRAMS)?;
+    let [build, nextest, python_tools, others @ ..] = side_by_side([
+        // This builds `keel` and `keel-lab` too. No later step may build them again, since tests are running them.
+        ("the build", &|| cargo("test --workspace --locked --no-run --quiet", &[])),
+        ("installing nextest", &|| tools::install_crate(NEXTEST).map(drop)),
+        ("installing the Python tools", &install_python_tools),
+        ("clippy", &clippy),
+        ("rustfmt", &|| cargo("fmt --all --check", &[])),
+        ("the other linters", &|| lint::check(false)),
+        ("the models", &spec::check_models),
+        ("the alerts", &test_alerts),
+    ]);
+    if let Err(error) = all_of([build, nextest, python_tools]) {
+        return all_of(others.into_iter().chain([Err(error)]));
+    }
+    // Without this, the syncs of the tests' servers would wait behind the gigabytes that the build has just written.
+    run(&mut Command::new("sync"))?;
+    let tests = side_by_side([
+        ("the doctests", &|| cargo("test --workspace --locked --doc --quiet", &[])),
+        ("the tests", &run_tests),
+    ]);
+    eprintln!("the check took {} s", began.elapsed().as_secs());
+    all_of(others.into_iter().chain(tests))
+}
+
+/// Runs every step to its end, whichever fail.
+fn side_by_side<const N: usize>(steps: [Step; N]) -> [Result<()>; N] {
+    thread::scope(|scope| {
+        let threads = steps.map(|(name, step)| scope.spawn(move || timed(name, step)));
+        threads.map(|thread| thread.join().expect("a step does not panic"))
+    })
+}
+
+pub fn timed(name: &str, step: impl FnOnce() -> Result<()>) -> Result<()> {
+    let (began, result) = (Instant::now(), step());
+    let verdict = if result.is_ok() { "ok" } else { "FAILED" };
+    eprintln!("{verdict} after {} s: {name}", began.elapsed().as_secs());
+    result.context(name.to_owned())
+}
+
+/// In a build folder of its own, so that it need not wait for the build's lock.
+fn clippy() -> Result<()> {
+    let mut clippy = cargo_command();
+    clippy.args("clippy --workspace --all-targets --locked --quiet --target-dir".split(' '));
+    run(clippy.arg(tools::folder("clippy")?).args(["--", "-D", "warnings"]))
+}
+
+fn test_alerts() -> Result<()> {
+    run(Command::new(system::promtool()?).args(["test", "rules", "deploy/alerts.test.yml"]))
+}
+
+fn install_python_tools() -> Result<()> {
+    ["s3", "web"].into_iter().try_for_each(python::prepare)?;
+    if system::is_root() {
+        promises::prepare()?;
+    }
+    Ok(())
+}
+
+fn run_tests() -> Result<()> {
+    let mut nextest = Command::new(tools::install_crate(NEXTEST)?.join("cargo-nextest"));
+    nextest.args("nextest run --workspace --locked --cargo-quiet --".split(' '));
+    if !system::is_root() {
+        eprintln!("NOT RUN, since it needs root: `cargo xtask promises`, which cuts the power of real disks");
+        nextest.args(["--skip", "the_promises_hold_under_faults"]);
+        if run(Command::new("unshare").args(["--map-root-user", "--net", "--mount", "true"])).is_err() {
+            eprintln!("NOT RUN, since only root may make namespaces here: the tests of host names");
+            nextest.args(["--skip", "host_names::"]);
+        }
+    }
+    run(&mut nextest)
+}

@@ -1,0 +1,62 @@
+//! `cargo xtask long`: what takes too long for every merge, or only shows an open bug.
+
+use std::fs;
+use std::num::NonZero;
+use std::thread::available_parallelism;
+
+use anyhow::Result;
+use clap::ValueEnum;
+
+use super::check::timed;
+use super::command::{all_of, cargo, cargo_command, root, run};
+use super::{build_programs, mutants, promises, python, tools};
+
+const CARGO_FUZZ: &str = "cargo-fuzz@0.13.2";
+
+#[derive(Clone, Copy, Debug, ValueEnum)]
+pub enum Part {
+    /// The scripts that show the open bugs.
+    Bugs,
+    /// A thousand simulated storms of each kind.
+    Storms,
+    /// Every scenario and probe of the outside checker, with real processes and disks. It needs root.
+    Soaks,
+    /// Ten minutes of each fuzzer.
+    Fuzzers,
+    /// Every planted bug.
+    Mutants,
+}
+
+/// Runs these parts in turn, or all of them, whichever fail.
+pub fn check(parts: &[Part]) -> Result<()> {
+    let parts = if parts.is_empty() { Part::value_variants() } else { parts };
+    all_of(parts.iter().map(|part| {
+        timed(&format!("{part:?}").to_lowercase(), || match part {
+            Part::Bugs => build_programs().and_then(|()| python::show_bugs(&[])),
+            Part::Storms => storms(),
+            Part::Soaks => build_programs().and_then(|()| promises::check_all()),
+            Part::Fuzzers => fuzzers(),
+            // A build keeps about eight cores busy.
+            Part::Mutants => mutants::try_all(
+                &[],
+                NonZero::new(available_parallelism()?.get() / 8).unwrap_or(NonZero::<usize>::MIN),
+            ),
+        })
+    }))
+}
+
+fn storms() -> Result<()> {
+    let kinds = ["any", "forgeries", "disasters", "handovers", "full-disks"];
+    all_of(
+        kinds.map(|kind| cargo("run --release --package keel-sim -- --seeds 1000 --faults", &[kind.into()])),
+    )
+}
+
+fn fuzzers() -> Result<()> {
+    let path = tools::path_with([tools::install_crate(CARGO_FUZZ)?])?;
+    all_of(fs::read_dir(root().join("fuzz/targets"))?.map(|entry| {
+        let mut fuzz = cargo_command();
+        fuzz.env("PATH", &path).args(["fuzz", "run", "-s", "none"]);
+        run(fuzz.arg(entry?.path().file_stem().unwrap_or_default()).args(["--", "-max_total_time=600"]))
+    }))
+}
