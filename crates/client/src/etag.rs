@@ -49,7 +49,7 @@ impl Md5 {
         InspectReader::new(source, |piece| self.update(piece))
     }
 
-    pub(crate) fn update(&mut self, piece: &[u8]) {
+    pub fn update(&mut self, piece: &[u8]) {
         match &mut self.0 {
             Stage::InCaller { hasher, bytes } if *bytes + piece.len() <= CALLERS_BYTES => {
                 hasher.update(piece);

@@ -1,26 +1,11 @@
-//! Saves and reads files in Keel, and verifies every answer.
+//! The client's side of the protocol, for Keel's own programs.
 //!
 //! A [`Client`] holds the connections, and what has been learnt about servers. Any number of [`User`]s share a
 //! client, each with their own key and their own record of what they have seen. Every answer is [`Certified`]: it
 //! was proved against a header that 2f+1 members of the file's ring signed.
 //!
-//! ```no_run
-//! use keel_client::{Pick, Profile, Recency, WHOLE};
-//! use keel_proof::{Condition, Key};
-//!
-//! # async fn example() -> Result<(), keel_client::Error> {
-//! let profile = Profile::open(Profile::usual_place()?)?;
-//! let user = profile.connect()?;
-//! let key = Key::new(user.client().project("demo").await?.id, "notes.txt");
-//!
-//! let version = user.save(&key, "hello".into(), Condition::Always).await?.saved()?;
-//! let file = user.read(&key, Pick::Version(version), WHOLE, Recency::Fresh).await?;
-//! assert_eq!(file.bytes, "hello");
-//!
-//! // So that the next program never reads anything older.
-//! profile.remember(&user)?;
-//! # Ok(()) }
-//! ```
+//! Programs use the crate `keel`, which is built on this one. Here the caller must keep the user's floors in the
+//! profile, with a [`FloorStore`], and must tell a conflict or a missing file from success.
 //!
 //! [`core`] makes every decision, without IO. The driver runs the core over the network, and
 //! [`Client`] and [`User`] offer its operations as ordinary async calls.

@@ -387,6 +387,7 @@ impl Client {
             self.0.visitor.forget(RingId::CATALOG, floor);
         }
         User {
+            start: None,
             client: self.clone(),
             session: self.0.visitor.clone(),
             patience: *lock(&self.0.visitor_patience),

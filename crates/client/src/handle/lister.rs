@@ -9,8 +9,9 @@ use crate::{Certified, Error, Recency};
 const RESTARTS: u8 = 5;
 
 /// Reads a listing from its first page to its last.
+#[derive(Clone)]
 pub struct Lister<'a> {
-    user: &'a User,
+    user: User,
     prefix: Key,
     /// See [`Paging`].
     pub delimiter: Option<&'a str>,
@@ -30,14 +31,14 @@ pub struct Lister<'a> {
 
 impl<'a> Lister<'a> {
     /// Lists the live files whose path starts with `prefix.path`, from the path `from` on.
-    pub fn new(user: &'a User, prefix: Key, from: &str, recency: Recency) -> Self {
+    pub fn new(user: &User, prefix: Key, from: &str, recency: Recency) -> Self {
         let next = Some((from.to_owned(), recency));
         let (deleted, skips_denied, has_read) = (false, false, false);
         // A fresh read by name comes after a confirmation, and no command takes an empty folder by id for a real one.
-        let is_in_doubt = prefix.path.is_empty() || recency != Recency::Fresh;
+        let is_in_doubt = prefix.path.is_empty() || recency != Recency::Fresh || user.start.is_some();
         let in_doubt = is_in_doubt.then(|| Key::new(prefix.project, from.max(&prefix.path)));
         Self {
-            user,
+            user: user.clone(),
             prefix,
             delimiter: None,
             deleted,

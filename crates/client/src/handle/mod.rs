@@ -20,6 +20,7 @@ mod removal;
 mod room;
 mod save_proof;
 mod settings;
+mod start;
 mod turns;
 mod updates;
 mod upkeep;
@@ -81,6 +82,7 @@ struct Shared {
     catching_up: Lease,
     confirmation: Confirmation,
     windows: Windows,
+    indexes: content::Indexes,
     next_nonce: AtomicU64,
     kept_warm: AtomicBool,
 }
@@ -93,6 +95,7 @@ pub struct User {
     session: Session,
     patience: Option<Duration>,
     private: Arc<PrivateProjects>,
+    start: Option<Arc<start::Start>>,
 }
 
 impl Client {
@@ -126,6 +129,7 @@ impl Client {
             catching_up: Lease::default(),
             confirmation: Confirmation::default(),
             windows: Windows::default(),
+            indexes: Default::default(),
             next_nonce: AtomicU64::new(u64::from_le_bytes(first_nonce)),
             kept_warm: AtomicBool::new(false),
         });
@@ -135,7 +139,7 @@ impl Client {
 
     pub fn user(&self, key: SecretKey) -> User {
         let session = Session::new(key, self.directory().cluster, &self.endpoint().key());
-        User { client: self.clone(), session, patience: None, private: Arc::default() }
+        User { client: self.clone(), session, patience: None, private: Arc::default(), start: None }
     }
 
     /// Keeps the window of each upload and download within this many bytes, or 8 MiB if that is more. This saves

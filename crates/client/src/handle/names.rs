@@ -84,6 +84,9 @@ impl User {
     /// [`Self::project`].
     pub(super) async fn require_name(&self, key: &Key) -> Result<(), Error> {
         let project = key.project;
+        // However the caller came by the id, the name must not mean another project to this user.
+        let holder = self.client.name_of(project).and_then(|name| self.client.known_project(&name));
+        holder.filter(|holder| holder.id == project).map_or(Ok(()), |holder| self.bind(&holder))?;
         let is_named = !project.is_private() && self.private.confirmed.lock().contains_key(&project);
         let Some(name) = self.client.name_of(project).filter(|_| is_named) else { return Ok(()) };
         let has_name = || self.client.known_project(&name).is_some_and(|known| known.id == project);

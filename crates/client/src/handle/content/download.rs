@@ -160,7 +160,7 @@ impl User {
             if let Need::Data(piece) = need {
                 found.send(piece).await.ok();
             } else {
-                let index = self.fetch_chunk(key, need).await?.0;
+                let index = self.fetch_index(key, need).await?;
                 let opened = if key.project.is_private() {
                     walk.open_decrypted(&self.decrypt_index(key.project, &index).await?)
                 } else {
@@ -213,7 +213,7 @@ impl User {
         Ok((self.decrypt_data(key.project, piece.size, piece.range, stored).await?, took))
     }
 
-    async fn fetch_chunk(&self, key: &Key, need: Need) -> Result<(Blob, Duration), Error> {
+    pub(super) async fn fetch_chunk(&self, key: &Key, need: Need) -> Result<(Blob, Duration), Error> {
         let (began, operation) = (Instant::now(), Operation::Fetch { key: key.clone(), need });
         let Done::Fetched(bytes) = self.run(key, operation, 3 * READ_PATIENCE).await? else {
             unreachable!("a fetch ends in bytes")

@@ -2,8 +2,10 @@
 
 mod download;
 mod draft;
+mod indexes;
 mod join;
 mod upload;
 
 pub use draft::Draft;
+pub(super) use indexes::Indexes;
 pub use upload::Staged;

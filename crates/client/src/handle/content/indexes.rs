@@ -1,0 +1,47 @@
+//! The indexes that were lately fetched. Every read of a range walks its file's tree from the root.
+
+use keel_proof::content::Need;
+use keel_proof::{Blob, Hash, Key, ProjectId};
+use quick_cache::Weighter;
+use quick_cache::sync::Cache;
+
+use crate::{Error, User};
+
+/// An index takes 40 bytes for each chunk, so this holds the trees of some hundred gigabytes of files.
+const BYTES: u64 = 8 << 20;
+/// What an entry costs beyond its bytes.
+const ENTRY_BYTES: u64 = 256;
+
+/// Verified indexes as the servers store them, so a private one is still encrypted.
+pub struct Indexes(Cache<(ProjectId, Hash), Blob, BySize>);
+
+#[derive(Clone)]
+struct BySize;
+
+impl<K> Weighter<K, Blob> for BySize {
+    fn weight(&self, _: &K, index: &Blob) -> u64 {
+        index.len() as u64 + ENTRY_BYTES
+    }
+}
+
+impl Default for Indexes {
+    fn default() -> Self {
+        // Room for the table is taken only as entries come, which matters to a process with thousands of clients.
+        Self(Cache::with_weighter(16, BYTES, BySize))
+    }
+}
+
+impl User {
+    /// The index that a walk needs.
+    pub(super) async fn fetch_index(&self, key: &Key, need: Need) -> Result<Blob, Error> {
+        let Need::Index(hash) = need else { unreachable!("only an index is asked for") };
+        let Indexes(cache) = &self.client.0.indexes;
+        if let Some(index) = cache.get(&(key.project, hash)) {
+            return Ok(index);
+        }
+        // A copy, since the answer may be a slice of a larger buffer.
+        let index = Blob::from(self.fetch_chunk(key, need).await?.0.to_vec());
+        cache.insert((key.project, hash), index.clone());
+        Ok(index)
+    }
+}

@@ -1,0 +1,50 @@
+//! Saves and reads files in Keel, and verifies every answer.
+//!
+//! ```no_run
+//! use keel::{Condition, Keel};
+//!
+//! # async fn example() -> keel::Result<()> {
+//! let project = Keel::open().await?.project("demo").await?;
+//!
+//! let saved = project.write("notes.txt", "hello", Condition::Absent).await?;
+//! assert_eq!(project.read("notes.txt").await?, "hello");
+//!
+//! let mut writer = project.create("notes.txt", Condition::Version(saved.version))?;
+//! writer.write(b"hello ").await?;
+//! writer.write(b"again").await?;
+//! writer.commit().await?;
+//!
+//! let reader = project.open("notes.txt").await?;
+//! assert_eq!(reader.read_at(6, 5).await?, "again");
+//! # Ok(()) }
+//! ```
+//!
+//! [`Keel`] acts for the user whose profile `keel login` made, and shares that profile with the `keel` command. So no
+//! program of that user reads anything older than another has seen, and a project's name keeps meaning the project
+//! that it first meant. Neither takes a call.
+//!
+//! A conflict and a missing file are errors, with an [`ErrorKind`] each. Every type here is `Send` and `'static`, and
+//! dropping a future cancels it. The calls need a tokio runtime.
+
+#![warn(missing_docs)]
+
+mod cache;
+mod entry;
+mod error;
+mod handle;
+mod listing;
+mod project;
+mod read_ahead;
+mod reader;
+mod writer;
+
+pub use bytes::Bytes;
+pub use entry::Entry;
+pub use error::{Error, ErrorKind, Result};
+pub use handle::{Freshness, Keel, Options};
+pub use keel_client::{Attributes, Kind, Ticket, Timestamp};
+pub use keel_proof::{Certificate, Condition, Metadata, Version, VersionNumber};
+pub use listing::Listing;
+pub use project::Project;
+pub use reader::Reader;
+pub use writer::{Saved, Writer};

@@ -1,0 +1,55 @@
+//! The entries of a folder, a page at a time.
+
+use keel_client::Lister;
+use keel_proof::Key;
+
+use crate::{Entry, Error, Keel, Result};
+
+/// A folder's entries, in the order of their paths. Each ring's part shows one moment, so a rename is never half shown.
+pub struct Listing {
+    keel: Keel,
+    lister: Lister<'static>,
+    /// The folder's own path, which is that of its marker.
+    prefix: String,
+    /// Whether anything has shown that the folder exists.
+    exists: bool,
+    page: std::vec::IntoIter<Entry>,
+}
+
+impl Listing {
+    pub(crate) fn new(keel: Keel, prefix: Key, delimiter: Option<&'static str>) -> Self {
+        let (user, recency) = keel.reader();
+        let mut lister = Lister::new(user, prefix.clone(), "", recency);
+        lister.delimiter = delimiter;
+        Self { keel, lister, exists: prefix.path.is_empty(), prefix: prefix.path, page: Default::default() }
+    }
+
+    /// The next entry, or `None` at the end. A folder that does not exist is an error, and an empty one is not.
+    pub async fn next(&mut self) -> Result<Option<Entry>> {
+        loop {
+            if let Some(entry) = self.page.next() {
+                return Ok(Some(entry));
+            }
+            // A page that is dropped, or not remembered, must be read again.
+            let mut lister = self.lister.clone();
+            let items = self.keel.remembering(async { Ok(lister.next().await?) }).await?;
+            self.lister = lister;
+            let Some(items) = items else {
+                let absent = || Error::not_found(format!("there is no folder {:?}", self.prefix));
+                return self.exists.then_some(None).ok_or_else(absent);
+            };
+            self.exists |= !items.is_empty();
+            let entries = items.into_iter().filter_map(Entry::of_listed);
+            self.page = Vec::from_iter(entries.filter(|entry| entry.path != self.prefix)).into_iter();
+        }
+    }
+
+    /// All the remaining entries.
+    pub async fn collect(mut self) -> Result<Vec<Entry>> {
+        let mut entries = Vec::new();
+        while let Some(entry) = self.next().await? {
+            entries.push(entry);
+        }
+        Ok(entries)
+    }
+}

@@ -1,0 +1,192 @@
+//! The calls on one project's files.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use keel_client::{Error as Cause, Kind, Lister, Pick, Recency, Ticket, WHOLE};
+use keel_proof::limits::{PAGE_ITEMS, PATH_BYTES};
+use keel_proof::{Condition, Document, Key, Move, Version, VersionNumber, catalog};
+
+use crate::entry::folder_prefix;
+use crate::{Entry, Error, Keel, Listing, Reader, Result, Saved, Writer};
+
+/// A tree of files. Paths are relative to its top, with `/` between folders. Clones are cheap.
+#[derive(Clone)]
+pub struct Project {
+    keel: Keel,
+    record: Arc<catalog::Project>,
+}
+
+impl Project {
+    pub(crate) fn new(keel: Keel, record: catalog::Project) -> Self {
+        Self { keel, record: Arc::new(record) }
+    }
+
+    /// Whether the files are encrypted before they leave this machine.
+    pub fn is_private(&self) -> bool {
+        self.record.id.is_private()
+    }
+
+    /// The file, link or folder at this path. If a file and a folder have one name, a final slash picks the folder.
+    pub async fn stat(&self, path: &str) -> Result<Entry> {
+        let ((user, recency), prefix) = (self.keel.reader(), folder_prefix(path));
+        let find = async {
+            if path != prefix
+                && let Some(version) = user.stat(&self.key(path)?, Pick::Latest, recency).await?.value
+                && let Some(entry) = Entry::of_version(path.into(), version)
+            {
+                return Ok(entry);
+            }
+            // A folder's marker, if it has one, comes before all its files.
+            let mut lister = Lister::new(user, Key::new(self.record.id, &prefix), "", recency);
+            while let Some(items) = lister.next_of(1).await? {
+                if let Some(first) = items.into_iter().find_map(Entry::of_listed) {
+                    return Ok(if first.path == prefix { first } else { Entry::folder(prefix) });
+                }
+            }
+            if path.is_empty() { Ok(Entry::folder(prefix)) } else { Err(self.no_file(path)) }
+        };
+        self.keel.remembering(find).await
+    }
+
+    /// What is directly in this folder. The project's top has the empty path.
+    pub fn list(&self, folder: &str) -> Listing {
+        Listing::new(self.keel.clone(), Key::new(self.record.id, folder_prefix(folder)), Some("/"))
+    }
+
+    /// Every file and link in this folder and below it, and each folder that was saved in its own right.
+    pub fn walk(&self, folder: &str) -> Listing {
+        Listing::new(self.keel.clone(), Key::new(self.record.id, folder_prefix(folder)), None)
+    }
+
+    /// The versions of a file that are kept, newest first. A delete is a version with no content.
+    pub async fn history(&self, path: &str) -> Result<Vec<Version>> {
+        let ((user, mut recency), key) = (self.keel.reader(), self.key(path)?);
+        let read = async {
+            let mut versions = Vec::<Version>::new();
+            loop {
+                let before = versions.last().map(|version| version.number);
+                match user.history(&key, before, PAGE_ITEMS, recency).await?.value {
+                    page if !page.is_empty() => versions.extend(page),
+                    _ if versions.is_empty() => return Err(self.no_file(path)),
+                    _ => return Ok(versions),
+                }
+                recency = Recency::NEVER_BACKWARD;
+            }
+        };
+        self.keel.remembering(read).await
+    }
+
+    /// Opens the latest version of a file. A link is not followed: its bytes are the path of its target.
+    pub async fn open(&self, path: &str) -> Result<Reader> {
+        self.open_pick(path, Pick::Latest).await
+    }
+
+    /// Opens one version of a file.
+    pub async fn open_version(&self, path: &str, version: VersionNumber) -> Result<Reader> {
+        self.open_pick(path, Pick::Version(version)).await
+    }
+
+    /// All the bytes of a file's latest version.
+    pub async fn read(&self, path: &str) -> Result<Bytes> {
+        self.open(path).await?.read_at(0, usize::MAX).await
+    }
+
+    /// Begins a new version of a file. Nothing changes until [`Writer::commit`], which checks the condition.
+    pub fn create(&self, path: &str, condition: Condition) -> Result<Writer> {
+        Ok(Writer::new(self.keel.clone(), self.key(path)?, condition))
+    }
+
+    /// Saves these bytes as a file's next version, if the condition holds.
+    pub async fn write(&self, path: &str, bytes: impl Into<Bytes>, condition: Condition) -> Result<Saved> {
+        self.create(path, condition)?.commit_whole(bytes.into()).await
+    }
+
+    /// Deletes a file, a link or a folder's marker, if the condition holds. Its history stays.
+    pub async fn remove(&self, path: &str, condition: Condition) -> Result<Saved> {
+        let key = self.key(path)?;
+        self.keel.remembering(async { Saved::of(self.keel.user().delete(&key, condition).await?) }).await
+    }
+
+    /// Moves a file or a link in one step, if the condition holds at `to`. Its history stays with the old path. If
+    /// someone changes either path meanwhile, that is a conflict, and nothing moves.
+    pub async fn rename(&self, from: &str, to: &str, condition: Condition) -> Result<Saved> {
+        let (user, source, target) = (self.keel.user(), self.key(from)?, self.key(to)?);
+        if from.ends_with('/') || to.ends_with('/') {
+            return Err(Error::invalid("only a file or a link can be renamed in one step, and not a folder"));
+        }
+        let rename = async {
+            let (moved, replaced) = tokio::try_join!(
+                user.stat(&source, Pick::Latest, Recency::Fresh),
+                user.stat_stored(&target, Pick::Latest, Recency::Fresh),
+            )?;
+            let moved = moved.value.and_then(|version| Some((version.number, version.content?)));
+            let (version, content) = moved.ok_or_else(|| self.no_file(from))?;
+            let latest = replaced.as_ref().map_or(VersionNumber(0), |version| version.number);
+            let live = replaced.as_ref().is_some_and(|version| version.content.is_some());
+            let holds = match condition {
+                Condition::Always => true,
+                Condition::Absent => !live,
+                Condition::Version(expected) => latest == expected,
+            };
+            if !holds {
+                return Err(Cause::Conflict { latest, live }.into());
+            }
+            let (from, to) = (from.into(), to.into());
+            let moves = vec![Move { from, version, content, to, replaces: latest, path_tag: None }];
+            Saved::of(user.move_files(self.record.id, moves).await?)
+        };
+        self.keel.remembering(rename).await
+    }
+
+    /// The proof that a version was saved, as the text of a file that `keel certificate check` reads with no network.
+    pub async fn certificate(&self, path: &str, version: VersionNumber) -> Result<String> {
+        let (user, key) = (self.keel.user(), self.key(path)?);
+        self.keel
+            .remembering(async { Ok(user.save_proof(&self.record.name, &key, version).await?.to_text()) })
+            .await
+    }
+
+    /// What became of an update of this path whose outcome was [unknown](crate::ErrorKind::OutcomeUnknown). `None`
+    /// proves that it has expired, and will never apply.
+    pub async fn outcome(&self, path: &str, ticket: Ticket) -> Result<Option<Saved>> {
+        let key = self.key(path)?;
+        let ask = async {
+            match self.keel.user().recall(&key, ticket).await {
+                Err(Cause::Expired) => Ok(None),
+                outcome => Saved::of(outcome?).map(Some),
+            }
+        };
+        self.keel.remembering(ask).await
+    }
+
+    /// A small file's bytes come in the same round trip as its version.
+    async fn open_pick(&self, path: &str, pick: Pick) -> Result<Reader> {
+        let ((user, recency), key) = (self.keel.reader(), self.key(path)?);
+        let peek = async { Ok(user.peek(&key, pick, WHOLE, recency).await?.value) };
+        let (version, bytes) = self.keel.remembering(peek).await?;
+        let content = version.as_ref().and_then(|version| version.content);
+        let entry = version.and_then(|version| Entry::of_version(path.into(), version));
+        match content.zip(entry) {
+            Some((_, entry)) if entry.attributes.kind == Kind::Folder => {
+                Err(Error::invalid("that is a folder"))
+            }
+            Some((content, entry)) => Ok(Reader::new(self.keel.clone(), key, content, entry, bytes)),
+            None => Err(self.no_file(path)),
+        }
+    }
+
+    fn key(&self, path: &str) -> Result<Key> {
+        if !(1..=PATH_BYTES).contains(&path.len()) {
+            return Err(Error::invalid("a file's path must have 1 to 1024 bytes"));
+        }
+        Ok(Key::new(self.record.id, path))
+    }
+
+    fn no_file(&self, path: &str) -> Error {
+        Error::not_found(format!(
+            "there is no file or version {path:?} in the project {:?}",
+            self.record.name
+        ))
+    }
+}

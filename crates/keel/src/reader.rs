@@ -1,0 +1,155 @@
+//! An open file.
+
+use std::ops::Range;
+
+use bytes::{Bytes, BytesMut};
+use keel_proof::content::Content;
+use keel_proof::{Key, VersionNumber};
+use tokio::io::{AsyncWrite, AsyncWriteExt};
+
+use crate::cache::{BLOCK_BYTES, BlockId};
+use crate::read_ahead::ReadAhead;
+use crate::{Entry, Keel, Result};
+
+/// A read that skips at most this many blocks is still in order. Concurrent reads of one pass may overtake each other.
+const SKIPPED_BLOCKS: u64 = 16;
+
+/// A reader is read ahead of once it has gone through this many bytes in order.
+const RUN_BYTES: u64 = 2 * BLOCK_BYTES;
+
+/// One version of a file. Later saves change nothing that it reads, and no byte is returned before it is verified.
+///
+/// It may be read from many tasks at once. Bytes that were read lately come from the cache, and reads in order are
+/// fetched ahead.
+pub struct Reader {
+    keel: Keel,
+    key: Key,
+    content: Content,
+    entry: Entry,
+    /// All the bytes of a small file.
+    whole: Option<Bytes>,
+    /// The bytes that the last reads have covered, each beginning where the one before ended.
+    run: parking_lot::Mutex<Range<u64>>,
+    ahead: tokio::sync::Mutex<Option<ReadAhead>>,
+}
+
+impl Reader {
+    pub(crate) fn new(keel: Keel, key: Key, content: Content, entry: Entry, whole: Option<Bytes>) -> Self {
+        Self { keel, key, content, entry, whole, run: Default::default(), ahead: Default::default() }
+    }
+
+    /// The version that is being read, with its size and attributes.
+    pub fn entry(&self) -> &Entry {
+        &self.entry
+    }
+
+    /// The number of the version that is being read. A save on that condition replaces nothing that was not seen.
+    pub fn version(&self) -> VersionNumber {
+        self.entry.version.as_ref().expect("an open file has a version").number
+    }
+
+    /// Up to `length` bytes from `offset` on. There are fewer only at the end of the file.
+    pub async fn read_at(&self, offset: u64, length: usize) -> Result<Bytes> {
+        let range = self.within(offset..offset.saturating_add(length as u64));
+        if let Some(whole) = &self.whole {
+            return Ok(whole.slice(range.start as usize..range.end as usize));
+        }
+        if range.is_empty() {
+            return Ok(Bytes::new());
+        }
+        let is_in_order = self.extend_run(&range);
+        if !is_in_order && !self.keel.cache().is_worth_keeping(range.end - range.start) {
+            return Ok(self.keel.user().fetch(&self.key, self.content, range).await?);
+        }
+        let (mut number, end, mut parts) =
+            (range.start / BLOCK_BYTES, range.end.div_ceil(BLOCK_BYTES), Vec::new());
+        while number < end {
+            for block in self.blocks_from(number, end, is_in_order).await? {
+                let start = number * BLOCK_BYTES;
+                let wanted = range.start.saturating_sub(start)..(range.end - start).min(block.len() as u64);
+                parts.push(block.slice(wanted.start as usize..wanted.end as usize));
+                number += 1;
+            }
+        }
+        Ok(join(parts))
+    }
+
+    /// Writes a range of the file, as far as it exists, without holding it in memory or in the cache.
+    pub async fn copy_to(&self, range: Range<u64>, mut sink: impl AsyncWrite + Unpin) -> Result<()> {
+        let Range { start, end } = self.within(range);
+        let Some(whole) = &self.whole else {
+            return Ok(self.keel.user().download(&self.key, self.content, start..end, sink).await?);
+        };
+        let write = async {
+            sink.write_all(&whole[start as usize..end as usize]).await?;
+            sink.flush().await
+        };
+        Ok(write.await.map_err(keel_client::Error::io("cannot write what was read"))?)
+    }
+
+    fn within(&self, Range { start, end }: Range<u64>) -> Range<u64> {
+        let end = end.min(self.content.size);
+        start.min(end)..end
+    }
+
+    /// Notes a read, and returns whether it goes on from enough others to be worth reading ahead of.
+    fn extend_run(&self, read: &Range<u64>) -> bool {
+        let mut run = self.run.lock();
+        let goes_on = read.start == run.end;
+        let is_in_order = goes_on && run.end - run.start >= RUN_BYTES;
+        *run = if goes_on { run.start..read.end } else { read.clone() };
+        is_in_order
+    }
+
+    /// One or more blocks from `first` on, and below `end`.
+    async fn blocks_from(&self, first: u64, end: u64, is_in_order: bool) -> Result<Vec<Bytes>> {
+        let cache = self.keel.cache();
+        if let Some(block) = cache.get(&self.block_id(first)) {
+            return Ok(vec![block]);
+        }
+        if let Some(block) = self.read_ahead_to(first, is_in_order).await? {
+            return Ok(vec![block]);
+        }
+        let end = (first + 1..end).find(|number| cache.get(&self.block_id(*number)).is_some()).unwrap_or(end);
+        let range = first * BLOCK_BYTES..end.saturating_mul(BLOCK_BYTES);
+        let bytes = self.keel.user().fetch(&self.key, self.content, range).await?;
+        let blocks = Vec::from_iter(bytes.chunks(BLOCK_BYTES as usize).map(Bytes::copy_from_slice));
+        (first..).zip(&blocks).for_each(|(number, block)| cache.insert(self.block_id(number), block.clone()));
+        Ok(blocks)
+    }
+
+    /// Takes this block from the download that runs ahead, if that is near it or `may_start` allows a new one.
+    async fn read_ahead_to(&self, number: u64, may_start: bool) -> Result<Option<Bytes>> {
+        let (cache, mut slot) = (self.keel.cache(), self.ahead.lock().await);
+        // Whoever had the lock may have passed this block.
+        if let Some(block) = cache.get(&self.block_id(number)) {
+            return Ok(Some(block));
+        }
+        let start =
+            || ReadAhead::from_block(number, self.keel.user().clone(), self.key.clone(), self.content);
+        let near = slot.take_if(|ahead| (ahead.next..=ahead.next + SKIPPED_BLOCKS).contains(&number));
+        let Some(mut ahead) = near.or_else(|| may_start.then(start)) else { return Ok(None) };
+        loop {
+            let (taken, block);
+            (taken, (block, ahead)) = (ahead.next, ahead.take_block().await?);
+            cache.insert(self.block_id(taken), block.clone());
+            if taken == number {
+                *slot = Some(ahead);
+                return Ok(Some(block));
+            }
+        }
+    }
+
+    fn block_id(&self, number: u64) -> BlockId {
+        BlockId { project: self.key.project, content: self.content, number }
+    }
+}
+
+fn join(mut parts: Vec<Bytes>) -> Bytes {
+    if parts.len() == 1 {
+        return parts.remove(0);
+    }
+    let mut bytes = BytesMut::with_capacity(parts.iter().map(Bytes::len).sum());
+    parts.into_iter().for_each(|part| bytes.extend_from_slice(&part));
+    bytes.freeze()
+}

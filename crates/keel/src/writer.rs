@@ -1,0 +1,152 @@
+//! A version that is being written.
+
+use std::io;
+
+use bytes::Bytes;
+use keel_client::{Attributes, Certified, Error as Cause, Md5, SignedUpdate, Staged};
+use keel_proof::content::CHUNK_BYTES;
+use keel_proof::{Certificate, Condition, Key, Metadata, Outcome, VersionNumber};
+use tokio::io::{AsyncWriteExt, DuplexStream};
+use tokio_util::task::AbortOnDropHandle;
+
+use crate::{Error, Keel, Result};
+
+/// The next version of a file. Its bytes are uploaded as they are written, and nobody sees any of them before
+/// [`Self::commit`]. Dropping it changes no file.
+#[must_use = "nothing is saved without `commit`"]
+pub struct Writer {
+    keel: Keel,
+    key: Key,
+    condition: Condition,
+    metadata: Metadata,
+    /// `None` once a write has failed or was cancelled, since an unknown part of it has then been taken.
+    upload: Option<Upload>,
+}
+
+enum Upload {
+    /// A small file travels with its save.
+    Held(Vec<u8>),
+    Streaming {
+        pipe: DuplexStream,
+        staging: Staging,
+    },
+}
+
+type Staging = AbortOnDropHandle<std::result::Result<(Staged, Md5), Cause>>;
+
+/// An update that is saved.
+#[derive(Clone, Debug)]
+#[non_exhaustive]
+pub struct Saved {
+    /// The version that it made.
+    pub version: VersionNumber,
+    /// The verified signatures of 2f+1 members of the file's ring. [`Project::certificate`](crate::Project::certificate)
+    /// gives a proof that anyone can check.
+    pub certificate: Certificate,
+}
+
+impl Saved {
+    pub(crate) fn of(outcome: Certified<Outcome>) -> Result<Self> {
+        Ok(Self { version: outcome.saved()?, certificate: outcome.certificate.into_inner() })
+    }
+}
+
+impl Writer {
+    pub(crate) fn new(keel: Keel, key: Key, condition: Condition) -> Self {
+        Self { keel, key, condition, metadata: Metadata::new(), upload: Some(Upload::Held(Vec::new())) }
+    }
+
+    /// Sets the kind, the permissions and the modification time, as `keel cp -r` saves them. A link's bytes are the
+    /// path of its target. A folder's path ends in a slash, and it has no bytes.
+    pub fn set_attributes(&mut self, attributes: Attributes) {
+        self.metadata.extend(attributes.to_labels());
+    }
+
+    /// The version's labels, which may take 4,096 bytes in all. S3 shows those that begin with `x-amz-meta-`.
+    pub fn metadata(&mut self) -> &mut Metadata {
+        &mut self.metadata
+    }
+
+    /// Appends these bytes. It waits while the upload is behind. After a failed or cancelled call, every other fails too.
+    pub async fn write(&mut self, bytes: &[u8]) -> Result<()> {
+        let (pipe, staging, held) = match self.upload.take().ok_or_else(broken)? {
+            Upload::Held(mut held) if held.len() + bytes.len() <= CHUNK_BYTES as usize => {
+                held.extend_from_slice(bytes);
+                self.upload = Some(Upload::Held(held));
+                return Ok(());
+            }
+            Upload::Held(held) => {
+                let (pipe, staging) = self.start_staging();
+                (pipe, staging, held)
+            }
+            Upload::Streaming { pipe, staging } => (pipe, staging, Vec::new()),
+        };
+        self.upload = Some(feed(pipe, staging, [&held, bytes]).await?);
+        Ok(())
+    }
+
+    /// Saves what was written as the file's next version, if the condition holds.
+    pub async fn commit(mut self) -> Result<Saved> {
+        match self.upload.take().ok_or_else(broken)? {
+            Upload::Held(held) => self.commit_whole(held.into()).await,
+            Upload::Streaming { mut pipe, staging } => {
+                // Staging ends at the end of its source. If it has failed already, it has the error.
+                _ = pipe.shutdown().await;
+                let (staged, md5) = finish(staging).await?;
+                self.metadata.extend(md5.into_label().await);
+                let (user, Self { key, condition, metadata, .. }) = (self.keel.user(), &self);
+                self.submit(user.prepare_staged(key, staged, *condition, metadata.clone())).await
+            }
+        }
+    }
+
+    pub(crate) async fn commit_whole(mut self, bytes: Bytes) -> Result<Saved> {
+        if bytes.len() > CHUNK_BYTES as usize {
+            self.write(&bytes).await?;
+            return Box::pin(self.commit()).await;
+        }
+        let mut md5 = Md5::default();
+        md5.update(&bytes);
+        self.metadata.extend(md5.into_label().await);
+        self.submit(self.keel.user().prepare_save(&self.key, bytes, self.condition, self.metadata.clone()))
+            .await
+    }
+
+    async fn submit(
+        &self,
+        prepare: impl Future<Output = std::result::Result<SignedUpdate, Cause>>,
+    ) -> Result<Saved> {
+        self.keel.remembering(async { Saved::of(self.keel.user().submit(&prepare.await?).await?) }).await
+    }
+
+    fn start_staging(&self) -> (DuplexStream, Staging) {
+        let (pipe, source) = tokio::io::duplex(CHUNK_BYTES as usize);
+        let (user, key) = (self.keel.user().clone(), self.key.clone());
+        let stage = async move {
+            let mut md5 = Md5::default();
+            let staged = user.stage(&key, md5.watch(source)).await?;
+            Ok((staged, md5))
+        };
+        (pipe, AbortOnDropHandle::new(tokio::spawn(stage)))
+    }
+}
+
+/// Passes bytes to the upload. Its pipe closes early only if it has failed.
+async fn feed(mut pipe: DuplexStream, staging: Staging, parts: [&[u8]; 2]) -> Result<Upload> {
+    for part in parts {
+        if pipe.write_all(part).await.is_err() {
+            return Err(finish(staging).await.err().unwrap_or_else(broken));
+        }
+    }
+    Ok(Upload::Streaming { pipe, staging })
+}
+
+async fn finish(staging: Staging) -> Result<(Staged, Md5)> {
+    Ok(staging.await.map_err(io::Error::from).map_err(Cause::io("the upload has stopped"))??)
+}
+
+fn broken() -> Error {
+    Error::invalid(
+        "an earlier write to this file failed or was cancelled, so it cannot be saved; create it again",
+    )
+}
