@@ -74,8 +74,16 @@ class Reader:
         variant, fields = TYPES[kind]
         values = {}
         for name, kind in fields:
+            if kind.startswith("String+"):
+                values |= self.read_marked(name, kind.removeprefix("String+"))
+                continue
             values |= self.read_extended(name, *kind.split("?+")) if "?+" in kind else {name: self.read(kind)}
         return SimpleNamespace(**values, variant=variant, raw=self.data[start : self.at])
+
+    def read_marked(self, name: str, added: str) -> dict[str, object]:
+        """Reads a string, and the structure that follows it if its length is marked."""
+        is_marked, length = divmod(self.read("u32"), 1 << 31)
+        return {name: self.take(length), added.lower(): self.read(added) if is_marked else None}
 
     def read_extended(self, name: str, kind: str, added: str) -> dict[str, object]:
         """Reads an optional field, and the numbers that a later format added after it."""

@@ -216,7 +216,9 @@ impl Error {
     }
 
     pub(crate) fn no_project(name: &str) -> Self {
-        Self::NotFound(format!("there is no project named {name:?}; see `keel project ls`"))
+        Self::NotFound(format!(
+            "there is no project named {name:?}; see `keel project ls`, or `keel project restore` if an S3 tool removed it"
+        ))
     }
 
     /// As [`Self::no_project`], for a name whose last project may have been left behind.
@@ -234,9 +236,12 @@ impl Error {
 impl PrivacyError {
     fn class(&self) -> Class {
         match self {
-            Self::NoKey | Self::WrongKey | Self::NoKeyring | Self::NotAccepted | Self::NotOwner => {
-                Class::Denied
-            }
+            Self::NoKey
+            | Self::WrongKey
+            | Self::NoKeyring
+            | Self::NotAccepted
+            | Self::Renamed(_)
+            | Self::NotOwner => Class::Denied,
             Self::Undecryptable
             | Self::Malformed
             | Self::KeyringRolledBack

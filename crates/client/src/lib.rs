@@ -31,7 +31,7 @@ pub use certified::Certified;
 pub use error::{Class, Error, FailureReport, ServerError, ServerReport};
 pub use etag::{ETAG_LABEL, Md5};
 pub use floor_store::FloorStore;
-pub use handle::{Access, Change, DeletedFile, DeletedPage, Earlier, Identity, IdentityKind};
+pub use handle::{Access, Change, ClosedProject, DeletedFile, DeletedPage, Earlier, Identity, IdentityKind};
 pub use handle::{Applied, Client, Draft, File, Page, Paging, Pick, Staged, User, WHOLE, moves_that_fit};
 pub use handle::{
     DIVISIONS, KeyHolders, LeftBehind, Lister, MissedRings, divide_quota, needs_dividing_again,

@@ -71,7 +71,7 @@ impl Execution {
     /// A plain save in the catalog is allowed only to create the record of a project that the enrolled author owns.
     pub(crate) fn authorize_in_catalog(&self, Request { author, key, op, .. }: &Request) -> Step {
         require(self.is_enrolled(author)?, Refusal::Denied)?;
-        let own = |record: &Record| matches!(record, Record::Project(project) if project.owner == *author);
+        let own = |record: &Record| matches!(record, Record::Project(project) if project.owner == *author && project.restored.is_none());
         let Op::Save { condition, content, metadata } = op else { return Err(Refusal::Denied.into()) };
         let record = Record::from_metadata(metadata).filter(own).ok_or(Refusal::Denied)?;
         require(record.key() == *key, Refusal::Denied)?;

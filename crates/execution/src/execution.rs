@@ -12,6 +12,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use keel_proof::catalog::Record;
 use keel_proof::limits::{BATCH_BYTES, BATCH_ENTRIES, ENTRY_BYTES, INLINE_BYTES, OUTCOME_RETENTION};
 use keel_proof::map::MissingNode;
+use keel_proof::removal::Progress;
 use keel_proof::state::{Changes, Note, State, Timeline};
 use keel_proof::{Batch, Block, Committee, Entry, Header, Invalid, Op, Outcome, ProjectId, Refusal, Request};
 use keel_proof::{Height, Ledger, ProvenOrder, RequestId, RequestKey, Right, Ruleset, Term, Time, View};
@@ -257,7 +258,9 @@ impl Execution {
             Op::TakeRoom(take) => self.take_room(request, take)?,
             Op::HoldRoom(hold) => self.hold_room(request, *hold)?,
             Op::Freeze(history) => self.freeze(request, *history)?,
-            Op::Remove(proof) => self.remove(id, request, proof)?,
+            Op::Remove(proof) => self.remove(id, request, proof, Progress::Committed)?,
+            Op::Close(proof) => self.remove(id, request, proof, Progress::Closed)?,
+            Op::Settle(settlement) => self.settle(id, request, settlement)?,
             Op::CancelRemoval(proof) => self.cancel_removal(id, request, proof)?,
             Op::Erase(number) => {
                 if self.erase(request, *number)?.is_none() {

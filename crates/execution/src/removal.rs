@@ -4,13 +4,16 @@
 //! - The catalog commits only on certified proof that frozen rings cover the whole project, all in the same
 //!   attempt.
 //! - Until then, any writer can have the catalog cancel the attempt. So an owner who stops halfway blocks nobody.
-//! - A ring erases the project, or unfreezes it, only on the catalog's certified decision.
+//! - A ring erases the project, closes it or opens it again only on the catalog's certified decision. It erases only
+//!   what an owner has let this very ring erase.
+//! - The catalog also decides between restoring a closed project and erasing it. Either begins a new attempt, so
+//!   only one of them happens (rule W18).
 
-use keel_proof::catalog::{Record, removal_key};
-use keel_proof::removal::{FreezeProof, History, Progress, Removal};
+use keel_proof::catalog::{Record, Restoration, removal_key};
+use keel_proof::removal::{Closure, FreezeProof, History, Progress, Removal, Settlement};
 use keel_proof::state::Note;
 use keel_proof::{
-    Certificate, Found, Key, Ledger, ProjectId, Proof, Query, Refusal, Request, RequestId, Right,
+    Certificate, Found, Key, Ledger, ProjectId, Proof, Query, Refusal, Request, RequestId, Right, Ruleset,
 };
 
 use crate::execution::{Execution, Step, require};
@@ -18,11 +21,19 @@ use crate::execution::{Execution, Step, require};
 /// The participants' side, which runs in the project's rings.
 impl Execution {
     pub(crate) fn freeze(&mut self, request: &Request, history: History) -> Step {
-        self.require_right(request, Right::Own)?;
         let project = request.key.project;
+        let standing = self.state.standing(project, &request.author)?;
+        if !(history == History::Erase && standing.is_some_and(|it| it.is_closed() && it.right == Right::Own))
+        {
+            self.require_right(request, Right::Own)?;
+        }
         let ledger = self.ledger(project)?;
         require(ledger.files == 0, Refusal::NotEmpty)?;
-        require(ledger.old_versions == 0 || history == History::Erase, Refusal::HasHistory)?;
+        require(ledger.old_versions == 0 || history != History::MustBeEmpty, Refusal::HasHistory)?;
+        // An owner's leave to erase holds for the whole attempt, since the catalog may be about to decide so.
+        if !(ledger.frozen && history == History::Keep) {
+            self.state.set_kept(project, history == History::Keep)?;
+        }
         self.ledgers.insert(project, Ledger { frozen: true, ..ledger });
         Ok(())
     }
@@ -31,20 +42,55 @@ impl Execution {
     /// cancellation cannot undo a later freeze.
     pub(crate) fn follow_removal(&mut self, removal: &Removal) -> Step {
         let (project, ledger) = (removal.project, self.ledger(removal.project)?);
-        if self.owners(project)? == 0 {
+        let closed = self.state.closure(project)?.filter(|closure| closure.owners.is_some());
+        // Under the first rules a commit was final, so it applied whatever its attempt.
+        let is_news = removal.attempt > ledger.removal_attempt
+            || removal.is_committed()
+                && closed.is_none()
+                && (removal.attempt == ledger.removal_attempt || !self.follows(Ruleset::SECOND));
+        if !is_news || self.owners(project)? == 0 && closed.is_none() {
             return Ok(());
         }
-        if removal.is_committed() {
-            // The ring must have frozen the project. Otherwise whoever forged a catalog certificate could erase any
-            // project.
-            require(ledger.frozen, Refusal::Invalid)?;
-            return self.erase_project(project, ledger);
+        let ledger = Ledger { removal_attempt: removal.attempt, ..ledger };
+        if !removal.is_committed() {
+            return self.open_project(project, ledger, closed);
         }
-        if removal.attempt > ledger.removal_attempt {
-            self.ledgers
-                .insert(project, Ledger { removal_attempt: removal.attempt, frozen: false, ..ledger });
+        // The ring must have frozen the project. Otherwise whoever forged a catalog certificate could erase any
+        // project.
+        require(ledger.frozen, Refusal::Invalid)?;
+        if removal.erases() && !self.state.is_kept(project)? {
+            self.erase_project(project, ledger)
+        } else {
+            self.close_project(project, ledger, closed)
         }
-        Ok(())
+    }
+
+    /// Hides a project as if it were erased: it has no owner, and nobody has a right. Only its unfinished uploads go,
+    /// which nobody could complete or abort.
+    fn close_project(&mut self, project: ProjectId, mut ledger: Ledger, closed: Option<Closure>) -> Step {
+        if closed.is_none() {
+            let closure = Closure { attempt: ledger.removal_attempt, owners: Some(self.owners(project)?) };
+            self.state.set_closure(project, closure)?;
+            self.state.set_note(Note::Owners(project), &0_u64)?;
+        }
+        // With live files, the ledger does not tell the uploads' bytes from theirs.
+        if ledger.files == 0 {
+            self.state.clear_uploads(project)?;
+            self.release(ledger.live_bytes);
+            (ledger.live_bytes, ledger.upload_records) = (0, 0);
+        }
+        self.ledgers.insert(project, Ledger { frozen: true, ..ledger });
+        Ok(self.state.set_kept(project, true)?)
+    }
+
+    /// Ends a freeze, or restores a closed project.
+    fn open_project(&mut self, project: ProjectId, ledger: Ledger, closed: Option<Closure>) -> Step {
+        if let Some(closure @ Closure { owners: Some(owners), .. }) = closed {
+            self.state.set_closure(project, Closure { owners: None, ..closure })?;
+            self.state.set_note(Note::Owners(project), &owners)?;
+        }
+        self.ledgers.insert(project, Ledger { frozen: false, ..ledger });
+        Ok(self.state.set_kept(project, false)?)
     }
 
     /// Deletes all of a project. Its count of owners stays as 0, so its id cannot be used again.
@@ -60,8 +106,15 @@ impl Execution {
 /// The coordinator's side, which runs in the catalog. Each request brings one ring's proof, so the work for a
 /// request does not grow with the project.
 impl Execution {
-    /// Counts one more frozen ring, in the order of their key ranges. The last ring's proof commits the removal.
-    pub(crate) fn remove(&mut self, id: RequestId, request: &Request, proof: &FreezeProof) -> Step {
+    /// Counts one more frozen ring, in the order of their key ranges. The last ring's proof commits the removal,
+    /// with this decision.
+    pub(crate) fn remove(
+        &mut self,
+        id: RequestId,
+        request: &Request,
+        proof: &FreezeProof,
+        decision: Progress,
+    ) -> Step {
         let (attempt, removal) =
             (self.frozen_in(request, proof, Right::Own)?, self.removal_of(proof.project)?);
         let Progress::FrozenBelow(path) = removal.progress else { return Ok(()) };
@@ -78,7 +131,7 @@ impl Execution {
             Progress::FrozenBelow(range.end.path.clone())
         } else {
             self.unpublish(id, request)?;
-            Progress::Committed
+            decision
         };
         self.publish(id, request, &Record::Removal(Removal { progress, ..removal }))
     }
@@ -94,6 +147,35 @@ impl Execution {
         self.publish(id, request, &Record::Removal(Removal::begin(proof.project, attempt + 1)))
     }
 
+    /// Restores a closed project or has it erased, for an owner whom a ring has shown it closed since the last decision.
+    pub(crate) fn settle(&mut self, id: RequestId, request: &Request, settlement: &Settlement) -> Step {
+        let Settlement { project, standing, restores } = settlement;
+        let key = standing.0.header.range.start.clone().max(Key::new(*project, ""));
+        require(request.key.project == ProjectId::CATALOG && key.project == *project, Refusal::Invalid)?;
+        let Found::Standing(Some(standing)) = self.proven(standing, &Query::Standing(key, request.author))?
+        else {
+            return Err(Refusal::Denied.into());
+        };
+        require(standing.right == Right::Own, Refusal::Denied)?;
+        let removal = self.removal_of(*project)?;
+        let is_latest = removal.is_committed() && standing.ledger.removal_attempt == removal.attempt;
+        require(standing.is_closed() && is_latest, Refusal::Overtaken)?;
+
+        let mut next = Removal::begin(*project, removal.attempt.saturating_add(1));
+        if let Some(restored) = restores {
+            let closed_in = restored.restored.as_ref().map(|Restoration { closed_in, .. }| *closed_in);
+            let is_sound = restored.id == *project && restored.check().is_ok();
+            require(is_sound && closed_in == standing.closure.map(|it| it.attempt), Refusal::Invalid)?;
+            require(self.is_enrolled(&request.author)?, Refusal::Denied)?;
+            let record = Record::Project(restored.clone());
+            require(self.record(&record.key())?.is_none(), Refusal::Overtaken)?;
+            self.publish(id, request, &record)?;
+        } else {
+            next.progress = Progress::Committed;
+        }
+        self.publish(id, request, &Record::Removal(next))
+    }
+
     pub(crate) fn removal_of(&self, project: ProjectId) -> Step<Removal> {
         Ok(match self.record(&removal_key(project))? {
             Some(Record::Removal(removal)) => removal,
@@ -105,7 +187,8 @@ impl Execution {
     /// attempt in which the ring froze.
     fn frozen_in(&self, request: &Request, proof: &FreezeProof, needed: Right) -> Step<u64> {
         require(request.key.project == ProjectId::CATALOG, Refusal::Invalid)?;
-        let right = self.proven(&proof.right, &Query::Right(proof.project, request.author))?;
+        let query = if self.follows(Ruleset::SECOND) { Query::Right } else { Query::RightUnderFirstRules };
+        let right = self.proven(&proof.right, &query(proof.project, request.author))?;
         require(matches!(right, Found::Right(right) if right >= Some(needed)), Refusal::Denied)?;
         let first_key = proof.ledger.0.header.range.start.clone().max(Key::new(proof.project, ""));
         require(first_key.project == proof.project, Refusal::Invalid)?;

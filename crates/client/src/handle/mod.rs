@@ -3,6 +3,7 @@
 mod across;
 mod calls;
 mod catalog;
+mod closed;
 mod confirmation;
 mod content;
 mod groups;
@@ -42,6 +43,7 @@ use crate::core::{Core, Done, Operation, Session, Windows};
 use crate::driver::{Driver, lock};
 pub use calls::Applied;
 pub(crate) use catalog::{NumberedRecords, Records};
+pub use closed::ClosedProject;
 use confirmation::Confirmation;
 pub use content::{Draft, Staged};
 pub use groups::MissedRings;

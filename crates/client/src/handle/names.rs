@@ -12,7 +12,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use keel_proof::catalog::Project;
-use keel_proof::{Found, Key, ProjectId, PublicKey, Query, Time};
+use keel_proof::{Key, ProjectId, Time};
 use tokio::sync::Mutex;
 
 use super::updates::UPDATE_PATIENCE;
@@ -69,6 +69,8 @@ impl User {
         if let (Some(project), Recency::Fresh) = (meant(), recency) {
             self.try_to_confirm(&Key::new(project.id, ""), name).await;
             self.recheck_name(project.id, name, Duration::ZERO).await;
+        } else if let Some(project) = meant() {
+            self.glance_at_name(project.id, name, recency).await;
         }
         let project = match meant() {
             Some(project) => project,
@@ -170,9 +172,12 @@ impl User {
             return true;
         }
         let by_ring = async {
-            match self.right(key.project, Recency::Within(CONFIRMATION_AGE)).await? {
-                Some(_) => Ok(()),
-                None => self.client.look_up_project(name, Recency::Fresh).await.map(drop),
+            match self
+                .ring_confirms(&Key::new(key.project, ""), name, Recency::Within(CONFIRMATION_AGE))
+                .await?
+            {
+                true => Ok(()),
+                false => self.client.look_up_project(name, Recency::Fresh).await.map(drop),
             }
         };
         let if_that_is_slow = async {
@@ -194,13 +199,10 @@ impl User {
     /// confirm it. The key's own ring is asked, since a save needs no other. These answers rest on no clock.
     async fn confirm_fresh(&self, key: &Key, name: &str) -> Result<(), Error> {
         let by_catalog = async || self.client.look_up_project(name, Recency::Fresh).await.map(drop);
-        let members = Query::Members { key: key.clone(), from: PublicKey([0; 32]) };
         tokio::select! {
-            answer = self.ask(key, members, None, Recency::Fresh) => match answer.map(|(it, _)| it.found) {
-                Ok(Found::Members { members, .. }) if !members.is_empty() => Ok(()),
-                Ok(_) | Err(Error::Denied) => by_catalog().await,
-                Err(error) => Err(error),
-            },
+            is_confirmed = self.ring_confirms(key, name, Recency::Fresh) => {
+                if is_confirmed? { Ok(()) } else { by_catalog().await }
+            }
             Ok(()) = by_catalog() => Ok(()),
         }
     }

@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use keel_proof::catalog::{Fact, Record, project_key, removal_key};
 use keel_proof::limits::PAGE_ITEMS;
-use keel_proof::removal::{FreezeProof, History, Removal};
+use keel_proof::removal::{FreezeProof, History, Progress, Removal};
 use keel_proof::{Hash, Key, KeyRange, Ledger, Op, Outcome, ProjectId, Query, Refusal, RingId};
 use tokio::time::{Instant, sleep};
 
@@ -18,10 +18,13 @@ use super::{LeftBehind, Pick, User};
 use crate::{Certified, Error, Recency};
 
 /// How often a proof is tried. It is tried again only if the catalog did not know the ring's current epoch.
-const PROOF_ATTEMPTS: usize = 8;
+pub(super) const PROOF_ATTEMPTS: usize = 8;
 
 /// The pause between two tries to thaw a ring.
 const THAW_PAUSE: Duration = Duration::from_millis(500);
+
+/// [`Op::Remove`] or [`Op::Close`].
+type Commit = fn(Box<FreezeProof>) -> Op;
 
 /// The token that marks a removal's call as one whose caller was told that it failed.
 fn given_up(token: Hash) -> Hash {
@@ -30,7 +33,7 @@ fn given_up(token: Hash) -> Hash {
 
 impl User {
     /// Removes a project that this user owns and that has no live files, and frees its name. After an error
-    /// other than an outage, the project is as it was.
+    /// other than an outage, the project is as it was. With [`History::Keep`], [`Self::restore_project`] undoes it.
     pub async fn remove_project(&self, name: &str, history: History) -> Result<(), Error> {
         self.remove_project_if(name, history, async { Ok(()) }).await
     }
@@ -71,7 +74,8 @@ impl User {
         // Some rings may not have heard that an earlier attempt was cancelled.
         let removal = self.import_removal(&rings).await.map_err(Error::unfinished_if_unknown)?;
         let commit = async {
-            self.freeze(name, &rings, history).await.map_err(Error::unfinished_if_unknown)?;
+            let decide =
+                self.freeze_for(name, &rings, history).await.map_err(Error::unfinished_if_unknown)?;
             check.await?;
             if let Some(token) = token {
                 let key = Key::new(project.id, "");
@@ -80,15 +84,20 @@ impl User {
                     return Err(Error::Refused(Refusal::Cancelled).into());
                 }
             }
-            Ok(self.commit_removal(name, &removal).await.map_err(Error::unfinished_if_unknown)?)
+            Result::<(), E>::Ok(
+                self.commit_removal(name, &removal, decide).await.map_err(Error::unfinished_if_unknown)?,
+            )
         };
-        match commit.await {
-            Ok(()) => _ = self.import_removal(&rings).await.map_err(Error::unfinished)?,
+        let decided = match commit.await {
+            Ok(()) => self.import_removal(&rings).await.map_err(Error::unfinished)?,
             // A commit that went unanswered may have applied, and then the cancellation comes too late.
-            Err(error) if !self.cancel_removal(&rings).await.is_ok_and(|removal| removal.is_committed()) => {
-                return Err(error);
+            Err(error) => {
+                self.cancel_removal(&rings).await.ok().filter(Removal::is_committed).ok_or(error)?
             }
-            Err(_) => {}
+        };
+        if history == History::Erase && decided.progress == Progress::Closed {
+            // Another owner's removal came first, and kept the versions.
+            Box::pin(self.erase_closed(project.id)).await?;
         }
         // This only updates the client's cache of names.
         _ = self.client.look_up_project(name, Recency::NEVER_BACKWARD).await;
@@ -136,6 +145,20 @@ impl User {
         }
     }
 
+    /// Freezes every ring, and returns the operation that commits. A project with no old version is never closed, since
+    /// there would be nothing to restore.
+    async fn freeze_for(&self, name: &str, rings: &KeyRange, history: History) -> Result<Commit, Error> {
+        if history != History::Keep {
+            return self.freeze(name, rings, history).await.map(|()| Op::Remove as Commit);
+        }
+        match self.freeze(name, rings, History::MustBeEmpty).await {
+            Err(Error::Refused(Refusal::HasHistory)) => {
+                self.freeze(name, rings, History::Keep).await.map(|()| Op::Close as Commit)
+            }
+            frozen => frozen.map(|()| Op::Remove as Commit),
+        }
+    }
+
     async fn freeze(&self, name: &str, rings: &KeyRange, history: History) -> Result<(), Error> {
         let mut frozen = self.submit_across(rings, Op::Freeze(history)).await?;
         if frozen.value == Outcome::Refused(Refusal::NoProject) {
@@ -152,10 +175,11 @@ impl User {
         &self,
         name: &str,
         &Removal { project, attempt, .. }: &Removal,
+        commit: Commit,
     ) -> Result<(), Error> {
         let mut next = Some(Key::new(project, ""));
         while let Some(key) = next {
-            let shown = self.show_freeze(&key, ..=attempt, project_key(name), Op::Remove).await?;
+            let shown = self.show_freeze(&key, ..=attempt, project_key(name), commit).await?;
             next = shown.ok_or(Error::Refused(Refusal::Cancelled))?.next_part(project);
         }
         Ok(())
@@ -166,7 +190,7 @@ impl User {
         let record = removal_key(rings.start.project);
         let cancelled = self.show_freeze(&rings.start, ..=u64::MAX, record, Op::CancelRemoval).await;
         let removal = self.import_removal(rings).await?;
-        // Once any ring has erased the project, no right can be proved and the cancellation fails. The decision can
+        // Once any ring has closed or erased the project, no right can be proved and the cancellation fails. The decision can
         // still be read.
         if removal.is_committed() { Ok(removal) } else { cancelled.map(|_| removal) }
     }
@@ -203,7 +227,7 @@ impl User {
     }
 
     /// Brings the catalog's latest decision, if it has made one, into these rings of one project.
-    async fn import_removal(&self, rings: &KeyRange) -> Result<Removal, Error> {
+    pub(super) async fn import_removal(&self, rings: &KeyRange) -> Result<Removal, Error> {
         let Some((removal, fact)) = self.decision(rings.start.project).await? else {
             return Ok(Removal::begin(rings.start.project, 0));
         };
@@ -211,7 +235,7 @@ impl User {
         Ok(removal)
     }
 
-    async fn decision(&self, project: ProjectId) -> Result<Option<(Removal, Fact)>, Error> {
+    pub(super) async fn decision(&self, project: ProjectId) -> Result<Option<(Removal, Fact)>, Error> {
         let key = removal_key(project);
         let found = self.stat(&key, Pick::Latest, Recency::Fresh).await?;
         Ok(match found.as_ref().and_then(|version| Record::from_metadata(&version.metadata)) {

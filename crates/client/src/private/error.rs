@@ -57,6 +57,11 @@ pub enum PrivacyError {
     )]
     SelfRemoval,
     #[error(
+        "{0} is a private project that was restored under a new name; ask an owner for its fingerprint, and run \
+         `keel project accept {0} FINGERPRINT`"
+    )]
+    Renamed(String),
+    #[error(
         "a private project must keep an owner, may have at most {MOST_HOLDERS} members, and takes only sound keys"
     )]
     InvalidHolders,

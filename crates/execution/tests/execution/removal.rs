@@ -13,19 +13,19 @@ const NO_PROJECT: Outcome = Outcome::Refused(Refusal::NoProject);
 const READER: u32 = 32;
 
 impl Ring {
-    fn first_key(&self) -> Key {
+    pub(crate) fn first_key(&self) -> Key {
         self.rules.committee.range.start.clone().max(file(""))
     }
 
-    fn freeze(&mut self) -> Outcome {
+    pub(crate) fn freeze(&mut self) -> Outcome {
         self.run(OWNER, self.first_key(), Op::Freeze(History::Erase))
     }
 
-    fn touch(&mut self) -> Outcome {
+    pub(crate) fn touch(&mut self) -> Outcome {
         self.run(OWNER, file(&format!("{}a", self.first_key().path)), save(Condition::Always, b"x"))
     }
 
-    fn proof(&self, author: u32) -> Box<FreezeProof> {
+    pub(crate) fn proof(&self, author: u32) -> Box<FreezeProof> {
         Box::new(FreezeProof {
             project: project().id,
             ledger: self.evidence(&Query::Ledger(self.first_key())),
@@ -33,38 +33,38 @@ impl Ring {
         })
     }
 
-    fn remove(&mut self, author: u32, ring: &Ring) -> Outcome {
+    pub(crate) fn remove(&mut self, author: u32, ring: &Ring) -> Outcome {
         self.run(author, name(), Op::Remove(ring.proof(author)))
     }
 
-    fn cancel(&mut self, author: u32, ring: &Ring) -> Outcome {
+    pub(crate) fn cancel(&mut self, author: u32, ring: &Ring) -> Outcome {
         self.run(author, name(), Op::CancelRemoval(ring.proof(author)))
     }
 
-    fn decision(&self) -> Op {
+    pub(crate) fn decision(&self) -> Op {
         Op::Import(self.fact(&Record::Removal(Removal::begin(project().id, 0))).into())
     }
 
-    fn follow(&mut self, catalog: &Ring) -> Outcome {
+    pub(crate) fn follow(&mut self, catalog: &Ring) -> Outcome {
         self.run(GUEST, self.first_key(), catalog.decision())
     }
 
-    fn lists_the_project(&self) -> bool {
+    pub(crate) fn lists_the_project(&self) -> bool {
         self.tip.state.latest(&name()).unwrap().unwrap().content.is_some()
     }
 
-    fn announce(&mut self, ring: &Ring) {
+    pub(crate) fn announce(&mut self, ring: &Ring) {
         let op = Op::Announce { ring: RingId(1), epoch_changes: ring.epoch_changes.clone() };
         assert_eq!(self.run(GUEST, name(), op), DONE);
     }
 }
 
-fn name() -> Key {
+pub(crate) fn name() -> Key {
     catalog::project_key(&project().name)
 }
 
 /// The catalog, and the halves of an empty project in which the guest may write.
-fn split_project() -> [Ring; 3] {
+pub(crate) fn split_project() -> [Ring; 3] {
     let (mut catalog, mut lower) = (Ring::catalog(), Ring::with_project());
     let grants = vec![(public(GUEST), Some(Right::Write)), (public(READER), Some(Right::Read))];
     assert_eq!(lower.run(OWNER, file(""), Op::Share { grants }), DONE);

@@ -1,6 +1,8 @@
 //! The catalog's records. Each is a file of [`ProjectId::CATALOG`] with empty content and the record in
 //! its metadata, so reads, listings, proofs and secondaries all work on the catalog unchanged.
 
+use std::io::{self, Read};
+
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::balance::{Decision, Policy};
@@ -118,7 +120,7 @@ pub struct User {
     pub revoked: bool,
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Project {
     pub id: ProjectId,
     pub name: String,
@@ -128,6 +130,39 @@ pub struct Project {
     /// The salt from which the id was hashed. The catalog computes the id again, so nobody can claim another
     /// project's id.
     pub salt: u64,
+    pub restored: Option<Restoration>,
+}
+
+/// In the record of a project that was closed and has been restored, perhaps under another name.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Restoration {
+    /// The name from which the id was hashed.
+    pub first_name: String,
+    /// The attempt that closed it, as in [`crate::removal::Closure`].
+    pub closed_in: u64,
+}
+
+/// Added to the length of a project's name if a [`Restoration`] follows the name. No earlier record can have it.
+const RESTORED: u32 = 1 << 31;
+
+impl BorshSerialize for Project {
+    fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
+        let Self { id, name, home, faults, owner, salt, restored } = self;
+        (id, name.len() as u32 + if restored.is_some() { RESTORED } else { 0 }).serialize(writer)?;
+        writer.write_all(name.as_bytes())?;
+        restored.iter().try_for_each(|restored| restored.serialize(writer))?;
+        (home, faults, owner, salt).serialize(writer)
+    }
+}
+
+impl BorshDeserialize for Project {
+    fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
+        let (id, length) = <(ProjectId, u32)>::deserialize_reader(reader)?;
+        let name = String::deserialize_reader(&mut (length % RESTORED).to_le_bytes().chain(&mut *reader))?;
+        let restored = (length >= RESTORED).then(|| Restoration::deserialize_reader(reader)).transpose()?;
+        let (home, faults, owner, salt) = BorshDeserialize::deserialize_reader(reader)?;
+        Ok(Self { id, name, home, faults, owner, salt, restored })
+    }
 }
 
 /// A catalog record with its proof, which a ring can verify knowing only the founding document.
@@ -186,7 +221,13 @@ impl Project {
             faults,
             owner,
             salt,
+            restored: None,
         }
+    }
+
+    /// The name under which the project was created.
+    pub fn first_name(&self) -> &str {
+        self.restored.as_ref().map_or(&self.name, |restored| &restored.first_name)
     }
 
     pub fn into_private(self) -> Self {
@@ -196,12 +237,12 @@ impl Project {
     /// Refuses a project that the catalog would not take, whatever its state.
     pub fn check(&self) -> Result<(), Invalid> {
         let (name, ring) = (&self.name, self.id.born_in());
-        if !is_plain_name(name) {
+        if !is_plain_name(name) || !is_plain_name(self.first_name()) {
             return Err(Invalid::Malformed(
                 "a project's name has 1 to 63 of a-z, 0-9, '.', '_' and '-', and starts with a letter or digit",
             ));
         }
-        let public_id = ProjectId::new(ring, name, &self.owner, self.salt);
+        let public_id = ProjectId::new(ring, self.first_name(), &self.owner, self.salt);
         if ring == RingId::CATALOG || ![public_id, public_id.into_private()].contains(&self.id) {
             return Err(Invalid::Malformed("a project's id is not made from its name and owner"));
         }

@@ -10,6 +10,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::map::Node;
 use crate::propagation::{News, ProjectChange, Watermarks};
+use crate::removal::Standing;
 use crate::room::{Limit, Transfers};
 use crate::upload::{PartsPage, UploadId, UploadsPage};
 use crate::{
@@ -91,6 +92,10 @@ pub enum Query {
         limit: u32,
         moment: Time,
     },
+    /// What a member may know of the key's project, even while it is closed. The path only picks the ring.
+    Standing(Key, PublicKey),
+    /// `Right` as the first rules proved it, with no regard to closing. Their blocks hold such proofs.
+    RightUnderFirstRules(ProjectId, PublicKey),
 }
 
 /// The result of a [`Query`].
@@ -130,6 +135,8 @@ pub enum Found {
     /// A result of `ListAt`: a file's version of that moment is no longer kept, and files have been moved since. The
     /// page could show half of a move.
     Torn,
+    /// `None` for someone who is no member, or if the project has been erased.
+    Standing(Option<Standing>),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -168,6 +175,7 @@ impl Query {
             | Self::History { key, .. }
             | Self::Ledger(key)
             | Self::Takeovers(key)
+            | Self::Standing(key, _)
             | Self::Transfers(key, _)
             | Self::Members { key, .. }
             | Self::Watermarks(key)
@@ -177,9 +185,10 @@ impl Query {
             | Self::Uploads { prefix, from: (from, _) } => {
                 Some(Key::new(prefix.project, from.max(&prefix.path)))
             }
-            Self::Right(project, _) | Self::Keyring { project, .. } | Self::NextChange { project, .. } => {
-                Some(Key::new(*project, ""))
-            }
+            Self::Right(project, _)
+            | Self::RightUnderFirstRules(project, _)
+            | Self::Keyring { project, .. }
+            | Self::NextChange { project, .. } => Some(Key::new(*project, "")),
             Self::News { .. } => Some(Key::new(ProjectId::CATALOG, "")),
             Self::Outcome(_) => None,
         }
@@ -193,15 +202,17 @@ impl Query {
             | Self::Version(key, _)
             | Self::Ledger(key)
             | Self::Takeovers(key)
+            | Self::Standing(key, _)
             | Self::Transfers(key, _)
             | Self::Members { key, .. } => Some(key.project),
             Self::History { key, .. } | Self::List { prefix: key, .. } | Self::ListAt { prefix: key, .. } => {
                 Some(key.project)
             }
             Self::Parts { key, .. } | Self::Uploads { prefix: key, .. } => Some(key.project),
-            Self::Right(project, _) | Self::Keyring { project, .. } | Self::NextChange { project, .. } => {
-                Some(*project)
-            }
+            Self::Right(project, _)
+            | Self::RightUnderFirstRules(project, _)
+            | Self::Keyring { project, .. }
+            | Self::NextChange { project, .. } => Some(*project),
             Self::News { .. } => Some(ProjectId::CATALOG),
             Self::Outcome(_) | Self::Watermarks(_) => None,
         }
@@ -212,7 +223,7 @@ impl Query {
     /// project holds, and a primary for the changes that it must bring into its own rings.
     pub fn guarded_project(&self, user: &PublicKey, directory: &Directory) -> Option<ProjectId> {
         match self {
-            Self::Right(_, whose) if whose == user => None,
+            Self::Right(_, whose) | Self::Standing(_, whose) if whose == user => None,
             Self::Ledger(_) if directory.administrators.keys.contains(user) => None,
             Self::NextChange { .. } if directory.primaries().any(|server| server.identity == *user) => None,
             _ => self.project(),
@@ -233,6 +244,7 @@ impl Query {
             | Self::History { key, .. }
             | Self::Ledger(key)
             | Self::Takeovers(key)
+            | Self::Standing(key, _)
             | Self::Transfers(key, _)
             | Self::Members { key, .. }
             | Self::Watermarks(key)
@@ -243,7 +255,7 @@ impl Query {
                 range.contains(&Key::new(prefix.project, from.max(&prefix.path)))
             }
             Self::Outcome(_) => true,
-            Self::Right(project, _) => range.meets(*project),
+            Self::Right(project, _) | Self::RightUnderFirstRules(project, _) => range.meets(*project),
             Self::Keyring { project, .. } | Self::NextChange { project, .. } => {
                 range.contains(&Key::new(*project, ""))
             }

@@ -2,16 +2,20 @@
 //!
 //! A removal is a two-phase commit. Each ring *freezes* its part of the project, which is its promise to stay
 //! empty. The catalog then commits on proof of every freeze, or cancels, and the rings import that decision.
+//!
+//! A commit erases the project, or *closes* it. A closed project has lost its name, and answers nobody. It keeps its
+//! rights and its versions, which expire as before, until an owner restores it or erases it.
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use crate::{Certificate, ProjectId, Proof};
+use crate::catalog::Project;
+use crate::{Certificate, Ledger, ProjectId, Proof, Right};
 
 /// The catalog's record of the attempts to remove one project.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Removal {
     pub project: ProjectId,
-    /// How many attempts have been cancelled. A freeze counts only in the attempt in which it was made.
+    /// How many attempts have been cancelled, or have closed the project and been settled. A freeze counts only in the attempt in which it was made.
     pub attempt: u64,
     pub progress: Progress,
 }
@@ -22,6 +26,8 @@ pub enum Progress {
     FrozenBelow(String),
     /// The project is removed for good.
     Committed,
+    /// The project is closed.
+    Closed,
 }
 
 /// Whether a removal may erase the project's old versions.
@@ -29,6 +35,36 @@ pub enum Progress {
 pub enum History {
     MustBeEmpty,
     Erase,
+    /// They stay for as long as the project's limits keep them, and the project is closed.
+    Keep,
+}
+
+/// What a ring remembers of the last time that it closed a project.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Closure {
+    /// The attempt that closed it.
+    pub attempt: u64,
+    /// While it is closed, the count of its owners. `None` once it has been restored.
+    pub owners: Option<u64>,
+}
+
+/// What one ring shows a member of a project, even of a closed one.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Standing {
+    /// The right that the member has while the project is open.
+    pub right: Right,
+    pub ledger: Ledger,
+    pub closure: Option<Closure>,
+}
+
+/// An owner's request that the catalog restore a closed project, or have it erased.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Settlement {
+    pub project: ProjectId,
+    /// Answers [`crate::Query::Standing`] for the author, in a ring that has closed the project.
+    pub standing: (Certificate, Proof),
+    /// The project's new record. `None` to erase it.
+    pub restores: Option<Project>,
 }
 
 /// Shows the catalog that one ring has frozen a project, and what right the request's author has in that project.
@@ -52,7 +88,24 @@ impl Removal {
         !matches!(&self.progress, Progress::FrozenBelow(path) if !path.is_empty())
     }
 
+    /// Whether the project has lost its name, to be closed or erased.
     pub fn is_committed(&self) -> bool {
+        matches!(self.progress, Progress::Committed | Progress::Closed)
+    }
+
+    pub fn erases(&self) -> bool {
         self.progress == Progress::Committed
+    }
+}
+
+impl Standing {
+    pub fn is_closed(&self) -> bool {
+        self.closure.is_some_and(|closure| closure.owners.is_some())
+    }
+
+    /// Whether the ring has the project open under this record. An earlier record may have another name.
+    pub fn confirms(&self, record: &Project) -> bool {
+        let closed_in = record.restored.as_ref().map(|restored| restored.closed_in);
+        !self.is_closed() && self.closure.map(|closure| closure.attempt) == closed_in
     }
 }

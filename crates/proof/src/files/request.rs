@@ -17,7 +17,7 @@ use crate::group::Membership;
 use crate::guard::Guarded;
 use crate::limits::{INLINE_BYTES, KEYRING_ENTRY_BYTES, METADATA_BYTES, PATH_BYTES};
 use crate::propagation::{ProjectChange, QuotaShares};
-use crate::removal::{FreezeProof, History};
+use crate::removal::{FreezeProof, History, Settlement};
 use crate::room::{GiveRoom, HoldRoom, TakeRoom};
 use crate::{
     Answer, Committee, EpochChange, ProvenOrder, RingId, Setting, Signature, Time, Verified, Verifier,
@@ -153,6 +153,10 @@ pub enum Op {
         epoch: Epoch,
         ruleset: Ruleset,
     },
+    /// As [`Op::Remove`], but the last ring has the project closed, and not erased.
+    Close(Box<FreezeProof>),
+    /// An owner has the catalog restore a closed project, or have it erased.
+    Settle(Box<Settlement>),
 }
 
 /// What must be true of a file for a save or a delete to apply. Otherwise the outcome is a conflict.
@@ -282,6 +286,9 @@ impl Op {
     pub fn rulesets(&self) -> RangeInclusive<Ruleset> {
         match self {
             Self::Guarded(guarded) => guarded.op.rulesets(),
+            Self::Freeze(History::Keep) | Self::Close(_) | Self::Settle(_) => {
+                Ruleset::SECOND..=Ruleset::NEWEST
+            }
             _ => Ruleset::FIRST..=Ruleset::NEWEST,
         }
     }

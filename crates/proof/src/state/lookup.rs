@@ -1,7 +1,7 @@
 //! The answer to each query. The server that proves and the client that verifies both run this code.
 
 use super::schema::{self, OUTCOMES, Part, RING, section};
-use super::{Note, Timeline, keyring, long_values, propagation, rights, uploads};
+use super::{Note, Timeline, closure, keyring, long_values, propagation, rights, uploads};
 use crate::limits::{PAGE_ITEMS, PAGE_PROOF_BYTES};
 use crate::map::{Fetch, MissingNode, Reader};
 use crate::{Found, Key, KeyRange, Listed, Outcome, ProjectId, PublicKey, Query, RequestKey};
@@ -23,6 +23,10 @@ pub(super) fn answer(map: &mut Reader<impl Fetch>, range: &KeyRange, query: &Que
         }
         Query::Outcome(request) => outcome(map, request).map(Found::Outcome),
         Query::Right(project, user) => rights::right(map, *project, user).map(Found::Right),
+        Query::RightUnderFirstRules(project, user) => {
+            rights::right_while_open(map, *project, user).map(Found::Right)
+        }
+        Query::Standing(key, user) => closure::standing(map, key.project, user).map(Found::Standing),
         Query::Members { key, from } => members(map, key.project, from),
         Query::Keyring { project, from } => keyring::page(map, *project, *from),
         Query::Watermarks(key) => propagation::watermarks(map, key.project).map(Found::Watermarks),

@@ -2,6 +2,7 @@
 
 mod calls;
 mod changes;
+mod closure;
 mod contents;
 mod halves;
 mod keyring;

@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
+use super::closure::closure;
 use super::schema::{LOST_REMOVALS, MEMBERS_SINCE, MEMBERSHIPS, Part, REVOKED, WATERMARKS, section};
 use super::{Changes, long_values};
 use crate::group::Membership;
@@ -39,9 +40,20 @@ impl Entries for &Editor {
     }
 }
 
-/// The user's right in the project. A group gives at most the right to write. Otherwise the group's manager could
-/// take the project over.
+/// The user's right in the project. Nobody has one while it is closed.
 pub(super) fn right(
+    map: &mut impl Entries,
+    project: ProjectId,
+    user: &PublicKey,
+) -> Result<Option<Right>, MissingNode> {
+    let right = right_while_open(map, project, user)?;
+    let may_be_closed = right.is_some() && project != ProjectId::CATALOG;
+    let is_closed = may_be_closed && closure(map, project)?.is_some_and(|closure| closure.owners.is_some());
+    Ok(right.filter(|_| !is_closed))
+}
+
+/// A group gives at most the right to write. Otherwise the group's manager could take the project over.
+pub(super) fn right_while_open(
     map: &mut impl Entries,
     project: ProjectId,
     user: &PublicKey,

@@ -7,12 +7,14 @@
 //! | revoked | user | nothing |
 //! | memberships | user | `Groups` |
 //! | a project's rights | user | `Right` |
+//! | a project's rights | nothing | `Closure`, if it has ever been closed |
 //! | a project's files | path | the latest `Version` |
 //! | a project's history | path, falling count | an earlier `Version` |
 //! | a project's history lengths | path | how many versions the file's history has, unless none |
 //! | a project's ledger | nothing | `Ledger` |
 //! | a project's ledger | `takeovers` | every `Takeover`, oldest first |
 //! | a project's ledger | `moved` | the time of the last move |
+//! | a project's ledger | `kept` | nothing; present while a frozen ring has no owner's leave to erase |
 //! | a project's uploads | path, upload id | `Upload` |
 //! | a project's upload parts | path, upload id, part number | a `Version` with the part's number |
 //! | a project's keyring | position | an entry, as opaque bytes |
@@ -55,6 +57,7 @@ pub(super) const LOST_REMOVALS: &[u8] = &[10];
 
 /// Keys in a project's ledger section.
 pub(super) const TAKEOVERS: &[u8] = b"takeovers";
+pub(super) const KEPT: &[u8] = b"kept";
 pub(super) const MOVED: &[u8] = b"moved";
 pub(super) const RIGHTS_CHECKSUM: &[u8] = b"rights";
 pub(super) const VOUCHERS: &[u8] = b"vouchers";

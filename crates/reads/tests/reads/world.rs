@@ -120,6 +120,7 @@ impl World {
             faults: 1,
             owner,
             salt: 0,
+            restored: None,
         });
         world.publish(record.clone());
         let catalog = world.catalog.snapshot.clone().unwrap();

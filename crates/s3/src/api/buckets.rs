@@ -182,8 +182,8 @@ async fn try_to_create(
     if attempt.token.is_some() { found(&project).await } else { Ok(created()) }
 }
 
-/// Removes the project. In a bucket that was never versioned, that also erases the old versions that Keel had
-/// kept.
+/// Removes the project. Tools send this unasked, and see none of the old versions of a bucket that was never
+/// versioned. So those stay until they expire, and `keel project restore` brings the project back.
 pub async fn delete_bucket(
     account: &Account,
     request: S3Request<DeleteBucketInput>,
@@ -201,7 +201,7 @@ pub async fn delete_bucket(
         Result::<()>::Ok(())
     };
     let (name, attempt) = (&request.input.bucket, Attempt::of(&request.headers, "delete bucket"));
-    let removed = account.user.remove_project_once(name, History::Erase, attempt.token, shows_no_versions);
+    let removed = account.user.remove_project_once(name, History::Keep, attempt.token, shows_no_versions);
     if let Err(failure) = removed.await {
         // The SDK will report a final failure, so any attempt that is still in transit must be cancelled.
         match attempt.token.filter(|_| attempt.is_retry && failure.is_final()) {

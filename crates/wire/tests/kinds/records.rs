@@ -2,7 +2,7 @@
 
 use keel_proof::balance::*;
 use keel_proof::call::{Action, Call, Effect};
-use keel_proof::catalog::{Announcement, Invitation, Project, Record, User};
+use keel_proof::catalog::{Announcement, Invitation, Project, Record, Restoration, User};
 use keel_proof::group::{Group, Inviter, Membership};
 use keel_proof::propagation::{News, ProjectChange, QuotaShares, Watermark};
 use keel_proof::removal::*;
@@ -81,6 +81,12 @@ fn requests(pins: &mut Pins) {
         Op::HoldRoom(room::HoldRoom { request: RequestKey { expires: TIME, id: RequestId(HASH) }, bytes: 1 }),
         Op::Foretell(proven_order()),
         Op::RaiseRules { epoch: EPOCH, ruleset: Ruleset::SECOND },
+        Op::Close(freeze_proof()),
+        Op::Settle(Box::new(Settlement {
+            project: PROJECT,
+            standing: (answer().certificate, answer().proof),
+            restores: Some(restored_project()),
+        })),
     ]);
     pins.variants([
         News::Revoked(USER),
@@ -89,8 +95,9 @@ fn requests(pins: &mut Pins) {
         News::Recovered(EPOCH),
     ]);
     pins.structure(Watermark { number: 1, differs: true });
-    pins.variants([History::MustBeEmpty, History::Erase]);
-    pins.variants([Progress::FrozenBelow("path".into()), Progress::Committed]);
+    pins.variants([History::MustBeEmpty, History::Erase, History::Keep]);
+    pins.structure(Closure { attempt: 1, owners: Some(2) });
+    pins.variants([Progress::FrozenBelow("path".into()), Progress::Committed, Progress::Closed]);
     pins.variants([
         Setting::KeepSeconds(Some(1)),
         Setting::KeepVersions(Some(1)),
@@ -129,7 +136,14 @@ fn requests(pins: &mut Pins) {
             limit: 1,
             moment: TIME,
         },
+        Query::Standing(key(), USER),
+        Query::RightUnderFirstRules(PROJECT, USER),
     ]);
+}
+
+fn restored_project() -> Project {
+    let restored = Some(Restoration { first_name: "first".into(), closed_in: 3 });
+    Project { id: PROJECT, name: "name".into(), home: SITE, faults: 1, owner: USER, salt: 2, restored }
 }
 
 fn invitation() -> Invitation {
@@ -176,6 +190,7 @@ fn extensions(pins: &mut Pins) {
     let (ruleset, era) = (Ruleset::SECOND, Era(5));
     pins.line("Header+", &Header { ruleset, era, term: Term(6), ..header() });
     pins.line("Committee+", &Committee { ruleset, era, ..committee() });
+    pins.line("Record::Project+", &Record::Project(restored_project()));
     pins.line("RingPlan+", &RingPlan { ruleset, ..plan() });
     let (request, content, stack) = (RequestId(HASH), Some(CONTENT), StackInfo::default());
     let (number, author, metadata) = (NUMBER, USER, metadata());
@@ -247,7 +262,8 @@ fn state(pins: &mut Pins) {
 fn administration(pins: &mut Pins) {
     let (name, cuts) =
         (|| "name".to_owned(), vec![Cut { epoch: EPOCH, height: HEIGHT, view: VIEW, name: Some(7) }]);
-    let project = Project { id: PROJECT, name: name(), home: SITE, faults: 1, owner: USER, salt: 2 };
+    let project =
+        Project { id: PROJECT, name: name(), home: SITE, faults: 1, owner: USER, salt: 2, restored: None };
     pins.variants([
         Record::Administrators(administrators()),
         Record::Site(site()),

@@ -103,7 +103,7 @@ pub async fn to_empty(
     if files.iter().all(|file| file.address.is_folder()) {
         return Ok(());
     }
-    let (fate, script) = fate_of_old_versions(user_ctx, &user_ctx.key(project).await?).await?;
+    let (fate, script) = fate_of_old_versions(user_ctx, &files[0].key).await?;
     let amount = amount_of(files.iter());
     consent.ask(user_ctx, &format!("this deletes all of {}: {amount}; {fate}", project.project), script)
 }

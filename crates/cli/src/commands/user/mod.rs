@@ -21,6 +21,7 @@ mod pipes;
 mod private;
 mod progress;
 mod project;
+mod removal;
 mod restore;
 mod rm;
 pub mod settings;

@@ -85,6 +85,13 @@ pub async fn recover(user_ctx: &UserCtx, file: &Path) -> Result<()> {
     let RecoveryKey { cluster, name, fingerprint, seed } = files::read(file)?;
     let client = user_ctx.user.client();
     ensure!(cluster == client.directory().cluster, "{} is for another cluster", file.display());
+    // The project may have been restored under another name since.
+    let projects = user_ctx.user.projects(Recency::Fresh).await?;
+    let is_free = |name: &str| user_ctx.user.pinned_project(name).is_none_or(|it| it == fingerprint.project);
+    let name = projects
+        .into_iter()
+        .find(|it| it.id == fingerprint.project && is_free(&it.name))
+        .map_or(name, |it| it.name);
     let shared = match user_ctx.user.recover_project(&name, &fingerprint, SecretKey::from_seed(seed)).await {
         Err(error @ (Error::Denied | Error::Privacy(PrivacyError::NoKey))) => {
             return Err(error).context("this recovery key has been removed from the project");

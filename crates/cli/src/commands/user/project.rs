@@ -13,7 +13,7 @@ use super::address::project_name;
 use super::exit::{note, usage};
 use super::show::Line;
 use super::user_ctx::{UserCtx, site_named};
-use super::{private, settings, share};
+use super::{private, removal, settings, share};
 
 const LOOKUPS_AT_ONCE: usize = 1024;
 
@@ -34,7 +34,8 @@ pub enum Command {
         name: String,
     },
     Set(settings::Set),
-    Rm(settings::Remove),
+    Rm(removal::Remove),
+    Restore(removal::Restore),
     Accept(private::Accept),
     /// Let the name of a project that has been removed mean another project.
     Forget {
@@ -80,7 +81,8 @@ pub async fn run(user_ctx: &UserCtx, command: &Command) -> Result<()> {
         Command::Show { name } => settings::show(user_ctx, name).await,
         Command::Members { name } => share::members(user_ctx, name).await,
         Command::Set(args) => settings::set(user_ctx, args).await,
-        Command::Rm(args) => settings::remove(user_ctx, args).await,
+        Command::Rm(args) => removal::remove(user_ctx, args).await,
+        Command::Restore(args) => removal::restore(user_ctx, args).await,
         Command::Accept(args) => private::accept(user_ctx, args).await,
         Command::Forget { name } => private::forget(user_ctx, name).await,
         Command::RecoveryKey(args) => private::new_recovery_key(user_ctx, args).await,

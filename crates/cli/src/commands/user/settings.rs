@@ -1,14 +1,12 @@
-//! `keel project show`, `set` and `rm`: a project's retention and quota, and its removal.
+//! `keel project show` and `set`: a project's retention and quota.
 
 use anyhow::Result;
-use keel_client::{Certified, Error, LeftBehind, Recency};
-use keel_proof::removal::History;
-use keel_proof::{Ledger, ProjectId, Refusal, Right, Setting, Settings, Takeover, Versioning};
+use keel_client::{Certified, Recency};
+use keel_proof::{Ledger, ProjectId, Right, Setting, Settings, Takeover, Versioning};
 use serde_json::json;
 
 use super::address::project_name;
 use super::consent::{Consent, Script};
-use super::exit::usage;
 use super::expiry;
 use super::show::{self, Line};
 use super::user_ctx::UserCtx;
@@ -37,23 +35,6 @@ pub struct Set {
     quota: Option<Limit>,
     #[command(flatten)]
     consent: Consent,
-}
-
-/// Remove a project that you own, once it has no files. This cannot be undone.
-#[derive(clap::Args)]
-#[command(
-    after_help = "The project is either removed or left whole, even if this command is killed. A save that \
-comes before the decision cancels the removal.
-
-Example:
-  keel rm -r keel://scratch && keel project rm --erase-history scratch"
-)]
-pub struct Remove {
-    #[arg(value_parser = project_name)]
-    name: String,
-    /// Remove it even if old versions are still kept. They are erased too.
-    #[arg(long)]
-    erase_history: bool,
 }
 
 pub async fn show(user_ctx: &UserCtx, name: &str) -> Result<()> {
@@ -121,22 +102,6 @@ pub fn whole(parts: &[Certified<Ledger>]) -> Ledger {
     let mut whole = parts[0].value;
     parts[1..].iter().for_each(|part| whole.add(part));
     whole
-}
-
-pub async fn remove(user_ctx: &UserCtx, Remove { name, erase_history }: &Remove) -> Result<()> {
-    let history = if *erase_history { History::Erase } else { History::MustBeEmpty };
-    let removed = match LeftBehind::parse(name) {
-        Some(left) => user_ctx.user.remove_left_behind(left, history).await,
-        None => user_ctx.user.remove_project(name, history).await,
-    };
-    match removed {
-        Err(Error::Refused(Refusal::HasHistory)) => {
-            return usage(format!("{name} still keeps old versions; --erase-history removes them too"));
-        }
-        removed => removed?,
-    }
-    user_ctx
-        .show([Line { text: format!("removed {name}"), json: json!({ "name": name, "outcome": "removed" }) }])
 }
 
 /// `parts` has a ledger for each of the project's rings.

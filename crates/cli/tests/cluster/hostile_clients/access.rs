@@ -39,6 +39,8 @@ async fn learns_nothing(attacker: &Attacker, user: &SecretKey, floor: Height) {
         Query::Members { key: key.clone(), from: keel_proof::PublicKey([0; 32]) },
         Query::Keyring { project: attacker.project, from: 0 },
         Query::Takeovers(key.clone()),
+        Query::Standing(key.clone(), attacker.owner.key()),
+        Query::RightUnderFirstRules(attacker.project, attacker.owner.key()),
         Query::Parts { key: key.clone(), upload: Default::default(), from: 1, limit: 9 },
         Query::Uploads { prefix: attacker.key(""), from: Default::default() },
         Query::NextChange { project: key.project, after: 0 },

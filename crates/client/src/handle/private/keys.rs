@@ -196,6 +196,10 @@ impl User {
     /// Remembers a verified keyring. The first use of a private project also pins its name to its id.
     pub(super) fn learn_keyring(&self, keyring: &Arc<Keyring>, accepted: Option<Time>) {
         let (project, name) = (keyring.project(), self.client.name_of(keyring.project()));
+        // Only `accept` pins a name that the project was not created with.
+        let is_first =
+            |name: &String| self.client.known_project(name).is_none_or(|it| it.first_name() == name);
+        let name = name.filter(is_first);
         self.change_trust(|trust| {
             trust.learn(project, Known { keyring: Arc::clone(keyring), accepted });
             if let Some(name) =

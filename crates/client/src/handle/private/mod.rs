@@ -13,8 +13,8 @@ use keel_proof::{ProjectId, Time};
 use parking_lot::Mutex;
 
 use super::User;
-use crate::Error;
-use crate::private::trust::Trust;
+use crate::private::trust::{Known, Trust};
+use crate::{Error, PrivacyError};
 use keys::Cached;
 pub use members::KeyHolders;
 pub(super) use versions::{stored_piece, stored_span};
@@ -28,6 +28,8 @@ pub(super) struct PrivateProjects {
     cached: Mutex<BTreeMap<ProjectId, Arc<Cached>>>,
     /// When the last confirmation of each project's name began.
     pub confirmed: Mutex<BTreeMap<ProjectId, Arc<tokio::sync::Mutex<Time>>>>,
+    /// When each project's ring was last asked about its name, for a plain read.
+    pub glanced: Mutex<BTreeMap<ProjectId, Time>>,
 }
 
 impl User {
@@ -85,6 +87,10 @@ impl User {
         trust.check_name(name, *id)?;
         let (bound, is_pinned) = (trust.bound(name), trust.pinned(name).is_some());
         drop(trust);
+        // ⚠ Otherwise a lying catalog could give a new name to a project that the user has accepted, with its members.
+        if id.is_private() && project.first_name() != name && !is_pinned {
+            return Err(PrivacyError::Renamed(name.clone()).into());
+        }
         if bound == Some(*id) {
             return Ok(());
         }
@@ -92,6 +98,24 @@ impl User {
             return Err(Error::ChangedHands { name: name.clone(), creator: *owner, left: None });
         }
         self.change_trust(|trust| trust.bind(name, Some(*id)));
+        Ok(())
+    }
+
+    /// Lets the name mean the project that this user has restored under it. A private one is accepted again only if it
+    /// was before.
+    pub(super) fn take_back(&self, Project { id, name, .. }: &Project) -> Result<(), Error> {
+        self.private.trust.lock().check_name(name, *id)?;
+        self.change_trust(|trust| {
+            trust.bind(name, Some(*id));
+            if id.is_private() {
+                trust.pin(name, Some(*id));
+            }
+            let was_accepted =
+                |it: &&Known| it.accepted.is_some() || it.keyring.founder() == Some(self.key());
+            if let Some(known) = trust.keyring(*id).filter(was_accepted).cloned() {
+                trust.learn(*id, Known { accepted: Some(keel_net::now()), ..known });
+            }
+        });
         Ok(())
     }
 

@@ -1,0 +1,216 @@
+//! Closed projects, which a removal has left with their old versions: finding them, restoring them and erasing them
+//! (rule W18).
+//!
+//! A project may be restored under another name. A client that still has the old one cached is then no longer denied. So
+//! a ring confirms one record of the project, and not just that it exists.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+use std::time::Duration;
+
+use keel_proof::catalog::{Project, Record, Restoration, project_key, removal_key};
+use keel_proof::limits::PAGE_ITEMS;
+use keel_proof::removal::{History, Settlement, Standing};
+use keel_proof::{Found, Key, KeyRange, Ledger, Op, ProjectId, Query, Refusal, Right, Time};
+use tokio::time::{sleep, timeout};
+
+use super::User;
+use super::names::{CONFIRMATION_AGE, NAME_LEASE};
+use super::removal::PROOF_ATTEMPTS;
+use crate::{Certified, Error, PrivacyError, Recency};
+
+/// The longest that a plain read waits for its project's name to be confirmed. It goes on without that.
+const GLANCE_PATIENCE: Duration = Duration::from_millis(500);
+
+/// A closed project of which this user is a member.
+#[derive(Clone, Debug)]
+pub struct ClosedProject {
+    /// Its last record under the name that was asked for.
+    pub project: Project,
+    /// When it lost that name.
+    pub removed: Time,
+    /// The user's right, once it is restored.
+    pub right: Right,
+    /// Summed over its rings.
+    pub ledger: Ledger,
+}
+
+impl User {
+    /// The closed projects that have had this name, the last first.
+    pub async fn closed_projects(&self, name: &str) -> Result<Vec<ClosedProject>, Error> {
+        let (record, mut before, mut removed) = (project_key(name), None, None);
+        let (mut seen, mut closed) = (BTreeSet::new(), Vec::new());
+        loop {
+            let versions = self.history(&record, before, PAGE_ITEMS, Recency::Fresh).await?.value;
+            for version in &versions {
+                if let Some(Record::Project(project)) = Record::from_metadata(&version.metadata)
+                    && project.check().is_ok()
+                    && seen.insert(project.id)
+                    && let Some(removed) = removed
+                    && let [first, rest @ ..] = &self.closed_parts(project.id).await?[..]
+                {
+                    let mut ledger = first.ledger;
+                    rest.iter().for_each(|part| ledger.add(&part.ledger));
+                    closed.push(ClosedProject { project, removed, right: first.right, ledger });
+                }
+                removed = Some(version.time);
+            }
+            before = versions.last().map(|oldest| oldest.number).filter(|number| number.count() > 1);
+            if before.is_none() {
+                return Ok(closed);
+            }
+        }
+    }
+
+    /// Gives a closed project that this user owns the name `name`, which must be free. It comes back with its members,
+    /// its settings and the versions that have not expired. If this is cut short, call [`Self::finish_restoration`].
+    pub async fn restore_project(&self, closed: &ClosedProject, name: &str) -> Result<Project, Error> {
+        let ClosedProject { project: old, removed, .. } = closed;
+        let record = |closed_in| {
+            let restored = Some(Restoration { first_name: old.first_name().into(), closed_in });
+            Project { name: name.into(), restored, ..old.clone() }
+        };
+        record(0).check().map_err(Error::Invalid)?;
+        let require_free = async || match self.client.look_up_project(name, Recency::Fresh).await? {
+            Some(_) => Err(Error::NameTaken(name.into())),
+            None => Ok(()),
+        };
+        require_free().await?;
+        if self.pinned_project(name).is_some_and(|pinned| pinned != old.id) {
+            return Err(PrivacyError::NameChanged(name.into()).into());
+        }
+        if name != old.name {
+            // Until then someone may take the old name for confirmed, and would save under it in this project.
+            sleep((*removed + NAME_LEASE).since(keel_net::now()).min(NAME_LEASE)).await;
+        }
+        match self.settle(old.id, |closed_in| Some(record(closed_in))).await {
+            Err(error @ Error::Refused(Refusal::Overtaken)) => return require_free().await.and(Err(error)),
+            settled => settled.map_err(Error::unfinished_if_unknown)?,
+        }
+        let restored = self.finish_restoration(name).await.map_err(Error::unfinished)?;
+        restored.filter(|it| it.id == old.id).ok_or(Error::Refused(Refusal::Overtaken))
+    }
+
+    /// Does all that follows the catalog's decision to restore a project, and returns the project. `None` unless this is
+    /// the name of a restored project that this user owns.
+    pub async fn finish_restoration(&self, name: &str) -> Result<Option<Project>, Error> {
+        let found = self.client.look_up_project(name, Recency::Fresh).await?;
+        let Some(project) = found.filter(|project| project.restored.is_some()) else { return Ok(None) };
+        let unpinned = self.unpinned();
+        unpinned.import_removal(&KeyRange::of(project.id)).await?;
+        if unpinned.right(project.id, Recency::Fresh).await? != Some(Right::Own) {
+            return Ok(None);
+        }
+        // As for a new project of this name.
+        Box::pin(unpinned.finish_earlier_removal(name)).await?;
+        if project.id.is_private() && self.client.is_reused(name) {
+            Box::pin(unpinned.finish_plain_removals(name)).await?;
+            sleep(NAME_LEASE).await;
+        }
+        self.take_back(&project)?;
+        Ok(Some(project))
+    }
+
+    /// Erases a closed project that this user owns. It must have no live files.
+    pub async fn erase_closed(&self, project: ProjectId) -> Result<(), Error> {
+        let unpinned = self.unpinned();
+        for part in unpinned.closed_parts(project).await? {
+            let key = part.certificate.header.range.first_key(project);
+            let left = unpinned.submit_once(&unpinned.prepare(key, Op::Freeze(History::Erase))?).await;
+            left.map_err(Error::unfinished_if_unknown)?.saved()?;
+        }
+        self.settle(project, |_| None).await.map_err(Error::unfinished_if_unknown)?;
+        unpinned.import_removal(&KeyRange::of(project)).await.map_err(Error::unfinished)?;
+        // A ring that has restored and closed the project meanwhile has forgotten the leave to erase it.
+        let left = unpinned.closed_parts(project).await.map_err(Error::unfinished)?;
+        if left.is_empty() { Ok(()) } else { Err(Error::Refused(Refusal::Overtaken)) }
+    }
+
+    /// Whether the ring of this key shows the project open under the record that is cached for this name.
+    pub(super) async fn ring_confirms(&self, key: &Key, name: &str, recency: Recency) -> Result<bool, Error> {
+        let (standing, record) = (self.standing(key, recency).await?.value, self.client.known_project(name));
+        Ok(standing.zip(record).is_some_and(|(standing, record)| standing.confirms(&record)))
+    }
+
+    /// For a read that may be this stale: looks the name up again if the project's ring shows that it has been closed
+    /// since. The ring is asked at most once in 2 s.
+    pub(super) async fn glance_at_name(&self, project: ProjectId, name: &str, recency: Recency) {
+        let now = keel_net::now();
+        let is_due = |last: &Time| !(now - CONFIRMATION_AGE..=now).contains(last);
+        if self.private.glanced.lock().get(&project).is_none_or(is_due) {
+            let glance = async {
+                if !self.ring_confirms(&Key::new(project, ""), name, recency).await? {
+                    self.client.look_up_project(name, Recency::Fresh).await?;
+                }
+                Result::<(), Error>::Ok(())
+            };
+            // Once a project has been asked about, other calls do not wait for the next answer.
+            self.private.glanced.lock().entry(project).and_modify(|last| *last = now);
+            _ = timeout(GLANCE_PATIENCE, Box::pin(glance)).await;
+            self.private.glanced.lock().insert(project, now);
+        }
+    }
+
+    /// What the ring of this key shows this user of its project, even of a closed one.
+    pub async fn standing(&self, key: &Key, recency: Recency) -> Result<Certified<Option<Standing>>, Error> {
+        let (reading, provenance) =
+            self.ask(key, Query::Standing(key.clone(), self.key()), None, recency).await?;
+        let Found::Standing(standing) = reading.found else { unreachable!("a standing was looked up") };
+        Ok(provenance.with(standing))
+    }
+
+    /// What each ring that has closed the project shows this user, once all have the catalog's decision.
+    async fn closed_parts(&self, project: ProjectId) -> Result<Vec<Certified<Standing>>, Error> {
+        let (unpinned, mut parts) = (self.unpinned(), Vec::new());
+        let Some((removal, fact)) = self.decision(project).await?.filter(|(it, _)| it.is_committed()) else {
+            return Ok(parts);
+        };
+        let mut next = Some(Key::new(project, ""));
+        while let Some(key) = next {
+            let mut found = unpinned.standing(&key, Recency::Fresh).await?;
+            if found.is_some_and(|it| !it.is_closed() || it.ledger.removal_attempt < removal.attempt) {
+                // A ring that refuses the decision is not closed, and is left out.
+                match unpinned.import(fact.clone(), &KeyRange { start: key.clone(), end: key.clone() }).await
+                {
+                    Err(Error::Refused(Refusal::Invalid)) => {}
+                    imported => imported?,
+                }
+                found = unpinned.standing(&key, Recency::Fresh).await?;
+            }
+            next = found.next_part(project);
+            let (standing, provenance) = found.split();
+            parts.extend(standing.filter(Standing::is_closed).map(|standing| provenance.with(standing)));
+        }
+        Ok(parts)
+    }
+
+    /// Has the catalog restore the project under the record that `restores` makes, or else have it erased.
+    async fn settle(
+        &self,
+        project: ProjectId,
+        restores: impl Fn(u64) -> Option<Project>,
+    ) -> Result<(), Error> {
+        for _ in 0..PROOF_ATTEMPTS {
+            let parts = self.closed_parts(project).await?;
+            let first = parts.first().ok_or(Error::Refused(Refusal::Overtaken))?;
+            let restores = first.closure.and_then(|closure| restores(closure.attempt));
+            let op = Op::Settle(Box::new(Settlement {
+                project,
+                standing: first.certificate_and_proof(),
+                restores,
+            }));
+            match self.submit_once(&self.prepare(removal_key(project), op)?).await?.saved() {
+                Err(Error::Refused(Refusal::Outdated)) => {
+                    self.announce(first.certificate.header.ring).await?
+                }
+                outcome => return outcome.map(drop),
+            }
+        }
+        Err(Error::Refused(Refusal::Outdated))
+    }
+
+    /// This user, whose pins keep no request from a project that has lost its name. Nothing is saved with it.
+    fn unpinned(&self) -> Self {
+        Self { private: Arc::default(), ..self.clone() }
+    }
+}

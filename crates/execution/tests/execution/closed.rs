@@ -1,0 +1,182 @@
+//! A closed project keeps its versions and answers nobody, until an owner has it restored or erased (rule W18).
+
+use std::time::Duration;
+
+use keel_proof::catalog::{Project, Record, Restoration};
+use keel_proof::removal::{History, Settlement};
+use keel_proof::*;
+
+use crate::removal::{name, split_project};
+use crate::ring::*;
+
+const NO_PROJECT: Outcome = Outcome::Refused(Refusal::NoProject);
+const OVERTAKEN: Outcome = Outcome::Refused(Refusal::Overtaken);
+
+impl Ring {
+    fn keep(&mut self) -> Outcome {
+        self.run(OWNER, self.first_key(), Op::Freeze(History::Keep))
+    }
+
+    fn close(&mut self, ring: &Ring) -> Outcome {
+        self.run(OWNER, name(), Op::Close(ring.proof(OWNER)))
+    }
+
+    fn settlement(&self, author: u32, restores: Option<Project>) -> Op {
+        let standing = self.evidence(&Query::Standing(self.first_key(), public(author)));
+        Op::Settle(Box::new(Settlement { project: project().id, standing, restores }))
+    }
+
+    fn old_versions(&self) -> u64 {
+        self.tip.state.ledger(project().id).unwrap().old_versions
+    }
+
+    fn leave_a_deleted_file(&mut self) {
+        assert_eq!(self.touch(), saved(1));
+        let key = file(&format!("{}a", self.first_key().path));
+        assert_eq!(self.run(OWNER, key, Op::Delete { condition: Condition::Always }), saved(2));
+    }
+}
+
+fn restored(name: &str, closed_in: u64) -> Option<Project> {
+    let restored = Some(Restoration { first_name: project().name, closed_in });
+    Some(Project { name: name.into(), restored, ..project() })
+}
+
+/// The catalog, and the halves of a closed project, each of which keeps one old version.
+fn closed_project() -> [Ring; 3] {
+    let [mut catalog, mut lower, mut upper] = split_project();
+    for half in [&mut lower, &mut upper] {
+        half.leave_a_deleted_file();
+        assert_eq!(half.keep(), DONE);
+    }
+    assert_eq!([catalog.close(&lower), catalog.close(&upper)], [DONE; 2]);
+    assert_eq!([lower.follow(&catalog), upper.follow(&catalog)], [DONE; 2]);
+    [catalog, lower, upper]
+}
+
+#[test]
+fn a_closed_project_answers_nobody_and_comes_back_as_it_was() {
+    let [mut catalog, mut lower, mut upper] = closed_project();
+    let closing = catalog.decision();
+    assert!(!catalog.lists_the_project());
+    for half in [&mut lower, &mut upper] {
+        assert_eq!([half.touch(), half.keep(), half.follow(&catalog)], [NO_PROJECT, NO_PROJECT, DONE]);
+        assert_eq!(half.tip.state.right(project().id, &public(OWNER)), Ok(None));
+    }
+    assert_eq!(catalog.run(OWNER, name(), create(&Record::Project(project()))), INVALID);
+
+    assert_eq!(catalog.run(OWNER, name(), lower.settlement(OWNER, restored("survey", 0))), DONE);
+    assert!(catalog.lists_the_project());
+    for half in [&mut lower, &mut upper] {
+        assert_eq!([half.follow(&catalog), half.run(GUEST, half.first_key(), closing.clone())], [DONE; 2]);
+        assert_eq!(half.tip.state.right(project().id, &public(GUEST)), Ok(Some(Right::Write)));
+        assert_eq!((half.old_versions(), half.touch()), (1, saved(3)));
+    }
+    let last_owner_leaves = Op::Share { grants: vec![(public(OWNER), None)] };
+    assert_eq!(lower.run(OWNER, file(""), last_owner_leaves), INVALID);
+}
+
+#[test]
+fn a_closed_projects_versions_go_when_its_limit_says_and_no_sooner() {
+    let [_, mut ring, _] = closed_project();
+    for (days, kept) in [(29, 1), (5, 0)] {
+        ring.wait(Duration::from_secs(days * 24 * 3600));
+        ring.idle(3);
+        assert_eq!(ring.old_versions(), kept);
+    }
+    let contents = ring.tip.state.contents(&ring.tip.header.range, &Default::default(), 999);
+    assert_eq!(contents, Ok((Vec::new(), None)));
+}
+
+#[test]
+fn only_an_owner_restores_a_project_and_only_under_one_free_name() {
+    let [mut catalog, ring, _] = closed_project();
+    let [as_guest, as_owner] = [GUEST, OWNER].map(|author| ring.settlement(author, restored("survey", 0)));
+    assert_eq!(catalog.run(GUEST, name(), as_guest), DENIED);
+    assert!(matches!(catalog.run(GUEST, name(), as_owner.clone()), DENIED | INVALID));
+
+    let theirs = Project::new(RingId(1), "survey", SiteId(0), 1, public(GUEST), 0);
+    assert_eq!(catalog.run(GUEST, name(), create(&Record::Project(theirs.clone()))), saved(3));
+    assert_eq!(catalog.run(OWNER, name(), as_owner), OVERTAKEN);
+    let hijack = Project { name: "mine".into(), ..theirs };
+    let hijack = Project { restored: restored("", 0).unwrap().restored, ..hijack };
+    for record in [Some(hijack), Some(project()), restored("old", 1), restored("Not A Name", 0)] {
+        assert_eq!(catalog.run(OWNER, name(), ring.settlement(OWNER, record)), INVALID);
+    }
+    let settle = |catalog: &mut Ring, to| catalog.run(OWNER, name(), ring.settlement(OWNER, restored(to, 0)));
+    assert_eq!([settle(&mut catalog, "old"), settle(&mut catalog, "older")], [DONE, OVERTAKEN]);
+
+    // A plain claim cannot give a project a second name.
+    let second = Record::Project(restored("second", 0).unwrap());
+    assert_eq!(catalog.run(OWNER, second.key(), create(&second)), DENIED);
+}
+
+#[test]
+fn a_closed_project_is_restored_or_erased_and_never_both() {
+    for erasure_is_first in [true, false] {
+        let [mut catalog, mut lower, mut upper] = closed_project();
+        assert_eq!(lower.run(GUEST, file(""), Op::Freeze(History::Erase)), NO_PROJECT);
+        assert_eq!([lower.freeze(), upper.freeze(), lower.follow(&catalog)], [DONE; 3]);
+        let mut both = [restored("survey", 0), None].map(|record| lower.settlement(OWNER, record));
+        both.rotate_left(erasure_is_first.into());
+        assert_eq!(both.map(|op| catalog.run(OWNER, name(), op)), [DONE, OVERTAKEN]);
+        assert_eq!(catalog.lists_the_project(), !erasure_is_first);
+        for half in [&mut lower, &mut upper] {
+            assert_eq!(half.follow(&catalog), DONE);
+            let expected = if erasure_is_first { (0, NO_PROJECT) } else { (1, saved(3)) };
+            assert_eq!((half.old_versions(), half.touch()), expected);
+        }
+    }
+}
+
+#[test]
+fn the_catalogs_word_alone_erases_no_closed_project() {
+    let [mut catalog, mut ring, _] = closed_project();
+    assert_eq!([catalog.run(OWNER, name(), ring.settlement(OWNER, None)), ring.follow(&catalog)], [DONE; 2]);
+    assert_eq!(ring.old_versions(), 1);
+    let restore = ring.settlement(OWNER, restored("survey", 0));
+    assert_eq!(
+        [catalog.run(OWNER, name(), restore), ring.follow(&catalog), ring.touch()],
+        [DONE, DONE, saved(3)]
+    );
+}
+
+#[test]
+fn a_freeze_that_keeps_versions_lets_no_commit_erase_them() {
+    let (mut catalog, mut ring) = (Ring::catalog(), Ring::with_project());
+    ring.leave_a_deleted_file();
+    // The owner's leave to erase was for an attempt that has been cancelled.
+    assert_eq!([ring.freeze(), catalog.cancel(OWNER, &ring), ring.follow(&catalog)], [DONE; 3]);
+    assert_eq!([ring.keep(), catalog.remove(OWNER, &ring), ring.follow(&catalog)], [DONE; 3]);
+    assert_eq!((ring.old_versions(), ring.touch()), (1, NO_PROJECT));
+    // Leave that comes after the decision needs another, or a restoration could be under way.
+    assert_eq!([ring.freeze(), ring.follow(&catalog)], [DONE; 2]);
+    assert_eq!(ring.old_versions(), 1);
+}
+
+#[test]
+fn a_closed_project_splits_into_closed_halves() {
+    let [mut catalog, mut lower, _] = closed_project();
+    assert_eq!(lower.split(Some("b")), DONE);
+    let mut middle = lower.child_ring();
+    catalog.announce(&lower);
+    [&mut lower, &mut middle].into_iter().for_each(|part| part.idle(3));
+    assert_eq!(middle.touch(), NO_PROJECT);
+    assert_eq!(catalog.run(OWNER, name(), lower.settlement(OWNER, restored("survey", 0))), DONE);
+    assert_eq!([middle.follow(&catalog), middle.touch()], [DONE, saved(1)]);
+}
+
+/// An old block of the catalog holds a proof of the remover's right, with only the nodes that the first rules visited.
+#[test]
+fn a_removal_under_the_first_rules_replays() {
+    let mut ring = Ring::with_project_under(Ruleset::FIRST);
+    let grants = (100..400).map(|user| (public(user), Some(Right::Read))).collect();
+    assert_eq!([ring.run(OWNER, file(""), Op::Share { grants }), ring.freeze()], [DONE; 2]);
+    let mut proof = ring.proof(OWNER);
+    let old = ring.evidence(&Query::RightUnderFirstRules(project().id, public(OWNER)));
+    assert_ne!(proof.right.1, old.1);
+    proof.right = old;
+    let mut catalog = Ring::catalog_under(Ruleset::FIRST);
+    assert_eq!([catalog.run(OWNER, name(), Op::Remove(proof)), ring.follow(&catalog)], [DONE; 2]);
+    assert_eq!(ring.touch(), NO_PROJECT);
+}
