@@ -310,7 +310,7 @@ def resumes():
 
 
 def copies():
-    """P34, P13: with one member down, killed members resume at once, and copied folders only once an operator vouches for them."""
+    """P34, P13: with one member down, killed members resume at once, and copied folders only once an operator recovers their rings."""
     cluster(wan=0)
     ann = L.User(w, "ann", "bergen").enrol()
     ann.insist("project", "create", "p")
@@ -324,9 +324,9 @@ def copies():
     each(Server.copy_disk, others)
     expect("the probe", saves(20), "it saves after the copies")
     each(Server.restore_disk, others), each(Server.start, others)
-    expect("P13", not saves(80) and all("waited_with_copied_folder" in s.log.read_text() for s in others), "the copies wait")
-    each(Server.stop, others), [(s.data / "born").unlink() for s in others], each(Server.start, others)
-    expect("P34", saves(90), "it saves once the files `born` are removed")
+    expect("P13", not saves(80) and all("found_disk_rolled_back" in s.log.read_text() for s in others), "the copies wait")
+    keel(None, "admin", "recover", "--lost", down.name)
+    expect("P34", saves(90), "it saves once it is recovered")
 
 
 def old_disks(reboot, snapshot):

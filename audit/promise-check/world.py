@@ -200,13 +200,11 @@ class Server(Host):
             sh(f"sync -f {self.folder}")
 
     def restore_disk(self, reboot=False, snapshot=False):
-        """A snapshot of the device brings back the very file `born`, which a copy cannot. A reboot loses the tally."""
+        """A reboot loses the tally."""
         with self.lock:
             self.cut_power() if reboot else self.stop()
-            snapshot and sh(f"ln -f {self.data}/born {self.folder}/born", check=False)
             self.wipe()
             sh(f"cp -a --sparse=always {self.folder}/old {self.data}")
-            snapshot and sh(f"mv -f {self.folder}/born {self.data}/born", check=False)
             sh(f"sync -f {self.folder}")
             self.world.note("restored", server=self.name, reboot=reboot, snapshot=snapshot, tallies=len(self.tallies()))
 

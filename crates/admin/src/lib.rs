@@ -29,6 +29,7 @@ mod split;
 mod survey;
 mod takeover;
 mod transport;
+mod waiting;
 mod withdraw;
 
 pub use error::Error;

@@ -29,7 +29,7 @@ use keel_wire::admin::{Activity, Instruction};
 use crate::moves::{Goal, Means};
 use crate::plan::Planner;
 use crate::survey::Seat;
-use crate::{Authority, Error, Operator, Progress, RingSurvey, Survey, Transport, Watched};
+use crate::{Authority, Error, Operator, Progress, Question, RingSurvey, Stage, Survey, Transport, Watched};
 
 const POLL: Duration = Duration::from_millis(200);
 
@@ -62,6 +62,8 @@ pub struct Recovered {
     pub ring: RingId,
     /// The header that the ring goes on from. For a child ring that had certified nothing, it is the parent's header.
     pub last: Header,
+    /// How many of its versions have lost their bytes, in a recovery that said that saves may be lost.
+    pub lacking: u64,
 }
 
 /// The successor that one run proposes for an epoch.
@@ -368,7 +370,7 @@ impl<T: Transport> Operator<T> {
         &self,
         authority: &dyn Authority,
         plans: &[Recovery],
-        progress: impl FnMut(&[Progress]),
+        mut progress: impl FnMut(&[Progress]),
     ) -> Result<Vec<Result<Recovered, Error>>, Error> {
         let (mut due, mut results, mut goals) = (plans.to_vec(), Vec::new(), Vec::new());
         // A survivor may have been down when the new servers were introduced. If not, a refusal does no harm.
@@ -393,8 +395,24 @@ impl<T: Transport> Operator<T> {
                 }
             }
         }
-        if !goals.is_empty() {
-            self.drive_to_goals(authority, &goals, progress).await?;
+        if goals.is_empty() {
+            return Ok(results);
+        }
+        let mut latest = Vec::new();
+        let show = |all: &[Progress]| {
+            latest = all.to_vec();
+            progress(all);
+        };
+        match self.drive_to_goals(authority, &goals, show).await {
+            // A follower has versions without their bytes. The rings save, and the operator has agreed to the loss.
+            Err(Error::Lacking { .. }) if plans.iter().any(|plan| plan.witnesses() == 0) => {}
+            driven => driven?,
+        }
+        for recovered in results.iter_mut().flatten() {
+            let joiners = latest.iter().filter(|it| it.ring == recovered.ring);
+            let lacking =
+                joiners.map(|it| if let Stage::Lacking(versions) = it.stage { versions } else { 0 });
+            recovered.lacking = lacking.max().unwrap_or(0);
         }
         Ok(results)
     }
@@ -654,8 +672,15 @@ impl<T: Transport> Operator<T> {
             let mut taken = now.seats.get(&server).into_iter().flat_map(|seat| &seat.reservations);
             taken.any(|taken| taken.rank() > ours.rank() || binds(taken))
         };
-        let reserved = self.fence(plan, plan.instruction(proven_order), has_rival).await?;
-        if plan.outdates(&reserved, ours) { Err(Detour::Outdated) } else { Ok(()) }
+        let reserved = self.fence(plan, plan.instruction(proven_order.clone()), has_rival).await?;
+        if plan.outdates(&reserved, ours) {
+            return Err(Detour::Outdated);
+        }
+        if proven_order.reservation().is_some_and(|it| it.is_firm) {
+            let followers = Vec::from_iter(self.directory.vouchers(plan.next.ring).flatten().copied());
+            self.ask_each(&followers, &Question::Reserve(Box::new(proven_order))).await;
+        }
+        Ok(())
     }
 
     /// Sends the recovery order, until a quorum of the next committee has entered its epoch. If the order only
@@ -694,7 +719,7 @@ impl<T: Transport> Operator<T> {
         let (joiners, means) =
             (next.servers().filter(is_joiner).collect(), Means::Recovery(next.epoch, instruction.into()));
         let goal = Goal { ring: next.ring, members, joiners, bytes: found.bytes(), means };
-        Ok((Recovered { ring: next.ring, last }, goal))
+        Ok((Recovered { ring: next.ring, last, lacking: 0 }, goal))
     }
 
     /// Shows the members that the fenced epoch has ended. Otherwise a liar could show that to the operator alone.

@@ -333,6 +333,9 @@ impl Judge<'_> {
             };
             let text = format!("{text}; see docs/runbook.md");
             self.find(Severity::Stopped, true, Some(committee.ring), text);
+            if let Some(why) = ring.why_it_waits(directory) {
+                self.find(Severity::Stopped, false, Some(committee.ring), why);
+            }
         }
         self.members(ring);
         self.full_link(ring);

@@ -70,6 +70,7 @@ pub struct Seat {
     pub full_link_mbit_s: Option<u32>,
     pub testimony: Option<SignedTestimony>,
     pub timeline: Timeline,
+    pub awaited: Vec<ServerId>,
 }
 
 impl<T: Transport> Operator<T> {
@@ -408,6 +409,7 @@ impl Seat {
             full_link_mbit_s: report.full_link_mbit_s,
             testimony: report.testimony,
             timeline: report.timeline.clone(),
+            awaited: report.awaited.clone(),
         }
     }
 }

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use keel_proof::{Key, Op, ServerId, Time};
+use keel_proof::{Key, Op, ProvenOrder, ServerId, Time};
 use keel_wire::admin::{Cursor, Instruction};
 use keel_wire::consensus::ToConsensus;
 use keel_wire::reads::ToReads;
@@ -31,6 +31,8 @@ pub enum Question {
     MoreSeats(Cursor),
     Holdings,
     AdminOrder(Box<Instruction>),
+    /// Leaves a firm reservation with a follower.
+    Reserve(Box<ProvenOrder>),
 }
 
 pub struct Heard {
@@ -44,6 +46,7 @@ impl Question {
             Self::Seats => Message::Consensus(ToConsensus::GetStatus(tag)),
             Self::MoreSeats(cursor) => Message::Consensus(ToConsensus::GetMoreStatus(tag, cursor)),
             Self::Holdings => Message::Reads(ToReads::GetStatus(tag)),
+            Self::Reserve(proven_order) => Message::Reads(ToReads::Reserve(tag, proven_order)),
             Self::AdminOrder(instruction) => Message::Consensus(ToConsensus::AdminOrder(tag, instruction)),
         }
     }

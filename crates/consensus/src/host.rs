@@ -200,6 +200,10 @@ impl Consensus {
                     self.replicas.trim_orphans();
                 }
             }
+            (Peer::Server(server), ToConsensus::Followed { ring, nonce, tip, reservation }) => {
+                self.replicas
+                    .visit(ring, |replica| replica.on_followed(ctx, server, nonce, tip, reservation));
+            }
             (Peer::Server(server), ToConsensus::Heartbeat(rings, echo)) => {
                 heartbeat::hear(ctx, &mut self.replicas, server, rings);
                 self.shared.time_echo(now.instant, server, echo);
@@ -341,6 +345,11 @@ impl Consensus {
             return;
         }
         let ctx = &mut self.shared.ctx(now, out);
+        // Rule R2. Without a vote state the keys are new, or the folder was founded anew in the same place.
+        if ctx.provenance.is_short && !ctx.unchecked.is_empty() {
+            ctx.rare(RingId::CATALOG, RareEvent::FoundDiskRolledBack);
+            ctx.change_keys(Keyring::replace_all);
+        }
         // The last run may have ended before it had finished erasing a key.
         ctx.erase_old_keys();
         if self.key_is_new {

@@ -48,6 +48,6 @@ mod wal;
 pub use blocks::orphans::ORPHAN_BYTES;
 pub use ctx::OFFLOAD_WEIGHT;
 pub use host::{Consensus, LOG_CHECK};
-pub use replica::LONG_GRACE;
+pub use replica::SILENCE;
 pub use wal::checkpoint::UNSTORED_UPDATES;
 pub use wal::record::{can_read_log, first_record, keys_in, unknown_ring_in_log};

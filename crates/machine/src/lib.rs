@@ -92,14 +92,11 @@ pub struct Recovered {
     pub provenance: Provenance,
 }
 
-/// What a server can tell of its vote log's past, from outside the log. It means something only when compared with what an
-/// earlier run has logged (rule R1).
+/// What a server can tell of its vote log's past, from outside the log.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Provenance {
-    /// When the file system made the data folder's files, if it says. A copy has another time.
-    pub born: Option<u64>,
-    /// Whether the file that gives `born` was made at this start. An operator removes it to vouch for a copy.
-    pub is_newborn: bool,
-    /// A number that stays the same for as long as the machine's memory shows that the log has lost no record.
+    /// Whether the machine's memory shows that the log has lost records that were synced (rule R2).
+    pub is_short: bool,
+    /// A number that stays the same for as long as the machine's memory shows that the log has lost no record (rule R1).
     pub streak: Option<u64>,
 }

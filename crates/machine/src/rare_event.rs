@@ -80,17 +80,11 @@ pub enum RareEvent {
     // Keys and epochs
     /// Started without a vote log.
     StartedWithoutVoteLog,
-    /// Began to wait a minute for a silent member, since the members that answer have just started too, and their disks
-    /// may be old. Start the silent member to end the wait.
-    WaitedForSilentMember,
-    /// Went on without a silent member after that minute. If the disks of the others were old, saves may be lost.
-    GaveUpOnSilentMember,
-    /// Ended its wait for a silent member early, since enough members have answered after all.
-    HeardFromEnoughMembers,
-    /// Began to wait for a silent member however long it takes, since this data folder is a copy and may be old. Start the
-    /// silent member. If it is gone for good, see "A ring below quorum" in the runbook.
-    WaitedWithCopiedFolder,
-    /// Found that the disk was rolled back: peers hold later votes of this member.
+    /// Began to wait for more answers, since the members' disks may be old. `keel status` says which servers to start.
+    WaitedForSilentServers,
+    /// Went on without some of those servers, since no other showed that its disk is old.
+    WentOnWithoutSilentServers,
+    /// Found that the disk was rolled back: peers hold later votes of this member, or the machine's memory counted them.
     FoundDiskRolledBack,
     /// Came back with a voting key that the ring has retired.
     CameBackWithRetiredKey,

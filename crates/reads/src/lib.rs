@@ -23,6 +23,7 @@ mod mirror;
 mod prefetch;
 mod pulls;
 mod read_server;
+mod reservations;
 mod serve;
 mod state_transfer;
 mod topology;

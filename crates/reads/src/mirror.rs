@@ -16,7 +16,7 @@ use keel_proof::content::ChunkId;
 use keel_proof::{Attestation, Block, Epoch, EpochChain, Hash, PublicKey, RingId, Role, ServerId};
 use keel_wire::Tag;
 use keel_wire::admin::HeldRing;
-use keel_wire::reads::{Purpose, Push, Read, ToMirror};
+use keel_wire::reads::{Purpose, Push, Read, Tip, ToMirror};
 use keel_wire::reply::{Declined, Reply};
 
 use crate::chain::{Chain, Pushed, progress};
@@ -115,6 +115,11 @@ impl Mirror {
     pub fn unserved(&self) -> Option<&Snapshot> {
         let is_waiting = !self.current && !self.damaged && self.following.is_none();
         self.held.iter().chain(&self.chain).next().filter(|_| is_waiting).map(|chain| &chain.snapshot)
+    }
+
+    /// Our highest certificate, current or not, for a member that knows this epoch (rule R1).
+    pub fn tip(&self, known: Epoch) -> Option<Tip> {
+        self.chain.as_ref().map(|chain| chain.tip(known))
     }
 
     /// The state that a push from this peer would build on. `None` unless the peer is our parent.

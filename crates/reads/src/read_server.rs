@@ -11,6 +11,7 @@ use keel_machine::{
 use keel_proof::{Delegation, Directory, EpochChain, Query, RingId};
 use keel_wire::Message;
 use keel_wire::admin::Holdings;
+use keel_wire::consensus::ToConsensus;
 use keel_wire::reads::{ToMirror, ToReads};
 use keel_wire::reply::{Declined, Reply};
 
@@ -18,6 +19,7 @@ use crate::ctx::{Ctx, Shared};
 use crate::layout::Layout;
 use crate::mirror::Mirror;
 use crate::prefetch::{Prefetches, reads_large_chunks};
+use crate::reservations::Reservations;
 use crate::serve::{ChunkRead, is_enrolled};
 use crate::topology::Topology;
 
@@ -26,6 +28,7 @@ pub struct ReadServer {
     topology: Topology,
     mirrors: BTreeMap<RingId, Mirror>,
     layout: Layout,
+    reservations: Reservations,
     shared: Shared,
     prefetches: Prefetches,
     /// The most memory that the recent blocks of all rings may take together.
@@ -51,6 +54,7 @@ impl ReadServer {
             topology: Topology::new(context),
             mirrors: BTreeMap::new(),
             layout: Layout::default(),
+            reservations: Reservations::default(),
             shared: Shared::default(),
             prefetches: Prefetches::default(),
             block_bytes: usize::MAX,
@@ -128,7 +132,10 @@ impl ReadServer {
         let ring = match &message {
             ToReads::Read(read) => Some(&read.ring),
             ToReads::ReadChunk { ring, .. } | ToReads::Mirror { ring, .. } => Some(ring),
-            ToReads::Attested { .. } | ToReads::GetStatus(_) => None,
+            ToReads::Attested { .. }
+            | ToReads::GetStatus(_)
+            | ToReads::GetSyncInfo { .. }
+            | ToReads::Reserve(..) => None,
         };
         let may_wait = context.disk.is_cold() || self.prefetches.any_push() || reads_large_chunks(&message);
         let ready = match ring.filter(|_| may_wait).and_then(|ring| self.mirrors.get(ring)) {
@@ -182,6 +189,16 @@ impl ReadServer {
                 return;
             }
             ToReads::Attested { ring, .. } | ToReads::Mirror { ring, .. } => (*ring, None),
+            ToReads::GetSyncInfo { ring, epoch, nonce } => {
+                let tip = self.mirrors.get(ring).and_then(|mirror| mirror.tip(*epoch));
+                let reservation = self.reservations.of(*ring);
+                let followed = ToConsensus::Followed { ring: *ring, nonce: *nonce, tip, reservation };
+                return out.push(Action::Send(from, Message::Consensus(followed)));
+            }
+            ToReads::Reserve(tag, proven_order) => {
+                self.reservations.keep(&self.topology.context, proven_order);
+                return out.push(Action::Send(from, Message::Reply(*tag, self.report(now))));
+            }
             ToReads::GetStatus(tag) => {
                 return out.push(Action::Send(from, Message::Reply(*tag, self.report(now))));
             }

@@ -4,11 +4,9 @@
 use std::time::Duration;
 
 use keel_client::core::Recency;
-use keel_consensus::LONG_GRACE;
 use keel_machine::RareEvent;
 use keel_proof::{Condition, RingId, ServerId};
-use keel_proof::{Outcome, VersionNumber};
-use keel_sim::{Ask, Backup, CallId, Capacity, Damage, Detail, Node, Shape, Sim};
+use keel_sim::{Ask, CallId, Capacity, Damage, Detail, Shape, Sim};
 
 fn start_and_vote(sim: &mut Sim, server: ServerId) {
     sim.start(server);
@@ -154,62 +152,7 @@ fn save_text(sim: &mut Sim, user: usize, text: &str) -> CallId {
     sim.ask(user, Ask::Save(sim.file("file"), text.as_bytes().to_vec().into(), Condition::Always))
 }
 
-/// Nobody lies. Server 3 is down while version 1 is saved. Servers 1 and 2 then come back from snapshots, and server 3
-/// from its own disk. Server 0 has everything, and is cut off.
-fn restore_two_members() -> Sim {
-    restore_two_members_by(Sim::roll_back)
-}
-
-fn restore_two_members_by(restore: fn(&mut Sim, &Backup)) -> Sim {
-    let mut sim = Sim::new(1, Shape::tolerating(1), Detail::Faults);
-    sim.run_for(Duration::from_millis(1900));
-    sim.shape.primaries().into_iter().for_each(|server| sim.kill(server));
-    let backups = [1, 2].map(|id| sim.back_up(ServerId(id)));
-    [0, 1, 2].into_iter().for_each(|id| sim.start(ServerId(id)));
-    sim.run_for(LONG_GRACE);
-    let call = save_text(&mut sim, 0, "one");
-    assert_eq!(sim.wait(call).outcome(), Some(Outcome::Saved(VersionNumber(1))));
-
-    sim.isolate(&[Node::Server(ServerId(0))]);
-    backups.iter().for_each(|backup| restore(&mut sim, backup));
-    [1, 2, 3].into_iter().for_each(|id| sim.start(ServerId(id)));
-    sim
-}
-
 #[test]
-fn members_that_start_together_do_not_vouch_for_each_others_old_disks() {
-    let mut sim = restore_two_members();
-    let (began, call) = (sim.now(), save_text(&mut sim, 3, "another"));
-    sim.run_for(LONG_GRACE - Duration::from_secs(1));
-    assert!([1, 2, 3].iter().all(|id| !sim.has_voted_since(ServerId(*id), began)));
-    sim.reconnect();
-    sim.run_for(LONG_GRACE);
-    assert_eq!(sim.rare[&RareEvent::FoundDiskRolledBack], 2);
-    assert_eq!(sim.wait(call).outcome(), None);
-    assert_eq!(sim.check(), Ok(()));
-}
-
-/// The same, with snapshots that are only a moment old. So a shorter wait after a short outage would not be safe.
-#[test]
-fn members_wait_as_long_for_the_intact_one_however_new_their_old_disks_are() {
-    let mut sim = Sim::new(1, Shape::tolerating(1), Detail::Faults);
-    sim.run_for(Duration::from_secs(3));
-    sim.kill(ServerId(3));
-    let backups = [1, 2].map(|id| sim.back_up(ServerId(id)));
-    let call = save_text(&mut sim, 0, "one");
-    assert_eq!(sim.wait(call).outcome(), Some(Outcome::Saved(VersionNumber(1))));
-
-    sim.isolate(&[Node::Server(ServerId(0))]);
-    backups.iter().for_each(|backup| sim.roll_back(backup));
-    [1, 2, 3].into_iter().for_each(|id| sim.start(ServerId(id)));
-    let call = save_text(&mut sim, 3, "another");
-    sim.run_for(Duration::from_secs(59));
-    assert_eq!(sim.history.call(call).outcome(), None);
-}
-
-// Known issue B13a. These members cannot tell their case from that of the test before.
-#[test]
-#[should_panic(expected = "the ring does not save within seconds")]
 fn a_ring_resumes_within_seconds_of_a_power_cut_that_one_member_does_not_survive() {
     let mut sim = Sim::new(1, Shape::tolerating(1), Detail::Faults);
     sim.run_for(Duration::from_secs(3));
@@ -218,6 +161,7 @@ fn a_ring_resumes_within_seconds_of_a_power_cut_that_one_member_does_not_survive
     let call = save_text(&mut sim, 1, "one");
     let is_saved = |sim: &Sim| sim.history.call(call).outcome().is_some();
     assert!(sim.run_until(Duration::from_secs(15), is_saved), "the ring does not save within seconds");
+    assert_eq!(sim.check(), Ok(()));
 }
 
 /// Only three honest members never stopped, but the others can tell that they have lost nothing.
@@ -245,62 +189,5 @@ fn a_ring_resumes_within_seconds_if_all_its_members_are_killed_and_one_stays_dow
         let call = save_text(&mut sim, 1, "one");
         assert!(sim.run_until(Duration::from_secs(15), |sim| sim.history.call(call).outcome().is_some()));
     }
-    assert_eq!(sim.check(), Ok(()));
-}
-
-/// A further restart, after checkpoints, does not make a copy pass for the original.
-#[test]
-fn members_with_copied_folders_wait_however_long_the_intact_member_is_silent() {
-    let mut sim = restore_two_members_by(Sim::restore_files);
-    for _ in 0..2 {
-        sim.run_for(LONG_GRACE * 2);
-        let call = save_text(&mut sim, 3, "another");
-        assert_eq!(sim.wait(call).outcome(), None);
-        [1, 2].into_iter().for_each(|id| sim.kill(ServerId(id)));
-        [1, 2].into_iter().for_each(|id| sim.start(ServerId(id)));
-    }
-    sim.reconnect();
-    sim.run_for(Duration::from_secs(5));
-    assert_eq!(sim.rare[&RareEvent::FoundDiskRolledBack], 2);
-    assert_eq!(sim.check(), Ok(()));
-}
-
-#[test]
-fn a_moved_folder_is_no_copy_once_its_member_has_been_in_touch() {
-    let mut sim = Sim::new(1, Shape::tolerating(1), Detail::Faults);
-    for server in [1, 2, 3].map(ServerId) {
-        sim.run_for(Duration::from_secs(3));
-        sim.kill(server);
-        let moved = sim.back_up(server);
-        sim.restore_files(&moved);
-        sim.start(server);
-    }
-    sim.run_for(Duration::from_secs(3));
-    sim.shape.primaries().into_iter().for_each(|server| sim.cut_power(server));
-    [1, 2, 3].into_iter().for_each(|id| sim.start(ServerId(id)));
-    sim.run_for(LONG_GRACE);
-    let call = save_text(&mut sim, 1, "one");
-    assert_eq!(sim.wait(call).outcome(), Some(Outcome::Saved(VersionNumber(1))));
-}
-
-// Known issue B13. These members cannot tell their case from that of the next test.
-#[test]
-#[should_panic(expected = "version 1 is saved a second time")]
-fn members_with_old_disks_wait_however_long_the_intact_member_is_silent() {
-    let mut sim = restore_two_members();
-    sim.run_for(LONG_GRACE);
-    let call = save_text(&mut sim, 3, "another");
-    let first = Some(Outcome::Saved(VersionNumber(1)));
-    assert_ne!(sim.wait(call).outcome(), first, "version 1 is saved a second time");
-}
-
-#[test]
-fn a_ring_starts_by_itself_after_a_power_cut_that_one_member_does_not_survive() {
-    let mut sim = Sim::new(1, Shape::tolerating(1), Detail::Faults);
-    sim.shape.primaries().into_iter().for_each(|server| sim.cut_power(server));
-    [1, 2, 3].into_iter().for_each(|id| sim.start(ServerId(id)));
-    sim.run_for(LONG_GRACE);
-    let call = save_text(&mut sim, 1, "one");
-    assert_eq!(sim.wait(call).outcome(), Some(Outcome::Saved(VersionNumber(1))));
     assert_eq!(sim.check(), Ok(()));
 }

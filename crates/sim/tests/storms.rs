@@ -1,9 +1,7 @@
 //! Runs the storms of a fixed batch of seeds. `cargo xtask sim --seed S` prints the trace of a seed that fails.
 
-use std::sync::LazyLock;
-
 use keel_machine::RareEvent;
-use keel_sim::{Detail, Faults, LATE_FOR_A_SILENT_MEMBER, Summary, batch, storm};
+use keel_sim::{Detail, Faults, Summary, batch, storm};
 
 /// Events that the batch must reach. If it stops reaching one, the storms no longer test enough.
 const PATHS: [RareEvent; 11] = [
@@ -24,26 +22,15 @@ fn threads() -> usize {
     std::thread::available_parallelism().map_or(1, |cores| cores.get().min(8))
 }
 
-static ANY_FAULTS: LazyLock<Summary> = LazyLock::new(|| batch(0..180, Faults::Any, threads(), |_, _| {}));
-
-/// Once B13a is fixed, this should allow no failure at all.
 #[track_caller]
-fn assert_only_known_issues(summary: &Summary) {
-    let is_known = summary.failures.values().all(|failure| failure.promise == LATE_FOR_A_SILENT_MEMBER);
-    assert!(is_known, "{:#?}", summary.failures);
-}
-
-// Known issue B13a.
-#[test]
-#[should_panic(expected = "a silent member holds up no restart")]
-fn every_ring_resumes_in_time_after_a_storm() {
-    assert!(ANY_FAULTS.failures.is_empty(), "{:#?}", ANY_FAULTS.failures);
+fn assert_no_failure(summary: &Summary) {
+    assert!(summary.failures.is_empty(), "{:#?}", summary.failures);
 }
 
 #[test]
 fn no_storm_breaks_a_promise() {
-    let summary = &*ANY_FAULTS;
-    assert_only_known_issues(summary);
+    let summary = &batch(0..180, Faults::Any, threads(), |_, _| {});
+    assert_no_failure(summary);
     assert!(summary.updates >= 180 * 200);
     PATHS
         .iter()
@@ -68,7 +55,7 @@ fn no_forgery_breaks_a_promise_while_rings_split() {
 #[test]
 fn every_recovery_from_a_disaster_ends_and_loses_nothing() {
     let summary = batch(0..32, Faults::Disasters, threads(), |_, _| {});
-    assert_only_known_issues(&summary);
+    assert_no_failure(&summary);
     // If a faulty primary has no seat, every ring may keep its quorum.
     assert!(summary.rare[&RareEvent::WasFenced] >= 16, "{summary}");
 }
@@ -76,14 +63,14 @@ fn every_recovery_from_a_disaster_ends_and_loses_nothing() {
 #[test]
 fn no_leaver_lets_go_too_soon_or_denies_its_copy() {
     let summary = batch(0..24, Faults::Handovers, threads(), |_, _| {});
-    assert_only_known_issues(&summary);
+    assert_no_failure(&summary);
     assert!(summary.rare[&RareEvent::DeletedRingContent] >= 24, "{summary}");
 }
 
 #[test]
 fn no_full_disk_breaks_a_promise() {
     let summary = batch(0..32, Faults::FullDisks, threads(), |_, _| {});
-    assert_only_known_issues(&summary);
+    assert_no_failure(&summary);
     for path in [RareEvent::CopyWaitsForRoom, RareEvent::WaitedForCheckpoint] {
         assert!(summary.rare.contains_key(&path), "no seed reached {path:?}:\n{summary}");
     }

@@ -8,7 +8,6 @@
 //! cache/   cached chunks                        never synced; emptied at each start
 //! format-N an empty file, whose name gives the version of this layout
 //! server-KEY, cluster-ID   empty files, whose names say whose the folder is
-//! born     an empty file, whose time of birth tells the folder from a copy
 //! ```
 //!
 //! The caller's thread makes a write readable, and queues it. Each part has a *pack writer*, a thread that puts the
@@ -127,7 +126,7 @@ impl Store {
         let (log, contents) = log.transpose().map_err(at)?.unzip();
         let Contents { records, chunks } = contents.unwrap_or_default();
         let examine = |log: &Log<Folder>| {
-            provenance::examine(folder, config.memory.as_deref(), identity, log.progress(), shared.device)
+            provenance::examine(folder, config.memory.as_deref(), identity, log.progress())
         };
         let (provenance, tally) = log.as_ref().map(examine).transpose().map_err(at)?.unwrap_or_default();
         let [consensus_readers, other_readers, bulk_readers] =

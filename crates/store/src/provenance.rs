@@ -1,21 +1,17 @@
-//! Evidence of whether the vote log is the one that this server last wrote (rule R1). Nothing in the log can tell, since a
-//! restore brings back all of its bytes. So the evidence is in two things that a restore does not bring back:
-//!
-//! - The time at which the file system made the empty file `born`. A copy of that file has another.
-//! - A *tally* in the machine's memory, of how many records have been synced. It outlives the process, but not a reboot.
+//! Evidence of whether the vote log is the one that this server last wrote (rules R1 and R2). Nothing in the log can tell,
+//! since a restore brings back all of its bytes. So a *tally* in the machine's memory counts the records that have been
+//! synced. It outlives the process, but not a reboot.
 
 use std::fs::{self, File, Metadata};
 use std::hash::{BuildHasher, RandomState};
 use std::io;
 use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::Path;
-use std::time::UNIX_EPOCH;
 
 use keel_machine::Provenance;
 use keel_proof::{Hash, PublicKey, encode};
 use rustix::fs::{Mode, OFlags};
 
-use crate::device::Device;
 use crate::log::Progress;
 
 const TMPFS_MAGIC: i128 = 0x0102_1994;
@@ -27,27 +23,17 @@ pub fn examine(
     memory: Option<&Path>,
     identity: PublicKey,
     recovered: Progress,
-    device: Device,
 ) -> io::Result<(Provenance, Option<Tally>)> {
     let ours = folder.join("lock").metadata()?;
     let file = memory.and_then(|memory| open_tally(&memory.join(format!("keel-{identity}")), &ours));
     let place = Hash::of_bytes(folder.canonicalize()?.as_os_str().as_encoded_bytes());
     let kept = file.as_ref().and_then(|file| read_tally(file, place));
     let is_short = kept.is_some_and(|(_, synced)| synced > recovered.0);
-
-    let (path, draft) = (folder.join("born"), folder.join("born.new"));
-    let is_newborn = !path.exists();
-    // An old log that was put back in place is a copy too. This notes that on the disk, before the tally starts again.
-    if is_newborn || is_short {
-        File::create(&draft).and_then(|_| fs::rename(&draft, &path))?;
-        device.sync_folder(folder)?;
-    }
-    let born = path.metadata()?.created().ok().and_then(|time| time.duration_since(UNIX_EPOCH).ok());
-
     let streak = kept.filter(|_| !is_short).map_or_else(|| RandomState::new().hash_one(()), |(it, _)| it);
-    let tally = file.map(|file| Tally { file, place, streak }).filter(|tally| tally.count(recovered).is_ok());
-    let streak = tally.as_ref().map(|tally| tally.streak);
-    Ok((Provenance { born: born.map(|time| time.as_nanos() as u64), is_newborn, streak }, tally))
+    // ⚠ The count of a short log stands until this run's first sync, which has the erasure of its keys.
+    let tally = file.map(|file| Tally { file, place, streak });
+    let tally = tally.filter(|tally| is_short || tally.count(recovered).is_ok());
+    Ok((Provenance { is_short, streak: tally.as_ref().map(|tally| tally.streak) }, tally))
 }
 
 fn open_tally(path: &Path, ours: &Metadata) -> Option<File> {

@@ -101,6 +101,9 @@ pub struct SeatReport {
     pub fence: Option<Box<ProvenOrder>>,
     /// The times that the ring has had, by which it judges whether an order has expired (rule H5).
     pub timeline: Timeline,
+    /// If 2f members have answered since its start, and that is not enough: the members and followers that have not
+    /// (rule R1).
+    pub awaited: Vec<ServerId>,
 }
 
 /// What a member found when it last compared its chunks with a ring's versions.

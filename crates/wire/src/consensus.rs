@@ -9,6 +9,7 @@ use keel_proof::{
 };
 
 use crate::admin::{Cursor, Instruction};
+use crate::reads::Tip;
 use crate::{Lane, Tag};
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -34,6 +35,8 @@ pub enum ToConsensus {
     Offer { reply_to: ReplyTo, request: RequestKey, author: PublicKey },
     /// From an operator: a later page of the answer to `GetStatus`.
     GetMoreStatus(Tag, Cursor),
+    /// From a follower, in answer to a SYNC: its highest certificate, and the firm reservation that it was left (rule R1).
+    Followed { ring: RingId, nonce: Hash, tip: Option<Tip>, reservation: Option<Box<ProvenOrder>> },
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -252,6 +255,7 @@ impl ToConsensus {
             | Self::Await { .. }
             | Self::GetStatus(_)
             | Self::GetMoreStatus(..)
+            | Self::Followed { .. }
             | Self::AdminOrder(..) => Lane::Batches,
             Self::Member { message: ToMember::Propose { .. } | ToMember::Forward { .. }, .. } => {
                 Lane::Batches

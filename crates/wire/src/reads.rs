@@ -7,7 +7,7 @@ use keel_proof::content::ChunkId;
 use keel_proof::limits::INLINE_BYTES;
 use keel_proof::map::NodeId;
 use keel_proof::{Attestation, Blob, Block, Certificate, Delegation, Epoch, Hash, Height, Query, RingId};
-use keel_proof::{EpochChange, Time};
+use keel_proof::{EpochChange, ProvenOrder, Time};
 
 use crate::{Lane, Tag};
 
@@ -39,6 +39,14 @@ pub enum ToReads {
     },
     /// From an operator: say what you hold.
     GetStatus(Tag),
+    /// From a primary that has started, to a follower: SYNC, which is answered with `Followed` (rule R1).
+    GetSyncInfo {
+        ring: RingId,
+        epoch: Epoch,
+        nonce: Hash,
+    },
+    /// From an operator: show this firm reservation to each member that starts (rule F4). Answered as `GetStatus` is.
+    Reserve(Tag, Box<ProvenOrder>),
 }
 
 /// A client's query, with the conditions that the answer must meet.
@@ -149,7 +157,9 @@ pub enum Purpose {
 impl ToReads {
     pub fn lane(&self) -> Lane {
         match self {
-            Self::Read(_) | Self::GetStatus(_) => Lane::Batches,
+            Self::Read(_) | Self::GetStatus(_) | Self::GetSyncInfo { .. } | Self::Reserve(..) => {
+                Lane::Batches
+            }
             Self::ReadChunk { .. } => Lane::Bulk,
             Self::Attested { .. } => Lane::Votes,
             // A reader waits for these, and the bulk lane is tuned for throughput: it may pause, or be full of a copy.

@@ -10,11 +10,13 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use keel_machine::flow::RateLimit;
-use keel_machine::{Action, Event, Instant, Part, RareEvent, Snapshot};
+use keel_machine::{Action, Event, Instant, Part, Peer, RareEvent, Snapshot};
 use keel_proof::{
-    Certificate, Epoch, EpochChain, EpochChange, Hash, Height, Invalid, Phase, ServerId, Time, Verified,
+    Certificate, Epoch, EpochChain, EpochChange, Hash, Height, Invalid, Phase, ProvenOrder, ServerId, Time,
+    Verified,
 };
 use keel_wire::consensus::{FullBlock, SyncInfo, ToMember};
+use keel_wire::reads::Tip;
 
 use super::Replica;
 use super::choices::Choices;
@@ -324,6 +326,32 @@ impl Replica {
         self.restart.answered(from, sync_info.nonce, sync_info.is_in_touch);
         self.tick_restart(ctx);
         Ok(())
+    }
+
+    /// Handles a follower's answer to a SYNC, which counts as a member's does for rules R2 and F4.
+    pub fn on_followed(
+        &mut self,
+        ctx: &mut Ctx,
+        from: ServerId,
+        nonce: Hash,
+        tip: Option<Tip>,
+        reservation: Option<Box<ProvenOrder>>,
+    ) {
+        let (epoch_changes, certificate) = tip.map(|tip| (tip.epoch_changes, tip.certificate)).unzip();
+        let sync_info = SyncInfo {
+            nonce,
+            epoch_changes: epoch_changes.unwrap_or_default(),
+            certificate,
+            lock: None,
+            your_votes: Vec::new(),
+            your_view_change: None,
+            is_in_touch: false,
+            reservation,
+        };
+        let epoch = sync_info.certificate.as_ref().map_or(Epoch(0), |it| it.header.epoch);
+        if let Err(why) = self.on_sync_info(ctx, from, epoch, sync_info) {
+            ctx.blame(Peer::Server(from), why);
+        }
     }
 
     /// The block that we most need and do not have. Blocks that a quorum has voted for come first.

@@ -10,7 +10,7 @@
 //! | [`intake`], [`propose`], [`execute`], [`liveness`] | turn requests into blocks, and time the leader |
 //! | [`certify`], [`epoch`], [`effects`] | run PBFT, and act on its certificates |
 //! | [`renewal`], [`forward`], [`answer`], [`evidence`] | send what the files above have decided |
-//! | [`prefetch`], [`serve_blocks`], [`offload`], [`proposer`] | read blocks, run jobs, and keep the leader's state |
+//! | [`prefetch`], [`serve_blocks`], [`offload`], [`proposer`], [`roll_call`] | read blocks, run jobs, and keep the state of a leader or a restart |
 
 mod answer;
 mod catch_up;
@@ -34,6 +34,7 @@ mod propose;
 mod proposer;
 mod renewal;
 mod restart;
+mod roll_call;
 mod serve_blocks;
 mod split;
 mod upgrade;
@@ -56,8 +57,8 @@ use self::offload::RunningJob;
 pub(crate) use self::orders::{Opens, check_order};
 use self::pending_order::PendingOrder;
 use self::proposer::Proposer;
-pub use self::restart::LONG_GRACE;
 use self::restart::Restart;
+pub use self::roll_call::SILENCE;
 pub(crate) use self::split::ChildStart;
 use crate::blocks::BlockTree;
 use crate::blocks::orphans::Orphans;

@@ -226,6 +226,7 @@ impl Replica {
             testimony: (activity == Activity::Fenced).then(|| self.testimony(ctx, voting)),
             fence: ctx.fences.order_for(&self.epoch_chain).cloned().map(Box::new),
             timeline: self.blocks.last().state.timeline().unwrap_or_default(),
+            awaited: self.restart.awaited(),
         }
     }
 }

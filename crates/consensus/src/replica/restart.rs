@@ -1,10 +1,7 @@
 //! Coming back after a start. A member that forgot a vote and signed again would be a liar, so:
 //!
-//! - R1. The member replays its vote log, and then sends SYNC to the others. It neither votes nor answers until
-//!   enough have replied, and it has caught up with what they showed. Enough is all of them; or 2f that are *in touch*,
-//!   which is to have had enough replies themselves, after a short time; or any 2f, after a long time. A member
-//!   that can tell that it has lost nothing since it was last in touch still is, and needs any 2f and the short time.
-//!   One that can tell that its folder is a copy never makes do with any 2f.
+//! - R1. The member replays its vote log, and then sends SYNC to the other members and to the ring's followers. It
+//!   neither votes nor answers until [enough have replied](super::roll_call), and it has caught up with what they showed.
 //! - R2. If a reply shows a statement that the member signed in this ring and that its log does not account for,
 //!   the disk was rolled back. The server then erases its voting keys, and signs nothing in any ring until that
 //!   ring has admitted a new key. So for a time after a start, each ring waits for the replies in the others.
@@ -13,32 +10,28 @@
 //!
 //! [`crate::signer::keyring`] says why R2 affects every ring, and R3 only one.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
-use keel_machine::{Instant, Provenance, RareEvent};
+use keel_machine::{Action, Instant, RareEvent};
 use keel_proof::{
-    BatchSignature, Block, Claim, Epoch, Hash, Height, Member, Op, Phase, Position, ServerId, View,
+    BatchSignature, Block, Claim, Epoch, Hash, Height, Member, Op, Phase, Position, ProvenOrder, ServerId,
+    Time, View,
 };
+use keel_wire::Message;
 use keel_wire::consensus::{SyncInfo, ToMember};
+use keel_wire::reads::ToReads;
 
 use super::Replica;
 use super::execute::{pin, saved_inline};
+use super::roll_call::{Roll, RollCall};
 use crate::blocks::BlockId;
 use crate::blocks::block_tree::Held;
 use crate::ctx::Ctx;
 use crate::pbft::VoteState;
 use crate::signer::keyring::Keyring;
 use crate::wal::record::{InTouch, ReplicaRecord};
-
-/// How long to wait for the remaining answers to our SYNC, once 2f have arrived from members that are in touch.
-const GRACE: Duration = Duration::from_millis(700);
-
-/// How long to wait if some of the 2f come from members that have just started too. Their disks may be as old as ours,
-/// and a silent member may be the only one that knows better. But it may also be gone for good after a power cut, and
-/// the ring must then start without it.
-pub const LONG_GRACE: Duration = Duration::from_secs(60);
 
 /// How often SYNC is sent again to the members that have not answered, or were not in touch when they did.
 const REPEAT: Duration = Duration::from_millis(250);
@@ -54,9 +47,12 @@ pub(super) struct Restart {
     /// The most that our key can have signed, according to our log. `None` if the log has no vote state for this
     /// ring.
     high_water: Option<HighWater>,
-    /// The log's latest word of having been in touch, and what that shows.
+    /// The log's latest word of having been in touch.
     last_in_touch: Option<InTouch>,
-    log_is: LogIs,
+    /// Whether the log has lost nothing since then, so that the member is like one that was only paused.
+    is_whole: bool,
+    /// When this replica was opened.
+    opened: Time,
     /// The lowest and the highest place of the statements that we have signed since the start.
     signed: Option<(Place, Place)>,
     /// The members that had not answered when we went on without them. They are asked until they do (rule R2).
@@ -67,41 +63,10 @@ pub(super) struct Restart {
 
 enum Stage {
     /// Waiting for the answers to our SYNC.
-    Asking {
-        /// When 2f had arrived.
-        since: Option<Instant>,
-        /// Whether we have reported that we are waiting for [`LONG_GRACE`].
-        has_reported: bool,
-        /// The members that have answered, and whether each was in touch.
-        answered: BTreeMap<ServerId, bool>,
-    },
+    Asking(RollCall),
     /// Fetching the blocks up to this height, the highest that the answers showed to be certified.
     CatchingUp(Height),
     Done,
-}
-
-/// What has become of the vote log since the member was last in touch with this ring.
-#[derive(Clone, Copy, PartialEq, Eq)]
-enum LogIs {
-    /// It has lost nothing, so the member is like one that was only paused.
-    Whole,
-    /// Its files were copied, perhaps from a backup.
-    Copied,
-    /// A reboot and a snapshot of the device both look like this.
-    Unknown,
-}
-
-impl LogIs {
-    /// `height` is that of the final header which the log has led to. It is too low if a checkpoint was lost.
-    fn since(then: InTouch, now: Provenance, height: Height) -> Self {
-        if now.streak.is_some() && now.streak == then.streak && height >= then.height {
-            Self::Whole
-        } else if !now.is_newborn && now.born.zip(then.born).is_some_and(|(now, then)| now != then) {
-            Self::Copied
-        } else {
-            Self::Unknown
-        }
-    }
 }
 
 #[derive(Clone, Copy)]
@@ -113,11 +78,12 @@ struct HighWater {
 impl Restart {
     pub fn new(ctx: &Ctx) -> Self {
         Self {
-            stage: Stage::Asking { since: None, has_reported: false, answered: BTreeMap::new() },
+            stage: Stage::Asking(RollCall::default()),
             nonce: Hash::of("keel/rejoin/1", &ctx.context.entropy),
             high_water: None,
             last_in_touch: None,
-            log_is: LogIs::Unknown,
+            is_whole: false,
+            opened: ctx.now.time,
             signed: None,
             unheard: BTreeSet::new(),
             next_sync: ctx.instant(),
@@ -131,11 +97,16 @@ impl Restart {
 
     pub fn answered(&mut self, from: ServerId, nonce: Hash, is_in_touch: bool) {
         self.unheard.remove(&from);
-        if let Stage::Asking { answered, .. } = &mut self.stage
+        if let Stage::Asking(roll_call) = &mut self.stage
             && nonce == self.nonce
         {
-            *answered.entry(from).or_default() |= is_in_touch;
+            roll_call.on_answer(from, is_in_touch);
         }
+    }
+
+    /// The silent servers that hold us up, for the operator.
+    pub fn awaited(&self) -> Vec<ServerId> {
+        if let Stage::Asking(roll_call) = &self.stage { roll_call.awaited.clone() } else { Vec::new() }
     }
 
     /// Notes a vote or a VIEW-CHANGE that we have signed, whether or not it is sent.
@@ -209,9 +180,10 @@ impl Replica {
                 ReplicaRecord::InTouch(in_touch) => self.restart.last_in_touch = Some(in_touch),
             }
         }
-        if let Some(then) = self.restart.last_in_touch {
-            self.restart.log_is = LogIs::since(then, ctx.provenance, self.blocks.height());
-        }
+        // The height is too low if a checkpoint was lost.
+        let (streak, height) = (ctx.provenance.streak, self.blocks.height());
+        self.restart.is_whole = (self.restart.last_in_touch)
+            .is_some_and(|then| streak.is_some() && streak == then.streak && height >= then.height);
         self.pass_on_uncertified_splits(ctx);
         let epoch = self.pbft.committee().epoch;
         assert!(
@@ -285,10 +257,9 @@ impl Replica {
         self.log_in_touch(ctx);
     }
 
-    /// Until rule R1 has ended, this repeats the earlier record, so that a copy stays one through further restarts.
+    /// Until rule R1 has ended, this repeats the earlier record, so that a whole log stays whole through further restarts.
     fn log_in_touch(&self, ctx: &mut Ctx) {
-        let Provenance { born, streak, .. } = ctx.provenance;
-        let present = InTouch { born, streak, height: self.blocks.height() };
+        let present = InTouch { retired: None, streak: ctx.provenance.streak, height: self.blocks.height() };
         if let Some(in_touch) = self.restart.is_done().then_some(present).or(self.restart.last_in_touch) {
             ctx.log(self.ring(), ReplicaRecord::InTouch(in_touch));
         }
@@ -302,9 +273,15 @@ impl Replica {
 
     /// Whether the answers to our SYNC could show that the log is old (rule R2).
     pub fn may_have_lost_votes(&self, ctx: &Ctx) -> bool {
-        self.restart.high_water.is_some()
-            && self.restart.log_is != LogIs::Whole
-            && self.holds_the_rings_key(ctx)
+        self.restart.high_water.is_some() && !self.restart.is_whole && self.holds_the_rings_key(ctx)
+    }
+
+    /// Whether the log is known to have every vote of the newest epoch: it is whole, or the order that began that epoch
+    /// was made after our start. The latter is how an operator ends a wait for silent servers.
+    fn has_sound_log(&self) -> bool {
+        let order = self.epoch_chain.since(Epoch(0)).last().and_then(|it| it.recovery_order());
+        let is_new = |it: &ProvenOrder| it.order.planned > self.restart.opened;
+        self.restart.is_whole || self.pbft.committee().recovered_from.is_some() && order.is_some_and(is_new)
     }
 
     pub(super) fn tick_restart(&mut self, ctx: &mut Ctx) {
@@ -328,61 +305,58 @@ impl Replica {
 
     /// Whether enough members have answered our SYNC.
     fn has_had_answers(&self) -> bool {
-        !matches!(self.restart.stage, Stage::Asking { .. })
+        !matches!(self.restart.stage, Stage::Asking(_))
     }
 
     /// Whether others may rely on our answer to their SYNC.
     pub(super) fn is_in_touch(&self) -> bool {
-        self.has_had_answers() || self.restart.log_is == LogIs::Whole
+        self.has_had_answers() || self.has_sound_log()
     }
 
-    /// Rule R1: sends SYNC until enough members have answered.
+    /// Rule R1: sends SYNC until enough servers have answered.
     fn send_sync(&mut self, ctx: &mut Ctx) {
-        let (now, ring, needed) = (ctx.instant(), self.ring(), 2 * self.pbft.committee().faults());
-        let others: Vec<_> = self.others().collect();
-        let Stage::Asking { since, has_reported, answered } = &mut self.restart.stage else {
+        let (now, ring) = (ctx.instant(), self.ring());
+        if self.has_had_answers() {
             // Rule M4 asks those that are silent.
             let is_alive = |server: &ServerId| self.pacemaker.peers().is_alive(now, *server);
-            return self.repeat_sync(ctx, self.restart.unheard.iter().copied().filter(is_alive).collect());
-        };
-        let unheard =
-            BTreeSet::from_iter(others.iter().copied().filter(|server| !answered.contains_key(server)));
-        let (in_touch, unsure): (Vec<ServerId>, Vec<_>) =
-            others.iter().partition(|server| answered.get(server) == Some(&true));
-        let waited = (others.len() - unheard.len() >= needed).then(|| now.since(*since.get_or_insert(now)));
-        let grace = match self.restart.log_is {
-            _ if in_touch.len() >= needed => GRACE,
-            LogIs::Whole => GRACE,
-            LogIs::Unknown => LONG_GRACE,
-            LogIs::Copied => Duration::MAX,
-        };
-        if unheard.is_empty() || waited >= Some(grace) {
-            if !unheard.is_empty() && grace > GRACE {
-                ctx.rare(ring, RareEvent::GaveUpOnSilentMember);
-            } else if *has_reported {
-                ctx.rare(ring, RareEvent::HeardFromEnoughMembers);
+            let members = self.restart.unheard.iter().copied().filter(is_alive).collect();
+            return self.repeat_sync(ctx, members, Vec::new());
+        }
+        let roll =
+            Roll::new(&ctx.context.directory, ring, self.others().collect(), self.pbft.committee().faults());
+        let is_sound = self.has_sound_log();
+        let Stage::Asking(roll_call) = &mut self.restart.stage else { return };
+        let has_reported = !roll_call.awaited.is_empty();
+        let (unheard, followers) =
+            (roll_call.silent(&roll.members), roll_call.silent(roll.followers.iter().flatten()));
+        if roll_call.is_over(now, &roll, is_sound) {
+            if has_reported && !(unheard.is_empty() && followers.is_empty()) {
+                ctx.rare(ring, RareEvent::WentOnWithoutSilentServers);
             }
             ctx.unchecked.remove(&ring);
             self.restart.unheard = unheard;
             self.restart.stage = Stage::CatchingUp(self.highest_certified());
             return;
         }
-        if waited > Some(GRACE) && !std::mem::replace(has_reported, true) {
-            let is_copy = self.restart.log_is == LogIs::Copied;
-            ctx.rare(
-                ring,
-                if is_copy { RareEvent::WaitedWithCopiedFolder } else { RareEvent::WaitedForSilentMember },
-            );
+        if !has_reported && !roll_call.awaited.is_empty() {
+            ctx.rare(ring, RareEvent::WaitedForSilentServers);
         }
-        self.repeat_sync(ctx, unsure);
+        let unsure = roll_call.unsure(&roll);
+        self.repeat_sync(ctx, unsure, Vec::from_iter(followers));
     }
 
-    fn repeat_sync(&mut self, ctx: &mut Ctx, servers: Vec<ServerId>) {
-        if self.restart.next_sync <= ctx.instant() {
-            self.restart.next_sync = ctx.instant() + REPEAT;
-            for server in servers {
-                self.send(ctx, server, ToMember::GetSyncInfo { nonce: self.restart.nonce });
-            }
+    fn repeat_sync(&mut self, ctx: &mut Ctx, members: Vec<ServerId>, followers: Vec<ServerId>) {
+        if self.restart.next_sync > ctx.instant() {
+            return;
+        }
+        self.restart.next_sync = ctx.instant() + REPEAT;
+        let (ring, epoch, nonce) = (self.ring(), self.pbft.committee().epoch, self.restart.nonce);
+        members.into_iter().for_each(|member| self.send(ctx, member, ToMember::GetSyncInfo { nonce }));
+        if !followers.is_empty() {
+            ctx.out.push(Action::Broadcast(
+                followers,
+                Message::Reads(ToReads::GetSyncInfo { ring, epoch, nonce }),
+            ));
         }
     }
 

@@ -45,7 +45,8 @@ pub(crate) enum ReplicaRecord {
 /// The member had finished rule R1 in this ring, when its log had this [`keel_machine::Provenance`].
 #[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
 pub(crate) struct InTouch {
-    pub born: Option<u64>,
+    /// Unused. It keeps its place in the stored bytes.
+    pub retired: Option<u64>,
     pub streak: Option<u64>,
     /// The height of its final header.
     pub height: Height,

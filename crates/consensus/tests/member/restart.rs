@@ -150,7 +150,7 @@ fn r1_an_answer_counts_sooner_once_its_sender_is_in_touch() {
     stage.answer(&[0], stage.sync_info());
     stage.answer(&[1], SyncInfo { is_in_touch: false, ..stage.sync_info() });
     stage.run_for(Duration::from_secs(5));
-    assert!(stage.attestation().is_none() && stage.noticed(RareEvent::WaitedForSilentMember));
+    assert!(stage.attestation().is_none() && stage.noticed(RareEvent::WaitedForSilentServers));
     stage.answer(&[1], stage.sync_info());
     assert!(stage.attestation().is_some());
 }

@@ -125,6 +125,7 @@ fn to_consensus(message: &ToConsensus) -> Row {
         | ToConsensus::GetMoreStatus(..) => from(Client, SMALL),
         ToConsensus::AdminOrder(..) => from(Client, LARGE).causes(A_PAGE),
         ToConsensus::Attest { .. } => from(Server, SMALL).asks(Attestation).causes(A_BATCH_SIGNATURE),
+        ToConsensus::Followed { .. } => from(Secondary, LARGE).answers(SyncInfo),
         ToConsensus::Heartbeat(..) => from(Primary, SMALL),
         ToConsensus::Member { ring, epoch, message } => to_member(Member(*ring, *epoch), message),
     }
@@ -167,6 +168,8 @@ fn to_reads(message: &ToReads) -> Row {
         }
         ToReads::Read(_) | ToReads::ReadChunk { .. } | ToReads::GetStatus(_) => from(Client, SMALL),
         ToReads::Attested { ring, epoch, .. } => from(Member(*ring, *epoch), SMALL).answers(Attestation),
+        ToReads::GetSyncInfo { .. } => from(Primary, SMALL).asks(SyncInfo).causes(A_CERTIFICATE),
+        ToReads::Reserve(..) => from(Client, SMALL).causes(A_PAGE),
         // A primary follows no ring but the catalog.
         ToReads::Mirror { ring: RingId::CATALOG, message } => to_mirror(Server, message),
         ToReads::Mirror { message, .. } => to_mirror(Secondary, message),

@@ -345,6 +345,12 @@ impl Directory {
         kept.map_or(Placement::none(), |kept| kept.get_or_init(|| Placement::of(self, site)))
     }
 
+    /// The followers that a member asks after a start, for each site that has any (rule R1).
+    pub fn vouchers(&self, ring: RingId) -> impl Iterator<Item = &[ServerId]> {
+        let followers = self.sites.keys().map(move |site| self.placement(*site).followers(ring));
+        followers.filter(|here| !here.is_empty()).map(|here| &here[..here.len().min(2)])
+    }
+
     pub fn primaries(&self) -> impl Iterator<Item = &Server> {
         self.servers.values().filter(|server| server.role == Role::Primary)
     }

@@ -20,7 +20,6 @@ mod observation;
 mod once;
 mod order;
 mod recency;
-mod sync_answers;
 #[cfg(test)]
 mod tests;
 mod verdict;
@@ -33,7 +32,6 @@ use keel_proof::ServerId;
 
 pub use durability::{is_durable, receipt_is_backed_by_disk, saved_chunks};
 pub use keys::LoggedKeys;
-pub use sync_answers::SyncAnswers;
 pub use vote_monitor::VoteMonitor;
 
 use crate::Node;

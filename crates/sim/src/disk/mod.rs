@@ -60,10 +60,10 @@ struct Contents {
     /// The size of the disk, of which only chunks take any. `None` is without limit.
     capacity: Option<u64>,
     scrubbed: Option<Blob>,
-    /// For [`Provenance`]: how often the files have been copied, and how often the machine has lost its memory or the
-    /// log a record.
-    born: u64,
+    /// For [`Provenance`]: how often the machine has lost its memory or the log a record, and whether that memory shows
+    /// a loss.
     streak: u64,
+    is_short: bool,
     /// `None` if all of the disk fits in memory.
     page_cache: Option<PageCache>,
 }
@@ -86,9 +86,9 @@ impl SimulatedDisk {
         Self { log: self.log.copy(), contents: Arc::new(Mutex::new(self.contents.lock().clone())) }
     }
 
-    /// Makes the files new ones with the same bytes.
-    pub fn copy_files(&self) {
-        self.contents.lock().born += 1;
+    /// Has the next start find that the machine's memory counted more records than the log has.
+    pub fn fall_short(&self) {
+        self.contents.lock().is_short = true;
     }
 
     /// Empties the page cache, as at the start of a process. Unless `is_cold`, the whole disk counts as cached.
@@ -152,8 +152,9 @@ impl SimulatedDisk {
         };
         self.contents.lock().heights = snapshots.iter().map(height).collect();
         let (log, unflushed, records) = self.open_log();
-        let Contents { born, streak, .. } = *self.contents.lock();
-        let provenance = Provenance { born: Some(born), is_newborn: false, streak: Some(streak) };
+        let contents = &mut *self.contents.lock();
+        let provenance =
+            Provenance { is_short: std::mem::take(&mut contents.is_short), streak: Some(contents.streak) };
         (log, unflushed, Recovered { snapshots, records, provenance })
     }
 

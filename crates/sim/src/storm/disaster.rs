@@ -83,7 +83,7 @@ impl Disaster {
     /// Checks that the recovery ends. Its first runs may be interrupted, and survivors may restart under them.
     pub fn recover(&self, sim: &mut Sim, rng: &mut SeededRng) -> Verdict {
         for _ in 0..rng.pick(&[0, 0, 1, 2]) {
-            let job = self.begin_recovery(sim);
+            let job = begin_recovery(sim, self.named.clone());
             sim.finish(&job, rng.millis(0..30_000));
             let chance = rng.pick(&[0, 50]);
             self.restart_some(sim, chance, rng);
@@ -91,26 +91,30 @@ impl Disaster {
                 sim.finish(&job, RECOVERY_LIMIT);
             }
         }
-        let mut results = Vec::new();
-        let has_ended = (0..RUNS).any(|_| {
-            let job = self.begin_recovery(sim);
-            results.push(sim.finish(&job, RECOVERY_LIMIT));
-            sim.trace_fault(format_args!("the recovery gives {:?}", results.last()));
-            matches!(results.last(), Some(Some(Ok(()))))
-        });
-        require(has_ended, "a recovery ends", || format!("with {:?} lost: {results:?}", self.named))
-    }
-
-    fn begin_recovery(&self, sim: &mut Sim) -> Job<Result<(), JobError>> {
-        let lost = self.named.clone();
-        sim.trace_fault(format_args!("the operator recovers from the loss of {lost:?}"));
-        sim.operate(async move |operator| recover(&operator, &lost).await.map(drop))
+        recover_from(sim, self.named.clone())
     }
 
     /// The dead turn up after all, with their disks.
     pub fn end(self, sim: &mut Sim) {
         self.dead.into_iter().for_each(|server| sim.start(server));
     }
+}
+
+/// Checks that a recovery from the loss of these servers ends.
+pub fn recover_from(sim: &mut Sim, lost: Vec<ServerId>) -> Verdict {
+    let mut results = Vec::new();
+    let has_ended = (0..RUNS).any(|_| {
+        let job = begin_recovery(sim, lost.clone());
+        results.push(sim.finish(&job, RECOVERY_LIMIT));
+        sim.trace_fault(format_args!("the recovery gives {:?}", results.last()));
+        matches!(results.last(), Some(Some(Ok(()))))
+    });
+    require(has_ended, "a recovery ends", || format!("with {lost:?} lost: {results:?}"))
+}
+
+fn begin_recovery(sim: &mut Sim, lost: Vec<ServerId>) -> Job<Result<(), JobError>> {
+    sim.trace_fault(format_args!("the operator recovers from the loss of {lost:?}"));
+    sim.operate(async move |operator| recover(&operator, &lost).await.map(drop))
 }
 
 /// Does what `keel admin recover --lost` does.

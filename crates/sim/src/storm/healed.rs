@@ -3,9 +3,9 @@
 use std::cell::Cell;
 use std::time::Duration;
 
+use keel_admin::RingSurvey;
 use keel_client::core::Recency;
-use keel_consensus::{LOG_CHECK, LONG_GRACE};
-use keel_proof::{Condition, Key, Outcome, RingId};
+use keel_proof::{Condition, Key, Outcome, RingId, ServerId};
 
 use crate::Sim;
 use crate::check::{Verdict, Violation, require};
@@ -27,12 +27,6 @@ const ROUNDS: u32 = 6;
 /// as the members tolerate.
 const ROUND: Duration = Duration::from_millis(600);
 
-/// How long a member may go on waiting once it has enough answers. It allows for rule R1's short wait, and a slow processor.
-const ANSWER_SLACK: Duration = Duration::from_secs(2);
-
-/// The promise that known issue B13a breaks.
-pub const LATE_FOR_A_SILENT_MEMBER: &str = "a silent member holds up no restart";
-
 /// Checks that every ring soon saves again. Returns how long that took.
 pub fn recover(sim: &mut Sim) -> Result<Duration, Violation> {
     sim.trace_fault(format_args!("the storm is over"));
@@ -46,66 +40,28 @@ struct Late {
     needs: Vec<Vec<RingId>>,
 }
 
-impl Late {
-    fn is_all_due_to(&self, is_held_up: impl Fn(RingId) -> bool) -> bool {
-        self.needs.iter().all(|rings| rings.iter().copied().any(&is_held_up))
-    }
-}
-
-/// Runs a check of liveness. Known issue B13a: if members restart together and one that lies or is lost does not answer,
-/// rule R1 has them wait for up to [`LONG_GRACE`], and their other rings for up to [`LOG_CHECK`]. If all that was late needs
-/// a ring which was held up in that way, the storm fails with [`LATE_FOR_A_SILENT_MEMBER`]. But it first checks each ring
-/// again as soon as that ring is free, and runs to its end, so that this failure hides no other. Nothing is put down
-/// to B13a if a member went on waiting although enough answers had reached it.
+/// Runs a check of liveness. If all that was late needs a ring that rule R1 leaves to the operator, the operator does as
+/// `keel status` says, and the check must then pass.
 fn check_liveness<T>(sim: &mut Sim, check: impl Fn(&mut Sim) -> Result<T, Late>) -> Result<T, Violation> {
-    let began = sim.now();
-    let mut late = match check(sim) {
+    let late = match check(sim) {
         Ok(value) => return Ok(value),
         Err(late) => late,
     };
-    let known = Violation { promise: LATE_FOR_A_SILENT_MEMBER, evidence: late.violation.to_string() };
-    let is_silent = |server| sim.is_liar(server) || !sim.is_running(server);
-    let has_silent = |ring| sim.rings().contains(&ring) && sim.members(ring).into_iter().any(is_silent);
-    let mut waits = sim.long_waits.clone();
-    waits.retain(|&(ring, server), &mut (reported, gave_up)| {
-        !is_silent(server) && has_silent(ring) && gave_up.unwrap_or(reported + LONG_GRACE) > began
-    });
-    let has_waited = |ring| waits.keys().any(|seat| seat.0 == ring);
-    let has_ended = |sim: &Sim, seat| sim.long_waits.get(seat).is_none_or(|(_, gave_up)| gave_up.is_some());
-    let last_report = waits.values().map(|(reported, _)| *reported).max().unwrap_or_default();
-    let waited_needlessly = |sim: &Sim| {
-        let needless = |seat: &(RingId, _)| {
-            sim.sync_answers.needless_wait(*seat, &sim.members(seat.0), began..sim.now())
-        };
-        waits.keys().filter_map(needless).any(|time| time > ANSWER_SLACK)
+    let job = sim.operate(async |operator| operator.survey().await);
+    let survey = sim.finish(&job, RECOVERY_LIMIT).expect("a survey ends");
+    let is_silent = |server: &ServerId| sim.is_liar(*server) || !sim.is_running(*server);
+    let needs_the_operator = |ring: &RingId| {
+        let sites = Vec::from_iter(sim.directory.vouchers(*ring).map(|site| site.iter().all(is_silent)));
+        let awaited = survey.rings.get(ring).map(RingSurvey::awaited).unwrap_or_default();
+        2 * sites.iter().filter(|is_silent| **is_silent).count() >= sites.len()
+            && sim.members(*ring).iter().any(|member| awaited.contains(member))
+            && awaited.iter().all(is_silent)
     };
-
-    if !late.is_all_due_to(has_waited) {
-        let was_held = |ring| {
-            let mut lately = waits.iter().filter(|(_, (reported, _))| *reported + LOG_CHECK > began);
-            lately.any(|((_, server), _)| sim.members(ring).contains(server))
-        };
-        if !late.is_all_due_to(|ring| has_waited(ring) || was_held(ring)) {
-            return Err(late.violation);
-        }
-        sim.run_for((last_report + LOG_CHECK).saturating_sub(sim.now()));
-        late = match check(sim) {
-            Ok(_) if waited_needlessly(sim) => return Err(late.violation),
-            Ok(value) => {
-                sim.late.get_or_insert(known);
-                return Ok(value);
-            }
-            Err(late) => late,
-        };
-    }
-    let left = (last_report + LONG_GRACE).saturating_sub(sim.now());
-    sim.run_until(left, |sim| waits.keys().all(|seat| has_ended(sim, seat)));
-    if waited_needlessly(sim)
-        || !late.is_all_due_to(|ring| waits.keys().any(|seat| seat.0 == ring && has_ended(sim, seat)))
-    {
+    if !late.needs.iter().all(|rings| rings.iter().any(needs_the_operator)) {
         return Err(late.violation);
     }
-    sim.late.get_or_insert(known);
+    let lost = sim.shape.primaries().into_iter().filter(is_silent).collect();
+    super::disaster::recover_from(sim, lost)?;
     check(sim).map_err(|late| late.violation)
 }
 
@@ -243,68 +199,47 @@ fn all_saved(sim: &Sim, calls: &[CallId]) -> bool {
 
 #[cfg(test)]
 mod tests {
-    use std::cell::RefCell;
-    use std::rc::Rc;
-
-    use keel_proof::ServerId;
-    use keel_proof::limits::REQUEST_LIFETIME;
+    use keel_adversary::Attack;
+    use keel_machine::RareEvent;
+    use keel_proof::SiteId;
     use keel_wire::Message;
     use keel_wire::consensus::ToConsensus;
 
     use super::*;
-    use crate::{Detail, Node, START_TIME, Shape};
+    use crate::{Detail, Node, Shape};
 
-    /// After a power cut, a liar is silent in ring 1 alone. Ring 2 loses the requests of the first `outage`. Returns the
-    /// promise under which a storm would fail.
-    fn verdict(outage: Duration) -> &'static str {
-        let mut sim = Sim::new(0, Shape { projects: 2, ..Shape::tolerating(1) }, Detail::Nothing);
+    const FOLLOWER: ServerId = ServerId(4);
+
+    /// All power is cut, and one member is silent from then on.
+    fn after_a_power_cut() -> Sim {
+        let mut sim =
+            Sim::new(0, Shape { secondaries: vec![SiteId(0)], ..Shape::tolerating(1) }, Detail::Nothing);
         sim.run_for(Duration::from_secs(2));
         recover(&mut sim).unwrap();
-        let liar = ServerId(3);
-        sim.attack(&[liar], keel_adversary::Attack::FalseSizes);
-        let last_lost = START_TIME + sim.now() + outage + REQUEST_LIFETIME / 2;
-        sim.lose(move |from, _, message| match message {
-            Message::Consensus(ToConsensus::Member { ring: RingId(1), .. }) => from == Node::Server(liar),
-            Message::Consensus(ToConsensus::Submit { reply_to, update, .. }) => {
-                reply_to.ring == RingId(2) && update.entry.signed.request.expires < last_lost
-            }
-            _ => false,
-        });
+        sim.attack(&[ServerId(3)], Attack::Silent);
         sim.shape.servers().into_iter().for_each(|server| sim.cut_power(server));
         sim.shape.servers().into_iter().for_each(|server| sim.start(server));
-        recover(&mut sim).err().or(sim.late).unwrap().promise
+        sim
     }
 
     #[test]
-    fn a_wait_in_one_ring_excuses_another_only_for_as_long_as_it_holds_that_up() {
-        assert_eq!(verdict(Duration::ZERO), LATE_FOR_A_SILENT_MEMBER);
-        assert_eq!(verdict(Duration::from_secs(45)), "saves resume");
-    }
-
-    /// The liar's answers are lost, but the checker is told that they have arrived. So the members seem to ignore them.
-    #[test]
-    fn a_wait_excuses_nothing_once_every_member_has_answered() {
-        let mut sim = Sim::new(0, Shape::tolerating(1), Detail::Nothing);
-        sim.run_for(Duration::from_secs(2));
-        recover(&mut sim).unwrap();
-        let (liar, lost) = (ServerId(3), Rc::new(RefCell::new(Vec::new())));
-        sim.attack(&[liar], keel_adversary::Attack::FalseSizes);
-        let kept = Rc::clone(&lost);
-        sim.lose(move |from, to, message| match (to, message) {
-            (Node::Server(to), Message::Consensus(ToConsensus::Member { .. }))
-                if from == Node::Server(liar) =>
-            {
-                kept.borrow_mut().push((to, message.clone()));
-                true
-            }
-            _ => false,
-        });
-        sim.shape.servers().into_iter().for_each(|server| sim.cut_power(server));
-        sim.shape.servers().into_iter().for_each(|server| sim.start(server));
-        sim.run_for(Duration::from_secs(2));
-        for (to, message) in lost.take() {
-            sim.sync_answers.delivered(sim.now(), liar, to, &message);
+    fn the_operator_is_called_only_if_the_followers_are_faulty_too() {
+        for is_faulty in [false, true] {
+            let mut sim = after_a_power_cut();
+            sim.attack(&[FOLLOWER][..usize::from(is_faulty)], Attack::Silent);
+            recover(&mut sim).unwrap();
+            assert_eq!(sim.rare.contains_key(&RareEvent::WasFenced), is_faulty);
         }
-        assert_eq!(recover(&mut sim).err().or(sim.late).unwrap().promise, "saves resume");
+    }
+
+    /// The follower's answers are lost, so the members seem to ignore them.
+    #[test]
+    fn a_wait_for_a_sound_follower_is_a_failure() {
+        let mut sim = after_a_power_cut();
+        sim.lose(|from, _, message| {
+            from == Node::Server(FOLLOWER)
+                && matches!(message, Message::Consensus(ToConsensus::Followed { .. }))
+        });
+        assert_eq!(recover(&mut sim).unwrap_err().promise, "saves resume");
     }
 }

@@ -21,7 +21,7 @@ use crate::check::{Verdict, Violation};
 use crate::{Ask, Capacity, Detail, Processors, SeededRng, Shape, Sim, SiteLink};
 use disaster::Disaster;
 pub use disaster::recover;
-pub use healed::{LATE_FOR_A_SILENT_MEMBER, finish_backfill};
+pub use healed::finish_backfill;
 use injector::FaultInjector;
 pub use injector::Faults;
 use load::Load;
@@ -79,7 +79,7 @@ pub fn storm(seed: u64, faults: Faults, detail: Detail) -> Report {
         });
         report.updates = sim.history.calls.iter().filter(|call| call.signed.is_some()).count();
         (report.digest, report.rare) = (sim.digest(), std::mem::take(&mut sim.rare));
-        sim.check().and(after_healing).and(sim.late.map_or(Ok(()), Err))
+        sim.check().and(after_healing)
     });
     report
 }

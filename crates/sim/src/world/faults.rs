@@ -29,8 +29,6 @@ impl Sim {
             return;
         }
         self.trace_fault(format_args!("s{server} starts"));
-        self.long_waits.retain(|(_, waiter), _| *waiter != server);
-        self.sync_answers.started(server);
         for index in self.all_hosts_of(server) {
             let (host, mut effects) = (&mut self.hosts[index], Vec::new());
             let context = Context {
@@ -186,10 +184,10 @@ impl Sim {
         self.change(*server, |host| host.disk = disk.copy());
     }
 
-    /// Like [`Self::roll_back`], which stands for a snapshot of the device, but by copying the backup's files.
+    /// Like [`Self::roll_back`], which stands for a snapshot of the device, but with no reboot.
     pub fn restore_files(&mut self, backup: &Backup) {
         self.roll_back(backup);
-        self.change(backup.0, |host| host.disk.copy_files());
+        self.change(backup.0, |host| host.disk.fall_short());
     }
 
     /// Makes the server's disk report that it is nearly full.

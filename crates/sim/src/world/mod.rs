@@ -36,7 +36,7 @@ pub use operator::{Job, SimTransport};
 pub use processor::Processors;
 pub use trace::Detail;
 
-use crate::check::{self, LoggedKeys, Suspects, SyncAnswers, Violation, VoteMonitor};
+use crate::check::{self, LoggedKeys, Suspects, Violation, VoteMonitor};
 use crate::history::{CallId, History, Told};
 use crate::shape::START_TIME;
 use crate::{Node, SeededRng, Shape};
@@ -91,12 +91,6 @@ pub struct Sim {
     pinned: BTreeSet<(RingId, ServerId)>,
     /// The child rings whose split a server's chunks part was told of before their chunks were pinned (rule S4).
     pub unpinned_children: BTreeSet<(RingId, ServerId)>,
-    /// Each member's latest long wait for a silent member (rule R1): when it reported the wait, and when it gave up.
-    /// A wait that has ended early is not listed.
-    pub(crate) long_waits: BTreeMap<(RingId, ServerId), (Duration, Option<Duration>)>,
-    pub(crate) sync_answers: SyncAnswers,
-    /// The first check of liveness that failed because of such a wait.
-    pub(crate) late: Option<crate::Violation>,
     suspects: Suspects,
     vote_monitor: VoteMonitor,
     logged_keys: LoggedKeys,
@@ -150,9 +144,6 @@ impl Sim {
                 let hears = |host: &usize| self.hosts[*host].hears(sender, side);
                 let (first, twin) = self.hosts_of(server);
                 let (first, twin) = (Some(first).filter(hears), twin.filter(hears));
-                if let (Some(_), Peer::Server(from)) = (first, from) {
-                    self.sync_answers.delivered(self.event_queue.now, from, server, &message);
-                }
                 if let Some(twin) = twin {
                     self.run_task(twin, Task::Input(part, Input::Message(from, message.clone())));
                 }
@@ -254,16 +245,6 @@ impl Sim {
             Notice::Rare(ring, what) => {
                 self.say(Detail::Faults, format_args!("s{server} ring {ring}: {what}"));
                 *self.rare.entry(what).or_default() += 1;
-                let (now, wait) = (self.event_queue.now, self.long_waits.entry((ring, server)));
-                match what {
-                    RareEvent::WaitedForSilentMember => *wait.or_default() = (now, None),
-                    RareEvent::GaveUpOnSilentMember => wait.or_default().1 = Some(now),
-                    RareEvent::HeardFromEnoughMembers => _ = self.long_waits.remove(&(ring, server)),
-                    _ => {}
-                }
-                if matches!(what, RareEvent::GaveUpOnSilentMember | RareEvent::HeardFromEnoughMembers) {
-                    self.sync_answers.stopped_waiting(now, ring, server);
-                }
             }
             Notice::View { ring, epoch, view, leader } => {
                 self.say(
@@ -286,9 +267,6 @@ impl Sim {
             Notice::Misbehaved { peer, why } => {
                 let accused = self.node(peer);
                 self.say(Detail::Faults, format_args!("s{server} accuses {accused}: {why}"));
-                if let Peer::Server(accused) = peer {
-                    self.sync_answers.accused(server, accused);
-                }
                 self.violations
                     .extend(self.suspects.check_accusation(Node::Server(server), accused, why).err());
             }
@@ -305,7 +283,6 @@ impl Sim {
         } else if self.hosts[index].speaks_to(self.node(to)) {
             self.violations
                 .extend(self.vote_monitor.sent(self.event_queue.now, server, &message, &self.suspects).err());
-            self.sync_answers.sent(server, to, &message);
             self.send(Peer::Server(server), self.hosts[index].side(), to, message);
         }
     }

@@ -1,8 +1,10 @@
 //! Every server follows the catalog, so a recovery's joiners may have followed a handover that no survivor heard of.
 
 use keel_machine::RareEvent;
-use keel_proof::{Epoch, RingId, ServerId};
+use keel_proof::{Epoch, Era, RingId, ServerId};
 use keel_sim::key;
+use keel_wire::Message;
+use keel_wire::consensus::ToConsensus;
 
 use crate::{JOB, cluster, secs, servers};
 
@@ -26,6 +28,8 @@ fn recover_the_catalog(followers_hear_of_it: bool) {
     sim.finish(&job, JOB).expect("the job ends").unwrap();
     sim.run_for(secs(2));
     lost.iter().for_each(|server| sim.cut_power(*server));
+    // Otherwise the followers tell server 3 of the handover, and the recovery keeps it.
+    sim.lose(|_, _, message| matches!(message, Message::Consensus(ToConsensus::Followed { tip: Some(tip), .. }) if tip.certificate.header.era == Era(0)));
     absent.iter().for_each(|server| sim.start(*server));
     sim.run_for(secs(2));
 

@@ -15,6 +15,7 @@ mod orphans_memory;
 mod past_keys_stall;
 mod recoveries;
 mod replays;
+mod restores;
 mod stolen_ring;
 mod successors;
 mod uploads;

@@ -155,6 +155,14 @@ fn activities(sim: &mut Sim, server: ServerId) -> Vec<Activity> {
     sim.finish(&job, JOB).expect("the job ends")
 }
 
+/// Members that have just started reach no survivor, and the followers have restarted and forgotten the reservation.
+fn resume_out_of_reach(sim: &mut Sim) {
+    sim.isolate(&[Node::Server(ServerId(0))]);
+    servers([4, 5]).into_iter().for_each(|follower| sim.kill(follower));
+    servers([4, 5]).into_iter().for_each(|follower| sim.start(follower));
+    sim.run_for(keel_consensus::SILENCE + secs(1));
+}
+
 /// Three members are down. A recovery fences the fourth and has its orders signed, and is then interrupted, before
 /// or after the survivor has taken its reservation. The three come back, and save. If the survivor has a reservation,
 /// they can do so only while it is out of their reach. Returns the latest version.
@@ -174,8 +182,7 @@ fn save_after_an_interrupted_recovery(sim: &mut Sim, archive: &Archive, is_reser
     sim.reconnect();
     lost.iter().for_each(|server| sim.start(*server));
     if is_reserved {
-        sim.isolate(&[Node::Server(ServerId(0))]);
-        sim.run_for(keel_consensus::LONG_GRACE + secs(1));
+        resume_out_of_reach(sim);
     }
     save(sim, 1, 100);
     let latest = save(sim, 1, 100);
@@ -488,9 +495,19 @@ fn nothing_that_is_signed_before_a_successor_is_reserved_can_drop_later_saves() 
     assert!(archive.recoveries().is_empty(), "a recovery was signed although no member had reserved it");
 }
 
-/// The order is signed, and its command is interrupted. Then the three that were given up for lost come back.
 #[test]
 fn members_that_come_back_save_nothing_that_a_signed_order_would_drop() {
+    come_back_to_a_signed_order(&[4, 5]);
+}
+
+#[test]
+fn members_that_come_back_out_of_the_survivors_reach_are_fenced_by_a_follower() {
+    come_back_to_a_signed_order(&[0]);
+}
+
+/// The order is signed, and its command is interrupted. Then the three that were given up for lost come back, and
+/// cannot reach these servers.
+fn come_back_to_a_signed_order(out_of_reach: &[u32]) {
     let (mut sim, archive, lost) = (cluster(1, 1..4), Archive::default(), servers(1..4));
     let number = save(&mut sim, 0, 100);
     lost.iter().for_each(|server| sim.cut_power(*server));
@@ -500,10 +517,13 @@ fn members_that_come_back_save_nothing_that_a_signed_order_would_drop() {
     sim.operate(async |_| {});
     sim.run_for(secs(1));
     sim.reconnect();
+    sim.isolate(&Vec::from_iter(out_of_reach.iter().map(|id| Node::Server(ServerId(*id)))));
     lost.iter().for_each(|server| sim.start(*server));
+    sim.run_for(keel_consensus::SILENCE);
     let during = crate::begin_save(&mut sim, 1, 100);
     sim.run_for(secs(10));
     assert_eq!(sim.history.call(during).outcome(), None, "the order would drop this save");
+    sim.reconnect();
     recover(&mut sim, &[]).unwrap();
     assert_eq!(crate::saved(&mut sim, during).count(), number.count() + 1);
     audit(&mut sim, number.next());
@@ -770,8 +790,7 @@ fn an_outdated_order_drops_nothing_of_a_child_ring() {
     sim.run_for(secs(1));
     sim.reconnect();
     lost.iter().for_each(|server| sim.start(*server));
-    sim.isolate(&[Node::Server(ServerId(0))]);
-    sim.run_for(keel_consensus::LONG_GRACE + secs(1));
+    resume_out_of_reach(&mut sim);
     assert_eq!(save(&mut sim, 1, 100).count(), first.count() + 1);
     sim.reconnect();
 

@@ -12,7 +12,6 @@ mod reclaim;
 use std::fs;
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
-use std::time::Duration;
 
 use fixture::{IDENTITY, RING, Server, chunk, key, saved};
 use keel_machine::{Part, Provenance, Ticket, Write};
@@ -104,42 +103,13 @@ fn start_and_vote(server: &Server) -> Provenance {
 }
 
 #[test]
-fn an_old_log_that_is_put_back_in_place_makes_the_folder_a_copy() {
-    let (server, memory, restore) = primary_with_a_snapshot();
-    let before = start_and_vote(&server);
-    // Some file systems keep no time of birth, and the others' clocks are coarse.
-    let birth = |name| server.path(name).metadata().unwrap().created().ok();
-    let has_moved_on = || {
-        fs::remove_file(server.path("probe")).ok();
-        fs::write(server.path("probe"), "").unwrap();
-        birth("probe") != birth("born")
-    };
-    while before.born.is_some() && !has_moved_on() {}
+fn an_old_log_that_is_put_back_is_short_until_a_run_has_synced_a_record() {
+    let (server, _memory, restore) = primary_with_a_snapshot();
+    assert!(!start_and_vote(&server).is_short);
     restore();
-    let restored = start_and_vote(&server);
-    assert!(!restored.is_newborn);
-    assert!(before.born.is_none() || restored.born != before.born, "the loss is forgotten");
-
-    // A reboot changes nothing, and an operator can vouch for an old log before its first start.
-    files_in(memory.path()).iter().for_each(|file| fs::remove_file(file).unwrap());
-    assert_eq!(start_and_vote(&server).born, restored.born);
-    restore();
-    fs::remove_file(server.path("born")).unwrap();
-    assert!(start_and_vote(&server).is_newborn);
-}
-
-/// Otherwise a power cut could bring back the old mark, when the tally that showed the loss is gone.
-#[test]
-fn the_mark_of_a_copy_is_synced_before_the_tally_starts_again() {
-    let (mut server, memory, restore) = primary_with_a_snapshot();
-    start_and_vote(&server);
-    restore();
-    // A slow sync shows in the files' times, and a slow machine only adds to that.
-    server.config.sync_delay = Duration::from_millis(400);
-    let _running = server.start();
-    let [marked, counted] = [server.path("born"), files_in(memory.path()).remove(0)]
-        .map(|file| file.metadata().unwrap().modified().unwrap());
-    assert!(marked + server.config.sync_delay / 2 < counted, "nothing was synced in between");
+    assert!(server.start().recovered.provenance.is_short);
+    assert!(start_and_vote(&server).is_short, "a run that has erased no key forgets the loss");
+    assert!(!start_and_vote(&server).is_short);
 }
 
 /// Some systems let any user link to another's file, and a server uses no tally that has a second name.
@@ -170,23 +140,10 @@ fn the_tally_of_another_folder_neither_vouches_for_a_log_nor_accuses_it() {
     let restored = start_and_vote(&server);
     assert_ne!(restored.streak, before.streak, "an old log passes for whole");
 
-    let [.., born] = [(); 3].map(|()| start_and_vote(&other).born);
-    assert!(start_and_vote(&server).born == before.born && start_and_vote(&other).born == born);
-}
-
-#[test]
-fn a_copy_of_a_folder_has_another_time_of_birth() {
-    let server = Server::new(Role::Primary);
-    let [first, second] = [(); 2].map(|()| server.start().recovered.provenance);
-    assert!(first.is_newborn && !second.is_newborn && first.born == second.born);
-    // Some file systems keep no such time, and the others' clocks are coarse.
-    let is_told_apart = |_| {
-        fs::copy(server.path("born"), server.path("copy")).unwrap();
-        fs::rename(server.path("copy"), server.path("born")).unwrap();
-        let copy = server.start().recovered.provenance;
-        !copy.is_newborn && copy.born != first.born
-    };
-    assert!(first.born.is_none() || (0..1000).any(is_told_apart));
+    for _ in 0..3 {
+        start_and_vote(&other);
+    }
+    assert!(!start_and_vote(&server).is_short && !start_and_vote(&other).is_short);
 }
 
 #[test]

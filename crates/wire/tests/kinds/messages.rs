@@ -60,6 +60,12 @@ fn to_ring(pins: &mut Pins) {
         ToConsensus::AdminOrder(TAG, Box::new(instruction)),
         ToConsensus::Offer { reply_to: REPLY_TO, request: REQUEST, author: keel_proof::PublicKey([5; 32]) },
         ToConsensus::GetMoreStatus(TAG, Cursor::Seat(RING)),
+        ToConsensus::Followed {
+            ring: RING,
+            nonce: HASH,
+            tip: Some(tip()),
+            reservation: Some(proven_order()),
+        },
     ]);
     pins.variants([Cursor::EpochChange(EPOCH, RING), Cursor::Seat(RING)]);
     pins.variants([
@@ -108,6 +114,8 @@ fn to_tree(pins: &mut Pins) {
         ToReads::Attested { ring, epoch, nonce: HASH, attestation: attestation() },
         ToReads::Mirror { ring, message: ToMirror::Pin(EPOCH) },
         ToReads::GetStatus(TAG),
+        ToReads::GetSyncInfo { ring, epoch, nonce: HASH },
+        ToReads::Reserve(TAG, proven_order()),
     ]);
     pins.variants([
         ToMirror::Follow { held: Some(HEIGHT), mend: true, idle: false },

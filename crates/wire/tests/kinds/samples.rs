@@ -263,6 +263,7 @@ pub fn report() -> Report {
         }),
         fence: None,
         timeline: Default::default(),
+        awaited: vec![SERVER],
     };
     Report {
         endorsement: SIGNATURE,

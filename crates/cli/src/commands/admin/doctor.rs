@@ -12,7 +12,7 @@ use keel_admin::status::FULL_PERCENT;
 use keel_admin::{Operator, Remote};
 use keel_client::{Client, User};
 use keel_proof::limits::CLOCK_TOLERANCE;
-use keel_proof::{Server, Verifier};
+use keel_proof::{RingId, Server, Verifier};
 use keel_server::{Folder, space_under};
 use keel_wire::admin::Space;
 use serde_json::json;
@@ -68,6 +68,7 @@ pub async fn run(args: &Args, options: &Options) -> Result<ExitCode> {
     let operator = Operator::remote(user);
     checks
         .extend(join_all(operator.directory().servers.values().map(|server| call(&operator, server))).await);
+    checks.extend(restarts(&operator).await);
     let sound = checks.iter().all(|check| check.problems.is_empty());
     if options.json {
         for Check { subject, measured, problems } in checks {
@@ -108,6 +109,24 @@ fn at_server(folder: &Folder) -> Result<(User, Vec<Check>)> {
     });
     let client = Client::new(Arc::new(directory), me.site, Verifier::default());
     Ok((client.user(keel_net::random_key()), [disk].into_iter().chain(ports).collect()))
+}
+
+/// Whether the rings can resume by themselves after a restart, and why any has not (rule R1).
+async fn restarts(operator: &Operator<Remote>) -> Vec<Check> {
+    let directory = operator.directory();
+    let measured = match directory.vouchers(RingId::CATALOG).count() {
+        0 => "no secondaries: if members reboot together while one is down, their ring waits for you".into(),
+        sites => format!("secondaries at {sites} sites can show that the members' disks are not old"),
+    };
+    let rings = operator.survey().await.rings;
+    let waiting = rings.iter().filter_map(|(id, ring)| {
+        let problems = vec![ring.why_it_waits(directory)?];
+        Some(Check { subject: words::ring(directory, *id), measured: "waits".into(), problems })
+    });
+    [Check { subject: "restarts".into(), measured, problems: Vec::new() }]
+        .into_iter()
+        .chain(waiting)
+        .collect()
 }
 
 /// The median time to write and sync one page.

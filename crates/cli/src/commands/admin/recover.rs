@@ -123,8 +123,14 @@ async fn recover_rings(admin_ctx: &AdminCtx, args: &Args, lost: &[ServerId]) -> 
         admin_ctx.confirm(&format!("Fence and recover {} rings? This cannot be undone.", plans.len()))?;
         for outcome in operator.recover(&admin_ctx.keyring, &plans, seats::ticker(directory)).await? {
             match outcome {
-                Ok(Recovered { ring, last }) => {
+                Ok(Recovered { ring, last, lacking }) => {
                     say!("{} saves again, from height {}.", words::ring(directory, ring), last.height);
+                    if lacking > 0 {
+                        say!(
+                            "  The bytes of {lacking} versions reached no new member. Unless a disk is full or a server \
+                             that has them comes back, they are lost, and reading one says so."
+                        );
+                    }
                 }
                 Err(error) => {
                     failed += 1;

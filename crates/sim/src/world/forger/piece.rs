@@ -120,6 +120,7 @@ kinds! {
         GetStatus(tag),
         GetMoreStatus(tag, cursor),
         AdminOrder(tag, instruction),
+        Followed { ring, nonce, tip, reservation },
     }
     ToMember {
         Propose { view, full_block },
@@ -146,6 +147,8 @@ kinds! {
         Attested { ring, epoch, nonce, attestation },
         Mirror { ring, message },
         GetStatus(tag),
+        GetSyncInfo { ring, epoch, nonce },
+        Reserve(tag, proven_order),
     }
     ToMirror {
         Follow { held, mend, idle },

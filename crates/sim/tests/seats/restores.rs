@@ -1,0 +1,202 @@
+//! Members that come back together, perhaps from old disks, resume only on evidence (rules R1 and R2).
+
+use std::time::Duration;
+
+use keel_client::core::Recency;
+use keel_consensus::SILENCE;
+use keel_machine::RareEvent;
+use keel_proof::{Outcome, ServerId, SiteId, VersionNumber};
+use keel_sim::{Ask, Backup, Detail, Node, Shape, Sim};
+
+use crate::recoveries::recover;
+use crate::{JOB, RING, begin_save, save, secs, servers};
+
+const LONG: Duration = Duration::from_secs(130);
+
+/// A cluster with a secondary at each of these sites. They are numbered from 4.
+fn with_followers_at(sites: &[u16]) -> Sim {
+    let secondaries = sites.iter().copied().map(SiteId).collect();
+    let mut sim = Sim::new(1, Shape { secondaries, ..Shape::tolerating(1) }, Detail::Faults);
+    sim.run_for(secs(3));
+    sim
+}
+
+fn start(sim: &mut Sim, ids: impl IntoIterator<Item = u32>) {
+    servers(ids).into_iter().for_each(|server| sim.start(server));
+}
+
+fn isolate(sim: &mut Sim, ids: impl IntoIterator<Item = u32>) {
+    sim.isolate(&Vec::from_iter(servers(ids).into_iter().map(Node::Server)));
+}
+
+#[track_caller]
+fn assert_saves_nothing_for(sim: &mut Sim, time: Duration) {
+    let end = sim.now() + time;
+    while sim.now() < end {
+        let call = begin_save(sim, 3, 100);
+        sim.run_for(secs(10).min(end - sim.now()));
+        assert_eq!(sim.history.call(call).outcome(), None, "the ring saves");
+    }
+}
+
+/// What `keel status` says of the ring.
+fn why_it_waits(sim: &mut Sim) -> String {
+    let job =
+        sim.operate(async |operator| operator.survey().await.rings[&RING].why_it_waits(operator.directory()));
+    sim.finish(&job, JOB).unwrap().unwrap_or_default()
+}
+
+/// Nobody lies. Server 3 is down while version 1 is saved. Servers 1 and 2 are then put back, and start with server 3.
+/// Server 0 has everything, and is cut off, with the servers in `silent`.
+fn restore_two_members(sim: &mut Sim, restore: fn(&mut Sim, &Backup), silent: &[u32]) {
+    sim.cut_power(ServerId(3));
+    let backups = [1, 2].map(|id| sim.back_up(ServerId(id)));
+    assert_eq!(save(sim, 0, 100), VersionNumber(1));
+    isolate(sim, [&[0], silent].concat());
+    backups.iter().for_each(|backup| restore(sim, backup));
+    // The votes that are on their way would show the loss.
+    sim.run_for(Duration::from_millis(200));
+    start(sim, 1..4);
+}
+
+#[test]
+fn members_with_old_disks_wait_however_long_the_intact_member_and_the_followers_are_silent() {
+    let mut sim = with_followers_at(&[0, 0]);
+    restore_two_members(&mut sim, Sim::roll_back, &[4, 5]);
+    // A further restart, after checkpoints, does not make an old disk pass for a whole one.
+    for _ in 0..2 {
+        assert_saves_nothing_for(&mut sim, LONG);
+        servers([1, 2]).into_iter().for_each(|server| sim.kill(server));
+        start(&mut sim, [1, 2]);
+    }
+    sim.reconnect();
+    sim.run_for(secs(5));
+    assert_eq!(sim.rare[&RareEvent::FoundDiskRolledBack], 2);
+    assert_eq!(sim.check(), Ok(()));
+}
+
+#[test]
+fn a_follower_shows_that_disks_are_old_while_the_intact_member_is_silent() {
+    let mut sim = with_followers_at(&[0, 0]);
+    sim.cut_power(ServerId(3));
+    let backups = [1, 2].map(|id| sim.back_up(ServerId(id)));
+    save(&mut sim, 0, 100);
+    sim.run_for(secs(1));
+    isolate(&mut sim, [0]);
+    backups.iter().for_each(|backup| sim.roll_back(backup));
+    start(&mut sim, 1..4);
+    assert_saves_nothing_for(&mut sim, LONG);
+    assert_eq!(sim.rare[&RareEvent::FoundDiskRolledBack], 2);
+    assert_eq!(sim.check(), Ok(()));
+}
+
+/// The followers answer, but have heard nothing since the snapshots. Only the intact member knows better.
+fn restore_past_the_followers() -> Sim {
+    let mut sim = with_followers_at(&[0, 0]);
+    sim.lose(|_, to, message| {
+        matches!(to, Node::Server(ServerId(4..)))
+            && matches!(message, keel_wire::Message::Reads(keel_wire::reads::ToReads::Mirror { .. }))
+    });
+    sim.run_for(secs(1));
+    restore_two_members(&mut sim, Sim::roll_back, &[]);
+    sim
+}
+
+#[test]
+fn members_give_the_intact_one_time_to_speak_however_new_their_old_disks_are() {
+    let mut sim = restore_past_the_followers();
+    assert_saves_nothing_for(&mut sim, SILENCE - secs(1));
+    sim.reconnect();
+    assert_saves_nothing_for(&mut sim, SILENCE * 2);
+    assert_eq!(sim.rare[&RareEvent::FoundDiskRolledBack], 2);
+    assert_eq!(sim.check(), Ok(()));
+}
+
+/// The limit of rule R1: these members are exactly as after a power cut. They give up their keys once they learn better.
+#[test]
+fn members_whose_lost_votes_nobody_can_show_resume_and_stop_when_somebody_does() {
+    let mut sim = restore_past_the_followers();
+    assert!(
+        sim.run_until(SILENCE + secs(1), |sim| sim.rare.contains_key(&RareEvent::WentOnWithoutSilentServers))
+    );
+    assert!(!sim.rare.contains_key(&RareEvent::FoundDiskRolledBack));
+    sim.reconnect();
+    sim.run_for(secs(5));
+    assert!(sim.rare.contains_key(&RareEvent::FoundDiskRolledBack));
+}
+
+#[test]
+fn a_log_that_is_put_back_without_a_reboot_costs_its_keys_though_nobody_can_show_a_vote() {
+    let mut sim = with_followers_at(&[]);
+    let backups = [0, 1, 2, 3].map(|id| sim.back_up(ServerId(id)));
+    save(&mut sim, 0, 100);
+    backups.iter().for_each(|backup| sim.restore_files(backup));
+    start(&mut sim, 0..4);
+    assert_saves_nothing_for(&mut sim, secs(30));
+    assert_eq!(sim.rare[&RareEvent::FoundDiskRolledBack], 4);
+}
+
+/// Version 1 is in the snapshots, and version 2 is not.
+fn restore_all_members(sim: &mut Sim) {
+    save(sim, 0, 100);
+    sim.run_for(secs(1));
+    let backups = [0, 1, 2, 3].map(|id| sim.back_up(ServerId(id)));
+    assert_eq!(save(sim, 0, 100), VersionNumber(2));
+    sim.run_for(secs(1));
+    backups.iter().for_each(|backup| sim.roll_back(backup));
+}
+
+#[test]
+fn members_that_are_all_restored_wait_for_a_follower_that_is_late() {
+    let mut sim = with_followers_at(&[0]);
+    restore_all_members(&mut sim);
+    isolate(&mut sim, [4]);
+    start(&mut sim, 0..4);
+    assert_saves_nothing_for(&mut sim, SILENCE - secs(1));
+    sim.reconnect();
+    assert_saves_nothing_for(&mut sim, LONG);
+}
+
+#[test]
+fn a_ring_whose_members_are_all_restored_is_recovered_and_uses_no_number_twice() {
+    let mut sim = with_followers_at(&[0, 2]);
+    restore_all_members(&mut sim);
+    start(&mut sim, 0..4);
+    assert_saves_nothing_for(&mut sim, secs(30));
+    assert!(why_it_waits(&mut sim).contains("run `keel admin recover`"));
+    let job = sim.operate(async |operator| keel_sim::recover(&operator, &[]).await);
+    let recovered = sim.finish(&job, secs(300)).unwrap().unwrap();
+    assert_eq!(Vec::from_iter(recovered.iter().map(|it| it.lacking)), [0, 1]);
+    assert!(save(&mut sim, 3, 100) > VersionNumber(2));
+    let (version, range) = (Some(VersionNumber(1)), 0..u64::MAX);
+    assert!(
+        sim.call(0, Ask::Read { key: sim.file("file"), version, range, recency: Recency::Fresh })
+            .told()
+            .is_some()
+    );
+    assert_eq!(sim.check(), Ok(()));
+}
+
+/// The power fails, and one member and the followers of one site in two do not come back.
+#[test]
+fn a_ring_that_nobody_can_vouch_for_waits_for_the_operator() {
+    for sites in [&[][..], &[0, 2]] {
+        let mut sim = with_followers_at(sites);
+        let mut number = save(&mut sim, 0, 100);
+        // The second time, the first recovery's order is from before the start.
+        for _ in 0..2 {
+            sim.shape.servers().into_iter().for_each(|server| sim.cut_power(server));
+            start(&mut sim, (1..4).chain((!sites.is_empty()).then_some(5)));
+            assert_saves_nothing_for(&mut sim, LONG);
+            assert!(why_it_waits(&mut sim).ends_with("`keel admin recover --lost server0`"));
+            recover(&mut sim, &[ServerId(0)]).unwrap();
+            let (call, before) = (begin_save(&mut sim, 1, 100), number);
+            let Some(Outcome::Saved(saved)) = sim.wait(call).outcome() else {
+                panic!("the ring still waits")
+            };
+            number = saved;
+            assert!(number > before);
+        }
+        assert_eq!(sim.check(), Ok(()));
+    }
+}
