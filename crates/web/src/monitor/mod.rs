@@ -10,8 +10,8 @@ use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use futures_util::future::join3;
-use keel_admin::{Operator, Survey};
+use futures_util::future::{join3, join4};
+use keel_admin::{Operator, Remote, STOPPED_AFTER, Survey, Watched};
 use keel_client::{Client, Error, Pick, Recency, User};
 use keel_proof::{Key, Op, ProjectId, RingId, ServerId, Time, Verifier};
 use parking_lot::Mutex;
@@ -42,6 +42,23 @@ const KEPT_EVENTS: usize = 50;
 
 type Lies = BTreeMap<ServerId, u64>;
 
+/// One check of whether the rings save, and the operator that made it.
+type Round = (Arc<Operator<Remote>>, Arc<Watched>);
+
+/// What the latest round has shown.
+#[derive(Clone, Copy)]
+pub struct Pulse {
+    pub has_stopped: bool,
+    /// A round takes longer than this only if it waits for a ring that shows no progress.
+    pub holds_until: Instant,
+}
+
+impl Pulse {
+    pub fn is_overdue(self) -> bool {
+        Instant::now() >= self.holds_until
+    }
+}
+
 pub struct Monitor {
     user: User,
     report: watch::Sender<Report>,
@@ -51,6 +68,7 @@ pub struct Monitor {
 
 #[derive(Clone, Default)]
 pub struct Report {
+    pub pulse: Option<Pulse>,
     pub snapshot: Option<Arc<Snapshot>>,
     /// The latest changes, newest first.
     pub events: VecDeque<Event>,
@@ -105,30 +123,48 @@ impl Monitor {
             self.looked_at.notified().await;
             let abandoned = async { while timeout(WINDOW, self.looked_at.notified()).await.is_ok() {} };
             let tests = join3(self.time_saves(), self.time_reads(), self.spot_check());
+            let (rounds, receiver) = watch::channel(None);
             tokio::select! {
                 () = abandoned => {}
-                _ = join3(self.survey(), self.follow_layout(), tests) => {}
+                _ = join4(self.watch_rings(&rounds), self.take_snapshots(receiver), self.follow_layout(), tests) => {}
             }
             self.report.send_replace(Report::default());
         }
     }
 
-    async fn survey(&self) {
-        let mut operator = Operator::remote(self.user.clone());
-        let (mut asked, mut previous) = (keel_net::now(), operator.survey().await);
+    /// Finds out again and again whether each ring saves. Nothing else holds that up, since servers are slowest to
+    /// answer just when it matters.
+    async fn watch_rings(&self, rounds: &watch::Sender<Option<Round>>) {
+        let mut operator = Arc::new(Operator::remote(self.user.clone()));
+        let (asked, survey) = (keel_net::now(), operator.survey().await);
+        let mut previous = Arc::new(Watched { survey, asked, stopped: BTreeMap::new() });
         loop {
             if !operator.directory().has_same_records(&self.user.client().directory()) {
-                operator = Operator::remote(self.user.clone());
+                operator = Arc::new(Operator::remote(self.user.clone()));
             }
-            let rings = Vec::from_iter(previous.rings.keys().copied());
-            let watched = operator.watch(&previous, &rings, &[]).await;
+            let rings = Vec::from_iter(previous.survey.rings.keys().copied());
+            let watched = Arc::new(operator.watch(&previous.survey, &rings, &[]).await);
+            let pause = PAUSE.max(PAUSE_PER_SERVER * operator.directory().servers.len() as u32);
+            let left = (pause + STOPPED_AFTER).saturating_sub(keel_net::now().since(watched.asked));
+            let pulse =
+                Pulse { holds_until: Instant::now() + left, has_stopped: !watched.stopped.is_empty() };
+            let loads = loads(&previous.survey, &watched.survey, watched.asked.since(previous.asked));
+            self.report.send_modify(|report| report.absorb_round(pulse, &loads));
+            rounds.send_replace(Some((Arc::clone(&operator), Arc::clone(&watched))));
+            previous = watched;
+            sleep(pause).await;
+        }
+    }
+
+    /// Makes a snapshot of each round that ends while it is idle.
+    async fn take_snapshots(&self, mut rounds: watch::Receiver<Option<Round>>) {
+        while rounds.changed().await.is_ok() {
+            let Some((operator, watched)) = rounds.borrow().clone() else { continue };
             let servers = Vec::from_iter(operator.directory().servers.keys().copied());
             let holdings = operator.holdings(&servers).await;
             let snapshot = Snapshot::of(&operator, &watched, &holdings, &self.lies()).await;
-            let loads = loads(&previous, &watched.survey, watched.asked.since(asked));
-            self.report.send_modify(|report| report.absorb(snapshot, &loads));
-            (asked, previous) = (watched.asked, watched.survey);
-            sleep(PAUSE.max(PAUSE_PER_SERVER * servers.len() as u32)).await;
+            self.report.send_modify(|report| report.absorb(snapshot));
+            rounds.mark_unchanged();
         }
     }
 
@@ -185,12 +221,17 @@ impl Monitor {
 }
 
 impl Report {
-    fn absorb(&mut self, snapshot: Snapshot, loads: &[f64]) {
+    fn absorb_round(&mut self, pulse: Pulse, loads: &[f64]) {
+        if self.pulse.replace(pulse).is_some() {
+            self.total_load.push(Some(loads.iter().sum()));
+            self.busiest_ring_load.push(loads.iter().copied().reduce(f64::max));
+        }
+    }
+
+    fn absorb(&mut self, snapshot: Snapshot) {
         if let Some(before) = &self.snapshot {
             events::between(before, &snapshot).into_iter().for_each(|event| self.events.push_front(event));
             self.events.truncate(KEPT_EVENTS);
-            self.total_load.push(Some(loads.iter().sum()));
-            self.busiest_ring_load.push(loads.iter().copied().reduce(f64::max));
         }
         self.snapshot = Some(Arc::new(snapshot));
     }

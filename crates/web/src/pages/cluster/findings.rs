@@ -8,6 +8,7 @@ use keel_client::printable;
 use keel_proof::ServerId;
 use maud::{Markup, html};
 
+use super::verdict::Verdict;
 use crate::links::Links;
 use crate::monitor::{Event, Health, Snapshot};
 use crate::pages::parts::{Icon, count, icon, time};
@@ -61,14 +62,16 @@ fn liar(snapshot: &Snapshot, id: ServerId, links: Links) -> Markup {
     }
 }
 
-pub fn lists(snapshot: &Snapshot, events: &VecDeque<Event>) -> Markup {
+pub fn lists(snapshot: &Snapshot, events: &VecDeque<Event>, verdict: Verdict) -> Markup {
     let findings = &snapshot.status.findings;
     html! {
         div.row {
             section.card {
                 h2 { "Findings" }
                 @if findings.is_empty() {
-                    p.faint { "Nothing needs an operator." }
+                    p.faint {
+                        @if verdict == Verdict::Well { "Nothing needs an operator." } @else { "None at the last survey." }
+                    }
                 }
                 ul.notes {
                     @for found in findings.iter().take(LINES) { (finding(found)) }

@@ -6,18 +6,19 @@ mod findings;
 mod map;
 mod plot;
 mod rings;
+mod verdict;
 
 use std::sync::Arc;
 
 use axum::extract::{Query, State};
-use keel_admin::status::Severity;
 use maud::{Markup, html};
 use serde::Deserialize;
 
 use super::frame::{Section, page};
-use super::parts::{Icon, icon, time};
+use super::parts::time;
 use crate::account::Account;
-use crate::monitor::{Health, Report, Snapshot};
+use crate::monitor::{Report, Snapshot};
+use verdict::Verdict;
 
 #[derive(Deserialize)]
 pub struct Choice {
@@ -26,6 +27,7 @@ pub struct Choice {
 
 pub async fn cluster(State(account): State<Arc<Account>>, Query(choice): Query<Choice>) -> Markup {
     let report = account.monitor.report().await;
+    let verdict = Verdict::of(&report);
     let live = |id: &str, draw: &dyn Fn(&Snapshot) -> Markup| {
         html! {
             div id=(id) data-live {
@@ -37,7 +39,7 @@ pub async fn cluster(State(account): State<Arc<Account>>, Query(choice): Query<C
     let (links, chosen) = (account.links(), asked.unwrap_or_else(|| account.monitor.home_ring()));
     let main = html! {
         div.heading {
-            div #verdict data-live role="status" { (verdict(report.snapshot.as_deref())) }
+            div #verdict data-live role="status" { (verdict.show(&report)) }
             button #pause aria-pressed="false" { "Pause" }
         }
         p #outdated.notice.bad role="alert" hidden {
@@ -48,7 +50,7 @@ pub async fn cluster(State(account): State<Arc<Account>>, Query(choice): Query<C
             section.card { (live("map", &|snapshot| map::map(snapshot, chosen))) (map::legend()) }
             (live("plots", &|_| plots(&report)))
         }
-        (live("news", &|snapshot| findings::lists(snapshot, &report.events)))
+        (live("news", &|snapshot| findings::lists(snapshot, &report.events, verdict)))
         section.card {
             h2 { "Rings" }
             p.faint {
@@ -62,37 +64,6 @@ pub async fn cluster(State(account): State<Arc<Account>>, Query(choice): Query<C
         (live("footnote", &footnote))
     };
     page(&account, Section::Cluster, "Cluster", main)
-}
-
-fn verdict(snapshot: Option<&Snapshot>) -> Markup {
-    let Some(snapshot) = snapshot else {
-        return html! {
-            h1 { "Asking the servers…" }
-        };
-    };
-    let has_liar = snapshot.servers.values().any(|server| server.health == Health::Liar);
-    let (tone, symbol, words) = match snapshot.status.verdict {
-        Severity::Stopped => ("bad", Icon::Cross, "Some rings are not saving"),
-        Severity::Fine if !has_liar => ("good", Icon::Shield, "All is well"),
-        _ => ("warn", Icon::Warning, "Every ring is saving, but the cluster needs attention"),
-    };
-    let answering = snapshot.status.servers.iter().filter(|server| server.answers).count();
-    html! {
-        h1.verdict.(tone) {
-            (icon(symbol))
-            span { (words) }
-        }
-        p.faint {
-            (snapshot.directory.sites.len())
-            " sites, "
-            (snapshot.rings.len())
-            " rings, and "
-            (answering)
-            " of "
-            (snapshot.servers.len())
-            " servers answering"
-        }
-    }
 }
 
 fn plots(report: &Report) -> Markup {
