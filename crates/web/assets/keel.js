@@ -26,7 +26,7 @@ function showLocalTimes(root) {
 
 // Fetches this page again, and swaps in the live parts that have changed. The keyboard's focus stays on its link.
 async function refresh() {
-  const response = await fetch(location.href, { signal: AbortSignal.timeout(30_000) });
+  const response = await fetch(location.href, { signal: AbortSignal.timeout(10_000) });
   if (!response.ok) throw new Error(response.statusText);
   const page = parse(await response.text());
   showLocalTimes(page);
@@ -90,6 +90,7 @@ class Uploads {
         (error) => ["unsaved", error.name === "AbortError" ? "Cancelled." : error.message],
       );
       upload.row.className = outcome;
+      if (outcome === "unsaved") this.#panel.querySelector("ul").prepend(upload.row);
       upload.row.querySelector(".state").textContent = words;
       this.#counts[outcome] += 1;
       this.#summarise();
@@ -100,15 +101,22 @@ class Uploads {
 
   async #save(upload) {
     const name = encodeURIComponent(upload.path);
-    const response = await fetch(this.#panel.dataset.latest + name, { signal: upload.signal });
+    const response = await fetch(this.#panel.dataset.latest + name, { signal: upload.signal }).catch((error) => {
+      upload.signal.throwIfAborted();
+      throw new Error("Not saved, since keel web does not answer. Start it again, and open the address that it prints.", {
+        cause: error,
+      });
+    });
     if (!response.ok) throw new Error(failureIn(await response.text()));
     const { latest, live, time } = await response.json();
+    if (live && upload.path.endsWith("/")) return "The folder exists.";
+    if (time > upload.batch.listed) {
+      const change = live ? "saved" : "deleted";
+      throw new Error(`Skipped, since it was ${change} after this page was shown. Look at it, and upload it again.`);
+    }
     if (live) {
-      if (time > upload.batch.listed) {
-        throw new Error("Skipped, since it was saved after this page was shown. Look at it, and upload it again.");
-      }
-      const question = `${upload.path} exists. Save over it, and over any others that exist, as new versions?`;
-      upload.batch.replaces ??= confirm(question);
+      const question = `${upload.path} exists. Save over it, and over any others that exist?`;
+      upload.batch.replaces ??= confirm(`${question} ${this.#panel.dataset.retention}`);
       if (!upload.batch.replaces) throw new Error("Skipped, since it exists.");
     }
     return put(`${this.#panel.dataset.content}${name}&latest=${latest}`, upload);
@@ -116,7 +124,7 @@ class Uploads {
 
   #summarise() {
     const { total, saved, unsaved } = this.#counts;
-    const rest = unsaved > 0 ? ` See below for the other ${unsaved}.` : "";
+    const rest = unsaved > 0 ? ` The ${unsaved} not saved ${unsaved === 1 ? "is" : "are"} listed first.` : "";
     this.#panel.querySelector("[role=status]").textContent = `Saved ${saved} of ${total}.${rest}`;
   }
 }
@@ -149,20 +157,22 @@ function put(address, { file, row, signal }) {
   });
 }
 
-// Every file in and below an entry that was dropped on the page.
+// Every file in and below an entry that was dropped on the page. An empty folder is an empty file whose path ends in
+// a slash.
 async function filesIn(entry) {
   if (entry.isFile) return [{ file: await new Promise(entry.file.bind(entry)), path: entry.fullPath.slice(1) }];
   const [reader, found] = [entry.createReader(), []];
   for (let children; (children = await new Promise(reader.readEntries.bind(reader))).length > 0;) {
     found.push(await Promise.all(children.map(filesIn)));
   }
-  return found.flat(2);
+  return found.length > 0 ? found.flat(2) : [{ file: new Blob(), path: `${entry.fullPath.slice(1)}/` }];
 }
 
 function acceptUploads(uploads) {
   for (const picker of document.querySelectorAll("input[type=file]")) {
     picker.addEventListener("change", () => {
       uploads.add([...picker.files].map((file) => ({ file, path: file.webkitRelativePath || file.name })));
+      document.getElementById("picked").hidden = !picker.webkitdirectory;
       picker.value = "";
     });
   }
@@ -196,9 +206,15 @@ addEventListener("click", ({ target }) => {
   if (opener) document.getElementById(opener.dataset.opens).click();
 });
 
+// A second click would cut the first one's request off, and then meet its result.
+let sentForms = new WeakSet();
+addEventListener("pageshow", () => (sentForms = new WeakSet()));
+
 addEventListener("submit", (event) => {
-  const question = event.target.dataset.confirm;
-  if (question && !confirm(question)) event.preventDefault();
+  const form = event.target;
+  const question = form.dataset.confirm;
+  if (sentForms.has(form) || (question && !confirm(question))) event.preventDefault();
+  else if (form.method === "post") sentForms.add(form);
 });
 
 showLocalTimes(document);

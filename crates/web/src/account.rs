@@ -89,6 +89,14 @@ impl FromRequestParts<Arc<Account>> for Target {
 }
 
 impl Target {
+    /// The folder of this name. Someone who types its address may leave out the last slash.
+    pub fn into_folder(mut self) -> Self {
+        if !self.key.path.is_empty() && !self.key.path.ends_with('/') {
+            self.key.path.push('/');
+        }
+        self
+    }
+
     pub fn user(&self) -> &User {
         &self.account.user
     }

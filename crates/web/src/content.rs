@@ -19,6 +19,7 @@ use tokio_util::io::{ReaderStream, StreamReader};
 
 use crate::account::{Account, Target};
 use crate::failure::{Failure, Result};
+use crate::folders::require_no_clash;
 use crate::forms::Seen;
 use crate::guard::CONTENT_POLICY;
 use crate::links::escape_name;
@@ -97,9 +98,15 @@ fn verified_stream(user: User, key: Key, content: Content, range: Range<u64>) ->
 }
 
 /// Tells the script which version an upload would replace: the latest version's number, whether that is a live
-/// file, and when it was saved.
+/// file, and when it was saved. It fails if a new file of that name would clash with a folder.
 pub async fn latest(target: Target) -> Result<impl IntoResponse> {
-    let found = target.user().stat(&target.key, Pick::Latest, Recency::Fresh).await?.value;
+    let stat = async { Ok(target.user().stat(&target.key, Pick::Latest, Recency::Fresh).await?.value) };
+    let (found, clash) =
+        tokio::try_join!(stat, require_no_clash(&target, target.path()).map(Ok::<_, Failure>))?;
+    // A file that exists can be saved again, even if another program has given its name to a folder too.
+    if found.as_ref().is_none_or(|version| version.content.is_none()) {
+        clash?;
+    }
     let (number, is_live, time) =
         found.map_or((0, false, 0), |version| (version.number.0, version.content.is_some(), version.time.0));
     let json = format!(r#"{{"latest":{number},"live":{is_live},"time":{time}}}"#);

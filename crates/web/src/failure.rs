@@ -32,11 +32,9 @@ impl Failure {
     pub fn malformed(detail: impl Display) -> Self {
         Self::new(StatusCode::BAD_REQUEST, detail)
     }
-}
 
-impl From<Error> for Failure {
-    fn from(error: Error) -> Self {
-        let status = match error.class() {
+    pub fn status_of(error: &Error) -> StatusCode {
+        match error.class() {
             Class::Usage => StatusCode::BAD_REQUEST,
             Class::NotFound => StatusCode::NOT_FOUND,
             Class::Conflict => StatusCode::CONFLICT,
@@ -44,7 +42,13 @@ impl From<Error> for Failure {
             Class::Denied => StatusCode::FORBIDDEN,
             Class::Unverified => StatusCode::BAD_GATEWAY,
             Class::Local => StatusCode::INTERNAL_SERVER_ERROR,
-        };
+        }
+    }
+}
+
+impl From<Error> for Failure {
+    fn from(error: Error) -> Self {
+        let status = Self::status_of(&error);
         match error {
             Error::Conflict { latest, .. } => Self::new(
                 status,

@@ -3,17 +3,18 @@
 use std::sync::Arc;
 
 use axum::Form;
-use axum::body::Bytes;
 use axum::extract::{Query, State};
 use axum::http::StatusCode;
-use axum::response::Redirect;
-use keel_client::Error;
-use keel_proof::{Condition, Key, Outcome, PublicKey, Refusal, Right, VersionNumber};
+use axum::response::{IntoResponse, Redirect, Response};
+use keel_client::{Class, Error, Pick, Recency};
+use keel_proof::content::Content;
+use keel_proof::{Condition, PublicKey, Refusal, Right, VersionNumber};
 use serde::Deserialize;
 
 use crate::account::{Account, Target};
 use crate::failure::{Failure, Result};
 use crate::links::with;
+use crate::pages;
 
 /// The file's latest version when the user chose to change it. The change applies only while that version is still
 /// the latest, so it neither undoes a colleague's save nor applies twice if the browser sends it again.
@@ -29,11 +30,6 @@ pub struct NewProject {
 }
 
 #[derive(Deserialize)]
-pub struct NewFolder {
-    name: String,
-}
-
-#[derive(Deserialize)]
 pub struct Grant {
     who: String,
     right: Level,
@@ -46,6 +42,17 @@ enum Level {
     Read,
     Write,
     Own,
+}
+
+impl Level {
+    fn as_str(&self) -> &'static str {
+        match self {
+            Self::None => "none",
+            Self::Read => "read",
+            Self::Write => "write",
+            Self::Own => "own",
+        }
+    }
 }
 
 impl Seen {
@@ -69,34 +76,42 @@ pub async fn create_project(
     }
 }
 
-/// Saves the empty file that marks a folder.
-pub async fn create_folder(target: Target, Form(form): Form<NewFolder>) -> Result<Redirect> {
-    let name = form.name.trim();
-    if matches!(name, "" | "." | "..") || name.contains('/') {
-        return Err(Failure::malformed("a folder's name cannot be empty, be . or .., or hold a /"));
-    }
-    let marker = Key::new(target.project.id, format!("{}{name}/", target.path()));
-    let outcome = target.user().save(&marker, Bytes::new(), Condition::Absent).await?;
-    let is_there_already = matches!(outcome.value, Outcome::Conflict { .. });
-    if !is_there_already {
-        outcome.saved()?;
-    }
-    Ok(Redirect::to(&target.links().folder(&marker.path)))
-}
-
 pub async fn delete(target: Target, Query(seen): Query<Seen>) -> Result<Redirect> {
-    target.user().delete(&target.key, seen.condition()).await?.saved()?;
+    let outcome = target.user().delete(&target.key, seen.condition()).await?;
+    unless_repeated(&target, outcome.saved(), None).await?;
     Ok(Redirect::to(&target.links().file(target.path())))
 }
 
 /// Saves an old version again, as the newest.
 pub async fn restore(target: Target, Query(seen): Query<Seen>) -> Result<Redirect> {
     let (old, _) = target.version().await?;
-    let new = target.user().restore(&target.key, &old, VersionNumber(seen.latest)).await?.saved()?;
+    let outcome = target.user().restore(&target.key, &old, VersionNumber(seen.latest)).await?;
+    let new = unless_repeated(&target, outcome.saved(), old.content).await?;
     Ok(Redirect::to(&with(&target.links().version(target.path(), new), "restored", old.number)))
 }
 
-pub async fn share(target: Target, Form(grant): Form<Grant>) -> Result<Redirect> {
+/// Turns a conflict into a success if the user's own latest version has the `wanted` content, which is `None` for a
+/// delete. A browser shows only the answer to the last of two clicks, and that one conflicts with the first.
+async fn unless_repeated(
+    target: &Target,
+    saved: Result<VersionNumber, Error>,
+    wanted: Option<Content>,
+) -> Result<VersionNumber, Error> {
+    let (user, key) = (target.user(), &target.key);
+    if matches!(saved, Err(Error::Conflict { .. }))
+        && let Some(latest) = user.stat(key, Pick::Latest, Recency::NEVER_BACKWARD).await?.value
+        && latest.author == user.key()
+        && match (latest.content, wanted) {
+            (Some(now), Some(wanted)) => user.have_same_bytes((key, now), (key, wanted)).await?,
+            (now, wanted) => now == wanted,
+        }
+    {
+        return Ok(latest.number);
+    }
+    saved
+}
+
+pub async fn share(target: Target, Form(grant): Form<Grant>) -> Result<Response> {
     let who = grant.who.trim();
     // A name is not accepted, because whoever controls the catalog could put their own key under a colleague's
     // name.
@@ -105,7 +120,13 @@ pub async fn share(target: Target, Form(grant): Form<Grant>) -> Result<Redirect>
             "share a private project by the key that your colleague's `keel whoami` shows",
         ));
     }
-    let key = target.user().key_named(who).await?;
+    let key = match target.user().key_named(who).await {
+        Err(error) if matches!(error.class(), Class::NotFound | Class::Usage) => {
+            let page = pages::people_after_a_slip(&target, who, grant.right.as_str(), &error).await?;
+            return Ok((Failure::status_of(&error), page).into_response());
+        }
+        key => key?,
+    };
     let right = match grant.right {
         Level::None => None,
         Level::Read => Some(Right::Read),
@@ -118,8 +139,8 @@ pub async fn share(target: Target, Form(grant): Form<Grant>) -> Result<Redirect>
         )),
         Err(error) => Err(error.into()),
         Ok(_) if key == target.user().key() && right.is_none() => {
-            Ok(Redirect::to(&target.account.links().projects()))
+            Ok(Redirect::to(&target.account.links().projects()).into_response())
         }
-        Ok(_) => Ok(Redirect::to(&target.links().people())),
+        Ok(_) => Ok(Redirect::to(&with(&target.links().people(), "changed", key)).into_response()),
     }
 }

@@ -5,7 +5,7 @@
 //!
 //! - `site` listens, and has the table of routes.
 //! - `guard` authenticates the user, and limits what a browser may do with the answer.
-//! - `pages` renders HTML, `content` moves a file's bytes, and `forms` makes the other changes.
+//! - `pages` renders HTML, `content` moves a file's bytes, and `folders` and `forms` make the other changes.
 //!
 //! `monitor` watches the cluster for the cluster's page. The browser gets one style sheet and one script, from
 //! `assets/`, which are served as they were written.
@@ -15,11 +15,13 @@ mod content;
 mod credentials;
 mod document;
 mod failure;
+mod folders;
 mod forms;
 mod guard;
 mod links;
 mod monitor;
 mod pages;
+mod retention;
 mod site;
 
 pub use keel_http::{Options, Tls};

@@ -105,6 +105,10 @@ impl ProjectLinks<'_> {
         with(&self.to("/delete", path), "latest", latest)
     }
 
+    pub fn delete_folder(self, folder: &str) -> String {
+        self.to("/delete-folder", folder)
+    }
+
     pub fn restore(self, path: &str, version: VersionNumber, latest: VersionNumber) -> String {
         with(&with(&self.to("/restore", path), "version", version), "latest", latest)
     }

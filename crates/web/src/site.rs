@@ -16,7 +16,7 @@ use super::credentials::Credentials;
 use crate::account::{self, Account};
 use crate::guard;
 use crate::monitor::Monitor;
-use crate::{content, forms, pages};
+use crate::{content, folders, forms, pages};
 
 /// The most that a form may hold. An upload is streamed, and has no limit.
 const FORM_BYTES: usize = 16_000;
@@ -98,13 +98,14 @@ fn routes(accounts: Vec<Arc<Account>>) -> Router {
 fn routes_of(account: Arc<Account>) -> Router {
     Router::new()
         .route("/projects", get(pages::projects).post(forms::create_project))
-        .route("/projects/{project}", get(pages::folder).post(forms::create_folder))
+        .route("/projects/{project}", get(pages::folder).post(folders::create))
         .route("/projects/{project}/file", get(pages::file))
         .route("/projects/{project}/content", get(content::download).put(content::upload))
         .route("/projects/{project}/latest", get(content::latest))
         .route("/projects/{project}/certificate", get(content::certificate))
         .route("/projects/{project}/deleted", get(pages::deleted))
         .route("/projects/{project}/delete", post(forms::delete))
+        .route("/projects/{project}/delete-folder", get(pages::delete_folder).post(folders::delete))
         .route("/projects/{project}/restore", post(forms::restore))
         .route("/projects/{project}/people", get(pages::people).post(forms::share))
         .route("/cluster", get(pages::cluster))

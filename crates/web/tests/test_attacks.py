@@ -47,7 +47,6 @@ def test_hostile_names_are_shown_as_text(cluster, browser, project, tmp_path):
     browser.find("#who").send_keys(MARKUP + "nobody", Keys.ENTER)
     browser.shows("nobody is enrolled")
     assert_nothing_ran(browser)
-    browser.press("Go back")
     browser.shows("Owner")
 
     cluster.keel("share", project, MARKUP, "--right", "write")

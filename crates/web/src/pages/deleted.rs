@@ -1,36 +1,48 @@
-//! The deleted files in a folder and below it.
+//! The deleted files in a folder and below it, the latest first.
+
+use std::cmp::Reverse;
 
 use axum::extract::Query;
 use keel_admin::words::size;
-use keel_client::DeletedFile;
-use keel_proof::Right;
+use keel_client::{DeletedFile, Paging};
+use keel_proof::{Listed, Right};
 use maud::{Markup, html};
 
-use super::folder::Start;
 use super::frame::{Tab, project_page};
 use super::parts::{Icon, People, icon, name, time};
+use super::window::{ROWS_IN_SIGHT, View};
 use crate::account::Target;
 use crate::failure::Result;
-use crate::links::with;
+use crate::retention::Retention;
 
-pub async fn deleted(target: Target, Query(start): Query<Start>) -> Result<Markup> {
-    let (user, links) = (target.user(), target.links());
-    let (mut page, right) = tokio::try_join!(
-        user.deleted_files(&target.key, &start.from, target.account.recency),
-        target.right()
-    )?;
+pub async fn deleted(target: Target, Query(view): Query<View>) -> Result<Markup> {
+    let target = target.into_folder();
+    let (user, paging) = (target.user(), Paging { deleted: true, ..Paging::starting_at("") });
+    let (mut window, right, retention) =
+        tokio::try_join!(view.read(&target, paging), target.right(), Retention::of(&target))?;
     // A folder's marker is not listed, since restoring any of its files brings the folder back.
-    page.files.retain(|file| !file.path.ends_with('/'));
-    let people = People::of(user, page.files.iter().map(|file| file.delete.author)).await;
+    let deleted_at = |item: &Listed| match item {
+        Listed::File { path, version } if version.content.is_none() && !path.ends_with('/') => {
+            Some(version.time)
+        }
+        _ => None,
+    };
+    window.items.retain(|item| deleted_at(item).is_some());
+    window.items.sort_by_key(|item| Reverse(deleted_at(item)));
+    let has_none = window.items.is_empty() && view.has_all(&window);
+    let pager = view.turn(&target, &mut window, &target.links().deleted(target.path()), "deleted file");
+    let files = user.deleted_among(target.project.id, window.items).await?;
+    let people = People::of(user, files.iter().map(|file| file.delete.author)).await;
 
     let main = html! {
-        @if page.files.is_empty() {
-            p.card.empty {
-                @if page.next.is_some() { "No deleted file is among these names, but more names follow." } @else {
-                    "There are no deleted files here."
-                }
-            }
-        } @else {
+        div.tools {
+            span.faint { (retention.in_words()) }
+            (view.search_form(&target))
+        }
+        @if has_none {
+            p.card.empty { "There are no deleted files here." }
+        } @else { (pager) }
+        @if !files.is_empty() {
             table.card.list {
                 thead {
                     tr {
@@ -42,15 +54,11 @@ pub async fn deleted(target: Target, Query(start): Query<Start>) -> Result<Marku
                     }
                 }
                 tbody {
-                    @for file in &page.files { (row(&target, file, &people, right >= Some(Right::Write))) }
+                    @for file in &files { (row(&target, file, &people, right >= Some(Right::Write))) }
                 }
             }
         }
-        @if let Some(next) = &page.next {
-            p {
-                a.button rel="next" href=(with(&links.deleted(target.path()), "from", next)) { "Next page" }
-            }
-        }
+        @if files.len() > ROWS_IN_SIGHT { (pager) }
     };
     Ok(project_page(&target, Tab::Deleted, main))
 }

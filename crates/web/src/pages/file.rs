@@ -14,12 +14,11 @@ use super::parts::{Icon, People, icon, name_of, signers, time};
 use crate::account::Target;
 use crate::failure::Result;
 use crate::links::with;
+use crate::retention::Retention;
 
 const PAGE_VERSIONS: u32 = 20;
 const TEXT_PREVIEW_BYTES: u64 = 64_000;
 const IMAGE_PREVIEW_BYTES: u64 = 50_000_000;
-
-const DELETE_QUESTION: &str = "Delete this file? It can be restored while the project keeps old versions.";
 
 #[derive(Deserialize)]
 pub struct View {
@@ -31,17 +30,19 @@ pub struct View {
 
 pub async fn file(target: Target, Query(view): Query<View>) -> Result<Markup> {
     let (user, key, links, recency) = (target.user(), &target.key, target.links(), target.account.recency);
-    let ((version, evidence), newest, history, right) = tokio::try_join!(
+    let ((version, evidence), newest, history, right, retention) = tokio::try_join!(
         target.version(),
         user.history(key, None, 1, recency),
         user.history(key, view.before.map(VersionNumber), PAGE_VERSIONS, recency),
         target.right(),
+        Retention::of(&target),
     )?;
     let latest = newest.first().map_or(version.number, |newest| newest.number.max(version.number));
     let authors = history.iter().chain([&version]).map(|version| version.author);
     let (people, preview) = tokio::join!(People::of(user, authors), preview(&target, &version));
     let may_write = right >= Some(Right::Write);
-    let history = history_card(&target, &history, version.number, &people, may_write.then_some(latest));
+    let history =
+        history_list(&target, &history, version.number, view.before, &people, may_write.then_some(latest));
 
     let main = html! {
         @if let Some(restored) = view.restored {
@@ -69,9 +70,13 @@ pub async fn file(target: Target, Query(view): Query<View>) -> Result<Markup> {
                             form
                                 method="post"
                                 action=(links.delete(&key.path, latest))
-                                data-confirm=(DELETE_QUESTION)
+                                data-confirm={ "Delete this file? " (retention.in_words()) }
                             {
                                 button #delete { (icon(Icon::Bin)) "Delete" }
+                            }
+                        } @else if may_write {
+                            form method="post" action=(links.restore(&key.path, version.number, latest)) {
+                                button { (icon(Icon::Restore)) "Restore this version" }
                             }
                         }
                     }
@@ -80,7 +85,11 @@ pub async fn file(target: Target, Query(view): Query<View>) -> Result<Markup> {
             }
             div {
                 (signatures(&target, &version, &evidence))
-                (history)
+                section.card {
+                    h2 { "History" }
+                    (history)
+                    p.faint { (retention.in_words()) }
+                }
             }
         }
     };
@@ -89,10 +98,11 @@ pub async fn file(target: Target, Query(view): Query<View>) -> Result<Markup> {
 
 /// The list of versions. `latest` is the version that a restore would replace, or `None` if the user may not
 /// write.
-fn history_card(
+fn history_list(
     target: &Target,
     history: &[Version],
     shown: VersionNumber,
+    before: Option<u64>,
     people: &People,
     latest: Option<VersionNumber>,
 ) -> Markup {
@@ -100,34 +110,36 @@ fn history_card(
     let can_restore = |old: &Version, latest| old.number != latest && old.content.is_some();
     let is_full = history.len() == PAGE_VERSIONS as usize;
     let continues_below = history.last().filter(|oldest| is_full && oldest.number.count() > 1);
+    let on_this_page =
+        |address: String| before.map_or(address.clone(), |before| with(&address, "before", before));
     html! {
-        section.card {
-            h2 { "History" }
-            ol.history {
-                @for old in history {
-                    li.current[old.number == shown] {
-                        div {
-                            a href=(links.version(path, old.number)) { "Version " (old.number) }
-                            " "
-                            span.faint {
-                                @if old.content.is_some() { (size(old.size())) } @else { "deleted" }
-                            }
-                            div.faint { (time(old.time)) " by " (people.show(&old.author)) }
+        @if before.is_some() {
+            a href=(links.version(path, shown)) { "Newest versions" }
+        }
+        ol.history {
+            @for old in history {
+                li.current[old.number == shown] {
+                    div {
+                        a href=(on_this_page(links.version(path, old.number))) { "Version " (old.number) }
+                        " "
+                        span.faint {
+                            @if old.content.is_some() { (size(old.size())) } @else { "deleted" }
                         }
-                        @if let Some(latest) = latest.filter(|latest| can_restore(old, *latest)) {
-                            form method="post" action=(links.restore(path, old.number, latest)) {
-                                button aria-label={ "Restore version " (old.number) } {
-                                    (icon(Icon::Restore))
-                                    "Restore"
-                                }
+                        div.faint { (time(old.time)) " by " (people.show(&old.author)) }
+                    }
+                    @if let Some(latest) = latest.filter(|latest| can_restore(old, *latest)) {
+                        form method="post" action=(links.restore(path, old.number, latest)) {
+                            button aria-label={ "Restore version " (old.number) } {
+                                (icon(Icon::Restore))
+                                "Restore"
                             }
                         }
                     }
                 }
             }
-            @if let Some(oldest) = continues_below {
-                a href=(with(&links.version(path, shown), "before", oldest.number)) { "Older versions" }
-            }
+        }
+        @if let Some(oldest) = continues_below {
+            a href=(with(&links.version(path, shown), "before", oldest.number)) { "Older versions" }
         }
     }
 }
@@ -136,7 +148,7 @@ fn history_card(
 async fn preview(target: &Target, version: &Version) -> Markup {
     let Some(content) = version.content else {
         return html! {
-            p.empty { "This file was deleted. Restore a version from its history to bring it back." }
+            p.empty { "This file was deleted. If its history has a version, you can restore that." }
         };
     };
     if image_type(target.path()).is_some() && content.size <= IMAGE_PREVIEW_BYTES {
@@ -196,9 +208,11 @@ fn signatures(target: &Target, version: &Version, evidence: &Certified<Option<Ve
                 (time(certificate.header.time))
                 " they signed a state of the project that holds version "
                 (version.number)
+                @if version.content.is_none() { ", which is the file's deletion" }
                 ". Keel checked their signatures here. Any "
                 (committee.quorum())
-                " are enough, so it does not wait for more."
+                " are enough, so it does not wait for more. The certificate is of the state when you download it, so "
+                "it may name other sites."
             }
             a #certificate.button href=(target.links().certificate(target.path(), version.number)) {
                 (icon(Icon::Download))

@@ -5,35 +5,32 @@ use keel_admin::words::size;
 use keel_client::{Certified, Paging};
 use keel_proof::{Listed, Outcome, Right, Version, VersionNumber};
 use maud::{Markup, html};
-use serde::Deserialize;
 
 use super::frame::{Tab, project_page};
 use super::parts::image_type;
 use super::parts::{Icon, People, icon, name, name_of, signers, time, verified};
+use super::window::{ROWS_IN_SIGHT, View};
 use crate::account::Target;
 use crate::failure::Result;
-use crate::links::with;
+use crate::retention::Retention;
 
-const PAGE_NAMES: u32 = 250;
-
-/// Where a page of a listing starts.
-#[derive(Deserialize)]
-pub struct Start {
-    #[serde(default)]
-    pub from: String,
-}
-
-pub async fn folder(target: Target, Query(start): Query<Start>) -> Result<Markup> {
-    let (user, links) = (target.user(), target.links());
-    let paging = Paging { delimiter: Some("/"), limit: PAGE_NAMES, ..Paging::starting_at(&start.from) };
-    let (page, right) =
-        tokio::try_join!(user.list(&target.key, paging, target.account.recency), target.right())?;
+pub async fn folder(target: Target, Query(view): Query<View>) -> Result<Markup> {
+    let target = target.into_folder();
+    let (user, links, path) = (target.user(), target.links(), target.path());
+    let paging = Paging { delimiter: Some("/"), ..Paging::starting_at("") };
+    let (mut window, right, retention) =
+        tokio::try_join!(view.read(&target, paging), target.right(), Retention::of(&target))?;
+    let exists = path.is_empty() || !window.items.is_empty() || !view.has_all(&window);
+    // The empty file that marks this folder is not listed.
+    window.items.retain(
+        |item| !matches!(item, Listed::File { path: own, version } if own == path && version.size() == 0),
+    );
+    let is_empty = window.items.is_empty() && view.has_all(&window);
+    let pager = view.turn(&target, &mut window, &links.folder(path), "item");
     let (mut folders, mut files) = (Vec::new(), Vec::new());
-    for item in &page.items {
+    for item in &window.items {
         match item {
             Listed::Folder { path } => folders.push(path.as_str()),
-            // The empty file that marks this folder is not listed.
-            Listed::File { path, version } if path == target.path() && version.size() == 0 => {}
             Listed::File { path, version } => files.push((path.as_str(), version)),
         }
     }
@@ -41,24 +38,30 @@ pub async fn folder(target: Target, Query(start): Query<Start>) -> Result<Markup
     let may_write = right >= Some(Right::Write);
 
     let main = html! {
-        @if may_write { (tools(&target)) }
+        div.tools {
+            @if may_write { (buttons(&target, exists)) }
+            (view.search_form(&target))
+        }
+        @if may_write { (tools(&target, &retention)) }
         div #listing data-live {
-            @if folders.is_empty() && files.is_empty() && page.next.is_none() {
+            @if !exists {
+                p.card.empty {
+                    "There is no folder of this name. If there was one, its files are under Deleted."
+                    @if may_write { " An upload here creates it." }
+                }
+            } @else if is_empty {
                 p.card.empty {
                     "This folder is empty."
                     @if may_write { " Drop files anywhere on the page to save them here." }
                 }
-            } @else { (table(&target, &folders, &files, &people)) }
-            @if let Some(next) = &page.next {
-                p {
-                    a.button rel="next" href=(with(&links.folder(target.path()), "from", next)) {
-                        "Next page"
-                    }
-                }
+            } @else {
+                (pager)
+                @if !window.items.is_empty() { (table(&target, &folders, &files, &people)) }
+                @if window.items.len() > ROWS_IN_SIGHT { (pager) }
             }
-            (verified(user, "This listing", &page))
-            // The time of this listing. The script does not overwrite a file that is newer.
-            data #listed value=(page.certificate.header.time.0) {}
+            (verified(user, "This listing", &window.first))
+            // The time of this listing. The script does not overwrite a file that has changed since.
+            data #listed value=(window.first.certificate.header.time.0) {}
         }
     };
     Ok(project_page(&target, Tab::Files, main))
@@ -106,17 +109,23 @@ fn table(target: &Target, folders: &[&str], files: &[(&str, &Version)], people: 
     }
 }
 
-/// The buttons that add to the folder. The script drives `#uploads`, and copies `#upload-row` for each file.
-fn tools(target: &Target) -> Markup {
+fn buttons(target: &Target, exists: bool) -> Markup {
+    html! {
+        button.primary data-opens="pick-files" { (icon(Icon::Upload)) "Upload files" }
+        button data-opens="pick-folder" { (icon(Icon::Folder)) "Upload a folder" }
+        button popovertarget="new-folder" { (icon(Icon::Plus)) "New folder" }
+        input #pick-files type="file" multiple hidden;
+        input #pick-folder type="file" webkitdirectory hidden;
+        @if exists && !target.path().is_empty() {
+            a.button href=(target.links().delete_folder(target.path())) { (icon(Icon::Bin)) "Delete this folder" }
+        }
+    }
+}
+
+/// What the buttons open. The script drives `#uploads`, and copies `#upload-row` for each file.
+fn tools(target: &Target, retention: &Retention) -> Markup {
     let (links, folder) = (target.links(), target.path());
     html! {
-        div.tools {
-            button.primary data-opens="pick-files" { (icon(Icon::Upload)) "Upload files" }
-            button data-opens="pick-folder" { (icon(Icon::Folder)) "Upload a folder" }
-            button popovertarget="new-folder" { (icon(Icon::Plus)) "New folder" }
-            input #pick-files type="file" multiple hidden;
-            input #pick-folder type="file" webkitdirectory hidden;
-        }
         form #new-folder.card popover method="post" action=(links.folder(folder)) {
             h2 { "New folder" }
             label for="folder-name" { "Name" }
@@ -130,8 +139,12 @@ fn tools(target: &Target) -> Markup {
             aria-label="Uploads"
             data-content=(links.upload_into(folder))
             data-latest=(links.latest_in(folder))
+            data-retention=(retention.in_words())
         {
             p role="status" {}
+            div #picked.faint hidden {
+                "The browser's dialog leaves out empty folders. To keep those, drop the folder on this page."
+            }
             ul {}
         }
         template #upload-row {

@@ -1,6 +1,7 @@
 //! The pages. Each reads what it needs through the client, and renders it with `maud`, which escapes every value.
 
 mod cluster;
+mod delete_folder;
 mod deleted;
 mod file;
 mod folder;
@@ -8,12 +9,14 @@ mod frame;
 mod parts;
 mod people;
 mod projects;
+mod window;
 
 pub use cluster::cluster;
+pub use delete_folder::delete_folder;
 pub use deleted::deleted;
 pub use file::{certificate_name, file};
 pub use folder::{folder, receipt};
 pub use frame::{not_found, sign_in};
-pub use parts::{image_type, name_of};
-pub use people::people;
+pub use parts::{count, image_type, name_of};
+pub use people::{people, people_after_a_slip};
 pub use projects::projects;

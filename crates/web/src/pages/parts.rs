@@ -66,13 +66,17 @@ pub fn person(who: &Identity, me: PublicKey) -> Markup {
 }
 
 /// Shows a name that someone else chose. Its invisible characters are spelt out, and it cannot reorder the text
-/// around it.
+/// around it. Spaces at its ends are marked.
 pub fn name(text: &str) -> Markup {
+    let shown = printable(text);
+    let (start, rest) = shown.split_at(shown.len() - shown.trim_start().len());
+    let (middle, end) = rest.split_at(rest.trim_end().len());
+    let spaces = |spaces: &str| html! { @if !spaces.is_empty() { span.spaces title="Spaces" { (spaces) } } };
     html! {
         bdi {
             @if text.is_empty() {
                 em { "(no name)" }
-            } @else { (printable(text)) }
+            } @else { (spaces(start)) (middle) (spaces(end)) }
         }
     }
 }

@@ -1,15 +1,67 @@
 //! Who has access to a project, and the forms with which an owner changes that.
 
-use keel_client::{Access, Role};
-use keel_proof::Right;
+use std::collections::BTreeMap;
+
+use axum::extract::Query;
+use futures_util::{StreamExt, TryStreamExt, stream};
+use keel_client::{Access, Error, IdentityKind, Recency, Role, printable};
+use keel_proof::{PublicKey, Right};
 use maud::{Markup, html};
+use serde::Deserialize;
 
 use super::frame::{Tab, project_page};
-use super::parts::{self, Icon, icon, person};
+use super::parts::{self, Icon, People, icon, person};
 use crate::account::Target;
 use crate::failure::Result;
 
-pub async fn people(target: Target) -> Result<Markup> {
+const LOOKUPS_AT_ONCE: usize = 64;
+
+#[derive(Deserialize)]
+pub struct View {
+    /// The key whose right the user has just changed.
+    changed: Option<String>,
+}
+
+/// What the form was sent with, and why that was refused.
+struct Slip<'a> {
+    who: &'a str,
+    right: &'a str,
+    error: &'a Error,
+}
+
+pub async fn people(target: Target, Query(view): Query<View>) -> Result<Markup> {
+    show(&target, view.changed.and_then(|key| key.parse().ok()), None).await
+}
+
+/// The page again, after its form named nobody.
+pub async fn people_after_a_slip(target: &Target, who: &str, right: &str, error: &Error) -> Result<Markup> {
+    show(target, None, Some(Slip { who, right, error })).await
+}
+
+/// The rights that a group gives to the members, or to the key that was `changed`, beyond their own.
+async fn through_groups(
+    target: &Target,
+    members: &[Access],
+    changed: Option<PublicKey>,
+) -> Result<BTreeMap<PublicKey, Right>, Error> {
+    // A group whose name could not be read is of an unknown kind.
+    if !members
+        .iter()
+        .any(|member| matches!(member.who.kind, IdentityKind::Group { .. } | IdentityKind::Unknown))
+    {
+        return Ok(BTreeMap::new());
+    }
+    let mut own = BTreeMap::from_iter(changed.map(|key| (key, None)));
+    own.extend(members.iter().map(|member| (member.who.key, member.right)));
+    let beyond = stream::iter(own).map(async |(key, own)| {
+        let right = target.user().right_of(key, target.project.id, Recency::NEVER_BACKWARD).await?;
+        Ok::<_, Error>(right.filter(|_| right > own).map(|right| (key, right)))
+    });
+    let beyond: Vec<_> = beyond.buffer_unordered(LOOKUPS_AT_ONCE).try_collect().await?;
+    Ok(beyond.into_iter().flatten().collect())
+}
+
+async fn show(target: &Target, changed: Option<PublicKey>, slip: Option<Slip<'_>>) -> Result<Markup> {
     let (user, action) = (target.user(), target.links().people());
     let (members, right) =
         tokio::try_join!(user.access(target.project.id, target.account.recency), target.right())?;
@@ -20,8 +72,24 @@ pub async fn people(target: Target) -> Result<Markup> {
         false => None,
     };
 
+    let by_group = through_groups(target, &members, changed).await?;
+    let kept = changed.and_then(|key| by_group.get_key_value(&key));
+    let people = People::of(user, kept.map(|(key, _)| *key)).await;
+
     let main = html! {
-        @if is_owner { (share_form(&target)) }
+        @if let Some((key, right)) = kept {
+            p.notice.warn role="alert" {
+                "The own access of "
+                (people.show(key))
+                " has changed, but they are still a "
+                (parts::right(*right))
+                " as a member of a group. Change the group's access, or have its manager remove them."
+            }
+        }
+        @if let Some(slip) = &slip {
+            p #failure.notice.bad role="alert" { "Nothing was shared: " (printable(&slip.error.to_string())) "." }
+        }
+        @if is_owner { (share_form(target, slip.as_ref())) }
         @if let Some(fingerprint) = fingerprint {
             p.notice {
                 "This project is private. Send each new member this command, by some way other than Keel: "
@@ -48,6 +116,9 @@ pub async fn people(target: Target) -> Result<Markup> {
                         td { (person(&member.who, user.key())) }
                         td {
                             span.tag { (label(member)) }
+                            @if let Some(right) = by_group.get(&member.who.key) {
+                                div.warn { "And a " (parts::right(*right)) ", as a member of a group." }
+                            }
                             @if member.right.is_none() {
                                 div.warn { "Holds the key until an owner removes them." }
                             } @else if is_private && member.role.is_none() {
@@ -77,7 +148,7 @@ pub async fn people(target: Target) -> Result<Markup> {
             }
         }
     };
-    Ok(project_page(&target, Tab::People, main))
+    Ok(project_page(target, Tab::People, main))
 }
 
 fn label(member: &Access) -> &'static str {
@@ -87,7 +158,7 @@ fn label(member: &Access) -> &'static str {
     }
 }
 
-fn share_form(target: &Target) -> Markup {
+fn share_form(target: &Target, slip: Option<&Slip>) -> Markup {
     let hint = if target.project.id.is_private() {
         "Their key, from keel whoami"
     } else {
@@ -97,14 +168,14 @@ fn share_form(target: &Target) -> Markup {
         form.card.share method="post" action=(target.links().people()) {
             div {
                 label for="who" { "Share with, or change the access of" }
-                input #who name="who" required autocapitalize="none" placeholder=(hint);
+                input #who name="who" required autocapitalize="none" placeholder=(hint) value=[slip.map(|slip| slip.who)];
             }
             div {
                 label for="right" { "As" }
                 select #right name="right" {
-                    option value="read" { "Reader" }
-                    option value="write" { "Writer" }
-                    option value="own" { "Owner, who may share too" }
+                    @for (right, words) in [("read", "Reader"), ("write", "Writer"), ("own", "Owner, who may share too")] {
+                        option value=(right) selected[slip.is_some_and(|slip| slip.right == right)] { (words) }
+                    }
                 }
             }
             button.primary { "Share" }

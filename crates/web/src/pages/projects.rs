@@ -71,7 +71,9 @@ pub async fn projects(State(account): State<Arc<Account>>, Query(search): Query<
         @if !is_current {
             p.notice.warn { "The catalog did not answer in time, so new projects may be missing here." }
         }
-        @if open.is_empty() {
+        @if all.is_empty() && !search.name.trim().is_empty() {
+            p.card.empty { "No project has “" (printable(search.name.trim())) "” in its name." }
+        } @else if open.is_empty() {
             p.card.empty {
                 "No project here is open to you. Create one, or ask an owner to share theirs with your key: "
                 code { (account.user.key()) }

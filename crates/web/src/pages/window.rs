@@ -1,0 +1,118 @@
+//! A long listing: searching it by name, counting it, and turning its pages.
+//!
+//! A ring lists only by prefix. So a page reads a *window* of names, and searches and counts those. Most folders fit
+//! in one.
+
+use keel_client::{Certified, Error, Page, Paging};
+use keel_proof::Listed;
+use maud::{Markup, html};
+use serde::Deserialize;
+
+use super::parts::count;
+use crate::account::Target;
+use crate::links::with;
+
+const WINDOW_NAMES: usize = 10_000;
+const PAGE_NAMES: usize = 250;
+
+/// A table with more rows has the links to other pages below it too.
+pub const ROWS_IN_SIGHT: usize = 15;
+
+/// Which part of a listing is shown.
+#[derive(Default, Deserialize)]
+#[serde(default)]
+pub struct View {
+    /// The path at which the window starts.
+    from: String,
+    /// Only names that have this text are shown, whatever their case.
+    pub name: String,
+    /// How many of those come before the page.
+    skip: usize,
+}
+
+pub struct Window {
+    pub items: Vec<Listed>,
+    /// The path at which the next window starts.
+    pub next: Option<String>,
+    /// The first of the answers that it came in. The others are no older.
+    pub first: Certified<Page>,
+}
+
+fn path_of((Listed::File { path, .. } | Listed::Folder { path }): &Listed) -> &str {
+    path
+}
+
+impl View {
+    /// Reads the window under the target. `paging` says what is listed.
+    pub async fn read(&self, target: &Target, paging: Paging<'_>) -> Result<Window, Error> {
+        let (user, key, asked) = (target.user(), &target.key, target.account.recency);
+        let mut first = user.list(key, Paging { from: &self.from, ..paging }, asked).await?;
+        let (mut items, mut next) = (std::mem::take(&mut first.value.items), first.next.clone());
+        let mut recency = first.next_recency(key, asked);
+        // A page of deleted files may have no items, so the reads are limited too.
+        for _ in 0..WINDOW_NAMES / 100 {
+            let Some(from) = next.as_deref().filter(|_| items.len() < WINDOW_NAMES) else { break };
+            let limit = paging.limit.min((WINDOW_NAMES - items.len()) as u32);
+            let page = user.list(key, Paging { from, limit, ..paging }, recency).await?;
+            (recency, next) = (page.next_recency(key, asked), page.value.next);
+            items.extend(page.value.items);
+        }
+        Ok(Window { items, next, first })
+    }
+
+    /// Whether the window has the whole listing.
+    pub fn has_all(&self, window: &Window) -> bool {
+        self.from.is_empty() && window.next.is_none()
+    }
+
+    /// Leaves in the window only the page's items, and returns the count and the links to other pages. `address` is
+    /// that of the first page, and `noun` is what it lists.
+    pub fn turn(&self, target: &Target, window: &mut Window, address: &str, noun: &str) -> Markup {
+        let wanted = self.name.trim().to_lowercase();
+        let is_wanted = |path: &str| {
+            path.strip_prefix(target.path()).is_some_and(|name| name.to_lowercase().contains(&wanted))
+        };
+        window.items.retain(|item| is_wanted(path_of(item)));
+        let total = window.items.len();
+        let skip = self.skip.min(total.saturating_sub(1) / PAGE_NAMES * PAGE_NAMES);
+        window.items = window.items.drain(skip..).take(PAGE_NAMES).collect();
+        let end = skip + window.items.len();
+
+        let link = |from: &str, skip: usize| {
+            with(&with(&with(address, "name", &self.name), "from", from), "skip", skip)
+        };
+        let next = if end < total {
+            Some(link(&self.from, end))
+        } else {
+            window.next.as_ref().map(|from| link(from, 0))
+        };
+        html! {
+            p.pager {
+                span.faint {
+                    @if total > PAGE_NAMES { (skip + 1) " to " (end) " of " }
+                    (count(total as u64, noun))
+                    @if !wanted.is_empty() { " found" }
+                    @if !self.has_all(window) { " in this part of a very long folder" }
+                }
+                @if skip > PAGE_NAMES || !self.from.is_empty() {
+                    a.button href=(link("", 0)) { "First page" }
+                }
+                @if skip > 0 {
+                    a.button rel="prev" href=(link(&self.from, skip.saturating_sub(PAGE_NAMES))) { "Previous page" }
+                }
+                @if let Some(next) = next {
+                    a.button rel="next" href=(next) { "Next page" }
+                }
+            }
+        }
+    }
+
+    pub fn search_form(&self, target: &Target) -> Markup {
+        html! {
+            form.inline role="search" {
+                input type="hidden" name="path" value=(target.path());
+                input type="search" name="name" value=(self.name) placeholder="Find by name" aria-label="Find by name";
+            }
+        }
+    }
+}
