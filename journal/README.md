@@ -25,6 +25,7 @@ Then come the problem, the options, the figures, and our wrong guesses. Those ar
 - [Keys that are stolen later](keys-that-are-stolen-later.md): past members and retired administrators
 - [A change of administrators needs a confirmation](confirmed-rotations.md): why a nomination cannot be withdrawn
 - [Changes that outlive their command](changes-that-outlive-their-command.md): a log in the deciding ring, and a watermark in each other
+- [Dividing a quota](dividing-a-quota.md): a recount by the first ring, in place of shares that clients computed
 - [Groups, caps, and a folder at a moment](groups-and-caps.md): where a membership lives, and a quota that no owner can raise
 
 **Reads and clients**

@@ -1,6 +1,6 @@
 # H20g: a division by figures that are out of date lets a project exceed its limit
 
-**State:** narrowed
+**State:** fixed, by [a recount](../dividing-a-quota.md). What follows is about the rules before that.
 
 ## How it showed
 

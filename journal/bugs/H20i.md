@@ -1,6 +1,6 @@
 # H20i: a ring that a limit once left no room needs the project's other rings for its next save
 
-**State:** open
+**State:** fixed, by [a recount](../dividing-a-quota.md). What follows is about the rules before that.
 
 ## How it showed
 

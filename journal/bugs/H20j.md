@@ -1,6 +1,6 @@
 # H20j: rounding keeps a split project from the last bytes of its limit
 
-**State:** narrowed
+**State:** fixed, by [a recount](../dividing-a-quota.md). What follows is about the rules before that.
 
 ## How it showed
 

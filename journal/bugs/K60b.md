@@ -1,6 +1,6 @@
 # K60b: a recovery that drops a gift of room leaves that room in two rings
 
-**State:** open
+**State:** fixed, by [a recount](../dividing-a-quota.md). What follows is about the rules before that.
 
 ## How it showed
 

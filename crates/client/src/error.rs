@@ -36,6 +36,10 @@ pub enum Error {
         "not saved: this ring's share of the quota is full, and no room could be brought from the project's other rings; try again: {0}"
     )]
     RoomElsewhere(Box<Error>),
+    #[error(
+        "the project cannot grow until all its rings have been counted against its quota; see `keel status`"
+    )]
+    Recounting,
     /// The content did not reach a quorum, so the update was not submitted.
     #[error("not saved: too few of the ring's members took the content: {0}")]
     NotStored(FailureReport),
@@ -190,6 +194,7 @@ impl Error {
             | Self::RingDiffers(_)
             | Self::StillFrozen(_)
             | Self::RoomElsewhere(_)
+            | Self::Recounting
             | Self::Refused(Refusal::Frozen)
             | Self::NotStored(_)
             | Self::KeepsMoving

@@ -33,9 +33,7 @@ pub use etag::{ETAG_LABEL, Md5};
 pub use floor_store::FloorStore;
 pub use handle::{Access, Change, ClosedProject, DeletedFile, DeletedPage, Earlier, Identity, IdentityKind};
 pub use handle::{Applied, Client, Draft, File, Page, Paging, Pick, Staged, User, WHOLE, moves_that_fit};
-pub use handle::{
-    DIVISIONS, KeyHolders, LeftBehind, Lister, MissedRings, divide_quota, needs_dividing_again,
-};
+pub use handle::{KeyHolders, LeftBehind, Lister, MissedRings};
 pub use private::{Fingerprint, Holder, PrivacyError, Role};
 pub use profile::{HOME_VARIABLE, Profile};
 pub use text::{are_twins, printable, tidy_name};

@@ -158,8 +158,13 @@ impl Execution {
             bytes: 0,
             weight: 0,
         };
+        if parent.ring != rules.committee.ring {
+            execution.begin_share()?;
+        }
         if parent.ruleset < Ruleset::SECOND && execution.follows(Ruleset::SECOND) {
             execution.upgrade_to_second()?;
+        } else if parent.era != rules.committee.era {
+            execution.doubt_shares()?;
         }
         Ok(execution)
     }
@@ -256,6 +261,8 @@ impl Execution {
             Op::Vouch { after, change } => self.vouch(request, *after, change)?,
             Op::GiveRoom(give) => self.give_room(request, give)?,
             Op::TakeRoom(take) => self.take_room(request, take)?,
+            Op::GiveCredit(give) => self.give_credit(request, give)?,
+            Op::ShowAccount(shown) => self.show_account(request, shown)?,
             Op::HoldRoom(hold) => self.hold_room(request, *hold)?,
             Op::Freeze(history) => self.freeze(request, *history)?,
             Op::Remove(proof) => self.remove(id, request, proof, Progress::Committed)?,

@@ -15,10 +15,16 @@ use keel_proof::call::{Action, Call};
 use keel_proof::limits::PROJECT_CHANGE_BYTES;
 use keel_proof::map::MissingNode;
 use keel_proof::propagation::{CHANGE_BURST, CHANGE_PERIOD, ProjectChange, Watermark};
+use keel_proof::room::Recount;
+use keel_proof::{Blob, Committee, Epoch, Ruleset, Settings, SignedRequest, encode};
 use keel_proof::{Hash, Key, Ledger, Op, ProjectId, Refusal, Request, RequestId, Right};
-use keel_proof::{Settings, SignedRequest, encode};
 
 use crate::execution::{Execution, Step, Stop, require};
+use crate::recount::names_a_limit;
+
+/// A recovery that drops handovers uses their epochs' numbers again. So the numbers of a project's log also rise by this
+/// many epochs for each step of the era, which counts minutes.
+const EPOCHS_PER_ERA: u64 = 64;
 
 /// The first ring's side.
 impl Execution {
@@ -45,16 +51,30 @@ impl Execution {
     pub(crate) fn log_change(&mut self, id: RequestId, signed: &SignedRequest) -> Result<(), MissingNode> {
         let project = signed.request.key.project;
         if self.goes_on_elsewhere(project) {
-            let end = self.state.watermark(project)?.next(self.rules.committee.epoch);
-            let (request, result) = (encode(signed).into(), self.digest_of_shared_state(project)?);
-            let change = ProjectChange { number: end.number, time: self.time, request, result };
-            self.state.add_project_change(project, &change)?;
-            self.state.set_watermark(project, end)?;
+            let recount = self.append_to_log(project, encode(signed).into())?;
+            if self.follows(Ruleset::SECOND) && names_a_limit(&signed.request.op) {
+                self.begin_recount(project, recount)?;
+            }
             let author = &signed.request.author;
             let paced_until = self.state.paced_until(project, author)?.max(self.steady_time());
             self.state.set_paced_until(project, author, paced_until + CHANGE_PERIOD)?;
         }
         self.state.note_applied(project, id)
+    }
+
+    /// Adds an entry to the project's log. Returns the name that a recount has if that entry begins it.
+    pub(crate) fn append_to_log(
+        &mut self,
+        project: ProjectId,
+        request: Blob,
+    ) -> Result<Recount, MissingNode> {
+        let Committee { epoch, era, .. } = *self.rules.committee;
+        let end = self.state.watermark(project)?.next(Epoch(epoch.0 + era.0 * EPOCHS_PER_ERA));
+        let result = self.digest_of_shared_state(project)?;
+        let change = ProjectChange { number: end.number, time: self.time, request, result };
+        self.state.add_project_change(project, &change)?;
+        self.state.set_watermark(project, end)?;
+        Ok(Recount { number: change.number, time: change.time })
     }
 
     fn goes_on_elsewhere(&self, project: ProjectId) -> bool {
@@ -91,6 +111,10 @@ impl Execution {
                 Err(missing) => return Err(missing),
             };
             self.has_changed_project = false;
+            // The first ring waits for this ring's count, even if the change was passed over here.
+            if self.follows(Ruleset::SECOND) && begins_a_recount(change) {
+                self.begin_recount(project, Recount { number: change.number, time: change.time })?;
+            }
             let differs = refused || self.digest_of_shared_state(project)? != change.result;
             self.state.set_watermark(project, Watermark { number: change.number, differs })?;
         }
@@ -100,6 +124,9 @@ impl Execution {
     /// Applies a change of the first ring. Revocations and freezes do not count here: they reach each ring in their
     /// own time, and the first ring has judged them.
     fn apply_change(&mut self, project: ProjectId, change: &ProjectChange) -> Step {
+        if self.follows(Ruleset::SECOND) && change.request.is_empty() {
+            return Ok(());
+        }
         let signed: SignedRequest = borsh::from_slice(&change.request).map_err(|_| Refusal::Invalid)?;
         let verified = self.rules.verifier.request(self.rules.committee.cluster, &signed);
         let (id, request) = (verified.map_err(|_| Refusal::Denied)?.id, &signed.request);
@@ -124,4 +151,10 @@ impl Execution {
         }
         Ok(self.state.note_applied(project, id)?)
     }
+}
+
+fn begins_a_recount(change: &ProjectChange) -> bool {
+    change.request.is_empty()
+        || borsh::from_slice(&change.request)
+            .is_ok_and(|signed: SignedRequest| names_a_limit(&signed.request.op))
 }

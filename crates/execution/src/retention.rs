@@ -126,10 +126,7 @@ impl Execution {
         if !self.rules.committee.range.contains(key) {
             // This key went to the other half of a split, which expires the version too. The freed room belongs to
             // that half.
-            let (mut cuts, first) =
-                (self.cuts(key.project)?, self.rules.committee.range.first_key(key.project));
-            cuts.shed(&mut ledger, version.size(), &first.path, |path| key.path.as_str() < path);
-            self.state.set_note(Note::Cuts(key.project), &cuts)?;
+            self.shed_share(&mut ledger, key, Ledger::cost(&version))?;
         }
         self.ledgers.insert(key.project, ledger);
         self.release(version.size());
@@ -155,13 +152,5 @@ impl Execution {
     /// worthwhile.
     pub(crate) fn release(&mut self, bytes: u64) {
         self.released = self.released.saturating_add(bytes);
-    }
-
-    /// Refuses a change that exceeds the quota, or needs room that is held for another request. A change that takes no
-    /// more room is always allowed, even over the quota.
-    pub(crate) fn require_room(&self, project: ProjectId, before: &Ledger, after: &Ledger) -> Step {
-        let Some(most) = before.allowance().filter(|_| after.bytes() > before.bytes()) else { return Ok(()) };
-        require(!self.is_overdrawn(project, before)?, Refusal::Quota)?;
-        require(after.bytes() <= most.saturating_sub(self.held_room(project)?), Refusal::Quota)
     }
 }

@@ -1,11 +1,13 @@
-//! Rule W10: any writer may move room under a quota between a project's rings. See [`keel_proof::room`].
+//! Credit under a split project's limit: how it moves between rings (rule W10), is held for a request (rule W12), and is
+//! halved in a split (rule W13). See [`keel_proof::room`].
 
 use keel_proof::catalog::{Fact, Record};
 use keel_proof::map::MissingNode;
-use keel_proof::propagation::QuotaShares;
-use keel_proof::room::{GiveRoom, HOLD, HoldRoom, Limit, PartName, TakeRoom, Transfers};
+use keel_proof::room::{
+    Account, Books, GiveCredit, HOLD, HoldRoom, PartName, Recount, Share, ShowAccount, Standing,
+};
 use keel_proof::state::Note;
-use keel_proof::{Committee, Found, Ledger, ProjectId, Query, Refusal, Request, Right, Time};
+use keel_proof::{Committee, Found, Key, Ledger, ProjectId, Query, Refusal, Request, Right, Ruleset, Time};
 
 use crate::execution::{Execution, Step, require};
 
@@ -13,40 +15,43 @@ use crate::execution::{Execution, Step, require};
 const HOLDS: usize = 64;
 
 impl Execution {
-    pub(crate) fn give_room(&mut self, request: &Request, GiveRoom { limit, keep, to }: &GiveRoom) -> Step {
-        self.authorize(request, Right::Write)?;
+    pub(crate) fn give_credit(&mut self, request: &Request, GiveCredit { keep, to }: &GiveCredit) -> Step {
         let project = request.key.project;
+        let Account { mut ledger, mut books } = self.account(project)?;
+        if ledger.is_open() || self.member_who_signed(request).is_err() {
+            self.authorize(request, Right::Write)?;
+        }
         let (catalog, other) = self.other_ring(project, to)?;
-        let mut ledger = self.ledger(project)?;
-        let given = ledger.room(*limit).saturating_sub(self.held_room(project)?.max(*keep));
-        *ledger.reserved_mut(*limit) += given;
-        self.ledgers.insert(project, ledger);
-        let route = (self.rules.committee.range.part_name(project), other.range.part_name(project));
-        self.count_transfer(project, *limit, route, given)?;
+        let there = other.range.part_name(project);
+        // Only the first ring is sure to be shown what a closed ring has given, and it may need that to open the others.
+        let may_give = |share: Share| match share.standing {
+            Standing::Open => true,
+            Standing::Closed => there == PartName::first(project),
+            Standing::InDoubt => false,
+        };
+        require(ledger.share.is_some_and(may_give), Refusal::Outdated)?;
+        let gift = ledger.credit().saturating_sub(self.held_room(project)?.max(*keep).into()).max(0);
+        give(&mut ledger, &mut books, there, gift);
+        self.set_account(project, Account { ledger, books })?;
         Ok(self.state.set_note(Note::Catalog, &catalog)?)
     }
 
-    pub(crate) fn take_room(&mut self, request: &Request, take: &TakeRoom) -> Step {
-        self.authorize(request, Right::Write)?;
-        let (project, TakeRoom { limit, from, transfers: (certificate, proof) }) =
-            (request.key.project, take);
-        let (catalog, other) = self.other_ring(project, from)?;
+    pub(crate) fn show_account(&mut self, request: &Request, shown: &ShowAccount) -> Step {
+        let (project, (certificate, proof)) = (request.key.project, &shown.account);
+        let (catalog, other) = self.other_ring(project, &shown.from)?;
+        let is_member =
+            |ring: &Committee| ring.members.iter().any(|member| member.identity == request.author);
+        if !is_member(&self.rules.committee) && !is_member(&other) {
+            self.authorize(request, Right::Write)?;
+        }
         require(other.epoch == certificate.header.epoch, Refusal::Outdated)?;
-        let query = Query::Transfers(other.range.first_key(project), *limit);
+        let query = Query::Account(other.range.first_key(project));
         let verified = self.rules.verifier.certificate(&other, certificate.clone());
         let found = verified.and_then(|certificate| certificate.lookup(&query, proof));
-        let Ok(Found::Transfers(theirs)) = found.map(|found| found.into_inner()) else {
+        let Ok(Found::Account(theirs)) = found.map(|found| found.into_inner()) else {
             return Err(Refusal::Invalid.into());
         };
-        let (ours, mut ledger) = (self.state.transfers(project, *limit)?, self.ledger(project)?);
-        require(theirs.division == ours.division, Refusal::Outdated)?;
-
-        let (from, to) = (other.range.part_name(project), self.rules.committee.range.part_name(project));
-        let reserved = ledger.reserved_mut(*limit);
-        let taken = theirs.total(from, to).saturating_sub(ours.total(from, to)).min(*reserved);
-        *reserved -= taken;
-        self.ledgers.insert(project, ledger);
-        self.count_transfer(project, *limit, (from, to), taken)?;
+        self.learn_from(project, &other, &theirs)?;
         Ok(self.state.set_note(Note::Catalog, &catalog)?)
     }
 
@@ -60,26 +65,27 @@ impl Execution {
         holds.push((hold, self.steady_time() + HOLD));
         let needed = holds.iter().map(|(hold, _)| hold.bytes).fold(ledger.bytes(), u64::saturating_add);
         require(
-            holds.len() <= HOLDS && ledger.allowance().is_none_or(|most| needed <= most),
+            holds.len() <= HOLDS && self.allowance(&ledger).is_none_or(|most| needed <= most),
             Refusal::Quota,
         )?;
-        for limit in Limit::BOTH {
-            self.state.set_overdrawn(project, limit, false)?;
+        if !self.follows(Ruleset::SECOND) {
+            self.end_overdraft(project)?;
         }
         Ok(self.state.set_note(Note::Holds(project), &holds)?)
     }
 
-    /// Rule W15: whether the project may be over a limit, so that what this ring has freed may be owed to another. A writer
-    /// settles that before she asks for a hold.
-    pub(crate) fn is_overdrawn(&self, project: ProjectId, ledger: &Ledger) -> Result<bool, MissingNode> {
-        for limit in
-            Limit::BOTH.into_iter().filter(|it| self.has_split(project) && ledger.share(*it).is_some())
-        {
-            if self.state.note::<bool>(Note::Overdrawn(project, limit))?.is_some() {
-                return Ok(true);
-            }
-        }
-        Ok(false)
+    /// Refuses a change that exceeds the ring's share, or needs room that is held for another request. A change that takes
+    /// no more room is always allowed, even over the limit.
+    pub(crate) fn require_room(&self, project: ProjectId, before: &Ledger, after: &Ledger) -> Step {
+        let Some(most) = self.allowance(before).filter(|_| after.bytes() > before.bytes()) else {
+            return Ok(());
+        };
+        require(self.follows(Ruleset::SECOND) || !self.is_overdrawn(project, before)?, Refusal::Quota)?;
+        require(after.bytes() <= most.saturating_sub(self.held_room(project)?), Refusal::Quota)
+    }
+
+    pub(crate) fn allowance(&self, ledger: &Ledger) -> Option<u64> {
+        if self.follows(Ruleset::SECOND) { ledger.allowance() } else { ledger.least_share() }
     }
 
     /// The room that is held for other requests than the one that is being executed.
@@ -103,45 +109,67 @@ impl Execution {
         Ok(holds)
     }
 
-    /// Notes that this request gives each of the project's rings a new share of the limit. Returns how much of the limit
-    /// belongs to the other rings.
-    pub(crate) fn take_division(
-        &mut self,
-        request: &Request,
-        limit: Limit,
-        shares: &QuotaShares,
-    ) -> Result<u64, MissingNode> {
-        let project = request.key.project;
-        let mut cuts = self.cuts(project)?;
-        let share = cuts.divide(limit, shares, &self.rules.committee.range.first_key(project).path);
-        if self.has_split(project) {
-            self.state.set_note(Note::Cuts(project), &cuts)?;
-            self.state.set_overdrawn(project, limit, share <= self.ledger(project)?.bytes())?;
-            // The first ring runs the request without its guard, and the others have it with.
-            let division = Request { op: request.op.unguarded().clone(), ..request.clone() }.id().0;
-            self.state.set_transfers(project, limit, &Transfers { division, ..Transfers::default() })?;
+    /// Rule W13, in a split inside this project: sets half of the credit aside for the child ring.
+    pub(crate) fn halve_credit(&mut self, project: ProjectId) -> Result<(), MissingNode> {
+        let Account { mut ledger, mut books } = self.account(project)?;
+        if let Some(limit) = ledger.limit() {
+            let whole = Share { recount: Recount::default(), standing: Standing::Open, bytes: limit.into() };
+            ledger.share.get_or_insert(whole);
         }
-        Ok(shares.quota.saturating_sub(share))
+        if ledger.share.is_some() {
+            let free = ledger.credit().saturating_sub(self.held_room(project)?.into());
+            books.for_child = (free / 2).clamp(0, u64::MAX.into()) as u64;
+            ledger.change_share(-i128::from(books.for_child));
+            self.set_account(project, Account { ledger, books })?;
+        }
+        Ok(())
     }
 
-    fn count_transfer(
+    /// Rule W13, in a child ring's first block. The books, the holds and any debt that it began with are its parent's.
+    pub(crate) fn begin_share(&mut self) -> Result<(), MissingNode> {
+        let Some(project) = self.rules.committee.range.continued_project() else { return Ok(()) };
+        let Account { mut ledger, books } = self.account(project)?;
+        let Some(mut share) = ledger.share else { return Ok(()) };
+        if share.standing == Standing::Open && ledger.credit() < 0 {
+            share.standing = Standing::Closed;
+        }
+        ledger.share =
+            Some(Share { bytes: i128::from(ledger.bytes()) + i128::from(books.for_child), ..share });
+        self.end_holds(project)?;
+        self.set_account(project, Account { ledger, books: Books::default() })
+    }
+
+    /// Rule W13, for bytes that this ring has dropped, and that belong to the other half of a split.
+    pub(crate) fn shed_share(
         &mut self,
-        project: ProjectId,
-        limit: Limit,
-        route: (PartName, PartName),
+        ledger: &mut Ledger,
+        key: &Key,
         bytes: u64,
-    ) -> Step {
-        let mut transfers = self.state.transfers(project, limit)?;
-        // A child ring begins with its parent's totals, which are not its own.
-        let here = self.rules.committee.range.part_name(project);
-        transfers.totals.retain(|(from, to), _| *from == here || *to == here);
-        let total = transfers.totals.entry(route).or_default();
-        *total = total.saturating_add(bytes);
-        Ok(self.state.set_transfers(project, limit, &transfers)?)
+    ) -> Result<(), MissingNode> {
+        if !self.follows(Ruleset::SECOND) {
+            return self.cede_by_cuts(ledger, key, bytes);
+        }
+        if self.state.books(key.project)?.count.is_none_or(|count| count.range.contains(key)) {
+            ledger.change_share(-i128::from(bytes));
+        }
+        Ok(())
+    }
+
+    pub(crate) fn end_holds(&mut self, project: ProjectId) -> Result<(), MissingNode> {
+        self.state.set_note(Note::Holds(project), &())
+    }
+
+    pub(crate) fn account(&self, project: ProjectId) -> Result<Account, MissingNode> {
+        Ok(Account { ledger: self.ledger(project)?, books: self.state.books(project)? })
+    }
+
+    pub(crate) fn set_account(&mut self, project: ProjectId, account: Account) -> Result<(), MissingNode> {
+        self.ledgers.insert(project, account.ledger);
+        self.state.set_books(project, &account.books)
     }
 
     /// The catalog's committee that certified this announcement, and that of the project's other ring which it names.
-    fn other_ring(&self, project: ProjectId, fact: &Fact) -> Step<(Committee, Committee)> {
+    pub(crate) fn other_ring(&self, project: ProjectId, fact: &Fact) -> Step<(Committee, Committee)> {
         let (catalog, version) = self.version_in(fact)?;
         let Some(Record::Announcement(announced)) = Record::from_metadata(&version.metadata) else {
             return Err(Refusal::Invalid.into());
@@ -151,4 +179,11 @@ impl Execution {
         require(is_other, Refusal::Invalid)?;
         Ok((catalog, announced.committee))
     }
+}
+
+/// Lowers the ring's share, and raises the total that the other ring takes from.
+pub(crate) fn give(ledger: &mut Ledger, books: &mut Books, to: PartName, gift: i128) {
+    let route = books.routes.entry(to).or_default();
+    route.given = route.given.saturating_add(gift);
+    ledger.change_share(-gift);
 }

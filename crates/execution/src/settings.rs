@@ -1,8 +1,7 @@
 //! A project's settings. Its first ring decides each change, and [its other rings follow](crate::project_changes).
 
-use keel_proof::propagation::QuotaShares;
-use keel_proof::room::Limit;
-use keel_proof::{Ledger, Refusal, Request, Setting, Settings, Versioning};
+use keel_proof::first_rules::QuotaShares;
+use keel_proof::{Ledger, Refusal, Request, Ruleset, Setting, Settings, Versioning};
 
 use crate::execution::{Execution, Step, require};
 
@@ -17,7 +16,8 @@ impl Execution {
         self.change_settings(request, changes, shares)
     }
 
-    /// Stores new settings. New limits also apply to existing versions, so a sweep starts at once.
+    /// Stores new settings. New limits also apply to existing versions, so a sweep starts at once. Only the first rules
+    /// read `shares`.
     pub(crate) fn change_settings(
         &mut self,
         request: &Request,
@@ -31,15 +31,8 @@ impl Execution {
         // versioning.
         let is_unset = |settings: Settings| settings.versioning == Versioning::Never;
         require(is_unset(before.settings) || !is_unset(settings), Refusal::Invalid)?;
-        if let Some(shares) = shares {
-            require(settings.quota == Some(shares.quota), Refusal::Outdated)?;
-            settings.reserved = self.take_division(request, Limit::Quota, shares)?;
-        } else if let Some(quota) = settings.quota.filter(|_| settings.quota != before.settings.quota) {
-            // Its author took the project for unsplit. If it has split since, no ring may have the whole quota.
-            let whole = QuotaShares { quota, shares: vec![(String::new(), quota)] };
-            settings.reserved = self.take_division(request, Limit::Quota, &whole)?;
-        } else if settings.quota.is_none() {
-            settings.reserved = 0;
+        if !self.follows(Ruleset::SECOND) {
+            settings.reserved = self.reserved_of_quota(request, before.settings, settings, shares)?;
         }
         let mut ledger = Ledger { settings, ..before };
         self.queue_sweep(project, &mut ledger, self.steady_time(), None)?;

@@ -4,9 +4,7 @@
 //! height, outcomes and rights.
 
 use keel_proof::map::MissingNode;
-use keel_proof::room::{Cuts, Limit};
-use keel_proof::state::Note;
-use keel_proof::{Command, KeyRange, ProjectId, ProvenOrder, Refusal, Request, RingId};
+use keel_proof::{Command, KeyRange, ProvenOrder, Refusal, Request, RingId, Ruleset};
 
 use crate::execution::{Execution, Step, require};
 
@@ -29,23 +27,9 @@ impl Execution {
         self.successors.extend(current.halves(&at, self.view).ok_or(Refusal::Invalid)?);
         self.split = Some(Box::new(proven_order.clone()));
         if !at.path.is_empty() {
-            let (mut cuts, mut ledger) = (self.cuts(at.project)?, self.ledger(at.project)?);
-            for limit in Limit::BOTH {
-                if ledger.share(limit).is_some_and(|share| share < ledger.bytes()) {
-                    self.state.set_overdrawn(at.project, limit, true)?;
-                }
-            }
-            cuts.split(at.path, &mut ledger);
-            if ledger.allowance().is_some() {
-                self.ledgers.insert(at.project, ledger);
-            }
-            self.state.set_note(Note::Cuts(at.project), &cuts)?;
+            if self.follows(Ruleset::SECOND) { self.halve_credit(at.project)? } else { self.cut_shares(at)? }
         }
         Ok(())
-    }
-
-    pub(crate) fn cuts(&self, project: ProjectId) -> Result<Cuts, MissingNode> {
-        Ok(self.state.note(Note::Cuts(project))?.unwrap_or_default())
     }
 
     /// Drops some of the map entries that lie outside the ring's range since a split.
@@ -54,6 +38,6 @@ impl Execution {
         if committee.range == KeyRange::born_in(committee.ring.founded()) {
             return Ok(());
         }
-        self.state.shed(&committee.range, SHED_STEPS)
+        self.state.shed(&committee.range, SHED_STEPS, committee.ruleset)
     }
 }

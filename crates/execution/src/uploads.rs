@@ -23,7 +23,7 @@ impl Execution {
         let before = self.ledger(request.key.project)?;
         let mut ledger = before;
         ledger.add_upload_record(0);
-        require_room_for_records(&before, &ledger)?;
+        self.require_room_for_records(&before, &ledger)?;
 
         let upload = Upload { id, author: request.author, metadata: metadata.clone(), bytes: 0, parts: 0 };
         self.state.set_upload(&request.key, &upload)?;
@@ -42,14 +42,6 @@ impl Execution {
     ) -> Step {
         require((1..=MOST_PARTS).contains(&number), Refusal::Invalid)?;
         let mut upload = self.own_upload(request, upload)?;
-        let replaced = self.state.part(key, upload.id, number)?.map(|part| part.size());
-        let before = self.ledger(key.project)?;
-        let mut ledger = before;
-        replaced.into_iter().for_each(|bytes| ledger.remove_upload_record(bytes));
-        ledger.add_upload_record(content.size);
-        self.require_room(key.project, &before, &ledger)?;
-        require_room_for_records(&before, &ledger)?;
-
         let part = Version {
             born: self.born(),
             number: VersionNumber(number.into()),
@@ -60,9 +52,17 @@ impl Execution {
             metadata: metadata.clone(),
             stack: Default::default(),
         };
+        let replaced = self.state.part(key, upload.id, number)?.as_ref().map(Ledger::cost);
+        let before = self.ledger(key.project)?;
+        let mut ledger = before;
+        replaced.into_iter().for_each(|bytes| ledger.remove_upload_record(bytes));
+        ledger.add_upload_record(Ledger::cost(&part));
+        self.require_room(key.project, &before, &ledger)?;
+        self.require_room_for_records(&before, &ledger)?;
+
         upload.parts += u16::from(replaced.is_none());
         let replaced = replaced.unwrap_or(0);
-        upload.bytes = upload.bytes.saturating_sub(replaced).saturating_add(content.size);
+        upload.bytes = upload.bytes.saturating_sub(replaced).saturating_add(Ledger::cost(&part));
         self.state.set_part(key, upload.id, number, &part)?;
         self.state.set_upload(key, &upload)?;
         self.ledgers.insert(key.project, ledger);
@@ -92,12 +92,13 @@ impl Execution {
     fn unfinished_upload(&self, key: &Key, id: UploadId) -> Step<Upload> {
         Ok(self.state.upload(key, id)?.ok_or(Refusal::NoUpload)?)
     }
-}
 
-/// Refuses a change that exceeds the number of uploads and parts that the quota allows. They never expire, and may
-/// have no bytes to count, so their number needs a limit of its own.
-fn require_room_for_records(before: &Ledger, after: &Ledger) -> Step {
-    let fits =
-        before.allowance().is_none_or(|most| Ledger::allowance_for_records(after.upload_records) <= most);
-    require(fits || after.upload_records <= before.upload_records, Refusal::Quota)
+    /// Refuses a change that exceeds the number of uploads and parts that the quota allows. They never expire, and may
+    /// have no bytes to count, so their number needs a limit of its own.
+    fn require_room_for_records(&self, before: &Ledger, after: &Ledger) -> Step {
+        let fits = self
+            .allowance(before)
+            .is_none_or(|most| Ledger::allowance_for_records(after.upload_records) <= most);
+        require(fits || after.upload_records <= before.upload_records, Refusal::Quota)
+    }
 }

@@ -5,6 +5,8 @@
 //! way, and while no project has split and the catalog has no news, it sends nothing. It also passes each ring to the
 //! administrators whom the catalog has published.
 
+mod recount;
+
 use std::collections::BTreeMap;
 use std::collections::btree_map::Entry;
 use std::sync::Arc;
@@ -129,7 +131,7 @@ impl Propagation {
         self.news.store(end_of_news, Ordering::Relaxed);
     }
 
-    /// Keeps three tasks for each ring, so that a log that cannot be read holds up no other.
+    /// Keeps some tasks for each ring, so that a log that cannot be read holds up no other.
     async fn run(self: Arc<Self>) {
         let mut tasks = BTreeMap::new();
         tokio::spawn(Arc::clone(&self).follow_administrators(RingId::CATALOG));
@@ -142,6 +144,7 @@ impl Propagation {
                     let set = entry.insert(tokio::task::JoinSet::new());
                     set.spawn(Arc::clone(&self).follow_catalog(ring));
                     set.spawn(Arc::clone(&self).follow_first_ring(ring));
+                    set.spawn(Arc::clone(&self).settle_share(ring));
                     set.spawn(Arc::clone(&self).follow_administrators(ring));
                 }
             }

@@ -10,7 +10,7 @@ use keel_client::{Certified, Class, Error, Pick, Profile, Recency, User};
 use keel_proof::catalog::{self, Project, Record};
 use keel_proof::group::{Group, Membership};
 use keel_proof::removal::History;
-use keel_proof::{Hash, Key, Ledger, Outcome, Right, SecretKey, Setting, Settings, Versioning};
+use keel_proof::{Hash, Key, Ledger, Outcome, Right, SecretKey, Setting, Versioning};
 use keel_proof::{KeyRange, Op, ProjectId, RingId, Verifier};
 use rustix::process::Signal;
 
@@ -49,7 +49,6 @@ struct Scene {
     owner: User,
     administrators: Vec<SecretKey>,
     project: Project,
-    ledgers: Vec<Certified<Ledger>>,
 }
 
 /// Runs a command until this many of its reads, requests and pauses have ended, and drops it there.
@@ -106,7 +105,7 @@ impl Scene {
         let mut moves = operator.plan_replacement(&operator.survey().await, &leavers).unwrap();
         moves.retain(|planned| planned.member_change.ring == ledgers[1].certificate.header.ring);
         operator.carry_out(&administrators, &moves, |_| ()).await.unwrap();
-        Self { cluster, owner, administrators, project, ledgers }
+        Self { cluster, owner, administrators, project }
     }
 
     fn member_of_the_group(&self) -> User {
@@ -128,7 +127,7 @@ impl Scene {
                 owner.configure_once(id, Setting::Versioning(versioning), None).await.is_ok()
             }
             SetOwner => operator.set_owner(signers, project, key).await.is_ok(),
-            SetCap => operator.set_cap(signers, project, &self.ledgers, Some(step * 2000)).await.is_ok(),
+            SetCap => operator.set_cap(signers, project, Some(step * 2000)).await.is_ok(),
             SetMember => {
                 let (group, user) = (Group::key_of("lab"), self.member_of_the_group().key());
                 let missed = owner.set_member(Membership { group, user, is_member: step % 2 == 1 }).await;
@@ -147,11 +146,11 @@ impl Scene {
         let (owner, id) = (&self.owner, self.project.id);
         let (members, ledgers) =
             (owner.members(id, Recency::Fresh).await?, owner.ledgers(id, Recency::Fresh).await?);
-        let limits = |ledger: &Ledger| (Settings { reserved: 0, ..ledger.settings }, ledger.cap.bytes);
-        let reserved = ledgers[0].settings.reserved + ledgers[1].settings.reserved;
+        let limits = |ledger: &Ledger| (ledger.settings, ledger.cap.bytes);
+        let shares = ledgers.iter().filter_map(|ledger| ledger.allowance()).sum::<u64>();
         let mut agree = members[0] == members[1]
             && limits(&ledgers[0]) == limits(&ledgers[1])
-            && reserved == ledgers[0].settings.quota.unwrap_or(0);
+            && shares == ledgers[0].limit().unwrap_or(0);
 
         let is_in_the_group = owner.memberships(None, Recency::Fresh).await?.iter().any(|it| it.is_member);
         let users = owner.client().users(Recency::Fresh).await?;
@@ -336,10 +335,9 @@ async fn an_order_for_a_project_applies_though_its_ring_has_yet_to_hear_of_the_a
     let cluster = Cluster::start();
     let (user, signers) = (cluster.profile().connect().unwrap(), vec![cluster.profile().key().clone()]);
     let project = user.client().project("demo").await.unwrap();
-    let ledgers = user.ledgers(project.id, Recency::Fresh).await.unwrap();
     let heir = subject(SetOwner, 0).public();
     publish_rotation(&cluster).await.set_owner(&signers, project.clone(), heir).await.unwrap();
-    publish_rotation(&cluster).await.set_cap(&signers, project, &ledgers, Some(1000)).await.unwrap();
+    publish_rotation(&cluster).await.set_cap(&signers, project, Some(1000)).await.unwrap();
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -348,10 +346,9 @@ async fn an_order_for_a_split_project_applies_though_its_rings_have_yet_to_hear_
     Shell::new(&cluster).script("for at in f m; do keel admin split --at demo/$at --yes; done");
     let (user, signers) = (cluster.profile().connect().unwrap(), vec![cluster.profile().key().clone()]);
     let project = user.client().project("demo").await.unwrap();
-    let ledgers = user.ledgers(project.id, Recency::Fresh).await.unwrap();
     let heir = subject(SetOwner, 0).public();
     publish_rotation(&cluster).await.set_owner(&signers, project.clone(), heir).await.unwrap();
-    publish_rotation(&cluster).await.set_cap(&signers, project.clone(), &ledgers, Some(1000)).await.unwrap();
+    publish_rotation(&cluster).await.set_cap(&signers, project.clone(), Some(1000)).await.unwrap();
     let members = user.members(project.id, Recency::Fresh).await.unwrap();
     assert!(members.len() == 3 && members.iter().all(|listed| *listed == members[0]), "{members:?}");
 }
@@ -474,11 +471,10 @@ async fn a_change_that_a_ring_refuses_is_an_error_and_is_reported_until_it_is_ma
     let (shell, owner) = (Shell::new(&cluster), cluster.profile().connect().unwrap());
     shell.run("admin split --at demo/m --yes");
     let project = owner.client().project("demo").await.unwrap();
-    let ledgers = owner.ledgers(project.id, Recency::Fresh).await.unwrap();
-    // The order names no share for the second ring, and so none for either of its halves.
+    refuse_the_next_change(&cluster, project.id).await;
     shell.run("admin split --at demo/t --yes");
     let signers = vec![shell.profile.key().clone()];
-    assert!(Operator::remote(owner).set_cap(&signers, project, &ledgers[..1], Some(1000)).await.is_err());
+    assert!(Operator::remote(owner).set_cap(&signers, project, Some(1000)).await.is_err());
     let status = || String::from_utf8(shell.command("status").output().unwrap().stdout).unwrap();
     assert!(status().contains("refused the last change"));
     // Until then the owner's changes report the difference too, so she must be told who can end it.
@@ -543,4 +539,27 @@ fn a_ring_that_is_founded_after_a_rotation_follows_a_catalog_that_the_retired_ke
         let create = ["project", "create", "new", "--home", "e", "--faults", "2"];
         cluster.keel("una", &create).output().unwrap().status.success()
     });
+}
+
+/// Has the members of the ring that begins at `m` vouch for junk in place of the first ring's next change. The ring passes
+/// that over, and so never applies the true one.
+pub async fn refuse_the_next_change(cluster: &Cluster, project: keel_proof::ProjectId) {
+    let (owner, key) = (cluster.profile().connect().unwrap(), Key::new(project, "m"));
+    let first = owner.watermarks(&Key::new(project, ""), Recency::Fresh).await.unwrap();
+    let (after, header) = (first.project.number, &first.certificate.header);
+    let number = first.project.next(header.epoch).number;
+    let change = keel_proof::propagation::ProjectChange {
+        number,
+        time: header.time,
+        request: vec![0].into(),
+        result: Default::default(),
+    };
+    for server in owner.client().directory().primaries() {
+        let member =
+            owner.client().user(keel_server::Folder::new(cluster.server(&server.name)).identity().unwrap());
+        let vouch =
+            member.prepare(key.clone(), keel_proof::Op::Vouch { after, change: change.clone() }).unwrap();
+        member.submit(&vouch).await.unwrap();
+    }
+    assert_eq!(owner.watermarks(&key, Recency::Fresh).await.unwrap().project.number, number);
 }

@@ -4,7 +4,6 @@ use std::task::Poll;
 
 use futures_util::future::{FusedFuture, FutureExt, join_all, poll_fn};
 use keel_client::{Pick, Recency};
-use keel_proof::room::Limit;
 use keel_proof::{Key, Op, Right, SecretKey, Setting, Settings, Versioning};
 
 use crate::harness::{Cluster, eventually};
@@ -169,7 +168,7 @@ fn a_save_fits_exactly_under_limits_that_do_not_divide_evenly_among_the_rings() 
 
 #[tokio::test]
 async fn room_that_a_writer_left_between_two_rings_is_not_lost() {
-    use keel_proof::room::GiveRoom;
+    use keel_proof::room::GiveCredit;
 
     let cluster = Cluster::start();
     let shell = Shell::new(&cluster);
@@ -181,7 +180,7 @@ async fn room_that_a_writer_left_between_two_rings_is_not_lost() {
     let project = owner.project("reef", fresh).await.unwrap().id;
     let middle = owner.ledgers(project, fresh).await.unwrap()[1].certificate.header.ring;
     let to = owner.prove(keel_proof::catalog::announcement_key(middle), fresh).await.unwrap();
-    let give = keel_proof::Op::GiveRoom(GiveRoom { limit: Limit::Quota, keep: 0, to }.into());
+    let give = keel_proof::Op::GiveCredit(GiveCredit { keep: 0, to }.into());
     owner.decide(project, give).await.unwrap().saved().unwrap();
     shell.run("cp all keel://reef/z");
 }
@@ -244,13 +243,14 @@ async fn a_save_at_any_step_of_setting_a_quota_leaves_no_room_beyond_it() {
             setting.await.unwrap();
         }
         let parts = owner.ledgers(project, Recency::Fresh).await.unwrap();
-        let room: u64 = parts.iter().map(|part| part.room(Limit::Quota)).sum();
+        let room: i128 = parts.iter().map(|part| part.credit().max(0)).sum();
         assert!(room <= 200, "a save at step {step} leaves room for {room} bytes");
     }
 }
 
+/// Nothing waits for the recount but the saves.
 #[tokio::test(flavor = "multi_thread")]
-async fn a_cap_that_was_divided_by_old_figures_is_divided_again() {
+async fn the_members_divide_a_cap_by_themselves() {
     let cluster = Cluster::start();
     let shell = Shell::new(&cluster);
     shell.script(
@@ -258,11 +258,10 @@ async fn a_cap_that_was_divided_by_old_figures_is_divided_again() {
     );
     let owner = shell.profile.connect().unwrap();
     let project = owner.client().project("reef").await.unwrap();
-    let ledgers = owner.ledgers(project.id, Recency::Fresh).await.unwrap();
     shell.script("keel cp most keel://reef/a; head -c 1000 most > rest; head -c 1001 most > more");
     let (operator, signers) =
         (keel_admin::Operator::remote(owner.clone()), vec![shell.profile.key().clone()]);
-    operator.impose_cap(&signers, project, (&owner, ledgers), Some(10_000)).await.unwrap();
+    operator.set_cap(&signers, project, Some(10_000)).await.unwrap();
     shell.fails("cp more keel://reef/z", 6, "quota");
     shell.run("cp rest keel://reef/z");
 }
@@ -280,7 +279,7 @@ fn a_split_project_that_was_over_its_quota_can_use_only_what_it_has_freed_beyond
     shell.fails("cp 1 keel://reef/z", 6, "quota");
     shell.script("keel project set reef --quota 45kB; keel rm keel://reef/b; keel cp 5 keel://reef/z");
     shell.fails("cp 1 keel://reef/d", 6, "quota");
-    // Each ring gets 30 kB here. The first holds 40 kB, so the second may not use all that it frees.
+    // The project is 20 kB over its quota here, so the second ring may not use all that it frees.
     shell.script(
         "keel project set reef --quota unlimited; keel cp 30 keel://reef/y; keel cp 5 keel://reef/x
          keel project set reef --quota 60kB; keel rm keel://reef/y; keel rm keel://reef/x; keel cp 5 keel://reef/w",
@@ -289,7 +288,6 @@ fn a_split_project_that_was_over_its_quota_can_use_only_what_it_has_freed_beyond
     shell.run("cp 10 keel://reef/v");
 }
 
-/// While a quota is being divided, the rings' shares can add up to more.
 #[tokio::test(flavor = "multi_thread")]
 async fn a_change_of_another_setting_leaves_the_shares_of_a_quota_alone() {
     let cluster = Cluster::start();
@@ -304,20 +302,23 @@ async fn a_change_of_another_setting_leaves_the_shares_of_a_quota_alone() {
     assert_eq!(Vec::from_iter(parts.iter().map(|part| part.allowance())), [Some(10_000); 2]);
 }
 
+/// The second ring never hears of the recount, as if it were down.
 #[tokio::test(flavor = "multi_thread")]
-async fn a_ring_gives_no_room_to_one_that_cannot_take_it() {
+async fn a_recount_that_cannot_end_holds_up_growth_until_the_limit_is_set_again() {
     let cluster = Cluster::start();
     let shell = Shell::new(&cluster);
     shell.script(
         "keel project create reef; keel admin split --at reef/m --yes; keel admin set-quota reef 20kB --yes
-         head -c 20000 /dev/urandom > all; head -c 10000 all > half",
+         head -c 20000 /dev/urandom > all; head -c 10000 all > half; touch empty",
     );
     let owner = shell.profile.connect().unwrap();
     let project = owner.client().project("reef").await.unwrap();
-    let ledgers = owner.ledgers(project.id, Recency::Fresh).await.unwrap();
-    // This order names no share for the second ring, which refuses it. Each ring still has half of the cap.
+    crate::propagation::refuse_the_next_change(&cluster, project.id).await;
     let (operator, signers) = (keel_admin::Operator::remote(owner), vec![shell.profile.key().clone()]);
-    assert!(operator.set_cap(&signers, project, &ledgers[..1], Some(20_000)).await.is_err());
-    shell.fails("cp all keel://reef/z", 5, "try again");
+    assert!(operator.set_cap(&signers, project, Some(20_000)).await.is_err());
+    shell.fails("cp half keel://reef/a", 5, "until all its rings have been counted");
+    shell.script(
+        "keel cp empty keel://reef/b; keel cp half keel://reef/z; keel admin set-quota reef 20kB --yes",
+    );
     shell.run("cp half keel://reef/a");
 }

@@ -58,7 +58,6 @@ pub use people::{Access, Identity, IdentityKind};
 pub use private::KeyHolders;
 use private::PrivateProjects;
 pub use reads::{File, Page, Paging, Pick, WHOLE};
-pub use settings::{DIVISIONS, divide_quota, needs_dividing_again};
 
 /// How often links are kept from going idle. It is well within the time after which an idle link closes.
 const REWARM: Duration = Duration::from_secs(15);

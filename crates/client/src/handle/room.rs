@@ -1,19 +1,22 @@
-//! Bringing room under a quota from a project's other rings to the one that needs it. See [`keel_proof::room`].
+//! Bringing credit under a project's limit to the ring that needs it. See [`keel_proof::room`].
 
 use std::cmp::Reverse;
 use std::time::Duration;
 
 use keel_proof::call::Action;
 use keel_proof::catalog::{Fact, announcement_key};
-use keel_proof::room::{GiveRoom, HoldRoom, Limit, TakeRoom, Transfers};
+use keel_proof::room::{Account, GiveCredit, HoldRoom, PartName, Settling, ShowAccount, Standing};
 use keel_proof::{Found, Key, Ledger, Op, Outcome, ProjectId, Query, Refusal, Request};
+use tokio::time::{Instant, sleep};
 
 use super::User;
+use super::propagation::PAUSE;
+use super::updates::UPDATE_PATIENCE;
 use crate::{Certified, Error, Recency};
 
-type Part = Certified<Ledger>;
+type Part = Certified<Account>;
 
-/// How long a save goes on trying to have room held. It outlasts a hold that nobody uses, and the save's request does not
+/// How long a save waits for a recount, or goes on trying to have room held. It outlasts a hold that nobody uses, and the save's request does not
 /// expire meanwhile.
 const LONGEST_WAIT: Duration = Duration::from_secs(20);
 
@@ -42,159 +45,182 @@ impl User {
     /// As [`Self::make_room_for`], and has the ring keep the room for this request (rule W12). Losing the room to another
     /// writer before that costs no successor, so this tries for as long as the project has the room.
     pub(super) async fn hold_room_for(&self, request: &Request) -> Result<bool, Error> {
-        let hold = |bytes| {
-            let hold = HoldRoom { request: request.request_key(), bytes };
+        let hold = || {
+            let hold =
+                HoldRoom { request: request.request_key(), bytes: share_for(request)(&Ledger::default()) };
             self.prepare(request.key.clone(), Op::HoldRoom(hold))
         };
-        let (project, began, mut pause) = (request.key.project, tokio::time::Instant::now(), Duration::ZERO);
+        let (began, mut pause) = (Instant::now(), Duration::ZERO);
         while self.has_room_for(request).await? {
-            let asked = hold(share_for(request)(&Ledger::default()))?;
-            if self.settle_debts(project).await? {
-                // A first try that fails shows that others need room too, and nobody knows how much they need together.
-                let wanted =
-                    |ledger: &Ledger| if pause.is_zero() { share_for(request)(ledger) } else { u64::MAX };
-                self.raise_share(&request.key, wanted).await?;
-                if self.submit_once(&asked).await.map_err(room_elsewhere)?.value
-                    != Outcome::Refused(Refusal::Quota)
-                {
-                    return Ok(true);
-                }
-            }
-            if began.elapsed() > LONGEST_WAIT {
+            // A first try that fails shows that others need room too, and nobody knows how much they need together.
+            let wanted =
+                |ledger: &Ledger| if pause.is_zero() { share_for(request)(ledger) } else { u64::MAX };
+            self.raise_share(&request.key, wanted).await?;
+            let asked = hold()?;
+            let outcome = self.submit_once(&asked).await.map_err(room_elsewhere)?;
+            if outcome.value != Outcome::Refused(Refusal::Quota) || began.elapsed() > LONGEST_WAIT {
                 return Ok(true);
             }
             // The request's id makes the pause random, so that writers in different rings fall out of step.
             pause = (pause * 2).clamp(PAUSES[0], PAUSES[1]);
-            tokio::time::sleep(pause * u32::from(asked.request().id().0.0[0]) / 256).await;
+            sleep(pause * u32::from(asked.request().id().0.0[0]) / 256).await;
         }
-        if !self.settle_debts(project).await? {
-            return Ok(false);
-        }
-        // The save may still fit, by freeing an old version. An overdrawn ring would refuse it until it is asked for a hold.
-        self.submit_once(&hold(0)?).await.map_err(room_elsewhere)?;
+        // The save may still fit, by freeing an old version.
         self.make_room_for(request).await
     }
 
-    /// Rule W15: brings room to each ring that holds more than its share. Returns whether none does any longer.
-    async fn settle_debts(&self, project: ProjectId) -> Result<bool, Error> {
-        let debtors = async || {
-            let mut parts = self.ledgers(project, Recency::Fresh).await.map_err(room_elsewhere)?;
-            parts.retain(|part| part.allowance().is_some_and(|most| most < part.bytes()));
-            Ok::<_, Error>(parts)
-        };
-        let owing = debtors().await?;
-        for part in &owing {
-            self.raise_share(&first_key(part, project), Ledger::bytes).await?;
-        }
-        Ok(owing.is_empty() || debtors().await?.is_empty())
-    }
-
-    /// Whether the project as a whole has room for the request. It goes by what the rings hold, since room that is
-    /// moving could be counted twice.
+    /// Whether the project as a whole has room for the request, or may prove to have once a recount has ended.
     pub(super) async fn has_room_for(&self, request: &Request) -> Result<bool, Error> {
-        let parts = self.ledgers(request.key.project, Recency::Fresh).await.map_err(room_elsewhere)?;
-        let is_here = |part: &Part| part.certificate.header.range.contains(&request.key);
-        let needs =
-            parts.iter().map(|part| if is_here(part) { share_for(request)(part) } else { part.bytes() });
-        let needed = needs.fold(0, u64::saturating_add);
-        Ok(parts
-            .iter()
-            .flat_map(|part| [part.settings.quota, part.cap.bytes])
-            .flatten()
-            .all(|it| needed <= it))
+        let parts = self.accounts(request.key.project).await.map_err(room_elsewhere)?;
+        let here = parts.iter().find(|part| part.certificate.header.range.contains(&request.key));
+        let Some(ledger) = here.map(|here| &here.ledger).filter(|ledger| ledger.limit().is_some()) else {
+            return Ok(true);
+        };
+        let needed = share_for(request)(ledger) - ledger.bytes();
+        Ok(free_room(&parts).is_none_or(|free| i128::from(needed) <= free))
     }
 
     async fn raise_share(&self, key: &Key, wanted: impl Fn(&Ledger) -> u64) -> Result<bool, Error> {
         let raise = async {
-            let mut has_enough = true;
-            for limit in Limit::BOTH {
-                has_enough &= self.collect_room(key, limit, &wanted).await?
-                    || self.finish_transfers(key.project, limit).await?
-                        && self.collect_room(key, limit, &wanted).await?;
-            }
-            Ok(has_enough)
+            Ok(self.await_opening(key).await?
+                && (self.collect_credit(key, &wanted).await?
+                    || self.finish_gifts(key.project).await? && self.collect_credit(key, &wanted).await?))
         };
         Box::pin(raise).await.map_err(room_elsewhere)
     }
 
-    /// Takes room from the rings that have most, until the ring of `key` has the share that is wanted.
-    async fn collect_room(
-        &self,
-        key: &Key,
-        limit: Limit,
-        wanted: &impl Fn(&Ledger) -> u64,
-    ) -> Result<bool, Error> {
+    /// Waits for the members to open the ring of `key`. Returns false if they cannot, since the project is over its limit.
+    async fn await_opening(&self, key: &Key) -> Result<bool, Error> {
+        let (began, mut pause) = (Instant::now(), PAUSE);
+        while !self.ledger_at(key, Recency::Fresh).await?.is_open() {
+            if free_room(&self.accounts(key.project).await?).is_some_and(|free| free < 0) {
+                return Ok(false);
+            }
+            if began.elapsed() > LONGEST_WAIT {
+                return Err(Error::Recounting);
+            }
+            sleep(pause).await;
+            pause = (pause * 2).min(PAUSES[1] / 4);
+        }
+        Ok(true)
+    }
+
+    /// Waits until every ring of a project whose limit was just set is open, or the project proves to be over that limit.
+    /// This needs the right to read its ledgers.
+    pub async fn await_recount(&self, project: ProjectId) -> Result<(), Error> {
+        let began = Instant::now();
+        loop {
+            let parts = self.ledgers(project, Recency::Fresh).await?;
+            let has_no_credit = |part: &Certified<Ledger>| {
+                part.credit() <= 0 && part.share.is_none_or(|share| share.standing != Standing::InDoubt)
+            };
+            let is_over = parts[0].is_open() && parts[0].credit() < 0 && parts.iter().all(has_no_credit);
+            if is_over || parts.iter().all(|part| part.is_open()) {
+                return Ok(());
+            }
+            if began.elapsed() > self.patience.unwrap_or(UPDATE_PATIENCE) {
+                return Err(Error::Recounting);
+            }
+            sleep(PAUSE).await;
+        }
+    }
+
+    /// As a member of the later ring that holds this key, takes the next step towards opening it (rule W14). Returns
+    /// whether there was one.
+    pub async fn settle_share(&self, key: &Key) -> Result<bool, Error> {
+        let start = Key::new(key.project, "");
+        let (ours, first) = tokio::try_join!(self.account_at(key), self.account_at(&start))?;
+        match ours.settling(key.project, &ours.certificate.header, &first) {
+            Some(Settling::Report) => self.show_account(start, &ours).await?,
+            Some(Settling::Pay) => self.give_credit(key.clone(), &first, 0).await?,
+            Some(Settling::Learn) => self.show_account(key.clone(), &first).await?,
+            None => return Ok(false),
+        }
+        Ok(true)
+    }
+
+    /// Takes credit from the rings that have most, until the ring of `key` has the share that is wanted.
+    async fn collect_credit(&self, key: &Key, wanted: &impl Fn(&Ledger) -> u64) -> Result<bool, Error> {
+        let lacking_in = |ledger: &Ledger| match ledger.limit() {
+            Some(_) => i128::from(wanted(ledger)) - i128::from(ledger.bytes()) - ledger.credit(),
+            None => 0,
+        };
         let here = self.ledger_at(key, Recency::Fresh).await?;
-        let mut lacking = here.share(limit).map_or(0, |share| wanted(&here).saturating_sub(share));
-        if lacking == 0 {
+        let mut lacking = lacking_in(&here);
+        if lacking <= 0 {
             return Ok(true);
         }
+        let is_first = here.certificate.header.range.part_name(key.project) == PartName::first(key.project);
+        // In another recount the credit could not be taken, and neither ring would have it.
+        let can_give = |ledger: &Ledger| {
+            ledger.share.map(|share| share.recount) == here.share.map(|share| share.recount)
+                && (ledger.is_open() || is_first)
+        };
         let mut others = self.ledgers(key.project, Recency::Fresh).await?;
-        others.retain(|part| !part.certificate.header.range.contains(key) && part.room(limit) > 0);
-        others.sort_by_key(|part| Reverse(part.room(limit)));
-        let division = self.transfers(&here, key.project, limit).await?.division;
+        others.retain(|part| {
+            !part.certificate.header.range.contains(key) && part.credit() > 0 && can_give(part)
+        });
+        others.sort_by_key(|part| Reverse(part.credit()));
         for other in &others {
             // Taking half makes the next refusal rare, and leaves the other ring as much.
-            let room = other.room(limit);
-            let keep = room.saturating_sub(lacking).min(room / 2);
-            // Under another division the room could not be taken, and neither ring would have it. It still counts as
-            // found, so that the caller tries again and does not blame the quota.
-            if self.transfers(other, key.project, limit).await?.division == division {
-                let give = |to| Op::GiveRoom(Box::new(GiveRoom { limit, keep, to }));
-                self.submit_with_announcement(first_key(other, key.project), &here, give).await?;
-                self.take_room(key.clone(), &self.transfers(other, key.project, limit).await?, limit).await?;
-            }
-            lacking = lacking.saturating_sub(room - keep);
-            if lacking == 0 {
+            let (there, credit) = (first_key(other, key.project), other.credit());
+            let keep = (credit - lacking).clamp(0, credit / 2);
+            self.give_credit(there.clone(), &here, keep.try_into().unwrap_or(u64::MAX)).await?;
+            self.show_account(key.clone(), &self.account_at(&there).await?).await?;
+            lacking -= credit - keep;
+            if lacking <= 0 {
                 return Ok(true);
             }
         }
-        // Another writer may have brought room here meanwhile.
-        let here = self.ledger_at(key, Recency::Fresh).await?;
-        Ok(here.share(limit).is_none_or(|share| wanted(&here) <= share))
+        // Another writer may have brought credit here meanwhile.
+        Ok(lacking_in(&self.ledger_at(key, Recency::Fresh).await?.value) <= 0)
     }
 
     /// Has each ring take what another has given it, for a writer who is still at work or has stopped halfway. Returns
-    /// whether any ring has ever given room, since the ledgers that were read before may then have missed some.
-    async fn finish_transfers(&self, project: ProjectId, limit: Limit) -> Result<bool, Error> {
-        let mut all = Vec::new();
-        for part in self.ledgers(project, Recency::Fresh).await? {
-            all.push(self.transfers(&part, project, limit).await?);
-        }
-        let name = |part: &Certified<Transfers>| part.certificate.header.range.part_name(project);
-        for (giver, taker) in
-            all.iter().flat_map(|giver| all.iter().map(move |taker| (giver, taker))).collect::<Vec<_>>()
-        {
-            let (from, to) = (name(giver), name(taker));
-            if giver.total(from, to) > taker.total(from, to) {
-                self.take_room(first_key(taker, project), giver, limit).await?;
+    /// whether any ring has given credit, since the ledgers that were read before may then have missed some.
+    async fn finish_gifts(&self, project: ProjectId) -> Result<bool, Error> {
+        let all = self.accounts(project).await?;
+        let name = |part: &Part| part.certificate.header.range.part_name(project);
+        for giver in &all {
+            for taker in &all {
+                if giver.books.route(name(taker)).given > taker.books.route(name(giver)).taken {
+                    self.show_account(first_key(taker, project), giver).await?;
+                }
             }
         }
-        Ok(all.iter().any(|part| !part.totals.is_empty()))
+        Ok(all.iter().any(|part| !part.books.routes.is_empty()))
     }
 
-    async fn transfers(
-        &self,
-        part: &Part,
-        project: ProjectId,
-        limit: Limit,
-    ) -> Result<Certified<Transfers>, Error> {
-        let key = first_key(part, project);
-        let query = Query::Transfers(key.clone(), limit);
-        let (reading, provenance) = self.ask(&key, query, None, Recency::Fresh).await?;
-        let Found::Transfers(transfers) = reading.found else { unreachable!("transfers were looked up") };
-        Ok(provenance.with(transfers))
+    /// The account of each of the project's rings, in the order of their key ranges.
+    async fn accounts(&self, project: ProjectId) -> Result<Vec<Part>, Error> {
+        let (mut next, mut parts) = (Some(Key::new(project, "")), Vec::new());
+        while let Some(key) = next {
+            let part = self.account_at(&key).await?;
+            next = part.next_part(project);
+            parts.push(part);
+        }
+        Ok(parts)
     }
 
-    async fn take_room(&self, key: Key, giver: &Certified<Transfers>, limit: Limit) -> Result<(), Error> {
-        let take =
-            |from| Op::TakeRoom(Box::new(TakeRoom { limit, from, transfers: giver.certificate_and_proof() }));
-        self.submit_with_announcement(key, giver, take).await
+    async fn account_at(&self, key: &Key) -> Result<Part, Error> {
+        let (reading, provenance) = self.ask(key, Query::Account(key.clone()), None, Recency::Fresh).await?;
+        let Found::Account(account) = reading.found else { unreachable!("an account was looked up") };
+        Ok(provenance.with(*account))
+    }
+
+    async fn give_credit<T>(&self, key: Key, to: &Certified<T>, keep: u64) -> Result<(), Error> {
+        self.submit_with_announcement(key, to, |to| Op::GiveCredit(Box::new(GiveCredit { keep, to }))).await
+    }
+
+    async fn show_account(&self, key: Key, other: &Part) -> Result<(), Error> {
+        let show =
+            |from| Op::ShowAccount(Box::new(ShowAccount { from, account: other.certificate_and_proof() }));
+        self.submit_with_announcement(key, other, show).await
     }
 
     /// Submits an operation that carries the catalog's announcement of the ring which certified `other`.
     ///
-    /// It may be out of date by then, after a change of epoch or a new division. That is no error: the caller's request
+    /// It may be out of date by then, after a change of epoch or a new recount. That is no error: the caller's request
     /// is refused again, and room is sought again.
     async fn submit_with_announcement<T>(
         &self,
@@ -213,6 +239,10 @@ impl User {
         }
         Ok(())
     }
+}
+
+fn free_room(parts: &[Part]) -> Option<i128> {
+    Account::free_room(parts.iter().map(|part| &part.value))
 }
 
 fn first_key<T>(part: &Certified<T>, project: ProjectId) -> Key {

@@ -6,11 +6,8 @@
 use std::collections::BTreeMap;
 
 use keel_proof::guard::Moment;
-use keel_proof::propagation::{CHANGE_PERIOD, QuotaShares};
-use keel_proof::room::Limit;
-use keel_proof::{
-    Found, Invalid, Key, Ledger, Op, Outcome, ProjectId, PublicKey, Query, Refusal, Right, Setting,
-};
+use keel_proof::propagation::CHANGE_PERIOD;
+use keel_proof::{Found, Invalid, Key, Op, Outcome, ProjectId, PublicKey, Query, Refusal, Right, Setting};
 
 use super::User;
 use crate::{Certified, Error, Recency, Role};
@@ -24,60 +21,23 @@ const CHANGE_ATTEMPTS: usize = 32;
 /// How often a change waits for its owner's next turn (rule W9). That comes to about four minutes.
 const TURN_WAITS: usize = 256;
 
-/// How often a limit is divided while saves keep overtaking the division. Each time, less room is left for them.
-pub const DIVISIONS: usize = 16;
-
 pub(super) type Grant = (PublicKey, Option<Right>);
 
 impl User {
-    /// Changes these settings, and leaves the others as they are. A quota is divided among the project's rings, even if
-    /// it is the same as before.
+    /// Changes these settings, and leaves the others as they are. Naming the quota of a split project has its rings
+    /// counted again, and this waits for that.
     pub async fn configure(
         &self,
         project: ProjectId,
         changes: Vec<Setting>,
     ) -> Result<Certified<Outcome>, Error> {
-        // A new quota comes with its shares, so that no ring ever has the one without the other.
-        let quota = |change: &Setting| if let Setting::Quota(quota) = change { Some(*quota) } else { None };
-        let (op, divided_by) = match changes.iter().rev().find_map(quota).flatten() {
-            Some(quota) => match self.ledgers(project, Recency::Fresh).await? {
-                parts if parts.len() == 1 => (Op::Configure(changes), Some(parts)),
-                parts => (Op::ConfigureRings(changes, shares_of(project, quota, &parts)), Some(parts)),
-            },
-            None => (Op::Configure(changes), None),
-        };
-        let decided = self.decide(project, op).await?;
+        let names_the_quota = changes.iter().any(|change| matches!(change, Setting::Quota(_)));
+        let decided = self.decide(project, Op::Configure(changes)).await?;
         self.await_decision(project, &decided).await?;
-        if let Some(parts) = divided_by
-            && decided.saved().is_ok()
-            && decided.next_part(project).is_some()
-        {
-            self.divide_quota_again(project, parts).await.map_err(Error::unfinished)?;
+        if names_the_quota && decided.value.is_applied() && decided.next_part(project).is_some() {
+            self.await_recount(project).await.map_err(Error::unfinished)?;
         }
         Ok(decided)
-    }
-
-    /// Divides the project's quota again, for as long as the figures of the last division prove out of date (rule W14).
-    async fn divide_quota_again(
-        &self,
-        project: ProjectId,
-        mut divided_by: Vec<Certified<Ledger>>,
-    ) -> Result<(), Error> {
-        for _ in 0..DIVISIONS {
-            let parts = self.ledgers(project, Recency::Fresh).await?;
-            let is_due =
-                parts.len() != divided_by.len() || needs_dividing_again(Limit::Quota, &divided_by, &parts);
-            let Some(quota) = parts[0].settings.quota.filter(|_| is_due) else { return Ok(()) };
-            let op = Op::ConfigureRings(Vec::new(), shares_of(project, quota, &parts));
-            let divided = self.submit_change(project, op).await?;
-            // Whoever has changed the quota meanwhile has divided it too.
-            if divided.value != OVERTAKEN {
-                divided.saved()?;
-            }
-            self.await_rings(project).await?;
-            divided_by = parts;
-        }
-        Err(Error::Refused(Refusal::Overtaken))
     }
 
     /// Sets users' rights in a project that this user owns. `None` takes a right away.
@@ -186,56 +146,5 @@ impl User {
             }
             seen = Moment::of(&outcome.certificate.header);
         }
-    }
-}
-
-/// Divides a quota among the rings whose ledgers these are.
-fn shares_of(project: ProjectId, quota: u64, parts: &[Certified<Ledger>]) -> QuotaShares {
-    let held = Vec::from_iter(parts.iter().map(|part| part.bytes()));
-    let starts = parts.iter().map(|part| part.certificate.header.range.start.clone());
-    let paths = starts.map(|start| start.max(Key::new(project, "")).path);
-    QuotaShares { quota, shares: paths.zip(divide_quota(quota, &held)).collect() }
-}
-
-/// Divides a quota among rings that hold these numbers of bytes. Each ring gets what it holds, and an equal share
-/// of the rest. If the rings already hold more than the quota, it is divided in proportion. The bytes that
-/// rounding leaves go to the first rings, so that the shares add up to the quota.
-pub fn divide_quota(quota: u64, held: &[u64]) -> impl Iterator<Item = u64> {
-    let total: u128 = held.iter().copied().map(u128::from).sum();
-    let rounded_down = held.iter().map(move |bytes| match u128::from(quota).checked_sub(total) {
-        Some(room) => bytes + room as u64 / held.len() as u64,
-        None => (u128::from(*bytes) * u128::from(quota) / total) as u64,
-    });
-    let mut left = quota - rounded_down.clone().sum::<u64>();
-    rounded_down.zip(held).map(move |(share, bytes)| {
-        // No ring may have room while the project has none.
-        let extra = left.min((total < quota.into() || share < *bytes).into());
-        left -= extra;
-        share + extra
-    })
-}
-
-/// Rule W14: whether one ring holds more than its share of a limit while another may still grow. The limit was divided by
-/// the ledgers `before`, and every ring had that division when `after` was read.
-pub fn needs_dividing_again(limit: Limit, before: &[Certified<Ledger>], after: &[Certified<Ledger>]) -> bool {
-    let held = before.iter().map(|part| part.bytes()).fold(0, u64::saturating_add);
-    // Room that is moving between two rings shows in neither's ledger, so it counts that the division had any to give.
-    let had_room = |part: &Ledger| match limit {
-        Limit::Quota => part.settings.quota > Some(held),
-        Limit::Cap => part.cap.bytes > Some(held),
-    };
-    after.iter().any(|part| part.share(limit).is_some_and(|share| share < part.bytes()))
-        && after.iter().any(|part| had_room(part) || part.room(limit) > 0)
-}
-
-#[cfg(test)]
-mod tests {
-    #[test]
-    fn the_parts_of_a_quota_add_up_to_it() {
-        let divide = |quota, held| Vec::from_iter(super::divide_quota(quota, held));
-        assert_eq!(divide(100, &[120]), [100]);
-        assert_eq!(divide(100, &[0, 9, 50]), [14, 23, 63]);
-        assert_eq!(divide(100, &[0, 50, 51]), [0, 50, 50]);
-        assert_eq!(divide(100, &[0, u64::MAX, u64::MAX]), [0, 50, 50]);
     }
 }

@@ -5,12 +5,11 @@ use std::time::Duration;
 use keel_proof::*;
 
 use crate::ring::*;
-
-const FULL: Outcome = Outcome::Refused(Refusal::Quota);
+use crate::shared_limit::{FULL, Project};
 
 impl Ring {
-    /// An order, good for a minute, that gives this ring the whole cap.
-    fn cap_order(&mut self, bytes: Option<u64>, signers: &[u32]) -> Op {
+    /// An order, good for a minute, with the shares that the first rules need.
+    pub fn cap_order(&mut self, bytes: Option<u64>, signers: &[u32]) -> Op {
         self.wait(Duration::from_secs(1));
         let shares = vec![(self.rules.committee.range.clone(), bytes.unwrap_or(0))];
         let command =
@@ -50,12 +49,28 @@ fn an_earlier_or_expired_order_does_not_bring_a_larger_cap_back() {
 
 #[test]
 fn the_halves_of_a_project_have_no_more_than_its_cap_between_them() {
-    let mut lower = Ring::with_project();
-    let [obeyed, held_back] = [(); 2].map(|()| lower.cap_order(Some(10), &ADMINISTRATORS));
-    assert_eq!([lower.run(GUEST, file(""), obeyed), lower.split(Some("m"))], [DONE; 2]);
-    let mut upper = lower.child_ring();
-    for (half, path, refusal) in [(&mut lower, "a", OUTDATED), (&mut upper, "z", INVALID)] {
-        assert_eq!(half.run(OWNER, file(path), held_back.clone()), refusal);
-        assert_eq!([half.save_bytes(path, 6), half.save_bytes(path, 5)], [FULL, saved(1)]);
+    let mut project = Project::of(Ring::with_project());
+    let [obeyed, held_back] = [(); 2].map(|()| project.rings[0].cap_order(Some(10), &ADMINISTRATORS));
+    assert_eq!(project.run(0, GUEST, obeyed), DONE);
+    project.split("m");
+    assert_eq!(project.shares(), [5, 5]);
+    assert_eq!([1, 0].map(|ring| project.run(ring, OWNER, held_back.clone())), [INVALID, DONE]);
+    project.set_quota(1000);
+    project.settle();
+    for path in ["a", "z"] {
+        assert_eq!([project.save(path, 6), project.save(path, 5)], [FULL, saved(1)]);
     }
+}
+
+/// Otherwise the first ring would wait for its count for ever.
+#[test]
+fn a_ring_that_passes_a_cap_over_is_counted_all_the_same() {
+    let mut project = Project::halves(0);
+    let order = project.rings[0].cap_order(Some(80), &ADMINISTRATORS);
+    assert_eq!(project.run(0, GUEST, order), DONE);
+    let later = &mut project.rings[1];
+    later.rules.committee =
+        Committee { appointment: Some(Hash::default()), ..Committee::clone(&later.rules.committee) }.into();
+    project.settle();
+    assert_eq!((project.rings[1].watermark().differs, project.shares()), (true, vec![40, 40]));
 }

@@ -640,7 +640,7 @@ fn a_cap_reaches_a_later_ring_that_split_while_it_was_being_signed() {
     second.follow_log_of(&cluster.ring);
     assert_eq!(second.watermark().number, cluster.ring.watermark().number);
     assert_eq!(second.cap_at("m").bytes, Some(1000), "the ring that split has refused the cap");
-    assert_eq!((second.cap_at("m").reserved, second.watermark().differs), (750, false));
+    assert_eq!((second.counted().allowance(), second.watermark().differs), (Some(0), false));
 }
 
 /// These are the orders of two `add` commands, each of which has checked the addresses before either was submitted.

@@ -4,7 +4,7 @@ use keel_proof::catalog::Record;
 use keel_proof::group::{Group, Membership};
 use keel_proof::guard::Moment;
 use keel_proof::limits::PAGE_NEWS;
-use keel_proof::propagation::{CHANGE_BURST, CHANGE_PERIOD, ProjectChange, QuotaShares, Watermark};
+use keel_proof::propagation::{CHANGE_BURST, CHANGE_PERIOD, ProjectChange, Watermark};
 use keel_proof::*;
 
 use crate::ring::*;
@@ -111,11 +111,10 @@ fn a_later_ring_applies_each_kind_of_change_in_the_first_rings_order() {
     let takeover = first.takeover_of(project(), &ADMINISTRATORS);
     assert_eq!(second.run(GUEST, file("m"), takeover.clone()), INVALID);
     assert_eq!(first.run(GUEST, file(""), takeover), DONE);
-    let shares = QuotaShares { quota: 10, shares: vec![("".into(), 3), ("m".into(), 7)] };
     let changes = [
         Op::AppendToKeyring { position: 0, entry: Blob::default(), grants: vec![(public(OWNER), None)] },
         Op::Configure(vec![Setting::KeepVersions(Some(2))]),
-        Op::ConfigureRings(vec![Setting::Quota(Some(10))], shares),
+        Op::Configure(vec![Setting::Quota(Some(10))]),
     ];
     assert_eq!(changes.map(|op| first.run(GUEST, file(""), op)), [DONE; 3]);
 
@@ -123,11 +122,12 @@ fn a_later_ring_applies_each_kind_of_change_in_the_first_rings_order() {
     second.wait(std::time::Duration::from_secs(3600));
     second.follow_log_of(&first);
     assert_eq!(second.watermark(), first.watermark());
-    for (ring, path, allowance) in [(&first, "", 3), (&second, "m", 7)] {
+    for (ring, path) in [(&first, ""), (&second, "m")] {
         let members = ring.found(Query::Members { key: file(path), from: PublicKey([0; 32]) });
         assert_eq!(members, Found::Members { members: vec![(public(GUEST), Right::Own)], next: None });
         let Found::Ledger(ledger) = ring.found(Query::Ledger(file(path))) else { panic!() };
-        assert_eq!((ledger.settings.keep_versions, ledger.allowance()), (Some(2), Some(allowance)));
+        assert_eq!((ledger.settings.keep_versions, ledger.limit()), (Some(2), Some(10)));
+        assert_eq!(ledger.share.unwrap().recount.number, first.watermark().number);
     }
 }
 

@@ -10,7 +10,7 @@ use crate::ring::*;
 
 impl Ring {
     /// With two versions of each of these files.
-    fn holding(paths: impl IntoIterator<Item = String>) -> Self {
+    pub fn holding(paths: impl IntoIterator<Item = String>) -> Self {
         let mut ring = Self::with_project();
         for some in Vec::from_iter(paths).chunks(200) {
             let mut draft = ring.draft();
@@ -49,7 +49,7 @@ impl Ring {
 
     /// The upper half of the split that has just been made.
     pub fn child_ring(&self) -> Self {
-        let mut upper = Self::new(RingId(1));
+        let mut upper = Self::under(self.rules.directory.founding.rings[0].ruleset, RingId(1));
         upper.rules.committee = Arc::new(self.tip.successors[1].clone());
         (upper.tip, upper.time) = (self.tip.clone(), self.time);
         upper.tip.state = self.tip.state.branch(Arc::<MemoryNodes>::clone(&upper.nodes));
@@ -68,7 +68,7 @@ impl Ring {
     }
 }
 
-fn numbered(files: usize) -> impl Iterator<Item = String> {
+pub fn numbered(files: usize) -> impl Iterator<Item = String> {
     (0..files).map(|number| format!("{number:04}"))
 }
 
@@ -171,7 +171,7 @@ fn a_ring_splits_between_projects_unless_one_has_most_of_its_files() {
 #[test]
 fn the_halves_of_a_project_have_no_more_than_its_quota_between_them() {
     let mut lower = Ring::holding(numbered(3000));
-    let settings = vec![Setting::Quota(Some(30_021))];
+    let settings = vec![Setting::Quota(Some(30_020))];
     assert_eq!(lower.run(OWNER, file(""), Op::Configure(settings)), DONE);
     assert_eq!(lower.split(Some("1000")), DONE);
     let mut upper = lower.child_ring();
@@ -185,78 +185,6 @@ fn the_halves_of_a_project_have_no_more_than_its_quota_between_them() {
         assert_eq!(put(half, b"1234"), Outcome::Saved(VersionNumber(2)));
         assert_eq!((half.counted().bytes(), half.counted().allowance()), (held + 10, Some(held + 10)));
     }
-}
-
-// Known issue H20j.
-#[test]
-#[should_panic(expected = "the split has lost room")]
-fn the_halves_of_a_project_have_all_of_its_quota_between_them() {
-    let mut lower = Ring::holding(numbered(50));
-    assert_eq!(lower.run(OWNER, file(""), Op::Configure(vec![Setting::Quota(Some(601))])), DONE);
-    assert_eq!(lower.split(Some("0045")), DONE);
-    let mut upper = lower.child_ring();
-    [&mut lower, &mut upper].into_iter().for_each(|half| half.idle(2));
-    let shares = [&lower, &upper].map(|half| half.counted().allowance().unwrap());
-    assert!(shares[0] + shares[1] >= 601, "the split has lost room: {shares:?}");
-}
-
-#[test]
-fn rings_that_split_after_a_quota_was_divided_share_their_part_of_it() {
-    let divide = |shares: &[(&str, u64)]| {
-        let shares = shares.iter().map(|(path, share)| (path.to_string(), *share)).collect();
-        Op::ConfigureRings(vec![Setting::Quota(Some(9000))], propagation::QuotaShares { quota: 9000, shares })
-    };
-    // The quota is divided among two rings, and then the first splits twice before it hears of that.
-    let mut first = Ring::holding(numbered(50));
-    let mut later = ["0040", "0020", "0010"].map(|at| {
-        assert_eq!(first.split(Some(at)), DONE);
-        first.child_ring()
-    });
-    assert_eq!(first.run(OWNER, file(""), divide(&[("", 8000), ("0040", 1000)])), DONE);
-    later.iter_mut().for_each(|ring| ring.follow_log_of(&first));
-    let room = later.iter().chain([&first]).map(|ring| ring.counted().room(room::Limit::Quota));
-    assert!(room.sum::<u64>() <= 9000 - 500);
-    later.iter_mut().chain([&mut first]).for_each(|ring| ring.idle(2));
-    let allowances = [&first, &later[2], &later[1], &later[0]].map(|ring| ring.counted().allowance());
-    assert_eq!(allowances, [2000, 2000, 4000, 1000].map(Some));
-}
-
-#[test]
-fn halves_that_share_a_division_from_before_their_split_stay_within_the_quota() {
-    let mut lower = Ring::holding(numbered(50));
-    assert_eq!(lower.split(Some("0045")), DONE);
-    let mut upper = lower.child_ring();
-    [&mut lower, &mut upper].into_iter().for_each(|half| half.idle(2));
-    let shares = propagation::QuotaShares { quota: 600, shares: [(String::new(), 600)].into() };
-    assert_eq!(lower.run(OWNER, file(""), Op::ConfigureRings(vec![Setting::Quota(Some(600))], shares)), DONE);
-    upper.follow_log_of(&lower);
-    upper.run(OWNER, file("new"), save(Condition::Always, &[0; 250]));
-    let held = lower.counted().bytes() + upper.counted().bytes();
-    assert!(held <= 600, "the halves hold {held} bytes under a quota of 600");
-    assert_eq!([&lower, &upper].map(|half| half.counted().allowance()), [Some(500), Some(100)]);
-}
-
-#[test]
-fn a_quota_that_was_meant_for_an_unsplit_project_is_divided_by_its_halves() {
-    let mut lower = Ring::holding(numbered(50));
-    assert_eq!(lower.split(Some("0045")), DONE);
-    let mut upper = lower.child_ring();
-    lower.idle(2);
-    assert_eq!(lower.run(OWNER, file(""), Op::Configure(vec![Setting::Quota(Some(600))])), DONE);
-    upper.follow_log_of(&lower);
-    upper.idle(2);
-    assert_eq!([&lower, &upper].map(|half| half.counted().allowance()), [Some(500), Some(100)]);
-}
-
-/// Otherwise the room would be missing once files were deleted.
-#[test]
-fn a_project_that_splits_while_it_is_over_its_quota_loses_none_of_the_quota() {
-    let mut lower = Ring::holding(numbered(50));
-    assert_eq!(lower.run(OWNER, file(""), Op::Configure(vec![Setting::Quota(Some(100))])), DONE);
-    assert_eq!(lower.split(Some("0030")), DONE);
-    let mut upper = lower.child_ring();
-    [&mut lower, &mut upper].into_iter().for_each(|half| half.idle(2));
-    assert_eq!([&lower, &upper].map(|half| half.counted().allowance()), [Some(60), Some(40)]);
 }
 
 #[test]

@@ -78,7 +78,7 @@ pub struct SetCap {
     pub project: Project,
     /// `None` lifts the cap.
     pub bytes: Option<u64>,
-    /// The range of each of the project's rings, with that ring's share of `bytes`.
+    /// Empty. Only the [first rules](crate::first_rules) read each ring's share of `bytes` here.
     pub shares: Vec<(KeyRange, u64)>,
     /// Of two orders, the one that expires later prevails.
     pub expires: Time,

@@ -1,12 +1,13 @@
 //! A project's *ledger* in one ring: its settings, its limits, and how much it stores.
 
+use std::io;
 use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use crate::room::Limit;
+use crate::room::{Share, Standing};
 use crate::upload::Upload;
-use crate::{Time, Version, Versioning};
+use crate::{Time, Version, Versioning, extension};
 
 const THIRTY_DAYS: u64 = 30 * 24 * 3600;
 
@@ -28,7 +29,7 @@ pub struct Settings {
     pub keep_versions: Option<u64>,
     /// The owners' limit on [`Ledger::bytes`], summed over all the project's rings.
     pub quota: Option<u64>,
-    /// How much of the quota belongs to the project's other rings.
+    /// 0, except under the [first rules](crate::first_rules).
     pub reserved: u64,
     /// Once it has been set, it is never `Never` again.
     pub versioning: Versioning,
@@ -48,14 +49,14 @@ pub enum Setting {
 pub struct Cap {
     /// The limit on [`Ledger::bytes`], summed over all the project's rings.
     pub bytes: Option<u64>,
-    /// How much of the cap belongs to the project's other rings.
+    /// 0, except under the [first rules](crate::first_rules).
     pub reserved: u64,
     /// When the order that set this cap expires. The ring accepts only orders that expire later, which stops a
     /// replay.
     pub order_expires: Time,
 }
 
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Ledger {
     pub settings: Settings,
     pub cap: Cap,
@@ -74,6 +75,39 @@ pub struct Ledger {
     /// When the ring next looks for expired versions in this project. `None` if the project is not in the queue of
     /// sweeps.
     pub next_sweep: Option<Time>,
+    /// This ring's part of the limit. `None` if the project has never been split and limited at once.
+    pub share: Option<Share>,
+}
+
+impl BorshSerialize for Ledger {
+    fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
+        (self.settings, self.cap, self.removal_attempt, self.frozen).serialize(writer)?;
+        (self.files, self.live_bytes, self.old_versions, self.old_bytes, self.upload_records)
+            .serialize(writer)?;
+        extension::write(&self.next_sweep, self.share, writer)
+    }
+}
+
+impl BorshDeserialize for Ledger {
+    fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
+        let (settings, cap, removal_attempt, frozen) = BorshDeserialize::deserialize_reader(reader)?;
+        let (files, live_bytes, old_versions, old_bytes, upload_records) =
+            BorshDeserialize::deserialize_reader(reader)?;
+        let (next_sweep, share) = extension::read(reader)?;
+        Ok(Self {
+            settings,
+            cap,
+            removal_attempt,
+            frozen,
+            files,
+            live_bytes,
+            old_versions,
+            old_bytes,
+            upload_records,
+            next_sweep,
+            share,
+        })
+    }
 }
 
 impl Default for Settings {
@@ -108,7 +142,7 @@ impl Ledger {
     /// The largest save that the quota could allow, however it is divided among rings. A save may free all that the
     /// ring keeps, and is then allowed even over the quota. `None` if there is no quota.
     pub fn largest_save(&self) -> Option<u64> {
-        Some(self.settings.quota.into_iter().chain(self.cap.bytes).min()?.max(self.bytes()))
+        Some(self.limit()?.max(self.bytes()))
     }
 
     /// The sizes of all kept versions. Bytes that two of them share count twice.
@@ -116,29 +150,38 @@ impl Ledger {
         self.live_bytes.saturating_add(self.old_bytes)
     }
 
+    /// What a version, or a part of an upload, counts towards the limit. Every sum in a ledger goes by this.
+    pub fn cost(version: &Version) -> u64 {
+        version.size()
+    }
+
+    /// The lesser of the quota and the cap.
+    pub fn limit(&self) -> Option<u64> {
+        self.settings.quota.into_iter().chain(self.cap.bytes).min()
+    }
+
+    /// Whether the ring may spend its credit.
+    pub fn is_open(&self) -> bool {
+        self.limit().is_none() || self.share.is_none_or(|share| share.standing == Standing::Open)
+    }
+
     /// The most that [`Self::bytes`] may grow to in this ring.
     pub fn allowance(&self) -> Option<u64> {
-        Limit::BOTH.into_iter().filter_map(|limit| self.share(limit)).min()
+        let limit = self.limit()?;
+        let usable = |share: Share| share.bytes.clamp(0, limit.into()) as u64;
+        Some(if self.is_open() { self.share.map_or(limit, usable) } else { 0 })
     }
 
-    /// This ring's part of a limit, if that is set.
-    pub fn share(&self, limit: Limit) -> Option<u64> {
-        match limit {
-            Limit::Quota => Some(self.settings.quota?.saturating_sub(self.settings.reserved)),
-            Limit::Cap => Some(self.cap.bytes?.saturating_sub(self.cap.reserved)),
-        }
+    /// What is unused of this ring's part of the limit. It is negative if the ring is in debt, and 0 if there is no limit.
+    pub fn credit(&self) -> i128 {
+        let share = |limit: u64| self.share.map_or(limit.into(), |share| share.bytes);
+        self.limit().map_or(0, |limit| share(limit).saturating_sub(self.bytes().into()))
     }
 
-    /// What is unused of this ring's part of a limit. 0 if that is not set.
-    pub fn room(&self, limit: Limit) -> u64 {
-        self.share(limit).unwrap_or(0).saturating_sub(self.bytes())
-    }
-
-    /// How much of a limit belongs to the project's other rings.
-    pub fn reserved_mut(&mut self, limit: Limit) -> &mut u64 {
-        match limit {
-            Limit::Quota => &mut self.settings.reserved,
-            Limit::Cap => &mut self.cap.reserved,
+    /// Adds to this ring's part of a split project's limit, or takes from it.
+    pub fn change_share(&mut self, by: i128) {
+        if let Some(share) = &mut self.share {
+            share.bytes = share.bytes.saturating_add(by);
         }
     }
 
@@ -147,17 +190,12 @@ impl Ledger {
         if count <= LEAST_RECORDS { 0 } else { count.saturating_mul(BYTES_PER_RECORD) }
     }
 
-    /// Lowers this ring's part of a limit.
-    pub fn cede(&mut self, limit: Limit, bytes: u64) {
-        *self.reserved_mut(limit) = self.reserved_mut(limit).saturating_add(bytes);
-    }
-
     /// Counts `version` as the file's latest, in place of `previous`. An old version that is restored counts as the
     /// latest, and no longer as old.
     pub fn replace_latest(&mut self, previous: Option<&Version>, version: &Version) {
         previous.inspect(|previous| self.remove_latest(previous));
         self.files += files_in(version);
-        self.live_bytes = self.live_bytes.saturating_add(version.size());
+        self.live_bytes = self.live_bytes.saturating_add(Self::cost(version));
         if restores_a_version(version) {
             self.remove_old(version);
         }
@@ -165,13 +203,13 @@ impl Ledger {
 
     pub fn remove_latest(&mut self, version: &Version) {
         self.files = self.files.saturating_sub(files_in(version));
-        self.live_bytes = self.live_bytes.saturating_sub(version.size());
+        self.live_bytes = self.live_bytes.saturating_sub(Self::cost(version));
         if restores_a_version(version) {
             self.add_old(version);
         }
     }
 
-    /// Counts an upload's part of this size. An upload that has just begun is counted with size 0.
+    /// Counts an upload's part of this [cost](Self::cost). An upload that has just begun is counted with 0.
     pub fn add_upload_record(&mut self, bytes: u64) {
         self.upload_records += 1;
         self.live_bytes = self.live_bytes.saturating_add(bytes);
@@ -198,12 +236,12 @@ impl Ledger {
 
     pub fn add_old(&mut self, version: &Version) {
         self.old_versions += 1;
-        self.old_bytes = self.old_bytes.saturating_add(version.size());
+        self.old_bytes = self.old_bytes.saturating_add(Self::cost(version));
     }
 
     pub fn remove_old(&mut self, version: &Version) {
         self.old_versions = self.old_versions.saturating_sub(1);
-        self.old_bytes = self.old_bytes.saturating_sub(version.size());
+        self.old_bytes = self.old_bytes.saturating_sub(Self::cost(version));
     }
 }
 

@@ -1,6 +1,7 @@
 //! Updates and queries of files, and their results.
 
 pub mod call;
+pub mod first_rules;
 pub mod guard;
 pub(crate) mod ledger;
 pub(crate) mod moves;

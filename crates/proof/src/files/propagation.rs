@@ -41,7 +41,7 @@ pub struct ProjectChange {
     pub number: u64,
     pub time: Time,
     /// The [`crate::SignedRequest`] that asked for it. It is kept encoded, since a request may hold a change, and
-    /// decoding must not nest without bound.
+    /// decoding must not nest without bound. It is empty if the entry only begins a recount (rule W15).
     pub request: Blob,
     /// A digest of the first ring's rights, settings and cap after the change.
     pub result: Hash,
@@ -63,15 +63,6 @@ pub struct Watermarks {
     /// A membership that the catalog's log has, though this ring has seen it ended. If the ring is level with the log,
     /// a recovery of the catalog has lost the removal (rule W11).
     pub lost_removal: Option<Membership>,
-}
-
-/// How much of a project's quota each of its rings may use.
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub struct QuotaShares {
-    /// The quota that was divided.
-    pub quota: u64,
-    /// Each ring's share, by the project's first path in that ring.
-    pub shares: Vec<(String, u64)>,
 }
 
 impl Watermark {

@@ -8,10 +8,11 @@ use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
+use crate::first_rules::{Limit, Transfers};
 use crate::map::Node;
 use crate::propagation::{News, ProjectChange, Watermarks};
 use crate::removal::Standing;
-use crate::room::{Limit, Transfers};
+use crate::room::Account;
 use crate::upload::{PartsPage, UploadId, UploadsPage};
 use crate::{
     Blob, Certificate, EpochChange, Invalid, Key, KeyRange, Outcome, ProjectId, PublicKey, RequestKey, Right,
@@ -80,7 +81,7 @@ pub enum Query {
         project: ProjectId,
         after: u64,
     },
-    /// The room that the ring has given to the other rings of the key's project, and taken. The path only picks the ring.
+    /// Retired for `Account`. Old blocks hold answers to it.
     Transfers(Key, Limit),
     /// Like `List`, but each file is as it was at `moment`, which is the time of an earlier header (rule Q5). A file
     /// whose version of that moment is no longer kept is listed as it is now.
@@ -96,6 +97,8 @@ pub enum Query {
     Standing(Key, PublicKey),
     /// `Right` as the first rules proved it, with no regard to closing. Their blocks hold such proofs.
     RightUnderFirstRules(ProjectId, PublicKey),
+    /// The ring's ledger and books under the limit of the key's project. The path only picks the ring.
+    Account(Key),
 }
 
 /// The result of a [`Query`].
@@ -132,6 +135,7 @@ pub enum Found {
     News(Vec<(u64, News)>),
     NextChange(Option<ProjectChange>),
     Transfers(Transfers),
+    Account(Box<Account>),
     /// A result of `ListAt`: a file's version of that moment is no longer kept, and files have been moved since. The
     /// page could show half of a move.
     Torn,
@@ -177,6 +181,7 @@ impl Query {
             | Self::Takeovers(key)
             | Self::Standing(key, _)
             | Self::Transfers(key, _)
+            | Self::Account(key)
             | Self::Members { key, .. }
             | Self::Watermarks(key)
             | Self::Parts { key, .. } => Some(key.clone()),
@@ -204,6 +209,7 @@ impl Query {
             | Self::Takeovers(key)
             | Self::Standing(key, _)
             | Self::Transfers(key, _)
+            | Self::Account(key)
             | Self::Members { key, .. } => Some(key.project),
             Self::History { key, .. } | Self::List { prefix: key, .. } | Self::ListAt { prefix: key, .. } => {
                 Some(key.project)
@@ -220,12 +226,16 @@ impl Query {
 
     /// The project in which `user` needs the right to read, or `None` if the query needs no right. Anyone may ask for
     /// their own right, and for the outcome of a request whose id they know. An administrator may ask how much a
-    /// project holds, and a primary for the changes that it must bring into its own rings.
+    /// project holds, and a primary for the changes and the credit that it must bring into its own rings.
     pub fn guarded_project(&self, user: &PublicKey, directory: &Directory) -> Option<ProjectId> {
         match self {
             Self::Right(_, whose) | Self::Standing(_, whose) if whose == user => None,
             Self::Ledger(_) if directory.administrators.keys.contains(user) => None,
-            Self::NextChange { .. } if directory.primaries().any(|server| server.identity == *user) => None,
+            Self::NextChange { .. } | Self::Account(_)
+                if directory.primaries().any(|server| server.identity == *user) =>
+            {
+                None
+            }
             _ => self.project(),
         }
     }
@@ -246,6 +256,7 @@ impl Query {
             | Self::Takeovers(key)
             | Self::Standing(key, _)
             | Self::Transfers(key, _)
+            | Self::Account(key)
             | Self::Members { key, .. }
             | Self::Watermarks(key)
             | Self::Parts { key, .. } => range.contains(key),

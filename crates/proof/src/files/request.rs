@@ -13,12 +13,13 @@ use crate::balance::Observation;
 use crate::call::{Action, Call, Effect};
 use crate::catalog::{Fact, Invitation};
 use crate::content::Content;
+use crate::first_rules::{GiveRoom, QuotaShares, TakeRoom};
 use crate::group::Membership;
 use crate::guard::Guarded;
 use crate::limits::{INLINE_BYTES, KEYRING_ENTRY_BYTES, METADATA_BYTES, PATH_BYTES};
-use crate::propagation::{ProjectChange, QuotaShares};
+use crate::propagation::ProjectChange;
 use crate::removal::{FreezeProof, History, Settlement};
-use crate::room::{GiveRoom, HoldRoom, TakeRoom};
+use crate::room::{GiveCredit, HoldRoom, ShowAccount};
 use crate::{
     Answer, Committee, EpochChange, ProvenOrder, RingId, Setting, Signature, Time, Verified, Verifier,
     VersionNumber,
@@ -97,7 +98,7 @@ pub enum Op {
     /// Shows a ring every change of administrators. That ends the epoch in which the retired administrators had
     /// authority. Anyone may submit it.
     Appoint(Vec<Order>),
-    /// Like [`Op::Configure`], and also divides the quota among the rings of a split project.
+    /// Retired. Like [`Op::Configure`], with each ring's share of the quota.
     ConfigureRings(Vec<Setting>, QuotaShares),
     /// A member says, under its identity key, that this change follows the entry `after` in the log of the
     /// project's first ring.
@@ -140,9 +141,9 @@ pub enum Op {
     VouchForCatalog(Box<Committee>),
     /// A change of rights, settings or a group, unless a later one has come first. Clients send each of those this way.
     Guarded(Box<Guarded>),
-    /// A writer has this ring give up room under the project's quota.
+    /// Retired for [`Op::GiveCredit`].
     GiveRoom(Box<GiveRoom>),
-    /// A writer has this ring take the room that another has given up.
+    /// Retired for [`Op::ShowAccount`].
     TakeRoom(Box<TakeRoom>),
     /// A writer has this ring keep room for one of her requests.
     HoldRoom(HoldRoom),
@@ -157,6 +158,10 @@ pub enum Op {
     Close(Box<FreezeProof>),
     /// An owner has the catalog restore a closed project, or have it erased.
     Settle(Box<Settlement>),
+    /// A writer has this ring give credit to another of the project's rings. A member may, while the ring is closed.
+    GiveCredit(Box<GiveCredit>),
+    /// A writer, or a member of either ring, shows this ring the account of another of the project's rings.
+    ShowAccount(Box<ShowAccount>),
 }
 
 /// What must be true of a file for a save or a delete to apply. Otherwise the outcome is a conflict.
@@ -289,6 +294,10 @@ impl Op {
             Self::Freeze(History::Keep) | Self::Close(_) | Self::Settle(_) => {
                 Ruleset::SECOND..=Ruleset::NEWEST
             }
+            Self::ConfigureRings(..) | Self::GiveRoom(_) | Self::TakeRoom(_) => {
+                Ruleset::FIRST..=Ruleset::FIRST
+            }
+            Self::GiveCredit(_) | Self::ShowAccount(_) => Ruleset::SECOND..=Ruleset::NEWEST,
             _ => Ruleset::FIRST..=Ruleset::NEWEST,
         }
     }

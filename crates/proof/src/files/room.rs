@@ -1,7 +1,10 @@
-//! Moving room under a quota from one of a project's rings to another (rule W10).
+//! How the rings of a split project share its limit, which is the lesser of its quota and its cap.
 //!
-//! One ring gives up some of its share, and adds that to a running total for the other. The other is shown the total, and
-//! takes what it has not taken before. So the shares never add up to more, and anyone can finish a move that was cut short.
+//! Each ring has a *share* of the limit. What it does not store of that is its *credit*. A *recount* voids all credit, and
+//! the project's first ring then divides the limit by what the rings have counted (rule W14).
+//!
+//! A ring gives credit to another by raising a running total. The other is shown that total, and takes what it has not
+//! taken before. So the shares never add up to more, and anyone can finish a move that was cut short (rule W10).
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -9,51 +12,102 @@ use std::time::Duration;
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::catalog::Fact;
-use crate::propagation::QuotaShares;
-use crate::{Certificate, Hash, Key, KeyRange, Ledger, ProjectId, Proof, RequestKey};
+use crate::{Certificate, Era, Hash, Header, Key, KeyRange, Ledger, ProjectId, Proof, RequestKey, Time};
 
 /// How long a ring holds room for a request that does not come.
 pub const HOLD: Duration = Duration::from_secs(10);
-
-/// One of the two limits on what a project stores. Each is divided among its rings separately.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub enum Limit {
-    /// The owners'.
-    Quota,
-    /// The administrators'.
-    Cap,
-}
 
 /// Names a ring's part of a project, by its first path. After any splits, exactly one ring has that name.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
 pub struct PartName(Hash);
 
-/// The room under one limit that a ring has given and taken since the limit was last divided.
-#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub struct Transfers {
-    /// The id of the request that divided it. Room that was given under another division counts for nothing.
-    pub division: Hash,
-    /// The bytes that have gone from the first part to the second.
-    pub totals: BTreeMap<(PartName, PartName), u64>,
+/// Names a recount by its entry in the project's log. The default is that of a project's first split.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Recount {
+    pub number: u64,
+    pub time: Time,
 }
 
-/// Has a ring give its free room to another, except for `keep` bytes. So writers who ask at once move it once.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum Standing {
+    /// The ring may spend its credit.
+    Open,
+    /// The ring may not grow. The first ring waits for the others' counts, and they wait until it is out of debt.
+    Closed,
+    /// The ring was recovered, and may have lost anything. It waits for a recount that begins after that (rule W15).
+    InDoubt,
+}
+
+/// One ring's part of a split project's limit.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Share {
+    pub recount: Recount,
+    pub standing: Standing,
+    /// What the ring stores, plus its credit. Only the first ring's credit can be negative, which is a *debt*.
+    pub bytes: i128,
+}
+
+/// What a ring stored when it applied a recount. That includes what it had yet to shed of earlier splits.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub struct GiveRoom {
-    pub limit: Limit,
+pub struct Count {
+    /// The ring's range then. The count also stands for the rings that have split off since, which have none.
+    pub range: KeyRange,
+    pub bytes: u64,
+}
+
+/// The credit that has gone between a ring and one other since the recount.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Route {
+    pub given: i128,
+    pub taken: i128,
+}
+
+/// What a ring keeps beside its [`Share`], and a save need not read.
+#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Books {
+    pub count: Option<Count>,
+    pub routes: BTreeMap<PartName, Route>,
+    /// The credit of the ring that last split off, which finds it here in its first block (rule W13).
+    pub for_child: u64,
+    /// In the first ring, until a recount ends: each count that it was shown, with the part that follows that count's range.
+    pub counts: BTreeMap<PartName, (u64, Option<PartName>)>,
+    /// In the first ring: for each part that was in doubt, the latest era for which it has begun a recount.
+    pub heard: BTreeMap<PartName, Era>,
+}
+
+/// A ring's answer to [`crate::Query::Account`].
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Account {
+    pub ledger: Ledger,
+    pub books: Books,
+}
+
+/// What the members of a later ring that is not open do next.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Settling {
+    /// Show their ring's account to the first ring.
+    Report,
+    /// Have their ring give its credit to the first ring, which is in debt.
+    Pay,
+    /// Show the first ring's account to their own.
+    Learn,
+}
+
+/// Has a ring give its credit to another, except for `keep` bytes. So writers who ask at once move it once.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct GiveCredit {
     pub keep: u64,
-    /// The catalog's announcement of the other ring. Room that was given to no ring would be lost.
+    /// The catalog's announcement of the other ring. Credit that was given to no ring would be lost.
     pub to: Fact,
 }
 
-/// Has a ring take the room that another has given it.
+/// Shows a ring the account of another of the project's rings.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub struct TakeRoom {
-    pub limit: Limit,
+pub struct ShowAccount {
     /// The catalog's announcement of the other ring's epoch.
     pub from: Fact,
-    /// That ring's answer to [`crate::Query::Transfers`].
-    pub transfers: (Certificate, Proof),
+    /// That ring's answer to [`crate::Query::Account`].
+    pub account: (Certificate, Proof),
 }
 
 /// Has a ring keep free room for one request, which no other request may use and no other ring is given (rule W12).
@@ -63,94 +117,67 @@ pub struct HoldRoom {
     pub bytes: u64,
 }
 
-/// The splits by which a ring, and the rings that it split from, have cut a project in two, oldest first (rule W13).
-///
-/// A half learns only by shedding what the other half holds, and it may hear of a division long after the split. So it
-/// keeps the figures from which each split's shares follow, and corrects its share when one of them changes.
-#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub struct Cuts(Vec<Cut>);
+impl PartName {
+    pub fn at(first: &Key) -> Self {
+        Self(Hash::of("keel/part/1", first))
+    }
 
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-struct Cut {
-    path: String,
-    /// What the ring counted when it split, less what it has since found that earlier splits had given away.
-    held: u64,
-    /// How much of that went to the other half, as far as it has been shed.
-    given: u64,
-    /// The share of each [`Limit`] that the halves divide. `None` if a later division gave each its own.
-    shares: [Option<u64>; 2],
-}
-
-impl Cut {
-    /// This half's part of a share: what it holds, and half of the room. If there is no room, it is in proportion.
-    fn part_of(&self, share: u64) -> u64 {
-        let ours = self.held.saturating_sub(self.given);
-        match share.checked_sub(self.held) {
-            Some(room) => ours + room / 2,
-            None => (u128::from(share) * u128::from(ours) / u128::from(self.held)) as u64,
-        }
+    /// The first ring's part.
+    pub fn first(project: ProjectId) -> Self {
+        Self::at(&Key::new(project, ""))
     }
 }
 
-impl Cuts {
-    /// Notes a split at this path, and gives up half of the room under each limit.
-    pub fn split(&mut self, path: String, ledger: &mut Ledger) {
-        let cut =
-            Cut { path, held: ledger.bytes(), given: 0, shares: Limit::BOTH.map(|it| ledger.share(it)) };
-        for limit in Limit::BOTH {
-            let share = ledger.share(limit).unwrap_or(0);
-            ledger.cede(limit, share - cut.part_of(share));
-        }
-        self.0.push(cut);
-    }
-
-    /// The share that a new division gives the ring which begins at `first`. Splits that the division did not know of
-    /// divide it as if they had come after it.
-    pub fn divide(&mut self, limit: Limit, division: &QuotaShares, first: &str) -> u64 {
-        let begun = division.shares.iter().filter(|(path, _)| path.as_str() <= first);
-        let (start, mut share) = begun.max().map_or(("", 0), |(path, share)| (path, *share));
-        let end = division.shares.iter().map(|(path, _)| path.as_str()).filter(|path| *path > start).min();
-        for cut in &mut self.0 {
-            let is_unknown = cut.path.as_str() > start && end.is_none_or(|end| cut.path.as_str() < end);
-            cut.shares[limit as usize] = is_unknown.then_some(share);
-            if is_unknown {
-                share = cut.part_of(share);
-            }
-        }
-        share
-    }
-
-    /// Gives up the room of bytes that the ring which begins at `first` no longer counts, since a split gave them away.
-    /// `is_below` says whether their file is below a path.
-    pub fn shed(&mut self, ledger: &mut Ledger, bytes: u64, first: &str, is_below: impl Fn(&str) -> bool) {
-        let is_ours = |cut: &&mut Cut| is_below(&cut.path) == (first < cut.path.as_str());
-        let mut lost = [0; 2];
-        for (age, cut) in self.0.iter_mut().skip_while(is_ours).enumerate() {
-            let before = cut.shares.map(|share| share.map_or(0, |share| cut.part_of(share)));
-            if age == 0 {
-                cut.given = cut.given.saturating_add(bytes);
-            } else {
-                cut.held = cut.held.saturating_sub(bytes);
-            }
-            for limit in Limit::BOTH.map(|limit| limit as usize) {
-                let Some(share) = cut.shares[limit].map(|it| it.saturating_sub(lost[limit])) else {
-                    continue;
-                };
-                cut.shares[limit] = Some(share);
-                lost[limit] = before[limit].saturating_sub(cut.part_of(share));
-            }
-        }
-        Limit::BOTH.into_iter().for_each(|limit| ledger.cede(limit, lost[limit as usize]));
+impl Count {
+    /// The part of the project that follows this count's range, if any does.
+    pub fn next_part(&self, project: ProjectId) -> Option<PartName> {
+        (self.range.end.project == project).then(|| PartName::at(&self.range.end))
     }
 }
 
-impl Limit {
-    pub const BOTH: [Self; 2] = [Self::Quota, Self::Cap];
+impl Books {
+    pub fn route(&self, other: PartName) -> Route {
+        self.routes.get(&other).copied().unwrap_or_default()
+    }
+
+    /// Whether the first ring has begun a recount since this part entered this era.
+    pub fn has_heard(&self, part: PartName, era: Era) -> bool {
+        self.heard.get(&part).is_some_and(|heard| *heard >= era)
+    }
 }
 
-impl Transfers {
-    pub fn total(&self, from: PartName, to: PartName) -> u64 {
-        self.totals.get(&(from, to)).copied().unwrap_or(0)
+impl Account {
+    /// The next step for the later ring that has certified this account under `header`. `None` if it is open, or must
+    /// wait for the project's log, for another ring, or for room to be freed.
+    pub fn settling(&self, project: ProjectId, header: &Header, first: &Self) -> Option<Settling> {
+        let (ours, theirs, here) = (self.ledger.share?, first.ledger.share?, header.range.part_name(project));
+        first.ledger.limit()?;
+        let is_paying = self.books.route(PartName::first(project)).given > first.books.route(here).taken;
+        match (ours.standing, theirs.standing) {
+            (Standing::Open, _) => None,
+            (Standing::InDoubt, _) if !first.books.has_heard(here, header.era) => Some(Settling::Report),
+            _ if ours.recount != theirs.recount => None,
+            (Standing::InDoubt, _) => Some(Settling::Learn),
+            (_, Standing::Open) if first.ledger.credit() >= 0 => Some(Settling::Learn),
+            (_, Standing::Open) if self.ledger.credit() > 0 => Some(Settling::Pay),
+            (_, Standing::Open) => is_paying.then_some(Settling::Report),
+            _ => (self.books.count.is_some() && !first.books.counts.contains_key(&here))
+                .then_some(Settling::Report),
+        }
+    }
+
+    /// The limit less all that the project stores, by the accounts of all its rings in their order. `None` while a
+    /// recount is under way. Credit that moves while the accounts are read is counted once.
+    pub fn free_room<'a>(all: impl IntoIterator<Item = &'a Self>) -> Option<i128> {
+        let mut all = all.into_iter().peekable();
+        let first = all.peek()?.ledger.share.filter(|first| first.standing == Standing::Open)?;
+        all.try_fold(0, |sum: i128, Self { ledger, books }| {
+            ledger
+                .share
+                .filter(|share| share.recount == first.recount && share.standing != Standing::InDoubt)?;
+            let lent = books.routes.values().map(|route| route.given.saturating_sub(route.taken));
+            Some(lent.fold(sum.saturating_add(ledger.credit()), i128::saturating_add))
+        })
     }
 }
 
@@ -161,6 +188,6 @@ impl KeyRange {
     }
 
     pub fn part_name(&self, project: ProjectId) -> PartName {
-        PartName(Hash::of("keel/part/1", &self.first_key(project)))
+        PartName::at(&self.first_key(project))
     }
 }

@@ -10,9 +10,8 @@ use std::sync::Arc;
 use super::schema::{self, Note, Part, RING, section};
 use super::{Changes, State};
 use crate::map::{MissingNode, NodeSource};
-use crate::room::{Cuts, Limit};
 use crate::upload::Upload;
-use crate::{Key, KeyRange, ProjectId, Version, encode};
+use crate::{Key, KeyRange, Ledger, ProjectId, Ruleset, Version, encode};
 
 /// The middle is sought among this many projects at most.
 const WEIGHED_PROJECTS: usize = 4096;
@@ -90,23 +89,19 @@ impl State {
 
 impl Changes {
     /// Drops about `steps` of the entries that lie outside the range. If there are none, the root does not change.
-    pub fn shed(&mut self, range: &KeyRange, steps: usize) -> Result<(), MissingNode> {
+    pub fn shed(&mut self, range: &KeyRange, steps: usize, ruleset: Ruleset) -> Result<(), MissingNode> {
         for Surplus { section, keys, spent } in self.before().surplus(range, steps)? {
             if let Some(project) = spent {
                 self.map.remove_section(&section)?;
                 self.map.remove(RING, &encode(&Note::Owners(project)))?;
                 self.map.remove(RING, &encode(&Note::Founder(project)))?;
-                // An empty value has no pieces.
-                self.insert_long(RING, &encode(&Note::Cuts(project)), &())?;
-                self.insert_long(RING, &encode(&Note::Holds(project)), &())?;
-                for limit in Limit::BOTH {
-                    self.set_overdrawn(project, limit, false)?;
-                }
+                self.forget_division(project)?;
                 self.remove_watermark(project)?;
             } else if let Some(project) = schema::project_of(&section).filter(|it| range.meets(*it)) {
-                let mut cuts = self.note(Note::Cuts(project))?.unwrap_or_default();
-                keys.iter().try_for_each(|key| self.shed_entry(range, project, &mut cuts, &section, key))?;
-                self.set_note(Note::Cuts(project), &cuts)?;
+                match ruleset {
+                    Ruleset::FIRST => self.shed_by_cuts(range, project, &section, &keys)?,
+                    _ => self.shed_entries(project, &section, &keys)?,
+                }
             } else {
                 keys.iter().try_for_each(|key| self.map.remove(&section, key))?;
             }
@@ -114,26 +109,30 @@ impl Changes {
         Ok(())
     }
 
-    /// See [`Note::Overdrawn`].
-    pub fn set_overdrawn(
-        &mut self,
-        project: ProjectId,
-        limit: Limit,
-        is_overdrawn: bool,
-    ) -> Result<(), MissingNode> {
-        let note = Note::Overdrawn(project, limit);
-        if is_overdrawn { self.set_note(note, &true) } else { self.set_note(note, &()) }
+    /// Rule W13. The share falls with the bytes, unless a recount has counted them in both halves.
+    fn shed_entries(&mut self, project: ProjectId, name: &[u8], keys: &[Vec<u8>]) -> Result<(), MissingNode> {
+        let counted = self.books(project)?.count.map(|count| State::bounds(&count.range, project, name));
+        for key in keys {
+            let is_counted_twice = counted.as_ref().is_some_and(|[start, end]| {
+                start.as_ref().is_some_and(|start| key < start) || end.as_ref().is_some_and(|end| key >= end)
+            });
+            self.shed_entry(project, name, key, |ledger, bytes| {
+                if !is_counted_twice {
+                    ledger.change_share(-i128::from(bytes));
+                }
+            })?;
+        }
+        Ok(())
     }
 
     /// Removes one entry of a project of which the range still has a part. The project's ledger is lowered, so that it
-    /// ends up counting only that part.
-    fn shed_entry(
+    /// ends up counting only that part. `lower_share` is told by how many bytes.
+    pub(super) fn shed_entry(
         &mut self,
-        range: &KeyRange,
         project: ProjectId,
-        cuts: &mut Cuts,
         name: &[u8],
         key: &[u8],
+        lower_share: impl FnOnce(&mut Ledger, u64),
     ) -> Result<(), MissingNode> {
         if schema::versions_of(name).is_some()
             && let Some(version) = self.map.get::<Version>(name, key)?
@@ -146,11 +145,10 @@ impl Changes {
             } else if name == section(project, Part::History) {
                 ledger.remove_old(&version);
             } else {
-                ledger.remove_upload_record(version.size());
+                ledger.remove_upload_record(Ledger::cost(&version));
             }
-            let (bytes, first) = (before.saturating_sub(ledger.bytes()), range.first_key(project));
-            let is_below = |path: &str| schema::place_of(path, name).is_some_and(|place| *key < *place);
-            cuts.shed(&mut ledger, bytes, &first.path, is_below);
+            let bytes = before.saturating_sub(ledger.bytes());
+            lower_share(&mut ledger, bytes);
             self.set_ledger(project, &ledger)?;
         } else if name == section(project, Part::Uploads) && self.map.get::<Upload>(name, key)?.is_some() {
             let mut ledger = self.ledger(project)?;

@@ -33,8 +33,9 @@ pub(super) fn answer(map: &mut Reader<impl Fetch>, range: &KeyRange, query: &Que
         Query::News { after } => propagation::news(map, *after),
         Query::NextChange { project, after } => propagation::next_change(map, *project, *after),
         Query::Transfers(key, limit) => {
-            propagation::transfers(map, key.project, *limit).map(Found::Transfers)
+            super::first_rules::transfers(map, key.project, *limit).map(Found::Transfers)
         }
+        Query::Account(key) => super::room::account(map, key.project).map(|it| Found::Account(it.into())),
         Query::Takeovers(key) => Ok(Found::Takeovers(
             long_values::get(map, &section(key.project, Part::Ledger), schema::TAKEOVERS)?
                 .unwrap_or_default(),

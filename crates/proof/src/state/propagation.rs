@@ -4,17 +4,14 @@ use std::collections::BTreeMap;
 
 use borsh::BorshDeserialize;
 
-use super::rights::Entries;
 use super::schema::{
     LOST_REMOVALS, NEWS, NEWS_BY_RECORD, PACE, Part, RIGHTS_CHECKSUM, VOUCHERS, WATERMARKS, section,
-    transfers_key,
 };
-use super::{Changes, State, long_values};
+use super::{Changes, State};
 use crate::guard::{Moment, Subject};
 use crate::limits::PAGE_NEWS;
 use crate::map::{Fetch, MissingNode, Reader};
 use crate::propagation::{News, ProjectChange, Watermark, Watermarks};
-use crate::room::{Limit, Transfers};
 use crate::{Epoch, Found, Hash, ProjectId, PublicKey, RequestId, Right, ServerId, Time};
 
 type Lookup<T> = Result<T, MissingNode>;
@@ -87,14 +84,6 @@ impl Changes {
         self.map.insert(&section(project, Part::Decisions), &[PACE, &owner.0].concat(), &time)
     }
 
-    pub fn transfers(&self, project: ProjectId, limit: Limit) -> Lookup<Transfers> {
-        transfers(&mut &self.map, project, limit)
-    }
-
-    pub fn set_transfers(&mut self, project: ProjectId, limit: Limit, transfers: &Transfers) -> Lookup<()> {
-        self.insert_long(&section(project, Part::Decisions), &transfers_key(limit), transfers)
-    }
-
     /// Rings that have split from one ring have the same checksum if, and barring forgery only if, they have the same
     /// grants.
     pub fn rights_checksum(&self, project: ProjectId) -> Lookup<Hash> {
@@ -127,10 +116,6 @@ pub(super) fn watermarks(map: &mut Reader<impl Fetch>, project: ProjectId) -> Lo
         Ok(map.get(WATERMARKS, &log.0.to_be_bytes())?.unwrap_or_default())
     };
     Ok(Watermarks { news: of(ProjectId::CATALOG)?.number, project: of(project)?, lost_removal })
-}
-
-pub(super) fn transfers(map: &mut impl Entries, project: ProjectId, limit: Limit) -> Lookup<Transfers> {
-    Ok(long_values::get(map, &section(project, Part::Decisions), &transfers_key(limit))?.unwrap_or_default())
 }
 
 pub(super) fn news(map: &mut Reader<impl Fetch>, after: u64) -> Lookup<Found> {

@@ -24,7 +24,8 @@
 //! | a project's applied changes | request id | nothing |
 //! | a project's decisions | digest of a `Subject` | the `Moment` of its last change |
 //! | a project's decisions | `pace`, owner | until when that owner's changes have used up their allowance |
-//! | a project's decisions | `room`, limit | `Transfers` |
+//! | a project's decisions | `books` | `Books` |
+//! | a project's decisions | `room`, limit | `Transfers`, under the first rules only |
 //! | sweeps | when it is due, project | `Sweep` |
 //! | calls | period, hash of author, file and token | `Effect` |
 //! | watermarks | project | `Watermark` |
@@ -33,13 +34,13 @@
 //! | news by record | the record's path | the number of its entry |
 //! | lost removals | group, user | the `Membership` that the catalog lists, and that this ring has seen ended |
 //!
-//! Notes, memberships, transfers and takeovers can grow without a limit, so they are stored as `long_values`.
+//! Notes, memberships, books and takeovers can grow without a limit, so they are stored as `long_values`.
 //!
 //! Rights have a section of their own because a user without a right is shown the proof of that, which must reveal no
 //! files.
 
+use crate::first_rules::Limit;
 use crate::group::Inviter;
-use crate::room::Limit;
 use crate::upload::UploadId;
 use crate::{Hash, ProjectId, PublicKey, RequestKey, ServerId, Time, VersionNumber};
 
@@ -67,6 +68,9 @@ pub(super) const MEMBERS_SINCE: &[u8] = b"members";
 
 /// The prefix of the owners' keys in a project's section of decisions.
 pub(super) const PACE: &[u8] = b"pace";
+
+/// A key in a project's section of decisions.
+pub(super) const BOOKS: &[u8] = b"books";
 
 /// A key above every key in a project's sections: a user's key is shorter, and no path has the byte 255.
 pub(super) const PAST_ALL: &[u8] = &[u8::MAX; 33];
@@ -123,7 +127,7 @@ pub enum Note {
     Dismissals(Inviter),
     /// In the catalog: that count, as it was when the manager invited the name with this hash.
     Invited(Hash),
-    /// A project's [`crate::room::Cuts`].
+    /// Under the first rules only: a project's [`crate::first_rules::Cuts`].
     Cuts(ProjectId),
     /// The appointments that the ring has lately given up, each with the steady time at which it did.
     Retired,
@@ -131,7 +135,7 @@ pub enum Note {
     Reread,
     /// The room that the ring has lately held in a project, each with the steady time until which it does.
     Holds(ProjectId),
-    /// Present from when the ring gets a share of a limit that leaves it no room, until a writer asks for a hold.
+    /// Under the first rules only: present from a share that leaves the ring no room, until a writer asks for a hold.
     Overdrawn(ProjectId, Limit),
     /// The digests of the latest orders that the ring was shown while their signers were in office.
     Foretold,

@@ -4,7 +4,7 @@ use keel_proof::balance::*;
 use keel_proof::call::{Action, Call, Effect};
 use keel_proof::catalog::{Announcement, Invitation, Project, Record, Restoration, User};
 use keel_proof::group::{Group, Inviter, Membership};
-use keel_proof::propagation::{News, ProjectChange, QuotaShares, Watermark};
+use keel_proof::propagation::{News, ProjectChange, Watermark};
 use keel_proof::removal::*;
 use keel_proof::upload::{Upload, UploadId};
 use keel_proof::*;
@@ -47,7 +47,7 @@ fn requests(pins: &mut Pins) {
         Op::Appoint(vec![order()]),
         Op::ConfigureRings(
             vec![Setting::Quota(Some(2))],
-            QuotaShares { quota: 2, shares: vec![("m".into(), 1)] },
+            first_rules::QuotaShares { quota: 2, shares: vec![("m".into(), 1)] },
         ),
         Op::Vouch {
             after: 1,
@@ -72,9 +72,13 @@ fn requests(pins: &mut Pins) {
         Op::ImportNews { after: 1, answer: Box::new(answer()) },
         Op::VouchForCatalog(Box::new(committee())),
         Op::SetMember(MEMBERSHIP).guarded(keel_proof::guard::Moment { epoch: EPOCH, height: Height(3) }),
-        Op::GiveRoom(Box::new(room::GiveRoom { limit: room::Limit::Quota, keep: 1, to: fact() })),
-        Op::TakeRoom(Box::new(room::TakeRoom {
-            limit: room::Limit::Cap,
+        Op::GiveRoom(Box::new(first_rules::GiveRoom {
+            limit: first_rules::Limit::Quota,
+            keep: 1,
+            to: fact(),
+        })),
+        Op::TakeRoom(Box::new(first_rules::TakeRoom {
+            limit: first_rules::Limit::Cap,
             from: fact(),
             transfers: (answer().certificate, answer().proof),
         })),
@@ -86,6 +90,11 @@ fn requests(pins: &mut Pins) {
             project: PROJECT,
             standing: (answer().certificate, answer().proof),
             restores: Some(restored_project()),
+        })),
+        Op::GiveCredit(Box::new(room::GiveCredit { keep: 1, to: fact() })),
+        Op::ShowAccount(Box::new(room::ShowAccount {
+            from: fact(),
+            account: (answer().certificate, answer().proof),
         })),
     ]);
     pins.variants([
@@ -127,7 +136,7 @@ fn requests(pins: &mut Pins) {
         Query::Watermarks(key()),
         Query::News { after: 1 },
         Query::NextChange { project: PROJECT, after: 1 },
-        Query::Transfers(key(), room::Limit::Cap),
+        Query::Transfers(key(), first_rules::Limit::Cap),
         Query::ListAt {
             prefix: key(),
             from: "from".into(),
@@ -138,6 +147,7 @@ fn requests(pins: &mut Pins) {
         },
         Query::Standing(key(), USER),
         Query::RightUnderFirstRules(PROJECT, USER),
+        Query::Account(key()),
     ]);
 }
 
@@ -228,6 +238,20 @@ fn state(pins: &mut Pins) {
         old_bytes: 7,
         upload_records: 10,
         next_sweep: Some(TIME),
+        share: None,
+    });
+    let (recount, part) = (room::Recount { number: 1, time: TIME }, room::PartName::first(PROJECT));
+    pins.variants([room::Standing::Open, room::Standing::Closed, room::Standing::InDoubt]);
+    pins.structure(Ledger {
+        share: Some(room::Share { recount, standing: room::Standing::Closed, bytes: -2 }),
+        ..Ledger::default()
+    });
+    pins.structure(room::Books {
+        count: Some(room::Count { range: range(), bytes: 1 }),
+        routes: [(part, room::Route { given: 2, taken: 3 })].into(),
+        for_child: 4,
+        counts: [(part, (5, Some(part)))].into(),
+        heard: [(part, Era(6))].into(),
     });
     pins.structure(Takeover { order: HASH, owner: USER, time: TIME });
     pins.variants([Right::Read, Right::Write, Right::Own]);

@@ -83,12 +83,12 @@ pub async fn set_quota(admin_ctx: &AdminCtx, args: &SetQuota) -> Result<()> {
     client.look_up_project(name, Recency::Fresh).await?;
     let project = client.project(name).await?;
     let reader = administrator(admin_ctx)?;
-    let ledgers = reader.ledgers(project.id, Recency::Fresh).await?;
-    let held = size(ledgers.iter().map(|ledger| ledger.bytes()).fold(0, u64::saturating_add));
+    let (id, held) = (project.id, size(reader.ledger(project.id, Recency::Fresh).await?.bytes()));
     let limit = bytes.map_or("unlimited".into(), size);
     admin_ctx.confirm(&format!("keel://{name} holds {held}. Set its quota to {limit}?"))?;
-    let ordered = admin_ctx.operator.impose_cap(&admin_ctx.keyring, project, (&reader, ledgers), bytes).await;
+    let ordered = admin_ctx.operator.set_cap(&admin_ctx.keyring, project, bytes).await;
     ordered.context("some of the project's rings may not have the new quota; run this command again")?;
+    reader.await_recount(id).await.context("the new quota is set")?;
     say!("The administrators' quota for keel://{name} is {limit}.");
     admin_ctx.user_ctx.remember()
 }

@@ -134,8 +134,7 @@ fn line(name: &str, parts: &[Certified<Ledger>]) -> Line {
         ("quota", quota_in_words(quota, cap.bytes) + &divided),
         ("S3 versioning", versioning.into()),
     ];
-    let in_step =
-        parts.iter().all(|part| Settings { reserved: settings.reserved, ..part.settings } == settings);
+    let in_step = parts.iter().all(|part| part.settings == settings);
     if !in_step {
         let advice = format!(
             "some rings still have older settings; if that lasts, see `keel status`, or `keel project set {name}` them again"
