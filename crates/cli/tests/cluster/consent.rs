@@ -124,7 +124,13 @@ fn nothing_leaves_a_private_project_for_a_plain_one_without_a_yes() {
         "keel project create --private trial; keel project create --private other
          printf secret | keel cp - keel://trial/d/a",
     );
-    for line in ["mv keel://trial/d/a keel://demo/", "mv -r keel://trial/d keel://demo/d"] {
+    for line in [
+        "mv keel://trial/d/a keel://demo/",
+        "mv -r keel://trial/d keel://demo/d",
+        "cp keel://trial/d/a keel://demo/",
+        "cp -r keel://trial/d keel://demo/d",
+        "sync keel://trial/d keel://demo/d",
+    ] {
         shell.fails(line, 2, "trial is private and demo is not");
     }
     assert_eq!(shell.run("ls -r keel://demo"), "hello.txt\n");

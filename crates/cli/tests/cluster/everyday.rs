@@ -62,7 +62,7 @@ fn a_sync_with_a_hostile_name_writes_nothing_outside_and_deletes_nothing() {
     let cluster = Cluster::start();
     let shell = Shell::new(&cluster);
     shell.write("down/mine", "x");
-    shell.run("cp keel://demo/hello.txt keel://demo/s/../escaped");
+    shell.run("cp --yes keel://demo/hello.txt keel://demo/s/../escaped");
     shell.fails("sync --delete keel://demo/s down", 1, "not safe as a local path");
     assert!(shell.read("escaped").is_none() && shell.read("down/mine").is_some());
 }

@@ -1,5 +1,9 @@
 //! A folder comes back as it went in, and a download stays in its folder. These need git and Python.
 
+mod copies;
+mod links;
+mod mounts;
+
 use std::os::unix::fs::PermissionsExt;
 use std::os::unix::net::UnixListener;
 
@@ -176,7 +180,7 @@ fn no_link_lets_a_download_write_or_delete_outside_its_folder() {
     attempt("cp keel://demo/s/file own/file");
     attempt("cp keel://demo/s/file own/folder");
     attempt("sync --delete --force keel://demo/s own");
-    assert_eq!(shell.script("find own -printf '%p %y\\n'"), "own d\nown/file f\n");
+    assert_eq!(shell.script("find own -path '*/.keel-kept-*' -o -printf '%p %y\\n'"), "own d\nown/file f\n");
 
     let draft = keel_client::Draft::hidden_name("file".as_ref());
     for link in ["ln -s ../outside/new", "ln -s ../outside/file"] {
@@ -185,37 +189,6 @@ fn no_link_lets_a_download_write_or_delete_outside_its_folder() {
     }
     shell.script(&format!("rm own/{draft}; ln outside/file own/{draft}"));
     attempt("cp -r keel://demo/s own");
-}
-
-#[test]
-fn no_folder_is_named_through_a_link_that_a_download_made() {
-    let cluster = Cluster::start();
-    let shell = Shell::new(&cluster);
-    shell.script("mkdir -p outside/sub; echo safe | tee outside/key > outside/sub/key; ln -s outside own");
-    plant(&cluster, &[("links/data", "120777", "../outside"), ("s/key", "100644", "x")]);
-    shell.script("keel sync keel://demo/links first; mv first work; ln -s work/data shortcut");
-    let before = shape(&shell, "outside");
-    for folder in ["work/data", "work/data/", "work/data/.", "work/data/sub", "work/data/new", "shortcut/"] {
-        for command in ["cp -r keel://demo/s", "sync --delete --force keel://demo/s"] {
-            shell.fails(&format!("{command} {folder}"), 2, "is a link to");
-        }
-        shell.fails(&format!("cp keel://demo/s/key {folder}/key"), 2, "came from Keel");
-    }
-    for command in ["cp -r", "sync"] {
-        shell.fails(&format!("{command} work/data keel://demo/leak"), 2, "came from Keel");
-        shell.fails(&format!("{command} keel://demo/s own"), 2, "end it with /");
-    }
-    shell.script("cd work/data; ! keel cp -r keel://demo/s .");
-    shell.script("! keel cp -r keel://demo/s work/new/../data");
-    shell.fails("cp work/data/key keel://demo/leak", 2, "came from Keel");
-    // The folder itself tells other profiles, if its file system has extended attributes.
-    if rustix::fs::setxattr(shell.path("work"), "user.test", b"", rustix::fs::XattrFlags::empty()).is_ok() {
-        let folder = shell.path("work/data/sub");
-        let line = format!("cp -r keel://demo/s {}", folder.display());
-        Shell::elsewhere(&cluster).fails(&line, 2, "came from Keel");
-    }
-    assert_eq!(shape(&shell, "outside"), before);
-    shell.script("keel cp -r keel://demo/s own/; keel sync keel://demo/s own/new");
 }
 
 #[test]
@@ -289,53 +262,6 @@ fn restoring_a_folder_that_never_existed_fails() {
 }
 
 #[test]
-fn another_profiles_link_is_not_followed_where_the_folder_has_no_extended_attributes() {
-    download_through_another_profiles_link("true");
-}
-
-#[test]
-fn a_links_writer_cannot_wipe_out_its_mark_by_dating_it_later() {
-    download_through_another_profiles_link(
-        "mkdir new; ln -s ../outside new/data; touch -h -d 2101-01-01 new/data; rm -r work
-         keel sync --force new keel://demo/links; keel sync keel://demo/links work; ls work/data/",
-    );
-}
-
-#[test]
-fn no_profile_of_an_account_follows_a_link_that_one_of_them_downloaded() {
-    let cluster = Cluster::start();
-    let shell = Shell::new(&cluster);
-    plant(&cluster, &[("links/data", "120777", "../outside"), ("s/key", "100644", "x")]);
-    // The link in `copy` has no mark of any kind.
-    shell.script("mkdir -p outside/sub copy; keel sync keel://demo/links work; ln -s ../outside copy/data");
-    let other = Shell::elsewhere(&cluster);
-    let mut download =
-        other.command(&format!("cp keel://demo/s/key {}/", shell.path("copy/data/sub").display()));
-    download.env("XDG_STATE_HOME", shell.profile.folder().join("state"));
-    crate::harness::fails(&mut download, 2, "came from Keel");
-}
-
-// Known issue E2a.
-#[test]
-#[should_panic(expected = "the download went through the link")]
-fn another_profiles_link_is_not_followed_once_it_has_lost_its_access_time_too() {
-    download_through_another_profiles_link("touch -h -a work/data");
-}
-
-fn download_through_another_profiles_link(first: &str) {
-    let cluster = Cluster::start();
-    let shell = Shell::new(&cluster);
-    plant(&cluster, &[("links/data", "120777", "../outside"), ("s/key", "100644", "x")]);
-    shell.script("mkdir -p outside/sub; keel sync keel://demo/links work");
-    shell.script(&format!("ls work/data/ work/data/sub; {first}"));
-    // This fails on a file system that has none to begin with.
-    _ = rustix::fs::removexattr(shell.path("work"), "user.keel.links");
-    let line = format!("cp keel://demo/s/key {}/", shell.path("work/data/sub").display());
-    Shell::elsewhere(&cluster).command(&line).output().unwrap();
-    assert!(!shell.path("outside/sub/key").exists(), "the download went through the link");
-}
-
-#[test]
 fn a_writer_cannot_make_a_download_setuid_or_open_up_the_folder_that_the_user_named() {
     let cluster = Cluster::start();
     let shell = Shell::new(&cluster);
@@ -373,8 +299,8 @@ fn the_other_commands_know_links_and_folders() {
     shell.fails("ls keel://demo/u/", 3, "nothing there");
     shell.script("keel restore -r keel://demo/u; keel cp -r keel://demo/u back");
     assert_eq!(shape(&shell, "back"), shape(&shell, "t"));
-    shell.script("keel cp -r keel://demo/u keel://demo; keel verify -r keel://demo --local t");
+    shell.script("keel cp -r keel://demo/u/ keel://demo; keel verify -r keel://demo --local t");
 
-    shell.script("rm -r t/full; echo x > t/full; keel cp -r t keel://demo/");
+    shell.script("rm -r t/full; echo x > t/full; keel cp -r t/ keel://demo/");
     shell.fails("verify -r keel://demo --local t", 7, "1 local files are not saved");
 }

@@ -103,7 +103,7 @@ fn a_folder_goes_up_and_comes_down_within_its_bounds() {
     assert_eq!(shell.run("ls keel://demo/t"), "t/deep/\nt/empty\n");
     assert_eq!(shell.json("ls -r keel://demo/t/", "size"), [5, large.len(), 0]);
 
-    shell.run("cp keel://demo/hello.txt keel://demo/t/../escaped");
+    shell.run("cp --yes keel://demo/hello.txt keel://demo/t/../escaped");
     shell.fails("cp -r keel://demo/t copy", 1, "not safe as a local path");
     assert_eq!(shell.read("escaped"), None);
     assert!(

@@ -1,5 +1,8 @@
 //! `keel sync` never destroys newer work, and never takes a new version for an old one.
 
+mod last_copy;
+mod three_way;
+
 use std::fs;
 use std::io::{BufRead, BufReader};
 use std::process::Stdio;
@@ -11,7 +14,6 @@ use crate::harness::{Cluster, Process, eventually};
 use crate::projects::Shell;
 
 const CHANGED: &str = "left alone, because it has changed at the destination";
-const GONE_BACK: &str = "as a restored backup";
 const NEVER_COPIED: &str = "no sync has copied it";
 
 fn noise(seed: u8, megabytes: u32) -> Vec<u8> {
@@ -103,63 +105,6 @@ fn a_file_that_no_sync_has_copied_is_never_replaced() {
 }
 
 #[test]
-fn a_folder_that_comes_back_from_a_backup_replaces_nothing() {
-    let cluster = Cluster::start();
-    let shell = Shell::new(&cluster);
-    shell.script(
-        "mkdir d; echo 1 > d/a; keel sync d keel://demo/d; keel sync keel://demo/d other; cp -a d synced
-         echo 2 > d/a; touch -d yesterday d/a; cp -a d unsynced
-         echo 3 > d/a; echo 3 > d/added; keel sync d keel://demo/d; keel sync keel://demo/d other",
-    );
-    // One has old bytes with a new time, and the other an old time on bytes that no sync saw.
-    for restore in ["cp synced/a d/a", "cp -a unsynced/a d/a"] {
-        shell.script(&format!("{restore}; rm -f d/added"));
-        shell.fails("sync --delete d keel://demo/d", 4, GONE_BACK);
-        assert_eq!(shell.run("cat keel://demo/d/a keel://demo/d/added"), "3\n3\n");
-    }
-    // If it does reach Keel, other folders keep the newer work.
-    shell.script("keel cp - keel://demo/d/a < synced/a");
-    shell.fails("sync keel://demo/d other", 4, GONE_BACK);
-    assert_eq!(text(&shell, "other/a"), "3\n");
-
-    shell.script("keel sync --force d keel://demo/d; echo 4 > d/a; touch -d tomorrow d/a");
-    shell.script("keel sync d keel://demo/d; echo 5 > d/a; keel sync d keel://demo/d");
-}
-
-#[test]
-fn a_folder_that_comes_back_from_a_backup_deletes_nothing() {
-    let cluster = Cluster::start();
-    let shell = Shell::new(&cluster);
-    shell.script("mkdir d; echo 1 > d/a; cp -a d backup; touch -d yesterday backup");
-    shell.script("echo 2 > d/added; keel sync d keel://demo/d");
-    // The first keeps the folder and gives it its old time. The second makes a new one, with new times.
-    for restore in ["rm d/added; cp -a backup/. d", "rm -r d; cp -r backup d"] {
-        shell.script(restore);
-        shell.fails("sync --delete d keel://demo/d", 4, GONE_BACK);
-        assert_eq!(shell.run("cat keel://demo/d/added"), "2\n");
-    }
-}
-
-#[test]
-fn later_work_on_a_backup_does_not_hide_that_it_came_back() {
-    let cluster = Cluster::start();
-    let shell = Shell::new(&cluster);
-    shell.script(
-        "mkdir d; echo 1 > d/a; touch -d yesterday d/a d; cp -a d backup; echo 2 | tee d/a > d/added
-         keel sync d keel://demo/d; rm d/added; cp -a backup/. d",
-    );
-    shell.fails("sync d keel://demo/d", 4, GONE_BACK);
-    for work in ["echo 3 >> d/a; echo 3 > d/new", "keel cp keel://demo/d/a d/a"] {
-        shell.script(work);
-        shell.fails("sync --delete d keel://demo/d", 4, GONE_BACK);
-        assert_eq!(shell.run("cat keel://demo/d/a keel://demo/d/added"), "2\n2\n");
-    }
-    // Once the two sides agree again, an edit is an edit.
-    shell.script("keel sync keel://demo/d d; echo 4 > d/a; rm d/added; keel sync --delete d keel://demo/d");
-    assert_eq!(shell.run("ls -r keel://demo/d"), "d/a\nd/new\n");
-}
-
-#[test]
 fn a_file_that_a_program_has_open_to_write_is_neither_replaced_nor_deleted() {
     let cluster = Cluster::start();
     let shell = Shell::new(&cluster);
@@ -207,19 +152,6 @@ fn a_sync_that_was_killed_before_it_recorded_a_copy_meets_no_conflict_later() {
     );
 }
 
-// Known issue M1.
-#[test]
-#[should_panic(expected = "the edit of the backup replaced the newer work")]
-fn a_backup_that_is_edited_before_any_sync_sees_it_replaces_nothing() {
-    let cluster = Cluster::start();
-    let shell = Shell::new(&cluster);
-    shell.script(
-        "mkdir d; echo 1 > d/a; cp -a d backup; echo 2 > d/a; keel sync d keel://demo/d
-         cp -a backup/. d; echo 3 >> d/a; keel sync d keel://demo/d || true",
-    );
-    assert_eq!(shell.run("cat keel://demo/d/a"), "2\n", "the edit of the backup replaced the newer work");
-}
-
 #[test]
 fn everyday_work_on_two_copies_meets_no_conflict() {
     let cluster = Cluster::start();
@@ -252,7 +184,7 @@ fn a_file_makes_way_for_a_folder_only_if_every_copy_can_be_made() {
     let cluster = Cluster::start();
     let shell = Shell::new(&cluster);
     shell.script(
-        "keel project create reef; keel project set reef --quota 100000; mkdir up; echo 1 > up/a
+        "keel project create reef; keel project set reef --quota 100000B; mkdir up; echo 1 > up/a
          keel sync up keel://reef/d; keel sync keel://reef/d down
          mv up/a moved; mkdir up/a; head -c 200000 /dev/zero >> moved; mv moved up/a/a",
     );
@@ -462,9 +394,9 @@ fn a_file_can_become_a_folder_and_a_folder_a_file() {
 
     shell.fails("sync --delete keel://demo/s down", 4, CHANGED);
     assert_eq!(shell.script("cat down/edited down/file/a down/folder"), "mine\n2\n2\n");
-    shell.script("keel sync --force keel://demo/s down; diff -r up down");
+    shell.script("keel sync --force keel://demo/s down; grep -r mine down/.keel-kept-*; diff -r -x '.keel-kept-*' up down");
 
-    shell.script("for name in file folder/a new; do echo 3 | keel cp - keel://demo/s/$name; done");
+    shell.script("echo 3 | keel cp --if-version 2 - keel://demo/s/file; for name in folder/a new; do echo 3 | keel cp - keel://demo/s/$name; done");
     shell.fails("sync --delete keel://demo/s down", 4, "both a file and a folder");
     assert_eq!(shell.script("cat down/file/a down/folder down/new"), "2\n2\n3\n");
 }

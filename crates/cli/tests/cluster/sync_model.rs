@@ -1,8 +1,13 @@
 //! Two people edit their copies of one folder at random, and sync them both ways, often at the same time.
 //!
-//! Every edit writes a text that no other edit does. A text may vanish only if a person who had a copy
-//! overwrote or deleted it. After every sync, each other text must still be somewhere. Meanwhile folders come back
-//! from backups, copies fail, syncs are killed, programs keep files open or mapped, and links lead to a folder that no sync may touch.
+//! Every edit writes a text that no other edit does. Two things are checked after each round of syncs.
+//!
+//! - No sync destroys a text. Each that existed before, in a folder or in any version in Keel, still exists. Nothing
+//!   excuses a breach of this: not a backup, a forced sync, or a project that keeps no history.
+//! - A text stays a current one unless a person who had a copy overwrote or deleted it, or forced a sync.
+//!
+//! Meanwhile folders come back from backups, copies fail, syncs are killed, programs keep files open or mapped, and
+//! links lead to a folder that no sync may touch.
 
 use std::collections::BTreeSet;
 use std::ffi::OsStr;
@@ -14,10 +19,11 @@ use std::path::{Path, PathBuf};
 use std::process::{Child, Command, Stdio};
 use std::time::Duration;
 
-use keel_client::Draft;
-use keel_proof::Hash;
+use keel_client::{Draft, Lister, Recency, User, WHOLE};
+use keel_proof::limits::PAGE_ITEMS;
+use keel_proof::{Hash, Key, Listed, Version};
 
-use crate::harness::Cluster;
+use crate::harness::{Cluster, PATIENCE};
 use crate::projects::Shell;
 
 const SEEDS: u64 = 4;
@@ -41,6 +47,9 @@ impl SeededRng {
 /// The texts of all the files and links at a path or below it.
 fn texts(path: &Path) -> BTreeSet<String> {
     match fs::symlink_metadata(path) {
+        _ if path.file_name().is_some_and(|name| Draft::is_hidden_name(&name.to_string_lossy())) => {
+            BTreeSet::new()
+        }
         Ok(it) if it.is_dir() => {
             fs::read_dir(path).unwrap().flat_map(|it| texts(&it.unwrap().path())).collect()
         }
@@ -50,11 +59,58 @@ fn texts(path: &Path) -> BTreeSet<String> {
     }
 }
 
+/// Calls `visit` with every version that a seed's folder in Keel has, and whether that is its file's latest.
+fn each_version(shell: &Shell, seed: u64, mut visit: impl AsyncFnMut(&User, &Key, Version, bool)) {
+    tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap().block_on(async {
+        let user = shell.profile.connect().unwrap().with_patience(PATIENCE);
+        let project = user.project("demo", Recency::Fresh).await.unwrap().id;
+        let mut lister = Lister::new(&user, Key::new(project, format!("{seed}/")), "", Recency::Fresh);
+        lister.deleted = true;
+        while let Some(items) = lister.next().await.unwrap() {
+            for item in items {
+                let Listed::File { path, .. } = item else { continue };
+                let key = Key::new(project, path);
+                let versions =
+                    user.history(&key, None, PAGE_ITEMS, Recency::NEVER_BACKWARD).await.unwrap().value;
+                for (at, version) in versions.into_iter().enumerate() {
+                    visit(&user, &key, version, at == 0).await;
+                }
+            }
+        }
+    });
+}
+
+/// Every text that exists: in the two folders, among their kept files, and in any version in Keel.
+fn all_texts(shell: &Shell, seed: u64, folders: &[String]) -> BTreeSet<String> {
+    let mut all = BTreeSet::from_iter(folders.iter().flat_map(|name| texts(&shell.path(name))));
+    each_version(shell, seed, async |user, key, version, _| {
+        if let Some(content) = version.content {
+            all.insert(String::from_utf8(user.fetch(key, content, WHOLE).await.unwrap().into()).unwrap());
+        }
+    });
+    all.remove("");
+    all
+}
+
+/// A third person saves or deletes a file in Keel, or erases the history. Either may leave a local file the only copy.
+fn meddle(shell: &Shell, seed: u64, rng: &mut SeededRng) {
+    let file = format!("keel://demo/{seed}/{}", NAMES[rng.below(NAMES.len())]);
+    shell.script(&match rng.below(3) {
+        0 => format!("keel rm {file} || true"),
+        _ => format!("printf third{seed}-{:03} | keel cp - {file} || test $? = 2", rng.throws),
+    });
+    if rng.below(2) == 0 {
+        each_version(shell, seed, async |user, key, version, is_latest| {
+            if !is_latest {
+                user.erase(key, version.number).await.unwrap();
+            }
+        });
+    }
+}
+
 /// One person's copy of the folder.
 struct Folder {
     name: String,
-    /// The folders that were lost when a backup took their place. An edit is meant to replace their texts too.
-    lost: Vec<PathBuf>,
     backups: usize,
 }
 
@@ -70,8 +126,7 @@ fn edit(shell: &Shell, folder: &Folder, rng: &mut SeededRng, wanted: &mut BTreeS
         if old != name && top.join(old).symlink_metadata().is_ok_and(|it| it.is_dir()) {
             continue;
         }
-        let copies = folder.lost.iter().chain([&top]).map(|top| top.join(old));
-        copies.flat_map(|copy| texts(&copy)).for_each(|text| _ = wanted.remove(&text));
+        texts(&top.join(old)).iter().for_each(|text| _ = wanted.remove(text));
         if !is_in_place {
             _ = fs::remove_file(top.join(old)).or_else(|_| fs::remove_dir_all(top.join(old)));
         }
@@ -101,28 +156,31 @@ fn edit(shell: &Shell, folder: &Folder, rng: &mut SeededRng, wanted: &mut BTreeS
     wanted.insert(text);
 }
 
-/// Now and then takes a backup, or puts one in the folder's place. Returns whether it did the latter.
-fn back_up_or_restore(shell: &Shell, folder: &mut Folder, rng: &mut SeededRng) -> bool {
-    let Folder { name, lost, backups } = folder;
+/// Now and then takes a backup, or puts one in the folder's place. That is an edit of each file that differs.
+fn back_up_or_restore(
+    shell: &Shell,
+    folder: &mut Folder,
+    rng: &mut SeededRng,
+    wanted: &mut BTreeSet<String>,
+) {
+    let Folder { name, backups } = folder;
     match rng.below(8) {
         0 | 1 => {
             shell.script(&format!("cp -a {name} {name}.{backups}"));
             *backups += 1;
-            false
         }
         2 if *backups > 0 => {
-            lost.push(shell.path(&format!("{name}.lost{}", lost.len())));
-            fs::rename(shell.path(name), lost.last().unwrap()).unwrap();
-            shell.script(&format!("cp -a {name}.{} {name}", rng.below(*backups)));
-            true
+            let before = texts(&shell.path(name));
+            shell.script(&format!("mv {name} lost; cp -a {name}.{} {name}; rm -r lost", rng.below(*backups)));
+            (&before - &texts(&shell.path(name))).iter().for_each(|text| _ = wanted.remove(text));
         }
-        _ => false,
+        _ => {}
     }
 }
 
 /// Chooses a sync, and the exit codes that it may have.
 fn choose_sync(shell: &Shell, folder: &str, shared: &str, rng: &mut SeededRng) -> (String, &'static [i32]) {
-    let sync = ["sync", "sync --delete"][rng.below(2)];
+    let sync = ["sync --yes", "sync --yes --delete"][rng.below(2)];
     match rng.below(12) {
         // Either side may be missing, a file or a link.
         0 => (format!("{sync} {shared}/a {folder}/a"), &[0, 1, 2, 3, 4]),
@@ -176,7 +234,7 @@ fn unstorable(shell: &Shell, folder: &str) -> PathBuf {
 
 /// Makes every upload of bytes fail, and the downloads of some names, or lets them work again.
 fn break_copies(shell: &Shell, folders: &[String], is_broken: bool) {
-    shell.run(&format!("project set demo --quota {}", if is_broken { "1" } else { "unlimited" }));
+    shell.run(&format!("project set demo --quota {}", if is_broken { "1B" } else { "unlimited" }));
     for (folder, name) in folders.iter().flat_map(|folder| ["a", "g"].map(|name| (folder, name))) {
         let draft = shell.path(folder).join(Draft::hidden_name(name.as_ref()));
         _ = if is_broken { fs::create_dir(draft) } else { fs::remove_dir(draft) };
@@ -190,17 +248,25 @@ enum More {
     OpenFilesAndReusedNames,
     /// Programs keep files mapped during the syncs, and copies that a sync has begun fail.
     MappingsAndFailedCopies,
+    /// Programs keep files open, syncs are forced, and the history is erased, or for an odd seed never kept.
+    ForceAndNoHistory,
 }
 
 fn run(shell: &Shell, seed: u64, more: More) {
     let (mut rng, mut wanted) = (SeededRng { seed, throws: 0 }, BTreeSet::new());
     let mut more_rng = SeededRng { seed: !seed, throws: 0 };
     let (shared, names) = (format!("keel://demo/{seed}"), PEOPLE.map(|name| format!("{name}{seed}")));
-    let mut folders = names.clone().map(|name| Folder { name, lost: Vec::new(), backups: 0 });
+    let mut folders = names.clone().map(|name| Folder { name, backups: 0 });
     let [first, second] = &names;
     shell.script(&format!(
         "mkdir -p {first} outside; keel sync {first} {shared}; keel sync {shared} {second}"
     ));
+    if more == More::ForceAndNoHistory {
+        shell.run(&format!(
+            "project set demo --yes --keep-versions {}",
+            ["unlimited", "0"][seed as usize % 2]
+        ));
+    }
     let kept = || {
         shell.script(&format!("rm -rf all; keel cp -r {shared} all || true"));
         BTreeSet::from_iter([first, second, "all"].iter().flat_map(|it| texts(&shell.path(it))))
@@ -213,13 +279,19 @@ fn run(shell: &Shell, seed: u64, more: More) {
             ));
             wanted = &wanted & &kept();
         }
-        let syncs = folders.each_mut().map(|folder| {
-            if back_up_or_restore(shell, folder, &mut rng) {
-                wanted = &wanted & &kept();
-            }
+        let mut syncs = folders.each_mut().map(|folder| {
+            back_up_or_restore(shell, folder, &mut rng, &mut wanted);
             (0..rng.below(3)).for_each(|_| edit(shell, folder, &mut rng, &mut wanted));
             choose_sync(shell, &folder.name, &shared, &mut rng)
         });
+        let mut is_forced = false;
+        if more == More::ForceAndNoHistory {
+            meddle(shell, seed, &mut more_rng);
+            wanted = &wanted & &kept();
+            for (line, _) in syncs.iter_mut().filter(|_| more_rng.below(3) == 0) {
+                (*line, is_forced) = (format!("{line} --force"), true);
+            }
+        }
         let writers = names.each_ref().map(|name| {
             let has_writers = more != More::Nothing && more_rng.below(2) == 0;
             if has_writers {
@@ -232,6 +304,7 @@ fn run(shell: &Shell, seed: u64, more: More) {
         if is_broken {
             break_copies(shell, &names, true);
         }
+        let before = all_texts(shell, seed, &names);
         let start = |line| shell.command(line).stdout(Stdio::null()).stderr(Stdio::piped()).spawn().unwrap();
         for (mut sync, codes) in syncs.each_ref().map(|(line, codes)| (start(line), codes)) {
             if rng.below(10) == 0 {
@@ -247,8 +320,13 @@ fn run(shell: &Shell, seed: u64, more: More) {
                 .is_some_and(|code| codes.contains(&code) || is_broken && [1, 6].contains(&code));
             assert!(is_expected, "seed {seed}, round {round}: {ended:?}");
         }
+        let destroyed = &before - &all_texts(shell, seed, &names);
+        assert!(destroyed.is_empty(), "seed {seed}, round {round}: {syncs:?} destroyed {destroyed:?}");
         if is_broken {
             break_copies(shell, &names, false);
+        }
+        if is_forced {
+            wanted = &wanted & &kept();
         }
         // What is written through an open file replaces its text, as any edit does.
         for (folder, writers) in folders.iter().zip(writers) {
@@ -259,8 +337,7 @@ fn run(shell: &Shell, seed: u64, more: More) {
                 if more_rng.below(8) == 0 || is_unlinked {
                     let text = format!("open{seed}-{:04}", more_rng.throws);
                     program.stdin.take().unwrap().write_all(text.as_bytes()).unwrap();
-                    let lost = folder.lost.iter().flat_map(|top| texts(&top.join(name)));
-                    lost.chain(old).for_each(|text| _ = wanted.remove(&text));
+                    old.iter().for_each(|text| _ = wanted.remove(text));
                     wanted.insert(text);
                 }
                 assert!(program.wait().unwrap().success());
@@ -273,7 +350,8 @@ fn run(shell: &Shell, seed: u64, more: More) {
     }
     // A sync that was killed may have left drafts, which are never uploaded.
     shell.script(&format!(
-        "keel sync --delete --force {first} {shared}; keel sync --delete --force {shared} {second}
+        "find {first} {second} -name '.keel-kept-*' -prune -exec rm -r {{}} +
+         keel sync --delete --force --discard {first} {shared}; keel sync --delete --force --discard {shared} {second}
          diff -r --no-dereference -x '.keel-*' {first} {second}; keel verify -r {shared} --local {second}"
     ));
 }
@@ -296,7 +374,7 @@ fn run_without_faults(sets_times: bool) {
     for seed in 0..3 {
         let (mut rng, mut wanted) = (SeededRng { seed, throws: 0 }, BTreeSet::new());
         let (shared, names) = (format!("keel://demo/{seed}"), PEOPLE.map(|name| format!("{name}{seed}")));
-        let folders = names.clone().map(|name| Folder { name, lost: Vec::new(), backups: 0 });
+        let folders = names.clone().map(|name| Folder { name, backups: 0 });
         let [first, second] = &names;
         shell.script(&format!(
             "mkdir -p {first} outside; keel sync {first} {shared}; keel sync {shared} {second}"
@@ -304,7 +382,7 @@ fn run_without_faults(sets_times: bool) {
         for round in 0..ROUNDS {
             let lines = folders.each_ref().map(|folder| {
                 (0..rng.below(3)).for_each(|_| edit(&shell, folder, &mut rng, &mut wanted));
-                let (sync, name) = (["sync", "sync --delete"][rng.below(2)], &folder.name);
+                let (sync, name) = (["sync --yes", "sync --yes --delete"][rng.below(2)], &folder.name);
                 let is_download = rng.below(2) == 0;
                 if sets_times {
                     let seconds = 2 * round + u64::from(is_download);
@@ -333,7 +411,7 @@ fn run_without_faults(sets_times: bool) {
             );
         }
         shell.script(&format!(
-            "keel sync --delete --force {first} {shared}; keel sync --delete --force {shared} {second}
+            "keel sync --delete --force --discard {first} {shared}; keel sync --delete --force --discard {shared} {second}
              diff -r --no-dereference {first} {second}; keel verify -r {shared} --local {second}"
         ));
     }
@@ -344,6 +422,13 @@ fn no_series_of_edits_and_syncs_loses_an_edit() {
     let cluster = Cluster::start();
     let shell = Shell::new(&cluster);
     (0..SEEDS).for_each(|seed| run(&shell, seed, More::Nothing));
+}
+
+#[test]
+fn no_series_of_forced_syncs_destroys_a_last_copy_though_there_is_no_history() {
+    let cluster = Cluster::start();
+    let shell = Shell::new(&cluster);
+    (0..SEEDS).for_each(|seed| run(&shell, seed, More::ForceAndNoHistory));
 }
 
 #[test]

@@ -1,19 +1,12 @@
 //! How a file is named on the command line.
 
 use std::path::{Path, PathBuf};
-use std::{fmt, str::FromStr};
+use std::str::FromStr;
 
 use clap::builder::{OsStringValueParser, TypedValueParser, ValueParser, ValueParserFactory};
 use keel_client::printable;
-
-const SCHEME: &str = "keel://";
-
-/// `keel://project/path`. The path is taken literally: nothing in it is decoded or resolved.
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub struct Address {
-    pub project: String,
-    pub path: String,
-}
+pub use keel_sync::Address;
+use keel_sync::SCHEME;
 
 /// The source or the destination of a copy.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -24,72 +17,10 @@ pub enum Place {
     Standard,
 }
 
-impl Address {
-    pub fn is_folder(&self) -> bool {
-        self.path.is_empty() || self.path.ends_with('/')
-    }
-
-    pub fn with_path(&self, path: impl Into<String>) -> Self {
-        Self { project: self.project.clone(), path: path.into() }
-    }
-
-    /// The address of `name` inside this address, which is taken as a folder.
-    pub fn join(&self, name: &str) -> Self {
-        self.with_path(format!("{}{}{name}", self.path, if self.is_folder() { "" } else { "/" }))
-    }
-
-    /// The path relative to `folder`, which must contain it.
-    pub fn name_in(&self, folder: &Self) -> &str {
-        &self.path[folder.join("").path.len()..]
-    }
-
-    /// Whether the two addresses, taken as folders, are the same or one contains the other.
-    pub fn overlaps(&self, other: &Self) -> bool {
-        let (a, b) = (self.join("").url(), other.join("").url());
-        a.starts_with(&b) || b.starts_with(&a)
-    }
-
-    pub fn file_name(&self) -> &str {
-        self.path.rsplit('/').next().unwrap_or_default()
-    }
-
-    /// The address for programs, with the path exactly as it is stored. `Display` escapes it for a terminal.
-    pub fn url(&self) -> String {
-        format!("{SCHEME}{}/{}", self.project, self.path)
-    }
-
-    /// Whether a disk would read the path as it stands: it has no part that is empty, `.` or `..`.
-    pub fn is_plain(&self) -> bool {
-        !self.path.split_terminator('/').any(|part| matches!(part, "" | "." | ".."))
-    }
-
-    /// Parses an address that must name a file.
-    pub fn of_file(text: &str) -> Result<Self, String> {
-        Some(text.parse::<Self>()?)
-            .filter(|address| !address.path.is_empty())
-            .ok_or_else(|| format!("name a file in the project, as in {SCHEME}project/path"))
-    }
-}
-
 /// Parses `demo` or `keel://demo`.
 pub fn project_name(text: &str) -> Result<String, String> {
     let name = text.strip_prefix(SCHEME).unwrap_or(text).trim_end_matches('/');
     if name.contains('/') { Err("name a whole project".into()) } else { Ok(name.to_owned()) }
-}
-
-impl FromStr for Address {
-    type Err = String;
-
-    fn from_str(text: &str) -> Result<Self, String> {
-        let rest = text.strip_prefix(SCHEME).unwrap_or_default();
-        match rest.split_once('/').unwrap_or((rest, "")) {
-            ("", _) => Err(format!("an address looks like {SCHEME}project/path")),
-            (_, path) if path.len() > keel_proof::limits::PATH_BYTES => {
-                Err("a path may have at most 1024 bytes".into())
-            }
-            (project, path) => Ok(Self { project: project.to_owned(), path: path.to_owned() }),
-        }
-    }
 }
 
 impl FromStr for Place {
@@ -135,12 +66,6 @@ impl ValueParserFactory for Place {
             None if text.as_encoded_bytes().starts_with(b"keel:") => Err("a path in Keel is UTF-8".into()),
             None => Self::local(text.into()),
         }))
-    }
-}
-
-impl fmt::Display for Address {
-    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        f.write_str(&printable(&self.url()))
     }
 }
 

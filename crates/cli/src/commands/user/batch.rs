@@ -1,20 +1,11 @@
 //! Runs one job for each of many files, many at a time. A job that fails does not stop the others.
 
-use std::time::Instant;
-
 use anyhow::Result;
-use futures_util::StreamExt;
-use futures_util::stream::FuturesUnordered;
-use keel_client::{Class, Error};
 
 use super::exit;
-use super::pace::Pace;
 use super::progress::Progress;
 use super::show::Line;
 use super::user_ctx::UserCtx;
-
-/// A save takes a wide-area round trip or two, so the rate is set by how many are in flight.
-const AT_ONCE: usize = 1024;
 
 /// Runs the jobs and reports on them. See [`Batch::run`] and [`Batch::summarize`].
 pub async fn run(
@@ -45,26 +36,17 @@ impl<'a> Batch<'a> {
 
     /// Runs the jobs. Each comes with its file's size.
     pub async fn run(&mut self, jobs: Vec<(u64, impl Future<Output = Result<Line>>)>) {
-        let progress = Progress::of(jobs.iter().map(|(size, _)| *size));
-        let mut bar = Box::pin(progress.draw(self.user_ctx));
-        let (mut jobs, mut under_way, mut pace) = (jobs.into_iter(), FuturesUnordered::new(), Pace::new());
-        while !pace.is_hopeless() {
-            while under_way.len() < AT_ONCE
-                && pace.has_room()
-                && let Some((size, job)) = jobs.next()
-            {
-                let began = Instant::now();
-                pace.begin(size);
-                under_way.push(async move { (job.await, size, began.elapsed()) });
-            }
-            let next = tokio::select! { next = under_way.next() => next, never = &mut bar => match never {} };
-            let Some((result, size, took)) = next else { break };
+        let (progress, user_ctx) = (Progress::of(jobs.iter().map(|(size, _)| *size)), self.user_ctx);
+        let jobs = keel_sync::run_jobs(jobs, |result| {
             progress.count_one();
-            let class = result.as_ref().err().and_then(|error| error.downcast_ref()).map(Error::class);
-            pace.end(Instant::now(), size, took, class != Some(Class::Unavailable));
             self.add(result);
-        }
-        self.undone += jobs.len() + under_way.len();
+        });
+        self.undone += progress.shown_during(user_ctx, jobs).await;
+    }
+
+    /// Counts jobs whose errors are added apart, or that were never started.
+    pub fn add_undone(&mut self, jobs: usize) {
+        self.undone += jobs;
     }
 
     /// Counts the result of a job that was done elsewhere.
@@ -91,11 +73,6 @@ impl<'a> Batch<'a> {
 
     pub fn has_errors(&self) -> bool {
         !self.errors.is_empty()
-    }
-
-    /// Whether anything has failed, other than by a conflict.
-    pub fn has_failed(&self) -> bool {
-        !self.errors.iter().all(exit::is_conflict)
     }
 
     /// Shows the results since the last summary. `did` is its verb, as in "copied 3 of 3 files".

@@ -7,7 +7,7 @@ use anyhow::{Context, Result};
 
 use super::address::Address;
 use super::exit::usage;
-use super::folder::{Kind, link_target};
+use super::folder::Kind;
 use super::pipes;
 use super::show::printable;
 use super::user_ctx::UserCtx;
@@ -54,7 +54,7 @@ pub async fn write_out(
         Kind::File => {}
         Kind::Folder => return usage(format!("{address} is a folder")),
         Kind::Link => {
-            let target = printable(&link_target(user_ctx, &file).await?.to_string_lossy());
+            let target = printable(&file.link_target(&user_ctx.user).await?.to_string_lossy());
             return usage(format!("{address} is a link to {target}, and Keel follows no links"));
         }
     }

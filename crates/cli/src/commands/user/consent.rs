@@ -19,7 +19,7 @@ use super::user_ctx::{Stored, UserCtx};
 pub struct Consent {
     /// Go ahead without asking.
     #[arg(short, long)]
-    yes: bool,
+    pub yes: bool,
 }
 
 /// What a script that has not given `--yes` gets.

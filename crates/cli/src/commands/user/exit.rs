@@ -5,8 +5,7 @@ use std::io::{self, Write};
 use std::process::ExitCode;
 
 use keel_client::{Class, Error, printable};
-
-use super::folder::Conflict;
+use keel_sync::Conflict;
 
 pub const CODES: &str = "\
 Exit codes:

@@ -16,7 +16,6 @@ mod log;
 mod ls;
 mod mv;
 mod outcome;
-mod pace;
 mod pipes;
 mod private;
 mod progress;

@@ -32,9 +32,13 @@ impl Progress {
         self.done.set(self.done.get() + 1);
     }
 
+    pub async fn shown_during<T>(&self, user_ctx: &UserCtx, work: impl Future<Output = T>) -> T {
+        tokio::select! { result = work => result, never = Box::pin(self.draw(user_ctx)) => match never {} }
+    }
+
     /// Draws until it is dropped. Progress is measured in bytes on the wire if the files are large, and otherwise
     /// in files.
-    pub async fn draw(&self, user_ctx: &UserCtx) -> Infallible {
+    async fn draw(&self, user_ctx: &UserCtx) -> Infallible {
         tokio::time::sleep(AFTER).await;
         let is_large = self.bytes > self.files * CHUNK_BYTES;
         let (length, template) = match self.bytes {

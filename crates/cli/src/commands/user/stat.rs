@@ -4,7 +4,7 @@ use anyhow::Result;
 use keel_client::Recency;
 
 use super::address::Address;
-use super::folder::{Kind, link_target};
+use super::folder::Kind;
 use super::show::{self, Line, printable};
 use super::user_ctx::UserCtx;
 
@@ -52,7 +52,7 @@ pub async fn run(user_ctx: &UserCtx, args: &Args) -> Result<()> {
 
     let mut json = show::version(&file.address, version);
     if kind == Kind::Link {
-        let target = link_target(user_ctx, &file).await?.to_string_lossy().into_owned();
+        let target = file.link_target(&user_ctx.user).await?.to_string_lossy().into_owned();
         rows.insert(1, ("target", printable(&target)));
         json["target"] = target.into();
     }

@@ -11,8 +11,9 @@ use std::time::Duration;
 use anyhow::{Context, Result};
 use keel_client::{Certified, Error, LeftBehind, Lister, Pick, Profile, Recency, User};
 use keel_proof::catalog::Project;
-use keel_proof::content::Content;
-use keel_proof::{Directory, Key, Listed, Metadata, ProjectId, SiteId, Time, Version, VersionNumber};
+use keel_proof::{Directory, Key, Listed, ProjectId, SiteId, Version, VersionNumber};
+pub use keel_sync::Stored;
+use keel_sync::{Remote, Session};
 
 use super::address::Address;
 use super::exit::usage;
@@ -43,31 +44,6 @@ pub struct UserCtx {
     pub json: bool,
     /// The project that each name has meant in this command.
     projects: Mutex<BTreeMap<String, ProjectId>>,
-}
-
-/// A file's version in Keel that is not a delete.
-#[derive(Clone)]
-pub struct Stored {
-    pub address: Address,
-    pub key: Key,
-    pub number: VersionNumber,
-    pub content: Content,
-    pub time: Time,
-    pub metadata: Metadata,
-}
-
-impl Stored {
-    pub fn of(address: Address, project: ProjectId, version: Version) -> Option<Self> {
-        let Version { number, time, content, metadata, .. } = version;
-        Some(Self {
-            key: Key::new(project, &address.path),
-            address,
-            number,
-            content: content?,
-            time,
-            metadata,
-        })
-    }
 }
 
 impl Options {
@@ -188,20 +164,20 @@ impl UserCtx {
 
     /// Every file, link and folder marker in a folder and below it. A folder with none of these does not exist.
     pub async fn files_in(&self, folder: &Address) -> Result<Vec<Stored>> {
-        let (project, mut files) = (self.key(folder).await?.project, Vec::new());
-        let stored = |item| match item {
-            Listed::File { path, version } => Stored::of(folder.with_path(path), project, version),
-            Listed::Folder { .. } => None,
-        };
-        let keep = |items: Vec<Listed>| {
-            files.extend(items.into_iter().filter_map(stored));
-            Ok(())
-        };
-        if self.list(&folder.join(""), None, keep).await? == 0 && !folder.path.is_empty() {
-            return Err(not_found(folder, "there is no such folder"));
-        }
-        self.remember()?;
-        Ok(files)
+        self.session().files_in(&self.remote(folder).await?).await
+    }
+
+    pub async fn remote(&self, address: &Address) -> Result<Remote> {
+        Ok(Remote { address: address.clone(), project: self.key(address).await?.project })
+    }
+
+    /// As [`Self::key_to_save`].
+    pub async fn remote_to_save(&self, address: &Address) -> Result<Remote> {
+        Ok(Remote { address: address.clone(), project: self.key_to_save(address).await?.project })
+    }
+
+    pub fn session(&self) -> Session<'_> {
+        Session { profile: &self.profile, user: &self.user, recency: self.recency }
     }
 
     pub fn remember(&self) -> Result<()> {

@@ -2,7 +2,6 @@
 
 use std::collections::HashSet;
 use std::fs::{self, File};
-use std::io::{Seek, SeekFrom};
 use std::ops::Range;
 use std::os::unix::fs::FileExt;
 use std::path::Path;
@@ -16,6 +15,7 @@ use keel_proof::{Blob, Hash, Invalid, Key, VersionNumber};
 use tokio::io::{AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio::sync::mpsc;
 
+use super::sparse::SparseWriter;
 use crate::core::{Done, Operation};
 use crate::handle::private::stored_piece;
 use crate::handle::reads::READ_PATIENCE;
@@ -46,12 +46,11 @@ impl User {
     /// and kept as far as they match.
     pub async fn download_draft(&self, key: &Key, content: Content, draft: &Draft) -> Result<(), Error> {
         let failed = || Error::io("cannot write what was read");
-        let mut file = draft.file().try_clone().map_err(failed())?;
-        let sound = self.sound_length(key, content, &file).await?;
-        file.set_len(sound).and_then(|()| file.seek(SeekFrom::End(0))).map_err(failed())?;
-        let mut file = tokio::fs::File::from_std(file);
-        self.download(key, content, sound..content.size, &mut file).await?;
-        file.sync_data().await.map_err(failed())
+        let copy = || draft.file().try_clone().map_err(failed());
+        let sound = self.sound_length(key, content, draft.file()).await?;
+        draft.file().set_len(sound).map_err(failed())?;
+        self.download(key, content, sound..content.size, SparseWriter::new(copy()?, sound)).await?;
+        tokio::fs::File::from_std(copy()?).sync_data().await.map_err(failed())
     }
 
     /// Whether a local file has exactly this content. Only a large file's indexes are fetched.

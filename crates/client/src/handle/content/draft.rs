@@ -5,20 +5,30 @@ use std::fs::{File, TryLockError};
 use std::io;
 use std::os::fd::OwnedFd;
 use std::os::unix::fs::MetadataExt;
+use std::time::{Duration, UNIX_EPOCH};
 
 use keel_proof::Hash;
 use rustix::fs::{AtFlags, FileType, Mode, OFlags};
 use rustix::io::Errno;
 
+use super::sparse::write_sparse;
+
 const PREFIX: &str = ".keel-";
 const SUFFIX: &str = ".part";
 const HASH_DIGITS: usize = 16;
 
+/// Where there are no locks, a draft that nobody has written to for this long counts as abandoned.
+const ABANDONED_AFTER: Duration = Duration::from_secs(24 * 3600);
+
 /// A locked, hidden file beside the file that it will replace. A dropped draft stays on the disk, so
 /// that the next download can resume it. Names are resolved in the open folder, and never through a link.
+///
+/// A file system without locks, as Lustre may be, cannot show whether a draft is in use. There each download has a
+/// draft that no other knows the name of, and none is resumed.
 pub struct Draft {
     folder: OwnedFd,
     name: OsString,
+    hidden: String,
     file: File,
 }
 
@@ -28,9 +38,41 @@ impl Draft {
     /// Anyone can work out the hidden name. So a draft that is another user's, or that allows more than `mode`, is
     /// replaced and not resumed: someone else may have it open.
     pub fn open(folder: OwnedFd, name: &OsStr, mode: u32) -> io::Result<Self> {
+        match Self::open_shared(&folder, name, mode) {
+            Err(error) if Self::lacks_locks(&error) => {
+                let hidden = Self::hidden_name(hex::encode(keel_net::random_key().seed()).as_ref());
+                let flags = OFlags::RDWR | OFlags::CREATE | OFlags::EXCL | OFlags::CLOEXEC;
+                let file =
+                    rustix::fs::openat(&folder, &hidden, flags, Mode::from_raw_mode(mode as _))?.into();
+                Ok(Self { folder, name: name.to_owned(), hidden, file })
+            }
+            opened => opened,
+        }
+    }
+
+    /// Whether this error of `flock` means that the file system has none.
+    pub fn lacks_locks(error: &io::Error) -> bool {
+        matches!(Errno::from_io_error(error), Some(Errno::NOSYS | Errno::NOTSUP | Errno::NOLCK))
+    }
+
+    /// Whether no download is writing to this draft. If so, it stays locked while `file` is open.
+    pub fn is_abandoned(file: &File) -> io::Result<bool> {
+        match file.try_lock() {
+            Err(TryLockError::Error(error)) if Self::lacks_locks(&error) => {
+                // The modification time is the download's own just before it ends.
+                let changed =
+                    UNIX_EPOCH + Duration::from_secs(file.metadata()?.ctime().try_into().unwrap_or(0));
+                Ok(changed.elapsed().is_ok_and(|idle| idle > ABANDONED_AFTER))
+            }
+            locked => Ok(locked.is_ok()),
+        }
+    }
+
+    /// Opens the draft under the name at which every download of `name` looks for it.
+    fn open_shared(folder: &OwnedFd, name: &OsStr, mode: u32) -> io::Result<Self> {
         let hidden = Self::hidden_name(name);
         let (flags, new_mode) = (OFlags::NOFOLLOW | OFlags::CLOEXEC, Mode::from_raw_mode(mode as _));
-        let open = |more| rustix::fs::openat(&folder, &hidden, flags | more, new_mode);
+        let open = |more| rustix::fs::openat(folder, &hidden, flags | more, new_mode);
         let create = || open(OFlags::RDWR | OFlags::CREATE | OFlags::EXCL);
         let in_the_way =
             || io::Error::other(format!("{hidden} beside it is in the way; have that file removed"));
@@ -43,7 +85,11 @@ impl Draft {
                 }
                 opened => (opened?, true),
             },
-            created => return Self::lock(folder.try_clone()?, name, created?.into()),
+            created => {
+                let remove = || _ = rustix::fs::unlinkat(folder, &hidden, AtFlags::empty());
+                let locked = Self::lock(folder.try_clone()?, name, created?.into());
+                return locked.inspect_err(|error| _ = Self::lacks_locks(error).then(remove));
+            }
         };
         let old = Self::lock(folder.try_clone()?, name, old.into())?;
         let found = old.file.metadata()?;
@@ -68,7 +114,8 @@ impl Draft {
             TryLockError::Error(error) => error,
         })?;
         // The previous holder of the lock may have renamed the file since we opened it.
-        let (opened, draft) = (rustix::fs::fstat(&file)?, Self { folder, name: name.to_owned(), file });
+        let (opened, draft) =
+            (rustix::fs::fstat(&file)?, Self { folder, name: name.to_owned(), hidden: hidden.clone(), file });
         if !draft.has_hidden_name() {
             return Err(in_use());
         }
@@ -91,22 +138,33 @@ impl Draft {
         &self.name
     }
 
+    /// The name that the draft has until then.
+    pub fn hidden(&self) -> &str {
+        &self.hidden
+    }
+
+    /// Makes these bytes all that the draft holds, and syncs it.
+    pub fn fill(&self, bytes: &[u8]) -> io::Result<()> {
+        self.file.set_len(0)?;
+        write_sparse(&self.file, bytes, 0)?;
+        self.file.sync_data()
+    }
+
     /// Gives the draft its final name, in place of any file or link of that name. Sync the file first.
     pub fn publish(&self) -> io::Result<()> {
-        Ok(rustix::fs::renameat(&self.folder, Self::hidden_name(&self.name), &self.folder, &self.name)?)
+        Ok(rustix::fs::renameat(&self.folder, &self.hidden, &self.folder, &self.name)?)
     }
 
     /// Removes the draft. A failure only leaves a hidden file behind.
     pub fn discard(self) {
         if self.has_hidden_name() {
-            _ = rustix::fs::unlinkat(&self.folder, Self::hidden_name(&self.name), AtFlags::empty());
+            _ = rustix::fs::unlinkat(&self.folder, &self.hidden, AtFlags::empty());
         }
     }
 
     /// Whether the hidden name still refers to our file. After a rename, another download may be using that name.
     fn has_hidden_name(&self) -> bool {
-        let named =
-            rustix::fs::statat(&self.folder, Self::hidden_name(&self.name), AtFlags::SYMLINK_NOFOLLOW);
+        let named = rustix::fs::statat(&self.folder, &self.hidden, AtFlags::SYMLINK_NOFOLLOW);
         named.is_ok_and(|named| rustix::fs::fstat(&self.file).is_ok_and(|own| own.st_ino == named.st_ino))
     }
 

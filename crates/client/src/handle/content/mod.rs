@@ -4,6 +4,7 @@ mod download;
 mod draft;
 mod indexes;
 mod join;
+mod sparse;
 mod upload;
 
 pub use draft::Draft;

@@ -1,30 +1,26 @@
 //! `keel cp`: works out which file goes where, and then copies them all.
 
-mod download;
+mod labels;
 mod plan;
-mod upload;
 
-use anyhow::{Context, Result};
-use keel_proof::{Condition, VersionNumber};
+use std::path::Path;
 
-use super::address::Place;
+use anyhow::{Context, Result, ensure};
+use keel_client::{Kind, WHOLE};
+use keel_proof::{Condition, Metadata, VersionNumber};
+pub use keel_sync::Source;
+use keel_sync::{Done, Expect, LinkRule, LocalChange, Stored, download, upload};
+
+use super::address::{Address, Place};
 use super::batch::Batch;
 use super::cat::{Bytes, write_out};
+use super::consent::Consent;
 use super::exit::usage;
-use super::folder::{Excludes, Expect, State};
+use super::folder::{Picking, line, tell_findings};
 use super::show::Line;
 use super::user_ctx::UserCtx;
+use labels::Labels;
 use plan::{Copy, Plan, is_stream};
-
-pub use download::{download, local_line};
-pub use upload::{Source, save, upload};
-
-/// A finished copy, with what each side held at that moment.
-pub struct Copied {
-    pub line: Line,
-    pub source: State,
-    pub destination: State,
-}
 
 /// Copy files into Keel, out of it, or within it.
 #[derive(clap::Args)]
@@ -33,7 +29,8 @@ pub struct Copied {
   keel cp keel://demo/notes.txt .                     read back, verified
   keel cp --if-version 3 notes.txt keel://demo/       only if nobody has saved since version 3
   keel cp -r results keel://demo/run-7                all that is in results, in parallel
-  tar c results | keel cp - keel://demo/results.tar")]
+  keel cp --metadata sample=S12 reads.fq keel://demo/ with a label, which `keel stat --json` and S3 show
+  tar c results | keel cp - keel://demo/results.tar   if tar fails, what it had written is saved all the same")]
 pub struct Args {
     /// Local paths, keel://project/path, or - for standard input.
     #[arg(required = true, value_name = "SOURCE")]
@@ -44,7 +41,12 @@ pub struct Args {
     #[arg(short, short_alias = 'R', long)]
     recursive: bool,
     #[command(flatten)]
-    excludes: Excludes,
+    picking: Picking,
+    /// Make the links that other users saved, even those that lead out of the folder.
+    #[arg(long)]
+    trust_links: bool,
+    #[command(flatten)]
+    labels: Labels,
     /// Read this version, rather than the latest.
     #[arg(long, value_name = "N", conflicts_with = "recursive")]
     version: Option<u64>,
@@ -54,6 +56,8 @@ pub struct Args {
     /// Save only if there is no such file.
     #[arg(long)]
     if_absent: bool,
+    #[command(flatten)]
+    consent: Consent,
 }
 
 pub async fn run(user_ctx: &UserCtx, args: &Args) -> Result<()> {
@@ -65,30 +69,62 @@ pub async fn run(user_ctx: &UserCtx, args: &Args) -> Result<()> {
         }
         return Ok(());
     }
-    let Plan { copies, mut local_folders, failures } = Plan::make(user_ctx, args).await?;
+    let (labels, links) = (args.labels.to_metadata()?, LinkRule::new(args.trust_links));
+    let Plan { copies, mut local_folders, failures, excluded, outward_links } =
+        Plan::make(user_ctx, args).await?;
+    tell_findings(user_ctx, &args.picking.excludes()?, &excluded, &outward_links, true);
     let mut batch = Batch::new(user_ctx);
     failures.into_iter().for_each(|error| batch.add(Err(error)));
     local_folders.retain(|(path, attributes)| {
         let prepared = path.prepare_folder(*attributes).with_context(|| format!("cannot create {path}"));
         prepared.map_err(|error| batch.add_error(error)).is_ok()
     });
-    batch.run(copies.into_iter().map(|copy| (copy.size(), run_one(user_ctx, copy))).collect()).await;
+    // Other authors' links come last, as their rule needs.
+    let (last, first): (Vec<_>, Vec<_>) = copies
+        .into_iter()
+        .partition(|copy| matches!(copy, Copy::Download(file, _) if file.is_anothers_link(&user_ctx.user)));
+    for copies in [first, last] {
+        let job = |copy: Copy| (copy.size(), run_one(user_ctx, copy, &labels, &links));
+        batch.run(copies.into_iter().map(job).collect()).await;
+    }
     for (path, attributes) in local_folders.iter().rev().filter(|(_, attributes)| attributes.mode.is_some()) {
         let finished = path.finish_folder(*attributes).with_context(|| format!("cannot change {path}"));
-        batch.add(finished.map(|_| local_line("made", path, attributes.kind)));
+        batch.add(
+            finished.map(|_| line(user_ctx, Done::Local(LocalChange::Made, path.clone(), Kind::Folder))),
+        );
     }
     batch.summarize("copied")?;
     batch.finish()
 }
 
-async fn run_one(user_ctx: &UserCtx, copy: Copy) -> Result<Line> {
-    match copy {
+async fn run_one(user_ctx: &UserCtx, copy: Copy, labels: &Metadata, links: &LinkRule) -> Result<Line> {
+    let done = match copy {
         Copy::Upload(source, to, condition) => {
-            save(user_ctx, &source, &to, condition).await.with_context(|| to.to_string())
+            let saved = upload(&user_ctx.user, &source, &to, condition, labels).await;
+            saved.with_context(|| to.address.to_string())?.done
         }
-        Copy::Download(file, path) => Ok(download(user_ctx, &file, path, Expect::Anything).await?.line),
-        Copy::Stream(file, path) => download::to_stream(user_ctx, &file, &path).await,
-    }
+        Copy::Download(file, path) => {
+            download(&user_ctx.user, &file, path, async { Ok(Expect::Anything) }, links).await?.done
+        }
+        Copy::Stream(file, path) => to_stream(user_ctx, file, &path).await?,
+    };
+    Ok(line(user_ctx, done))
+}
+
+/// Saves one copy, with no labels but its source's.
+pub async fn save(user_ctx: &UserCtx, source: &Source, to: &Address, condition: Condition) -> Result<Line> {
+    let to = user_ctx.remote_to_save(to).await?;
+    Ok(line(user_ctx, upload(&user_ctx.user, source, &to, condition, &Metadata::new()).await?.done))
+}
+
+/// Writes to a device or a pipe that the user named.
+async fn to_stream(user_ctx: &UserCtx, file: Stored, path: &Path) -> Result<Done> {
+    ensure!(file.attributes().kind == Kind::File, "{} is a link, and Keel follows no links", file.address);
+    let stream = tokio::fs::File::options().write(true).truncate(true).open(path).await;
+    let stream = stream.with_context(|| format!("cannot write {}", path.display()))?;
+    let written = user_ctx.user.download(&file.key, file.content, WHOLE, stream).await;
+    written.with_context(|| file.address.to_string())?;
+    Ok(Done::Wrote { from: file.address, number: file.number, size: file.content.size, path: path.into() })
 }
 
 impl Args {
@@ -104,8 +140,10 @@ impl Args {
             usage("--if-version and --if-absent guard a save; to read an old version, use --version")
         } else if self.recursive && standard {
             usage("-r copies folders, and - is not one")
+        } else if !self.labels.is_empty() && !to_keel {
+            usage("--metadata and --content-type label what is saved in Keel")
         } else {
-            self.excludes.check(self.recursive)
+            self.picking.check(self.recursive, !from_keel)
         }
     }
 

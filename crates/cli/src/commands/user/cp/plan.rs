@@ -5,19 +5,23 @@ use std::fs;
 use std::io::ErrorKind;
 use std::os::unix::ffi::OsStrExt;
 use std::path::{Path, PathBuf};
+use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow};
-use keel_client::Error;
+use keel_client::{Attributes, Error, Kind, Paging, Pick, Recency, printable};
 use keel_proof::Condition;
+use keel_sync::{Entry, Excludes, Exclusions, Listing, LocalPath, OutwardLink, Remote, Source, Stored};
+use rustix::fs::Mode;
 
-use super::{Args, Source};
+use super::Args;
 use crate::commands::user::address::{Address, Place};
 use crate::commands::user::exit::usage;
-use crate::commands::user::folder::{
-    Attributes, DownloadedLinks, Entry, Kind, Listing, LocalPath, require_slash_on_link,
-};
-use crate::commands::user::show::printable;
-use crate::commands::user::user_ctx::{Stored, UserCtx};
+use crate::commands::user::folder::require_slash_on_link;
+use crate::commands::user::pipes;
+use crate::commands::user::user_ctx::UserCtx;
+
+/// How long a save waits to learn whether its destination is a folder. A save needs no server that can read.
+const FOLDER_PATIENCE: Duration = Duration::from_secs(2);
 
 /// The folders in which the system keeps links to a process's own streams.
 const STREAM_FOLDERS: [&str; 3] = ["/dev", "/dev/fd", "/proc/self/fd"];
@@ -29,10 +33,12 @@ pub struct Plan {
     pub local_folders: Vec<(LocalPath, Attributes)>,
     /// Why some files cannot be copied. All the other files still are.
     pub failures: Vec<anyhow::Error>,
+    pub excluded: Exclusions,
+    pub outward_links: Vec<OutwardLink>,
 }
 
 pub enum Copy {
-    Upload(Source, Address, Condition),
+    Upload(Source, Remote, Condition),
     Download(Stored, LocalPath),
     Stream(Stored, PathBuf),
 }
@@ -43,6 +49,8 @@ struct Sources {
     files: BTreeMap<String, Source>,
     folders: BTreeMap<String, Entry>,
     failures: Vec<anyhow::Error>,
+    excluded: Exclusions,
+    outward_links: Vec<OutwardLink>,
 }
 
 impl Copy {
@@ -53,47 +61,66 @@ impl Copy {
         }
     }
 
-    /// As with the system's `cp`, a file that is replaced keeps its permissions, so a private file stays private.
-    fn keep_local_mode(&mut self) {
-        if let Self::Download(file, path) = self
-            && file.attributes().kind == Kind::File
-            && path.to_path().symlink_metadata().is_ok_and(|old| old.is_file())
-        {
-            Attributes::remove_mode(&mut file.metadata);
+    /// As with the system's `cp`, a file that is replaced keeps its permissions, so a private file stays private. A new
+    /// one gets none that the umask forbids.
+    fn limit_mode(&mut self, umask: u32) {
+        let Self::Download(file, path) = self else { return };
+        let attributes = file.attributes();
+        if attributes.kind != Kind::File {
+            return;
+        }
+        Attributes::remove_mode(&mut file.metadata);
+        if !path.to_path().symlink_metadata().is_ok_and(|old| old.is_file()) {
+            file.metadata.extend(
+                Attributes { mode: attributes.mode.map(|mode| mode & !umask), ..attributes }.to_labels(),
+            );
         }
     }
 }
 
 impl Plan {
     pub async fn make(user_ctx: &UserCtx, args: &Args) -> Result<Self> {
-        let mut sources = Sources::default();
+        let (mut sources, excludes) = (Sources::default(), args.picking.excludes()?);
         for source in &args.sources {
-            sources.gather(user_ctx, args, source).await?;
+            sources.gather(user_ctx, args, &excludes, source).await?;
         }
-        let from_folder = !sources.folders.is_empty();
-        let to_folder = names_a_folder(&args.destination)? || from_folder;
-        let links = DownloadedLinks::of(&user_ctx.profile);
+        let mut to_folder = names_a_folder(&args.destination)? || !sources.folders.is_empty();
+        if let Place::Keel(to) = &args.destination {
+            let in_keel = args
+                .sources
+                .iter()
+                .filter_map(|from| if let Place::Keel(from) = from { Some(from) } else { None });
+            args.consent.to_save(user_ctx, in_keel, to).await?;
+            // A condition on a version is about a file.
+            to_folder = to_folder || args.if_version.is_none() && is_only_a_folder(user_ctx, to).await?;
+        }
         if args.sources.len() > 1 && !to_folder {
             return usage("with several sources, the destination is a folder: end it with /");
         }
         if to_folder && args.sources.contains(&Place::Standard) {
-            return usage("standard input has no name, so the destination must give one");
+            return usage(
+                "the destination is a folder, and standard input has no name; give the file's whole path",
+            );
         }
-        let mut plan = Self { failures: std::mem::take(&mut sources.failures), ..Self::default() };
+        let mut plan = Self {
+            failures: std::mem::take(&mut sources.failures),
+            excluded: std::mem::take(&mut sources.excluded),
+            outward_links: std::mem::take(&mut sources.outward_links),
+            ..Self::default()
+        };
         match &args.destination {
             Place::Keel(to) => {
-                // Look the project up once here, so that a thousand copies do not all do it at once.
-                user_ctx.key_to_save(to).await?;
-                plan.add_markers(sources.folders, to, args.condition());
+                let to = user_ctx.remote_to_save(to).await?;
+                plan.add_markers(sources.folders, &to, args.condition());
                 for (name, source) in sources.files {
                     let to = if to_folder { to.join(&name) } else { to.clone() };
                     plan.copies.push(Copy::Upload(source, to, args.condition()));
                 }
             }
-            Place::Local(top) if to_folder => plan.add_downloads(sources, &links.open(top)?),
+            Place::Local(top) if to_folder => plan.add_downloads(sources, &LocalPath::anchored(top)?),
             Place::Local(path) => {
                 // A link at the name of one file is replaced, and not followed.
-                let folder = links.open(path.parent().unwrap_or(path))?;
+                let folder = LocalPath::anchored(path.parent().unwrap_or(path))?;
                 let name =
                     path.file_name().with_context(|| format!("{} names no file", LocalPath::top(path)))?;
                 for file in sources.files.into_values().map(in_keel) {
@@ -106,13 +133,14 @@ impl Plan {
             Place::Standard => unreachable!("standard output needs no plan"),
         }
         if !args.recursive {
-            plan.copies.iter_mut().for_each(Copy::keep_local_mode);
+            let umask = umask();
+            plan.copies.iter_mut().for_each(|copy| copy.limit_mode(umask));
         }
         Ok(plan)
     }
 
     /// Adds the saves of the folders' markers. If the top folder already exists, it keeps its attributes.
-    fn add_markers(&mut self, folders: BTreeMap<String, Entry>, top: &Address, condition: Condition) {
+    fn add_markers(&mut self, folders: BTreeMap<String, Entry>, top: &Remote, condition: Condition) {
         for (name, folder) in folders {
             let (to, condition) =
                 (top.join(&name), if name.is_empty() { Condition::Absent } else { condition });
@@ -128,30 +156,37 @@ impl Plan {
         if top.to_path().exists() || sources.folders.is_empty() {
             sources.folders.insert(String::new(), Entry::Implied);
         }
-        for (name, folder) in sources.folders {
-            match top.below(&name, Kind::Folder) {
-                Ok(path) => self.local_folders.push((path, folder.attributes())),
-                Err(error) => {
-                    self.failures.extend(folder.stored().map(|file| error.context(file.address.to_string())))
+        let files = sources.files.into_iter().map(|(name, source)| (name, Entry::Keel(in_keel(source))));
+        let mut entries = sources.folders.into_iter().chain(files).collect();
+        self.failures.extend(top.refuse_twins(&mut entries));
+        for (name, entry) in entries {
+            match (top.below(&name, entry.attributes().kind), entry) {
+                (Ok(path), Entry::Keel(file)) if file.attributes().kind != Kind::Folder => {
+                    self.copies.push(Copy::Download(file, path));
                 }
-            }
-        }
-        for (name, source) in sources.files {
-            let file = in_keel(source);
-            match top.below(&name, Kind::File) {
-                Ok(path) => self.copies.push(Copy::Download(file, path)),
-                Err(error) => self.failures.push(error.context(file.address.to_string())),
+                (Ok(path), folder) => self.local_folders.push((path, folder.attributes())),
+                (Err(error), entry) => {
+                    self.failures.extend(entry.stored().map(|file| error.context(file.address.to_string())));
+                }
             }
         }
     }
 }
 
 impl Sources {
-    async fn gather(&mut self, user_ctx: &UserCtx, args: &Args, source: &Place) -> Result<()> {
+    async fn gather(
+        &mut self,
+        user_ctx: &UserCtx,
+        args: &Args,
+        excludes: &Excludes,
+        source: &Place,
+    ) -> Result<()> {
         match (source, &args.destination) {
-            (Place::Standard, _) => self.add_file(String::new(), Source::Standard),
+            (Place::Standard, _) => self.add_file(String::new(), Source::Stream(|| Box::new(pipes::input()))),
             (Place::Keel(folder), _) if args.recursive => {
-                let mut listing = Listing::of_keel(user_ctx, folder, &args.excludes).await?;
+                let mut listing =
+                    Listing::of_keel(user_ctx.session(), &user_ctx.remote(folder).await?, excludes).await?;
+                refuse_to_spill(folder.file_name(), &folder.to_string(), &args.destination)?;
                 if matches!(args.destination, Place::Local(_)) {
                     self.failures.extend(listing.fit_to_disk());
                 }
@@ -163,14 +198,23 @@ impl Sources {
                 self.add_file(address.file_name().into(), Source::Keel(file))
             }
             (Place::Local(path), Place::Keel(to)) if path.is_dir() && args.recursive => {
-                let top = DownloadedLinks::of(&user_ctx.profile).open(path)?;
-                self.add_folder(Listing::of_local(&top, to, &args.excludes)?)
+                let name = path.as_os_str().to_string_lossy();
+                refuse_to_spill(
+                    name.rsplit('/').next().unwrap_or_default(),
+                    &printable(&name),
+                    &args.destination,
+                )?;
+                self.add_folder(Listing::of_local(
+                    &LocalPath::anchored(path)?,
+                    to,
+                    excludes,
+                    args.picking.follow_links,
+                )?)
             }
             (Place::Local(path), _) if path.is_dir() => {
                 usage(format!("{} is a folder; use -r", LocalPath::top(path)))
             }
             (Place::Local(path), _) => {
-                DownloadedLinks::of(&user_ctx.profile).check(path)?;
                 let (source, name) = (typed(path)?, path.file_name().unwrap_or_default());
                 let keeps_name = args.sources.len() > 1 || names_a_folder(&args.destination)?;
                 if keeps_name && name.to_str().is_none() {
@@ -185,6 +229,8 @@ impl Sources {
 
     fn add_folder(&mut self, listing: Listing) -> Result<()> {
         self.failures.extend(listing.unstorable.into_iter().map(anyhow::Error::new));
+        self.excluded.extend(&listing.excluded);
+        self.outward_links.extend(listing.outward_links);
         self.folders.entry(String::new()).or_insert(Entry::Implied);
         for (name, entry) in listing.entries {
             if entry.is_folder() {
@@ -218,6 +264,44 @@ fn names_a_folder(destination: &Place) -> Result<bool> {
         Place::Local(path) => require_slash_on_link(path).map(|()| path.is_dir()),
         Place::Standard => Ok(false),
     }
+}
+
+/// Whether Keel has a folder at this address, and no file. As with the system's `cp`, a file then goes into it.
+async fn is_only_a_folder(user_ctx: &UserCtx, address: &Address) -> Result<bool> {
+    let (to, user) = (user_ctx.remote_to_save(address).await?, &user_ctx.user);
+    let look = async {
+        let first = Paging { limit: 1, ..Paging::starting_at("") };
+        let inside = user.list(&to.join("").key(), first, Recency::NEVER_BACKWARD).await.ok()?.value;
+        let has_files = !inside.items.is_empty()
+            || inside.next.is_some()
+                && user_ctx.list(&address.join(""), Some("/"), |_| Ok(())).await.ok()? > 0;
+        has_files.then_some(())?;
+        let file = user.stat_stored(&to.key(), Pick::Latest, Recency::Fresh).await.ok()?.value;
+        Some(file.is_none_or(|file| file.content.is_none()))
+    };
+    Ok(tokio::time::timeout(FOLDER_PATIENCE, look).await == Ok(Some(true)))
+}
+
+/// `-r` copies what is in a folder, where the system's `cp` would copy the folder itself into one that exists. Into the
+/// top of a project or the working folder that is seldom meant, unless the source ends in a slash.
+fn refuse_to_spill(name: &str, source: &str, destination: &Place) -> Result<()> {
+    let inside = match destination {
+        _ if matches!(name, "" | "." | "..") => return Ok(()),
+        Place::Keel(top) if top.path.is_empty() => top.join(name).to_string(),
+        Place::Local(top) if top == Path::new(".") => printable(name),
+        _ => return Ok(()),
+    };
+    usage(format!(
+        "-r copies what is in {source}, and not the folder itself. To keep the folder, copy it to {inside}; to copy \
+         only what is in it, write {source}/"
+    ))
+}
+
+/// No call only reads the umask. The one that is set for an instant lets no other user in.
+fn umask() -> u32 {
+    let umask = rustix::process::umask(Mode::RWXG | Mode::RWXO);
+    rustix::process::umask(umask);
+    umask.as_raw_mode()
 }
 
 /// Whether the user named a device or a pipe, which is to be written to rather than replaced.

@@ -1,15 +1,18 @@
 //! `keel verify --local`: whether what is on this machine would come back from Keel.
 
+use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 
 use anyhow::Result;
 use futures_util::{StreamExt, stream};
+use keel_client::{Attributes, Kind};
+use keel_sync::{Entry, Listing, LocalEntry, LocalPath, OutwardLink, Unstorable};
 
 use super::AT_ONCE;
-use crate::commands::user::folder::{Entry, Kind, Listing, LocalEntry, LocalPath, Unstorable};
 use crate::commands::user::user_ctx::{Stored, UserCtx};
 
 const EXECUTABLE: u32 = 0o111;
+const SET_GROUP: u32 = 0o2000;
 
 pub struct Unsaved {
     pub path: LocalPath,
@@ -21,13 +24,20 @@ pub async fn check_file(user_ctx: &UserCtx, path: &Path, saved: &Stored) -> Resu
     let is_same = if saved.attributes().kind == Kind::Link {
         let link = LocalEntry::at(&LocalPath::typed(path)?)?.map(Entry::Local);
         match link {
-            Some(link) => link.shared_content(&Entry::Keel(saved.clone()), user_ctx).await?.is_some(),
+            Some(link) => link.shared_content(&Entry::Keel(saved.clone()), &user_ctx.user).await?.is_some(),
             None => false,
         }
     } else {
-        user_ctx.user.matches_file(&saved.key, saved.content, path).await? && saved.is_kept(user_ctx).await?
+        user_ctx.user.matches_file(&saved.key, saved.content, path).await?
+            && saved.is_kept(&user_ctx.user).await?
     };
     Ok((!is_same).then(|| Unsaved { path: LocalPath::top(path), why: "Keel holds something else".into() }))
+}
+
+/// The one file that the user named, if it is saved as a link. What it leads to is not checked then.
+pub fn link_at(path: &Path, saved: &Stored) -> Result<Option<OutwardLink>> {
+    let target = path.read_link().ok().filter(|_| saved.attributes().kind == Kind::Link);
+    target.map(|target| Ok(OutwardLink { path: LocalPath::typed(path)?, target })).transpose()
 }
 
 pub async fn check_folder(user_ctx: &UserCtx, local: Listing, saved: &Listing) -> Result<Vec<Unsaved>> {
@@ -44,6 +54,18 @@ pub async fn check_folder(user_ctx: &UserCtx, local: Listing, saved: &Listing) -
     Ok(unsaved)
 }
 
+/// A folder's attributes, less a setgid bit that a download would leave it because the folder above has one.
+fn without_inherited_group(local: &Entry, saved: Attributes) -> Attributes {
+    let (here, with_bit) = (local.attributes(), saved.mode.map(|mode| mode | SET_GROUP));
+    let Entry::Local(LocalEntry { path, .. }) = local else { return here };
+    let inherits = || path.to_path().join("..").metadata().is_ok_and(|above| above.mode() & SET_GROUP != 0);
+    if local.is_folder() && here.mode == with_bit && inherits() {
+        Attributes { mode: saved.mode, ..here }
+    } else {
+        here
+    }
+}
+
 /// How a download of `name` would differ from `local`. Folders' times are not compared, since any
 /// temporary file moves them, and neither are the top's permissions, which a download may leave alone.
 async fn difference(
@@ -57,11 +79,11 @@ async fn difference(
     }
     let other_kind = name.strip_suffix('/').map_or_else(|| format!("{name}/"), str::to_owned);
     let Some(in_keel) = saved.entries.get(name) else { return Ok(Some("it is not in Keel")) };
-    let (here, there) = (local.attributes(), in_keel.attributes());
+    let (here, there) = (without_inherited_group(local, in_keel.attributes()), in_keel.attributes());
     let is_program = here.kind == Kind::File && here.mode.is_some_and(|mode| mode & EXECUTABLE != 0);
     Ok(if saved.entries.contains_key(&other_kind) {
         Some("Keel holds both a file and a folder of this name, and only one can come back")
-    } else if local.shared_content(in_keel, user_ctx).await?.is_none() {
+    } else if local.shared_content(in_keel, &user_ctx.user).await?.is_none() {
         Some("Keel holds something else")
     } else if here.mode_differs(there) || is_program && there.mode.is_none() {
         Some("Keel has other permissions for it")

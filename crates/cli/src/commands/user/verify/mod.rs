@@ -6,13 +6,14 @@ use std::path::PathBuf;
 
 use anyhow::{Context, Result};
 use futures_util::{StreamExt, TryStreamExt, stream};
-use keel_client::{Certified, Error, Pick, PrivacyError, Recency, WHOLE};
+use keel_client::{Certified, Error, Kind, Pick, PrivacyError, Recency, WHOLE};
 use keel_proof::Version;
+use keel_sync::{Entry, Listing, LocalPath, OutwardLink};
 use serde_json::json;
 
 use super::address::Address;
 use super::exit::{mismatch, usage};
-use super::folder::{Entry, Excludes, Kind, Listing};
+use super::folder::{Picking, count_links, name_links, tell_findings};
 use super::show::{self, Line};
 use super::user_ctx::{Stored, UserCtx};
 use local::Unsaved;
@@ -23,7 +24,8 @@ const AT_ONCE: usize = 32;
 #[derive(clap::Args)]
 #[command(
     after_help = "It exits with 7 if a local file is not in Keel as it is here. With -r, that goes for permissions, times, \
-links and empty folders too, and for anything that Keel cannot store.
+links and empty folders too, and for anything that Keel cannot store. A link that leads out of the folder is named, \
+since only the link is saved; with --follow-links, what it leads to must be saved.
 
 Examples:
   keel verify keel://demo/notes.txt
@@ -39,7 +41,7 @@ pub struct Args {
     #[arg(long, value_name = "PATH")]
     local: Option<PathBuf>,
     #[command(flatten)]
-    excludes: Excludes,
+    picking: Picking,
     /// Also fetch every byte, to show that it can be had now.
     #[arg(long)]
     read: bool,
@@ -50,9 +52,12 @@ pub async fn run(user_ctx: &UserCtx, args: &Args) -> Result<()> {
     if user_ctx.recency != Recency::Fresh {
         return usage("verify needs a fresh answer, so it does not take --max-stale");
     }
-    args.excludes.check(args.recursive)?;
+    args.picking.check(args.recursive, args.local.is_some())?;
+    let (excludes, mut outward_links) = (args.picking.excludes()?, Vec::new());
     let listing = match args.recursive {
-        true => Some(Listing::of_keel(user_ctx, address, &args.excludes).await?),
+        true => {
+            Some(Listing::of_keel(user_ctx.session(), &user_ctx.remote(address).await?, &excludes).await?)
+        }
         false if address.is_folder() => return usage(format!("{address} is a folder; use -r")),
         false => None,
     };
@@ -60,20 +65,36 @@ pub async fn run(user_ctx: &UserCtx, args: &Args) -> Result<()> {
         Some(listing) => listing.entries.values().filter_map(Entry::stored).cloned().collect(),
         None => vec![user_ctx.find(address, None).await?.0],
     };
+    let mut excluded = listing.as_ref().map(|listing| listing.excluded.clone()).unwrap_or_default();
     let unsaved = match (&args.local, &listing) {
         (Some(top), Some(saved)) => {
-            let listing = Listing::of_local(&super::folder::LocalPath::top(top), address, &args.excludes)?;
+            let top = LocalPath::top(top);
+            let mut listing = Listing::of_local(&top, address, &excludes, args.picking.follow_links)?;
+            listing.respell(&top, saved);
+            excluded.extend(&listing.excluded);
+            outward_links = std::mem::take(&mut listing.outward_links);
             local::check_folder(user_ctx, listing, saved).await?
         }
-        (Some(path), None) => Vec::from_iter(local::check_file(user_ctx, path, &files[0]).await?),
+        (Some(path), None) => {
+            outward_links.extend(local::link_at(path, &files[0])?);
+            Vec::from_iter(local::check_file(user_ctx, path, &files[0]).await?)
+        }
         (None, _) => Vec::new(),
     };
+    tell_findings(user_ctx, &excludes, &excluded, &[], true);
     // Where a local file differs, the report says more than a failed check would.
     if args.read || unsaved.is_empty() {
         let check = |file| check(user_ctx, file, args.read);
         stream::iter(&files).map(check).buffer_unordered(AT_ONCE).try_collect::<()>().await?;
     }
-    user_ctx.show([report(user_ctx, args, &files, evidence(user_ctx, &files).await?, &unsaved)])?;
+    user_ctx.show([report(
+        user_ctx,
+        args,
+        &files,
+        evidence(user_ctx, &files).await?,
+        &unsaved,
+        &outward_links,
+    )])?;
     if unsaved.is_empty() { Ok(()) } else { mismatch(format!("{} local files are not saved", unsaved.len())) }
 }
 
@@ -92,7 +113,7 @@ async fn evidence(user_ctx: &UserCtx, files: &[Stored]) -> Result<Vec<Certified<
 async fn check(user_ctx: &UserCtx, file: &Stored, reads_all: bool) -> Result<()> {
     let (range, address) = (if reads_all { WHOLE } else { 0..0 }, || file.address.to_string());
     user_ctx.user.download(&file.key, file.content, range, tokio::io::sink()).await.with_context(address)?;
-    if !file.is_kept(user_ctx).await.with_context(address)? {
+    if !file.is_kept(&user_ctx.user).await.with_context(address)? {
         return Err(Error::from(PrivacyError::Malformed)).with_context(address);
     }
     Ok(())
@@ -104,6 +125,7 @@ fn report(
     files: &[Stored],
     headers: Vec<Certified<Option<Version>>>,
     unsaved: &[Unsaved],
+    outward_links: &[OutwardLink],
 ) -> Line {
     let directory = user_ctx.user.client().directory();
     let bytes = files.iter().map(|file| file.content.size).fold(0, u64::saturating_add);
@@ -131,9 +153,16 @@ fn report(
     let synced = "were on a quorum's disks when they were saved; --read fetches them now";
     rows.push(("bytes", if args.read { "were all fetched and checked just now" } else { synced }.into()));
     rows.extend(unsaved.iter().map(|Unsaved { path, why }| ("NOT SAVED", format!("{path}: {why}"))));
+    rows.extend(name_links(outward_links).map(|link| ("LINK ONLY", link)));
     if let Some(local) = args.local.as_ref().filter(|_| unsaved.is_empty()) {
-        let but = if args.excludes.is_empty() { "" } else { ", but for what is excluded" };
-        rows.push(("local", format!("{} is in Keel, byte for byte{but}", local.display())));
+        let but = if args.picking.has_patterns() { ", but for what is excluded" } else { "" };
+        let verdict = match outward_links {
+            [] => format!("{} is in Keel, byte for byte{but}", local.display()),
+            links => {
+                format!("the files in {} are in Keel{but}; {}", local.display(), count_links(links, true))
+            }
+        };
+        rows.push(("local", verdict));
         let bare = files
             .iter()
             .map(Stored::attributes)
@@ -152,6 +181,7 @@ fn report(
         "rings": rings,
         "unsaved": paths,
         "reasons": reasons,
+        "outward_links": Vec::from_iter(outward_links.iter().map(|link| link.path.to_path().display().to_string())),
     });
     Line { text: show::table(&rows), json }
 }

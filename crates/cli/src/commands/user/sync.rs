@@ -1,0 +1,168 @@
+//! `keel sync`: the options and the words for [`keel_sync::Pair`].
+
+use std::time::Duration;
+
+use anyhow::Result;
+use keel_sync::{Change, Kept, Options, Pair, Plan, Report, Side};
+use serde_json::json;
+
+use super::address::Place;
+use super::batch::Batch;
+use super::consent::Consent;
+use super::exit::{note, usage};
+use super::folder::{Picking, line, require_slash_on_link, tell, tell_findings};
+use super::progress::Progress;
+use super::show::{self, Line, printable};
+use super::user_ctx::UserCtx;
+use crate::commands::typed;
+
+/// Make one folder like another, copying only what differs.
+#[derive(clap::Args)]
+#[command(
+    after_help = "A sync remembers what it copied. What has changed at the destination since then is left alone and \
+reported, with exit code 4. So is a different file that no sync has copied. A sync that would delete or date back most \
+of the folder changes nothing, unless it has --yes. Permissions, times, links and empty folders are copied too.
+
+What a sync replaces or deletes still exists afterwards: in the project's history, or else in .keel-kept-UID in the \
+local folder.
+
+Examples:
+  keel sync results keel://demo/results
+  keel sync keel://demo/results results
+  keel sync --delete --dry-run --exclude '*.tmp' --exclude .git . keel://demo/code"
+)]
+pub struct Args {
+    /// A local folder, or keel://project/folder.
+    source: Place,
+    destination: Place,
+    /// Delete the files that only the destination has, once everything else is copied.
+    #[arg(long)]
+    delete: bool,
+    /// Replace or delete what has changed at the destination, too, however much that is.
+    #[arg(short, long)]
+    force: bool,
+    /// Replace or delete even a last copy: keep no old local file, and need no history in the project.
+    #[arg(long)]
+    discard: bool,
+    /// First remove the files that syncs have kept in the local folder for this long, such as 30d.
+    #[arg(long, value_name = "AGE", value_parser = age)]
+    prune_kept: Option<Duration>,
+    /// Say what would be done, and change nothing.
+    #[arg(short = 'n', long)]
+    dry_run: bool,
+    #[command(flatten)]
+    picking: Picking,
+    /// Make the links that other users saved, even those that lead out of the folder.
+    #[arg(long)]
+    trust_links: bool,
+    /// Read every local file, even if the file system says that it has not changed.
+    #[arg(short, long)]
+    checksum: bool,
+    #[command(flatten)]
+    consent: Consent,
+}
+
+pub async fn run(user_ctx: &UserCtx, args: &Args) -> Result<()> {
+    let (is_upload, options) = (matches!(args.source, Place::Local(_)), args.options()?);
+    args.picking.check(true, is_upload)?;
+    let (source, destination) = sides(user_ctx, args).await?;
+    let on_wait = || note!("keel: waiting for another sync of these folders");
+    let mut pair = Pair::open(user_ctx.session(), source, destination, options.clone(), on_wait).await?;
+    // A project may have been made anew during the wait.
+    for place in [&args.source, &args.destination] {
+        if let Place::Keel(folder) = place {
+            user_ctx.key(folder).await?;
+        }
+    }
+    let mut plan = pair.plan().await?;
+    user_ctx.remember()?;
+    tell_findings(user_ctx, &options.excludes, &plan.excluded, &plan.outward_links, is_upload);
+    if plan.is_idle && plan.errors.is_empty() {
+        let text = format!("nothing to do: {} files are the same", plan.unchanged());
+        user_ctx.show([Line { text, json: json!({ "unchanged": plan.unchanged() }) }])?;
+    }
+    let mut batch = Batch::new(user_ctx);
+    if args.dry_run {
+        user_ctx.show(intentions(&plan))?;
+        plan.errors.drain(..).for_each(|error| batch.add_error(error));
+        return batch.finish();
+    }
+    let progress = Progress::of(plan.sizes().into_iter());
+    let applying = pair.apply(plan, || progress.count_one());
+    let Report { copied, deleted, errors, kept } = progress.shown_during(user_ctx, applying).await;
+    for (did, step) in [("copied", copied), ("deleted", deleted)] {
+        step.done.into_iter().for_each(|done| batch.add(Ok(line(user_ctx, done))));
+        batch.add_undone(step.undone);
+        batch.summarize(did).unwrap_or_else(|error| batch.add_error(error));
+    }
+    kept.iter().for_each(|kept| tell_kept(user_ctx, kept));
+    errors.into_iter().for_each(|error| batch.add_error(error));
+    batch.finish()
+}
+
+impl Args {
+    fn options(&self) -> Result<Options> {
+        Ok(Options {
+            delete: self.delete,
+            force: self.force,
+            yes: self.consent.yes,
+            discard: self.discard,
+            checksum: self.checksum,
+            follow_links: self.picking.follow_links,
+            trust_links: self.trust_links,
+            prune_kept: self.prune_kept,
+            excludes: self.picking.excludes()?,
+        })
+    }
+}
+
+async fn sides(user_ctx: &UserCtx, args: &Args) -> Result<(Side, Side)> {
+    let (from, to) = match (&args.source, &args.destination) {
+        (Place::Keel(from), Place::Keel(to)) if from.overlaps(to) => {
+            return usage("neither folder may be inside the other");
+        }
+        (Place::Keel(from), Place::Keel(to)) => {
+            user_ctx.require_one_spelling(from, to).await?;
+            (Side::Keel(user_ctx.remote(from).await?), to)
+        }
+        (Place::Local(from), Place::Keel(to)) => (Side::Local(from.clone()), to),
+        (Place::Keel(from), Place::Local(to)) => {
+            require_slash_on_link(to)?;
+            return Ok((Side::Keel(user_ctx.remote(from).await?), Side::Local(to.clone())));
+        }
+        _ => return usage("a sync is between two folders, of which one is a keel://project/folder"),
+    };
+    if !args.dry_run {
+        let in_keel = if let Side::Keel(from) = &from { Some(&from.address) } else { None };
+        args.consent.to_save(user_ctx, in_keel, to).await?;
+    }
+    Ok((from, Side::Keel(user_ctx.remote_to_save(to).await?)))
+}
+
+fn intentions(plan: &Plan) -> impl Iterator<Item = Line> {
+    plan.changes().map(|(change, name)| {
+        let action = match change {
+            Change::Copy => "copy",
+            Change::Update => "update",
+            Change::Delete => "delete",
+        };
+        Line {
+            text: format!("would {action} {}", printable(name)),
+            json: json!({ "would": action, "path": name }),
+        }
+    })
+}
+
+fn tell_kept(user_ctx: &UserCtx, Kept { path, files, bytes, .. }: &Kept) {
+    let text = format!(
+        "{path} holds what syncs replaced or deleted, and Keel may lack: {}; --prune-kept AGE removes it",
+        show::amount(*files, "file", *bytes)
+    );
+    let kept = path.to_path().display().to_string();
+    tell(user_ctx, &text, json!({ "kept": kept, "files": files, "bytes": bytes }));
+}
+
+/// As for a project's retention, a unit that people read in two ways is refused.
+fn age(text: &str) -> Result<Duration, String> {
+    typed::retention(text).map(|limit| limit.0.map_or(Duration::MAX, Duration::from_secs))
+}

@@ -1,0 +1,188 @@
+//! What a copy leaves out, where it puts a file, and what it is like on the disk. One test needs a C compiler.
+
+use crate::harness::Cluster;
+use crate::projects::Shell;
+
+#[test]
+fn every_command_excludes_as_git_does_and_says_how_much() {
+    let cluster = Cluster::start();
+    let shell = Shell::new(&cluster);
+    shell.script("mkdir -p d/build d/scripts; cd d; touch .env run.log keep.log build/keep.log scripts/build; keel cp -r . keel://demo/all");
+    let patterns =
+        "--exclude '' --exclude '*.log' --exclude '!keep.log' --exclude 'build/ ' --exclude ./.env";
+    for line in
+        ["sync d keel://demo/1", "cp -r d keel://demo/2", "sync keel://demo/all 3", "cp -r keel://demo/all 4"]
+    {
+        let said = shell.script(&format!("keel {line} {patterns} 2>&1"));
+        assert!(
+            said.contains("excluded 1 file and 1 folder") && said.contains("\"./.env\" excluded nothing"),
+            "{said}"
+        );
+    }
+    shell.script("keel sync keel://demo/1 1; keel sync keel://demo/2 2");
+    for at in 1..=4 {
+        assert_eq!(
+            shell.script(&format!("cd {at}; find . -type f | sort | xargs")),
+            "./.env ./keep.log ./scripts/build\n"
+        );
+    }
+    shell.script(&format!(
+        "keel verify -r keel://demo/1 --local d {patterns}; keel rm keel://demo/1/keep.log"
+    ));
+    shell.script(&format!("keel verify -r keel://demo/1 --local d {patterns} | grep 'NOT SAVED.*keep.log'"));
+    shell.fails("sync d keel://demo/5 --exclude *.{key,pem}", 2, "one pattern for each");
+}
+
+#[test]
+fn a_new_file_obeys_the_umask_unless_a_whole_folder_is_copied() {
+    let cluster = Cluster::start();
+    let shell = Shell::new(&cluster);
+    shell.script("mkdir up; echo 1 > up/a; seq 400000 > up/b; chmod 664 up/a; chmod 775 up/b; keel sync up keel://demo/up");
+    for (umask, modes) in [("077", "600 700 600\n"), ("027", "640 750 640\n"), ("000", "664 775 666\n")] {
+        let script = format!(
+            "umask {umask}; mkdir {umask}; cd {umask}; echo 1 | keel cp - keel://demo/piped >&2
+             keel cp keel://demo/up/a keel://demo/up/b keel://demo/piped . >&2; stat -c %a a b piped | xargs"
+        );
+        assert_eq!(shell.script(&script), modes);
+    }
+    assert_eq!(shell.script("umask 077; keel cp -r keel://demo/up all >&2; stat -c %a all/a"), "664\n");
+}
+
+#[test]
+fn a_download_stays_in_the_group_of_a_setgid_folder() {
+    let cluster = Cluster::start();
+    let shell = Shell::new(&cluster);
+    shell.script("umask 022; mkdir -p up/a/b; echo 1 > up/a/b/f; keel sync up keel://demo/up");
+    // Only root can give a folder any group.
+    shell.script("mkdir lab; chgrp 4321 lab || true; chmod 2770 lab");
+    let group = shell.script("stat -c %g lab");
+    for (command, top) in [("sync", "lab"), ("sync", "lab/synced"), ("cp -r", "lab/copied")] {
+        shell.script(&format!(
+            "keel {command} keel://demo/up {top}; keel verify -r keel://demo/up --local {top}"
+        ));
+        assert_eq!(
+            shell.script(&format!("stat -c %a {top}/a/b; stat -c %g {top}/a/b/f")),
+            format!("2755\n{group}")
+        );
+    }
+    shell.script("keel sync keel://demo/up lab/synced | grep 'nothing to do'; keel sync lab/synced keel://demo/up | grep 'nothing to do'");
+    // Elsewhere the bit is a permission like any other.
+    for (change, mode) in [("g+s", "2755\n"), ("g-s", "755\n")] {
+        let script = format!(
+            "chmod {change} up/a; keel sync up keel://demo/up >&2; keel sync keel://demo/up down >&2; stat -c %a down/a"
+        );
+        assert_eq!(shell.script(&script), mode);
+    }
+}
+
+#[test]
+fn a_sparse_file_comes_back_sparse() {
+    let cluster = Cluster::start();
+    let shell = Shell::new(&cluster);
+    shell.script(
+        "mkdir up; truncate -s 500K up/small; truncate -s 20M up/large; echo middle >> up/large; truncate -s 40M up/large
+         keel sync up keel://demo/up; keel sync keel://demo/up down; keel cp keel://demo/up/large down/one
+         cmp up/small down/small; cmp up/large down/large; cmp up/large down/one",
+    );
+    assert!(shell.script("du -sk down | cut -f1").trim().parse::<u64>().unwrap() < 400);
+}
+
+#[test]
+fn downloads_work_on_a_file_system_without_locks() {
+    let cluster = Cluster::start();
+    let shell = Shell::new(&cluster);
+    shell.write(
+        "refuse.c",
+        r#"#include <errno.h>
+#include <stdio.h>
+#include <string.h>
+#include <sys/syscall.h>
+#include <unistd.h>
+int flock(int file, int how) {
+    char link[64], path[4096] = {0};
+    sprintf(link, "/proc/self/fd/%d", file);
+    if (readlink(link, path, sizeof path - 1) > 0 && (strstr(path, "/lockless/") || strstr(path, "/syncs/")))
+        return errno = ENOSYS, -1;
+    return syscall(SYS_flock, file, how);
+}"#,
+    );
+    shell.script(
+        "cc -shared -fPIC refuse.c -o refuse.so; mkdir up lockless; seq 900000 > up/a; seq 2 900001 > up/b; ln -s a up/link
+         export LD_PRELOAD=$PWD/refuse.so; echo 1 > up/small; keel sync up keel://demo/up
+         keel sync keel://demo/up lockless/d; echo 2 > up/small; keel sync up keel://demo/up
+         keel sync --delete keel://demo/up lockless/d; diff -r up lockless/d
+         for round in 1 2 3; do
+           keel cp keel://demo/up/a lockless/raced & keel cp keel://demo/up/b lockless/raced; wait $!
+           cmp up/a lockless/raced || cmp up/b lockless/raced
+         done",
+    );
+    assert_eq!(shell.script("ls -A lockless"), "d\nraced\n");
+}
+
+#[test]
+fn a_file_goes_into_a_folder_that_is_named_without_its_slash() {
+    let cluster = Cluster::start();
+    let shell = Shell::new(&cluster);
+    shell.script(
+        "echo 1 | tee a > b; keel cp a keel://demo/sub/first; keel cp a keel://demo/sub; keel cp a b keel://demo/sub
+         keel cp a keel://demo/su; keel cp a keel://demo/both; keel cp a keel://demo/both/a; keel cp b keel://demo/both
+         keel cp a keel://demo/gone/a; keel rm keel://demo/gone/a; keel cp a keel://demo/gone",
+    );
+    shell.fails("cp - keel://demo/sub", 2, "the destination is a folder");
+    assert_eq!(
+        shell.run("ls -r keel://demo"),
+        "both\nboth/a\ngone\nhello.txt\nsu\nsub/a\nsub/b\nsub/first\n"
+    );
+}
+
+#[test]
+fn a_copy_that_would_land_where_it_was_hardly_meant_to_is_refused() {
+    let cluster = Cluster::start();
+    let shell = Shell::new(&cluster);
+    shell.script("mkdir res; echo 1 > res/a; keel cp -r res keel://demo/res");
+    for to in ["keel://demo//a/../b", "keel://demo/./b", "keel://demo/a//"] {
+        for command in ["cp res/a", "cp -r res", "sync res"] {
+            shell.fails(&format!("{command} {to}"), 2, "which Keel does not resolve");
+        }
+    }
+    for (line, advice) in [
+        ("res keel://demo/", "copy it to keel://demo/res;"),
+        ("./res keel://demo", "write ./res/"),
+        ("keel://demo/res keel://demo", "write keel://demo/res/"),
+        ("keel://demo/res .", "copy it to res;"),
+    ] {
+        shell.fails(&format!("cp -r {line}"), 2, advice);
+    }
+    assert_eq!(shell.script("keel ls -r keel://demo; ls"), "hello.txt\nres/a\nres\n");
+    shell.script(
+        "keel cp -r res/ keel://demo; keel cp -r keel://demo/res/ ./; keel cat keel://demo/a | cmp - a",
+    );
+}
+
+#[test]
+fn a_copy_can_set_metadata() {
+    let cluster = Cluster::start();
+    let shell = Shell::new(&cluster);
+    shell.script(
+        "mkdir d; echo 1 > d/a; keel cp -r --metadata Sample=S12 --metadata 'by=José R=1' --content-type text/csv d keel://demo/d
+         keel cp --metadata sample=S13 keel://demo/d/a keel://demo/b",
+    );
+    for (name, sample) in [("d/a", "S12"), ("b", "S13")] {
+        let labels = &shell.json(&format!("stat keel://demo/{name}"), "metadata")[0];
+        let found = ["x-amz-meta-sample", "x-amz-meta-by", "content-type"]
+            .map(|label| labels[label].as_str().unwrap());
+        assert_eq!(found, [sample, "José R=1", "text/csv"]);
+    }
+    let long = format!("a={}", "x".repeat(3000));
+    for (label, saying) in [
+        ("a", "looks like"),
+        ("é=1", "only the letters"),
+        ("mode=1", "the file itself"),
+        ("a=\r1\n2", "one line"),
+        ("a=1 --metadata A=2", "twice"),
+        (&long, "at most"),
+    ] {
+        shell.fails(&format!("cp d/a keel://demo/c --metadata {label}"), 2, saying);
+    }
+    shell.fails("cp --metadata a=1 keel://demo/b b", 2, "saved in Keel");
+}

@@ -1,0 +1,69 @@
+//! Disks that fail to mount, and disks that ignore case. These need root, `/dev/fuse` and ntfs-3g.
+
+use crate::harness::Cluster;
+use crate::projects::Shell;
+
+/// Runs a script among mounts of its own. In it, `exits CODE TEXT COMMAND...` checks how a command fails.
+fn with_own_mounts(script: &str) {
+    let cluster = Cluster::start();
+    let shell = Shell::new(&cluster);
+    let exits = r#"exits() { code=$1 text=$2; shift 2; got=0; said=$("$@" 2>&1) || got=$?; echo "$said" >&2; test $got = $code -a "${said#*"$text"}" != "$said"; }"#;
+    shell.write("script", format!("{exits}\n{script}"));
+    shell.script("unshare --mount sh -ex script");
+}
+
+#[test]
+fn a_disk_that_has_failed_to_mount_deletes_nothing() {
+    with_own_mounts(
+        "mkdir -p whole part/disk; for n in 1 2 3 4 5 6; do echo $n > part/$n; done
+         for case in whole:whole part:part/disk; do
+           top=${case%:*} disk=${case#*:}; mount -t tmpfs disk $disk; echo 1 > $disk/only
+           keel sync --delete $top keel://demo/$top; umount $disk; echo started > $disk/log
+           exits 4 'failed to mount' keel sync --delete $top keel://demo/$top
+           keel sync $top keel://demo/$top
+           exits 4 'failed to mount' keel sync --delete $top keel://demo/$top
+           keel cat keel://demo/$disk/only; keel sync --delete --yes $top keel://demo/$top
+           exits 3 deleted keel cat keel://demo/$disk/only
+         done
+         mkdir fetched; mount -t tmpfs disk fetched; keel sync keel://demo/whole fetched/new; umount fetched
+         mkdir fetched/new; exits 4 'failed to mount' keel sync --delete fetched/new keel://demo/whole",
+    );
+}
+
+/// This one also lists every name in small letters.
+const IGNORES_CASE: &str = "truncate -s 32M image; mkdir disk; mkntfs -q -F -f image 2>/dev/null
+    lowntfs-3g -o ignore_case image disk; trap 'umount disk' EXIT; echo mouse > a; echo human > b";
+
+#[test]
+fn names_that_the_disk_takes_for_one_are_named_and_not_copied() {
+    with_own_mounts(&format!(
+        "{IGNORES_CASE}
+         for name in Sod1.fa Run/x other; do keel cp a keel://demo/g/$name; done; keel sync keel://demo/g disk/old
+         for name in SOD1.fa run/y; do keel cp b keel://demo/g/$name; done
+         for command in 'cp -r' sync 'sync --delete --force --discard'; do
+           for top in new old; do
+             exits 1 'SOD1.fa and Sod1.fa' keel $command keel://demo/g disk/$top
+             exits 1 'Run and run' keel $command keel://demo/g disk/$top
+           done
+           test \"$(ls -A disk/new)\" = other; cmp a disk/old/Sod1.fa; cmp a disk/old/Run/x; rm -r disk/new
+         done
+         exits 1 'SOD1.fa and Sod1.fa' keel cp keel://demo/g/Sod1.fa keel://demo/g/SOD1.fa disk/
+         keel sync keel://demo/g tells-apart; cmp b tells-apart/SOD1.fa; cmp a tells-apart/Sod1.fa"
+    ));
+}
+
+#[test]
+fn a_name_that_only_changes_its_case_is_deleted_on_neither_side() {
+    with_own_mounts(&format!(
+        "{IGNORES_CASE}
+         for force in '' --force; do
+           at=keel://demo/paper$force here=disk/paper$force
+           for name in draft.txt edited figures/one other; do keel cp a $at/$name; done; keel sync $at $here
+           keel mv $at/draft.txt $at/Draft.txt; keel mv -r $at/figures $at/Figures; keel rm $at/edited; keel cp b $at/Edited
+           keel sync --delete $force $at $here; cmp a $here/Draft.txt; cmp a $here/Figures/one; cmp b $here/Edited
+           cp b $here/figures/two; keel sync --delete $here $at; keel verify -r $at --local $here > said || true
+           test \"$(grep 'NOT SAVED' said | grep -v 'other permissions')\" = ''
+           test \"$(keel ls -r $at | cut -d/ -f2- | xargs)\" = 'Draft.txt Edited Figures/one Figures/two other'
+         done"
+    ));
+}

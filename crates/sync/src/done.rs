@@ -1,0 +1,37 @@
+//! What a copy or a sync has done with one name.
+
+use std::path::PathBuf;
+
+use keel_client::{Certified, Kind};
+use keel_proof::{Outcome, VersionNumber};
+
+use crate::{Address, LocalPath, State};
+
+pub enum Done {
+    Saved(Address, Certified<Outcome>),
+    Deleted(Address, Certified<Outcome>),
+    /// A folder in Keel that needed no marker, or has got one from another writer.
+    Exists(Address),
+    Wrote {
+        from: Address,
+        number: VersionNumber,
+        size: u64,
+        path: PathBuf,
+    },
+    /// A change on this machine that moved no bytes.
+    Local(LocalChange, LocalPath, Kind),
+}
+
+#[derive(Clone, Copy)]
+pub enum LocalChange {
+    Made,
+    Updated,
+    Deleted,
+}
+
+/// A finished copy, with what each side held at that moment.
+pub struct Copied {
+    pub done: Done,
+    pub source: State,
+    pub destination: State,
+}

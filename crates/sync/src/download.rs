@@ -1,0 +1,67 @@
+//! Downloads one file or link from Keel to this machine.
+
+use anyhow::{Context, Result};
+use keel_client::{Attributes, Kind, User, WHOLE};
+
+use crate::{Copied, Done, Expect, LinkRule, LocalEntry, LocalPath, Stored, on_disk};
+
+/// Nothing appears at `path` until the whole file is verified and synced. If a large download is interrupted, the
+/// next download resumes it.
+///
+/// `expect` may ask Keel about the file that is replaced. It is awaited beside the fetch of a small file, and after
+/// that of a large one, so its answer is recent.
+pub async fn download(
+    user: &User,
+    file: &Stored,
+    path: LocalPath,
+    expect: impl Future<Output = Result<Expect>>,
+    links: &LinkRule,
+) -> Result<Copied> {
+    let (from, number, size) = (file.address.clone(), file.number, file.content.size);
+    let done = Done::Wrote { from, number, size, path: path.to_path() };
+    let written = write(user, file, path.clone(), expect, links).await;
+    let written = written.with_context(|| format!("{} to {path}", file.address))?;
+    Ok(Copied { done, source: file.state(), destination: written.state(file.content) })
+}
+
+async fn write(
+    user: &User,
+    file: &Stored,
+    path: LocalPath,
+    expect: impl Future<Output = Result<Expect>>,
+    links: &LinkRule,
+) -> Result<LocalEntry> {
+    let stored = file.attributes();
+    let attributes = Attributes { modified: stored.modified.or(Some(file.time.into())), ..stored };
+    if attributes.kind == Kind::Link {
+        let (target, expect) = tokio::try_join!(file.link_target(user), expect)?;
+        let rule = file.is_anothers_link(user).then(|| links.clone());
+        return on_disk(move || {
+            rule.map(|rule| rule.check(&path, &target)).transpose()?;
+            path.write_link(&target, attributes, expect)
+        })
+        .await;
+    }
+    // A file of one chunk has nothing to resume. Thousands may be in flight, so none holds a file open while it
+    // waits.
+    if file.content.depth == 0 {
+        let fetch = async { Ok(user.fetch(&file.key, file.content, WHOLE).await?) };
+        let (bytes, expect) = tokio::try_join!(fetch, expect)?;
+        return on_disk(move || write_whole(&path, &bytes, attributes, expect)).await;
+    }
+    let draft = path.open_draft(attributes)?;
+    user.download_draft(&file.key, file.content, &draft).await?;
+    let expect = expect.await?;
+    on_disk(move || path.publish(draft, attributes, expect)).await
+}
+
+fn write_whole(path: &LocalPath, bytes: &[u8], attributes: Attributes, expect: Expect) -> Result<LocalEntry> {
+    let draft = path.open_draft(attributes)?;
+    match draft.fill(bytes) {
+        Ok(()) => path.publish(draft, attributes, expect),
+        Err(error) => {
+            draft.discard();
+            Err(error.into())
+        }
+    }
+}

@@ -1,0 +1,55 @@
+//! Copies and syncs folders between a disk and Keel. It prints nothing: each call returns what it did.
+//!
+//! A [`Pair`] is two folders and the record of their last sync. It makes a [`Plan`] by comparing those three, and
+//! applies it. A program that watches a folder keeps the pair open, and repeats the last two calls.
+//!
+//! ```no_run
+//! use keel_sync::{Options, Pair, Remote, Session, Side};
+//!
+//! # async fn example(session: Session<'_>, folder: Remote) -> anyhow::Result<()> {
+//! let (source, destination) = (Side::Local("results".into()), Side::Keel(folder));
+//! let mut pair = Pair::open(session, source, destination, Options::default(), || {}).await?;
+//! let plan = pair.plan().await?;
+//! let report = pair.apply(plan, || {}).await;
+//! assert!(report.errors.is_empty());
+//! # Ok(()) }
+//! ```
+//!
+//! [`Listing`], [`upload()`] and [`download()`] are the parts that a plain copy needs too. What a link, a folder and a
+//! file's permissions are in Keel is in [`keel_client::Attributes`].
+//!
+//! An error can be downcast to a [`Conflict`], a [`keel_client::Error`] or a [`std::io::Error`].
+
+mod address;
+mod conflict;
+mod done;
+mod download;
+mod entry;
+mod exclude;
+mod jobs;
+mod listing;
+mod local;
+mod pace;
+mod pair;
+mod stored;
+mod upload;
+
+pub use address::{Address, Remote, SCHEME};
+pub use conflict::{Conflict, Doubt};
+pub use done::{Copied, Done, LocalChange};
+pub use download::download;
+pub use entry::{Entry, LocalEntry, State};
+pub use exclude::{Excludes, Exclusions};
+pub use jobs::run_jobs;
+pub use listing::{Listing, Unstorable};
+pub use local::{Expect, Kept, LinkRule, LocalPath, OutwardLink, UntrustedLink};
+pub use pair::{Change, Options, Pair, Plan, Report, Side, Step};
+pub use stored::{Session, Stored};
+pub use upload::{Source, upload};
+
+/// Runs file system calls off the thread that drives the transfers.
+async fn on_disk<T: Send + 'static>(
+    work: impl FnOnce() -> anyhow::Result<T> + Send + 'static,
+) -> anyhow::Result<T> {
+    tokio::task::spawn_blocking(work).await?
+}

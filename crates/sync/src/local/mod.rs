@@ -1,0 +1,17 @@
+//! All that reads or changes a folder on this machine.
+
+mod expect;
+mod kept;
+mod links;
+mod path;
+mod spelling;
+mod walk;
+mod write;
+mod writers;
+
+pub use expect::{Expect, Fate};
+pub use kept::Kept;
+pub use links::{LinkRule, OutwardLink, UntrustedLink};
+pub use path::LocalPath;
+pub(crate) use spelling::respell;
+pub(crate) use walk::Disks;

@@ -1,0 +1,254 @@
+//! Lists a folder on this machine.
+
+use std::collections::BTreeMap;
+use std::ffi::OsStr;
+use std::io;
+use std::os::fd::OwnedFd;
+use std::os::unix::ffi::{OsStrExt, OsStringExt};
+use std::path::PathBuf;
+
+use anyhow::{Context, Result, ensure};
+use keel_client::{Draft, Error, Kind};
+use keel_proof::limits::PATH_BYTES;
+use rustix::fs::{Access, AtFlags, Dir, FileType, Stat};
+use rustix::io::Errno;
+
+use super::kept;
+use super::links::has_inward_form;
+use crate::entry::Special;
+use crate::listing::folders_above;
+use crate::{Address, Entry, Excludes, Listing, LocalEntry, LocalPath, OutwardLink, Unstorable};
+
+/// The `statfs` types of tmpfs, ramfs and hugetlbfs.
+const IN_MEMORY: [u32; 3] = [0x0102_1994, 0x8584_58f6, 0x9584_58f6];
+
+const OWNER_READS: u32 = 0o400;
+
+/// The file system of the top, and of each folder that is on another than the folder above it.
+#[derive(Clone, Default)]
+pub struct Disks(BTreeMap<String, u64>);
+
+/// A mounted file system.
+#[derive(Clone, Copy)]
+struct Disk {
+    /// This may change at each boot.
+    device: u64,
+    /// This does not, on most kinds of file system.
+    id: u64,
+    is_in_memory: bool,
+}
+
+/// A folder that is still to be listed.
+struct Folder {
+    name: String,
+    path: LocalPath,
+    /// The file system of the folder above it.
+    disk: Option<Disk>,
+    /// Where the links are that were followed on the way to it.
+    links: Vec<PathBuf>,
+}
+
+struct Walk<'a> {
+    listing: Listing,
+    folders: Vec<Folder>,
+    /// The top, with its links resolved.
+    top: PathBuf,
+    user: u32,
+    in_keel: &'a Address,
+    excludes: &'a Excludes,
+    follows_links: bool,
+}
+
+impl Listing {
+    /// Lists a local folder. `in_keel` is the folder's address in Keel, which limits the length of its names. With
+    /// `follows_links`, a link that leads out of the folder is listed as what it leads to. No other link is followed.
+    pub fn of_local(
+        path: &LocalPath,
+        in_keel: &Address,
+        excludes: &Excludes,
+        follows_links: bool,
+    ) -> Result<Self> {
+        let top = path.to_path();
+        if !top.try_exists()? {
+            return Err(Error::NotFound(format!("{}: there is no such local folder", top.display())).into());
+        }
+        let (top, user) = (top.canonicalize()?, rustix::process::geteuid().as_raw());
+        let mut walk = Walk {
+            listing: Self::default(),
+            folders: Vec::new(),
+            top,
+            user,
+            in_keel,
+            excludes,
+            follows_links,
+        };
+        let top = Folder { name: String::new(), path: path.clone(), disk: None, links: Vec::new() };
+        walk.list(&top).with_context(|| format!("cannot list {path}"))?;
+        while let Some(folder) = walk.folders.pop() {
+            if let Err(error) = walk.list(&folder) {
+                walk.refuse(folder.name, &folder.path, error);
+            }
+        }
+        walk.listing.outward_links.sort_by_cached_key(|link| link.path.to_path());
+        Ok(walk.listing)
+    }
+}
+
+impl Disks {
+    /// For a top that is yet to be made.
+    pub fn of_missing(top: &LocalPath) -> Self {
+        let disk = top.open_nearest_folder().and_then(|folder| Disk::of(&folder, 0));
+        Self(disk.map(|disk| (String::new(), disk.id)).into_iter().collect())
+    }
+
+    /// The file system that has this name, or would have it. `None` in Keel.
+    pub fn of(&self, name: &str) -> Option<u64> {
+        [""].into_iter().chain(folders_above(name)).filter_map(|folder| self.0.get(folder)).last().copied()
+    }
+}
+
+impl Disk {
+    fn of(folder: &OwnedFd, device: u64) -> Result<Self> {
+        let kind = rustix::fs::fstatfs(folder).map_err(io::Error::from)?.f_type as u32;
+        // Some kinds have no id, and are told apart from other kinds only.
+        let id = rustix::fs::fstatvfs(folder).map_err(io::Error::from)?.f_fsid ^ u64::from(kind);
+        Ok(Self { device, id, is_in_memory: IN_MEMORY.contains(&kind) })
+    }
+}
+
+impl Walk<'_> {
+    /// Adds a folder and the files and links in it, and notes its subfolders.
+    fn list(&mut self, at: &Folder) -> Result<()> {
+        let folder = at.path.open_folder()?;
+        let items: Vec<_> = Dir::read_from(&folder).and_then(Iterator::collect).map_err(io::Error::from)?;
+        let stat = rustix::fs::fstat(&folder).map_err(io::Error::from)?;
+        let known = at.disk.filter(|disk| disk.device == stat.st_dev);
+        let disk = known.map_or_else(|| Disk::of(&folder, stat.st_dev), Ok)?;
+        if known.is_none() {
+            self.listing.disks.0.insert(at.name.clone(), disk.id);
+        }
+        self.listing.entries.insert(at.name.clone(), Entry::Local(LocalEntry::of_stat(&at.path, &stat)?));
+        for item in &items {
+            let part = OsStr::from_bytes(rustix::fs::DirEntry::file_name(item).to_bytes());
+            let text = part.to_string_lossy();
+            if matches!(&*text, "." | "..") {
+                continue;
+            }
+            let (name, path) = (format!("{}{text}", at.name), at.path.join(part));
+            let kind = match item.file_type() {
+                FileType::Unknown => {
+                    stat_in(&folder, part).map_or(FileType::Unknown, |it| FileType::from_raw_mode(it.st_mode))
+                }
+                kind => kind,
+            };
+            if kept::is_folder_name(&text) {
+                self.listing.kept.push(name);
+            } else if kept::is_aside_name(&text) {
+                self.listing.asides.push(path);
+            } else if Draft::is_hidden_name(&text) {
+                self.listing.drafts.push((name, path));
+            } else if !self.leaves_out(&name, kind.is_dir())
+                && let Err(error) = self.add(at, disk, &folder, part, &name)
+            {
+                self.refuse(name, &path, error);
+            }
+        }
+        Ok(())
+    }
+
+    fn leaves_out(&mut self, name: &str, is_folder: bool) -> bool {
+        let name = if is_folder { &format!("{name}/") } else { name };
+        self.excludes.leave_out_in_folder(name, &mut self.listing.excluded)
+    }
+
+    fn add(&mut self, at: &Folder, disk: Disk, folder: &OwnedFd, part: &OsStr, name: &str) -> Result<()> {
+        ensure!(part.to_str().is_some(), "its name is not UTF-8");
+        let stat = match stat_in(folder, part) {
+            Err(Errno::NOENT) => return Ok(()),
+            stat => stat.map_err(io::Error::from)?,
+        };
+        let entry = LocalEntry::of_stat(&at.path.join(part), &stat)?;
+        if entry.attributes.kind == Kind::Link {
+            let target = rustix::fs::readlinkat(folder, part, Vec::new()).map_err(io::Error::from)?;
+            let link = OutwardLink {
+                path: entry.path.clone(),
+                target: std::ffi::OsString::from_vec(target.into_bytes()).into(),
+            };
+            if self.leads_out(at, &link) {
+                if self.follows_links {
+                    let followed = self.follow(at, &link, name);
+                    return followed
+                        .with_context(|| format!("it is a link to {}", LocalPath::top(&link.target)));
+                }
+                self.listing.outward_links.push(link);
+            }
+        }
+        self.add_entry(entry, &stat, (folder, part), name, disk, at.links.clone())
+    }
+
+    /// A link of the inward form can lead out only through another link, which is then found too. Any other may come
+    /// back into the top, but not from a folder that was reached through a link, since a copy moves that folder.
+    fn leads_out(&self, at: &Folder, OutwardLink { path, target }: &OutwardLink) -> bool {
+        let comes_back = || path.to_path().canonicalize().is_ok_and(|end| end.starts_with(&self.top));
+        !(has_inward_form(path.name(), target) || at.links.is_empty() && comes_back())
+    }
+
+    /// Adds what a link leads to, under the link's name.
+    fn follow(&mut self, at: &Folder, link: &OutwardLink, name: &str) -> Result<()> {
+        let end = link.path.to_path().canonicalize()?;
+        let links = [&at.links[..], &[at.path.to_path().canonicalize()?]].concat();
+        ensure!(
+            !links.iter().any(|link| link.starts_with(&end)),
+            "that folder holds the link, so its copy would have no end"
+        );
+        let path = if end.is_dir() { LocalPath::top(&end) } else { LocalPath::typed(&end)? };
+        let (folder, part) = path.open_parent()?;
+        let stat = stat_in(&folder, &part).map_err(io::Error::from)?;
+        let entry = LocalEntry::of_stat(&path, &stat)?;
+        if entry.attributes.kind == Kind::Folder && self.leaves_out(name, true) {
+            return Ok(());
+        }
+        let disk = Disk::of(&folder, stat.st_dev)?;
+        self.add_entry(entry, &stat, (&folder, &part), name, disk, links)
+    }
+
+    fn add_entry(
+        &mut self,
+        mut entry: LocalEntry,
+        stat: &Stat,
+        (folder, part): (&OwnedFd, &OsStr),
+        name: &str,
+        disk: Disk,
+        links: Vec<PathBuf>,
+    ) -> Result<()> {
+        entry.is_in_memory = disk.is_in_memory;
+        let kind = entry.attributes.kind;
+        let name = if kind == Kind::Folder { format!("{name}/") } else { name.to_owned() };
+        let in_keel = self.in_keel.join(&name).path;
+        ensure!(in_keel.len() <= PATH_BYTES, "its path in Keel would have over {PATH_BYTES} bytes");
+        let is_own_to_read = stat.st_uid == self.user && stat.st_mode & OWNER_READS != 0;
+        if kind == Kind::File && !is_own_to_read {
+            rustix::fs::accessat(folder, part, Access::READ_OK, AtFlags::empty()).map_err(io::Error::from)?;
+        }
+        if kind == Kind::Folder {
+            self.folders.push(Folder { name, path: entry.path, disk: Some(disk), links });
+        } else {
+            self.listing.entries.insert(name, Entry::Local(entry));
+        }
+        Ok(())
+    }
+
+    fn refuse(&mut self, name: String, path: &LocalPath, why: anyhow::Error) {
+        let name = name.trim_end_matches('/').to_owned();
+        self.listing.unstorable.push(Unstorable {
+            name,
+            path: path.clone(),
+            why: format!("{why:#}"),
+            may_hold_bytes: !why.is::<Special>(),
+        });
+    }
+}
+
+pub(super) fn stat_in(folder: &OwnedFd, name: &OsStr) -> rustix::io::Result<Stat> {
+    rustix::fs::statat(folder, name, AtFlags::SYMLINK_NOFOLLOW)
+}

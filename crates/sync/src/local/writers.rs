@@ -1,0 +1,120 @@
+//! Whether a program has a local file open to write. If such a file is unlinked, the program's later writes succeed,
+//! and are in no file.
+
+use std::ffi::OsStr;
+use std::fs::{self, File};
+use std::io;
+use std::os::fd::{AsRawFd, OwnedFd};
+use std::os::unix::fs::PermissionsExt;
+use std::path::Path;
+
+use super::write::open_file;
+
+/// The `statfs` types of NFS, CIFS and SMB 2, which may refuse a lease on a file that nobody has open.
+const REMOTE: [u32; 3] = [0x6969, 0xff53_4d42, 0xfe53_4d42];
+
+/// Linux's `F_SETSIG`, which libc lacks.
+const SET_SIGNAL: libc::c_int = 10;
+
+const OWNER_WRITES: u32 = 0o200;
+
+/// The `statfs` types of Lustre, GPFS, BeeGFS, CephFS, GFS2 and OCFS2, where a lease may speak for one machine only.
+const CLUSTERED: [u32; 6] = [0x0bd0_0bd0, 0x4750_4653, 0x1983_0326, 0x00c3_6400, 0x0116_1970, 0x7461_636f];
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Writer {
+    Found,
+    Absent,
+    /// None was found, but a program of another user or on another machine would not have been.
+    Unknown,
+}
+
+pub(super) fn find_writer(folder: &OwnedFd, name: &OsStr) -> Writer {
+    let file = match open_file(folder, name) {
+        Ok(file) => file,
+        // A link cannot be opened, and has no writers.
+        Err(error) if error.raw_os_error() == Some(libc::ELOOP) => return Writer::Absent,
+        Err(_) => return Writer::Unknown,
+    };
+    #[cfg(test)]
+    if tests::IS_BLIND.get() {
+        return Writer::Unknown;
+    }
+    judge(&file, try_lease(&file))
+}
+
+fn judge(file: &File, lease: io::Result<()>) -> Writer {
+    let is_on = |types: &[u32]| rustix::fs::fstatfs(file).is_ok_and(|it| types.contains(&(it.f_type as u32)));
+    match lease {
+        Ok(()) if is_on(&CLUSTERED) => Writer::Unknown,
+        Ok(()) => Writer::Absent,
+        Err(error) if error.kind() == io::ErrorKind::WouldBlock && !is_on(&REMOTE) => Writer::Found,
+        Err(_) if has_visible_writer(file) => Writer::Found,
+        Err(_) => Writer::Unknown,
+    }
+}
+
+/// Makes programs that open the file to write wait until the result is dropped. `None` if the file gets no lease.
+pub(super) fn hold_writers(folder: &OwnedFd, name: &OsStr) -> Option<File> {
+    open_file(folder, name).ok().filter(|file| try_lease(file).is_ok())
+}
+
+/// Takes a read lease, which ends when the file is closed. Linux grants that only to the file's owner, and only while
+/// nobody has the file open or mapped to write.
+#[expect(unsafe_code, reason = "rustix has no leases")]
+fn try_lease(file: &File) -> io::Result<()> {
+    // A writer that comes meanwhile is announced by a signal. The usual one would end this process, and SIGURG is
+    // ignored.
+    for (command, argument) in [(SET_SIGNAL, libc::SIGURG), (libc::F_SETLEASE, libc::F_RDLCK)] {
+        // SAFETY: the descriptor is open while `file` is borrowed, and both commands take an integer.
+        if unsafe { libc::fcntl(file.as_raw_fd(), command, argument) } != 0 {
+            return Err(io::Error::last_os_error());
+        }
+    }
+    Ok(())
+}
+
+/// Searches the descriptors of every process that this user may look at. They are compared by name, since following
+/// one may hang on a dead server.
+fn has_visible_writer(file: &File) -> bool {
+    let Ok(name) = fs::read_link(format!("/proc/self/fd/{}", file.as_raw_fd())) else { return false };
+    let entries = |folder: &Path| fs::read_dir(folder).into_iter().flatten().flatten().map(|it| it.path());
+    let writes =
+        |link: &Path| link.symlink_metadata().is_ok_and(|it| it.permissions().mode() & OWNER_WRITES != 0);
+    entries(Path::new("/proc"))
+        .flat_map(|process| entries(&process.join("fd")))
+        .any(|link| fs::read_link(&link).is_ok_and(|target| target == name) && writes(&link))
+}
+
+#[cfg(test)]
+pub(super) mod tests {
+    use std::cell::Cell;
+
+    use super::*;
+
+    thread_local! {
+        /// Hides every writer from this thread, as if it were on another machine.
+        pub static IS_BLIND: Cell<bool> = const { Cell::new(false) };
+    }
+
+    #[test]
+    fn a_writer_is_found_without_a_lease_and_a_reader_is_not() {
+        let (writer, path) = tempfile::NamedTempFile::new().unwrap().into_parts();
+        let reader = File::open(&path).unwrap();
+        assert!(has_visible_writer(&reader));
+        drop(writer);
+        assert!(!has_visible_writer(&reader));
+    }
+
+    #[test]
+    fn a_file_that_gets_no_lease_is_never_said_to_have_no_writer() {
+        // This writer came by another hard link, which hides it as another machine or user would.
+        let top = tempfile::tempdir().unwrap();
+        let _writer = File::create(top.path().join("a")).unwrap();
+        fs::hard_link(top.path().join("a"), top.path().join("b")).unwrap();
+        let file = File::open(top.path().join("b")).unwrap();
+        for refusal in [io::ErrorKind::PermissionDenied, io::ErrorKind::InvalidInput] {
+            assert!(judge(&file, Err(refusal.into())) == Writer::Unknown);
+        }
+    }
+}

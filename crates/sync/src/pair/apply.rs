@@ -1,0 +1,313 @@
+//! Carries out a sync's plan. Unless the sync is forced, each change is on condition that the destination
+//! is still as it was listed, and each is noted in the record once it is done.
+
+use std::cell::Cell;
+use std::collections::BTreeSet;
+
+use anyhow::{Context, Result};
+use futures_util::{StreamExt, TryStreamExt, stream};
+use keel_client::{Class, Error, Kind, User, WHOLE, printable};
+use keel_proof::content::Content;
+use keel_proof::{Condition, Metadata};
+
+use super::judge::Action;
+use super::plan::{AT_ONCE, Plan, Removal, Subtrees, Update};
+use super::record::Agreed;
+use super::{Pair, Report, Step};
+use crate::listing::folders_above;
+use crate::local::Fate;
+use crate::stored::is_in_history;
+use crate::{
+    Conflict, Copied, Done, Entry, Expect, LinkRule, LocalChange, LocalPath, Remote, Source, Stored,
+};
+use crate::{UntrustedLink, download, on_disk, run_jobs, upload};
+
+pub struct Applier<'a> {
+    pub pair: &'a Pair<'a>,
+    pub on_job: &'a dyn Fn(),
+    pub links: LinkRule,
+    /// See [`Plan::is_unconditional`].
+    pub is_unconditional: bool,
+}
+
+impl Applier<'_> {
+    pub async fn run(&self, plan: Plan, report: &mut Report) {
+        let Plan { mut obstacles, updates, mut strays, .. } = plan;
+        // Keel can hold a file and a folder of one name, so there nothing has to go first.
+        if !self.is_download() {
+            strays.append(&mut obstacles);
+        }
+        let mut obstructed = Subtrees::default();
+        obstacles.iter().for_each(|obstacle| obstructed.insert(&obstacle.name));
+        let (folders, updates) = self.split_local_folders(updates, [&obstacles, &strays]);
+        let is_free = |update: &Update| !obstructed.hold(&update.name);
+        let (mut folders, mut late_folders): (Vec<_>, Vec<_>) = folders.into_iter().partition(is_free);
+        // Other authors' links come last, as their rule needs.
+        let (mut links, updates): (Vec<_>, Vec<_>) = updates.into_iter().partition(|update| {
+            self.is_download()
+                && update.source.stored().is_some_and(|file| file.is_anothers_link(self.user()))
+        });
+        let (updates, mut late_updates): (Vec<_>, Vec<_>) = updates.into_iter().partition(is_free);
+        let mut may_delete = self.copy(&mut folders, updates, report).await;
+
+        // Delete only if every copy worked. A file that failed to arrive may be one of these files under a new
+        // name.
+        if let Err(error) = self.try_fetching(&late_updates).await {
+            report.errors.push(error);
+            may_delete = false;
+        }
+        if may_delete {
+            let errors = report.errors.len();
+            obstructed = self.remove(obstacles, report).await;
+            may_delete = report.errors[errors..].iter().all(is_conflict);
+            late_folders.retain(|folder| !obstructed.hold(&folder.name));
+            late_updates.retain(|update| !obstructed.hold(&update.name));
+            may_delete &= self.copy(&mut late_folders, late_updates, report).await;
+            folders.append(&mut late_folders);
+        }
+        links.retain(|link| !obstructed.hold(&link.name));
+        may_delete &= self.copy(&mut Vec::new(), links, report).await;
+        if may_delete {
+            self.remove(strays, report).await;
+        } else if !strays.is_empty() {
+            report.errors.push(Conflict::DeletesHeld.into());
+        }
+        report.errors.extend(folders.iter().rev().filter_map(|folder| self.finish_folder(folder).err()));
+    }
+
+    /// Returns whether everything arrived, or was left alone for a reason that puts no other name at risk.
+    async fn copy(&self, folders: &mut Vec<Update>, updates: Vec<Update>, report: &mut Report) -> bool {
+        let errors = report.errors.len();
+        self.prepare_folders(folders, report);
+        let is_complete = Cell::new(report.errors.len() == errors);
+        let job = async |update: Update| {
+            // ⚠ What has taken a new local name may be a file that is about to be deleted, under another spelling.
+            let is_new_here = self.is_download() && update.old.is_none();
+            let is_harmless =
+                |error: &anyhow::Error| error.is::<UntrustedLink>() || is_conflict(error) && !is_new_here;
+            self.update(update).await.inspect_err(|error| is_complete.update(|is| is && is_harmless(error)))
+        };
+        let jobs = updates.into_iter().map(|update| (update.source.size(), job(update))).collect();
+        let given_up =
+            run_jobs(jobs, |result| self.count(result, &mut report.copied, &mut report.errors)).await;
+        report.copied.undone += given_up;
+        self.report_folders(folders, report);
+        is_complete.get() && given_up == 0
+    }
+
+    fn count(&self, result: Result<Done>, step: &mut Step, errors: &mut Vec<anyhow::Error>) {
+        (self.on_job)();
+        step.undone += usize::from(result.is_err());
+        step.done.extend(result.map_err(|error| errors.push(error)));
+    }
+
+    /// Reads the files that cannot be written until something local has made way, and discards their bytes. So that
+    /// is not removed for a file that Keel cannot deliver.
+    async fn try_fetching(&self, updates: &[Update]) -> Result<()> {
+        let fetch = async |file: &Stored| {
+            let fetched = self.user().download(&file.key, file.content, WHOLE, tokio::io::sink()).await;
+            fetched.with_context(|| file.address.to_string())
+        };
+        let files = stream::iter(updates.iter().filter_map(|update| update.source.stored()));
+        files.map(fetch).buffer_unordered(AT_ONCE).try_collect().await
+    }
+
+    /// Splits the updates into the local folders that change or contain a change, and the copies.
+    fn split_local_folders(
+        &self,
+        updates: Vec<Update>,
+        removals: [&[Removal]; 2],
+    ) -> (Vec<Update>, Vec<Update>) {
+        let changed = updates.iter().filter(|update| update.is_change()).map(|update| &update.name);
+        let changed = changed.chain(removals.into_iter().flatten().map(|removal| &removal.name));
+        let touched: BTreeSet<String> =
+            changed.flat_map(|name| folders_above(name).chain([name.as_str(), ""])).map(Into::into).collect();
+        let (mut folders, mut copies): (Vec<_>, Vec<_>) =
+            updates.into_iter().partition(|update| self.is_download() && update.source.is_folder());
+        folders.retain(|folder| touched.contains(&folder.name));
+        copies.retain(|copy| copy.is_change() && !matches!(copy.source, Entry::Implied));
+        (folders, copies)
+    }
+
+    /// Creates local folders. Any that cannot be created is reported, and removed from the list.
+    fn prepare_folders(&self, folders: &mut Vec<Update>, report: &mut Report) {
+        folders.retain(|Update { name, source, .. }| {
+            let prepared =
+                self.local_path(name, Kind::Folder).and_then(|path| path.prepare_folder(source.attributes()));
+            let failed = || format!("cannot create the folder {}", printable(name));
+            prepared.with_context(failed).map_err(|error| report.errors.push(error)).is_ok()
+        });
+    }
+
+    fn report_folders(&self, folders: &[Update], report: &mut Report) {
+        for folder in folders.iter().filter(|folder| folder.is_change() && !folder.is_only_a_folders_time()) {
+            let change = if folder.old.is_some() { LocalChange::Updated } else { LocalChange::Made };
+            let path = self.local_path(&folder.name, Kind::Folder);
+            report.copied.done.extend(path.map(|path| Done::Local(change, path, Kind::Folder)));
+        }
+    }
+
+    fn finish_folder(&self, Update { name, source, .. }: &Update) -> Result<()> {
+        let path = self.local_path(name, Kind::Folder)?;
+        let folder =
+            path.finish_folder(source.attributes()).with_context(|| format!("cannot change {path}"))?;
+        let empty = Content::of_chunk(&[]);
+        self.note(name, Some(Agreed { source: source.state(empty), destination: folder.state(empty) }));
+        Ok(())
+    }
+
+    async fn update(&self, update: Update) -> Result<Done> {
+        let name = update.name.clone();
+        let Copied { done, source, destination } = match self.pair.destination.remote() {
+            Some(top) => {
+                let to = top.join(&name);
+                self.update_in_keel(update, &to).await.with_context(|| to.address.to_string())?
+            }
+            None => self.update_local(update).await?,
+        };
+        self.note(&name, Some(Agreed { source, destination }));
+        Ok(done)
+    }
+
+    async fn update_in_keel(
+        &self,
+        Update { source, old, action, .. }: Update,
+        to: &Remote,
+    ) -> Result<Copied> {
+        let condition = self.condition(old.as_ref());
+        let save = async |source| upload(self.user(), &source, to, condition, &Metadata::new()).await;
+        if let (Action::SetAttributes(content), Some(Entry::Keel(mut old))) = (action, old) {
+            // The old version's content is saved again, so a large file's bytes need not move.
+            old.metadata.extend(source.attributes().to_labels());
+            return Ok(Copied { source: source.state(content), ..save(Source::Keel(old)).await? });
+        }
+        save(Source::of_entry(source).context("there is nothing to copy")?).await
+    }
+
+    async fn update_local(&self, Update { name, source, old, action }: Update) -> Result<Copied> {
+        let file = source.stored().context("there is nothing to copy")?;
+        let attributes = file.attributes();
+        let path = self.local_path(&name, attributes.kind).with_context(|| file.address.to_string())?;
+        let (Action::SetAttributes(content), Some(Entry::Local(old))) = (&action, &old) else {
+            let left = if let Action::Copy(left) = action { left } else { None };
+            return download(self.user(), file, path, self.expect(&name, old.as_ref(), left), &self.links)
+                .await;
+        };
+        // Even a forced sync checks the stamp here, since the record will state what bytes the file has, and we did
+        // not write them.
+        let expect = Expect::Unchanged(old.stamp, Fate::InKeel);
+        if attributes.kind == Kind::Link {
+            // The link is there already, so it needs no trust.
+            return download(self.user(), file, path, async { Ok(expect) }, &LinkRule::new(true)).await;
+        }
+        let (done, shown) = (Done::Local(LocalChange::Updated, path.clone(), Kind::File), path.to_string());
+        let updated = on_disk(move || path.set_attributes(attributes, expect)).await.context(shown)?;
+        Ok(Copied { done, source: source.state(*content), destination: updated.state(*content) })
+    }
+
+    /// Removes these entries, files before the local folders that hold them. Returns the names that are still
+    /// there.
+    async fn remove(&self, removals: Vec<Removal>, report: &mut Report) -> Subtrees {
+        let mut staying: BTreeSet<_> = removals.iter().map(|removal| removal.name.clone()).collect();
+        let (mut folders, mut others) = (Vec::new(), Vec::new());
+        for removal in removals {
+            match removal.entry {
+                Entry::Local(folder) if folder.attributes.kind == Kind::Folder => {
+                    folders.push((removal.name, folder))
+                }
+                _ => others.push(removal),
+            }
+        }
+        // If a read-only folder cannot be made writable, the removals in it fail and say why.
+        folders.iter().for_each(|(_, folder)| _ = folder.path.prepare_folder(folder.attributes));
+        let mut removed = |(name, done): (String, Done)| {
+            staying.remove(&name);
+            self.note(&name, None);
+            done
+        };
+        let job = async |removal: Removal| Ok((removal.name.clone(), self.remove_file(removal).await?));
+        let jobs = others.into_iter().map(|removal| (0, job(removal))).collect();
+        let given_up = run_jobs(jobs, |result| {
+            self.count(result.map(&mut removed), &mut report.deleted, &mut report.errors)
+        })
+        .await;
+        report.deleted.undone += given_up;
+        for (name, folder) in folders.into_iter().rev() {
+            match folder.path.remove_folder().with_context(|| format!("cannot delete {}", folder.path)) {
+                Ok(true) => {
+                    let done = Done::Local(LocalChange::Deleted, folder.path, Kind::Folder);
+                    report.deleted.done.push(removed((name, done)));
+                }
+                Ok(false) => _ = folder.path.finish_folder(folder.attributes),
+                Err(error) => report.errors.push(error),
+            }
+        }
+        let mut blocked = Subtrees::default();
+        staying.iter().for_each(|name| blocked.insert(name));
+        blocked
+    }
+
+    async fn remove_file(&self, Removal { name, entry, left }: Removal) -> Result<Done> {
+        match &entry {
+            Entry::Keel(file) => {
+                let outcome = self.user().delete(&file.key, self.condition(Some(&entry))).await;
+                let outcome = outcome.and_then(|outcome| outcome.saved().map(|_| outcome));
+                Ok(Done::Deleted(file.address.clone(), outcome.with_context(|| file.address.to_string())?))
+            }
+            Entry::Local(local) => {
+                let (path, shown) = (local.path.clone(), || local.path.to_string());
+                let expect = self.expect(&name, Some(&entry), left).await.with_context(shown)?;
+                on_disk(move || path.remove(expect)).await.with_context(shown)?;
+                Ok(Done::Local(LocalChange::Deleted, local.path.clone(), Kind::File))
+            }
+            Entry::Implied => unreachable!("a folder without a marker is never removed"),
+        }
+    }
+
+    fn condition(&self, old: Option<&Entry>) -> Condition {
+        match old.and_then(Entry::stored) {
+            _ if self.is_unconditional => Condition::Always,
+            Some(old) => Condition::Version(old.number),
+            None => Condition::Absent,
+        }
+    }
+
+    /// What must be at a local name, and what becomes of it. `left` is its content, if that is known.
+    async fn expect(&self, name: &str, old: Option<&Entry>, left: Option<Content>) -> Result<Expect> {
+        let (options, stamp) = (&self.pair.options, old.and_then(Entry::stamp));
+        let fate = match self.pair.source.remote().zip(left) {
+            _ if options.discard => Fate::Discard,
+            _ if stamp.is_some_and(|stamp| stamp.size == 0) => Fate::InKeel,
+            Some((top, content)) if is_in_history(self.user(), &top.join(name).key(), content).await? => {
+                Fate::InKeel
+            }
+            _ => Fate::Keep,
+        };
+        Ok(match (options.force, fate) {
+            (true, Fate::Discard) => Expect::Anything,
+            (true, Fate::InKeel) => Expect::Forced(stamp),
+            (true, Fate::Keep) => Expect::Forced(None),
+            (false, _) => stamp.map_or(Expect::Nothing, |stamp| Expect::Unchanged(stamp, fate)),
+        })
+    }
+
+    fn note(&self, name: &str, agreed: Option<Agreed>) {
+        self.pair.record.borrow_mut().note(name, agreed);
+    }
+
+    fn local_path(&self, name: &str, kind: Kind) -> Result<LocalPath> {
+        self.pair.top.as_ref().expect("the destination is local").below(name, kind)
+    }
+
+    fn is_download(&self) -> bool {
+        self.pair.destination.remote().is_none()
+    }
+
+    fn user(&self) -> &User {
+        self.pair.session.user
+    }
+}
+
+fn is_conflict(error: &anyhow::Error) -> bool {
+    error.is::<Conflict>() || error.downcast_ref().map(Error::class) == Some(Class::Conflict)
+}

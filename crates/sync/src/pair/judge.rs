@@ -1,0 +1,206 @@
+//! Decides what a sync may do with one name.
+//!
+//! Any change at the source is carried over, even one back to older bytes. A change at the destination is a conflict.
+//! So a sync that is not forced replaces or deletes only bytes that a sync has seen on both sides.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use anyhow::{Result, ensure};
+use keel_client::{Attributes, Kind, Pick, Recency, User};
+use keel_proof::content::Content;
+use tokio::sync::OnceCell;
+
+use super::Options;
+use super::record::{Agreed, Record};
+use crate::{Conflict, Entry, Remote, State};
+
+/// The permission bits that a running or killed download may have added to a folder.
+const OWNER_ALL: u32 = 0o700;
+
+/// How long a project must keep an old version, for its user to notice that it was replaced.
+const LEAST_HISTORY: Duration = Duration::from_secs(7 * 24 * 3600);
+
+pub enum Action {
+    /// The two sides agree.
+    Keep(Box<Agreed>),
+    /// Both sides have these bytes, but the destination lacks the source's permissions or time.
+    SetAttributes(Content),
+    /// With the content that is replaced, if that is what the last sync left.
+    Copy(Option<Content>),
+}
+
+pub struct Judge<'a> {
+    pub user: &'a User,
+    pub options: &'a Options,
+    pub record: &'a Record,
+    /// The sides that are in Keel. If the other side is local, the record names that project's content.
+    pub source: Option<&'a Remote>,
+    pub destination: Option<&'a Remote>,
+    /// Whether a name that has gone from the destination may have been deleted on purpose. A local file that is missing
+    /// holds no work, and is fetched again.
+    pub respects_deletes: bool,
+    /// The spellings under which the record may know some names.
+    pub respelt: BTreeMap<String, String>,
+    pub keeps_history: OnceCell<bool>,
+}
+
+impl Judge<'_> {
+    /// Decides on a name that the source has. An error is a [`Conflict`], or a failure to compare.
+    pub async fn update(&self, name: &str, source: &Entry, old: Option<&Entry>) -> Result<Action> {
+        let last = self.last(name);
+        let Some(old) = old else {
+            if let Some((folder, last)) = self.destination.filter(|_| self.respects_deletes).zip(last) {
+                ensure!(
+                    self.options.force || !self.was_deleted(folder, name, &last.destination).await?,
+                    Conflict::Deleted
+                );
+            }
+            return Ok(Action::Copy(None));
+        };
+        let shared = match last {
+            Some(last)
+                if source.looks_like(&last.source)
+                    && old.looks_like(&last.destination)
+                    && self.is_still_kept(source, &last.source).await?
+                    && self.is_still_kept(old, &last.destination).await? =>
+            {
+                Some(if source.stored().is_some() { last.source.content } else { last.destination.content })
+            }
+            _ => source.shared_content(old, self.user).await?,
+        };
+        if let Some(agreed) = shared.and_then(|content| agreement(source, old, content, last)) {
+            return Ok(Action::Keep(agreed.into()));
+        }
+        let undoes_chmod = last.is_some_and(|last| has_other_mode(old, &last.destination));
+        self.protect(undoes_chmod && source.attributes().mode_differs(old.attributes()), Conflict::Changed)?;
+        if let Some(content) = shared {
+            self.protect(last.is_none() && has_newer_mode(old, source), Conflict::Unseen)?;
+            return Ok(Action::SetAttributes(content));
+        }
+        self.protect(last.is_none(), Conflict::Unseen)?;
+        self.protect(last.is_some_and(|last| is_from_before(source, &last.source)), Conflict::Dropped)?;
+        let left = self.content_if_as_left(name, old, last).await?;
+        let was_dropped = last.is_some_and(|last| is_from_before(old, &last.destination));
+        self.protect(left.is_none() && !was_dropped, Conflict::Changed)?;
+        self.require_history(old).await?;
+        Ok(Action::Copy(left))
+    }
+
+    /// Whether a name that only the destination has may be deleted. Returns its content, if that is what the last sync
+    /// left.
+    pub async fn check_delete(&self, name: &str, stray: &Entry) -> Result<Option<Content>> {
+        let last = self.last(name);
+        self.protect(last.is_none(), Conflict::Added)?;
+        let left = self.content_if_as_left(name, stray, last).await?;
+        let has_other_mode = last.is_some_and(|last| has_other_mode(stray, &last.destination));
+        self.protect(left.is_none() || has_other_mode, Conflict::Changed)?;
+        // ⚠ A delete is a version, and the latest never expires. So a file with no such version was never deleted.
+        if let Some((folder, last)) =
+            self.source.zip(last).filter(|_| !self.options.force && !stray.is_folder())
+        {
+            ensure!(self.was_deleted(folder, name, &last.source).await?, Conflict::Dropped);
+        }
+        self.require_history(stray).await?;
+        Ok(left)
+    }
+
+    /// Whether the destination's project keeps a replaced version for long enough, or the user has given that up.
+    pub async fn may_replace_in_keel(&self) -> Result<bool> {
+        let Some(folder) = self.destination.filter(|_| !self.options.discard) else { return Ok(true) };
+        let read = async || {
+            let settings =
+                self.user.ledger_at(&folder.join("").key(), Recency::NEVER_BACKWARD).await?.value.settings;
+            anyhow::Ok(
+                settings.keep_versions != Some(0)
+                    && settings.keep_for().is_none_or(|age| age >= LEAST_HISTORY),
+            )
+        };
+        self.keeps_history.get_or_try_init(read).await.copied()
+    }
+
+    /// ⚠ Refuses to replace or delete bytes in Keel that would not stay in the history. Force does not override this.
+    async fn require_history(&self, old: &Entry) -> Result<()> {
+        ensure!(old.size() == 0 || self.may_replace_in_keel().await?, Conflict::NoHistory);
+        Ok(())
+    }
+
+    fn last(&self, name: &str) -> Option<Agreed> {
+        let mut last = self.record.get(name).or_else(|| self.record.get(self.respelt.get(name)?))?;
+        if self.options.checksum {
+            (last.source.stamp, last.destination.stamp) = (None, None);
+        }
+        Some(last)
+    }
+
+    /// Whether a name that a listing of `folder` lacks has a version that is later than the recorded one. That is its
+    /// delete, unless it has been saved again since the listing.
+    async fn was_deleted(&self, folder: &Remote, name: &str, recorded: &State) -> Result<bool> {
+        let latest =
+            self.user.stat_stored(&folder.join(name).key(), Pick::Latest, Recency::NEVER_BACKWARD).await?;
+        Ok(latest.value.is_some_and(|latest| Some(latest.number) > recorded.version))
+    }
+
+    /// A later version of a private file may name the recorded content, and have the servers keep other bytes.
+    async fn is_still_kept(&self, entry: &Entry, recorded: &State) -> Result<bool> {
+        match entry.stored() {
+            Some(file) if Some(file.number) != recorded.version => file.is_kept(self.user).await,
+            _ => Ok(true),
+        }
+    }
+
+    /// The content that the last sync left at the destination, if that is still there.
+    async fn content_if_as_left(
+        &self,
+        name: &str,
+        entry: &Entry,
+        last: Option<Agreed>,
+    ) -> Result<Option<Content>> {
+        let (Some(last), Some(folder)) = (last, self.source.or(self.destination)) else { return Ok(None) };
+        let holds = entry.still_holds(&last.destination, self.user, &folder.join(name).key()).await?;
+        Ok(holds.then_some(last.destination.content))
+    }
+
+    fn protect(&self, holds_work: bool, why: Conflict) -> Result<()> {
+        if holds_work && !self.options.force { Err(why.into()) } else { Ok(()) }
+    }
+}
+
+/// Whether Keel's latest version is from before the recorded one, which a recovery has therefore dropped.
+fn is_from_before(entry: &Entry, recorded: &State) -> bool {
+    entry.stored().is_some_and(|file| Some(file.number) < recorded.version)
+}
+
+/// What to record for two entries with the same bytes. `None` if the destination needs the source's attributes.
+fn agreement(source: &Entry, old: &Entry, content: Content, last: Option<Agreed>) -> Option<Agreed> {
+    let mut now = Agreed { source: source.state(content), destination: old.state(content) };
+    let (wanted, found) = (source.attributes(), old.attributes());
+    // The last copy may have left a difference, if the destination's file system keeps no permissions.
+    if last.is_some_and(|last| (last.source.attributes, last.destination.attributes) == (wanted, found)) {
+        return Some(now);
+    }
+    let is_lacking = wanted.mode.is_some() && found.mode.is_none()
+        || wanted.modified.is_some() && found.modified.is_none();
+    // An attribute that the source lacks is not recorded as agreed, so a sync in the other direction still copies
+    // it.
+    now.destination.attributes = Attributes {
+        mode: wanted.mode.and(found.mode),
+        modified: wanted.modified.and(found.modified),
+        ..found
+    };
+    (!is_lacking && !wanted.mode_differs(found) && !wanted.time_differs(found)).then_some(now)
+}
+
+fn has_other_mode(entry: &Entry, earlier: &State) -> bool {
+    let ignored = if earlier.attributes.kind == Kind::Folder { OWNER_ALL } else { 0 };
+    let modes = entry.attributes().mode.zip(earlier.attributes.mode);
+    modes.is_some_and(|(now, then)| now | ignored != then | ignored)
+}
+
+/// Whether a file has other permissions than the source, and was changed after it. With no record of a sync, that is
+/// all that shows a `chmod` at the destination.
+fn has_newer_mode(old: &Entry, source: &Entry) -> bool {
+    old.attributes().kind == Kind::File
+        && old.attributes().mode_differs(source.attributes())
+        && old.changed() > source.changed()
+}

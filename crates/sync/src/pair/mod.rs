@@ -1,0 +1,178 @@
+//! A sync: a comparison of the source, the destination, and the `record` of when they last agreed.
+//!
+//! `plan` lists both sides, and `judge` decides on each name. `doubt` stops a plan that would undo much. `apply` then
+//! makes the changes.
+//!
+//! ⚠ Whatever a sync replaces or deletes still exists afterwards, as a version in Keel or among the
+//! [kept](crate::Kept) files, unless [`Options::discard`] gives it up. That rests on no guess at what the user meant.
+
+mod apply;
+mod doubt;
+mod judge;
+mod plan;
+mod record;
+
+use std::cell::RefCell;
+use std::path::PathBuf;
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+
+use crate::{Conflict, Done, Excludes, Kept, LinkRule, LocalPath, Remote, Session};
+use apply::Applier;
+use judge::Action;
+pub use plan::{Change, Plan};
+use record::Record;
+
+/// How often the record is written. A sync that is killed forgets at most the copies of one such period.
+const FLUSH_EVERY: Duration = Duration::from_secs(1);
+
+#[derive(Clone)]
+pub enum Side {
+    Local(PathBuf),
+    Keel(Remote),
+}
+
+#[derive(Clone, Default)]
+pub struct Options {
+    /// Delete what only the destination has.
+    pub delete: bool,
+    /// Replace or delete what has changed at the destination, too. It implies `yes`.
+    pub force: bool,
+    /// Go on in spite of a [`Doubt`](crate::Doubt).
+    pub yes: bool,
+    /// Replace or delete even what then exists nowhere.
+    pub discard: bool,
+    /// Read every local file, whatever its stamp says.
+    pub checksum: bool,
+    /// Copy what the links that lead out of a local source lead to.
+    pub follow_links: bool,
+    /// Make other authors' links, wherever they lead.
+    pub trust_links: bool,
+    /// First remove the files that have been kept for this long.
+    pub prune_kept: Option<Duration>,
+    pub excludes: Excludes,
+}
+
+/// Two folders, of which at least one is in Keel. No other sync of this profile works on them while it is open.
+pub struct Pair<'a> {
+    session: Session<'a>,
+    source: Side,
+    destination: Side,
+    /// The side that is local, if one is.
+    top: Option<LocalPath>,
+    options: Options,
+    record: RefCell<Record>,
+}
+
+/// What a sync did.
+#[derive(Default)]
+pub struct Report {
+    pub copied: Step,
+    pub deleted: Step,
+    /// Each conflict and failure, those of the plan too.
+    pub errors: Vec<anyhow::Error>,
+    pub kept: Option<Kept>,
+}
+
+#[derive(Default)]
+pub struct Step {
+    pub done: Vec<Done>,
+    /// The jobs that failed, or were never started.
+    pub undone: usize,
+}
+
+impl<'a> Pair<'a> {
+    /// If another sync has the pair open, this calls `on_wait`, and waits for it.
+    pub async fn open(
+        session: Session<'a>,
+        source: Side,
+        destination: Side,
+        options: Options,
+        on_wait: impl FnOnce(),
+    ) -> Result<Self> {
+        match (&source, &destination) {
+            (Side::Keel(from), Side::Keel(to)) => {
+                ensure!(!from.overlaps(to), "neither folder may be inside the other")
+            }
+            (Side::Local(_), Side::Local(_)) => anyhow::bail!("one side of a sync is in Keel"),
+            _ => {}
+        }
+        let record = Record::open(session.profile, &source, &destination, on_wait).await?.into();
+        // The sync that this one waited for may have recorded saves, which no listing may be older than.
+        session.profile.recall(session.user)?;
+        let top = match (&source, &destination) {
+            (Side::Local(top), _) | (_, Side::Local(top)) => Some(LocalPath::anchored(top)?),
+            _ => None,
+        };
+        Ok(Self { session, source, destination, top, options, record })
+    }
+
+    /// Carries out the latest plan, unless it has a doubt. `on_job` is called as each of [`Plan::sizes`] ends.
+    pub async fn apply(&mut self, mut plan: Plan, on_job: impl Fn()) -> Report {
+        let (mut report, mut errors) = (Report::default(), std::mem::take(&mut plan.errors));
+        if plan.doubt.is_none()
+            && let Err(error) = self.carry_out(plan, &on_job, &mut report).await
+        {
+            report.errors.push(error);
+        }
+        report.kept = self.top.as_ref().and_then(LocalPath::review_kept);
+        for path in report.kept.iter().flat_map(|kept| &kept.written_late) {
+            report.errors.push(anyhow::Error::new(Conflict::WrittenLate).context(path.to_string()));
+        }
+        report.errors.append(&mut errors);
+        report
+    }
+
+    async fn carry_out(&self, mut plan: Plan, on_job: &dyn Fn(), report: &mut Report) -> Result<()> {
+        if let Some((top, age)) = self.top.as_ref().zip(self.options.prune_kept) {
+            top.prune_kept(age);
+        }
+        for aside in &plan.asides {
+            report.errors.extend(aside.keep_aside().with_context(|| aside.to_string()).err());
+        }
+        // A draft that cannot be removed is in use, or harmless.
+        plan.abandoned_drafts.iter().for_each(|draft| _ = draft.remove_abandoned_draft());
+        self.note_agreed(&mut plan);
+        self.flush()?;
+        if plan.is_idle {
+            return Ok(());
+        }
+        let links = LinkRule::new(self.options.trust_links);
+        let applier = Applier { pair: self, on_job, links, is_unconditional: plan.is_unconditional };
+        let keep_flushing = async {
+            loop {
+                tokio::time::sleep(FLUSH_EVERY).await;
+                // On failure, the final flush tries again and reports the error.
+                _ = self.flush();
+            }
+        };
+        tokio::select! { () = applier.run(plan, report) => {}, never = keep_flushing => never };
+        self.flush()
+    }
+
+    /// Notes what the plan found without changing anything.
+    fn note_agreed(&self, plan: &mut Plan) {
+        let mut record = self.record.borrow_mut();
+        record.disks = std::mem::take(&mut plan.disks);
+        plan.forgotten.iter().for_each(|name| record.note(name, None));
+        for update in &plan.updates {
+            if let Action::Keep(agreed) = &update.action {
+                record.note(&update.name, Some(**agreed));
+            }
+        }
+    }
+
+    /// ⚠ The floors are written first. If the record knew of a save that they lack, a later sync could be shown Keel as
+    /// it was before that save.
+    fn flush(&self) -> Result<()> {
+        self.session.profile.remember(self.session.user)?;
+        self.record.borrow_mut().flush()
+    }
+}
+
+impl Side {
+    fn remote(&self) -> Option<&Remote> {
+        if let Self::Keel(folder) = self { Some(folder) } else { None }
+    }
+}

@@ -1,0 +1,402 @@
+//! What a sync has to do: both sides are listed, and each name is judged.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use anyhow::{Context, Result};
+use futures_util::{StreamExt, stream};
+use keel_client::{Draft, Error, printable};
+use keel_proof::content::Content;
+
+use super::doubt::doubt;
+use super::judge::{Action, Judge};
+use super::record::Record;
+use super::{Options, Pair, Side};
+use crate::listing::{folders_above, split};
+use crate::local::Disks;
+use crate::{Conflict, Doubt, Entry, Exclusions, Listing, LocalPath, OutwardLink, Unstorable};
+
+pub const AT_ONCE: usize = 64;
+
+/// Each list is in the order of the names, so a folder comes before all that it holds.
+#[derive(Default)]
+pub struct Plan {
+    /// What is in the way of a copy: a file where the source has a folder, or the reverse.
+    pub(super) obstacles: Vec<Removal>,
+    /// The source's names, less those that are left alone.
+    pub(super) updates: Vec<Update>,
+    /// The names that only the destination has, which `--delete` removes after the copies.
+    pub(super) strays: Vec<Removal>,
+    /// The drafts of killed downloads whose files are no longer to be copied. `--delete` removes these too.
+    pub(super) abandoned_drafts: Vec<LocalPath>,
+    /// The names that the record no longer needs.
+    pub(super) forgotten: Vec<String>,
+    /// The files that a killed download had moved aside, which are now kept.
+    pub(super) asides: Vec<LocalPath>,
+    /// The file systems of the local side.
+    pub(super) disks: Disks,
+    /// Whether a change in Keel applies even to a version that is saved after the listing.
+    pub(super) is_unconditional: bool,
+    /// Whether nothing needs doing. Folders' times alone are not worth a sync, once they have been copied.
+    pub is_idle: bool,
+    /// Why the plan will not be applied. It is among the `errors` too.
+    pub doubt: Option<Doubt>,
+    /// The conflicts, and what cannot be stored or compared.
+    pub errors: Vec<anyhow::Error>,
+    /// What was left out, on either side.
+    pub excluded: Exclusions,
+    pub outward_links: Vec<OutwardLink>,
+}
+
+/// What a plan does with a name.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Change {
+    Copy,
+    /// Sets its permissions or time.
+    Update,
+    Delete,
+}
+
+pub struct Update {
+    pub name: String,
+    pub source: Entry,
+    /// What the destination has under this name.
+    pub old: Option<Entry>,
+    pub action: Action,
+}
+
+pub struct Removal {
+    pub name: String,
+    pub entry: Entry,
+    /// Its content, if that is what the last sync left.
+    pub left: Option<Content>,
+}
+
+/// A set of names, each of which stands for a file, or for a folder with all that it holds.
+#[derive(Default)]
+pub struct Subtrees(BTreeSet<String>);
+
+impl Pair<'_> {
+    /// Lists both sides, and decides on each name. It changes neither side.
+    #[expect(clippy::await_holding_refcell_ref, reason = "nothing else can use the pair meanwhile")]
+    pub async fn plan(&mut self) -> Result<Plan> {
+        let (options, record) = (&self.options, &*self.record.borrow());
+        let (source, destination) = tokio::join!(self.list(&self.source), self.list(&self.destination));
+        // A source that is missing is an error, never a reason to delete everything.
+        let (mut source, mut destination) = (source?, if_found(destination)?);
+        let mut plan = Plan::default();
+        let respelt = match (&self.top, &self.source, &mut destination) {
+            (Some(top), Side::Local(_), Some(in_keel)) => source.respell(top, in_keel),
+            (Some(top), Side::Keel(_), Some(local)) => local.respell(top, &source),
+            _ => BTreeMap::new(),
+        };
+        let judge = Judge {
+            user: self.session.user,
+            options,
+            record,
+            source: self.source.remote(),
+            destination: self.destination.remote(),
+            respects_deletes: destination.is_some(),
+            respelt,
+            keeps_history: Default::default(),
+        };
+        // A destination that is missing altogether is filled from scratch.
+        plan.forgotten = match &destination {
+            Some(destination) => on_neither_side(&judge, &source, destination),
+            None => record.names().cloned().collect(),
+        };
+        let mut destination = destination.unwrap_or_else(|| Listing {
+            disks: self.top.as_ref().map(Disks::of_missing).unwrap_or_default(),
+            ..Listing::default()
+        });
+        plan.take_findings(&mut source, &mut destination, judge.source.is_none());
+        leave_top_alone(&self.destination, &mut source, &mut destination);
+        if let Some(top) = self.top.as_ref().filter(|_| judge.destination.is_none()) {
+            plan.errors.extend(source.fit_to_disk());
+            plan.errors.extend(top.refuse_twins(&mut source.entries));
+            plan.keep_one_kind(&mut source, &destination);
+        }
+        let is_copied = |(name, entry): &(&String, &Entry)| !entry.is_folder() && record.get(name).is_some();
+        let files = destination.entries.iter().filter(is_copied).count();
+        plan.compare(&judge, source, destination).await;
+        plan.is_idle = plan.finds_nothing_to_do(record);
+        plan.is_unconditional = options.force && !plan.is_idle && judge.may_replace_in_keel().await?;
+        if !options.yes && !options.force {
+            plan.doubt = doubt(&plan, record, judge.source.is_none(), files);
+            plan.errors.extend(plan.doubt.clone().map(|doubt| Conflict::Doubtful(doubt).into()));
+        }
+        Ok(plan)
+    }
+
+    async fn list(&self, side: &Side) -> Result<Listing> {
+        let Options { excludes, follow_links, .. } = &self.options;
+        match (side, &self.top, self.source.remote().or(self.destination.remote())) {
+            (Side::Keel(folder), ..) => Listing::of_keel(self.session, folder, excludes).await,
+            (_, Some(top), Some(in_keel)) => Listing::of_local(
+                top,
+                &in_keel.address,
+                excludes,
+                *follow_links && self.source.remote().is_none(),
+            ),
+            _ => unreachable!("one side of a sync is in Keel"),
+        }
+    }
+}
+
+impl Plan {
+    /// The changes, in the order in which they are made.
+    pub fn changes(&self) -> impl Iterator<Item = (Change, &str)> {
+        let updates =
+            self.updates.iter().filter(|update| !update.name.is_empty() && !update.is_only_a_folders_time());
+        let updates = updates.filter_map(|update| match update.action {
+            Action::Keep(_) => None,
+            Action::SetAttributes(_) => Some((Change::Update, &*update.name)),
+            Action::Copy(_) => Some((Change::Copy, &*update.name)),
+        });
+        let [obstacles, strays] = [&self.obstacles, &self.strays]
+            .map(|removals| removals.iter().map(|it| (Change::Delete, &*it.name)));
+        obstacles.chain(updates).chain(strays)
+    }
+
+    /// How many bytes each change of a file moves.
+    pub fn sizes(&self) -> Vec<u64> {
+        let copies =
+            self.updates.iter().filter(|update| update.is_change()).map(|update| (&update.source, true));
+        let removals = self.obstacles.iter().chain(&self.strays).map(|removal| (&removal.entry, false));
+        let files = copies.chain(removals).filter(|(entry, _)| !entry.is_folder());
+        files.map(|(entry, moves)| if moves { entry.size() } else { 0 }).collect()
+    }
+
+    /// How many files are the same on both sides.
+    pub fn unchanged(&self) -> usize {
+        self.updates.iter().filter(|update| !update.is_change() && !update.source.is_folder()).count()
+    }
+
+    /// Takes what the listings found besides their entries.
+    fn take_findings(&mut self, source: &mut Listing, destination: &mut Listing, is_source_local: bool) {
+        self.excluded.extend(&source.excluded);
+        self.excluded.extend(&destination.excluded);
+        self.asides = std::mem::take(&mut destination.asides);
+        let local = if is_source_local { source } else { destination };
+        (self.disks, self.outward_links) = (local.disks.clone(), std::mem::take(&mut local.outward_links));
+    }
+
+    async fn compare(&mut self, judge: &Judge<'_>, mut source: Listing, mut destination: Listing) {
+        let mut old = std::mem::take(&mut destination.entries);
+        let strays = old.extract_if(.., |name, _| !source.entries.contains_key(name)).collect();
+        let mut blocked = self.add_removals(judge, strays, &source, &destination).await;
+        for unreadable in
+            destination.unstorable.iter().filter(|entry| source.has_name(&entry.name) && !judge.options.force)
+        {
+            self.errors.push(anyhow::Error::new(Conflict::Unreadable).context(printable(&unreadable.name)));
+            blocked.insert(&unreadable.name);
+        }
+        source.entries.retain(|name, _| !blocked.hold(name));
+        self.add_updates(judge, source.entries, old).await;
+        self.errors.extend(source.unstorable.into_iter().map(anyhow::Error::new));
+        if self.errors.iter().any(forbids_deletes) {
+            self.hold_deletes();
+        }
+        if judge.options.delete {
+            self.add_abandoned_drafts(destination.drafts);
+        }
+    }
+
+    fn finds_nothing_to_do(&self, record: &Record) -> bool {
+        let is_idle = |update: &Update| {
+            !update.is_change() || update.is_only_a_folders_time() && record.get(&update.name).is_some()
+        };
+        self.obstacles.is_empty() && self.strays.is_empty() && self.updates.iter().all(is_idle)
+    }
+
+    /// Keel can hold both `a` and `a/b`, as when two writers race, but a disk cannot. The folder is copied, unless
+    /// the destination already has the file.
+    fn keep_one_kind(&mut self, source: &mut Listing, destination: &Listing) {
+        let files = source.entries.keys().filter(|name| !name.is_empty() && !name.ends_with('/'));
+        let doubles: Vec<_> =
+            files.filter(|name| source.entries.contains_key(&format!("{name}/"))).cloned().collect();
+        for file in doubles {
+            let (name, end) = match destination.entries.contains_key(&file) {
+                // "0" is the character after the slash, so the range is all that the folder holds.
+                true => (format!("{file}/"), format!("{file}0")),
+                false => (file.clone(), format!("{file}\0")),
+            };
+            source.entries.extract_if(name.clone()..end, |_, _| true).for_each(drop);
+            self.errors.push(anyhow::Error::new(Conflict::BothKinds).context(printable(&name)));
+        }
+    }
+
+    /// Judges the names that only the destination has. Returns the source's names that cannot be copied, because
+    /// such a name is in the way and must stay.
+    async fn add_removals(
+        &mut self,
+        judge: &Judge<'_>,
+        strays: Vec<(String, Entry)>,
+        source: &Listing,
+        destination: &Listing,
+    ) -> Subtrees {
+        // If a source name could not be listed, nothing at or below it is deleted from the destination.
+        let (mut unknown, mut blocked) = (Subtrees::default(), Subtrees::default());
+        source.unstorable.iter().for_each(|entry| unknown.insert(&entry.name));
+        let unlisted = destination.unstorable.iter().map(|entry| &entry.name);
+        let unlisted = unlisted.chain(&destination.excluded.names).chain(&destination.kept);
+        // The folders that hold something that stays.
+        let mut occupied: BTreeSet<String> =
+            unlisted.flat_map(|name| folders_above(name)).map(Into::into).collect();
+        let judged = async |(name, entry): (String, Entry)| {
+            let obstructed = obstructed_name(&name, source);
+            // A file in the way is replaced like any other. A folder in the way may hold much, so it needs a flag.
+            let is_replaced = obstructed.is_some_and(|place| place == name || judge.options.force);
+            let verdict = match entry {
+                _ if !judge.options.delete && !is_replaced => None,
+                Entry::Implied => Some(Ok(None)),
+                _ => Some(judge.check_delete(&name, &entry).await),
+            };
+            (name, entry, verdict)
+        };
+        // Backward, so that a folder is judged after all that it holds.
+        let strays = strays.into_iter().rev().filter(|(name, _)| !unknown.hold(name));
+        let mut strays = stream::iter(strays).map(judged).buffered(AT_ONCE);
+        while let Some((name, entry, verdict)) = strays.next().await {
+            let obstructed = obstructed_name(&name, source);
+            let verdict = match (verdict.filter(|_| !occupied.contains(&name)), obstructed) {
+                (Some(_), _) if matches!(entry, Entry::Implied) => continue,
+                (Some(verdict), _) => verdict,
+                (None, Some(file)) if name == format!("{file}/") && !blocked.hold(file) => {
+                    Err(Conflict::FolderInTheWay.into())
+                }
+                _ => continue,
+            };
+            match verdict {
+                Ok(left) if obstructed.is_some() => self.obstacles.push(Removal { name, entry, left }),
+                Ok(left) => self.strays.push(Removal { name, entry, left }),
+                Err(error) => {
+                    obstructed.into_iter().for_each(|name| blocked.insert(name));
+                    occupied.extend(folders_above(&name).map(Into::into));
+                    self.errors.push(error.context(printable(&name)));
+                }
+            }
+        }
+        self.obstacles.reverse();
+        self.strays.reverse();
+        blocked
+    }
+
+    /// Takes every removal out of the plan, and the copies that needed one.
+    fn hold_deletes(&mut self) {
+        if self.obstacles.is_empty() && self.strays.is_empty() {
+            return;
+        }
+        let mut blocked = Subtrees::default();
+        self.obstacles.drain(..).for_each(|obstacle| blocked.insert(&obstacle.name));
+        self.updates.retain(|update| !blocked.hold(&update.name));
+        self.strays.clear();
+        self.errors.push(Conflict::DeletesHeld.into());
+    }
+
+    fn add_abandoned_drafts(&mut self, drafts: Vec<(String, LocalPath)>) {
+        let copies = self.updates.iter().filter(|update| matches!(update.action, Action::Copy(_)));
+        let resumed: BTreeSet<_> = copies.map(|update| draft_name(&update.name)).collect();
+        let abandoned = drafts.into_iter().filter(|(name, _)| !resumed.contains(name));
+        self.abandoned_drafts = abandoned.map(|(_, path)| path).collect();
+    }
+
+    async fn add_updates(
+        &mut self,
+        judge: &Judge<'_>,
+        sources: BTreeMap<String, Entry>,
+        mut old: BTreeMap<String, Entry>,
+    ) {
+        let judged = async |(old, name, source): (Option<Entry>, String, Entry)| {
+            let action =
+                judge.update(&name, &source, old.as_ref()).await.with_context(|| printable(&name))?;
+            Ok(Update { name, source, old, action })
+        };
+        let pairs = sources.into_iter().map(|(name, source)| (old.remove(&name), name, source));
+        let mut updates = stream::iter(pairs).map(judged).buffered(AT_ONCE);
+        while let Some(update) = updates.next().await {
+            match update {
+                Ok(update) => self.updates.push(update),
+                Err(error) => self.errors.push(error),
+            }
+        }
+    }
+}
+
+impl Update {
+    pub fn is_change(&self) -> bool {
+        !matches!(self.action, Action::Keep(_))
+    }
+
+    pub fn is_only_a_folders_time(&self) -> bool {
+        let has_same_mode = |old: &Entry| old.attributes().mode == self.source.attributes().mode;
+        self.source.is_folder() && self.old.as_ref().is_some_and(has_same_mode)
+    }
+}
+
+impl Subtrees {
+    pub fn insert(&mut self, name: &str) {
+        self.0.insert(name.trim_end_matches('/').into());
+    }
+
+    pub fn hold(&self, name: &str) -> bool {
+        !self.0.is_empty()
+            && folders_above(name).chain([name]).any(|name| self.0.contains(name.trim_end_matches('/')))
+    }
+}
+
+/// `None` if the folder is missing.
+fn if_found(listed: Result<Listing>) -> Result<Option<Listing>> {
+    match listed {
+        Err(error) if matches!(error.downcast_ref(), Some(Error::NotFound(_))) => Ok(None),
+        listed => listed.map(Some),
+    }
+}
+
+/// Leaves out the top folder's attributes where they must not be copied. An existing top keeps its permissions,
+/// since it may be the user's home, and a project's top has none.
+fn leave_top_alone(to: &Side, source: &mut Listing, destination: &mut Listing) {
+    let is_project = to.remote().is_some_and(|folder| folder.address.path.is_empty());
+    let tops = source.entries.get("").zip(destination.entries.get(""));
+    if is_project || tops.is_some_and(|(wanted, found)| wanted.attributes().mode_differs(found.attributes()))
+    {
+        source.entries.remove("");
+        destination.entries.remove("");
+    }
+}
+
+/// ⚠ Whether this error casts doubt on all that the source lacks. A file that cannot be copied may be one of those
+/// under a new name, and so may one whose save Keel has lost.
+fn forbids_deletes(error: &anyhow::Error) -> bool {
+    match error.downcast_ref::<Unstorable>() {
+        Some(unstorable) => unstorable.may_hold_bytes,
+        None => matches!(error.downcast_ref(), None | Some(Conflict::Dropped)),
+    }
+}
+
+fn on_neither_side(judge: &Judge, source: &Listing, destination: &Listing) -> Vec<String> {
+    // A name that the disk spells in another way is needed until the two sides agree under the new one.
+    let needed = judge.respelt.iter().filter(|(name, _)| judge.record.get(name).is_none());
+    let needed = BTreeSet::from_iter(needed.map(|(_, spelling)| spelling));
+    let is_listed = |name: &String| {
+        source.entries.contains_key(name) || destination.entries.contains_key(name) || needed.contains(name)
+    };
+    judge
+        .record
+        .names()
+        .filter(|name| !is_listed(name) && !judge.options.excludes.cover(name))
+        .cloned()
+        .collect()
+}
+
+/// The name, without a slash, that the source needs for a folder where `stray` is a file, or for a file
+/// where `stray` is a folder or is in one.
+fn obstructed_name<'a>(stray: &'a str, source: &Listing) -> Option<&'a str> {
+    let mut places = folders_above(stray).chain([stray]).map(|name| name.trim_end_matches('/'));
+    let is_source_file = |name: &&str| source.entries.get(*name).is_some_and(|entry| !entry.is_folder());
+    places.find(is_source_file).or_else(|| source.entries.contains_key(&format!("{stray}/")).then_some(stray))
+}
+
+fn draft_name(name: &str) -> String {
+    let (folder, part) = split(name);
+    format!("{folder}{}", Draft::hidden_name(part.as_ref()))
+}

@@ -1,0 +1,304 @@
+//! What the syncs between two folders have copied, kept in the user's profile.
+//!
+//! The record may lag behind the folders, as when a sync is killed: the next sync then finds the same bytes
+//! on both sides, or at worst reports a conflict. It must never run ahead of them, or a sync would take an
+//! old file for a new edit. So a copy is noted only when it is done, and written only when it is durable.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::fs::{self, File, TryLockError};
+use std::io::{self, Write};
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result, anyhow};
+use borsh::{BorshDeserialize, BorshSerialize};
+use keel_client::{Draft, Profile};
+use keel_proof::{Hash, encode};
+
+use super::Side;
+use crate::listing::split;
+use crate::local::Disks;
+use crate::{State, on_disk};
+
+mod unmarked;
+
+/// The records' folder in the profile. A record's name is the hash of its two folders, with `NAME_DOMAIN`.
+const FOLDER: &str = "syncs";
+const NAME_DOMAIN: &str = "sync record 2";
+
+/// A record begins with `MARK`, and then the number of its format and a line feed.
+const MARK: &[u8] = b"keel sync record ";
+const FORMAT: &[u8] = b"3\n";
+
+const MACHINE_ID: &str = "/etc/machine-id";
+/// The `statfs` types of ext2 to ext4, XFS, Btrfs, ZFS, F2FS, tmpfs and overlayfs. Any other may be shared between
+/// machines.
+const LOCAL_FILE_SYSTEMS: [u32; 7] =
+    [0xef53, 0x5846_5342, 0x9123_683e, 0x2fc1_2fc1, 0xf2f5_2010, 0x0102_1994, 0x794c_7630];
+
+/// What the two sides held under one name when they last agreed.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Agreed {
+    pub source: State,
+    pub destination: State,
+}
+
+/// After its mark, the file is a series of these, each with its checksum. `None` forgets a name.
+type Changes = BTreeMap<String, Option<Noted>>;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+struct Noted {
+    states: [State; 2],
+    /// The file system that had the local side.
+    disk: Option<u64>,
+}
+
+/// One record serves both directions. It is locked for as long as it is open.
+pub struct Record {
+    path: PathBuf,
+    _lock: File,
+    /// Whether the source is the second of each pair of states.
+    is_reversed: bool,
+    /// A local destination, whose folders must be synced before a copy into them is written here.
+    local_destination: Option<PathBuf>,
+    /// The file systems that the local side is on now.
+    pub disks: Disks,
+    written: Changes,
+    unwritten: Changes,
+    /// Whether the file is missing, has a damaged end, or is mostly outdated.
+    needs_rewrite: bool,
+}
+
+impl Record {
+    /// Waits until no other sync of this profile is at work on these two folders.
+    pub async fn open(
+        profile: &Profile,
+        source: &Side,
+        destination: &Side,
+        on_wait: impl FnOnce(),
+    ) -> Result<Self> {
+        let mut sides = [identity(source)?, identity(destination)?];
+        let is_reversed = sides[0] > sides[1];
+        sides.sort();
+        let path = profile.folder().join(FOLDER).join(Hash::of(NAME_DOMAIN, &sides).to_string());
+        let local_destination = if let Side::Local(top) = destination { Some(top.clone()) } else { None };
+        let open =
+            async { Self::load(path.clone(), lock(&path, on_wait).await?, is_reversed, local_destination) };
+        open.await.with_context(|| format!("cannot use {}", path.display()))
+    }
+
+    fn load(
+        path: PathBuf,
+        lock: File,
+        is_reversed: bool,
+        local_destination: Option<PathBuf>,
+    ) -> Result<Self> {
+        let bytes = if path.try_exists()? { fs::read(&path)? } else { Vec::new() };
+        let (marked, mut written, mut count) = (bytes.strip_prefix(MARK), Changes::new(), 0);
+        let later = || anyhow!("a later release of Keel wrote it; use that release, or remove the file");
+        let mut rest = marked.map_or(Some(&bytes[..]), |rest| rest.strip_prefix(FORMAT)).ok_or_else(later)?;
+        let parse =
+            |body: &[u8]| if marked.is_some() { borsh::from_slice(body).ok() } else { unmarked::parse(body) };
+        while let Some((changes, after)) = decode(rest, parse) {
+            (count, rest) = (count + changes.len(), after);
+            written.extend(changes);
+        }
+        written.retain(|_, noted| noted.is_some());
+        Ok(Self {
+            path,
+            _lock: lock,
+            is_reversed,
+            local_destination,
+            disks: Disks::default(),
+            needs_rewrite: marked.is_none() || !rest.is_empty() || count > 2 * written.len(),
+            written,
+            unwritten: Changes::new(),
+        })
+    }
+
+    pub fn get(&self, name: &str) -> Option<Agreed> {
+        let [source, destination] = self.orient(self.noted(name)?.states);
+        Some(Agreed { source, destination })
+    }
+
+    /// The file system that had this name when the two sides last agreed on it.
+    pub fn disk(&self, name: &str) -> Option<u64> {
+        self.noted(name)?.disk
+    }
+
+    fn noted(&self, name: &str) -> Option<Noted> {
+        *self.written.get(name)?
+    }
+
+    pub fn names(&self) -> impl Iterator<Item = &String> {
+        self.written.iter().filter(|(_, noted)| noted.is_some()).map(|(name, _)| name)
+    }
+
+    /// Notes what the two sides now hold under this name. `None` forgets the name.
+    pub fn note(&mut self, name: &str, agreed: Option<Agreed>) {
+        let states = agreed.map(|agreed| self.orient([agreed.source, agreed.destination]));
+        let noted = states.map(|states| Noted { states, disk: self.disks.of(name) });
+        if self.noted(name) != noted || self.unwritten.contains_key(name) {
+            self.unwritten.insert(name.into(), noted);
+        }
+    }
+
+    /// Makes what was noted durable.
+    pub fn flush(&mut self) -> Result<()> {
+        let flushed = self.sync_destination().and_then(|()| self.write());
+        flushed.with_context(|| format!("cannot write {}", self.path.display()))
+    }
+
+    fn sync_destination(&self) -> io::Result<()> {
+        let Some(top) = &self.local_destination else { return Ok(()) };
+        let parents = self.unwritten.keys().map(|name| split(name).0);
+        for parent in parents.collect::<BTreeSet<_>>() {
+            // A folder that has been removed since has nothing left to sync. The dot rules out a pipe.
+            if let Ok(folder) = File::open(top.join(parent).join(".")) {
+                folder.sync_all().or_else(ignore_unsupported)?;
+            }
+        }
+        Ok(())
+    }
+
+    fn write(&mut self) -> io::Result<()> {
+        self.written.extend(self.unwritten.clone());
+        // After a write that fails part way, nothing may be appended.
+        if std::mem::replace(&mut self.needs_rewrite, true) {
+            let draft = self.path.with_extension("new");
+            let mut file = File::create(&draft)?;
+            file.write_all(&[MARK, FORMAT].concat())?;
+            append(file, &self.written)?;
+            fs::rename(draft, &self.path)?;
+            File::open(self.path.with_file_name(""))?.sync_all()?;
+        } else if !self.unwritten.is_empty() {
+            append(File::options().append(true).open(&self.path)?, &self.unwritten)?;
+        }
+        self.needs_rewrite = false;
+        self.unwritten = Changes::default();
+        Ok(())
+    }
+
+    fn orient(&self, [first, second]: [State; 2]) -> [State; 2] {
+        if self.is_reversed { [second, first] } else { [first, second] }
+    }
+}
+
+/// Locks the record at `path`. On a file system without locks, two syncs may run at once. Each still changes only what
+/// it listed, and a record that they tear ends early.
+async fn lock(path: &Path, on_wait: impl FnOnce()) -> Result<File> {
+    fs::create_dir_all(path.with_file_name(""))?;
+    let lock = File::create(path.with_extension("lock"))?;
+    match lock.try_lock() {
+        Err(TryLockError::WouldBlock) => {
+            on_wait();
+            on_disk(move || Ok(lock.lock().map(|()| lock)?)).await
+        }
+        Err(TryLockError::Error(error)) if !Draft::lacks_locks(&error) => Err(error.into()),
+        _ => Ok(lock),
+    }
+}
+
+fn append(mut file: File, changes: &Changes) -> io::Result<()> {
+    let body = encode(changes);
+    file.write_all(&encode(&(Hash::of_bytes(&body), body)))?;
+    file.sync_data()
+}
+
+/// The first changes in `bytes`, unless they are torn or damaged, and the bytes after them.
+fn decode(mut bytes: &[u8], parse: impl Fn(&[u8]) -> Option<Changes>) -> Option<(Changes, &[u8])> {
+    let (checksum, body): (Hash, Vec<u8>) = BorshDeserialize::deserialize(&mut bytes).ok()?;
+    Some((parse(&body).filter(|_| Hash::of_bytes(&body) == checksum)?, bytes))
+}
+
+/// Some network file systems cannot sync a folder.
+fn ignore_unsupported(error: io::Error) -> io::Result<()> {
+    match error.kind() {
+        io::ErrorKind::InvalidInput | io::ErrorKind::Unsupported => Ok(()),
+        _ => Err(error),
+    }
+}
+
+/// What identifies one side of a sync. It is the same however the folder is spelt, and differs for a new project
+/// with an old name.
+fn identity(side: &Side) -> io::Result<Vec<u8>> {
+    match side {
+        Side::Keel(folder) => Ok(encode(&("keel", folder.join("").key()))),
+        Side::Local(top) => local_identity(top, &fs::read(MACHINE_ID).unwrap_or_default()),
+    }
+}
+
+/// Machines that share a profile have different folders at one path, unless the path is on a shared file system.
+fn local_identity(top: &Path, machine: &[u8]) -> io::Result<Vec<u8>> {
+    let top = resolve(&std::path::absolute(top)?);
+    let file_system = top.ancestors().find_map(|folder| rustix::fs::statfs(folder).ok());
+    let is_local = file_system.is_some_and(|stat| LOCAL_FILE_SYSTEMS.contains(&(stat.f_type as u32)));
+    Ok(encode(&("local", is_local.then_some(machine), top.as_os_str().as_encoded_bytes())))
+}
+
+/// Resolves the links in as much of an absolute path as exists.
+fn resolve(path: &Path) -> PathBuf {
+    path.canonicalize().unwrap_or_else(|_| match path.parent().zip(path.file_name()) {
+        Some((parent, name)) => resolve(parent).join(name),
+        None => path.into(),
+    })
+}
+
+#[cfg(test)]
+mod tests {
+    use keel_client::{Attributes, Kind};
+    use keel_proof::content::Content;
+
+    use super::*;
+
+    pub fn load(path: &Path, is_reversed: bool) -> Result<Record> {
+        Record::load(path.into(), tempfile::tempfile().unwrap(), is_reversed, None)
+    }
+
+    fn agreed(source: &[u8], destination: &[u8]) -> Option<Agreed> {
+        let state = |bytes| State {
+            attributes: Attributes::bare(Kind::File),
+            content: Content::of_chunk(bytes),
+            stamp: None,
+            version: None,
+        };
+        Some(Agreed { source: state(source), destination: state(destination) })
+    }
+
+    #[test]
+    fn two_machines_share_a_record_only_of_a_folder_that_they_may_share() {
+        let differs = |top: &str| {
+            let [here, there] = [b"1", b"2"].map(|machine| local_identity(Path::new(top), machine).unwrap());
+            here != there
+        };
+        // A tmpfs, and a file system that is not known to be local.
+        assert_eq!(["/dev/shm/not/made/yet", "/proc"].map(differs), [true, false]);
+    }
+
+    #[test]
+    fn a_record_of_a_later_format_is_refused_and_left_alone() {
+        let file = tempfile::NamedTempFile::new().unwrap();
+        fs::write(&file, "keel sync record 30\n").unwrap();
+        assert!(load(file.path(), false).is_err_and(|error| error.to_string().contains("a later release")));
+    }
+
+    #[test]
+    fn a_record_that_is_cut_anywhere_keeps_its_earlier_flushes_and_takes_more() {
+        let folder = tempfile::tempdir().unwrap();
+        let path = folder.path().join("record");
+        let open = |is_reversed| load(&path, is_reversed).unwrap();
+        let note = |name| {
+            let mut record = open(false);
+            record.note(name, agreed(b"here", b"there"));
+            record.flush().unwrap();
+            fs::read(&path).unwrap()
+        };
+        let (first, both) = (note("a"), note("b"));
+        for length in (first.len()..both.len()).step_by(13) {
+            fs::write(&path, &both[..length]).unwrap();
+            note("c");
+            let record = open(true);
+            assert_eq!(record.names().collect::<Vec<_>>(), ["a", "c"]);
+            assert_eq!(record.get("a"), agreed(b"there", b"here"));
+        }
+    }
+}

@@ -1,0 +1,126 @@
+//! Files as Keel has them.
+
+use std::ffi::OsString;
+use std::os::unix::ffi::OsStringExt;
+
+use anyhow::{Context, Result, ensure};
+use keel_client::{Attributes, Error, Kind, LeftBehind, Lister, Profile, Recency, User, WHOLE};
+use keel_proof::content::Content;
+use keel_proof::limits::PAGE_ITEMS;
+use keel_proof::{Key, Listed, Metadata, ProjectId, PublicKey, Time, Version, VersionNumber};
+
+use crate::{Address, Remote, State};
+
+/// The longest target of a link that Linux allows.
+const LINK_BYTES: u64 = 4095;
+
+/// The label that a copy of another author's link gets, with that author's key. The copy's author did not choose its
+/// target.
+const LINK_OF: &str = "keel.link-of";
+
+/// How many versions each read of a history asks for. The one that is sought is nearly always the last but one.
+const HISTORY_PAGES: [u32; 2] = [2, PAGE_ITEMS];
+
+/// A profile's user, and how recent that user's listings must be.
+#[derive(Clone, Copy)]
+pub struct Session<'a> {
+    pub profile: &'a Profile,
+    pub user: &'a User,
+    pub recency: Recency,
+}
+
+/// A file's version in Keel that is not a delete.
+#[derive(Clone)]
+pub struct Stored {
+    pub address: Address,
+    pub key: Key,
+    pub number: VersionNumber,
+    pub author: PublicKey,
+    pub content: Content,
+    pub time: Time,
+    pub metadata: Metadata,
+}
+
+impl Session<'_> {
+    /// Every file, link and folder marker in a folder and below it. A folder with none of these does not exist.
+    pub async fn files_in(&self, folder: &Remote) -> Result<Vec<Stored>> {
+        let (prefix, mut files) = (folder.join(""), Vec::new());
+        let mut lister = Lister::new(self.user, prefix.key(), "", self.recency);
+        lister.skips_denied = LeftBehind::parse(&folder.address.project).is_some();
+        while let Some(items) = lister.next().await.with_context(|| prefix.address.to_string())? {
+            files.extend(items.into_iter().filter_map(|item| match item {
+                Listed::File { path, version } => {
+                    Stored::of(folder.address.with_path(path), folder.project, version)
+                }
+                Listed::Folder { .. } => None,
+            }));
+        }
+        if files.is_empty() && !folder.address.path.is_empty() {
+            return Err(Error::NotFound("there is no such folder".into()))
+                .context(folder.address.to_string());
+        }
+        self.profile.remember(self.user)?;
+        Ok(files)
+    }
+}
+
+impl Stored {
+    pub fn of(address: Address, project: ProjectId, version: Version) -> Option<Self> {
+        let Version { number, author, time, content, metadata, .. } = version;
+        let key = Key::new(project, &address.path);
+        Some(Self { key, address, number, author, content: content?, time, metadata })
+    }
+
+    /// Whether the servers keep the bytes that this version names. A private project's writer can name others.
+    pub async fn is_kept(&self, user: &User) -> Result<bool> {
+        Ok(user.is_kept(&self.key, self.number, self.content).await?)
+    }
+
+    pub fn attributes(&self) -> Attributes {
+        Attributes::of_labels(&self.address.path, self.content.size, &self.metadata)
+    }
+
+    pub fn state(&self) -> State {
+        State {
+            attributes: self.attributes(),
+            content: self.content,
+            stamp: None,
+            version: Some(self.number),
+        }
+    }
+
+    /// Fetches the target of a link.
+    pub async fn link_target(&self, user: &User) -> Result<OsString> {
+        ensure!(self.content.size <= LINK_BYTES, "it is marked as a link, but is too long to be one");
+        Ok(OsString::from_vec(user.fetch(&self.key, self.content, WHOLE).await?.into()))
+    }
+
+    /// Whether this is a link whose target someone other than `user` chose.
+    pub fn is_anothers_link(&self, user: &User) -> bool {
+        self.attributes().kind == Kind::Link
+            && (self.author != user.key() || self.metadata.contains_key(LINK_OF))
+    }
+
+    /// The metadata of a copy that `user` makes.
+    pub(crate) fn metadata_of_copy(&self, user: &User) -> Metadata {
+        let mut metadata = self.metadata.clone();
+        if self.is_anothers_link(user) {
+            metadata.entry(LINK_OF.into()).or_insert_with(|| self.author.to_string().into_bytes().into());
+        }
+        metadata
+    }
+}
+
+/// Whether Keel proves that one of this file's recent versions has this content.
+pub(crate) async fn is_in_history(user: &User, key: &Key, content: Content) -> Result<bool> {
+    let mut before = None;
+    for limit in HISTORY_PAGES {
+        let page = user.history(key, before, limit, Recency::NEVER_BACKWARD).await?.value;
+        if let Some(version) = page.iter().find(|version| version.content == Some(content)) {
+            return Ok(user.is_kept(key, version.number, content).await?);
+        }
+        let Some(oldest) = page.last() else { break };
+        before = Some(oldest.number);
+    }
+    Ok(false)
+}

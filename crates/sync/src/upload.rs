@@ -1,0 +1,149 @@
+//! Saves one file, link or folder marker in Keel.
+
+use std::fs;
+use std::os::unix::fs::MetadataExt;
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result, ensure};
+use keel_client::{Attributes, Kind, Md5, Staged, Timestamp, User};
+use keel_proof::{Condition, Key, Metadata, Outcome};
+use tokio::io::AsyncRead;
+
+use crate::entry::write_back;
+use crate::{Copied, Done, Entry, LocalEntry, Remote, State, Stored, on_disk};
+
+const CHANGED: &str = "it changed while it was being read, so it was not saved; try again";
+
+pub enum Source {
+    /// An entry that was found in a folder. A link is saved as a link.
+    Local(LocalEntry),
+    /// A path that the user named, so a link is followed. A pipe or a device has no size.
+    Typed {
+        path: PathBuf,
+        size: Option<u64>,
+    },
+    /// A stream, such as standard input, which is opened when its turn comes.
+    Stream(fn() -> Box<dyn AsyncRead + Unpin>),
+    Keel(Stored),
+}
+
+impl Source {
+    /// `None` for a folder without a marker, which has nothing to save.
+    pub fn of_entry(entry: Entry) -> Option<Self> {
+        match entry {
+            Entry::Local(local) => Some(Self::Local(local)),
+            Entry::Keel(file) => Some(Self::Keel(file)),
+            Entry::Implied => None,
+        }
+    }
+
+    pub fn size(&self) -> u64 {
+        match self {
+            Self::Local(local) => local.stamp.size,
+            Self::Typed { size, .. } => size.unwrap_or(u64::MAX),
+            Self::Stream(_) => u64::MAX,
+            Self::Keel(file) => file.content.size,
+        }
+    }
+
+    /// Reads and stages the whole source, and returns what it held. Nothing is saved yet.
+    async fn stage(&self, user: &User, key: &Key, md5: &mut Md5) -> Result<(Staged, State)> {
+        let (staged, attributes) = match self {
+            Self::Local(listed) => return stage_local(user, key, listed, md5).await,
+            Self::Typed { path, .. } => {
+                let before = attributes_of(path);
+                if before.modified.is_some() {
+                    write_back(path.clone()).await?;
+                }
+                let staged = user.stage_file(key, path, md5).await?;
+                ensure!(attributes_of(path) == before, CHANGED);
+                (staged, before)
+            }
+            Self::Stream(open) => (user.stage(key, md5.watch(open())).await?, Attributes::bare(Kind::File)),
+            Self::Keel(file) => {
+                return Ok((user.stage_copy(&file.key, file.content, key).await?, file.state()));
+            }
+        };
+        let content = staged.content;
+        Ok((staged, State { attributes, content, stamp: None, version: None }))
+    }
+
+    /// A copy within Keel keeps its source's labels, and so its source's MD5.
+    async fn metadata(&self, user: &User, attributes: Attributes, md5: Md5) -> Metadata {
+        match self {
+            Self::Keel(file) => file.metadata_of_copy(user),
+            _ => attributes.to_labels().into_iter().chain(md5.into_label().await).collect(),
+        }
+    }
+}
+
+/// Saves `source` as the next version of `to`. A file's `labels` are added to those that the source gives it.
+pub async fn upload(
+    user: &User,
+    source: &Source,
+    to: &Remote,
+    condition: Condition,
+    labels: &Metadata,
+) -> Result<Copied> {
+    let (key, mut md5) = (to.key(), Md5::default());
+    let (staged, state) = source.stage(user, &key, &mut md5).await?;
+    let destination = State { content: staged.content, stamp: None, ..state };
+    let copied =
+        |done, version| Copied { done, source: state, destination: State { version, ..destination } };
+    let is_folder = state.attributes.kind == Kind::Folder;
+    // The top of a project has no marker.
+    if is_folder && key.path.is_empty() {
+        return Ok(copied(Done::Exists(to.address.clone()), None));
+    }
+    let mut metadata = source.metadata(user, state.attributes, md5).await;
+    if state.attributes.kind == Kind::File {
+        metadata.extend(labels.clone());
+    }
+    let outcome = user.submit(&user.prepare_staged(&key, staged, condition, metadata).await?).await?;
+    // Another writer has created the same folder, which is not a real conflict.
+    if is_folder && matches!(outcome.value, Outcome::Conflict { live: true, .. }) {
+        return Ok(copied(Done::Exists(to.address.clone()), None));
+    }
+    let number = outcome.saved()?;
+    Ok(copied(Done::Saved(to.address.clone(), outcome), Some(number)))
+}
+
+/// Stages a local entry. The listing may be hours old, so the file is examined again before it is read. It is
+/// examined once more afterwards, to confirm that the bytes match the attributes, and were not read through a link
+/// that took the file's place.
+async fn stage_local(user: &User, key: &Key, listed: &LocalEntry, md5: &mut Md5) -> Result<(Staged, State)> {
+    let look = async || {
+        let path = listed.path.clone();
+        let entry = on_disk(move || LocalEntry::at(&path)).await;
+        let entry = entry.with_context(|| format!("cannot read {}", listed.path))?;
+        entry.filter(|entry| entry.attributes.kind == listed.attributes.kind).context(CHANGED)
+    };
+    let (entry, staged) = match listed.attributes.kind {
+        Kind::Folder => (listed.clone(), user.stage(key, tokio::io::empty()).await?),
+        kind => {
+            let before = look().await?;
+            let staged = match kind {
+                Kind::Link => user.stage(key, md5.watch(&before.read_link()?[..])).await?,
+                _ => {
+                    write_back(before.path.to_path()).await?;
+                    user.stage_file(key, &before.path.to_path(), md5).await?
+                }
+            };
+            ensure!(look().await?.stamp == before.stamp, CHANGED);
+            (before, staged)
+        }
+    };
+    let state = entry.state(staged.content);
+    Ok((staged, state))
+}
+
+/// The attributes of a regular file. A pipe or a device has none.
+fn attributes_of(path: &Path) -> Attributes {
+    match fs::metadata(path) {
+        Ok(file) if file.is_file() => {
+            let modified = Timestamp { seconds: file.mtime(), nanos: file.mtime_nsec() as u32 };
+            Attributes::new(Kind::File, file.mode(), modified)
+        }
+        _ => Attributes::bare(Kind::File),
+    }
+}
