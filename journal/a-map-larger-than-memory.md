@@ -92,7 +92,7 @@ a cold primary took twice the processor time of a warm one, and that filled a ma
 
 ## A second reading
 
-Someone else then read the change for loss of data: the collector's thread, the index's buffered batches, the log's padding, and reads that refuse to wait. None of those was found to lose any.
+Another model then read the change for loss of data: the collector's thread, the index's buffered batches, the log's padding, and reads that refuse to wait. None of those was found to lose any.
 
 - **An older fault.** The collector evicted dead nodes when a round began. A reader of an old state could cache them again, and they then outlived their segment. A copy takes any node that it
   can read for stored, so after a recovery that went back it could have checkpointed a state with holes. Deleting a segment now evicts its nodes

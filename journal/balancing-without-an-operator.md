@@ -98,7 +98,7 @@ primary sent, in runs of 60 s with `--wan packets`. Each row is one run on a cro
 | Every move adds to an epoch chain that each survey carries whole. At 8 MiB the server could no longer be surveyed, even for a recovery. | Splits and moves for load stop at 4 MiB. A survey that asks only for new epochs would lift that limit, and is not built. |
 
 The test of uneven load had its bound widened from an eighth to a fifth above the mean after a failure. It now also checks, at every site, that
-no seat is left whose move the planner's own rule calls for. A second person checked this: five of the six seeds are within 6% of the mean. The sixth is 14% above it,
+no seat is left whose move the planner's own rule calls for. A second model checked this: five of the six seeds are within 6% of the mean. The sixth is 14% above it,
 and its smallest busy seat is 24% of the mean, so the old bound asked for more than moving one seat can give.
 
 ## Hot files

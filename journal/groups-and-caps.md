@@ -59,7 +59,7 @@ reports the file and leaves it alone.
 
 ## What an attack on this code found
 
-A second person attacked the finished code. Each row has a test now.
+A second model attacked the finished code. Each row has a test now.
 
 | attack | how it was found | what we do |
 |---|---|---|

@@ -42,7 +42,7 @@ HPKE comes from rustls and AES-GCM from aws-lc, which every client links already
 
 ## The attack on the design
 
-Someone who had not written the design attacked it before it was built, and found 14 flaws.
+A model that had not written the design attacked it before it was built, and found 14 flaws.
 
 | finding | answer |
 |---|---|
@@ -63,7 +63,7 @@ Someone who had not written the design attacked it before it was built, and foun
 
 ## The attack on the code
 
-A second person read the finished code against the promises, and used it from the documents alone.
+A second model read the finished code against the promises, and used it from the documents alone.
 
 | finding | answer |
 |---|---|

@@ -39,7 +39,7 @@ s3s 0.17 needs a newer compiler than ours, so we did not try it.
 | makes errors with no message or id | complete the XML on its way out | |
 
 A made-up length must not let a truncated body through. HTTP's own chunks show their end. For `aws-chunked`, only the trailer does, so a body with neither a length nor a trailer is still refused.
-The made-up length is 0, and s3s checks the signature over it. So a URL that was presigned for an empty object took 3 MB, as a reviewer showed. A length that is signed must now be sent.
+The made-up length is 0, and s3s checks the signature over it. So a URL that was presigned for an empty object took 3 MB, as a model's review showed. A length that is signed must now be sent.
 
 ## The parts' checksums
 

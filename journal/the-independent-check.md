@@ -1,9 +1,9 @@
 # The independent check
 
-**Decided:** someone who wrote none of Keel records what users see under faults, and judges the records with a separate checker.
+**Decided:** a model that wrote none of Keel records what users see under faults, and judges the records with a separate checker.
 **Status:** a record of those checks, each of the code of its day. **Code:** `audit/`.
 
-Someone who wrote none of Keel listed its promises, recorded what users sent and got back under faults, and judged
+A model that wrote none of Keel listed its promises, recorded what users sent and got back under faults, and judged
 the records with a checker of their own: [audit/](../audit/README.md). No run lost a saved version or forked a file.
 Reads went backward through the S3 gateway, which is mended. Several runs left updates without an answer, most of them on
 a starved machine. Two bugs in uploads came of that, and some weak spots that are still open. [The last check](#the-last-check)
@@ -108,7 +108,7 @@ when its nearest member lied. Each command starts afresh, so it may pay for that
 
 ## Repeated on later code
 
-A second person who wrote none of Keel ran these, once each, on 967ab21, "Keep an ordinary peak from counting as overload,
+A second model that wrote none of Keel ran these, once each, on 967ab21, "Keep an ordinary peak from counting as overload,
 which excused a slow leader". The load average was 9 to 63. All four passed: nothing lost or wrong, and every update answered.
 
 | run | saved | failed reads | longest save |
@@ -151,7 +151,7 @@ limits by age it must allow 18 s for wrong clocks, so in a storm it seldom binds
 
 ## With the command line, S3, splits, moves and retention
 
-Another person who wrote none of Keel added the *storm* (`audit/machines.py storm`). Beside the lab's load it runs the `keel` command, boto3
+Another model that wrote none of Keel added the *storm* (`audit/machines.py storm`). Beside the lab's load it runs the `keel` command, boto3
 through gateways that are killed, `aws` and `rclone`, while an operator adds, splits, drains and replaces, versions expire, servers lie, the
 power is cut, sites are parted and one is lost.
 
@@ -196,7 +196,7 @@ The first build passed all 33 at a load average as high, so it is not shown that
 
 ## The tests that changed with the watch on the leader
 
-Someone who wrote none of it read each change since 34777a2 against what it replaced, and ran the old form where one could be run.
+A model that wrote none of it read each change since 34777a2 against what it replaced, and ran the old form where one could be run.
 
 | change | verdict | done |
 |---|---|---|
@@ -220,7 +220,7 @@ The same reader attacked the new rules, by reading unless a test is named.
 
 ## The last check
 
-One more person who wrote none of Keel read the promises against the README and `docs/` as they then stood, and added to the list of what is
+One more model that wrote none of Keel read the promises against the README and `docs/` as they then stood, and added to the list of what is
 not checked. One promise had been tried only at f = 1: that the bytes survive f members and a site together. It was run once at f = 2
 (2ce2ae8), as `recovery` with seattle's primary killed too. Both checkers found all 4,404 saved versions after the recovery.
 
@@ -278,7 +278,7 @@ caught at c60ced0. `a_member_that_keeps_stalling…` has its first limit again, 
 
 ## 1 January 2027: moves, removals and a second gateway
 
-Another person who wrote none of Keel ran the audit after the changes to voting keys, witnesses and retries. It ran unmended.
+Another model that wrote none of Keel ran the audit after the changes to voting keys, witnesses and retries. It ran unmended.
 The storm gained three users on each machine, and its faults, seed and earlier rules are unchanged. One races two `mv -r` of a folder while
 listing it. One races `project rm` against a save. Both kill some commands half way. The third sends every second attempt of an S3 call
 through another gateway. The new run `lossy` has `--wan packets`, `lossy.toml`, liars, a kill, a cut and a wiped disk.
@@ -310,7 +310,7 @@ apply once and do not fork under censors and old or empty disks. The disks were 
 
 ## 1 January 2027: private projects, groups, balancing and cold disks
 
-Another person who wrote none of Keel added `audit/machines.py full-storm`. It has the storm's faults, liars and users, and also three pauses, two kills,
+Another model that wrote none of Keel added `audit/machines.py full-storm`. It has the storm's faults, liars and users, and also three pauses, two kills,
 a page cache that is dropped every second, and a brisk policy for balancing. There `audit-moves` has a quiet ring of its own, since `mv` is atomic only within a ring.
 **No run lost, forked, forged or leaked anything, or read backward.** Two bugs were found, and a starved machine left updates unanswered.
 
@@ -347,7 +347,7 @@ and 37 restored folders. It searched 14.6 GB. In the last run, the primaries' wo
 
 **The one unanswered update** was an S3 put, which was saved once. The storm had just killed its gateway, and boto3 gave up after five attempts in 1.4 s: the pinned
 version pauses for 0.75 s at most in all. The recorder now lets each retry wait up to 1 s for a gateway that it is restarting. The checker and the number of attempts are unchanged.
-A second person found that change a little less strict than before: an attempt that had been answered waited too, so a call could be recorded as ending up to 1 s late. Only a failed attempt waits now.
+A second model found that change a little less strict than before: an attempt that had been answered waited too, so a call could be recorded as ending up to 1 s late. Only a failed attempt waits now.
 
 **The 111** were traced in the logs, and not reproduced. Nearly all began between 107 and 123 s. After the power cut at 108 s the primaries took up to 7 s to listen, and about 10 s to vote.
 At 120 s a site was lost and a liar fell silent, so every step in a ring of seven needed all five of its honest members, on a starved machine. One ring then took 20 s to get from view 31 to view 37,
@@ -365,7 +365,7 @@ It also left 43 updates unanswered, which we did not trace.
 
 ## 1 January 2027: after the renames, and the new rules of recovery
 
-Another person who wrote none of Keel compared the promises with the lists above, and ran the audit for the first time since the renames.
+Another model that wrote none of Keel compared the promises with the lists above, and ran the audit for the first time since the renames.
 
 **The renames blinded no rule.** Every word and field that the recorder reads from `keel` is still printed. The full storm's record gave each rule something to judge:
 396 conflicts that name a version, 824 versions that were gone, 326 private versions under 10 keys, 157 saves over the quota, 8 automatic splits, 27 automatic moves,
@@ -382,7 +382,7 @@ as it should: seven rings of seven shrank to four. Now all seven keep their size
 Not checked, beyond the lists above: a recovery through a split, a survivor that has not heard of its epoch, and the first leader of a recovered ring.
 These are left to the simulator.
 
-**The S3 client is stricter again.** A reviewer found that each of a call's four retries could wait 1 s for a gateway that was restarting. That excused a restart of 4.75 s, where the SDK alone allows 0.75 s.
+**The S3 client is stricter again.** A model's review found that each of a call's four retries could wait 1 s for a gateway that was restarting. That excused a restart of 4.75 s, where the SDK alone allows 0.75 s.
 It also held back the retry that goes through a second gateway, and should race the first attempt. Now only the last attempt waits, so the race is as it was, and a restart may take 1.75 s.
 We kept that second because the storm itself kills the gateway, and no document says how soon a gateway starts.
 
@@ -411,4 +411,4 @@ One update had no answer: a save whose user gave up after 0.3 s on purpose. But 
 judge the order of reads across that name. The recorder now marks such an order as wrong, and the command is mended. This storm would fail today's audit.
 
 **A third full storm, with that fix, passed.** It ran on "Audit that a split at a name cuts there, and record the storm that showed otherwise", at a load average of 40 to 80. It saved 16,678 versions, and
-three updates had no answer, each within what the checker excuses. Someone else read the audit's changes above, and found each at least as strict as the code that it replaced.
+three updates had no answer, each within what the checker excuses. Another model read the audit's changes above, and found each at least as strict as the code that it replaced.

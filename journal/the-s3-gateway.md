@@ -135,7 +135,7 @@ which hashes each block, stopped sooner, and the two found different roots. Now 
 
 ## A second reading, and a model
 
-Someone who had written none of the above read it as an attacker, and then wrote the model test (`crates/s3/tests/model/`).
+A model that had written none of the above read it as an attacker, and then wrote the model test (`crates/s3/tests/model/`).
 The reading found these.
 
 | what was wrong | now |

@@ -22,8 +22,10 @@ jobs:
       # The tests of host names make network namespaces of their own.
       - run: sudo sysctl kernel.apparmor_restrict_unprivileged_userns=0
       - run: .ci/run
-      # The one test that needs root.
-      - run: sudo env "PATH=$PATH" target/debug/xtask --built promises
+      # The tests that need root.
+      - run: >-
+          sudo --preserve-env env "PATH=$PATH" "HOME=$HOME" target/cargo-tools/bin/cargo-nextest nextest run --workspace --locked
+          the_promises_hold_under_faults folders::mounts::
 
   documents-and-dependencies:
     runs-on: ubuntu-24.04

@@ -1,5 +1,5 @@
 #!/bin/bash
-# Every kind of run once, the checker on each, the checker's own test, and the probes. About 2.5 hours, on 3 cores.
+# Every kind of run once, the checker on each, the checker's own test, the probes, and the lab's runs. About 3 hours.
 # As root, with `keel` and `keel-lab` on the path. Usage: all.sh [OUT [SEED]]
 here=$(dirname "$(realpath "$0")") out=${1:-$(mktemp -d)} seed=${2:-1} failed=0
 export PYTHONDONTWRITEBYTECODE=1
@@ -40,9 +40,11 @@ for probe in cut_off_site catalog_down dropped_save desk_power verdicts months r
     timeout -s KILL 600 python3 "$here/probes.py" $probe "$out/$probe" > "$out/$probe.txt" 2>&1 && echo "$probe: held" || { echo "$probe: BROKEN, see $out/$probe.txt"; failed=1; }
 done
 for probe in edges:{large_uploads,save_flood,memory,quotas,divided_quota,saw_only,sync_kinds,watch,removes,removed_site,removed_twice,browser,empty_listings,lost_lookup,lapsed_move,refused_uploads,lapsed_urls} \
+    jobs:{other_tools,restores,removals,stalled_recovery} \
     forgeries:{former_member,forged_keyring,ring_orders,stolen_ring,garbled,junk,other_version}; do
     file=${probe%:*} probe=${probe#*:}
     CHECK_SEED=$seed timeout -s KILL 900 python3 "$here/$file.py" $probe "$out/$probe" > "$out/$probe.txt" 2>&1 && echo "$probe: held" || { echo "$probe: BROKEN, see $out/$probe.txt"; failed=1; }
 done
+python3 "$here/lab_runs.py" "$out/lab" || failed=1
 echo "The records and logs are in $out"
 exit $failed

@@ -5,6 +5,8 @@ import bisect, json, re, sys
 from collections import Counter, defaultdict
 from pathlib import Path
 
+from eras import counted
+
 INF = float("inf")
 UPDATES = ("put", "delete")
 OWN_CHECKS = ["one half would have no keys"]  # An order that the command itself refuses exits with 1.
@@ -557,7 +559,7 @@ class History:
 
 
 def read(folder):
-    lines = [json.loads(line) for line in open(folder / "record.jsonl") if line.endswith("\n")]
+    lines = counted([json.loads(line) for line in open(folder / "record.jsonl") if line.endswith("\n")])
     return lines, {path.name: path.read_text(errors="replace") for path in (folder / "logs").glob("*.log")}
 
 

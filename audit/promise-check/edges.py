@@ -215,7 +215,7 @@ def quotas():
     for name in ["whole"] if DOCTORED else ["whole", "whole-cap", "splitting", "splitting-cap", "split", "split-cap"]:
         project(ann, name, bob)
         split, saves, full = lambda: keel(None, "admin", "split", "--at", f"{name}/m")[0], [], threading.Event()
-        limit = lambda n: keel(None, "admin", "set-quota", name, n)[0] if "cap" in name else keel(ann, "project", "set", name, "--quota", n)[0]
+        limit = lambda n: keel(None, "admin", "set-quota", name, f"{n}B")[0] if "cap" in name else keel(ann, "project", "set", name, "--quota", f"{n}B")[0]
         name in ("split", "split-cap") and (split(), time.sleep(10))
 
         def save():
@@ -234,7 +234,7 @@ def quotas():
         expect("the probe", early < LIMIT and not any(retries), f"{name}: the commands exit with {codes + retries}, after {early} bytes")
         expect("P50", shown <= LIMIT and ends == [0, 6], f"{name}: it holds {shown} of {LIMIT} bytes, and {len(saves)} saves exit with {ends}")
         url = next(url for _, code, url in saves if code == 0)
-        codes = [limit(LIMIT // 2)] + [keel(ann, *words)[0] for words in (["project", "set", name, "--keep-for", "1d", "--keep-versions", 3], ["rm", url], ["rm", "--erase-version", 1, url])]
+        codes = [limit(LIMIT // 2)] + [keel(ann, *words)[0] for words in (["project", "set", name, "--keep-for", "1d", "--keep-versions", 3, "--yes"], ["rm", url], ["rm", "--erase-version", 1, url])]
         expect("P50", codes == [0] * 4, f"{name}: when it is full, it can shorten its limits, delete and erase: {codes}")
 
 
@@ -244,7 +244,7 @@ def divided_quota():
     (ann,), (bob,) = users(w, "bergen", "ann"), users(w, "boston", "bob")
     project(ann, "p", bob), keel(None, "admin", "split", "--at", "p/m"), time.sleep(10)
     w.cut("hold", [(w.desks["bergen"], s) for s in w.primaries])
-    command = w.spawn([*w.desks["bergen"].enter, "keel", "project", "set", "p", "--quota", "100000"], env={**os.environ, "KEEL_HOME": str(ann.profile)})
+    command = w.spawn([*w.desks["bergen"].enter, "keel", "project", "set", "p", "--quota", "100000B"], env={**os.environ, "KEEL_HOME": str(ann.profile)})
     time.sleep(3)
     codes = [keel(bob, "cp", "-", "keel://p/z", content=bytes(90_000))[0]]
     w.cut("hold", [])
@@ -364,7 +364,7 @@ def sync_kinds():
         "unreadable-file": lambda name, sub: ((sub / "new").chmod(0), lambda: (sub / "new").chmod(0o644)),
         "unreadable-folder": lambda name, sub: (sub.chmod(0), lambda: sub.chmod(0o755)),
         "bad-name": lambda name, sub: ((bad := sub / os.fsdecode(b"\xff")).touch(), bad.unlink),
-        "quota": lambda name, sub: (ann.insist("project", "set", name, "--quota", 1000), lambda: ann.insist("project", "set", name, "--quota", "unlimited")),
+        "quota": lambda name, sub: (ann.insist("project", "set", name, "--quota", "1000B"), lambda: ann.insist("project", "set", name, "--quota", "unlimited")),
     }
     for name, obstruct in obstacles.items():
         project(ann, name)
@@ -654,7 +654,7 @@ def empty_listings():
     address = f"keel://gone~{project_id(certificate(bob, 'keel://gone/first')):x}"
     bob.insist("rm", "keel://gone/first"), time.sleep(2)
     expect("the probe", keel(cy, "ls", address)[0] == 0 and s3_code(gateways[cy, "1h"].list_objects_v2, Bucket="gone")["KeyCount"] == 0, "a project is listed by its id, and by S3")
-    bob.insist("project", "rm", "--erase-history", "gone"), time.sleep(5), (local / "old").touch()
+    bob.insist("project", "rm", "--erase-history", "--yes", "gone"), time.sleep(5), (local / "old").touch()
     codes = [keel(cy, *stale, "sync", "--delete", "--force", source, local)[0] for stale in (["--max-stale", "1h"], []) for source in (address, "keel://gone")]
     pages = [s3_code(gateways[cy, stale].list_objects_v2, Bucket="gone") for stale in ("1h", None)]
     expect("P64", set(codes) <= {3, 6} and (local / "old").exists() and all(isinstance(page, str) for page in pages), f"a removed project empties no folder: {codes} {pages}")

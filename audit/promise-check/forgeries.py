@@ -201,7 +201,7 @@ def ring_orders():
         return order
 
     def fence():
-        order = planned("set-quota", "p", 5)
+        order = planned("set-quota", "p", "5B")
         order.command.variant, order.command.raw = "Fence", b"\2" + u64(int(ring)) + u64(next(it["epoch"] for it in status()[1]["rings"] if it["ring"] == ring))
         return order
 
@@ -217,7 +217,7 @@ def ring_orders():
     is_owner, is_capped = lambda: any(keel(eve, "ls", f"keel://p/{path}")[0] == 0 for path in ("first", "z")), lambda: 6 in (saves("a"), saves("z"))
     again = [try_out(owner_order(), is_owner)]
     ann.insist("unshare", "p", eve.key)
-    again += [try_out(planned("set-quota", "p", 1), is_capped)]
+    again += [try_out(planned("set-quota", "p", "1B"), is_capped)]
     keel(None, "admin", "set-quota", "p", "unlimited", *both), saves("z")
     again += [try_out(planned("drain", leaver), lambda: joiner in seated())]
     keel(None, "admin", "drain", joiner, *both)
@@ -475,7 +475,7 @@ def junk():
     keel(None, "admin", "split", "--at", "open/m"), keel(None, "admin", "invite", "new", "--out", w.scratch / "invite")
     ann.insist("certificate", "export", "keel://open/k", w.scratch / "cert")
     w.keel(ann.profile, "admin", "keygen", w.scratch / "key"), keel(None, "admin", "rotate", "--threshold", 2, w.admin_key, quietly(ann, "admin", "keygen", w.scratch / "key")[1].split()[-1][-64:], "--key", w.scratch / "key")
-    keel(None, "admin", "set-quota", "open", 5, limit=3)
+    keel(None, "admin", "set-quota", "open", "5B", limit=3)
     files, crashes = [(w.scratch / "cert", ["certificate", "check"]), (w.scratch / "invite", ["login"]), (w.servers[0].folder / "founding.keel", ["login", "--site", "bergen"]), (max((w.admin / "orders").glob("*.keel"), key=os.path.getmtime), ["admin", "sign", "--yes"])], []
 
     proved = {w.keel(w.admin, "certificate", "check", w.scratch / "cert")[1]}

@@ -433,7 +433,7 @@ class Load:
         for name in ["capped"] * quota + ["wide"] * wide:
             self.owner.insist("project", "create", name, "--faults", projects[self.first][0], "--home", projects[self.first][1])
         if quota:
-            self.owner.insist("project", "set", "capped", "--quota", QUOTA)
+            self.owner.insist("project", "set", "capped", "--quota", f"{QUOTA}B")
         if wide:
             (folder := self.owner.home / "wide").mkdir()
             for name in ["a", *[f"m{n}" for n in range(WIDE)]]:

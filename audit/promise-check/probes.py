@@ -378,7 +378,7 @@ def stays_full():
     ann = L.User(w, "ann", "bergen").enrol()
     for project in ("p", "capped"):
         ann.insist("project", "create", project)
-    ann.insist("project", "set", "p", "--keep-versions", 0), ann.insist("project", "set", "capped", "--quota", "1MB")
+    ann.insist("project", "set", "p", "--keep-versions", 0, "--yes"), ann.insist("project", "set", "capped", "--quota", "1MB")
     before = [s.free() for s in w.primaries]
     (big := ann.home / "big").write_bytes(os.urandom(40 << 20))
     expect("P50", keel(ann, "cp", big, "keel://capped/a")[0] == keel(ann, "cp", "-", "keel://capped/b", content=os.urandom(40 << 20))[0] == 6, "saves over the quota are refused")
@@ -609,7 +609,7 @@ def orders():
     expect("P49", "retired administrators" not in said, "the members complete the change by themselves")
     deliver(ann, unsent)
     expect("P49", not manages(bob, "other"), "an order that the retired keys signed earlier changes nothing")
-    for words in (["split", "--at", "p/m"], ["set-owner", "p", "bob"], ["set-quota", "p", 1]):  # From a profile that has not heard.
+    for words in (["split", "--at", "p/m"], ["set-owner", "p", "bob"], ["set-quota", "p", "1B"]):  # From a profile that has not heard.
         sh(f"rm -rf {w.scratch}/copy; cp -a {w.scratch}/thief {w.scratch}/copy")
         w.keel(w.scratch / "copy", "admin", *words, "--key", files[0], "--yes", limit=10)
     expect("P49", not any("-" in ring["ring"] for ring in status()[1]["rings"]), "retired keys split no ring")

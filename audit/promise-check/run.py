@@ -10,6 +10,7 @@ if not os.environ.get("CHECK_INSIDE"):
     os.execvpe("unshare", [*unshare, sys.executable, *sys.argv], {**os.environ, "CHECK_INSIDE": "1"})
 
 import load as L
+from readback import read_back
 from world import Host, Server, World, each, now, sh
 
 SIX = ["bergen", "boston", "hamburg", "lisbon", "miami", "seattle"]
@@ -724,31 +725,7 @@ class Run:
         self.calm("after the last power cut")
         off = self.victims(1, self.rng)  # The others must be enough.
         each(Server.stop, off)
-        auditor = L.User(w, "auditor", self.rng.choice(w.sites), "audit").pin()
-        each(lambda p: auditor.join(load.owner, p), load.projects)
-        persist = lambda attempt: next((line for line in (attempt() for _ in range(3)) if line["outcome"] != "failed"), {})
-        files = {(p, path) for p in load.projects for deleted in (False, True) for path, _ in persist(lambda: auditor.list(p, None, deleted)).get("listed", [])}
-        files |= {(line["project"], line["path"]) for line in map(json.loads, open(w.out / "record.jsonl")) if line["op"] in ("put", "delete", "edit")}
-        files = [file for file in files if not file[1].endswith("/")]
-        logs = each(lambda file: persist(lambda: auditor.log(file, 3600)), files, 12)
-        versions = [(file, entry[0]) for file, log in zip(files, logs) for entry in log.get("logged", []) if not entry[1]]
-        each(lambda it: persist(lambda: auditor.get(it[0], 3600, it[1])), versions, 12)
-        if self.args.bulk:
-            auditor.join(load.owner, "bulk")
-            each(lambda folder: persist(lambda: auditor.copy_out(folder)), L.FOLDERS)
-        cluster = auditor.insist("whoami")[0]["cluster"]
-
-        def certify(file):
-            line, out = auditor.run("certificate", file, ["certificate", "export", L.url(file), path := auditor.home / os.urandom(4).hex()])
-            if line["exit"] == 0:
-                line["version"], line["check"] = L.objects(out)[0]["version"], w.keel(auditor.profile, "certificate", "check", path)[0]
-                if verifier := os.environ.get("KEEL_VERIFIER"):
-                    done = subprocess.run([sys.executable, "-B", verifier, path, cluster], capture_output=True, text=True)
-                    line["verifier"] = [done.returncode, (done.stdout + done.stderr)[-300:] if done.returncode else ""]
-            auditor.done(line)
-
-        each(certify, [(p, path) for p in load.projects for path in (L.REGISTERS[0], L.REGISTERS[-1])], 6)
-        w.note("audit_ends")
+        read_back(w, load, self.rng.choice(w.sites))
 
     def search_disks(self):
         """What each server has after a power cut, by the marks in the content, and whether any has private text."""

@@ -32,7 +32,7 @@ The fix was attacked with up to 50 processes, which were stopped and killed at r
 - With 3 s for each sync and each change to a folder, about half of ten writers failed. A holder's folder, which tells its attempt, appeared only after its 2 s were over, and six attempts were soon used up. Now all ten finish.
 - On a full disk every command failed, even one with nothing to write. Now a writer that can make no folder succeeds if it has nothing to replace, and then finds no other writer's folder.
 
-The mended form was attacked by someone else, and held. One writer was paused, killed or given an error at each of its 29 calls to the file system, while a second was paused at each of its own and a third ran: no confirmed change was lost to the lock.
+The mended form was attacked by another model, and held. One writer was paused, killed or given an error at each of its 29 calls to the file system, while a second was paused at each of its own and a third ran: no confirmed change was lost to the lock.
 Thirty real commands that were stopped at random each kept their private project's pin. With no free block or no free inode, each command that was tried exited with 1 and left the profile's files as they were. A power cut was only reasoned about.
 
 ## Cost

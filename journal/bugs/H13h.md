@@ -17,7 +17,7 @@ It came with the fix of [H13g](H13g.md). The job sent the rings their orders in 
 A move also hands out its orders in turn, but its patience starts again whenever a joiner gets further, and each split has its own.
 
 Both first cases were run again with real processes, at e6dbf95a. `disaster` 1202 held: its first `recover` was again cut off by the recorder's 70 s, and the second exited with 0 after 31 s. With the paused server and no load, two runs of two exited with 0.
-Someone who did not write the fix then put the silent member in 54 rings, and one run exited with 0 after 49 s.
+A model that did not write the fix then put the silent member in 54 rings, and one run exited with 0 after 49 s.
 
 In the simulator, the orders for one of 20 rings were also lost. The job named that ring and failed if they were lost for 33 s or more, and succeeded, with all 20 withdrawn, if for 29 s or less.
 

@@ -18,7 +18,7 @@ An order of administrators whom the ring has yet to hear of is kept.
 
 Both first cases were run again with real processes, at e6dbf95a. `absence` 1242 held. With no load, the joiner's `/health` gave 200 a minute after the cut, and `keel status` had no finding.
 
-Someone who did not write the fix then changed the administrators five times while two joiners were at work, at f = 2, with a new order at once. No save failed or was lost, and every server became healthy.
+A model that did not write the fix then changed the administrators five times while two joiners were at work, at f = 2, with a new order at once. No save failed or was lost, and every server became healthy.
 By reading, a joiner drops only an order that its ring refuses, and a `Join` that was ordered before the change has either seated it or left a note that it is ready.
 That note counts for 5 s, whatever the order. So a new order's other joiner could seat it just after it has deleted its copy, or erased its key. It would then catch up and ask for a new key, while the leavers keep their copies (M3).
 An expired or withdrawn order has the same gap. Three of the five changes aimed at it, and did not bring it about. The simulator later did, and it is fixed as [H14b](H14b.md).

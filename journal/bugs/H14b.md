@@ -27,5 +27,5 @@ Such a joiner deletes its copy, and counts as healthy, 11 s later. No format cha
 
 ## The attack on this fix
 
-Someone who did not write it found [H14c](H14c.md), and the wait now goes by the ring's certificates.
+A model that did not write it found [H14c](H14c.md), and the wait now goes by the ring's certificates.
 In the simulator, a joiner that lost power during the wait kept its copy, and deleted it later. By reading, a restart begins the wait again, and a lapsed order that is sent again is not taken, so it does not prolong it.

@@ -40,7 +40,7 @@ In `cli/tests/cluster/operations.rs`: `a_survivor_with_an_old_file_learns_of_the
 
 ## Attack on the fix
 
-Someone who did not write the fix tried to break it, and found no bug that it causes.
+A model that did not write the fix tried to break it, and found no bug that it causes.
 
 **Run**, once each, with a process for each server and no load. The last three were throwaway tests.
 

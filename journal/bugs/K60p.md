@@ -34,7 +34,7 @@ One update for each ring that denies a listing by id, so that ring needs its quo
 
 ## The attack on this fix
 
-Someone who did not write it found [K60r](K60r.md). The rest held, by reading:
+A model that did not write it found [K60r](K60r.md). The rest held, by reading:
 
 - `NoProject` is a certified outcome, and only a ring that holds the key admits the request. So no liar can have a ring passed over, and a stale denial under `--max-stale` ends in an error.
 - If a private project's keyring is denied, the listing fails. A version that cannot be decrypted is still listed.

@@ -21,7 +21,7 @@ The header is still not accepted: a recovery may have dropped it, and the keys o
 
 The two other callers of `verify_tip`, which judge the answer to a probe and the offer of a state, already allowed for this. The client and the members check an old header against the committee of its own epoch.
 
-Someone else then ran 150 storms of disasters from seed 8100000, and 100 of handovers from 8200000. No honest server was accused. One failed, 8100012, and is [B13a](B13a.md).
+Another model then ran 150 storms of disasters from seed 8100000, and 100 of handovers from 8200000. No honest server was accused. One failed, 8100012, and is [B13a](B13a.md).
 
 ## Cost
 

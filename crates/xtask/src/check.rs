@@ -4,6 +4,7 @@
 //! tools' installation, which can use every core. Then come the tests, among which nextest shares the cores as
 //! `.config/nextest.toml` says. Nothing is compiled meanwhile, since a starved cluster misses its deadlines.
 
+use std::path::Path;
 use std::process::Command;
 use std::thread;
 use std::time::Instant;
@@ -17,9 +18,9 @@ use super::{lint, promises, python, spec, system, tools};
 const NEXTEST: &str = "cargo-nextest@0.9.132";
 
 /// All that the steps need. They are installed first, since apt runs only once at a time.
-const PROGRAMS: [Program; 9] = {
+const PROGRAMS: [Program; 10] = {
     use system::*;
-    [BROWSER, CURL, FAKETIME, IP, MKFS, NFT, NPM, SCRIPT, SHELLCHECK]
+    [BROWSER, CURL, FAKETIME, IP, MKFS, NFT, NPM, NTFS, SCRIPT, SHELLCHECK]
 };
 
 type Step<'a> = (&'a str, &'a (dyn Fn() -> Result<()> + Sync));
@@ -78,7 +79,8 @@ fn test_alerts() -> Result<()> {
 }
 
 fn install_python_tools() -> Result<()> {
-    ["s3", "web"].into_iter().try_for_each(python::prepare)?;
+    python::prepare("s3")?;
+    python::prepare("web")?;
     if system::is_root() {
         promises::prepare()?;
     }
@@ -95,6 +97,10 @@ fn run_tests() -> Result<()> {
             eprintln!("NOT RUN, since only root may make namespaces here: the tests of host names");
             nextest.args(["--skip", "host_names::"]);
         }
+    }
+    if !system::is_root() || !Path::new("/dev/fuse").exists() {
+        eprintln!("NOT RUN, since they need root and /dev/fuse: the tests of folders on mounted disks");
+        nextest.args(["--skip", "folders::mounts::"]);
     }
     run(&mut nextest)
 }

@@ -31,7 +31,10 @@ pub fn check_briefly() -> Result<()> {
 /// Every scenario and every probe.
 pub fn check_all() -> Result<()> {
     system::require(&[system::BROWSER])?;
-    run(with_tools(root().join(CHECKER).join("all.sh"))?.arg(empty_folder()?))
+    let mut all = with_tools(root().join(CHECKER).join("all.sh"))?;
+    // One probe drives aws and rclone.
+    let path = tools::path_with([tools::programs()?, prepare()?, python::prepare("s3")?])?;
+    run(all.env("PATH", path).arg(empty_folder()?))
 }
 
 fn empty_folder() -> Result<PathBuf> {

@@ -16,9 +16,9 @@ pub fn test(name: &str, arguments: &[String]) -> Result<()> {
     run(pytest(name, &format!("crates/{name}/tests"))?.args(arguments))
 }
 
-/// Installs what [`test`] needs, so that it starts at once.
-pub fn prepare(name: &str) -> Result<()> {
-    pytest(name, &format!("crates/{name}/tests")).map(drop)
+/// Installs what [`test`] needs, and returns the folder of its commands.
+pub fn prepare(name: &str) -> Result<PathBuf> {
+    install(name, Path::new(&format!("crates/{name}/tests/requirements.txt")))
 }
 
 /// Runs the scripts of these open bugs and prints their output, or runs those of all.

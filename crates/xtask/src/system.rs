@@ -20,6 +20,7 @@ pub const IP: Program = Program("ip", "iproute2");
 pub const MKFS: Program = Program("mkfs.ext4", "e2fsprogs");
 pub const NFT: Program = Program("nft", "nftables");
 pub const NPM: Program = Program("npm", "npm");
+pub const NTFS: Program = Program("mkntfs", "ntfs-3g");
 pub const PGREP: Program = Program("pgrep", "procps");
 pub const SCRIPT: Program = Program("script", "bsdutils");
 pub const SHELLCHECK: Program = Program("shellcheck", "shellcheck");

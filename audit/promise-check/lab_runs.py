@@ -1,59 +1,58 @@
 #!/usr/bin/env python3
-"""Runs Keel through faults on this machine, and has both checkers judge each run.
+"""Runs `keel-lab` through faults on this machine. Each run must pass this checker, and the lab's own too.
 
-With no names it runs the three `quick-` runs. Otherwise, those whose names contain one of the words; `all` is all.
+It does the runs whose names contain one of the words, or all. The folder of a run that passes is deleted.
 """
 
 import argparse
-import os
 import shutil
 import subprocess
 import sys
-import tempfile
+from collections.abc import Callable, Sequence
 from pathlib import Path
 
 HERE = Path(__file__).resolve().parent
-WORKLOADS = HERE.parent / "lab" / "workloads"
+WORKLOADS = HERE.parent.parent / "lab" / "workloads"
 SITES = ["boston", "miami", "seattle", "hamburg", "bergen", "lisbon", "tokyo", "singapore"]
 OUTAGES = ["kill", "pause", "cut_off"]
 DISK_FAULTS = ["wipe_disk", "old_disk", "corrupt_disk"]
 ATTACKS = ["silent", "lie", "equivocate", "replay_old", "slow_leader", "censor"]
 
+Words = Sequence[object]
+Run = Callable[[Path], list[Words]]  # The commands, given the folder for the history.
 
-def fault(kind, at_s, until_s=None, **target):
+
+def fault(kind: str, at_s: int, until_s: int | None = None, **target: object) -> list[str]:
     where = ", ".join(f"{key} = {value!r}" for key, value in target.items())
     until = f"until_s = {until_s}, " if until_s else ""
     return ["--set", f"fault = [{{ at_s = {at_s}, {until}do = {kind!r}, target = {{ {where} }} }}]"]
 
 
-def primary(kind, site, at_s, until_s=None):
+def primary(kind: str, site: str, at_s: int, until_s: int | None = None) -> list[str]:
     return fault(kind, at_s, until_s, role="primary", site=site)
 
 
-def lab(*words, excused=()):
-    """Under the lab's load. Updates are owed an answer, but for those of the excused sites."""
-
-    def run(out):
-        arguments = [word for group in words for word in group]
-        yield ["keel-lab", "run", WORKLOADS / "quiet.toml", HERE / "more-kinds.toml", *arguments, "--out", out, "--remove-data"]
-        yield [HERE / "check.py", out, "--answers", *excused]
-
-    return run
-
-
-def commands(seconds, *faults):
-    """Under the `keel` command, whose users are at five sites."""
-
-    def run(out):
-        recorder = [HERE / "record.py", out, "--seconds", seconds, "--sites", "boston,miami,hamburg,lisbon,tokyo"]
-        yield ["keel-lab", "up", "--site", "boston", *(word for group in faults for word in group), "--", *recorder]
-        yield [HERE / "check.py", out, "--answers"]
-
-    return run
-
-
-def shape(f, seconds):
+def shape(f: int, seconds: int) -> list[str]:
     return ["--set", f"faults_tolerated = {f}", "--set", f"duration_s = {seconds}"]
+
+
+def lab(*groups: Words, excused: Sequence[str] = ()) -> Run:
+    """Under the lab's load. Updates are owed an answer, but for those of the excused sites."""
+    words = [WORKLOADS / "quiet.toml", HERE / "more-kinds.toml", *(word for group in groups for word in group)]
+    return lambda out: [
+        ["keel-lab", "run", *words, "--out", out, "--remove-data"],
+        [sys.executable, HERE / "lab.py", out, "--answers", *excused],
+    ]
+
+
+def commands(seconds: int, *faults: Words) -> Run:
+    """Under the users of load.py, at five sites."""
+    users = ["--seconds", seconds, "--sites", "boston,miami,hamburg,lisbon,tokyo"]
+    cluster = ["keel-lab", "up", "--site", "boston", *(word for group in faults for word in group)]
+    return lambda out: [
+        [*cluster, "--", sys.executable, HERE / "visit.py", out, *users],
+        [sys.executable, HERE / "check.py", out],
+    ]
 
 
 LYING_CACHES = fault("lie", 1, role="secondary", count=4) + fault("replay_old", 1, role="secondary", count=4)
@@ -77,14 +76,15 @@ RUNS = {
         primary("cut_off", "hamburg", 17, 22),
         primary("corrupt_disk", "hamburg", 23),
     ),
+    # The users take about 20 s to enrol and to make their projects.
     "quick-commands": commands(
-        30,
+        45,
         LYING_CACHES,
         primary("lie", "tokyo", 0),
-        primary("equivocate", "boston", 4, 10),
-        primary("kill", "boston", 11, 15),
-        primary("wipe_disk", "boston", 16),
-        primary("kill", "miami", 26, 30),
+        primary("equivocate", "boston", 34, 40),
+        primary("kill", "boston", 41, 45),
+        primary("wipe_disk", "boston", 46),
+        primary("kill", "miami", 56, 60),
     ),
     "flood": lab([WORKLOADS / "flood.toml"], excused=["hamburg"]),
     # As root. The kernel's TCP crosses links that lose packets.
@@ -114,7 +114,7 @@ RUNS = {
 }
 
 
-def passes(name, folder):
+def passes(name: str, folder: Path) -> bool:
     """Shows the verdict of the last step, which is the checker, and the end of any step that failed."""
     out, passed = folder / name, True
     for step in RUNS[name](out):
@@ -130,18 +130,17 @@ def passes(name, folder):
     return passed
 
 
-def main():
+def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("words", nargs="*", default=["quick-"])
-    parser.add_argument("--bin", type=Path, default=HERE.parent / "target" / "release", help="has keel and keel-lab")
+    parser.add_argument("out", type=Path, help="for the logs, and the histories that fail")
+    parser.add_argument("words", nargs="*", default=[""])
     args = parser.parse_args()
-    os.environ["PATH"] = f"{args.bin.resolve()}{os.pathsep}{os.environ['PATH']}"
-    names = [name for name in RUNS if any(word == "all" or word in name for word in args.words)]
+    names = [name for name in RUNS if any(word in name for word in args.words)]
     if not names:
         sys.exit(f"the runs are {', '.join(RUNS)}")
-    folder = Path(tempfile.mkdtemp(prefix="keel-audit-"))
-    failed = [name for name in names if not passes(name, folder)]
-    print(f"{len(names) - len(failed)} of {len(names)} passed; the logs, and the histories that failed, are in {folder}")
+    args.out.mkdir(parents=True, exist_ok=True)
+    failed = [name for name in names if not passes(name, args.out)]
+    print(f"{len(names) - len(failed)} of {len(names)} passed")
     sys.exit(bool(failed))
 
 
