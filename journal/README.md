@@ -22,6 +22,7 @@ Then come the problem, the options, the figures, and our wrong guesses. Those ar
 - [Giving up a key, and what a stolen ring can reach](giving-up-a-key.md): a lost vote reaches every ring, and a ring's word only that ring
 - [Judging a ring by its certificates](judging-a-ring.md): `status`, `recover`, and jobs that end
 - [Changing a whole project](changing-a-whole-project.md): settings, removal and new owners, when it spans rings
+- [Closing a project](closing-a-project.md) in place of erasing it, and restoring it under another name
 - [Keys that are stolen later](keys-that-are-stolen-later.md): past members and retired administrators
 - [A change of administrators needs a confirmation](confirmed-rotations.md): why a nomination cannot be withdrawn
 - [Changes that outlive their command](changes-that-outlive-their-command.md): a log in the deciding ring, and a watermark in each other
@@ -41,6 +42,7 @@ Then come the problem, the options, the figures, and our wrong guesses. Those ar
 - [Abridged answers](abridged-answers.md): a read names what its client holds
 - [Moving large files](moving-large-files.md): one uplink, seven members
 - [Syncing a folder](syncing-a-folder.md): which side changed, and links that lead outside
+- [Asking first](asking-first.md): before a command erases, empties or replaces, and units that people misread
 - [Private projects](private-projects.md): keys that no server vouches for, and the attack on the design
 - [S3 as tools expect it](s3-as-tools-expect-it.md): why rclone was slow, and who pays for an MD5
 - [The S3 gateway](the-s3-gateway.md): why the ring, and not the gateway, keeps the rules of versions, uploads and retries

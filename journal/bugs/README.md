@@ -27,7 +27,6 @@ was found while checking the fix of the bug before that letter. *Narrowed* means
 - [K39](K39.md): a ring that is taken over can harm the servers of other rings
 - [K43](K43.md): honest leaders are replaced behind a narrow link
 - [K44](K44.md): a follower is slow to find a ring that has moved wholly
-- [K49](K49.md): any listed server can fetch every project that is not private
 - [K54](K54.md): outside the catalog a member keeps its voting key, and the catalog does not hear of a new one
 - [K60](K60.md): a recovery that must drop a save uses its number again
 - [K60b](K60b.md): a recovery that drops a gift of room leaves that room in two rings
@@ -296,4 +295,5 @@ was found while checking the fix of the bug before that letter. *Narrowed* means
 
 ## No bug
 
+- [K49](K49.md): any listed server can fetch every project that is not private, which is a stated limit
 - [K68](K68.md): two large runs ended with saved versions not read back

@@ -278,7 +278,7 @@ impl Execution {
             | Record::Nomination(Nomination { nominees: Administrators { keys, threshold }, .. }) => {
                 (1..=keys.len()).contains(&usize::from(*threshold)) && !keys.iter().any(PublicKey::is_weak)
             }
-            Record::Site(_) | Record::Departure(_) => true,
+            Record::Site(_) | Record::Departure(_) | Record::PrivateByDefault(_) => true,
             Record::Server(server) => !server.identity.is_weak(),
             Record::Invitation(invitation) => !invitation.ticket.is_weak(),
             Record::Group(group) => group.check().is_ok(),

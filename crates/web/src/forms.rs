@@ -67,7 +67,9 @@ pub async fn create_project(
 ) -> Result<Redirect> {
     let directory = account.user.client().directory();
     let home = directory.site_named(&form.home).ok_or_else(|| Failure::malformed("there is no such site"))?;
-    match account.user.create_project(form.name.trim(), home, directory.usual_faults(home)).await {
+    let (user, name, faults) = (&account.user, form.name.trim(), directory.usual_faults(home));
+    let is_private = user.is_private_by_default(name).await?;
+    match user.create_project_once(name, home, faults, is_private, None, Condition::Absent).await {
         Err(Error::Refused(Refusal::Denied)) => Err(Failure::new(
             StatusCode::FORBIDDEN,
             "only users whom the administrators enrolled create projects",

@@ -519,7 +519,7 @@ fn an_attempt_that_was_held_up_does_not_claim_a_name_that_was_freed_since() {
         user.client().while_still_free("reef")
     };
     let create = |condition| {
-        runtime.block_on(user.create_project_once("reef", demo.home, demo.faults, None, condition))
+        runtime.block_on(user.create_project_once("reef", demo.home, demo.faults, false, None, condition))
     };
     for _ in 0..2 {
         let while_free = look();

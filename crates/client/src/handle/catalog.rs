@@ -450,7 +450,7 @@ impl User {
     /// Claims the name in the catalog, and then founds the project in its ring. If it is interrupted between the
     /// two steps, calling it again finishes the job.
     pub async fn create_project(&self, name: &str, home: SiteId, faults: u8) -> Result<Project, Error> {
-        self.create_project_once(name, home, faults, None, Condition::Absent).await
+        self.create_project_once(name, home, faults, false, None, Condition::Absent).await
     }
 
     /// As [`Self::create_project`], for one attempt of a call. The claim has the call's token, where
@@ -460,10 +460,15 @@ impl User {
         name: &str,
         home: SiteId,
         faults: u8,
+        is_private: bool,
         token: Option<Hash>,
         condition: Condition,
     ) -> Result<Project, Error> {
-        Ok(self.claim_and_found(self.plan_project(name, home, faults).await?, token, condition).await?.0)
+        let plan = self.plan_project(name, home, faults).await?;
+        Ok(self
+            .claim_and_found(if is_private { plan.into_private() } else { plan }, token, condition)
+            .await?
+            .0)
     }
 
     /// As [`Self::create_project`] or [`Self::create_private_project`], for a caller who can tell a person of the

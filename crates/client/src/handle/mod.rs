@@ -6,6 +6,7 @@ mod catalog;
 mod closed;
 mod confirmation;
 mod content;
+mod defaults;
 mod groups;
 mod lease;
 mod left_behind;

@@ -56,6 +56,8 @@ pub enum Record {
     PolicyOrder(Blob),
     Decision(Box<Decision>),
     Nomination(Nomination),
+    /// Whether a new project is private, unless its creator says otherwise. Without this record it is not.
+    PrivateByDefault(bool),
 }
 
 /// The first step of a change of administrators (rule O4). It gives no power, but it lets those in office confirm the
@@ -267,6 +269,7 @@ impl Record {
             Self::Nomination(it) => key(format!("{LAYOUT}nominations/{}", Hash::of("keel/nomination/1", it))),
             Self::Invitation(invitation) => invitation_key(&invitation.name),
             Self::Policy(_) => policy_key(),
+            Self::PrivateByDefault(_) => private_by_default_key(),
             Self::PolicyOrder(_) => policy_order_key(),
             Self::Decision(decision) => decision_key(decision.change.ring()),
             Self::Removal(removal) => removal_key(removal.project),
@@ -306,6 +309,10 @@ pub fn administrators_key() -> Key {
 
 pub fn rotation_key(generation: u64) -> Key {
     key(format!("{LAYOUT}rotations/{generation}"))
+}
+
+pub fn private_by_default_key() -> Key {
+    key("defaults/private".into())
 }
 
 pub fn policy_key() -> Key {

@@ -152,7 +152,7 @@ impl Directory {
             }
             Record::Policy(policy) => self.policy = Some(*policy),
             Record::Nomination(_) => {}
-            Record::PolicyOrder(_) | Record::Decision(_) => return,
+            Record::PolicyOrder(_) | Record::PrivateByDefault(_) | Record::Decision(_) => return,
             Record::Rotation { generation, order } => {
                 self.rotations.extend(borsh::from_slice(&order).ok().map(|order| (generation, order)));
             }

@@ -4,7 +4,7 @@ use futures_util::{StreamExt, stream};
 use keel_client::{Error, Pick, Recency};
 use keel_proof::catalog::{self, Project};
 use keel_proof::removal::History;
-use keel_proof::{Invalid, Key, Setting, Versioning};
+use keel_proof::{Invalid, Key, Right, Setting, Versioning};
 use s3s::dto::*;
 use s3s::{S3ErrorCode, S3Request, S3Response};
 
@@ -93,7 +93,8 @@ async fn location(account: &Account, bucket: &str) -> Result<Option<String>> {
     Ok(home_of(account, &project))
 }
 
-/// Creates a project. Its home is the gateway's site, unless the request's location names another site.
+/// Creates a project. Its home is the gateway's site, unless the request's location names another site. It is private
+/// if the cluster's new projects are.
 pub async fn create_bucket(
     account: &Account,
     request: S3Request<CreateBucketInput>,
@@ -149,8 +150,17 @@ async fn try_to_create(
         // Tools create the bucket before they write to it, and treat any error but this one as fatal.
         fail!(BucketAlreadyOwnedByYou, "the project exists, and you are a member")
     };
+    let is_private = match &claimed {
+        Some(project) => project.id.is_private(),
+        None => user.is_private_by_default(&name).await?,
+    };
     if let Some(project) = &claimed {
         match user.right(project.id, Recency::Fresh).await? {
+            // A private project's creation was cut short before it had a key.
+            Some(Right::Own)
+                if is_private
+                    && project.owner == user.key()
+                    && user.key_holders(project.id).await?.holders.is_empty() => {}
             Some(_) => return found(project).await,
             None if project.owner != user.key() => fail!(BucketAlreadyExists, "the name is taken"),
             // The user owns the name and has no right yet, so an earlier creation was cut short. It is resumed
@@ -159,7 +169,9 @@ async fn try_to_create(
         }
     } else {
         check_new_name(&name)?;
-        super::mistyped::check(account, &name).await?;
+        if !is_private {
+            super::mistyped::check(account, &name).await?;
+        }
     }
     let directory = client.directory();
     let location = configuration.and_then(|configuration| configuration.location_constraint);
@@ -170,7 +182,10 @@ async fn try_to_create(
     let (home, faults) =
         claimed.map_or((home, directory.usual_faults(home)), |project| (project.home, project.faults));
     let token = attempt.token_of_claim();
-    let project = match user.create_project_once(&name, home, faults, Some(token), condition).await {
+    let project = match user
+        .create_project_once(&name, home, faults, is_private, Some(token), condition)
+        .await
+    {
         Err(Error::NameTaken(_))
             if client.known_project(&name).is_none_or(|project| project.owner == user.key()) =>
         {

@@ -1,6 +1,6 @@
 //! Keeps a slip in the name of a private bucket from saving its data in the clear.
 //!
-//! Some tools create any bucket that is missing, without being asked, and a bucket that S3 creates is not private.
+//! Some tools create any bucket that is missing, without being asked, and in most clusters a new bucket is not private.
 
 use keel_client::{Error, Recency};
 

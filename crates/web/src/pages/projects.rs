@@ -171,6 +171,10 @@ fn new_project(account: &Account) -> Markup {
                 pattern=r"[a-z0-9][a-z0-9._\-]*"
                 aria-describedby="name-rule";
             p #name-rule.faint { "Small letters, digits, dots, dashes and underscores." }
+            p.faint {
+                "Unless the list then marks it Private, the operator of any server can read it, and so can its members. "
+                code { "keel project create --private" } " makes a private one."
+            }
             label for="home" { "Home, where saves are quickest" }
             select #home name="home" {
                 @for site in client.directory().sites.values() {

@@ -309,6 +309,7 @@ fn administration(pins: &mut Pins) {
             appointment: Some(HASH),
             nominees: administrators(),
         }),
+        Record::PrivateByDefault(true),
     ]);
     let to = vec![NextMember { server: SERVER, site: SITE, identity: USER }];
     pins.variants([

@@ -70,6 +70,7 @@ pub enum Job {
     /// List every project's size and quota, the largest first.
     Projects,
     SetQuota(projects::SetQuota),
+    PrivateByDefault(projects::PrivateByDefault),
     Rotate(users::Rotate),
     Sign(keyring::Sign),
     #[command(visible_alias = "drain")]
@@ -115,6 +116,7 @@ async fn administer(job: &Job, signing: &Signing, options: &Options) -> Result<(
         Job::Group(args) => groups::run(&admin_ctx().await?, args).await,
         Job::Projects => projects::list(&admin_ctx().await?).await,
         Job::SetQuota(args) => projects::set_quota(&admin_ctx().await?, args).await,
+        Job::PrivateByDefault(args) => projects::private_by_default(&admin_ctx().await?, args).await,
         Job::Rotate(args) => users::rotate(&admin_ctx().await?, args).await,
         Job::Sign(args) => keyring::sign(args, signing),
         Job::Replace(args) => seats::replace(&admin_ctx().await?, args).await,

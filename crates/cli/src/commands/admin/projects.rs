@@ -4,12 +4,14 @@ use std::cmp::Reverse;
 
 use anyhow::{Context, Result};
 use futures_util::{StreamExt, stream};
+use keel_admin::Amendment;
 use keel_client::{Identity, Recency, User};
 use keel_proof::Ledger;
-use keel_proof::catalog::Project;
+use keel_proof::catalog::{Project, Record};
 use serde_json::json;
 
 use super::admin_ctx::AdminCtx;
+use super::words;
 use crate::commands::typed::{self, Limit};
 use crate::commands::user::address::project_name;
 use crate::commands::user::exit::{self, usage};
@@ -32,6 +34,32 @@ pub struct SetQuota {
     project: String,
     #[arg(value_parser = typed::size_limit)]
     size: Limit,
+}
+
+/// Make new projects private unless their creator gives --plain, whether `keel`, an S3 tool or the web site creates them.
+#[derive(clap::Args)]
+#[command(
+    after_help = "Existing projects stay as they are. A private project cannot be shared with a group, and is lost \
+if all its members lose their keys, unless an owner has run `keel project recovery-key`.
+
+Example:
+  keel admin private-by-default on"
+)]
+pub struct PrivateByDefault {
+    #[arg(value_name = "on|off", action = clap::ArgAction::Set, value_parser = clap::builder::BoolishValueParser::new())]
+    is_on: bool,
+}
+
+pub async fn private_by_default(admin_ctx: &AdminCtx, args: &PrivateByDefault) -> Result<()> {
+    let new = Record::PrivateByDefault(args.is_on);
+    let old = admin_ctx.user_ctx.user.record(new.key(), Recency::Fresh).await?;
+    if old.as_ref() != Some(&new) {
+        say!("{}", words::record(admin_ctx.directory(), &new));
+        admin_ctx.confirm("Go ahead?")?;
+        admin_ctx.operator.amend(&admin_ctx.keyring, vec![Amendment { old, new }]).await?;
+    }
+    say!("New projects are {} by default.", if args.is_on { "private" } else { "not private" });
+    admin_ctx.user_ctx.remember()
 }
 
 /// If a project's ring does not answer, that is an error, but the other projects are still listed.

@@ -161,6 +161,12 @@ pub fn record(directory: &Directory, record: &Record) -> String {
             project_named(it),
             if it.id.is_private() { "private" } else { "not private" }
         ),
+        Record::PrivateByDefault(true) => {
+            "make new projects private, unless their creator says otherwise".into()
+        }
+        Record::PrivateByDefault(false) => {
+            "let any server read new projects, unless their creator makes them private".into()
+        }
         Record::Policy(policy) => {
             let catalog = members(directory, &policy.catalog.members);
             format!(

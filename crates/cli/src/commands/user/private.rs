@@ -126,7 +126,9 @@ pub async fn after_creation(
         }
         None => no_recovery_key(&project.name),
     };
-    Ok(format!("It is private: servers see its files' names and sizes, but cannot read them.\n{advice}"))
+    Ok(format!(
+        "It is private: only those you share it with can read its files. Servers see their names and sizes.\n{advice}"
+    ))
 }
 
 /// Refuses a change of rights that would rely on the catalog to say whose key `key` is.

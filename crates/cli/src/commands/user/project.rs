@@ -67,10 +67,14 @@ pub struct Create {
     #[arg(short, long, value_name = "F")]
     faults: Option<u8>,
     /// Encrypt its files, so that no server can read them. If its members lose their keys, nobody can.
+    /// The administrators can make this the default.
     #[arg(long)]
     private: bool,
-    /// Write a key to this file that gets a private project back, even if every member's key is lost.
-    #[arg(long, value_name = "FILE", requires = "private")]
+    /// Do not encrypt its files, even if that is the cluster's default. The operator of any server can then read them.
+    #[arg(long, conflicts_with_all = ["private", "recovery_key"])]
+    plain: bool,
+    /// Make it private, and write a key to this file that gets it back even if every member's key is lost.
+    #[arg(long, value_name = "FILE")]
     recovery_key: Option<PathBuf>,
 }
 
@@ -93,7 +97,7 @@ pub async fn run(user_ctx: &UserCtx, command: &Command) -> Result<()> {
 
 async fn create(
     user_ctx: &UserCtx,
-    Create { name, home, faults, private, recovery_key }: &Create,
+    Create { name, home, faults, private, plain, recovery_key }: &Create,
 ) -> Result<()> {
     recovery_key.as_deref().map_or(Ok(()), private::require_unused)?;
     let client = user_ctx.user.client();
@@ -104,7 +108,9 @@ async fn create(
     let directory = client.directory();
     let home = home.as_ref().map_or(Ok(client.site()), |name| site_named(&directory, name))?;
     let faults = faults.unwrap_or(directory.usual_faults(home));
-    let (project, left) = match user_ctx.user.create_project_and_report(name, home, faults, *private).await {
+    let private =
+        *private || recovery_key.is_some() || !plain && user_ctx.user.is_private_by_default(name).await?;
+    let (project, left) = match user_ctx.user.create_project_and_report(name, home, faults, private).await {
         Err(Error::Refused(Refusal::Denied)) => {
             return Err(Error::Refused(Refusal::Denied))
                 .context("only users whom the administrators enrolled create projects");
@@ -118,11 +124,14 @@ async fn create(
     left.iter().for_each(|left| note!("keel: {left}"));
     let mut text =
         format!("keel://{name} is yours, at home in {}, with f = {faults}", directory.site_name(home));
-    if *private {
+    if private {
         text = format!(
             "{text}\n{}",
             private::after_creation(user_ctx, &project, recovery_key.as_deref()).await?
         );
+    } else {
+        text += "\nIt is not private: besides those you share it with, the operator of any of the cluster's servers can read \
+                 it. For secrets, create a project with --private.";
     }
     user_ctx.show([Line { text, ..line(user_ctx, &project, "you") }])
 }
