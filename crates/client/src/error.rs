@@ -3,9 +3,10 @@
 use std::{fmt, io, time::Duration};
 
 use keel_net::LinkError;
-use keel_proof::{Height, Invalid, PublicKey, Refusal, RingId, ServerId, VersionNumber};
+use keel_proof::{Invalid, PublicKey, Refusal, RingId, ServerId, VersionNumber};
 use keel_wire::reply::Declined;
 
+use crate::core::Floor;
 use crate::{LeftBehind, PrivacyError, Ticket};
 
 #[derive(Debug, thiserror::Error)]
@@ -53,22 +54,16 @@ pub enum Error {
     KeepsMoving,
     #[error("every answer failed verification: {0}")]
     Unverified(FailureReport),
+    /// The ring's history does not go on from these floors. Each read there fails until the user accepts that.
     #[error(
-        "ring {ring} was recovered from height {kept}, but you have seen height {seen}{}; \
-         tell the administrators, and remove the file `memory` from your profile to accept the loss",
-        if kept < seen { ", so saved work was lost" } else { " under a later leader, so saved work may be lost" }
+        "ring {ring} no longer has all that you have seen in it, so saved work may be lost: a recovery or a restore has \
+         dropped it; keep your own copies, tell the administrators, and run `keel accept-loss` to go on"
     )]
-    Rewound { ring: RingId, seen: Height, kept: Height },
+    Rewound { ring: RingId, lost: Vec<Floor> },
     #[error(
-        "a recovery has left ring {ring} with two histories, and what you have seen may be in the one that was dropped, \
-         so saved work may be lost; the catalog has not said which goes on, so tell the administrators, and try again"
+        "the version was saved, but a quorum of its ring lacks its bytes, so they are lost; save the file again: {0}"
     )]
-    Disputed { ring: RingId },
-    #[error(
-        "you have seen height {seen} of ring {ring} after a recovery that was then given up, so saved work may be lost; \
-         tell the administrators, and remove the file `memory` from your profile to accept the loss"
-    )]
-    Voided { ring: RingId, seen: Height },
+    BytesLost(FailureReport),
     #[error("you may not read this project; ask an owner to share it with you")]
     Denied,
     #[error("refused: {0}")]
@@ -151,6 +146,8 @@ pub enum ServerError {
     Ahead,
     #[error("answered for members that have since been replaced")]
     Retired,
+    #[error("answered from a history that lacks what you have seen")]
+    Diverged,
     /// No honest server would have sent this reply.
     #[error("sent a false answer ({0})")]
     Lied(Invalid),
@@ -202,9 +199,7 @@ impl Error {
             Self::Denied
             | Self::ChangedHands { .. }
             | Self::Refused(Refusal::Denied | Refusal::Quota | Refusal::TooManyVersions) => Class::Denied,
-            Self::Unverified(_) | Self::Rewound { .. } | Self::Disputed { .. } | Self::Voided { .. } => {
-                Class::Unverified
-            }
+            Self::Unverified(_) | Self::Rewound { .. } | Self::BytesLost(_) => Class::Unverified,
             Self::Privacy(error) => error.class(),
             Self::Io { .. } => Class::Local,
         }
@@ -276,7 +271,11 @@ impl FailureReport {
         let explained = server_errors().any(|server_error| {
             matches!(
                 server_error,
-                ServerError::Declined(_) | ServerError::Stale(_) | ServerError::Ahead | ServerError::Retired
+                ServerError::Declined(_)
+                    | ServerError::Stale(_)
+                    | ServerError::Ahead
+                    | ServerError::Retired
+                    | ServerError::Diverged
             )
         });
         if liars > faults && !explained { Error::Unverified(self) } else { Error::Unavailable(self) }

@@ -4,24 +4,19 @@
 //! anything older than another has shown. So call [`FloorStore::recall`] before each request, and
 //! [`FloorStore::remember`] before each answer.
 
-use std::collections::BTreeMap;
-use std::fs::{self, File};
 use std::io;
-use std::os::unix::fs::MetadataExt;
+use std::path::PathBuf;
 use std::sync::Arc;
 
-use keel_proof::RingId;
 use parking_lot::Mutex;
 
-use crate::core::Floor;
 use crate::{Error, Profile, User};
 
 pub struct FloorStore {
     profile: Profile,
     user: User,
-    /// The profile's `memory` file as last read, with its inode number. The file is only ever replaced whole, so a
-    /// new number means new contents. Holding the file open keeps its number from being reused.
-    recalled: Mutex<Option<(File, u64)>>,
+    /// The profile's files of floors and trust, as they were listed before they were last read.
+    recalled: Mutex<Vec<PathBuf>>,
     remembered: Mutex<Seen>,
     /// Held during a write. The next write covers all the answers that waited meanwhile.
     writing: tokio::sync::Mutex<()>,
@@ -30,7 +25,7 @@ pub struct FloorStore {
 /// How much the user had seen at some moment.
 #[derive(Default)]
 struct Seen {
-    floors: BTreeMap<RingId, Floor>,
+    floors_revision: u64,
     trust_revision: u64,
 }
 
@@ -44,22 +39,8 @@ impl FloorStore {
 
     /// Raises the user's floors to the profile's, and merges in what the profile knows of private projects.
     pub fn recall(&self) -> Result<(), Error> {
-        let (path, mut recalled) = (self.profile.memory_path(), self.recalled.lock());
-        let number = recalled.as_ref().map(|(_, number)| *number);
-        let open_if_new = || {
-            if Some(fs::metadata(&path)?.ino()) == number {
-                return Ok(None);
-            }
-            let file = File::open(&path)?;
-            let inode = file.metadata()?.ino();
-            io::Result::Ok(Some((file, inode)))
-        };
-        match open_if_new() {
-            Ok(None) => Ok(()),
-            Ok(newer) => self.profile.recall(&self.user).map(|()| *recalled = newer),
-            Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
-            Err(error) => Err(Error::io(format!("cannot read {}", path.display()))(error)),
-        }
+        let (files, mut recalled) = (self.profile.files_to_recall()?, self.recalled.lock());
+        if files == *recalled { Ok(()) } else { self.profile.recall(&self.user).map(|()| *recalled = files) }
     }
 
     /// Returns once all that the user has seen so far is on disk.
@@ -82,20 +63,14 @@ impl FloorStore {
     }
 
     fn seen(&self) -> Seen {
-        Seen { floors: self.user.session().floors(), trust_revision: self.user.trust_revision() }
+        Seen {
+            floors_revision: self.user.session().floors_revision(),
+            trust_revision: self.user.trust_revision(),
+        }
     }
 
     fn has_remembered(&self, seen: &Seen) -> bool {
         let remembered = self.remembered.lock();
-        let covers = |kept: &Floor, floor: &Floor| {
-            kept.epoch >= floor.epoch
-                && kept.height >= floor.height
-                && (kept.lineage, kept.forked) == (floor.lineage, floor.forked)
-        };
-        remembered.trust_revision >= seen.trust_revision
-            && seen
-                .floors
-                .iter()
-                .all(|(ring, floor)| remembered.floors.get(ring).is_some_and(|kept| covers(kept, floor)))
+        remembered.trust_revision >= seen.trust_revision && remembered.floors_revision >= seen.floors_revision
     }
 }

@@ -21,7 +21,6 @@ mod floor_store;
 mod handle;
 mod private;
 mod profile;
-mod profile_lock;
 mod text;
 mod ticket;
 

@@ -1,27 +1,28 @@
 //! A user's state directory: the cluster that the user pinned, the user's key and site, and what the user has seen.
 //!
-//! Any number of commands may share a profile. Each merges in what it has learnt under a lock, and replaces the
-//! file whole, so a crash leaves either the old file or the new.
+//! Any number of commands may share a profile, on any file system that can rename a file. None takes a lock: see [`shelf`].
 
-use std::collections::BTreeMap;
+mod format_5;
+mod memory;
+mod shelf;
+
 use std::fs::{self, DirBuilder};
-use std::io;
+use std::io::{self, ErrorKind};
 use std::os::unix::fs::DirBuilderExt;
 use std::path::{Path, PathBuf};
 use std::str::FromStr;
 use std::sync::Arc;
 
-use borsh::{BorshDeserialize, BorshSerialize};
-use keel_proof::{Command, EpochChain, EpochChange, Height, Lineage, Time, Unreadable, Verifier, View};
-use keel_proof::{
-    Committee, Directory, DirectoryFile, Document, Epoch, Founding, Hash, RingId, SecretKey, SiteId,
-};
+use keel_proof::{Directory, DirectoryFile, Document, Epoch, Founding, Hash, RingId, SecretKey, SiteId};
+use keel_proof::{Unreadable, Verifier};
 
-use crate::core::{Ancestor, Floor};
-use crate::handle::{NumberedRecords, Rechecked, Records};
+use crate::core::Floors;
+use crate::handle::Records;
 use crate::private::trust::Trust;
-use crate::profile_lock::{self, Writer};
 use crate::{Client, Error, User};
+use format_5::Earlier;
+use memory::{Memory, Stored};
+use shelf::Shelf;
 
 /// The environment variable that names the state directory.
 pub const HOME_VARIABLE: &str = "KEEL_HOME";
@@ -29,8 +30,10 @@ pub const HOME_VARIABLE: &str = "KEEL_HOME";
 const FOUNDING: &str = "founding.keel";
 const KEY: &str = "user.key";
 const SITE: &str = "site";
-const MEMORY: &str = "memory";
-const TRUST: &str = "private-projects";
+/// The folder of all that changes as the profile is used.
+const SEEN: &str = "seen";
+/// The copies of [`FOUNDING`] in that folder. Two processes may replace that file at once, and then the older may stay.
+const DIRECTORY: &str = "directory";
 
 #[derive(Clone)]
 pub struct Profile {
@@ -40,89 +43,10 @@ pub struct Profile {
     site: SiteId,
 }
 
-/// The `memory` file: the user's floors, and what has been verified about rings and the catalog.
-#[derive(Clone, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-struct Memory<F = Floor> {
-    floors: BTreeMap<RingId, F>,
-    /// Each ring's epoch changes, with the epoch that they lead to.
-    epoch_changes: BTreeMap<RingId, (Epoch, Vec<EpochChange>)>,
-    records: Records,
-    rechecked: Rechecked,
-    confirmation_due: Time,
-}
-
-impl Document for Memory {
-    const KIND: &'static str = "memory";
-    const FORMAT: u32 = 5;
-}
-
-/// The `memory` file in format 4, whose floors name no committees.
-type MemoryWithoutAncestry = Memory<(Epoch, Height, View, Option<Lineage>)>;
-
-impl Document for MemoryWithoutAncestry {
-    const KIND: &'static str = <Memory>::KIND;
-    const FORMAT: u32 = 4;
-}
-
-impl From<MemoryWithoutAncestry> for Memory {
-    /// A floor takes its ancestry from the epoch changes that the profile had followed in its ring.
-    fn from(earlier: MemoryWithoutAncestry) -> Self {
-        let Memory { floors, epoch_changes, records, rechecked, confirmation_due } = earlier;
-        let floor = |(ring, (epoch, height, view, lineage))| {
-            let followed = epoch_changes.get(&ring).map_or(&[][..], |(_, changes)| changes);
-            let floor = Floor { epoch, height, view, lineage, ..Floor::default() };
-            let named = floor.with_ancestry(|epoch| ancestor(ring, followed, epoch));
-            // The profile keeps a chain that a recovery has dropped until it follows a longer one.
-            let is_of_that_chain = named.ancestor(epoch).is_some()
-                && lineage
-                    .is_none_or(|it| named.ancestor(it.since).is_none_or(|began| began.name == it.name));
-            (ring, if is_of_that_chain { named } else { floor })
-        };
-        let floors = floors.into_iter().map(floor).collect();
-        Self { floors, epoch_changes, records, rechecked, confirmation_due }
-    }
-}
-
-/// The committee with which these epoch changes began this epoch, on their way to `ring`.
-fn ancestor(ring: RingId, epoch_changes: &[EpochChange], epoch: Epoch) -> Option<Ancestor> {
-    let at = epoch_changes.iter().position(|it| it.ends().is_ok_and(|ended| ended.next() == epoch))?;
-    let ring = epoch_changes.get(at + 1).map_or(Ok(ring), EpochChange::ring).ok()?;
-    let first = match &epoch_changes[at] {
-        EpochChange::Handover { successors, .. } => successors.first()?,
-        EpochChange::Recovery(order) => match order.command() {
-            Command::Recover { next, .. } => next,
-            _ => return None,
-        },
-    };
-    let child_ring = epoch_changes[at].child_ring();
-    [first].into_iter().chain(&child_ring).find(|committee| committee.ring == ring).map(Ancestor::of)
-}
-
-/// The `memory` file in format 3, which is still read, so that its floors are not lost.
-#[derive(BorshSerialize, BorshDeserialize)]
-struct EarlierMemory {
-    floors: BTreeMap<RingId, (Epoch, Height, View)>,
-    epoch_changes: BTreeMap<RingId, (Epoch, Vec<EpochChange>)>,
-    records: NumberedRecords,
-    confirmation_due: Time,
-}
-
-impl Document for EarlierMemory {
-    const KIND: &'static str = <Memory>::KIND;
-    const FORMAT: u32 = 3;
-}
-
-impl From<EarlierMemory> for MemoryWithoutAncestry {
-    fn from(EarlierMemory { floors, epoch_changes, records, confirmation_due }: EarlierMemory) -> Self {
-        let catalog = epoch_changes.get(&RingId::CATALOG).map_or(&[][..], |(_, changes)| changes);
-        let records = Records::of_numbered(records, catalog);
-        let floor = |(ring, (epoch, height, view))| (ring, (epoch, height, view, None));
-        let floors = floors.into_iter().map(floor).collect();
-        Self { floors, epoch_changes, records, rechecked: Rechecked::default(), confirmation_due }
-    }
-}
-
 impl Profile {
+    /// The format in which a profile keeps what it has seen.
+    pub const FORMAT: u32 = memory::FORMAT;
+
     /// `$KEEL_HOME`, or else `keel` in the XDG state directory.
     pub fn usual_place() -> Result<PathBuf, Error> {
         path_in(HOME_VARIABLE)
@@ -157,28 +81,27 @@ impl Profile {
         let folder = folder.as_ref();
         let failed = || Error::io(format!("cannot write a profile in {}", folder.display()));
         DirBuilder::new().recursive(true).mode(0o700).create(folder).map_err(failed())?;
-        profile_lock::change(folder, |writer| Self::write(writer, folder, directory, key, site))?;
-        Self::open(folder)
-    }
-
-    fn write(
-        writer: &Writer,
-        folder: &Path,
-        directory: &Directory,
-        key: &SecretKey,
-        site: SiteId,
-    ) -> Result<(), Error> {
-        let failed = || Error::io(format!("cannot write a profile in {}", folder.display()));
-        let has = |name| fs::exists(folder.join(name)).map_err(failed());
-        let mut known = if has(FOUNDING)? {
-            read_directory(folder)?
-        } else {
-            Directory::new((*directory.founding).clone()).map_err(Error::Invalid)?
-        };
-        if known.cluster != directory.cluster || (has(KEY)? && read_key(folder)?.public() != key.public()) {
-            return Err(failed()(io::Error::other("it holds a profile of another user or cluster")));
+        let foreign = || failed()(io::Error::other("it holds a profile of another user or cluster"));
+        if fs::exists(folder.join(KEY)).map_err(failed())? && read_key(folder)?.public() != key.public() {
+            return Err(foreign());
         }
-        let catalog = read_memory(folder)?.catalog(&known);
+        let founded = || DirectoryFile::from((*directory.founding).clone()).to_text();
+        if !fs::exists(folder.join(FOUNDING)).map_err(failed())? {
+            // The last of these files makes it a profile. Of two logins at once, one finds the other's.
+            shelf::create(&folder.join(KEY), &seed_of(key)).map_err(failed())?;
+            shelf::create(&folder.join(SITE), format!("{site}\n").as_bytes()).map_err(failed())?;
+            shelf::create(&folder.join(FOUNDING), founded().as_bytes()).map_err(failed())?;
+        }
+        let (mut known, copies) = read_directory(folder)?;
+        if known.cluster != directory.cluster {
+            return Err(foreign());
+        }
+        shelf::create(&folder.join(KEY), &seed_of(key)).map_err(failed())?;
+        if read_key(folder)?.public() != key.public() {
+            return Err(foreign());
+        }
+        let earlier = Earlier::read(folder, &known)?;
+        let catalog = Stored::<Memory>::read(folder)?.with(earlier.memory).catalog(&known);
         if let Some(layout) = directory.layouts().last() {
             if layout.catalog().conflicts_with(&catalog) {
                 return Err(failed()(io::Error::other(
@@ -190,9 +113,9 @@ impl Profile {
                 known.adopt(Arc::clone(layout));
             }
         }
-        writer.replace(KEY, &seed_of(key)).map_err(failed())?;
-        writer.replace(SITE, format!("{site}\n").as_bytes()).map_err(failed())?;
-        writer.replace(FOUNDING, known.directory_file().to_text().as_bytes()).map_err(failed())
+        shelf::replace(&folder.join(SITE), format!("{site}\n").as_bytes()).map_err(failed())?;
+        write_directory(folder, &known, copies).map_err(failed())?;
+        Self::open(folder)
     }
 
     /// The key of the profile in this folder. If there is none, a key is created, and the rest of the profile can
@@ -200,14 +123,7 @@ impl Profile {
     pub fn key_in(folder: &Path) -> Result<SecretKey, Error> {
         let failed = || Error::io(format!("cannot write a key in {}", folder.display()));
         DirBuilder::new().recursive(true).mode(0o700).create(folder).map_err(failed())?;
-        let make = |writer: &Writer| {
-            if fs::exists(folder.join(KEY))? {
-                Ok(())
-            } else {
-                writer.replace(KEY, &seed_of(&keel_net::random_key()))
-            }
-        };
-        profile_lock::change(folder, |writer| make(writer).map_err(failed()))?;
+        shelf::create(&folder.join(KEY), &seed_of(&keel_net::random_key())).map_err(failed())?;
         read_key(folder)
     }
 
@@ -217,7 +133,7 @@ impl Profile {
             let advice = format!("run `keel login`, set {HOME_VARIABLE} to one, or try `keel demo`");
             return Err(Error::io(format!("no profile in {}", folder.display()))(io::Error::other(advice)));
         }
-        let directory = read_directory(&folder)?;
+        let (directory, _) = read_directory(&folder)?;
         let key = read_key(&folder)?;
         let site = read(&folder, SITE, parse).map(SiteId)?;
         Ok(Self { folder, directory: Arc::new(directory), key, site })
@@ -247,7 +163,8 @@ impl Profile {
     /// Connects as the profile's user, with a new client that starts from all that the profile remembers. It needs
     /// a tokio runtime.
     pub fn connect(&self) -> Result<User, Error> {
-        let mut memory = self.memory()?;
+        let earlier = Earlier::read(&self.folder, &self.directory)?;
+        let mut memory = Stored::<Memory>::read(&self.folder)?.with(earlier.memory);
         let is_administrator = self.directory.administrators.keys.contains(&self.key().public());
         let link_key = if is_administrator { self.key().clone() } else { keel_net::random_key() };
         let client =
@@ -273,131 +190,82 @@ impl Profile {
             _ = client.follow(RingId::CATALOG, layout.catalog().since(Epoch(0)));
         }
         let user = client.user(self.key.clone());
-        raise(&user, memory.floors);
-        user.recall_trust(self.trust()?);
-        Ok(user)
+        user.session().merge(earlier.floors.unwrap_or_default());
+        user.recall_trust(earlier.trust.unwrap_or_default());
+        self.recall(&user).map(|()| user)
     }
 
+    /// Gives the user the floors and the trust that other processes have remembered.
     pub fn recall(&self, user: &User) -> Result<(), Error> {
-        raise(user, self.memory()?.floors);
-        self.trust().map(|trust| user.recall_trust(trust))
+        user.session().merge(Stored::<Floors>::read(&self.folder)?.value);
+        Stored::<Trust>::read(&self.folder).map(|trust| user.recall_trust(trust.value))
     }
 
-    pub(crate) fn memory_path(&self) -> PathBuf {
-        self.folder.join(MEMORY)
+    /// While this list stays the same, [`Self::recall`] finds nothing new.
+    pub(crate) fn files_to_recall(&self) -> Result<Vec<PathBuf>, Error> {
+        let seen = self.folder.join(SEEN);
+        shelf::list(&seen, &[Floors::KIND, Trust::KIND]).map_err(cannot_read(&seen))
     }
 
     /// Makes what the user has seen durable. Call it before showing anyone an answer, so that no later
     /// command can show an older one. It blocks on the disk.
     pub fn remember(&self, user: &User) -> Result<(), Error> {
-        profile_lock::change(&self.folder, |writer| self.merge_in(writer, user))
-    }
-
-    fn merge_in(&self, writer: &Writer, user: &User) -> Result<(), Error> {
-        let failed = || Error::io(format!("cannot write to the profile in {}", self.folder.display()));
-        let before = self.memory()?;
-        let mut memory = before.clone();
-        memory.absorb(user);
-        let trusted_before = self.trust()?;
-        let mut trust = trusted_before.clone();
-        trust.merge(&user.trust());
-        if trust != trusted_before {
-            writer.replace(TRUST, trust.to_text().as_bytes()).map_err(failed())?;
+        let (folder, directory) = (&*self.folder, user.client().directory());
+        let earlier = Earlier::read(folder, &self.directory)?;
+        let is_converted = earlier.exists();
+        Stored::read(folder)?.add(earlier.trust.into_iter().chain([user.trust()]))?;
+        let memory = Stored::<Memory>::read(folder)?;
+        let news = memory.value.news_of(user);
+        let has_news = memory.add(earlier.memory.into_iter().chain([news]))?;
+        Stored::read(folder)?.add(earlier.floors.into_iter().chain([user.session().floors()]))?;
+        if is_converted {
+            Earlier::remove(folder).map_err(cannot_record(folder))?;
         }
-        // A gateway watches only the `memory` file for changes, so that file is also replaced when only the trust
-        // changed.
-        if memory != before || trust != trusted_before || writer.follows_unfinished {
-            writer.replace(MEMORY, memory.to_text().as_bytes()).map_err(failed())?;
-        }
-        let directory = user.client().directory();
-        if writer.follows_unfinished
-            || memory.records != before.records
-            || directory.introductions() != self.directory.introductions()
-        {
+        if has_news || directory.introductions() != self.directory.introductions() {
             // Another command may have written a newer one meanwhile.
-            let mut known = read_directory(&self.folder)?;
+            let (mut known, copies) = read_directory(folder)?;
             let is_newer = directory.layouts().last().is_some_and(|layout| known.adopt(Arc::clone(layout)));
             if known.take_introductions(directory.introductions()) || is_newer {
-                writer.replace(FOUNDING, known.directory_file().to_text().as_bytes()).map_err(failed())?;
+                write_directory(folder, &known, copies).map_err(cannot_record(folder))?;
             }
         }
         Ok(())
     }
-
-    fn memory(&self) -> Result<Memory, Error> {
-        read_memory(&self.folder)
-    }
-
-    /// Reads what is known of private projects. That has its own file, since a user may be told to remove `memory`.
-    fn trust(&self) -> Result<Trust, Error> {
-        let exists = fs::exists(self.folder.join(TRUST)).unwrap_or(true);
-        if exists { document(&self.folder, TRUST) } else { Ok(Trust::default()) }
-    }
-}
-
-impl Memory {
-    /// The catalog's epoch chain, as far as this memory or the profile's directory knows it.
-    fn catalog(&self, directory: &Directory) -> EpochChain {
-        let founded = || directory.epoch_chain(RingId::CATALOG).expect("a directory has a catalog");
-        let mut catalog = directory.layouts().last().map_or_else(founded, |layout| layout.catalog().clone());
-        if let Some((_, epoch_changes)) = self.epoch_changes.get(&RingId::CATALOG) {
-            _ = catalog.extend(&Verifier::default(), epoch_changes);
-        }
-        catalog
-    }
-
-    fn absorb(&mut self, user: &User) {
-        for (ring, floor) in user.session().floors() {
-            self.floors.entry(ring).or_default().raise(floor);
-        }
-        self.records.merge(user.client().records());
-        self.rechecked.merge(user.client().rechecked());
-        self.confirmation_due = user.client().confirmation_due();
-        user.client().driver().cluster_view(|cluster_view| {
-            for epoch_chain in cluster_view.epoch_chains() {
-                let Committee { ring, epoch, .. } = **epoch_chain.committee();
-                if epoch > self.epoch_changes.get(&ring).map_or(Epoch(0), |(known, _)| *known) {
-                    self.epoch_changes.insert(ring, (epoch, epoch_chain.since(Epoch(0)).to_vec()));
-                }
-            }
-        });
-    }
-}
-
-fn raise(user: &User, floors: BTreeMap<RingId, Floor>) {
-    floors.into_iter().for_each(|(ring, floor)| user.session().raise(ring, floor));
 }
 
 fn read<T>(folder: &Path, name: &str, parse: impl FnOnce(&[u8]) -> Option<T>) -> Result<T, Error> {
     let path = folder.join(name);
-    let bytes = fs::read(&path).map_err(Error::io(format!("cannot read {}", path.display())))?;
-    parse(&bytes).ok_or_else(|| damaged(folder, name))
-}
-
-/// Reads the `memory` file. Damage is an error, since starting afresh would silently let reads go backward.
-fn read_memory(folder: &Path) -> Result<Memory, Error> {
-    if !folder.join(MEMORY).exists() {
-        return Ok(Memory::default());
-    }
-    let either = |bytes: &[u8]| match <Memory>::from_text(bytes) {
-        // One that lists a recovery's cut does not decode. It is not damaged, so it is refused for its format.
-        Err(format @ Unreadable::Format { found: EarlierMemory::FORMAT, .. }) => {
-            EarlierMemory::from_text(bytes).map(MemoryWithoutAncestry::from).map(Memory::from).or(Err(format))
-        }
-        Err(Unreadable::Format { found: MemoryWithoutAncestry::FORMAT, .. }) => {
-            MemoryWithoutAncestry::from_text(bytes).map(Memory::from)
-        }
-        read => read,
-    };
-    read(folder, MEMORY, |bytes| Some(either(bytes)))?.map_err(|why| unreadable(folder, MEMORY, why))
+    let bytes = fs::read(&path).map_err(cannot_read(&path))?;
+    parse(&bytes).ok_or_else(|| unreadable(&path, name, Unreadable::Damaged))
 }
 
 fn path_in(variable: &str) -> Option<PathBuf> {
     std::env::var_os(variable).filter(|value| !value.is_empty()).map(PathBuf::from)
 }
 
-fn read_directory(folder: &Path) -> Result<Directory, Error> {
-    document::<DirectoryFile>(folder, FOUNDING)?.open().map_err(|_| damaged(folder, FOUNDING))
+/// The newest of the profile's directories, and the copies that it includes.
+fn read_directory(folder: &Path) -> Result<(Directory, Shelf), Error> {
+    let open = |path: &Path, bytes: &[u8]| {
+        let file = DirectoryFile::from_text(bytes).map_err(|why| unreadable(path, FOUNDING, why))?;
+        file.open().map_err(|_| unreadable(path, FOUNDING, Unreadable::Damaged))
+    };
+    let (text, seen) = (read(folder, FOUNDING, |bytes| Some(bytes.to_vec()))?, folder.join(SEEN));
+    let mut known = open(&folder.join(FOUNDING), &text)?;
+    let copies = Shelf::read(&seen, DIRECTORY).map_err(cannot_read(&seen))?;
+    for (path, copy) in copies.files.iter().filter(|(_, copy)| !copy.is_empty() && **copy != text) {
+        let copy = open(path, copy)?;
+        if copy.cluster == known.cluster {
+            copy.layouts().iter().for_each(|layout| _ = known.adopt(Arc::clone(layout)));
+            known.take_introductions(copy.introductions());
+        }
+    }
+    Ok((known, copies))
+}
+
+fn write_directory(folder: &Path, directory: &Directory, copies: Shelf) -> io::Result<()> {
+    let text = directory.directory_file().to_text();
+    copies.supersede(text.as_bytes(), &[])?;
+    shelf::replace(&folder.join(FOUNDING), text.as_bytes())
 }
 
 fn seed_of(key: &SecretKey) -> Vec<u8> {
@@ -412,24 +280,32 @@ fn parse<T: FromStr>(bytes: &[u8]) -> Option<T> {
     str::from_utf8(bytes).ok()?.trim().parse().ok()
 }
 
-fn document<T: Document>(folder: &Path, name: &str) -> Result<T, Error> {
-    read(folder, name, |bytes| Some(T::from_text(bytes)))?.map_err(|why| unreadable(folder, name, why))
+fn cannot_read(path: &Path) -> impl FnOnce(io::Error) -> Error {
+    move |cause| Error::io(format!("cannot read {}", path.display()))(cause)
 }
 
-fn unreadable(folder: &Path, name: &str, why: Unreadable) -> Error {
-    match why {
-        Unreadable::Format { .. } => {
-            Error::io(format!("cannot read {}", folder.join(name).display()))(io::Error::other(why))
-        }
-        _ => damaged(folder, name),
+fn cannot_record(folder: &Path) -> impl FnOnce(io::Error) -> Error {
+    move |cause| {
+        let cause = match cause.kind() {
+            kind @ (ErrorKind::ReadOnlyFilesystem | ErrorKind::PermissionDenied) => io::Error::new(
+                kind,
+                format!(
+                    "{cause}; even a read is recorded there, so that no later read goes backward; \
+                     copy the profile to a folder that you can write, and set {HOME_VARIABLE} to it"
+                ),
+            ),
+            _ => cause,
+        };
+        Error::io(format!("cannot write to the profile in {}", folder.display()))(cause)
     }
 }
 
-fn damaged(folder: &Path, name: &str) -> Error {
-    let advice = match name {
-        MEMORY => "remove it, and read fresh until each project has been read once",
-        TRUST => "remove it, and run `keel project accept` again for each private project",
+fn unreadable(path: &Path, kind: &str, why: Unreadable) -> Error {
+    let advice = match kind {
+        _ if matches!(why, Unreadable::Format { .. }) => return cannot_read(path)(io::Error::other(why)),
+        Floors::KIND | Memory::KIND => "remove it, and read fresh until each project has been read once",
+        Trust::KIND => "remove it, and run `keel project accept` again for each private project",
         _ => "restore it from a copy",
     };
-    Error::io(format!("{} is damaged", folder.join(name).display()))(io::Error::other(advice))
+    Error::io(format!("{} is damaged", path.display()))(io::Error::other(advice))
 }

@@ -452,7 +452,8 @@ fn apply_order(ctx: &mut Ctx, replicas: &mut Replicas, instruction: Instruction,
         Ok(Opens::Replica) => {
             // The replica follows its ring's own recoveries once it is open, under rule F6.
             let Instruction { ring, epoch_changes, .. } = &instruction;
-            let before = epoch_changes.iter().take_while(|it| it.cut().is_none() || it.ring() != Ok(*ring));
+            let before =
+                epoch_changes.iter().take_while(|it| it.recovery_order().is_none() || it.ring() != Ok(*ring));
             replicas.open_child_ring(ctx, *ring, &epoch_changes[..before.count()]);
             replicas.open(ctx, instruction.ring);
         }

@@ -14,7 +14,6 @@ use keel_proof::catalog::{Announcement, LAYOUT, Nomination, Record};
 use keel_proof::catalog::{administrators_key, announcement_key, group_key, ring_key, token_of_claim};
 use keel_proof::content::Content;
 use keel_proof::guard::Subject;
-use keel_proof::limits::ANNOUNCED_CUTS;
 use keel_proof::limits::METADATA_BYTES;
 use keel_proof::map::MissingNode;
 use keel_proof::propagation::News;
@@ -163,13 +162,7 @@ impl Execution {
             return Ok(());
         }
         for mut new in child_rings.into_iter().chain([known]) {
-            // Keep the cut that began the present lineage, however old.
-            let excess = new.cuts.len().saturating_sub(ANNOUNCED_CUTS);
-            let began = new.cuts.iter().rposition(|cut| cut.name.is_some());
-            if let Some(at) = began.filter(|at| *at < excess) {
-                new.cuts.swap(at, excess);
-            }
-            new.cuts.drain(..excess);
+            self.first_rules_trim(&mut new.cuts);
             self.publish(id, request, &Record::Announcement(Box::new(new)))?;
         }
         Ok(())

@@ -15,7 +15,7 @@ use keel_proof::map::MissingNode;
 use keel_proof::removal::Progress;
 use keel_proof::state::{Changes, Note, State, Timeline};
 use keel_proof::{Batch, Block, Committee, Entry, Header, Invalid, Op, Outcome, ProjectId, Refusal, Request};
-use keel_proof::{Height, Ledger, ProvenOrder, RequestId, RequestKey, Right, Ruleset, Term, Time, View};
+use keel_proof::{Height, Ledger, ProvenOrder, RequestId, RequestKey, Right, Ruleset, Time, View};
 
 use crate::admit::encoded_size;
 use crate::files::Write;
@@ -328,6 +328,7 @@ impl Execution {
         };
         Ok(self.successors.is_empty()
             && self.requeued.is_empty()
+            && !self.begins_term()?
             && !is_new_second(self.time, next.header.time)
             && next.batch.entries.iter().all(is_plain)
             && self
@@ -337,7 +338,9 @@ impl Execution {
     }
 
     /// Hashes the new state, and makes the batch's header. The upkeep must have run.
-    pub(crate) fn finish(self, batch: &Batch) -> Result<Executed, MissingNode> {
+    pub(crate) fn finish(mut self, batch: &Batch) -> Result<Executed, MissingNode> {
+        let (parent, batch) = (self.parent.hash(), batch.hash());
+        let term = self.enter_term(parent, batch)?;
         let (state, committee) = (self.state.finish()?, &self.rules.committee);
         let header = Header {
             cluster: committee.cluster,
@@ -345,14 +348,14 @@ impl Execution {
             range: committee.range.clone(),
             epoch: committee.epoch,
             height: self.parent.height.next(),
-            parent: self.parent.hash(),
+            parent,
             time: self.time,
-            batch: batch.hash(),
+            batch,
             root: state.root(),
             handover: (!self.successors.is_empty()).then(|| Header::digest_of_successors(&self.successors)),
             ruleset: committee.ruleset,
             era: committee.era,
-            term: Term(0),
+            term,
             updates: self.parent.updates.saturating_add(self.updates),
         };
         Ok(Executed {

@@ -42,6 +42,7 @@ mod sharing;
 mod split;
 mod sweep;
 mod takeover;
+mod terms;
 mod upgrade;
 mod uploads;
 mod vouching;

@@ -130,7 +130,7 @@ mod tests {
 
     #[test]
     fn at_four_times_the_load_an_update_waits_for_seconds_at_most_and_is_not_overtaken() {
-        let reply_to = ReplyTo { tag: Tag(0), ring: RingId(1), epoch: Epoch(0) };
+        let reply_to = ReplyTo { tag: Tag(0), ring: RingId(1), epoch: Epoch(0), mark: None };
         let request = RequestKey { expires: Time(0), id: RequestId(Hash::default()) };
         let retry = ToConsensus::Offer { reply_to, request, author: PublicKey([0; 32]) };
         let (waits, left) = waits(4, Patience::of(&Message::Consensus(retry)));

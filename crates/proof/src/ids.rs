@@ -87,7 +87,7 @@ id!(
     Era(u64)
 );
 id!(
-    /// Names a stretch of a ring's chain that one leader built without a break. It is 0 under [`Ruleset::FIRST`].
+    /// Rule T3: names a stretch of a ring's chain that one leader built without a break. It is 0 under [`Ruleset::FIRST`].
     Term(u64)
 );
 

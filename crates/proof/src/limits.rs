@@ -71,7 +71,3 @@ pub const MOVE_LIFETIME: Duration = Duration::from_secs(60 * 24 * 3600);
 
 /// The most members of a ring, which is f = 3.
 pub const RING_MEMBERS: usize = 10;
-
-/// How many of a ring's latest recovery cuts an announcement keeps: as many as fit in a record beside the largest
-/// committee.
-pub const ANNOUNCED_CUTS: usize = 61;

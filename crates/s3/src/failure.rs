@@ -45,7 +45,7 @@ impl Failure {
     /// that lasts until a person acts must be a 4xx. A write keeps its 503, since it may have applied.
     pub fn of_a_read(self) -> Self {
         match self.0.source().and_then(|source| source.downcast_ref()) {
-            Some(error @ (Error::Rewound { .. } | Error::Voided { .. } | Error::RingDiffers(_))) => {
+            Some(error @ (Error::Rewound { .. } | Error::BytesLost(_) | Error::RingDiffers(_))) => {
                 Self::custom("NeedsAttention", http::StatusCode::CONFLICT, error.to_string())
             }
             _ => self,

@@ -13,7 +13,7 @@ use keel_client::core::{Recency, Session};
 use keel_machine::RareEvent;
 use keel_proof::content::Content;
 use keel_proof::limits::INLINE_BYTES;
-use keel_proof::{Blob, Condition, Epoch, Hash, Height, Metadata, Op, Query, RingId, ServerId, Time};
+use keel_proof::{Blob, Condition, Epoch, Hash, Metadata, Op, Query, RingId, ServerId, Time};
 use keel_proof::{Key, SiteId};
 use keel_sim::trial::{
     CacheTrial, Congestion, Disruption, Harm, Load, Trial, Victims, congestion_rows, rows,
@@ -267,7 +267,7 @@ fn finite_links_and_processors_each_delay_a_burst_and_replay_exactly() {
 /// Submits requests of user 0 that its client knows nothing of, and so never retries.
 fn submit_once(sim: &mut Sim, to: &[ServerId], nonces: Range<u64>) {
     let session = Session::new(key("user", 0), sim.directory.cluster, &key("link", 0).public());
-    let reply_to = ReplyTo { tag: Tag(u32::MAX.into()), ring: RING, epoch: Epoch(0) };
+    let reply_to = ReplyTo { tag: Tag(u32::MAX.into()), ring: RING, epoch: Epoch(0), mark: None };
     for nonce in nonces {
         let op = Op::Delete { condition: Condition::Always };
         let delete =
@@ -288,7 +288,7 @@ fn a_writers_flood_of_half_a_link_delays_no_other_users_save_by_a_second() {
     let mut sim = Sim::new(1, Shape { links, processors, ..Shape::tolerating(2) }, Detail::Nothing);
     sim.run_for(Duration::from_secs(3));
     let session = Session::new(key("user", 0), sim.directory.cluster, &key("link", 0).public());
-    let reply_to = ReplyTo { tag: Tag(u32::MAX.into()), ring: RING, epoch: Epoch(0) };
+    let reply_to = ReplyTo { tag: Tag(u32::MAX.into()), ring: RING, epoch: Epoch(0), mark: None };
     let (bytes, mut calls) = (Blob::from(vec![1; 60_000]), Vec::new());
     let content = Content::of_chunk(&bytes);
     let op = Op::Save { condition: Condition::Always, content, metadata: Metadata::new() };
@@ -445,7 +445,7 @@ fn a_flood_of_reads_gets_the_room_on_a_members_link_and_delays_no_other_user() {
                 delegation: session.delegation(),
                 ring: RING,
                 epoch: Epoch(0),
-                floor: Height(0),
+                floor: Default::default(),
                 not_before: Time(0),
                 nonce,
                 query: Query::Latest(sim.file("large")),

@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use keel_proof::state::Mark;
 use keel_proof::{BatchSignature, EpochChange, Evidence, ProvenOrder, PublicKey, ServerId, SiteId, View};
 use keel_proof::{
     Blob, Block, Certificate, Entry, Epoch, Hash, Height, Phase, QuorumCert, RequestKey, RingId, VoteTarget,
@@ -54,6 +55,8 @@ pub struct ReplyTo {
     pub ring: RingId,
     /// The newest epoch that the client knows.
     pub epoch: Epoch,
+    /// A floor of the user's. The outcome's proof goes on to show whether its header descends from that (rule T4).
+    pub mark: Option<Mark>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]

@@ -6,8 +6,9 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use keel_proof::content::ChunkId;
 use keel_proof::limits::INLINE_BYTES;
 use keel_proof::map::NodeId;
+use keel_proof::state::Mark;
 use keel_proof::{Attestation, Blob, Block, Certificate, Delegation, Epoch, Hash, Height, Query, RingId};
-use keel_proof::{EpochChange, ProvenOrder, Time};
+use keel_proof::{EpochChange, Era, Header, ProvenOrder, Time};
 
 use crate::{Lane, Tag};
 
@@ -57,8 +58,7 @@ pub struct Read {
     pub ring: RingId,
     /// The newest epoch that the client knows.
     pub epoch: Epoch,
-    /// The client accepts no lower header. A server that is slightly behind holds the read briefly.
-    pub floor: Height,
+    pub floor: Floor,
     /// The client accepts no header with an earlier time.
     pub not_before: Time,
     /// A random number makes the read fresh: the answer must then come with the members' attestations of that number.
@@ -70,6 +70,27 @@ pub struct Read {
     /// not a time of day, since the two clocks may differ by more.
     pub patience_ms: u16,
     pub held: Held,
+}
+
+/// What the reader has seen of the ring (rule T4).
+#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Floor {
+    /// A plain read takes no header that is lower, by era and then by height. A server that is slightly behind holds the
+    /// read briefly.
+    pub era: Era,
+    pub height: Height,
+    /// The answer's proof must go on to show whether its header descends from each of these.
+    pub marks: Vec<Mark>,
+}
+
+impl Floor {
+    pub fn at(height: Height) -> Self {
+        Self { height, ..Self::default() }
+    }
+
+    pub fn is_reached_by(&self, header: &Header) -> bool {
+        (header.era, header.height) >= (self.era, self.height)
+    }
 }
 
 /// What the client has from earlier answers, which a server may leave out of this one.

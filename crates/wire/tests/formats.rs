@@ -21,10 +21,10 @@ fn assert_bytes(message: Message, fields: &str) {
 
 #[test]
 fn awaiting_an_outcome() {
-    let reply_to = ReplyTo { tag: Tag(1), ring: RingId(2), epoch: Epoch(3) };
+    let reply_to = ReplyTo { tag: Tag(1), ring: RingId(2), epoch: Epoch(3), mark: None };
     let request = RequestKey { expires: Time(4), id: RequestId(Hash([5; 32])) };
     let message = Message::Consensus(ToConsensus::Await { reply_to, request, early: true });
-    assert_bytes(message, "00 01  01 00*7 02 00*7 03 00*7  04 00*7 05*32  01");
+    assert_bytes(message, "00 01  01 00*7 02 00*7 03 00*7 00  04 00*7 05*32  01");
 }
 
 #[test]
@@ -44,7 +44,7 @@ fn a_fresh_read() {
         delegation: Delegation { user: PublicKey([2; 32]), signature: Signature([3; 64]) },
         ring: RingId(4),
         epoch: Epoch(5),
-        floor: Height(6),
+        floor: keel_wire::reads::Floor::at(Height(6)),
         not_before: Time(7),
         nonce: Some(Hash([8; 32])),
         query: Query::Latest(Key::new(ProjectId(9), "a")),
@@ -54,7 +54,7 @@ fn a_fresh_read() {
     };
     assert_bytes(
         Message::Reads(ToReads::Read(Box::new(read))),
-        "01 00  01 00*7 02*32 03*64  04 00*7 05 00*7 06 00*7 07 00*7  01 08*32  00 09 00*15 01 00*3 61
+        "01 00  01 00*7 02*32 03*64  04 00*7 05 00*7  00*8 06 00*7 00*4  07 00*7  01 08*32  00 09 00*15 01 00*3 61
          01 0a 00*7 0b 00*7  0c 00  01 0d 00*7 0e 00*7  01 00*3 0f*16",
     );
 }

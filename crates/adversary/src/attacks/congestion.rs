@@ -99,7 +99,7 @@ impl Congestion {
         let from = Peer::Client(Link { number: OWN_LINK, key: request.author });
         let entry = Entry { signed: request.sign(writer), receipts: Vec::new() };
         let (reply_to, update) = (
-            ReplyTo { tag: Tag(0), ring, epoch: committee.epoch },
+            ReplyTo { tag: Tag(0), ring, epoch: committee.epoch, mark: None },
             Update { entry, content: Blob::default() },
         );
         let submit = ToConsensus::Submit { reply_to, update, intent: Intent::Order };

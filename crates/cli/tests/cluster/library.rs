@@ -227,7 +227,9 @@ async fn what_a_program_has_seen_is_in_the_profile_before_its_call_returns() {
     let saved = open(&shell, "demo").await.write("a", "", Condition::Absent).await.unwrap();
     let user = shell.profile.connect().unwrap();
     let header = &saved.certificate.header;
-    assert!(user.session().floors()[&header.ring].height >= header.height);
+    assert!(
+        user.session().floors().iter().any(|it| it.range == header.range && it.mark.height >= header.height)
+    );
 }
 
 #[tokio::test(flavor = "multi_thread")]

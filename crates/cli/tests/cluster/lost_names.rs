@@ -86,7 +86,7 @@ impl Scene {
             eventually("it listens", || !self.0.get(name, "/health").is_empty());
         }
         // Una has seen what was lost, and accepts that.
-        fs::remove_file(self.0.path("una").join("memory")).unwrap();
+        forget(&self.0.path("una"));
     }
 
     /// As [`Self::fail`], and every ring is then recovered.
@@ -399,8 +399,8 @@ fn a_recovery_of_the_catalog_that_loses_every_group_ends_only_the_groups_rights(
         }
         scene.run("ada", "cat keel://reef/a");
     });
-    fs::remove_file(scene.0.path("ada").join("memory")).unwrap();
-    fs::remove_file(scene.0.path("ann").join("memory")).unwrap();
+    forget(&scene.0.path("ada"));
+    forget(&scene.0.path("ann"));
     succeeds(&mut scene.0.order(&["recover", "--lost", "b-1,c-1,d-1", "--ring", "0"]));
     ["b-1", "c-1", "d-1"].iter().for_each(|name| scene.0.start(name));
     scene.0.await_all_well();
@@ -430,5 +430,14 @@ fn a_project_is_not_synced_or_moved_onto_itself_by_way_of_its_id() {
         let said = scene.keel("una", &line).output().unwrap();
         assert_eq!(scene.run("una", "cat keel://data/sub/a"), "precious", "{line}");
         assert!(String::from_utf8_lossy(&said.stderr).contains("the same project"), "{line}: {said:?}");
+    }
+}
+
+/// Leaves a profile with no floors and no records of the catalog, as on a machine that has seen nothing.
+fn forget(profile: &std::path::Path) {
+    for file in fs::read_dir(profile.join("seen")).unwrap().map(Result::unwrap) {
+        if ["floors-", "memory-"].iter().any(|kind| file.file_name().to_string_lossy().starts_with(kind)) {
+            fs::remove_file(file.path()).unwrap();
+        }
     }
 }

@@ -137,7 +137,10 @@ fn a_guest_may_do_just_what_the_owner_allows() {
 
 /// Gives the profile's record of this name another number, as if a recovery of the catalog had dropped that version.
 fn renumber_remembered_name(shell: &Shell, name: &str, from: u64, to: u64) {
-    let (file, path) = (shell.profile.folder().join("memory"), keel_proof::catalog::project_key(name).path);
+    let mut files =
+        std::fs::read_dir(shell.profile.folder().join("seen")).unwrap().map(|it| it.unwrap().path());
+    let file = files.find(|file| file.to_string_lossy().contains("/memory-")).unwrap();
+    let path = keel_proof::catalog::project_key(name).path;
     let text = std::fs::read_to_string(&file).unwrap();
     let (title, body) = text.split_once('\n').unwrap();
     let entry = |number: u64| hex::encode([path.as_bytes(), &number.to_le_bytes()].concat());

@@ -665,15 +665,18 @@ fn xml_may_be_sent_aws_chunked() {
     assert_eq!(status, "200", "the XML was refused");
 }
 
-/// The test holds the lock, as does a process that is paused while it writes.
+/// The test locks all that a process could, and leaves a draft, as does one that is paused while it writes.
 #[test]
 fn a_paused_process_holds_up_no_gateway_or_command_of_its_profile() {
     let cluster = Cluster::start();
     let shell = Shell::elsewhere(&cluster);
     let gateway = Gateway::start(&shell, "");
     let pause = || {
-        let lock = std::fs::File::create(shell.profile.folder().join("lock")).unwrap();
-        lock.lock().map(|()| lock).unwrap()
+        let (folder, seen) = (shell.profile.folder(), shell.profile.folder().join("seen"));
+        std::fs::write(seen.join("draft-paused"), "keel floors").unwrap();
+        let files = [folder, &seen].into_iter().flat_map(|it| std::fs::read_dir(it).unwrap());
+        let files = files.filter_map(|file| std::fs::File::open(file.unwrap().path()).ok());
+        Vec::from_iter(files.inspect(|file| _ = file.try_lock()))
     };
     let _paused = pause();
     assert_eq!(gateway.status("PUT /demo/a", &[], "new"), 200);

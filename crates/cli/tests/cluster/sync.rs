@@ -204,7 +204,7 @@ fn a_sync_that_is_killed_has_recorded_no_save_that_the_floors_lack() {
     shell.script("mkdir d; echo 1 > d/notes; truncate -s 1T d/zeros");
     let heights = || {
         let user = shell.profile.connect().unwrap();
-        user.session().floors().values().map(|floor| floor.height.0).sum::<u64>()
+        user.session().floors().iter().map(|floor| floor.mark.height.0).sum::<u64>()
     };
     let records = shell.profile.folder().join("syncs");
     let is_recorded = || {

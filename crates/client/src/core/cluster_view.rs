@@ -6,11 +6,8 @@ use std::time::Duration;
 
 use keel_machine::Instant;
 use keel_machine::flow::BanList;
-use keel_proof::catalog::Announcement;
 use keel_proof::{Certificate, Committee, Directory, Epoch, EpochChain, Hash, Invalid, Key, RingId};
-use keel_proof::{
-    Cut, EpochChange, KeyRange, Lineage, ProjectId, ServerId, SiteId, Verified, Verifier, View,
-};
+use keel_proof::{EpochChange, KeyRange, ProjectId, ServerId, SiteId, Verified, Verifier, View};
 
 use super::content::{Detours, Transit};
 use super::lateness::Slack;
@@ -20,7 +17,6 @@ use super::read::route::Route;
 use super::save::window::UpdateWindow;
 use super::save::witnesses::Witnesses;
 use super::servers::Servers;
-use super::session::Ancestor;
 use crate::{Error, ServerError};
 
 /// After a server is caught lying, it is asked only as a last resort for this long.
@@ -64,10 +60,6 @@ pub(crate) struct Ring {
     pub epoch_chain: EpochChain,
     /// Set if this ring came from a handover that the catalog has since contradicted. No key is routed to it.
     pub(super) disowned: bool,
-    /// The height that each recovery of the ring kept, including recoveries from before `epoch_chain` starts.
-    pub(super) cuts: Vec<Cut>,
-    /// The committees of `epoch_chain` as a floor names them, so that a read need not hash them.
-    ancestors: Vec<Ancestor>,
     /// The view of the newest certificate seen in this epoch.
     view: View,
     /// The network delay of a save from our site under the current leader.
@@ -129,20 +121,14 @@ impl ClusterView {
     pub fn amend(&mut self, directory: Arc<Directory>) {
         // Every ring is disowned until the directory, or a parent's epoch chain, is found to include it.
         self.rings.values_mut().for_each(|ring| ring.disowned = true);
-        let founded = directory.rings.values().map(|founders| (Arc::clone(founders), &[][..]));
-        let announced = directory
-            .announcements
-            .values()
-            .map(|announcement| (Arc::new(announcement.committee.clone()), &announcement.cuts[..]));
-        for (root, cuts) in founded.chain(announced) {
+        let founded = directory.rings.values().map(Arc::clone);
+        let announced = directory.announcements.values().map(|it| Arc::new(it.committee.clone()));
+        for root in founded.chain(announced) {
             let id = root.ring;
-            let ring = self
-                .rings
-                .entry(id)
-                .or_insert_with(|| Ring { cuts: cuts.to_vec(), ..Ring::new(EpochChain::new(root)) });
+            let ring = self.rings.entry(id).or_insert_with(|| Ring::new(EpochChain::new(root)));
             ring.disowned = false;
             if let Some(announcement) = directory.announcements.get(&id) {
-                ring.anchor(announcement);
+                ring.anchor(&announcement.committee);
             }
             ring.lead(View(0), &directory, self.site);
         }
@@ -158,9 +144,7 @@ impl ClusterView {
 
     /// Adds the rings that have split off from `parent` since this epoch, and their descendants.
     fn adopt_child_rings(&mut self, parent: RingId, since: Epoch) {
-        let Ring { epoch_chain, cuts, .. } = &self.rings[&parent];
-        let (child_rings, cuts) = (Vec::from_iter(epoch_chain.child_rings(since)), cuts.clone());
-        for epoch_chain in child_rings {
+        for epoch_chain in Vec::from_iter(self.rings[&parent].epoch_chain.child_rings(since)) {
             let (id, first) = (epoch_chain.ring(), epoch_chain.committee());
             let agrees = |known: &Ring| {
                 known.epoch_chain.committee_at(first.epoch).is_some_and(|committee| committee == first)
@@ -168,11 +152,10 @@ impl ClusterView {
             let is_new_or_contradicted =
                 self.rings.get(&id).is_none_or(|known| known.disowned && !agrees(known));
             if is_new_or_contradicted {
-                let cuts = cuts.iter().filter(|cut| cut.epoch < first.epoch).copied().collect();
                 let update_window =
                     self.rings.remove(&id).map(|known| known.update_window).unwrap_or_default();
                 let (first_view, mut ring) =
-                    (first.first_view, Ring { cuts, update_window, ..Ring::new(epoch_chain) });
+                    (first.first_view, Ring { update_window, ..Ring::new(epoch_chain) });
                 ring.lead(first_view, &self.directory, self.site);
                 self.rings.insert(id, ring);
             }
@@ -195,8 +178,6 @@ impl ClusterView {
         let before = ring.committee().epoch;
         let result = ring.epoch_chain.extend(&self.verifier, epoch_changes);
         if ring.committee().epoch > before {
-            ring.cuts.extend(ring.epoch_chain.since(before).iter().filter_map(EpochChange::cut));
-            ring.name_committees();
             ring.view = View(0);
             ring.lead(ring.committee().first_view, &self.directory, self.site);
             self.routes.retain(|(ring, _), _| *ring != id);
@@ -323,22 +304,16 @@ impl ClusterView {
         Ok(verified)
     }
 
-    /// The last epoch of the ring that no recovery can drop: the one that the catalog has announced, or else the first.
-    pub(super) fn announced(&self, ring: RingId) -> Epoch {
-        let announced = self.directory.announcements.get(&ring).map(|it| it.committee.epoch);
-        announced.unwrap_or_default().max(self.rings[&ring].epoch_chain.first_epoch())
-    }
-
-    /// The lineage of one of the ring's epochs.
-    pub(crate) fn lineage(&self, ring: RingId, epoch: Epoch) -> Lineage {
-        Lineage::of(epoch, self.rings[&ring].cuts.iter().copied())
-    }
-
-    /// The epoch that the latest known recovery began, for the catalog and each ring of this project's family.
+    /// The first known epoch of the present era, unless that is era 0, for the catalog and each ring of this project's family.
     pub(crate) fn last_recoveries(&self, project: ProjectId) -> Vec<(RingId, Epoch)> {
         let child_rings = self.rings.range(RingId::FIRST_CHILD_RING..).map(|(id, _)| *id);
         let family = child_rings.filter(|id| id.founded() == project.born_in());
-        let last = |id| Some((id, self.rings.get(&id).filter(|ring| !ring.disowned)?.cuts.last()?.epoch));
+        let last = |id| {
+            let chain = &self.rings.get(&id).filter(|ring| !ring.disowned)?.epoch_chain;
+            let recoveries = chain.since(Epoch(0)).iter().filter(|it| it.recovery_order().is_some());
+            let began = recoveries.filter_map(|it| Some(it.ends().ok()?.next())).next_back();
+            Some((id, began.or((chain.committee().era.0 > 0).then(|| chain.first_epoch()))?))
+        };
         [RingId::CATALOG, project.born_in()].into_iter().chain(family).filter_map(last).collect()
     }
 
@@ -389,11 +364,9 @@ impl ClusterView {
 
 impl Ring {
     fn new(epoch_chain: EpochChain) -> Self {
-        let mut ring = Self {
+        Self {
             epoch_chain,
             disowned: false,
-            cuts: Vec::new(),
-            ancestors: Vec::new(),
             view: View(0),
             save_time: Duration::ZERO,
             update_window: UpdateWindow::default(),
@@ -401,38 +374,18 @@ impl Ring {
             say_leader_is_busy: BanList::default(),
             witnesses: Witnesses::default(),
             checked: None,
-        };
-        ring.name_committees();
-        ring
-    }
-
-    /// Extends `ancestors` to the end of the epoch chain.
-    fn name_committees(&mut self) {
-        let next = self.epoch_chain.first_epoch().0 + self.ancestors.len() as u64;
-        let committees = (next..=u64::MAX).map_while(|epoch| self.epoch_chain.committee_at(Epoch(epoch)));
-        self.ancestors.extend(committees.map(|committee| Ancestor::of(committee)));
-    }
-
-    pub(super) fn ancestor(&self, epoch: Epoch) -> Option<Ancestor> {
-        let index = epoch.0.checked_sub(self.epoch_chain.first_epoch().0)?;
-        self.ancestors.get(usize::try_from(index).ok()?).copied()
+        }
     }
 
     /// Restarts the epoch chain at the catalog's announcement, unless the chain already includes that committee.
     ///
     /// ⚠ The catalog overrides any chain of handovers, since a thief of old voting keys could forge such a chain.
-    fn anchor(&mut self, Announcement { committee, cuts }: &Announcement) {
+    fn anchor(&mut self, committee: &Committee) {
         let agreed =
             self.epoch_chain.committee_at(committee.epoch).is_some_and(|known| **known == *committee);
-        // A chain can reach that committee by way of a voided order, if the order that went on has the same keys.
-        let lineage = |cuts: &[Cut]| Lineage::of(committee.epoch, cuts.iter().copied());
-        let agreed = agreed && lineage(&self.cuts) == lineage(cuts);
         if !agreed && committee.epoch >= self.epoch_chain.first_epoch() {
             (self.epoch_chain, self.view) =
                 (EpochChain::new(Arc::new(committee.clone())), committee.first_view);
-            self.cuts.clone_from(cuts);
-            self.ancestors.clear();
-            self.name_committees();
         }
     }
 

@@ -7,8 +7,8 @@
 
 mod cluster_view;
 mod content;
+mod floors;
 mod lateness;
-mod loss;
 mod operation;
 mod owed;
 mod read;
@@ -32,6 +32,7 @@ use crate::Error;
 pub use cluster_view::ClusterView;
 use content::{Fetch, GetReceipts, PutChunk, Save};
 pub use content::{Window, Windows};
+pub use floors::{Floor, Floors};
 use operation::Call;
 pub use operation::{Done, Operation, Output, Reading, Recency};
 use owed::Owed;
@@ -40,7 +41,7 @@ use save::introduction::Introductions;
 pub use save::introduction::{INTRODUCTION, introduction};
 use save::queued::QueuedUpdate;
 use save::update::Update;
-pub use session::{Ancestor, Floor, Session, SignedUpdate};
+pub use session::{Session, SignedUpdate};
 use task::{Ctx, Step, Task};
 
 /// An operation that takes this long may be asking members that have all been replaced, so the layout is read

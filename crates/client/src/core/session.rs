@@ -1,32 +1,25 @@
-//! One user of a client: the user's key, the delegation for the client's links, and the user's floor in each ring.
+//! One user of a client: the user's key, the delegation for the client's links, and the user's floors.
 
-use std::cmp::{Reverse, max_by_key};
-use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use borsh::{BorshDeserialize, BorshSerialize};
 use keel_proof::content::Content;
 use keel_proof::limits::REQUEST_LIFETIME;
+use keel_proof::state::{Mark, Past};
 use keel_proof::{
-    Blob, ClusterId, Delegation, Entry, Epoch, Header, Height, Invalid, Key, Op, PublicKey, Receipt,
+    Blob, ClusterId, Delegation, Entry, Header, Invalid, Key, KeyRange, Op, PublicKey, Receipt,
 };
-use keel_proof::{Certificate, Committee, Lineage, View};
-use keel_proof::{Request, RequestKey, RingId, SecretKey, SignedRequest, Time};
+use keel_proof::{Request, RequestKey, SecretKey, SignedRequest, Time};
 use keel_wire::consensus::Update;
 use parking_lot::Mutex;
 
-use super::ClusterView;
+use super::{Floor, Floors};
 use crate::private::envelope;
 use crate::{Error, PrivacyError, Ticket};
 
 /// How long a request is valid. It is half of what a ring allows, so that this machine's clock may be off by most
 /// of a minute either way.
 const LIFETIME: Duration = Duration::from_secs(REQUEST_LIFETIME.as_secs() / 2);
-
-/// How many committees a floor names. It needs only those that the catalog has yet to announce, since no recovery drops
-/// the others.
-const ANCESTORS: usize = 8;
 
 /// One user's key and floors. Clones are the same user, and share the floors.
 #[derive(Clone)]
@@ -37,30 +30,10 @@ struct Shared {
     cluster: ClusterId,
     delegation: Delegation,
     is_anonymous: bool,
-    floors: Mutex<BTreeMap<RingId, Floor>>,
-}
-
-/// The newest header of one ring that a user has seen. The user's reads accept no older header.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub struct Floor {
-    pub epoch: Epoch,
-    pub height: Height,
-    /// The view in which that header was certified, or the earliest if it was certified in several.
-    pub view: View,
-    /// The lineage of that epoch. `None` if the floor is from a profile that did not keep it.
-    pub lineage: Option<Lineage>,
-    /// The committee of that epoch, and then those before it, as far back as the client knew them.
-    pub ancestry: [Option<Ancestor>; ANCESTORS],
-    /// The first epoch in which the user is known to have seen two histories of the ring.
-    pub forked: Option<Epoch>,
-}
-
-/// A committee that a floor descends from. Before a split, it is the parent ring's.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
-pub struct Ancestor {
-    pub ring: RingId,
-    /// See [`Committee::name`].
-    pub name: u64,
+    /// Whether it accepts every loss by itself.
+    is_forgetful: bool,
+    /// The floors, and how often they have changed.
+    floors: Mutex<(Floors, u64)>,
 }
 
 /// A signed update. However often it is submitted, it applies at most once.
@@ -82,9 +55,29 @@ struct Signed {
 
 impl Session {
     pub fn new(key: SecretKey, cluster: ClusterId, link_key: &PublicKey) -> Self {
+        Self::with(key, cluster, link_key, false)
+    }
+
+    /// A session that acts for no person. It gives up a floor that is lost, since nobody could accept that for it.
+    pub(crate) fn forgetful(link_key: &SecretKey, cluster: ClusterId) -> Self {
+        Self::with(link_key.clone(), cluster, &link_key.public(), true)
+    }
+
+    fn with(key: SecretKey, cluster: ClusterId, link_key: &PublicKey, is_forgetful: bool) -> Self {
         let delegation = Delegation::new(&key, cluster, link_key);
         let is_anonymous = delegation.user == *link_key;
-        Self(Arc::new(Shared { key, cluster, delegation, is_anonymous, floors: Mutex::default() }))
+        Self(Arc::new(Shared {
+            key,
+            cluster,
+            delegation,
+            is_anonymous,
+            is_forgetful,
+            floors: Mutex::default(),
+        }))
+    }
+
+    pub(crate) fn is_forgetful(&self) -> bool {
+        self.0.is_forgetful
     }
 
     /// Whether the user's key is only that of the links, so that the delegation tells a server nothing.
@@ -144,34 +137,47 @@ impl Session {
         SignedUpdate { key, shared: Arc::new(Signed { signed, bytes, receipts, upload_began }) }
     }
 
-    pub fn floor(&self, ring: RingId) -> Floor {
-        self.0.floors.lock().get(&ring).copied().unwrap_or_default()
+    pub fn floors(&self) -> Floors {
+        self.0.floors.lock().0.clone()
     }
 
-    pub fn floors(&self) -> BTreeMap<RingId, Floor> {
-        self.0.floors.lock().clone()
+    /// A number that rises whenever the floors change.
+    pub(crate) fn floors_revision(&self) -> u64 {
+        self.0.floors.lock().1
     }
 
-    /// Whether the user has a floor in any child ring for which `unknown` is true.
-    pub(crate) fn saw_child_ring(&self, unknown: impl Fn(RingId) -> bool) -> bool {
-        self.0.floors.lock().range(RingId::FIRST_CHILD_RING..).any(|(ring, _)| unknown(*ring))
+    pub(crate) fn floors_in(&self, range: &KeyRange) -> Vec<Floor> {
+        self.0.floors.lock().0.meeting(range).cloned().collect()
     }
 
-    pub fn raise(&self, ring: RingId, floor: Floor) {
-        self.0.floors.lock().entry(ring).or_default().raise(floor);
+    /// One of the floors in this range. As `turn` counts up, each has its turn.
+    pub(crate) fn mark_in(&self, range: &KeyRange, turn: u64) -> Option<Mark> {
+        let (floors, _) = &*self.0.floors.lock();
+        let at = turn.checked_rem(floors.meeting(range).count() as u64)?;
+        floors.meeting(range).nth(at as usize).map(|floor| floor.mark)
     }
 
-    /// Gives up the floor in this ring, unless it is another by now.
-    pub(crate) fn forget(&self, ring: RingId, floor: Floor) {
-        self.0.floors.lock().retain(|of, kept| (*of, *kept) != (ring, floor));
+    pub fn raise(&self, floor: Floor) {
+        self.change_floors(|floors| floors.raise(floor));
     }
 
-    /// Raises the floor to a header that the client has verified.
-    pub(crate) fn saw(&self, certificate: &Certificate, cluster_view: &ClusterView) {
-        let Header { ring, epoch, height, .. } = certificate.header;
-        let (view, lineage) = (certificate.view, Some(cluster_view.lineage(ring, epoch)));
-        let floor = Floor { epoch, height, view, lineage, ..Floor::default() };
-        self.raise(ring, floor.with_ancestry(|epoch| cluster_view.rings[&ring].ancestor(epoch)));
+    pub fn merge(&self, other: Floors) {
+        self.change_floors(|floors| floors.merge(other));
+    }
+
+    /// Gives up the floors that an [`Error::Rewound`] names, and no others.
+    pub fn accept_loss(&self, lost: &[Floor]) {
+        lost.iter().for_each(|floor| self.change_floors(|floors| floors.accept_loss(floor.clone())));
+    }
+
+    /// Raises the floors to a header that the client has verified.
+    pub(crate) fn saw(&self, header: &Header, past: &Past) {
+        self.change_floors(|floors| floors.saw(header, past));
+    }
+
+    fn change_floors(&self, change: impl FnOnce(&mut Floors) -> bool) {
+        let (floors, revision) = &mut *self.0.floors.lock();
+        *revision += u64::from(change(floors));
     }
 }
 
@@ -179,57 +185,6 @@ impl Session {
 /// without the keyring. Every request with content has metadata, so this check covers content too.
 fn is_fit_for_a_private_project(request: &Request) -> bool {
     request.metadata().is_none_or(envelope::is_sealed) && !matches!(request.op.unguarded(), Op::Share { .. })
-}
-
-impl Floor {
-    pub fn raise(&mut self, other: Self) {
-        // The higher of two histories may be the one that goes on, so the fork is noted, and the loss is still reported.
-        let forks = [self.forked, other.forked, self.fork_from(&other), other.fork_from(self)];
-        let kept = max_by_key(*self, other, |floor| {
-            (floor.epoch, floor.height, Reverse(floor.view), floor.lineage, floor.ancestry)
-        });
-        // A voided recovery leaves no cut to put a fork down to, so its lineage stays.
-        let lineage = kept.lineage.and(self.lineage.max(other.lineage));
-        *self = Self {
-            height: self.height.max(other.height),
-            forked: forks.into_iter().flatten().min(),
-            lineage,
-            ..kept
-        };
-    }
-
-    /// An epoch in which this floor does not descend from what the other does.
-    fn fork_from(&self, other: &Self) -> Option<Epoch> {
-        let bypassed = other.lineage.filter(|recovery| self.bypasses(*recovery)).map(|it| it.since);
-        let differs =
-            |(epoch, ours): &(Epoch, Ancestor)| other.ancestor(*epoch).is_some_and(|it| it != *ours);
-        self.ancestors().filter(differs).map(|(epoch, _)| epoch).chain(bypassed).min()
-    }
-
-    pub(crate) fn with_ancestry(self, ancestor: impl Fn(Epoch) -> Option<Ancestor>) -> Self {
-        let ancestry = std::array::from_fn(|back| ancestor(Epoch(self.epoch.0.checked_sub(back as u64)?)));
-        Self { ancestry, ..self }
-    }
-
-    /// The committees that the floor names, with their epochs, the latest first.
-    pub(crate) fn ancestors(&self) -> impl Iterator<Item = (Epoch, Ancestor)> {
-        (0..=self.epoch.0).rev().zip(&self.ancestry).filter_map(|(epoch, it)| Some((Epoch(epoch), (*it)?)))
-    }
-
-    pub(crate) fn ancestor(&self, epoch: Epoch) -> Option<Ancestor> {
-        *self.ancestry.get(usize::try_from(self.epoch.0.checked_sub(epoch.0)?).ok()?)?
-    }
-
-    /// Whether the floor is in an epoch that this recovery has dropped whole.
-    pub(crate) fn bypasses(&self, recovery: Lineage) -> bool {
-        self.lineage.is_some_and(|lineage| lineage.bypasses(self.epoch, recovery))
-    }
-}
-
-impl Ancestor {
-    pub(crate) fn of(committee: &Committee) -> Self {
-        Self { ring: committee.ring, name: committee.name() }
-    }
 }
 
 impl SignedUpdate {

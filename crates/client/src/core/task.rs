@@ -10,7 +10,6 @@ use keel_wire::{Message, Tag};
 
 use super::cluster_view::ClusterView;
 use super::operation::{Done, Output};
-use super::session::Session;
 use crate::{Error, FailureReport, ServerError, ServerReport};
 
 /// Without this floor, a short timeout would send its request to every server, however busy they were.
@@ -82,7 +81,10 @@ impl Ctx<'_> {
         known: Epoch,
         answer: &Answer,
     ) -> Result<Verified<Certificate>, ServerError> {
-        self.follow(ring, &answer.epoch_changes)?;
+        let followed = self.follow(ring, &answer.epoch_changes);
+        // The epoch changes of another history need not fit ours.
+        let is_of_another_era = answer.certificate.header.era != self.cluster_view.committee(ring).era;
+        followed.map_err(|why| if is_of_another_era { ServerError::Retired } else { why })?;
         self.cluster_view.certificate(ring, known, &answer.certificate)
     }
 
@@ -101,15 +103,6 @@ impl Ctx<'_> {
             }
             declined => ServerError::Declined(declined),
         }
-    }
-
-    /// As [`ClusterView::check_kept`], and has the catalog read if that can settle a dispute.
-    pub fn check_kept(&mut self, ring: RingId, session: &Session) -> Result<(), Error> {
-        let kept = self.cluster_view.check_kept(ring, session);
-        if matches!(kept, Err(Error::Disputed { .. })) && ring != RingId::CATALOG {
-            self.out.push(Output::LayoutOutdated);
-        }
-        kept
     }
 
     fn follow(&mut self, ring: RingId, epoch_changes: &[EpochChange]) -> Result<(), ServerError> {

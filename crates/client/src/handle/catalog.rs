@@ -33,9 +33,6 @@ const COPY_PATIENCE: Duration = Duration::from_millis(500);
 #[derive(Clone, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub(crate) struct Records(BTreeMap<String, Known>);
 
-/// Records as an earlier format of the profile has them, with only their numbers.
-pub(crate) type NumberedRecords = BTreeMap<String, (VersionNumber, Option<Record>)>;
-
 /// One version of a record.
 #[derive(Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 struct Known {
@@ -103,22 +100,11 @@ impl Records {
         Self(versions.into_iter().filter_map(entry).collect())
     }
 
-    /// ⚠ Each counts as read after the last of the catalog's known epoch changes, so that no old copy replaces it.
-    pub(crate) fn of_numbered(records: NumberedRecords, epoch_changes: &[EpochChange]) -> Self {
-        let recovery = last_recovery(epoch_changes, Epoch(u64::MAX));
-        Self(
-            records
-                .into_iter()
-                .map(|(path, (number, record))| (path, Known { number, recovery, record }))
-                .collect(),
-        )
-    }
-
     pub(crate) fn of_layout(layout: &ProvenLayout) -> Self {
         Self::of(layout.versions(), last_recovery(layout.catalog().since(Epoch(0)), layout.as_of().0))
     }
 
-    pub(super) fn all(&self) -> impl Iterator<Item = &Record> {
+    pub(crate) fn all(&self) -> impl Iterator<Item = &Record> {
         self.0.values().filter_map(|known| known.record.as_ref())
     }
 
@@ -220,12 +206,7 @@ impl Client {
         name: &str,
         recency: Recency,
     ) -> Result<Option<ProjectId>, Error> {
-        let found = match self.look_up_as(self.visitor(), name, recency).await {
-            // This lookup was the first to show the recovery, so the next has no floor.
-            Err(Error::Rewound { .. }) => self.look_up_as(self.visitor(), name, recency).await,
-            found => found,
-        };
-        Ok(found?.value)
+        Ok(self.look_up_as(self.visitor(), name, recency).await?.value)
     }
 
     async fn look_up_as(
@@ -258,6 +239,11 @@ impl Client {
             let epoch_changes = cluster_view.ring(RingId::CATALOG).epoch_chain.since(Epoch(0));
             last_recovery(epoch_changes, answer.certificate.header.epoch)
         })
+    }
+
+    /// The projects that had their names when those were last looked up.
+    pub fn known_projects(&self) -> Vec<Project> {
+        lock(&self.0.records).projects().cloned().collect()
     }
 
     /// The project that had this name when the name was last looked up.
@@ -378,14 +364,8 @@ impl Client {
         *lock(&self.0.visitor_patience) = patience;
     }
 
-    /// An anonymous user, for reading the catalog. It gives up a floor that a recovery has dropped, since nobody could
-    /// accept that loss for it, and each of its reads would fail from then on.
+    /// An anonymous user, for reading the catalog. It gives up a floor that a recovery has dropped.
     fn visitor(&self) -> User {
-        let floor = self.0.visitor.floor(RingId::CATALOG);
-        let kept = self.driver().cluster_view(|view| view.check_kept(RingId::CATALOG, &self.0.visitor));
-        if kept.is_err() {
-            self.0.visitor.forget(RingId::CATALOG, floor);
-        }
         User {
             start: None,
             client: self.clone(),
@@ -407,7 +387,7 @@ impl User {
     /// All projects. It is read with this user's floor, so it lacks no change that the user has made or seen.
     pub async fn projects(&self, recency: Recency) -> Result<Vec<Project>, Error> {
         // Names are looked up anonymously.
-        self.session.raise(RingId::CATALOG, self.client.visitor().session.floor(RingId::CATALOG));
+        self.client.0.visitor.floors().iter().for_each(|floor| self.session.raise(floor.clone()));
         let mut records = self.records_under(catalog::project_key("").path, recency).await?;
         if recency != Recency::Fresh {
             records.merge(self.unlisted_news(&records).await?);

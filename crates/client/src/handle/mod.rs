@@ -11,6 +11,7 @@ mod groups;
 mod lease;
 mod left_behind;
 mod lister;
+mod losses;
 mod moves;
 mod names;
 mod past;
@@ -43,7 +44,7 @@ use crate::Error;
 use crate::core::{Core, Done, Operation, Session, Windows};
 use crate::driver::{Driver, lock};
 pub use calls::Applied;
-pub(crate) use catalog::{NumberedRecords, Records};
+pub(crate) use catalog::Records;
 pub use closed::ClosedProject;
 use confirmation::Confirmation;
 pub use content::{Draft, Staged};
@@ -116,7 +117,7 @@ impl Client {
         verifier: Verifier,
     ) -> Self {
         let endpoint = Endpoint::client(directory.cluster, link_key, site);
-        let visitor = Session::new(link_key.clone(), directory.cluster, &link_key.public());
+        let visitor = Session::forgetful(link_key, directory.cluster);
         let layout_outdated = Arc::new(Notify::new());
         let core = Core::new(directory, site, verifier, keel_net::entropy());
         let first_nonce = keel_net::entropy().0[..8].try_into().expect("a hash has eight bytes");

@@ -208,6 +208,13 @@ impl World {
     /// Certifies one more block.
     fn advance(&mut self, ring: RingId, entry: Option<Entry>) -> Moment {
         let (rules, tip) = self.rings.get_mut(&ring).unwrap();
+        // A gap would begin a term, and a rollback of the list of terms would then show.
+        while let next = tip.header.time + Duration::from_secs(4)
+            && tip.header.height > Height(0)
+            && next < keel_net::now()
+        {
+            *tip = rules.draft(&tip.header, &tip.state, View(0), next).finish().unwrap().1;
+        }
         let mut draft = rules.draft(&tip.header, &tip.state, View(0), keel_net::now());
         // The witness is sent the same request, which already has its outcome by then.
         _ = entry.map(|entry| draft.push(entry));
@@ -247,13 +254,17 @@ impl World {
             if read.nonce.is_some() || time < read.not_before || epoch < read.epoch {
                 return Reply::Declined(Declined::Behind(Some(time)));
             }
-            return Reply::Answer { answer: copy.answer(&read.query), freshness: None, slice: None };
+            return Reply::Answer {
+                answer: copy.answer_about(&read.query, &read.floor.marks),
+                freshness: None,
+                slice: None,
+            };
         }
         let moment = self.advance(read.ring, None);
         let latest = read.query.key().and_then(|key| self.rings[&read.ring].1.state.latest(&key).unwrap());
         let chunk = latest.and_then(|version| self.chunks.get(&version.content?.root));
         Reply::Answer {
-            answer: moment.answer(&read.query),
+            answer: moment.answer_about(&read.query, &read.floor.marks),
             freshness: read.nonce.map(|nonce| moment.freshness(nonce)),
             slice: chunk.zip(read.span).map(|(chunk, span)| Slice::cut(chunk, span.start..span.end)),
         }

@@ -9,11 +9,13 @@ use keel_client::core::Floor;
 use keel_proof::catalog::{LAYOUT, Record};
 use keel_proof::*;
 
+use crate::histories::reports_a_loss;
 use crate::ring::{HOME, Moment, Ring, START, founding, owner, secret};
-use crate::splits::{completed_and_dropped_handovers, floor_of_a_save, reports_a_loss};
 
-fn floor(height: u64) -> Floor {
-    Floor { epoch: Epoch(0), height: Height(height), ..Floor::default() }
+fn floor(ring: u64, height: u64) -> Floor {
+    let (range, mark) =
+        (KeyRange::born_in(RingId(ring)), state::Mark { term: Term(1), height: Height(height) });
+    Floor { range, era: Era(0), epoch: Epoch(0), mark, time: START, ancestors: Vec::new() }
 }
 
 #[test]
@@ -32,13 +34,13 @@ async fn commands_that_share_a_profile_merge_their_floors() {
     let users: Vec<_> = (1..=16).map(|number| (number, profile.connect().unwrap())).collect();
     std::thread::scope(|scope| {
         for (number, user) in &users {
-            user.session().raise(RingId(0), floor(*number));
-            user.session().raise(RingId(*number), floor(7));
+            user.session().raise(floor(0, *number));
+            user.session().raise(floor(*number, 7));
             scope.spawn(|| profile.remember(user).unwrap());
         }
     });
-    let expected = (0..=16).map(|ring| (RingId(ring), floor(if ring == 0 { 16 } else { 7 })));
-    assert_eq!(profile.connect().unwrap().session().floors(), expected.collect());
+    let expected = (0..=16).map(|ring| floor(ring, if ring == 0 { 16 } else { 7 }));
+    assert!(profile.connect().unwrap().session().floors().iter().cloned().eq(expected));
 }
 
 #[tokio::test]
@@ -46,10 +48,11 @@ async fn a_damaged_memory_is_an_error_and_not_a_fresh_start() {
     let folder = tempfile::tempdir().unwrap();
     let profile = Profile::create(&folder, &founding(), &owner(), HOME).unwrap();
     let user = profile.connect().unwrap();
-    user.session().raise(RingId(1), floor(7));
+    user.session().raise(floor(1, 7));
     profile.remember(&user).unwrap();
 
-    let path = folder.path().join("memory");
+    let mut files = fs::read_dir(folder.path().join("seen")).unwrap().map(|file| file.unwrap().path());
+    let path = files.find(|path| path.to_string_lossy().contains("floors-")).unwrap();
     let mut bytes = fs::read(&path).unwrap();
     bytes[52] ^= 1;
     fs::write(&path, bytes).unwrap();
@@ -169,155 +172,159 @@ fn a_directory_keeps_its_proof_of_records_that_a_recovery_lost() {
     assert_eq!(directory.directory_file().open().unwrap().servers[&MOVER].address, "lost:1");
 }
 
-/// A profile's `memory` in format 3.
+/// A profile's `memory` in format 5, with no records.
 #[derive(borsh::BorshSerialize, borsh::BorshDeserialize)]
 struct EarlierMemory {
-    floors: BTreeMap<RingId, (Epoch, Height, View)>,
-    epoch_changes: BTreeMap<RingId, (Epoch, Vec<EpochChange>)>,
-    records: BTreeMap<String, (VersionNumber, Option<Record>)>,
-    confirmation_due: Time,
-}
-
-impl Document for EarlierMemory {
-    const KIND: &'static str = "memory";
-    const FORMAT: u32 = 3;
-}
-
-#[tokio::test]
-async fn a_memory_of_the_format_before_keeps_its_floors_and_its_records() {
-    let (mut catalog, folder) = (Ring::catalog(), tempfile::tempdir().unwrap());
-    catalog.certify(START, None);
-    catalog.recover();
-    let old = moved(&mut catalog, 0, "old:1");
-    let new = Record::Server(Server { address: "new:1".into(), ..catalog.directory.servers[&MOVER].clone() });
-    let memory = EarlierMemory {
-        floors: [(RingId(1), (Epoch(0), Height(7), View(0)))].into(),
-        epoch_changes: [(RingId::CATALOG, (Epoch(1), catalog.epoch_chain.since(Epoch(0)).to_vec()))].into(),
-        records: [(new.key().path, (VersionNumber(1_000_000_002), Some(new)))].into(),
-        confirmation_due: Time(0),
-    };
-    fs::write(folder.path().join("memory"), memory.to_text()).unwrap();
-    for _ in 0..2 {
-        assert_eq!(address_after(folder.path(), &old).unwrap(), "new:1");
-        let profile = Profile::open(&folder).unwrap();
-        let user = profile.connect().unwrap();
-        assert_eq!(user.session().floor(RingId(1)), floor(7));
-        user.session().raise(RingId(2), floor(1));
-        profile.remember(&user).unwrap();
-    }
-}
-
-/// Format 4 with floors and epoch changes only.
-#[derive(borsh::BorshSerialize, borsh::BorshDeserialize)]
-struct MemoryWithoutAncestry {
-    floors: BTreeMap<RingId, (Epoch, Height, View, Option<Lineage>)>,
+    floors: BTreeMap<RingId, EarlierFloor>,
     epoch_changes: BTreeMap<RingId, (Epoch, Vec<EpochChange>)>,
     no_records_or_names: [u32; 2],
     confirmation_due: Time,
 }
 
-impl Document for MemoryWithoutAncestry {
+/// Its epoch, height, view and last recovery. It names no committees, and no fork.
+type EarlierFloor = (Epoch, Height, View, Option<(Epoch, u64)>, [u8; 9]);
+
+impl Document for EarlierMemory {
     const KIND: &'static str = "memory";
-    const FORMAT: u32 = 4;
+    const FORMAT: u32 = 5;
 }
 
-#[tokio::test]
-async fn a_floor_of_an_earlier_format_takes_its_ancestry_from_the_epoch_changes_beside_it() {
-    let mut ring = Ring::new();
-    ring.save("a", b"one");
-    let (mut handed_over, mut split) = (ring.fork(), ring.fork().split("0").split("a"));
-    handed_over.hand_over();
-    ring.recover();
-    for (history, is_lost) in [(&mut handed_over, true), (&mut split, true), (&mut ring.fork(), false)] {
-        let (id, Floor { epoch, height, view, ancestry, .. }) = floor_of_a_save(history);
-        let epoch_changes = BTreeMap::from([(id, (epoch, history.epoch_chain.since(Epoch(0)).to_vec()))]);
-        let format_3 = EarlierMemory {
-            floors: [(id, (epoch, height, view))].into(),
-            epoch_changes: epoch_changes.clone(),
-            records: BTreeMap::new(),
-            confirmation_due: Time(0),
-        };
-        let floors = [(id, (epoch, height, view, None))].into();
-        let format_4 = MemoryWithoutAncestry {
-            floors,
-            epoch_changes,
-            no_records_or_names: [0; 2],
-            confirmation_due: Time(0),
-        };
-        for text in [format_3.to_text(), format_4.to_text()] {
-            let folder = tempfile::tempdir().unwrap();
-            let profile = Profile::create(&folder, &founding(), &owner(), HOME).unwrap();
-            fs::write(folder.path().join("memory"), text).unwrap();
-            let floor = profile.connect().unwrap().session().floor(id);
-            assert_eq!(floor.ancestry[0], ancestry[0]);
-            assert_eq!(reports_a_loss(&mut ring, &[(id, floor)]), is_lost);
-        }
-    }
-}
-
-#[tokio::test]
-async fn a_floor_takes_no_ancestry_from_epoch_changes_that_its_recovery_dropped() {
-    let (mut ring, folder) = (Ring::new(), tempfile::tempdir().unwrap());
-    let mut dropped = ring.fork();
-    dropped.hand_over();
-    ring.recover();
-    let (id, Floor { epoch, height, view, lineage, .. }) = floor_of_a_save(&mut ring);
-    let memory = MemoryWithoutAncestry {
-        floors: [(id, (epoch, height, view, lineage))].into(),
-        epoch_changes: [(id, (epoch, dropped.epoch_chain.since(Epoch(0)).to_vec()))].into(),
+/// The floors of a profile that Keel 0.1 left with a floor at this header and with the ring's epoch changes, once the
+/// profile has been converted.
+fn converted(ring: &Ring, seen: &Moment) -> Vec<Floor> {
+    let (folder, Header { ring: id, epoch, height, .. }) =
+        (tempfile::tempdir().unwrap(), seen.certificate.header.clone());
+    let followed = (ring.epoch_chain.committee().epoch, ring.epoch_chain.since(Epoch(0)).to_vec());
+    let memory = EarlierMemory {
+        floors: [(id, (epoch, height, View(0), Some((Epoch(0), 0)), [0; 9]))].into(),
+        epoch_changes: [(ring.epoch_chain.ring(), followed)].into(),
         no_records_or_names: [0; 2],
         confirmation_due: Time(0),
     };
-    let profile = Profile::create(&folder, &founding(), &owner(), HOME).unwrap();
+    let profile = Profile::create(&folder, &ring.directory.founding, &owner(), HOME).unwrap();
     fs::write(folder.path().join("memory"), memory.to_text()).unwrap();
-    let floor = profile.connect().unwrap().session().floor(id);
-    assert!(floor.lineage == lineage && !reports_a_loss(&mut ring, &[(id, floor)]));
+    let before = profile.connect().unwrap();
+    profile.remember(&before).unwrap();
+    let after = profile.connect().unwrap();
+    assert!(!folder.path().join("memory").exists() && before.session().floors() == after.session().floors());
+    assert_eq!(after.client().committee(ring.epoch_chain.ring()), *ring.epoch_chain.committee());
+    after.session().floors().iter().cloned().collect()
 }
 
-// Known issue K60g. Format 3 does not say which of two handovers the floor is from.
+fn under_the_first_rules() -> Ring {
+    let mut founding = founding();
+    founding.rings.iter_mut().for_each(|plan| plan.ruleset = Ruleset::FIRST);
+    Ring::founded_by(founding)
+}
+
+fn upgrade(ring: &mut Ring) {
+    let epoch = ring.epoch_chain.committee().epoch;
+    let key = ring.epoch_chain.committee().range.start.path.clone();
+    ring.apply(&secret("identity", 10), &key, Op::RaiseRules { epoch, ruleset: Ruleset::SECOND });
+}
+
 #[tokio::test]
-#[should_panic(expected = "a loss is reported that did not happen")]
-async fn a_floor_of_format_3_beside_a_dropped_handover_shows_no_loss() {
-    let ((mut ring, dropped), folder) = (completed_and_dropped_handovers(), tempfile::tempdir().unwrap());
-    let (id, Floor { epoch, height, view, .. }) = floor_of_a_save(&mut ring);
+async fn a_floor_of_format_5_holds_after_the_upgrade_and_shows_a_later_loss() {
+    let mut ring = under_the_first_rules();
+    ring.save("a", b"one");
+    let (mut recovered, seen) = (ring.fork(), ring.save("a", b"two"));
+    let floors = converted(&ring, &seen);
+    assert!(matches!(&floors[..], [floor] if floor.mark.height == seen.certificate.header.height));
+    assert!(!reports_a_loss(&mut ring, &floors));
+    upgrade(&mut ring);
+    recovered.recover();
+    assert!(!reports_a_loss(&mut ring, &floors) && reports_a_loss(&mut recovered, &floors));
+}
+
+#[tokio::test]
+async fn a_floor_of_format_5_in_a_child_ring_counts_for_that_ring_alone() {
+    let mut upper = under_the_first_rules().split("a");
+    let seen = upper.save("a", b"two");
+    let mut lower = Ring::founded_by((*upper.directory.founding).clone());
+    lower.split("a");
+    let (folder, id) = (tempfile::tempdir().unwrap(), upper.epoch_chain.ring());
+    let followed =
+        |ring: &Ring| (ring.epoch_chain.ring(), (Epoch(1), ring.epoch_chain.since(Epoch(0)).to_vec()));
     let memory = EarlierMemory {
-        floors: [(id, (epoch, height, view))].into(),
-        epoch_changes: [(id, (epoch, dropped.epoch_chain.since(Epoch(0)).to_vec()))].into(),
-        records: BTreeMap::new(),
+        floors: [(id, (Epoch(1), seen.certificate.header.height, View(0), None, [0; 9]))].into(),
+        epoch_changes: [followed(&lower), followed(&upper)].into(),
+        no_records_or_names: [0; 2],
         confirmation_due: Time(0),
     };
-    let profile = Profile::create(&folder, &founding(), &owner(), HOME).unwrap();
+    let profile = Profile::create(&folder, &upper.directory.founding, &owner(), HOME).unwrap();
     fs::write(folder.path().join("memory"), memory.to_text()).unwrap();
-    let floor = profile.connect().unwrap().session().floor(id);
-    assert!(!reports_a_loss(&mut ring, &[(id, floor)]), "a loss is reported that did not happen");
+    let floors = profile.connect().unwrap().session().floors();
+    assert!(floors.iter().map(|floor| &floor.range).eq([&seen.certificate.header.range]));
 }
 
-/// Format 3 with one record: the tag and the fields of an announcement, whose cuts have no names.
-#[derive(borsh::BorshSerialize, borsh::BorshDeserialize)]
-struct EarlierMemoryWithACut {
-    no_floors_or_epoch_changes: [u32; 2],
-    records: BTreeMap<String, (VersionNumber, Option<EarlierAnnouncement>)>,
-    confirmation_due: Time,
-}
-
-type EarlierAnnouncement = (u8, Committee, Vec<(Epoch, Height, View)>);
-
-impl Document for EarlierMemoryWithACut {
-    const KIND: &'static str = "memory";
-    const FORMAT: u32 = 3;
+/// Keel 0.1 recovered the ring, so no term shows the loss. It dropped a header, or a whole epoch.
+#[tokio::test]
+async fn a_loss_that_a_profile_of_format_5_had_yet_to_accept_is_still_reported() {
+    let mut ring = under_the_first_rules();
+    let (kept, mut handed_over) = (ring.save("a", b"one"), ring.fork());
+    handed_over.hand_over();
+    let dropped = [ring.fork().save("a", b"two"), handed_over.save("a", b"two")];
+    let last = kept.certificate.header.clone();
+    let next =
+        Committee { recovered_from: Some(last.hash()), ..ring.epoch_chain.committee().successor(View(0)) };
+    ring.follow_recovery(last, next).unwrap();
+    let (kept, dropped) = (converted(&ring, &kept), dropped.map(|seen| converted(&ring, &seen)));
+    upgrade(&mut ring);
+    assert!(
+        !reports_a_loss(&mut ring, &kept) && dropped.iter().all(|floors| reports_a_loss(&mut ring, floors))
+    );
 }
 
 #[tokio::test]
-async fn a_memory_of_the_format_before_that_lists_a_cut_is_refused_and_left_as_it_is() {
+async fn a_memory_of_an_unknown_format_is_refused_and_left_as_it_is() {
+    let folder = tempfile::tempdir().unwrap();
+    let profile = Profile::create(&folder, &founding(), &owner(), HOME).unwrap();
+    fs::write(folder.path().join("memory"), "keel memory 4\n00\n").unwrap();
+    assert!(profile.connect().is_err_and(|error| error.to_string().contains("format 4")));
+    assert!(folder.path().join("memory").exists());
+}
+
+#[test]
+fn of_two_logins_at_once_one_keeps_its_key() {
+    let folder = tempfile::tempdir().unwrap();
+    let login =
+        |user| Profile::create(&folder, &founding(), &secret("user", user), HOME).is_ok().then_some(user);
+    let winners: Vec<_> = std::thread::scope(|threads| {
+        let logins = Vec::from_iter((0..8).map(|user| threads.spawn(move || login(user))));
+        logins.into_iter().filter_map(|login| login.join().unwrap()).collect()
+    });
+    let key = Profile::open(&folder).unwrap().key().public();
+    assert!(matches!(winners[..], [user] if secret("user", user).public() == key));
+}
+
+/// That is what a process leaves which was paused just before it replaced the file.
+#[tokio::test]
+async fn an_older_founding_file_that_is_put_in_place_takes_no_profile_back() {
     let (mut catalog, folder) = (Ring::catalog(), tempfile::tempdir().unwrap());
-    catalog.certify(START, None);
-    let announcement = (7, (**catalog.epoch_chain.committee()).clone(), vec![(Epoch(1), Height(5), View(0))]);
-    let records = [("ring".to_owned(), (VersionNumber(1), Some(announcement)))].into();
-    let text =
-        EarlierMemoryWithACut { no_floors_or_epoch_changes: [0; 2], records, confirmation_due: Time(0) }
-            .to_text();
-    fs::write(folder.path().join("memory"), &text).unwrap();
-    let error = address_after(folder.path(), &moved(&mut catalog, 0, "old:1")).unwrap_err();
-    assert!(format!("{error:?}").contains("found: 3"), "{error:?}");
-    assert_eq!(fs::read_to_string(folder.path().join("memory")).unwrap(), text);
+    let [old, new] =
+        [(0, "old:1"), (1, "new:1")].map(|(replaces, address)| moved(&mut catalog, replaces, address));
+    address_after(folder.path(), &new).unwrap();
+    fs::write(folder.path().join("founding.keel"), old.to_text()).unwrap();
+    assert_eq!(Profile::open(&folder).unwrap().directory().servers[&MOVER].address, "new:1");
+}
+
+#[tokio::test]
+async fn a_profile_that_cannot_be_written_names_the_cause() {
+    let folder = tempfile::tempdir().unwrap();
+    let profile = Profile::create(&folder, &founding(), &owner(), HOME).unwrap();
+    let (user, seen) = (profile.connect().unwrap(), folder.path().join("seen"));
+    profile.remember(&user).unwrap();
+    fs::set_permissions(&seen, fs::Permissions::from_mode(0o500)).unwrap();
+    let remember = || {
+        // Root could write there all the same. Capabilities are those of one thread.
+        let none = rustix::thread::CapabilitySet::empty();
+        let sets = rustix::thread::CapabilitySets { effective: none, permitted: none, inheritable: none };
+        rustix::thread::set_capabilities(None, sets).unwrap();
+        profile.remember(&user).expect("it has nothing new to record");
+        user.session().raise(floor(1, 7));
+        profile.remember(&user).unwrap_err().to_string()
+    };
+    let error = std::thread::scope(|threads| threads.spawn(remember).join().unwrap());
+    fs::set_permissions(&seen, fs::Permissions::from_mode(0o700)).unwrap();
+    assert!(error.contains("even a read is recorded") && error.contains("KEEL_HOME"), "{error}");
 }

@@ -27,7 +27,7 @@ fn two_versions() -> (Ring, Moment, Moment, Stage) {
 pub fn honest(moment: &Moment, read: &Read, bytes: &[u8]) -> Reply {
     let slice = Some(Slice::cut(&bytes.to_vec().into(), 0..u64::MAX));
     Reply::Answer {
-        answer: moment.answer(&read.query),
+        answer: moment.answer_about(&read.query, &read.floor.marks),
         freshness: read.nonce.map(|nonce| moment.freshness(nonce)),
         slice,
     }
@@ -178,7 +178,7 @@ fn a_read_never_goes_backward() {
     let (ring, one, two, mut stage) = two_versions();
     stage.read_from(&two, &ring, b"two");
     let (server, read) = stage.read(&ring, PLAIN);
-    assert_eq!(read.floor, two.certificate.header.height);
+    assert_eq!(read.floor.height, two.certificate.header.height);
     stage.catches(server, honest(&one, &read, b"one"));
 }
 

@@ -105,10 +105,6 @@ impl Stage {
         }
     }
 
-    pub fn wants_the_layout(&self) -> bool {
-        self.out.iter().any(|output| matches!(output, Output::LayoutOutdated))
-    }
-
     pub fn liars(&mut self) -> Vec<ServerId> {
         self.core.cluster_view().lies().into_keys().collect()
     }

@@ -121,7 +121,10 @@ fn a_certificate_ends_a_save_raises_the_floor_and_names_the_leader() {
     let moment = order(&mut ring, &stage, &prepared);
     stage.reply(LEADER, answer(&moment, &prepared));
     assert_eq!(stage.outcome(), SAVED);
-    assert_eq!(stage.session.floor(moment.committee.ring).height, moment.certificate.header.height);
+    assert_eq!(
+        Vec::from_iter(stage.session.floors().iter()),
+        [&keel_client::core::Floor::at(&moment.certificate.header)]
+    );
     assert_eq!(stage.first_sends(&ring), Sent { awaits: vec![0], ..witnessed(20, 0) });
 }
 

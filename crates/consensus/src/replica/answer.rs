@@ -2,6 +2,7 @@
 
 use std::collections::BTreeSet;
 
+use keel_execution::Executed;
 use keel_proof::{Answer, Certificate, Proof, Query, RequestKey};
 use keel_wire::consensus::Vote;
 use keel_wire::outcomes::Outcomes;
@@ -43,7 +44,7 @@ impl Replica {
         for (request, waiter) in waiting {
             if waiting.len() == 1 || !self.epoch_chain.since(waiter.reply_to.epoch).is_empty() {
                 self.answer(ctx, *request, waiter);
-            } else if let Some(proof) = self.prove_outcome(*request)
+            } else if let Some(proof) = prove_outcome(self.blocks.last(), *request, waiter)
                 && !replies.last_mut().is_some_and(|last| last.try_add(waiter.reply_to.tag, &proof))
             {
                 let mut next = Outcomes::new(Certificate::clone(certificate));
@@ -60,18 +61,14 @@ impl Replica {
     }
 
     pub(super) fn answer(&self, ctx: &mut Ctx, request: RequestKey, waiter: &Waiter) {
-        let Some((certificate, proof)) = self.blocks.certificate().zip(self.prove_outcome(request)) else {
+        let Some((certificate, proof)) =
+            self.blocks.certificate().zip(prove_outcome(self.blocks.last(), request, waiter))
+        else {
             return;
         };
         let epoch_changes = self.epoch_chain.since(waiter.reply_to.epoch).to_vec();
         let answer = Answer { epoch_changes, certificate: Certificate::clone(certificate), proof };
         ctx.reply(waiter.link, waiter.reply_to.tag, Reply::Answer { answer, freshness: None, slice: None });
-    }
-
-    /// The Merkle proof of a request's outcome, under the final header.
-    fn prove_outcome(&self, request: RequestKey) -> Option<Proof> {
-        let last = self.blocks.last();
-        last.state.prove(&last.header.range, &Query::Outcome(request)).ok().map(|(_, proof)| proof)
     }
 
     /// Sends our commit vote, with the proof of the outcome, to the clients that asked for it early. A client with
@@ -80,10 +77,7 @@ impl Replica {
         let Some(executed) = self.blocks.executed(&vote.vote_target.header) else { return };
         for (request, _) in &executed.outcomes {
             for waiter in self.waiters.of(request).iter().filter(|waiter| waiter.early) {
-                let Ok((_, proof)) = executed.state.prove(&executed.header.range, &Query::Outcome(*request))
-                else {
-                    return;
-                };
+                let Some(proof) = prove_outcome(executed, *request, waiter) else { return };
                 let (view, header) = (vote.vote_target.position.view, Box::new(executed.header.clone()));
                 ctx.reply(
                     waiter.link,
@@ -125,4 +119,14 @@ impl Replica {
         let epoch_changes = self.epoch_chain.since(reply_to.epoch).to_vec();
         ctx.reply(*link, reply_to.tag, Reply::Declined(Declined::NotHere(epoch_changes)));
     }
+}
+
+/// The Merkle proof of a request's outcome under this header, and of whether the header has what the client has seen.
+fn prove_outcome(
+    Executed { header, state, .. }: &Executed,
+    request: RequestKey,
+    waiter: &Waiter,
+) -> Option<Proof> {
+    let (_, mut proof) = state.prove(&header.range, &Query::Outcome(request)).ok()?;
+    state.prove_past(header, waiter.reply_to.mark.as_slice(), &mut proof).ok().map(|()| proof)
 }

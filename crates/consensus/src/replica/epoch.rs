@@ -46,7 +46,7 @@ impl Replica {
         // Every certificate that we know is of an epoch that has now ended. One above that end is lost to a recovery,
         // or was forged with the epoch's keys (rule E1).
         let end = new.iter().map(|it| it.last_header().height).fold(last.last_header().height, Ord::min);
-        if last.cut().is_some() || self.highest_certified() > end {
+        if last.recovery_order().is_some() || self.highest_certified() > end {
             self.catch_up.give_up_above(end);
             self.restart.expect_no_more_than(end);
         }

@@ -353,7 +353,7 @@ impl Stage {
     }
 
     pub fn submit_update(&mut self, update: Update, intent: Intent) {
-        let reply_to = ReplyTo { tag: Tag(0), ring: RING, epoch: Epoch(0) };
+        let reply_to = ReplyTo { tag: Tag(0), ring: RING, epoch: Epoch(0), mark: None };
         self.ask(ToConsensus::Submit { reply_to, update, intent });
     }
 

@@ -71,7 +71,7 @@ fn submit(op: Op) -> Message {
     let cluster = ClusterId::default();
     let request = Request { cluster, author: author.public(), expires: Time(0), nonce: 0, key, op };
     let entry = Entry { signed: request.sign(&author), receipts: Vec::new() };
-    let reply_to = ReplyTo { tag: Tag(0), ring: RingId::CATALOG, epoch: Epoch(0) };
+    let reply_to = ReplyTo { tag: Tag(0), ring: RingId::CATALOG, epoch: Epoch(0), mark: None };
     Message::Consensus(ToConsensus::Submit {
         reply_to,
         update: Update { entry, content: Default::default() },

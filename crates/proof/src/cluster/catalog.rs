@@ -73,7 +73,7 @@ pub struct Nomination {
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Announcement {
     pub committee: Committee,
-    /// The latest recoveries, oldest first.
+    /// Empty, unless the catalog wrote this under the first rules.
     pub cuts: Vec<Cut>,
 }
 

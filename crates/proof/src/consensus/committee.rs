@@ -166,12 +166,6 @@ impl Committee {
         self.recovered_from.or(self.seated)
     }
 
-    /// The start of this committee's hash. It tells apart two committees that a recovery has left with one epoch's number.
-    pub fn name(&self) -> u64 {
-        let [a, b, c, d, e, f, g, h, ..] = Hash::of("keel/lineage/1", self).0;
-        u64::from_le_bytes([a, b, c, d, e, f, g, h])
-    }
-
     /// This committee as the one that a recovery begins on the header `last`, in the first era that it may have.
     pub fn recovering_from(&self, last: Hash) -> Self {
         let era = Era(self.era.0.saturating_add(1));

@@ -14,7 +14,7 @@ use crate::{
     Certificate, Command, Committee, Epoch, Header, Height, Invalid, ProvenOrder, ServerId, Verified,
     Verifier,
 };
-use crate::{KeyRange, RingId, Ruleset, View};
+use crate::{KeyRange, RingId, Ruleset};
 
 /// How one epoch gave way to the next.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -29,47 +29,6 @@ pub enum EpochChange {
     /// The ring had no quorum, and the administrators named its last header and next members. If that header is a
     /// handover, their order takes the place of its certificate, and names the same first successor (rule F5).
     Recovery(Box<ProvenOrder>),
-}
-
-/// Where a recovery cut a ring's chain. Any higher header from before `epoch` is lost.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub struct Cut {
-    /// The epoch that the recovery began.
-    pub epoch: Epoch,
-    pub height: Height,
-    /// The view in which the kept header was prepared. It need not descend from a lower header of a later view.
-    pub view: View,
-    /// The name of the [`Lineage`] that the recovery began. `None` if it only completed a handover (rule F5), since others may have come
-    /// into that epoch by the handover's certificate.
-    pub name: Option<u64>,
-}
-
-/// Names the last recovery that an epoch descends from, and is the default if there was none. A recovery that drops a
-/// handover uses the epoch's number again, and this tells the two epochs apart.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
-pub struct Lineage {
-    /// The epoch that the recovery began.
-    pub since: Epoch,
-    /// The start of the hash of that epoch's committee. It can be short, since the administrators choose the committee.
-    pub name: u64,
-}
-
-impl Cut {
-    pub fn lineage(&self) -> Option<Lineage> {
-        self.name.map(|name| Lineage { since: self.epoch, name })
-    }
-}
-
-impl Lineage {
-    /// The lineage of this epoch, in a chain with these cuts, oldest first.
-    pub fn of(epoch: Epoch, cuts: impl DoubleEndedIterator<Item = Cut>) -> Self {
-        cuts.rev().filter(|cut| cut.epoch <= epoch).find_map(|cut| cut.lineage()).unwrap_or_default()
-    }
-
-    /// Whether `epoch`, which is of this lineage, is late enough to descend from that recovery and yet does not.
-    pub fn bypasses(self, epoch: Epoch, recovery: Self) -> bool {
-        self != recovery && (self.since..=epoch).contains(&recovery.since)
-    }
 }
 
 /// A ring's chain of epochs: each committee, and the proof that it followed the committee before. Every link has been
@@ -97,18 +56,6 @@ impl EpochChange {
     /// The administrators' order, if this is a recovery.
     pub fn recovery_order(&self) -> Option<&ProvenOrder> {
         if let Self::Recovery(proven_order) = self { Some(proven_order) } else { None }
-    }
-
-    /// Where a recovery cut the chain. `None` for a handover.
-    pub fn cut(&self) -> Option<Cut> {
-        let Command::Recover { last, next, position } = self.recovery_order()?.command() else { return None };
-        let name = next.recovered_from.map(|_| next.name());
-        Some(Cut {
-            epoch: next.epoch,
-            height: last.height,
-            view: position.map_or(View(0), |it| it.view),
-            name,
-        })
     }
 
     /// The ring whose epoch this epoch change claims to end.
@@ -210,11 +157,6 @@ impl EpochChain {
                 })
             },
         )
-    }
-
-    /// The lineage of this epoch. The chain must begin at the founding, as a server's does.
-    pub fn lineage(&self, epoch: Epoch) -> Lineage {
-        Lineage::of(epoch, self.epoch_changes.iter().filter_map(EpochChange::cut))
     }
 
     /// The committee before the newest, if a handover led from one to the other.

@@ -275,21 +275,26 @@ impl Query {
     }
 }
 
+/// A query's result, the nodes that its lookup visited, and what the proof shows of the header's past.
+pub type LookedUp = (Verified<Found>, Vec<Arc<Node>>, state::Past);
+
 impl Verified<Certificate> {
     /// Verifies the proof against this certificate's root, and returns the query's result. A query outside the
     /// header's range is invalid.
     pub fn lookup(&self, query: &Query, proof: &Proof) -> Result<Verified<Found>, Invalid> {
-        Ok(self.lookup_holding(query, proof, &[])?.0)
+        let (found, _, past) = self.lookup_holding(query, proof, &[])?;
+        if past.has_nodes() { Err(Invalid::Proof) } else { Ok(found) }
     }
 
     /// Like [`Self::lookup`], for a proof that leaves out the `held` nodes, which the client has cached. It also
-    /// returns every node that the lookup visited.
+    /// returns every node that the lookup visited. The proof may go on with nodes of the list of terms (rule T4).
     pub fn lookup_holding(
         &self,
         query: &Query,
         proof: &Proof,
         held: &[Arc<Node>],
-    ) -> Result<(Verified<Found>, Vec<Arc<Node>>), Invalid> {
-        state::verify(&self.header, query, proof, held).map(|(found, visited)| (Verified(found), visited))
+    ) -> Result<LookedUp, Invalid> {
+        state::verify(&self.header, query, proof, held)
+            .map(|(found, visited, past)| (Verified(found), visited, past))
     }
 }

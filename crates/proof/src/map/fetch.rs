@@ -52,8 +52,9 @@ impl<'a> Replay<'a> {
         Self { proof: proof.0.iter(), held, visited: Vec::with_capacity(12) }
     }
 
-    pub(crate) fn is_spent(&self) -> bool {
-        self.proof.as_slice().is_empty()
+    /// The nodes of the proof that have not been used.
+    pub(crate) fn rest(&self) -> &[Blob] {
+        self.proof.as_slice()
     }
 }
 

@@ -84,6 +84,10 @@ impl Link {
         Self { hash, held: None }
     }
 
+    pub(crate) fn hash(&self) -> Hash {
+        self.hash
+    }
+
     fn load(&self, nodes: &dyn NodeSource) -> Result<Arc<Node>, MissingNode> {
         self.held.clone().map_or_else(|| nodes.node(&self.hash), Ok)
     }

@@ -14,6 +14,7 @@ mod rights;
 mod room;
 mod schema;
 mod spot_checks;
+mod terms;
 mod timeline;
 mod upkeep;
 mod uploads;
@@ -29,6 +30,7 @@ pub use changes::Changes;
 pub use contents::{Bookmark, contents_of};
 pub use schema::Note;
 pub use spot_checks::SampleVersion;
+pub use terms::{MOST_MARKS, Mark, Past};
 pub use timeline::Timeline;
 pub use upkeep::{Reached, Sweep};
 
@@ -130,13 +132,13 @@ impl State {
 }
 
 /// Verifies a proof: runs the lookup that [`State::prove_without`] ran, over only the proof's nodes and the held
-/// nodes. It also returns the nodes that the lookup visited.
+/// nodes. It also returns the nodes that the lookup visited, and what the rest of the proof shows of the header's past.
 pub(crate) fn verify(
     header: &Header,
     query: &Query,
     proof: &Proof,
     held: &[Arc<Node>],
-) -> Result<(Found, Vec<Arc<Node>>), Invalid> {
+) -> Result<(Found, Vec<Arc<Node>>, Past), Invalid> {
     if !query.within(&header.range) {
         return Err(Invalid::Range);
     }
@@ -146,7 +148,8 @@ pub(crate) fn verify(
     let mut reader = Reader::new(Link::stored(header.root), Replay::new(proof, held));
     let found = lookup::answer(&mut reader, &header.range, query).ok();
     let replay = reader.into_inner();
-    Ok((found.filter(|_| replay.is_spent()).ok_or(Invalid::Proof)?, replay.visited))
+    let past = Past::new(header, replay.rest())?;
+    Ok((found.ok_or(Invalid::Proof)?, replay.visited, past))
 }
 
 /// The nodes that a query for one version visits under `root`, up to the first that `cache` lacks.

@@ -20,6 +20,7 @@ use keel_proof::catalog::{Record, user_key};
 use keel_proof::content::ChunkId;
 use keel_proof::limits::QUERY_BYTES;
 use keel_proof::map::MissingNode;
+use keel_proof::state::{MOST_MARKS, Mark};
 use keel_proof::{
     Answer, Delegation, Epoch, Found, Freshness, Header, Height, Invalid, ProjectId, PublicKey, Query,
 };
@@ -88,7 +89,8 @@ impl Reads {
         }
         let mut reader = Reader { link, read, place: None };
         let fresh = reader.read.nonce.is_some();
-        if !fresh && accepts(&reader.read, header) {
+        // The floor may be in the other half of a split, so a read that belongs there is redirected at once.
+        if !fresh && (accepts(&reader.read, header) || !reader.read.query.within(&header.range)) {
             self.answer(ctx, snapshot, reader, None);
         } else if self.held.len() + self.rounds.readers() >= WAITING
             && !self.find_place(snapshot, &mut reader)
@@ -99,7 +101,7 @@ impl Reads {
             self.rounds.join(reader);
         } else if ctx.now.time.since(header.time) < HOLD_AGE {
             self.damaged |= self.prefetch(ctx, snapshot, &reader.read).is_err();
-            let floor = Some(reader.read.floor).filter(|floor| *floor > header.height);
+            let floor = Some(reader.read.floor.height).filter(|floor| *floor > header.height);
             self.wanted = self.wanted.into_iter().chain(floor).min();
             self.held.push_back((ctx.after(HOLD), reader));
         } else {
@@ -145,7 +147,7 @@ impl Reads {
             return ctx.decline(link, tag, Declined::NotHere(snapshot.epoch_chain.since(Epoch(0)).to_vec()));
         }
         let mut to = Recipient { link, tag, account: Account::Strangers, patience: None };
-        match denial(snapshot, Epoch(0), chunk.project, &delegation.user) {
+        match denial(snapshot, Epoch(0), &[], chunk.project, &delegation.user) {
             Ok(None) => {
                 if chunk.project != ProjectId::CATALOG
                     && let Ok(user) = KnownUser::in_project(&snapshot.state, chunk.project, delegation.user)
@@ -228,7 +230,7 @@ impl Reads {
         let is_administrator = directory.administrators.keys.contains(&read.delegation.user);
         let project = query.guarded_project(&read.delegation.user, directory);
         if let Some(project) = project
-            && let Some(answer) = denial(snapshot, epoch, project, &read.delegation.user)?
+            && let Some(answer) = denial(snapshot, epoch, &read.floor.marks, project, &read.delegation.user)?
         {
             ctx.answer(to, Reply::Denied { answer, freshness });
             return Ok(());
@@ -236,7 +238,7 @@ impl Reads {
         let (found, proved) = if freshness.is_none() && may_abridge(read, snapshot) {
             self.prove_abridged(ctx, snapshot, read)?
         } else {
-            let (found, answer) = prove(snapshot, epoch, query)?;
+            let (found, answer) = prove(snapshot, epoch, &read.floor.marks, query)?;
             (found, Proved::Whole(answer, freshness))
         };
         self.recent.note(ctx.now.instant, snapshot);
@@ -280,7 +282,9 @@ impl Reads {
     ) -> Result<(Found, Proved), MissingNode> {
         self.recent.expire(ctx.now.instant);
         let prove = |snapshot: &Snapshot| {
-            snapshot.state.prove_without(&snapshot.certificate.header.range, &read.query, &read.held.nodes)
+            let (header, state) = (&snapshot.certificate.header, &snapshot.state);
+            let (found, mut proof) = state.prove_without(&header.range, &read.query, &read.held.nodes)?;
+            state.prove_past(header, &read.floor.marks, &mut proof).map(|()| (found, proof))
         };
         // Clients refuse the header that split a ring, once they know of the halves. So the older header must be
         // from the newest epoch.
@@ -304,9 +308,9 @@ impl Reads {
     }
 }
 
-/// Whether this header is new enough for the read (rule Q2).
+/// Whether this header is new enough for the read (rule Q2). A fresh header that is below the floor shows a loss (rule T5).
 fn accepts(read: &Read, header: &Header) -> bool {
-    header.height >= read.floor && header.time >= read.not_before
+    (read.nonce.is_some() || read.floor.is_reached_by(header)) && header.time >= read.not_before
 }
 
 /// An abridged answer has no room for epoch changes, so the client must know the newest epoch.
@@ -342,7 +346,8 @@ pub fn is_enrolled(catalog: &Snapshot, user: &PublicKey) -> Result<bool, Missing
 
 fn check_size(read: &Read) -> Result<(), Invalid> {
     let fits = borsh::object_length(&read.query).is_ok_and(|bytes| bytes <= QUERY_BYTES)
-        && read.held.nodes.len() <= MOST_HELD_NODES;
+        && read.held.nodes.len() <= MOST_HELD_NODES
+        && read.floor.marks.len() <= MOST_MARKS;
     fits.then_some(()).ok_or(Invalid::Malformed("a query is too long"))
 }
 
@@ -350,17 +355,24 @@ fn check_size(read: &Read) -> Result<(), Invalid> {
 fn denial(
     snapshot: &Snapshot,
     epoch: Epoch,
+    marks: &[Mark],
     project: ProjectId,
     user: &PublicKey,
 ) -> Result<Option<Answer>, MissingNode> {
     if snapshot.state.right(project, user)?.is_some() {
         return Ok(None);
     }
-    Ok(Some(prove(snapshot, epoch, &Query::Right(project, *user))?.1))
+    Ok(Some(prove(snapshot, epoch, marks, &Query::Right(project, *user))?.1))
 }
 
-fn prove(snapshot: &Snapshot, epoch: Epoch, query: &Query) -> Result<(Found, Answer), MissingNode> {
-    let (found, proof) = snapshot.state.prove(&snapshot.certificate.header.range, query)?;
+fn prove(
+    snapshot: &Snapshot,
+    epoch: Epoch,
+    marks: &[Mark],
+    query: &Query,
+) -> Result<(Found, Answer), MissingNode> {
+    let (found, mut proof) = snapshot.state.prove(&snapshot.certificate.header.range, query)?;
+    snapshot.state.prove_past(&snapshot.certificate.header, marks, &mut proof)?;
     let epoch_changes = snapshot.epoch_chain.since(epoch).to_vec();
     Ok((found, Answer { epoch_changes, certificate: (*snapshot.certificate).clone(), proof }))
 }

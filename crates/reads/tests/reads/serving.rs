@@ -74,11 +74,11 @@ fn a_read_waits_briefly_for_its_floor() {
     let mut world = with_file(1);
     let server = world.ranked(MEMBERLESS)[0];
     world.save("a", b"second");
-    let read = Read { floor: world.ring.height(), ..world.reading("a") };
+    let read = Read { floor: keel_wire::reads::Floor::at(world.ring.height()), ..world.reading("a") };
     world.start(server, &read);
     assert_eq!(world.bytes(&read), b"second");
 
-    let read = Read { floor: Height(u64::MAX), ..world.reading("a") };
+    let read = Read { floor: keel_wire::reads::Floor::at(Height(u64::MAX)), ..world.reading("a") };
     assert!(matches!(world.read(server, &read), Reply::Declined(Declined::Behind(Some(_)))));
 }
 
@@ -90,7 +90,12 @@ fn header_after(
     floor: Height,
 ) -> (Epoch, Height) {
     let (epoch, nodes) = (world.ring.epoch_chain.committee().epoch, Vec::new());
-    let read = Read { epoch, floor, held: Held { header: Some(held), nodes }, ..world.reading("a") };
+    let read = Read {
+        epoch,
+        floor: keel_wire::reads::Floor::at(floor),
+        held: Held { header: Some(held), nodes },
+        ..world.reading("a")
+    };
     let Reply::Abridged { certificate, .. } = world.read(server, &read) else { panic!("no abridged answer") };
     certificate.map_or(held, |it| (it.header.epoch, it.header.height))
 }
@@ -137,7 +142,10 @@ fn a_read_just_after_a_save_does_not_wait_out_the_members_pace() {
     world.save("a", b"second");
     world.run(ms(1));
     world.save("a", b"third");
-    let (read, began) = (Read { floor: world.ring.height(), ..world.reading("a") }, world.now().instant);
+    let (read, began) = (
+        Read { floor: keel_wire::reads::Floor::at(world.ring.height()), ..world.reading("a") },
+        world.now().instant,
+    );
     world.start(world.ranked(HOME)[0], &read);
     assert_eq!(world.bytes(&read), b"third");
     assert!(world.now().instant.since(began) < ms(10), "a few simulated hops within the site");
@@ -388,7 +396,8 @@ fn one_reader_cannot_take_every_place_for_reads_that_wait() {
     let mut world = with_file(1);
     let (server, link) = (world.ranked(HOME)[0], Link { number: 1, key: key("link", 1).public() });
     let delegation = Delegation::new(&key("flooder", 0), world.directory.cluster, &link.key);
-    let endless = Read { delegation, floor: Height(u64::MAX), ..world.reading("a") };
+    let endless =
+        Read { delegation, floor: keel_wire::reads::Floor::at(Height(u64::MAX)), ..world.reading("a") };
     for number in 0..20_000 {
         let read = Read { tag: Tag(1_000_000 + number), ..endless.clone() };
         world.ask_over(link, server, ToReads::Read(Box::new(read)));

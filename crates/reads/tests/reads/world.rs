@@ -388,7 +388,7 @@ impl World {
             delegation: self.delegation(&key("owner", 0)),
             ring: RING,
             epoch: Epoch(0),
-            floor: Height(0),
+            floor: Default::default(),
             not_before: Time(0),
             nonce: None,
             query: Query::Latest(self.file(path)),
@@ -435,7 +435,7 @@ impl World {
         epoch_chain.extend(&verifier, &answer.epoch_changes).unwrap();
         let committee = epoch_chain.committee_at(answer.certificate.header.epoch).unwrap();
         let certificate = verifier.certificate(committee, answer.certificate).unwrap();
-        assert!(certificate.header.height >= read.floor && certificate.header.time >= read.not_before);
+        assert!(certificate.header.height >= read.floor.height && certificate.header.time >= read.not_before);
         if let Some(nonce) = &read.nonce {
             verifier.freshness(committee, &certificate, nonce, &freshness.unwrap()).unwrap();
         }

@@ -39,7 +39,8 @@ impl Flood {
         let sessions: Vec<_> = (0..self.keys).map(session).collect();
         let bytes = Blob::from(sim.rng.bytes(self.bytes));
         let content = Content::of_chunk(&bytes);
-        let reply_to = ReplyTo { tag: Tag(u64::from(u32::MAX)), ring: RING, epoch: Default::default() };
+        let reply_to =
+            ReplyTo { tag: Tag(u64::from(u32::MAX)), ring: RING, epoch: Default::default(), mark: None };
         for nth in 0..self.saves as usize {
             // Half of the saves conflict, so they take room in the leader's window and store nothing.
             let condition = if nth % 2 == 0 { Condition::Always } else { Condition::Absent };

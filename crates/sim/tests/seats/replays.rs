@@ -98,7 +98,7 @@ fn the_identity_key_of_a_replaced_server_is_worth_nothing() {
     };
     let entry = Entry { signed: request.sign(&identity), receipts: Vec::new() };
     let (reply_to, update) = (
-        ReplyTo { tag: Tag(u64::MAX >> 8), ring: RING, epoch },
+        ReplyTo { tag: Tag(u64::MAX >> 8), ring: RING, epoch, mark: None },
         Update { entry, content: Default::default() },
     );
     let submit = ToConsensus::Submit { reply_to, update, intent: Intent::Order };

@@ -178,7 +178,7 @@ impl Nodes {
     /// See [`keel_machine::Write::BeginCopy`]. For a ring that has had a recovery, it waits while the collector deletes.
     pub fn begin_copy(&self, epoch_chain: &EpochChain) {
         self.keep(epoch_chain.ring());
-        if epoch_chain.since(Epoch(0)).iter().any(|change| change.cut().is_some()) {
+        if epoch_chain.since(Epoch(0)).iter().any(|change| change.recovery_order().is_some()) {
             self.copied.lock().insert(epoch_chain.ring(), epoch_chain.clone());
         }
     }

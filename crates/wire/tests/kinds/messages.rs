@@ -100,7 +100,7 @@ fn to_tree(pins: &mut Pins) {
         delegation,
         ring,
         epoch,
-        floor: HEIGHT,
+        floor: keel_wire::reads::Floor::at(HEIGHT),
         not_before: TIME,
         nonce: Some(HASH),
         query,

@@ -1,5 +1,6 @@
 //! The commands that a user runs from their profile: files, projects and sharing.
 
+mod accept_loss;
 pub mod address;
 mod batch;
 mod cat;
@@ -65,6 +66,11 @@ pub enum Command {
     Unshare(share::Unshare),
     #[command(subcommand)]
     Group(group::Command),
+    /// Go on after Keel has said that work which you had seen is lost.
+    ///
+    /// It asks each ring that you have used, and forgets only what a ring proves that it no longer has. It names the
+    /// projects that are affected. Your reads of everything else still never go backward.
+    AcceptLoss,
     /// Show your key, your site and your cluster.
     Whoami,
     #[command(hide = true)]
@@ -108,6 +114,7 @@ async fn run_command(command: &Command, options: &Options) -> Result<()> {
         Command::Share(args) => share::share(&user_ctx, args).await,
         Command::Unshare(args) => share::unshare(&user_ctx, args).await,
         Command::Group(command) => group::run(&user_ctx, command).await,
+        Command::AcceptLoss => accept_loss::run(&user_ctx).await,
         Command::Whoami => whoami::run(&user_ctx).await,
         Command::Find(_) => exit::usage(elsewhere::FIND),
         Command::Diff(_) => exit::usage(elsewhere::DIFF),

@@ -49,7 +49,7 @@ async fn learns_nothing(attacker: &Attacker, user: &SecretKey, floor: Height) {
     for server in attacker.directory.servers.values() {
         for query in &queries {
             let read = attacker.read(attacker.delegation(user), "", |read| {
-                (read.query, read.floor) = (query.clone(), floor)
+                (read.query, read.floor.height) = (query.clone(), floor)
             });
             let reply = attacker.ask(server, &read).await;
             assert!(matches!(reply, Reply::Denied { .. } | Reply::Declined(_)), "{query:?}: {reply:?}");

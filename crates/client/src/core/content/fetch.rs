@@ -75,7 +75,7 @@ impl Question for Fetch {
         self.session.user()
     }
 
-    fn message(&self, ctx: &Ctx, _: Duration) -> Message {
+    fn message(&mut self, ctx: &Ctx, _: Duration) -> Message {
         let (hash, span) = match &self.need {
             Need::Index(hash) => (*hash, Span { start: 0, end: u64::MAX }),
             Need::Data(piece) if self.is_whole_and_private(piece) => {
@@ -88,7 +88,12 @@ impl Question for Fetch {
         Message::Reads(ToReads::ReadChunk { tag, delegation, ring: self.ring, chunk, span })
     }
 
-    fn judge(&self, ctx: &mut Ctx, _: ServerId, reply: Reply) -> Result<Result<Done, Error>, ServerError> {
+    fn judge(
+        &mut self,
+        ctx: &mut Ctx,
+        _: ServerId,
+        reply: Reply,
+    ) -> Result<Result<Done, Error>, ServerError> {
         match reply {
             Reply::Slice(slice) => Ok(self.judge_slice(slice)?.map(Done::Fetched)),
             Reply::Declined(declined) => Err(ctx.declined(self.ring, declined)),

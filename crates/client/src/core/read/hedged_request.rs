@@ -52,13 +52,18 @@ pub(crate) trait Question: Send {
     fn user(&self) -> PublicKey;
 
     /// The request. A server should drop it after `patience` in its queue.
-    fn message(&self, ctx: &Ctx, patience: Duration) -> Message;
+    fn message(&mut self, ctx: &Ctx, patience: Duration) -> Message;
 
     /// The result that a reply proves, or else what is wrong with the reply.
-    fn judge(&self, ctx: &mut Ctx, from: ServerId, reply: Reply) -> Result<Result<Done, Error>, ServerError>;
+    fn judge(
+        &mut self,
+        ctx: &mut Ctx,
+        from: ServerId,
+        reply: Reply,
+    ) -> Result<Result<Done, Error>, ServerError>;
 
     /// The error to report once the deadline has passed, in a ring that tolerates this many faults.
-    fn unanswered(&self, _: &Ctx, report: FailureReport, faults: usize) -> Error {
+    fn unanswered(&self, report: FailureReport, faults: usize) -> Error {
         report.into_failed_read(faults)
     }
 }
@@ -149,7 +154,16 @@ impl<Q: Question> Task for HedgedRequest<Q> {
             ctx.cluster_view.route(self.ring, self.fresh).0.missed(ctx.now.instant, server);
         }
         let (tried, faults) = (self.tried(ctx), ctx.cluster_view.committee(self.ring).faults());
-        self.question.unanswered(ctx, self.server_errors.report(ctx.cluster_view, tried), faults)
+        let (report, committee) =
+            (self.server_errors.report(ctx.cluster_view, tried), ctx.cluster_view.committee(self.ring));
+        // A recovery may keep a version that only followers had heard of, and whose bytes are gone.
+        let lacks_it = |member: &ServerId| {
+            self.server_errors.of(*member) == Some(&ServerError::Declined(Declined::NoContent))
+        };
+        if committee.servers().filter(lacks_it).count() >= committee.quorum() {
+            return Error::BytesLost(report);
+        }
+        self.question.unanswered(report, faults)
     }
 }
 

@@ -1,6 +1,6 @@
 //! A read: what a [`HedgedRequest`] asks of each server, and the checks that an answer must pass.
 //!
-//! The floor, the oldest acceptable timestamp and the nonce are fixed when the read begins. Servers are told all
+//! The floors, the oldest acceptable timestamp and the nonce are fixed when the read begins. Servers are told all
 //! three, so an answer that fails one of them is a lie.
 
 use std::sync::Arc;
@@ -9,7 +9,8 @@ use std::time::Duration;
 use keel_proof::content::Slice;
 use keel_proof::limits::{LEAP, OUTCOME_RETENTION};
 use keel_proof::map::Node;
-use keel_proof::{Answer, Blob, Epoch, Found, Freshness, Hash, Invalid, Key, PublicKey, Query};
+use keel_proof::state::{MOST_MARKS, Past};
+use keel_proof::{Answer, Blob, Epoch, Found, Freshness, Hash, Header, Invalid, Key, PublicKey, Query};
 use keel_proof::{Proof, RingId, ServerId, Time, Version};
 use keel_wire::Message;
 use keel_wire::reads::{self, Span, ToReads};
@@ -17,10 +18,14 @@ use keel_wire::reply::{Declined, Reply};
 
 use super::hedged_request::{HedgedRequest, Question};
 use super::proof_cache::CachedParts;
+use crate::core::floors::{Floor, Floors, Verdict};
 use crate::core::operation::{Done, Reading, Recency};
-use crate::core::session::{Floor, Session};
+use crate::core::session::Session;
 use crate::core::task::Ctx;
 use crate::{Certified, Error, FailureReport, ServerError, Ticket};
+
+/// How many of a plain read's requests may be made fresh. Any server can cause one, and without a quorum it is wasted.
+const MOST_DOUBTS: u32 = 4;
 
 pub(crate) struct Read {
     session: Session,
@@ -31,7 +36,18 @@ pub(crate) struct Read {
     span: Option<Span>,
     /// The newest epoch of the ring that the client knew when the read began.
     known: Epoch,
-    floor: Floor,
+    /// The user's floors in the ring's range.
+    floors: Vec<Floor>,
+    /// The highest of those that count for the key. The others may be of the other half of a split that we do not know.
+    highest: Option<Floor>,
+    /// Rule T5: the nonce with which a plain read asks whether a floor is lost, once it has reason to.
+    doubt: Option<Hash>,
+    doubts: u32,
+    is_next_request_fresh: bool,
+    /// The floors that a verified header lacks. They are reported if no server has them.
+    missing: Vec<Floor>,
+    /// Whether `floors` has changed, so that an honest answer may be about other floors.
+    was_narrowed: bool,
     not_before: Time,
     /// A header that is stamped later than this comes from wrong clocks, so nothing shows how old it is (rule H5).
     not_after: Time,
@@ -52,30 +68,45 @@ impl Read {
         recency: Recency,
     ) -> Result<HedgedRequest<Self>, Error> {
         let ring = ctx.cluster_view.ring_of(&key)?;
-        // ⚠ The user's floor for this key may be in a child ring that this client has not heard of. Then only a
-        // fresh read is sure not to go backward.
-        let saw_unknown_ring = session
-            .saw_child_ring(|child| child.founded() == ring.founded() && !ctx.cluster_view.knows(child));
-        let recency = if saw_unknown_ring { Recency::Fresh } else { recency };
         let (not_before, not_after, nonce) = match recency {
             Recency::Fresh => (Time(0), Time(u64::MAX), Some(ctx.cluster_view.draw())),
             Recency::Within(max_stale) => {
                 (ctx.now.time - max_stale, ctx.now.time + max_stale.max(LEAP), None)
             }
         };
-        let floor = session.floor(ring);
+        let floors = session.floors_in(&ctx.cluster_view.committee(ring).range);
+        let of_key = floors.iter().filter(|floor| floor.range.contains(&key));
+        let highest = of_key.max_by_key(|floor| (floor.era, floor.mark.height)).cloned();
         let known = ctx.cluster_view.committee(ring).epoch;
         let cached = if nonce.is_none() {
             ctx.cluster_view.proofs.parts_for(ring, &query)
         } else {
             CachedParts::default()
         };
-        let read =
-            Self { session, ring, key, query, span, known, floor, not_before, not_after, nonce, cached };
+        let read = Self {
+            session,
+            ring,
+            key,
+            query,
+            span,
+            known,
+            floors,
+            highest,
+            doubt: None,
+            doubts: 0,
+            is_next_request_fresh: false,
+            missing: Vec::new(),
+            was_narrowed: false,
+            not_before,
+            not_after,
+            nonce,
+            cached,
+        };
         Ok(HedgedRequest::new(read, ring, nonce.is_some()))
     }
 
     /// Checks an answer against rules Q1, Q2, Q4 and S5. `left_out` are the cached nodes that its proof may omit.
+    /// It also gives what the answer shows of the header's past, and whether the answer is fresh.
     fn verify(
         &self,
         ctx: &mut Ctx,
@@ -84,11 +115,12 @@ impl Read {
         answer: Answer,
         freshness: Option<Freshness>,
         left_out: &[Arc<Node>],
-    ) -> Result<Certified<Found>, ServerError> {
+    ) -> Result<(Certified<Found>, Past, bool), ServerError> {
         let certificate = ctx.certificate(self.ring, self.known, &answer)?;
         let header = &certificate.header;
+        let nonce = self.nonce.or(self.doubt.filter(|_| freshness.is_some()));
         // Rule Q2.
-        if header.height < self.floor.height {
+        if nonce.is_none() && !self.least().is_reached_by(header) {
             return Err(Invalid::Malformed("it is older than what you have seen").into());
         }
         if header.time < self.not_before {
@@ -98,47 +130,105 @@ impl Read {
             return Err(ServerError::Ahead);
         }
         let committee = ctx.cluster_view.committee(self.ring);
-        if header.epoch < self.floor.epoch || (self.nonce.is_some() && header.epoch < committee.epoch) {
+        if nonce.is_some() && header.epoch < committee.epoch {
             return Err(ServerError::Retired);
         }
         let mut age = ctx.now.time.since(header.time);
-        if let Some(nonce) = &self.nonce {
+        if let Some(nonce) = &nonce {
             let freshness = freshness.ok_or(Invalid::NotFresh)?;
             ctx.cluster_view.verifier().freshness(committee, &certificate, nonce, &freshness)?;
             age = Duration::ZERO;
         }
-        let (value, visited) = certificate.lookup_holding(query, &answer.proof, left_out)?;
+        let (value, visited, past) = certificate.lookup_holding(query, &answer.proof, left_out)?;
         // Rule S5. Both halves of a split hold outcomes and rights, but only the half with the key has the latest.
         // ⚠ A header from before a split covers both halves, and the user may have seen newer state in the other
         // half.
         if !header.range.contains(&self.key) || ctx.cluster_view.is_divided(&header.range) {
             return Err(ServerError::Retired);
         }
-        let proof = Proof(visited.iter().map(|node| node.bytes().clone()).collect());
+        let proof = proof_of(&visited, &past);
         ctx.cluster_view.proofs.keep(query, &certificate, visited);
-        Ok(Certified { value: value.into_inner(), certificate, proof, age, server })
+        Ok((Certified { value: value.into_inner(), certificate, proof, age, server }, past, nonce.is_some()))
+    }
+
+    /// The lowest header that a plain read takes.
+    fn least(&self) -> reads::Floor {
+        let (era, height) = self.highest.as_ref().map(|it| (it.era, it.mark.height)).unwrap_or_default();
+        reads::Floor { era, height, marks: Vec::new() }
     }
 
     fn finish(
-        &self,
+        &mut self,
         ctx: &mut Ctx,
-        answer: Certified<Found>,
+        (answer, past, is_fresh): (Certified<Found>, Past, bool),
         slice: Option<Slice>,
     ) -> Result<Result<Done, Error>, ServerError> {
         let (found, provenance) = answer.split();
+        let kept = self.check_floors(ctx, &provenance.certificate.header, &past, is_fresh)?;
+        if let Err(loss) = kept {
+            return Ok(Err(loss));
+        }
         let bytes = self.bytes(&found, slice)?;
-        Ok(self.raise_floor(ctx, &provenance)?.and_then(|()| match self.query {
+        self.session.saw(&provenance.certificate.header, &past);
+        Ok(match self.query {
             Query::Outcome(request) => recalled(Ticket::new(&self.key, request), &found, provenance),
             _ => Ok(Done::Read(provenance.with(Reading { found, bytes }))),
-        }))
+        })
     }
 
-    /// Raises the user's floor to the answer's header. Fails if a recovery has lost headers that the user has seen.
-    /// If only the catalog can say whether one has, the answer is set aside, and the read goes on while the catalog is read.
-    fn raise_floor<T>(&self, ctx: &mut Ctx, answer: &Certified<T>) -> Result<Result<(), Error>, ServerError> {
-        match ctx.check_kept(self.ring, &self.session) {
-            Err(Error::Disputed { .. }) => Err(ServerError::Retired),
-            kept => Ok(kept.map(|()| self.session.saw(&answer.certificate, ctx.cluster_view))),
+    /// Rules T4 and T5: succeeds if the header descends from every floor in its range. The inner error is a loss.
+    fn check_floors(
+        &mut self,
+        ctx: &mut Ctx,
+        header: &Header,
+        past: &Past,
+        is_fresh: bool,
+    ) -> Result<Result<(), Error>, ServerError> {
+        let judged = |wanted| {
+            let floors = self.floors.iter().filter(|floor| floor.meets(&header.range));
+            let floors = floors.filter(|floor| floor.verdict(header, past, is_fresh) == wanted);
+            let within =
+                |floor: &Floor| Some(Floor { range: floor.range.overlap(&header.range)?, ..floor.clone() });
+            Vec::from_iter(floors.filter_map(within))
+        };
+        let [old, lost, doubtful, unproven] =
+            [Verdict::Old, Verdict::Lost, Verdict::Doubtful, Verdict::Unproven].map(judged);
+        if !old.is_empty() {
+            return Err(ServerError::Retired);
+        }
+        if !lost.is_empty() && !self.session.is_forgetful() {
+            return Ok(Err(Error::Rewound { ring: self.ring, lost }));
+        }
+        self.session.accept_loss(&lost);
+        if !doubtful.is_empty() {
+            self.missing = doubtful;
+            self.raise_doubt(ctx);
+            return Err(ServerError::Diverged);
+        }
+        if unproven.is_empty() {
+            return Ok(Ok(()));
+        }
+        if self.floors.len() <= MOST_MARKS && !self.was_narrowed {
+            return Err(
+                Invalid::Malformed("it does not show whether it goes on from what you have seen").into()
+            );
+        }
+        // One answer cannot prove them all. This header stands for those that it has proved, and the next request asks
+        // about the others.
+        let mut floors = Floors::default();
+        self.floors.drain(..).for_each(|floor| _ = floors.raise(floor));
+        lost.into_iter().for_each(|floor| _ = floors.accept_loss(floor));
+        floors.saw(header, past);
+        self.session.saw(header, past);
+        (self.floors, self.was_narrowed) = (floors.iter().cloned().collect(), true);
+        Err(ServerError::Declined(Declined::Behind(None)))
+    }
+
+    /// Makes the next request a fresh one.
+    fn raise_doubt(&mut self, ctx: &mut Ctx) {
+        if self.nonce.is_none() && self.doubts < MOST_DOUBTS {
+            self.doubt.get_or_insert_with(|| ctx.cluster_view.draw());
+            self.is_next_request_fresh = true;
         }
     }
 
@@ -165,15 +255,18 @@ impl Question for Read {
         self.session.user()
     }
 
-    fn message(&self, ctx: &Ctx, patience: Duration) -> Message {
+    fn message(&mut self, ctx: &Ctx, patience: Duration) -> Message {
+        let doubt = self.doubt.filter(|_| std::mem::take(&mut self.is_next_request_fresh));
+        self.doubts += u32::from(doubt.is_some());
+        let marks = self.floors.iter().take(MOST_MARKS).map(|floor| floor.mark).collect();
         Message::Reads(ToReads::Read(Box::new(reads::Read {
             tag: ctx.tag,
             delegation: self.session.delegation(),
             ring: self.ring,
             epoch: ctx.cluster_view.committee(self.ring).epoch,
-            floor: self.floor.height,
+            floor: reads::Floor { marks, ..self.least() },
             not_before: self.not_before,
-            nonce: self.nonce,
+            nonce: self.nonce.or(doubt),
             query: self.query.clone(),
             span: self.span,
             patience_ms: patience.as_millis().try_into().unwrap_or(u16::MAX),
@@ -181,7 +274,12 @@ impl Question for Read {
         })))
     }
 
-    fn judge(&self, ctx: &mut Ctx, from: ServerId, reply: Reply) -> Result<Result<Done, Error>, ServerError> {
+    fn judge(
+        &mut self,
+        ctx: &mut Ctx,
+        from: ServerId,
+        reply: Reply,
+    ) -> Result<Result<Done, Error>, ServerError> {
         match reply {
             Reply::Answer { answer, freshness, slice } => {
                 let answer = self.verify(ctx, from, &self.query, answer, freshness, &[])?;
@@ -203,26 +301,43 @@ impl Question for Read {
                     return Err(ServerError::Declined(Declined::Behind(None)));
                 }
                 let right = Query::Right(project, self.session.user());
-                let denial = self.verify(ctx, from, &right, answer, freshness, &[])?;
+                let (denial, past, is_fresh) = self.verify(ctx, from, &right, answer, freshness, &[])?;
                 if denial.value != Found::Right(None) {
                     return Err(Invalid::Malformed("it denies a right that its proof shows").into());
                 }
-                Ok(self.raise_floor(ctx, &denial)?.and(Err(Error::Denied)))
+                let header = &denial.certificate.header;
+                let kept = self.check_floors(ctx, header, &past, is_fresh)?;
+                Ok(kept.map(|()| self.session.saw(header, &past)).and(Err(Error::Denied)))
+            }
+            // A header that is later than the floor, and yet lower, suggests that the ring has been put back.
+            Reply::Declined(behind @ Declined::Behind(Some(stamp)))
+                if stamp >= self.not_before
+                    && self.highest.as_ref().is_some_and(|floor| stamp > floor.time) =>
+            {
+                self.raise_doubt(ctx);
+                Err(ctx.declined(self.ring, behind))
             }
             Reply::Declined(declined) => Err(ctx.declined(self.ring, declined)),
             _ => Err(Invalid::Malformed("it is no reply to a read").into()),
         }
     }
 
-    fn unanswered(&self, ctx: &Ctx, report: FailureReport, faults: usize) -> Error {
-        match (ctx.cluster_view.check_kept(self.ring, &self.session), &self.query) {
-            (Err(loss), _) => loss,
-            (_, &Query::Outcome(request)) => {
-                Error::Unknown { request: Ticket::new(&self.key, request), report }
+    fn unanswered(&self, report: FailureReport, faults: usize) -> Error {
+        match self.query {
+            _ if !self.missing.is_empty() && !self.session.is_forgetful() => {
+                Error::Rewound { ring: self.ring, lost: self.missing.clone() }
             }
+            Query::Outcome(request) => Error::Unknown { request: Ticket::new(&self.key, request), report },
             _ => report.into_failed_read(faults),
         }
     }
+}
+
+/// The proof of a lookup alone. The nodes of a reply share one buffer, so they are copied if the reply had others.
+pub(crate) fn proof_of(visited: &[Arc<Node>], past: &Past) -> Proof {
+    let bytes =
+        |node: &Arc<Node>| if past.has_nodes() { node.bytes().to_vec().into() } else { node.bytes().clone() };
+    Proof(visited.iter().map(bytes).collect())
 }
 
 /// The result of a recall. A missing outcome proves that the request never applied only if the header is later than

@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use keel_machine::Instant;
 use keel_machine::admission::is_costly;
-use keel_proof::{Delegation, Epoch, Height, ProjectId, Query, RingId, ServerId, Time};
+use keel_proof::{Delegation, Epoch, ProjectId, Query, RingId, ServerId, Time};
 use keel_wire::chunks::ToChunks;
 use keel_wire::consensus::ToConsensus;
 use keel_wire::reads::{Held, Read, ToReads};
@@ -101,7 +101,7 @@ pub fn introduction(delegation: Delegation, ring: RingId, epoch: Epoch, project:
         delegation,
         ring,
         epoch,
-        floor: Height(0),
+        floor: Default::default(),
         not_before: Time(0),
         nonce: None,
         query: Query::Right(project, delegation.user),

@@ -13,6 +13,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use keel_machine::Instant;
+use keel_proof::state::Past;
 use keel_proof::{Certificate, Epoch, Found, Invalid, Outcome, Proof, Query, RingId, ServerId, Verified};
 use keel_wire::Message;
 use keel_wire::consensus::{Intent, ReplyTo, ToConsensus};
@@ -20,6 +21,7 @@ use keel_wire::reply::{Declined, Reply};
 
 use super::tally::{Tally, Vote};
 use crate::core::operation::Done;
+use crate::core::read::query::proof_of;
 use crate::core::session::{Session, SignedUpdate};
 use crate::core::task::{Ctx, ServerErrors, Step, Task};
 use crate::{Certified, Error, ServerError};
@@ -50,6 +52,9 @@ const KEPT_FOR: Duration = Duration::from_secs(8);
 
 /// An update that is still turned away after this long fails, without waiting for its timeout.
 const BUSY_AFTER: Duration = Duration::from_secs(5);
+
+/// An outcome, and what its proof shows of the headers before it.
+type Proven = (Certified<Outcome>, Past);
 
 pub(crate) struct Update {
     session: Session,
@@ -349,16 +354,13 @@ impl Update {
     }
 
     fn reply_to(&self, ctx: &Ctx) -> ReplyTo {
-        ReplyTo { tag: ctx.tag, ring: self.ring, epoch: ctx.cluster_view.committee(self.ring).epoch }
+        let committee = ctx.cluster_view.committee(self.ring);
+        let mark = self.session.mark_in(&committee.range, ctx.tag.0);
+        ReplyTo { tag: ctx.tag, ring: self.ring, epoch: committee.epoch, mark }
     }
 
     /// Verifies a reply. Returns the outcome if that is now certified, and `None` if more votes are needed.
-    fn judge(
-        &mut self,
-        ctx: &mut Ctx,
-        from: ServerId,
-        reply: Reply,
-    ) -> Result<Option<Certified<Outcome>>, ServerError> {
+    fn judge(&mut self, ctx: &mut Ctx, from: ServerId, reply: Reply) -> Result<Option<Proven>, ServerError> {
         match reply {
             Reply::Answer { answer, .. } => {
                 let certificate = ctx.certificate(self.ring, self.known, &answer)?;
@@ -373,12 +375,7 @@ impl Update {
     }
 
     /// Counts a commit vote. Returns the outcome once there is a certificate and a valid proof under it.
-    fn count(
-        &mut self,
-        ctx: &mut Ctx,
-        from: ServerId,
-        vote: Vote,
-    ) -> Result<Option<Certified<Outcome>>, ServerError> {
+    fn count(&mut self, ctx: &mut Ctx, from: ServerId, vote: Vote) -> Result<Option<Proven>, ServerError> {
         let committee = ctx.cluster_view.committee(self.ring);
         // A vote from another epoch is not a lie. The member's full answer will follow, with the epoch changes.
         if vote.header.epoch != committee.epoch {
@@ -406,10 +403,13 @@ impl Update {
         certificate: Verified<Certificate>,
         proof: Proof,
         server: ServerId,
-    ) -> Result<Certified<Outcome>, Invalid> {
-        match *certificate.lookup(&Query::Outcome(self.signed_update.request_key()), &proof)? {
+    ) -> Result<Proven, Invalid> {
+        let query = Query::Outcome(self.signed_update.request_key());
+        let (found, visited, past) = certificate.lookup_holding(&query, &proof, &[])?;
+        match *found {
             Found::Outcome(Some(value)) => {
-                Ok(Certified { value, certificate, proof, age: Duration::ZERO, server })
+                let proof = if past.has_nodes() { proof_of(&visited, &past) } else { proof };
+                Ok((Certified { value, certificate, proof, age: Duration::ZERO, server }, past))
             }
             _ => Err(Invalid::Malformed("its header does not hold the request")),
         }
@@ -426,7 +426,7 @@ impl Update {
     }
 
     /// Ends the task: records how long the update took, and raises the user's floor (rule Q2).
-    fn finish(&self, ctx: &mut Ctx, outcome: Certified<Outcome>) -> Step {
+    fn finish(&self, ctx: &mut Ctx, (outcome, past): Proven) -> Step {
         let now = ctx.now.instant;
         let excess = now.since(self.began + self.network);
         ctx.cluster_view.save_slack.observe(excess);
@@ -451,19 +451,9 @@ impl Update {
         if !was_held_up {
             ring.update_window.answered();
         }
-        // If a recovery lost headers that the user has seen, leave the floor alone. Raising it into the new epoch
-        // would hide the loss from the user's next read.
-        if ctx.check_kept(self.ring, &self.session).is_ok() {
-            self.session.saw(&outcome.certificate, ctx.cluster_view);
-        }
+        // A floor that is lost stays beside the new one, so the user's next read still reports it.
+        self.session.saw(&outcome.certificate.header, &past);
         Some(Ok(Done::Updated(outcome)))
-    }
-
-    /// Whether an outcome must be set aside until the catalog has settled a dispute. The floor cannot rise before that, so if
-    /// nothing turned out to be lost, a later read could miss the update. Nobody settles a dispute about the catalog itself.
-    fn awaits_the_catalog(&self, ctx: &mut Ctx) -> bool {
-        self.ring != RingId::CATALOG
-            && matches!(ctx.check_kept(self.ring, &self.session), Err(Error::Disputed { .. }))
     }
 
     /// Responds to a reply that is not an outcome.
@@ -537,7 +527,6 @@ impl Task for Update {
 
     fn hear(&mut self, ctx: &mut Ctx, from: ServerId, reply: Reply) -> Step {
         match self.judge(ctx, from, reply) {
-            Ok(Some(_)) if self.awaits_the_catalog(ctx) => None,
             Ok(outcome) => self.finish(ctx, outcome?),
             Err(server_error) => self.work_around(ctx, from, server_error),
         }

@@ -207,7 +207,7 @@ impl Messages {
     }
 
     fn reply_to(&mut self, ring: RingId) -> ReplyTo {
-        ReplyTo { tag: self.tag(), ring, epoch: Epoch(0) }
+        ReplyTo { tag: self.tag(), ring, epoch: Epoch(0), mark: None }
     }
 
     fn read(
@@ -217,14 +217,14 @@ impl Messages {
         query: Query,
         nonce: Option<Hash>,
     ) -> Message {
-        let ReplyTo { tag, ring, epoch } = self.reply_to(project.born_in());
+        let ReplyTo { tag, ring, epoch, .. } = self.reply_to(project.born_in());
         let (floor, not_before, span) = (Height(0), Time(0), Some(Span { start: 0, end: u64::MAX }));
         let read = Read {
             tag,
             delegation,
             ring,
             epoch,
-            floor,
+            floor: keel_wire::reads::Floor::at(floor),
             not_before,
             nonce,
             query,

@@ -6,6 +6,7 @@ use std::sync::Arc;
 use borsh::BorshDeserialize;
 use keel_proof::content::{ChunkId, Content, Slice};
 use keel_proof::map::NodeId;
+use keel_proof::state::Mark;
 use keel_proof::{
     Answer, Attestation, Blob, Block, Certificate, Entry, Epoch, Evidence, Freshness, Hash, Header,
 };
@@ -14,6 +15,7 @@ use keel_proof::{
     RequestKey, RingId,
 };
 use keel_proof::{EpochChange, ServerId, SignedRequest, Time, View};
+use keel_proof::{Era, Term};
 use keel_wire::admin::{Cursor, Holdings, Instruction, Report};
 use keel_wire::chunks::{Challenge, Relay, Response, Step, ToChunks, Transfer, Uploader};
 use keel_wire::consensus::{
@@ -21,6 +23,7 @@ use keel_wire::consensus::{
     Vote,
 };
 use keel_wire::outcomes::Outcomes;
+use keel_wire::reads::Floor;
 use keel_wire::reads::{Held, Purpose, Push, Read, Span, Tip, ToMirror, ToReads};
 use keel_wire::reply::{Declined, Reply};
 use keel_wire::{Message, Tag};
@@ -192,10 +195,12 @@ kinds! {
 
 structures! {
     Answer { epoch_changes, certificate, proof }
-    ReplyTo { tag, ring, epoch }
+    ReplyTo { tag, ring, epoch, mark }
     Challenge { ring, chunk, offset, saved }
     Entry { signed, receipts }
+    Floor { era, height, marks }
     Held { header, nodes }
+    Mark { term, height }
     Instruction { ring, proven_order, epoch_changes, prepared }
     NewView { view, changes, base }
     Outcomes { certificate, nodes, proofs }
@@ -211,7 +216,7 @@ structures! {
 }
 
 wholes! {
-    bool, u8, u16, u64, String, Intent, PublicKey, Attestation, Blob, Block, ChunkId, Content, Cursor, Echo, Epoch, Evidence, Freshness, Hash, Header,
+    bool, u8, u16, u64, String, Intent, PublicKey, Attestation, Blob, Block, ChunkId, Content, Cursor, Echo, Epoch, Era, Term, Evidence, Freshness, Hash, Header,
     Height, Holdings, ProvenOrder, NodeId, Delegation, ProjectId, Proof, Purpose, Query, QuorumCert, Receipt, Report, RequestKey, RingId,
     BatchSignature, ServerId, SignedRequest, Slice, Span, EpochChange, Tag, Time, View, ViewChange, Vote,
 }

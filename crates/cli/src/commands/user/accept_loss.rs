@@ -1,0 +1,45 @@
+//! `keel accept-loss`
+
+use anyhow::{Context, Result};
+use futures_util::future::join_all;
+use keel_client::core::Floor;
+use keel_proof::{KeyRange, ProjectId};
+use serde_json::json;
+
+use super::show::{Line, printable};
+use super::user_ctx::UserCtx;
+
+pub async fn run(user_ctx: &UserCtx) -> Result<()> {
+    let (user, mut lines, mut failure) = (&user_ctx.user, Vec::new(), Ok(()));
+    let floors = user.session().floors();
+    for accepted in join_all(floors.iter().map(|floor| user.accept_loss(floor))).await {
+        match accepted {
+            Ok(lost) => lines.extend(lost.iter().map(|floor| line(user_ctx, floor))),
+            Err(error) => failure = Err(error),
+        }
+    }
+    lines.dedup_by(|a, b| a.text == b.text);
+    if lines.is_empty() && failure.is_ok() {
+        eprintln!("nothing that you have seen is lost");
+    }
+    user_ctx.show(lines)?;
+    failure.context("not every ring could be asked, so run this again if a loss is still reported")
+}
+
+fn line(user_ctx: &UserCtx, floor: &Floor) -> Line {
+    let names = projects_in(user_ctx, &floor.range);
+    let place = match &names[..] {
+        [] if floor.range.meets(ProjectId::CATALOG) => "the catalog of projects and users".into(),
+        [] => format!("ring {}", floor.range.start.project.born_in()),
+        names => printable(&names.join(", ")).to_string(),
+    };
+    let text = format!(
+        "accepted: your last saves and reads in {place} may be gone; check them, and save them again"
+    );
+    Line { text, json: json!({ "outcome": "accepted", "projects": names, "height": floor.mark.height.0 }) }
+}
+
+fn projects_in(user_ctx: &UserCtx, range: &KeyRange) -> Vec<String> {
+    let known = user_ctx.user.client().known_projects().into_iter();
+    known.filter(|project| range.meets(project.id)).map(|project| project.name).collect()
+}

@@ -1,0 +1,190 @@
+//! Files that any number of processes keep up to date with no lock.
+//!
+//! What a profile has seen only grows, and any two copies of it can be merged. So its value is the merge of all the files
+//! of one kind. A writer reads those, adds a file that has all of them and its own news, and only then removes the files
+//! that it has read. No file is ever changed. So a writer that is paused or killed holds nobody up, and undoes nothing.
+
+use std::collections::BTreeMap;
+use std::fs::{self, DirBuilder, File};
+use std::io::{self, ErrorKind, Write};
+use std::os::unix::fs::DirBuilderExt;
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+
+use tempfile::NamedTempFile;
+
+const DRAFT: &str = "draft";
+
+/// A draft of this age was left by a process that was killed.
+const ABANDONED: Duration = Duration::from_secs(24 * 3600);
+
+/// The files of one kind, as they were read.
+pub(super) struct Shelf {
+    folder: PathBuf,
+    kind: &'static str,
+    /// Each file's bytes. Names begin with the time, so the oldest is first.
+    pub files: BTreeMap<PathBuf, Vec<u8>>,
+}
+
+impl Shelf {
+    pub fn read(folder: &Path, kind: &'static str) -> io::Result<Self> {
+        let (mut files, mut missed) = (BTreeMap::new(), Vec::new());
+        loop {
+            let mut gone = Vec::new();
+            for path in list(folder, &[kind])? {
+                match fs::read(&path) {
+                    Ok(bytes) => _ = files.insert(path, bytes),
+                    // A later file has taken its place. One that is listed again is a broken link.
+                    Err(error) if error.kind() == ErrorKind::NotFound && !missed.contains(&path) => {
+                        gone.push(path)
+                    }
+                    Err(error) => return Err(error),
+                }
+            }
+            if gone.is_empty() {
+                return Ok(Self { folder: folder.to_owned(), kind, files });
+            }
+            missed = gone;
+        }
+    }
+
+    /// Makes sure that what was read outlasts a power cut. A writer removes files only once its own is durable, so a file
+    /// that is alone needs nothing.
+    pub fn sync(&self) -> io::Result<()> {
+        if self.files.len() > 1 { sync(&self.folder) } else { Ok(()) }
+    }
+
+    /// Adds a file in place of those that were read, all of which it must include. `empty` is a file that says nothing.
+    pub fn supersede(self, bytes: &[u8], empty: &[u8]) -> io::Result<()> {
+        let mut superseded = Vec::from_iter(self.files.keys().cloned());
+        if superseded.is_empty() {
+            DirBuilder::new().recursive(true).mode(0o700).create(&self.folder)?;
+            sync(&self.folder.join(".."))?;
+            // Otherwise the first file would be alone before it is durable.
+            superseded.push(self.add(empty)?);
+        }
+        self.add(bytes)?;
+        let is_abandoned = |draft: &PathBuf| {
+            let written = fs::metadata(draft).and_then(|draft| draft.modified());
+            written.is_ok_and(|time| time.elapsed().is_ok_and(|age| age > ABANDONED))
+        };
+        superseded.extend(list(&self.folder, &[DRAFT])?.into_iter().filter(is_abandoned));
+        superseded.iter().try_for_each(|path| remove(path))
+    }
+
+    fn add(&self, bytes: &[u8]) -> io::Result<PathBuf> {
+        let random = hex::encode(&keel_net::entropy().0[..8]);
+        let path = self.folder.join(format!("{}-{:016x}-{random}", self.kind, keel_net::now().0));
+        replace(&path, bytes).map(|()| path)
+    }
+}
+
+/// The files of these kinds, in order. Their names are never used again, so the same list means the same contents.
+pub(super) fn list(folder: &Path, kinds: &[&str]) -> io::Result<Vec<PathBuf>> {
+    let entries = match fs::read_dir(folder) {
+        Err(error) if error.kind() == ErrorKind::NotFound => return Ok(Vec::new()),
+        entries => entries?,
+    };
+    let mut paths = Vec::new();
+    for entry in entries {
+        let name = entry?.file_name();
+        if name.to_str().and_then(|name| name.split_once('-')).is_some_and(|(kind, _)| kinds.contains(&kind))
+        {
+            paths.push(folder.join(name));
+        }
+    }
+    paths.sort();
+    Ok(paths)
+}
+
+/// Writes a file whole and durably, in place of any that has its name.
+pub(super) fn replace(path: &Path, bytes: &[u8]) -> io::Result<()> {
+    draft(path, bytes)?.persist(path)?;
+    sync(folder_of(path))
+}
+
+/// As [`replace`], but a file that exists stays as it is, even if another process has only just written it.
+pub(super) fn create(path: &Path, bytes: &[u8]) -> io::Result<()> {
+    if !fs::exists(path)?
+        && let Err(failure) = draft(path, bytes)?.persist_noclobber(path)
+        && failure.error.kind() != ErrorKind::AlreadyExists
+    {
+        return Err(failure.error);
+    }
+    sync(folder_of(path))
+}
+
+pub(super) fn remove(path: &Path) -> io::Result<()> {
+    fs::remove_file(path)
+        .or_else(|error| if error.kind() == ErrorKind::NotFound { Ok(()) } else { Err(error) })
+}
+
+/// A synced file beside `path`, which only its owner can read.
+fn draft(path: &Path, bytes: &[u8]) -> io::Result<NamedTempFile> {
+    let mut draft = NamedTempFile::with_prefix_in(format!("{DRAFT}-"), folder_of(path))?;
+    draft.write_all(bytes)?;
+    draft.as_file().sync_data().map(|()| draft)
+}
+
+fn folder_of(path: &Path) -> &Path {
+    path.parent().filter(|folder| *folder != Path::new("")).unwrap_or(Path::new("."))
+}
+
+fn sync(folder: &Path) -> io::Result<()> {
+    File::open(folder)?.sync_all()
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::BTreeSet;
+
+    use super::*;
+
+    /// The value is a set of bytes.
+    fn read(folder: &Path) -> (Shelf, BTreeSet<u8>) {
+        let shelf = Shelf::read(folder, "set").unwrap();
+        let value = shelf.files.values().flatten().copied().collect();
+        (shelf, value)
+    }
+
+    fn add((shelf, value): (Shelf, BTreeSet<u8>), byte: u8) {
+        shelf.supersede(&Vec::from_iter(value.into_iter().chain([byte])), &[]).unwrap();
+    }
+
+    #[test]
+    fn a_writer_that_was_paused_undoes_nothing_that_was_written_meanwhile() {
+        let folder = tempfile::tempdir().unwrap();
+        add(read(folder.path()), 1);
+        let paused = read(folder.path());
+        [2, 3].into_iter().for_each(|byte| add(read(folder.path()), byte));
+        add(paused, 4);
+        assert_eq!(read(folder.path()).1, [1, 2, 3, 4].into());
+        add(read(folder.path()), 5);
+        assert_eq!(fs::read_dir(&folder).unwrap().count(), 1);
+    }
+
+    #[test]
+    fn a_reader_misses_nothing_while_others_replace_the_files() {
+        let folder = tempfile::tempdir().unwrap();
+        let write = |writer: u8| {
+            for byte in writer * 30..(writer + 1) * 30 {
+                add(read(folder.path()), byte);
+                let value = read(folder.path()).1;
+                assert!((writer * 30..=byte).all(|own| value.contains(&own)));
+            }
+        };
+        std::thread::scope(|threads| (0..8).for_each(|writer| _ = threads.spawn(move || write(writer))));
+        assert_eq!(read(folder.path()).1.len(), 240);
+    }
+
+    #[test]
+    fn a_writer_removes_only_drafts_that_were_abandoned() {
+        let folder = tempfile::tempdir().unwrap();
+        let [old, new, other] = ["draft-old", "draft-new", "notes"].map(|name| folder.path().join(name));
+        for (path, age) in [(&old, ABANDONED * 2), (&new, ABANDONED / 2), (&other, ABANDONED * 2)] {
+            File::create(path).unwrap().set_modified(std::time::SystemTime::now() - age).unwrap();
+        }
+        add(read(folder.path()), 1);
+        assert_eq!([old, new, other].map(|path| path.exists()), [false, true, true]);
+    }
+}
