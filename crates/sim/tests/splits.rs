@@ -101,13 +101,18 @@ fn audit(sim: &mut Sim, user: usize) {
     let mut paths = Vec::new();
     for item in items {
         let Listed::File { path, version } = item else { panic!("{item:?}") };
-        let ask = |number| {
-            let (key, version) = (sim.file(&path), Some(VersionNumber(number)));
-            sim.ask(user, Ask::Read { key, version, range: 0..u64::MAX, recency: Recency::Fresh })
+        // A version is from before the ring's one recovery, if it had any, or from after it.
+        let eras = std::collections::BTreeSet::from([keel_proof::Era(0), version.number.era()]);
+        let ask = |count| {
+            let read = |era| {
+                let (key, version) = (sim.file(&path), VersionNumber::new(era, count));
+                sim.ask(user, Ask::Read { key, version, range: 0..u64::MAX, recency: Recency::Fresh })
+            };
+            Vec::from_iter(eras.iter().copied().map(read))
         };
-        for call in Vec::from_iter((1..=version.number.0).map(ask)) {
-            let call = sim.wait(call);
-            assert!(matches!(call.told(), Some(Told::Found(_, bytes)) if !bytes.is_empty()), "{call:?}");
+        for calls in Vec::from_iter((1..=version.number.count()).map(ask)) {
+            let has_bytes = |call: &&_| matches!(sim.wait(**call).told(), Some(Told::Found(_, bytes)) if !bytes.is_empty());
+            assert_eq!(calls.iter().filter(has_bytes).count(), 1, "{path}: {calls:?}");
         }
         paths.push(path);
     }
