@@ -227,6 +227,13 @@ impl Error {
         left.map_or_else(|| Self::no_project(name), but)
     }
 
+    pub fn folder_has_no_certificate() -> Self {
+        Self::Invalid(Invalid::Malformed(
+            "a certificate proves one version of one file, and would say nothing of what is in a folder; export one for \
+             each file, or for an archive of the folder",
+        ))
+    }
+
     /// For `map_err`: an IO error, with what was being attempted.
     pub fn io(what: impl fmt::Display) -> impl FnOnce(io::Error) -> Self {
         move |cause| Self::Io { what: what.to_string(), cause }

@@ -12,8 +12,15 @@ const ATTEMPTS: usize = 3;
 
 impl User {
     /// Proof that this version was saved in the project of this name. It is verified as a third party would verify
-    /// it.
+    /// it. A folder's marker has none, since people would take it for proof of the folder's files.
     pub async fn save_proof(&self, name: &str, key: &Key, number: VersionNumber) -> Result<SaveProof, Error> {
+        let is_marker = async || {
+            let found = self.stat(key, Pick::Version(number), Recency::Fresh).await?;
+            Result::<_, Error>::Ok(found.as_ref().is_some_and(|version| version.size() == 0))
+        };
+        if key.path.ends_with('/') && is_marker().await? {
+            return Err(Error::folder_has_no_certificate());
+        }
         let verifier = self.verifier();
         let mut attempt = 1;
         loop {

@@ -5,6 +5,7 @@ use std::io::Read;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, bail};
+use keel_client::{Error, Paging};
 use keel_proof::Unreadable;
 use keel_proof::content::{Builder, CHUNK_BYTES, Content};
 use keel_proof::{ClusterId, Directory, Document, Hash, Metadata, ProvenSave, SaveProof, Verifier};
@@ -14,6 +15,7 @@ use super::address::Address;
 use super::exit::{Mismatch, mismatch};
 use super::show::{self, Line};
 use super::user_ctx::{Options, UserCtx};
+use crate::commands::files;
 
 /// Export the proof that a version was saved, or check one with no network.
 #[derive(clap::Subcommand)]
@@ -50,13 +52,26 @@ pub struct Check {
 }
 
 pub async fn export(user_ctx: &UserCtx, Export { address, file, version }: &Export) -> Result<()> {
-    let (stored, _) = user_ctx.find(address, *version).await?;
+    let stored = match user_ctx.find(address, *version).await {
+        Ok((stored, _)) => stored,
+        Err(_) if is_folder(user_ctx, address).await => {
+            return Err(Error::folder_has_no_certificate()).with_context(|| address.to_string());
+        }
+        Err(error) => return Err(error),
+    };
     let save_proof = user_ctx.user.save_proof(&address.project, &stored.key, stored.number).await?;
     fs::write(file, save_proof.to_text()).with_context(|| format!("cannot write {}", file.display()))?;
     user_ctx.show([Line {
         text: format!("wrote {}, which proves version {} of {address}", file.display(), stored.number),
         json: json!({ "url": address.url(), "version": stored.number.0, "local": file.display().to_string() }),
     }])
+}
+
+async fn is_folder(user_ctx: &UserCtx, address: &Address) -> bool {
+    let Ok(folder) = user_ctx.key(&address.join("")).await else { return false };
+    let first =
+        user_ctx.user.list(&folder, Paging { limit: 1, ..Paging::starting_at("") }, user_ctx.recency).await;
+    first.is_ok_and(|page| !page.items.is_empty())
 }
 
 pub fn check(Check { file, local, cluster }: &Check, options: &Options) -> Result<()> {
@@ -66,7 +81,7 @@ pub fn check(Check { file, local, cluster }: &Check, options: &Options) -> Resul
     };
     let text = fs::read(file).with_context(|| format!("cannot read {}", file.display()))?;
     let unsound = |why: &dyn std::fmt::Display| Mismatch(format!("{} proves nothing: {why}", file.display()));
-    let save_proof = match SaveProof::from_text(&text) {
+    let save_proof = match SaveProof::from_text(&files::document_in(&text)) {
         Err(why @ Unreadable::Format { .. }) => bail!("cannot check {}: {why}", file.display()),
         read => read.map_err(|why| unsound(&why))?,
     };
@@ -74,6 +89,9 @@ pub fn check(Check { file, local, cluster }: &Check, options: &Options) -> Resul
         return Err(unsound(&"it is from another cluster").into());
     }
     let proven = Verifier::default().save_proof(&save_proof).map_err(|why| unsound(&why))?.into_inner();
+    if let (Some(_), Some(fact)) = (local, fact_without_bytes(&save_proof.path, &proven)) {
+        return mismatch(format!("the certificate is of no file's bytes. It proves {fact}"));
+    }
     if let Some(path) = local
         && !is_of_file(&proven, &save_proof.path, path, options)?
     {
@@ -133,18 +151,32 @@ fn content_of(path: &Path, parts: &[u64]) -> std::io::Result<Content> {
     Ok(builder.finish(&mut Vec::new()))
 }
 
+/// What a certificate proves, if it is of a delete or of a folder's marker. Neither may read as an empty file.
+fn fact_without_bytes(path: &str, ProvenSave { project, version, .. }: &ProvenSave) -> Option<String> {
+    let address = Address { project: project.name.clone(), path: path.into() };
+    if version.content.is_none() {
+        return Some(format!("that {address} was deleted, by version {}", version.number));
+    }
+    let is_marker = address.is_folder() && (version.size() == 0 || project.id.is_private());
+    is_marker.then(|| format!("only that the folder {address} was made, and nothing about the files in it"))
+}
+
 fn describe(
     save_proof: &SaveProof,
-    ProvenSave { project, version, committee, certificate }: &ProvenSave,
+    proven @ ProvenSave { project, version, committee, certificate }: &ProvenSave,
 ) -> Result<Line> {
     let directory = Directory::new(save_proof.founding.clone())?;
     let address = Address { project: project.name.clone(), path: save_proof.path.clone() };
     let members = certificate.votes.iter().filter_map(|(server, _)| committee.member(*server).ok());
     let signers: Vec<_> = members.map(|member| directory.site_name(member.site)).collect();
     let remark = if project.id.is_private() { " when encrypted" } else { "" };
+    let saved = format!("version {} of {address}, {} bytes{remark}", version.number, version.size());
     let rows = [
-        ("proves", format!("version {} of {address}, {} bytes{remark}", version.number, version.size())),
-        ("saved", format!("{} by {}", show::date(version.time), version.author)),
+        ("proves", fact_without_bytes(&save_proof.path, proven).unwrap_or(saved)),
+        (
+            if version.content.is_some() { "saved" } else { "deleted" },
+            format!("{} by {}", show::date(version.time), version.author),
+        ),
         ("signed by", format!("{}, at {}", signers.join(", "), show::date(certificate.header.time))),
         ("cluster", directory.cluster.to_string()),
     ];

@@ -1,0 +1,58 @@
+//! A certificate never seems to prove more than it does.
+
+use keel_client::{Class, Recency};
+use keel_proof::{Answer, Condition, Document, Key, SaveProof, VersionNumber};
+
+use crate::harness::Cluster;
+use crate::projects::Shell;
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_folder_has_no_certificate_and_an_old_one_says_what_it_leaves_out() {
+    let cluster = Cluster::start();
+    let (shell, user) = (Shell::new(&cluster), cluster.profile().connect().unwrap());
+    shell.script("keel project create trial --private; mkdir results; : > empty");
+    for name in ["demo", "trial"] {
+        shell
+            .script(&format!("keel cp empty keel://{name}/results/a; keel cp empty keel://{name}/implied/a"));
+        let marker = Key::new(user.project(name, Recency::Fresh).await.unwrap().id, "results/");
+        user.save(&marker, "".into(), Condition::Always).await.unwrap().saved().unwrap();
+        for folder in ["results/", "results", "implied/", "implied"] {
+            shell.fails(
+                &format!("certificate export keel://{name}/{folder} x.cert"),
+                2,
+                "what is in a folder",
+            );
+        }
+        shell.fails(&format!("certificate export keel://{name}/mistyped x.cert"), 3, "no such file");
+        assert_eq!(user.save_proof(name, &marker, VersionNumber(1)).await.unwrap_err().class(), Class::Usage);
+        assert!(shell.read("x.cert").is_none());
+
+        // Earlier releases exported this.
+        let file = Key::new(marker.project, "results/a");
+        let of_file = user.save_proof(name, &file, VersionNumber(1)).await.unwrap();
+        let found =
+            user.stat_stored(&marker, keel_client::Pick::Version(VersionNumber(1)), Recency::Fresh).await;
+        let (certificate, proof) = found.unwrap().certificate_and_proof();
+        let answer = Answer { certificate, proof, ..of_file.answer.clone() };
+        shell.write("old.cert", SaveProof { path: marker.path, answer, ..of_file }.to_text());
+        assert!(shell.run("certificate check old.cert").contains("nothing about the files in it"));
+        for local in ["results", "empty"] {
+            shell.fails(&format!("certificate check old.cert --local {local}"), 7, "of no file's bytes");
+        }
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_deletions_certificate_does_not_read_as_an_empty_file() {
+    let cluster = Cluster::start();
+    let (shell, user) = (Shell::new(&cluster), cluster.profile().connect().unwrap());
+    shell.script(": > empty; keel rm keel://demo/hello.txt; keel cp empty keel://demo/");
+    let key = Key::new(user.project("demo", Recency::Fresh).await.unwrap().id, "hello.txt");
+    let text = user.save_proof("demo", &key, VersionNumber(2)).await.unwrap().to_text();
+    shell.write("gone.cert", format!("\u{feff}Here is the proof.\r\n\r\n{text}\r\nUna\r\n"));
+    let said = shell.run("certificate check gone.cert");
+    assert!(said.contains("hello.txt was deleted, by version 2") && !said.contains("bytes"), "{said}");
+    shell.fails("certificate check gone.cert --local empty", 7, "was deleted");
+    shell.run("certificate export keel://demo/empty empty.cert");
+    assert!(shell.run("certificate check empty.cert --local empty").contains("0 bytes"));
+}
