@@ -1,6 +1,6 @@
 # K55: signing out of `keel web` left its token working
 
-**State:** narrowed
+**State:** fixed. The last section has the fix of a split's boundary.
 
 ## How it showed
 
@@ -58,4 +58,22 @@ The boundary is part of executing a split, so all of a ring's members must run a
 
 `signing_out_ends_the_token_too` in `cli/tests/cluster`, and for the file the test with HTTPS in `web/tests/test_devices.py`. The planted bug is `web-token-outlives-signing-out`.
 For the boundary, `a_ring_splits_between_projects_unless_one_has_most_of_its_files` and `the_boundary_that_a_ring_chooses_names_no_folder_with_well_under_half_of_the_files` in `execution/tests/execution/splits.rs`, with the planted bugs `boundary-`.
-`splits::a_split_shows_no_name_to_someone_who_is_no_member` in `cli/tests/cluster` is expected to fail.
+
+## No cut without leave
+
+The attempts above asked for a boundary that divides a folder and does not name it. There is none. So rule S6 asks first: a ring cuts into a project only if its owners, or the policy, have set `--split-by-name`.
+
+| a way to more rings for a project that has not allowed it | |
+|---|---|
+| Split at the starts of projects until it has a ring to itself | built. It shows only project ids, which the catalog lists. |
+| An administrator names a boundary that the owners say is no secret | was there already, as `keel admin split --at` |
+| Halve the space of names blindly | not built. `patients/2026/` needs about a hundred splits to reach, and each ring's public count of updates then spells the folder. |
+| Divide a project by a keyed hash of each name | not built. It would hide all, but each listing and each move would need every ring, and a header's range would no longer be a range. |
+| A salted commitment to the range | not built, as above |
+
+The permission travels in the order, since a ring does not know the policy. For a decision of the catalog the ring reads the signed policy itself, so a stolen catalog cannot grant it.
+An old policy does not say so, and therefore allows nothing. Boundaries that were chosen before stay public.
+
+The cost is that a busy project stops at one ring until somebody decides. The decisions to split it are abandoned at doubling intervals, and `keel status` says why.
+
+The tests are `s6_` in `execution/tests/execution`, with the planted bugs `s6-`, and `splits::a_split_shows_no_name_to_someone_who_is_no_member` in `cli/tests/cluster`.

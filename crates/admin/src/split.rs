@@ -30,7 +30,8 @@ pub struct Halves {
 }
 
 impl<T: Transport> Operator<T> {
-    /// Plans a split at this key. Without a key, the ring splits at the middle of its files.
+    /// Plans a split at this key. Without a key, the ring splits near the middle of its files, and inside a project
+    /// only if its owners or the policy in force allow that (rule S6).
     pub fn plan_split(&self, survey: &Survey, ring: RingId, at: Option<Key>) -> Result<Split, Error> {
         let refuse = |why| Err(Error::Unsplittable { ring, why });
         let Some(surveyed) = survey.rings.get(&ring) else { return refuse("there is no such ring") };
@@ -49,6 +50,8 @@ impl<T: Transport> Operator<T> {
             Ok(Split {
                 ring,
                 range: committee.range.clone(),
+                by_name: at.is_none()
+                    && self.directory().policy_in_force().is_some_and(|it| it.limits.split_by_name),
                 at,
                 expires: self.transport.now() + ORDER_LIFETIME,
             })
@@ -118,7 +121,13 @@ impl<T: Transport> Operator<T> {
             }
             self.transport.pause(POLL).await;
         }
-        let what = "it to split; it needs a quorum and two files";
+        let what = match split.at {
+            Some(_) => "it to split; it needs a quorum",
+            None => {
+                "it to split; it needs a quorum, and files in two projects. A cut inside one project shows everyone the start \
+                of a name, so give --at, or have an owner run `keel project set NAME --split-by-name yes`"
+            }
+        };
         Err(Error::Stuck { ring: lower, what: what.into() })
     }
 }

@@ -68,12 +68,16 @@ pub fn policy(directory: &Directory, Policy { paused, limits, except, .. }: &Pol
     let dead = limits.replace_after().map_or("never replace a silent primary".into(), |wait| {
         format!("replace a primary that is silent for {}, at another site if need be", span(wait))
     });
+    let cut = match limits.split_by_name {
+        true => "even inside any project, which shows everyone the start of one of its files' names",
+        false => "and inside a project only if its owners allow that",
+    };
     let except = match directory.server_names(except.iter().copied()) {
         names if names.is_empty() => names,
         names => format!("; give no seat to {names}"),
     };
     format!(
-        "{}: measure every {}; split a ring above {} updates a second or {}, up to {} rings; \
+        "{}: measure every {}; split a ring above {} updates a second or {}, up to {} rings, {cut}; \
          move seats within their sites, in {} rings at once, and then not for {}; {dead}{except}",
         if *paused { "pause balancing, which would" } else { "balance automatically" },
         span(limits.period()),
@@ -103,6 +107,9 @@ pub fn decision(directory: &Directory, Decision { change, reason, load, status, 
     let status = match status {
         Status::Open => "under way",
         Status::Done => "done",
+        Status::Abandoned if matches!(change, Change::Split(_)) => {
+            "abandoned; a ring with one project needs `--split-by-name`, from its owners or in the policy"
+        }
         Status::Abandoned => "abandoned",
     };
     format!("{what}, because {why}: {status}")

@@ -3,8 +3,9 @@
 //! The split is a handover with two successors, which begin with the same state. So both halves carry on the ring's
 //! height, outcomes and rights.
 
+use keel_proof::balance::Policy;
 use keel_proof::map::MissingNode;
-use keel_proof::{Command, KeyRange, ProvenOrder, Refusal, Request, RingId, Ruleset};
+use keel_proof::{Command, Key, KeyRange, ProvenOrder, Refusal, Request, RingId, Ruleset, Split};
 
 use crate::execution::{Execution, Step, require};
 
@@ -22,7 +23,7 @@ impl Execution {
         require(split.applies_to(current, self.time_for(proven_order)), Refusal::Outdated)?;
         let at = match &split.at {
             Some(at) => at.clone(),
-            None => self.state.middle(&current.range)?.ok_or(Refusal::Outdated)?,
+            None => self.choose_boundary(split, proven_order)?.ok_or(Refusal::Outdated)?,
         };
         self.successors.extend(current.halves(&at, self.view).ok_or(Refusal::Invalid)?);
         self.split = Some(Box::new(proven_order.clone()));
@@ -30,6 +31,19 @@ impl Execution {
             if self.follows(Ruleset::SECOND) { self.halve_credit(at.project)? } else { self.cut_shares(at)? }
         }
         Ok(())
+    }
+
+    /// Rule S6. Everyone can read a ring's range, so a boundary among a project's files needs leave to show it.
+    fn choose_boundary(&self, split: &Split, proven_order: &ProvenOrder) -> Result<Option<Key>, MissingNode> {
+        let range = &self.rules.committee.range;
+        let Some(middle) = self.state.middle(range)? else { return Ok(None) };
+        let policy = Policy::published_by(&proven_order.order.command);
+        let may_show = policy.map_or(split.by_name, |policy| policy.limits.split_by_name)
+            || self.ledger(middle.project)?.settings.split_by_name;
+        if middle.path.is_empty() || may_show || !self.follows(Ruleset::SECOND) {
+            return Ok(Some(middle));
+        }
+        self.state.middle_between_projects(range)
     }
 
     /// Drops some of the map entries that lie outside the ring's range since a split.

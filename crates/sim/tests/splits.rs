@@ -70,6 +70,7 @@ fn begin_split(sim: &mut Sim, ring: RingId, at: Option<&str>) -> Job<Result<Halv
     let at = at.map(|path| sim.file(path));
     sim.operate(async move |operator| {
         let split = operator.plan_split(&operator.survey().await, ring, at)?;
+        let split = keel_proof::Split { by_name: true, ..split };
         operator.split(&vec![key("administrator", 0)], &[split]).await?.remove(0)
     })
 }

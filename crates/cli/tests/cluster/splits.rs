@@ -30,6 +30,7 @@ fn a_project_splits_under_writes_and_stays_one_project() {
     let said = succeeds(&mut cluster.keel(&["admin", "split", "--at", "demo/dir/m", "--yes"]));
     assert!(said.contains("begins at demo/dir/m"), "{said}");
     writers.carry_on();
+    succeeds(&mut cluster.keel(&["project", "set", "demo", "--split-by-name", "yes"]));
     let said = succeeds(&mut cluster.keel(&["admin", "split", "--busier-than", "0", "--yes"]));
     assert!(said.contains("begins at demo/file-"), "{said}");
     writers.carry_on();
@@ -64,9 +65,7 @@ fn a_user_who_began_between_two_splits_exports_certificates_of_every_ring() {
     }
 }
 
-// Known issue K55.
 #[test]
-#[should_panic(expected = "a stranger was shown")]
 fn a_split_shows_no_name_to_someone_who_is_no_member() {
     let cluster = Cluster::start();
     let (owner, stranger) = (Shell::new(&cluster), Shell::stranger(&cluster));
@@ -77,15 +76,16 @@ fn a_split_shows_no_name_to_someone_who_is_no_member() {
     let user = runtime.block_on(async { stranger.profile.connect().unwrap() });
     let project = runtime.block_on(user.client().look_up_project("demo", Recency::Fresh)).unwrap().unwrap();
     let ring = user.client().directory().ring_of(&Key::new(project.id, "")).unwrap();
-    owner.run(&format!("admin split {} --yes", ring.0));
-    eventually("the stranger knows of the split", || {
-        _ = runtime.block_on(user.client().refresh_layout());
-        user.client().directory().announcements.contains_key(&ring)
-    });
-    assert!(
-        !format!("{:?}", user.client().directory()).contains("patients/"),
-        "a stranger was shown a folder"
-    );
+    let is_shown = || {
+        runtime.block_on(user.client().refresh_layout()).unwrap();
+        format!("{:?}", user.client().directory()).contains("patients/")
+    };
+    let split = format!("admin split {} --yes", ring.0);
+    owner.fails(&split, 5, "--split-by-name yes");
+    assert!(!is_shown(), "a stranger was shown a folder");
+    owner.script("keel admin balance set --split-by-name yes --yes; keel admin balance pause");
+    owner.run(&split);
+    eventually("the stranger knows of the split that the policy allows", is_shown);
 }
 
 fn a_quota_is_divided_among_the_rings(cluster: &Cluster) {

@@ -292,6 +292,7 @@ impl<'a> Plan<'a> {
                 ring,
                 range: committee.range.clone(),
                 at: None,
+                by_name: false,
                 expires: after(SPLIT_PERIODS),
             }),
             Reason::UnevenLoad | Reason::DeadServer => Change::Seat(MemberChange {

@@ -13,6 +13,7 @@ use crate::ring::public;
 
 const SITES: u32 = 8;
 const LIMITS: Limits = Limits {
+    split_by_name: false,
     period_s: 10,
     ring_updates_per_s: 2000,
     ring_bytes: 1 << 40,

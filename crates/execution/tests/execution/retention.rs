@@ -8,6 +8,7 @@ use crate::ring::*;
 
 const DAY: u64 = 24 * 3600;
 const FOR_EVER: Settings = Settings {
+    split_by_name: false,
     keep_seconds: None,
     keep_versions: None,
     quota: None,

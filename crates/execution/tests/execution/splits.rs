@@ -23,11 +23,16 @@ impl Ring {
     }
 
     fn split_order(&self, at: Option<&str>, signers: &[u32]) -> Op {
+        self.order_to_split(at, at.is_none(), signers)
+    }
+
+    fn order_to_split(&self, at: Option<&str>, by_name: bool, signers: &[u32]) -> Op {
         let Committee { cluster, ring, ref range, .. } = *self.rules.committee;
         let split = Split {
             ring,
             range: range.clone(),
             at: at.map(file),
+            by_name,
             expires: self.time + Duration::from_secs(9),
         };
         let sign = |order: Order, signer: &u32| order.signed_by(&key(*signer));
@@ -166,6 +171,43 @@ fn a_ring_splits_between_projects_unless_one_has_most_of_its_files() {
         let at = &ring.tip.successors[1].range.start;
         assert_eq!(*at != Key::new(upper, ""), is_cut, "{below} and {above} files: {at:?}");
     }
+}
+
+#[test]
+fn s6_a_ring_cuts_a_project_only_while_its_owners_allow_that() {
+    let mut ring = Ring::holding(numbered(50));
+    let mut split_after = |changes: &[bool]| {
+        let changes = changes.iter().copied().map(Setting::SplitByName).collect();
+        assert_eq!(ring.run(OWNER, file(""), Op::Configure(changes)), DONE);
+        ring.ask_to_split(IDENTITY, ring.order_to_split(None, false, &ADMINISTRATORS))
+    };
+    assert_eq!(
+        [split_after(&[]), split_after(&[true, false]), split_after(&[true])],
+        [OUTDATED, OUTDATED, DONE]
+    );
+    assert!(ring.tip.successors[1].range.start.path.starts_with("00"));
+}
+
+#[test]
+fn s6_a_project_that_may_not_be_cut_gets_a_ring_of_its_own() {
+    let mut projects = ["one", "two", "three", "empty"]
+        .map(|name| catalog::Project::new(RingId(1), name, SiteId(0), 1, public(OWNER), 1));
+    projects.sort_by_key(|project| project.id);
+    let (mut catalog, mut ring) = (Ring::catalog(), Ring::new(RingId(1)));
+    for (project, files) in projects.iter().zip([0, 1, 20, 3]) {
+        let record = catalog::Record::Project(project.clone());
+        assert_eq!(catalog.run(OWNER, record.key(), create(&record)), saved(1));
+        assert_eq!(ring.run(GUEST, Key::new(project.id, ""), Op::Import(catalog.fact(&record).into())), DONE);
+        for path in numbered(files) {
+            assert_eq!(ring.run(OWNER, Key::new(project.id, path), save(Condition::Always, b"")), saved(1));
+        }
+    }
+    let split =
+        |ring: &mut Ring| ring.ask_to_split(IDENTITY, ring.order_to_split(None, false, &ADMINISTRATORS));
+    assert_eq!([split(&mut ring), split(&mut ring)], [DONE; 2]);
+    let mut own = ring.child_ring();
+    let [start, end] = [2, 3].map(|at| Key::new(projects[at].id, ""));
+    assert_eq!((split(&mut own), &own.rules.committee.range), (OUTDATED, &KeyRange { start, end }));
 }
 
 #[test]

@@ -2,6 +2,7 @@
 //! catalog decides. `docs/balancing.md` has the design, and the argument that liars gain nothing by it.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::io;
 use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -12,7 +13,9 @@ use crate::{
     Answer, Blob, Certificate, Command, Committee, Epoch, Found, Invalid, MemberChange, Query, RingId,
     ServerId, Split,
 };
-use crate::{EpochChain, EpochChange, Order, Proof, ProvenOrder, Time, Verified, Verifier, encode};
+use crate::{
+    EpochChain, EpochChange, Order, Proof, ProvenOrder, Time, Verified, Verifier, encode, extension,
+};
 
 /// The most rings in one [`Observation`], which must fit in a request.
 pub const OBSERVED_RINGS: usize = 1024;
@@ -33,7 +36,7 @@ pub struct Policy {
     pub except: BTreeSet<ServerId>,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Limits {
     /// How often each member of the catalog measures the cluster.
     pub period_s: u32,
@@ -49,6 +52,34 @@ pub struct Limits {
     pub rest_s: u32,
     /// A server that has been silent for this long loses its seats. With `None`, no server ever does.
     pub replace_after_s: Option<u32>,
+    /// Whether a ring may split among the files of any project, whatever its owners have set (rule S6).
+    pub split_by_name: bool,
+}
+
+impl BorshSerialize for Limits {
+    fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
+        (self.period_s, self.ring_updates_per_s, self.ring_bytes, self.most_rings, self.at_once, self.rest_s)
+            .serialize(writer)?;
+        extension::write(&self.replace_after_s, self.split_by_name, writer)
+    }
+}
+
+impl BorshDeserialize for Limits {
+    fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
+        let (period_s, ring_updates_per_s, ring_bytes, most_rings, at_once, rest_s) =
+            BorshDeserialize::deserialize_reader(reader)?;
+        let (replace_after_s, split_by_name) = extension::read(reader)?;
+        Ok(Self {
+            period_s,
+            ring_updates_per_s,
+            ring_bytes,
+            most_rings,
+            at_once,
+            rest_s,
+            replace_after_s,
+            split_by_name,
+        })
+    }
 }
 
 /// What one member of the catalog found when it last surveyed the primaries.
@@ -134,6 +165,7 @@ impl Default for Limits {
             at_once: 8,
             rest_s: 600,
             replace_after_s: Some(3600),
+            split_by_name: false,
         }
     }
 }

@@ -94,14 +94,33 @@ pub struct Takeover {
 }
 
 /// Orders a ring to give its upper keys to a child ring with the same members.
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Split {
     pub ring: RingId,
     /// The order applies only while this is the ring's range, and so only once.
     pub range: KeyRange,
-    /// The child ring's first key. With `None`, the ring splits at the middle of its files.
+    /// The child ring's first key. With `None`, the ring splits near the middle of its files.
     pub at: Option<Key>,
+    /// Whether the ring may choose a key among the files of any project (rule S6). A decision of the catalog goes by its
+    /// policy instead.
+    pub by_name: bool,
     pub expires: Time,
+}
+
+impl BorshSerialize for Split {
+    fn serialize<W: std::io::Write>(&self, writer: &mut W) -> std::io::Result<()> {
+        (self.ring, &self.range).serialize(writer)?;
+        crate::extension::write(&self.at, self.by_name, writer)?;
+        self.expires.serialize(writer)
+    }
+}
+
+impl BorshDeserialize for Split {
+    fn deserialize_reader<R: std::io::Read>(reader: &mut R) -> std::io::Result<Self> {
+        let (ring, range) = BorshDeserialize::deserialize_reader(reader)?;
+        let (at, by_name) = crate::extension::read(reader)?;
+        Ok(Self { ring, range, at, by_name, expires: Time::deserialize_reader(reader)? })
+    }
 }
 
 /// Orders a ring to change its members, once all the joiners have copied its data.

@@ -20,7 +20,7 @@ const LEAST_RECORDS: u64 = 1000;
 
 /// The settings that a project's owners choose. An old version is kept only while both limits allow it. The latest
 /// version is always kept.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Settings {
     /// How long an old version is kept, counted from when it was replaced and not from when it was saved. `None` is
     /// for ever.
@@ -33,6 +33,23 @@ pub struct Settings {
     pub reserved: u64,
     /// Once it has been set, it is never `Never` again.
     pub versioning: Versioning,
+    /// Whether a ring may choose to split among the project's files. Everyone then sees the start of one name (rule S6).
+    pub split_by_name: bool,
+}
+
+impl BorshSerialize for Settings {
+    fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
+        extension::write(&self.keep_seconds, self.split_by_name, writer)?;
+        (self.keep_versions, self.quota, self.reserved, self.versioning).serialize(writer)
+    }
+}
+
+impl BorshDeserialize for Settings {
+    fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
+        let (keep_seconds, split_by_name) = extension::read(reader)?;
+        let (keep_versions, quota, reserved, versioning) = BorshDeserialize::deserialize_reader(reader)?;
+        Ok(Self { keep_seconds, keep_versions, quota, reserved, versioning, split_by_name })
+    }
 }
 
 /// A new value for one of the [`Settings`].
@@ -42,6 +59,7 @@ pub enum Setting {
     KeepVersions(Option<u64>),
     Quota(Option<u64>),
     Versioning(Versioning),
+    SplitByName(bool),
 }
 
 /// The administrators' quota for a project. It applies beside the owners' own quota, and no owner can change it.
@@ -118,6 +136,7 @@ impl Default for Settings {
             quota: None,
             reserved: 0,
             versioning: Versioning::Never,
+            split_by_name: false,
         }
     }
 }
@@ -129,6 +148,7 @@ impl Settings {
             Setting::KeepVersions(keep_versions) => Self { keep_versions, ..self },
             Setting::Quota(quota) => Self { quota, ..self },
             Setting::Versioning(versioning) => Self { versioning, ..self },
+            Setting::SplitByName(split_by_name) => Self { split_by_name, ..self },
         }
     }
 

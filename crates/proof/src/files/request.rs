@@ -297,6 +297,9 @@ impl Op {
             Self::ConfigureRings(..) | Self::GiveRoom(_) | Self::TakeRoom(_) => {
                 Ruleset::FIRST..=Ruleset::FIRST
             }
+            Self::Configure(changes) if changes.iter().any(|it| matches!(it, Setting::SplitByName(_))) => {
+                Ruleset::SECOND..=Ruleset::NEWEST
+            }
             Self::GiveCredit(_) | Self::ShowAccount(_) => Ruleset::SECOND..=Ruleset::NEWEST,
             _ => Ruleset::FIRST..=Ruleset::NEWEST,
         }

@@ -181,6 +181,18 @@ impl Changes {
         Ok(None)
     }
 
+    /// The start of the project that divides the range's files most evenly. `None` unless two projects have files.
+    pub fn middle_between_projects(&self, range: &KeyRange) -> Result<Option<Key>, MissingNode> {
+        let mut projects = self.weigh_projects(range)?;
+        projects.retain(|project| project.weight > 0);
+        let (total, mut below) = (projects.iter().map(|project| project.weight).sum::<u128>(), 0);
+        let starts = projects.windows(2).map(|pair| {
+            below += pair[0].weight;
+            (below.abs_diff(total - below), pair[1].project)
+        });
+        Ok(starts.min().map(|(_, project)| Key::new(project, "")))
+    }
+
     /// A key near this position among the project's files, chosen from the positions `within`.
     ///
     /// ⚠ Every header names its ring's range, so anyone can learn a boundary. This is the shortest prefix that tells apart

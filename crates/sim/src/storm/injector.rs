@@ -297,6 +297,7 @@ impl FaultInjector {
             sim.trace_fault(format_args!("the operator splits ring {ring} at {at:?}"));
             sim.operate(async move |operator| {
                 let split = operator.plan_split(&operator.survey().await, ring, at)?;
+                let split = keel_proof::Split { by_name: true, ..split };
                 operator.split(&vec![key("administrator", 0)], &[split]).await
             });
             if self.rng.percent(50) {

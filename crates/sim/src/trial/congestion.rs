@@ -176,6 +176,7 @@ impl Disruption {
 async fn spread(operator: Operator<SimTransport>) {
     let administrators = vec![key("administrator", 0)];
     let split = operator.plan_split(&operator.survey().await, RING, None).expect("the ring has files");
+    let split = keel_proof::Split { by_name: true, ..split };
     let halves = operator.split(&administrators, &[split]).await.and_then(|mut all| all.remove(0));
     let (upper, survey) = (halves.expect("the ring splits").upper, operator.survey().await);
     let leavers = Vec::from_iter(survey.rings[&upper].committee().servers());

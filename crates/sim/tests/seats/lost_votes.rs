@@ -124,7 +124,13 @@ fn one_liar_at_a_split(faults: usize, seed: u64) {
     let quorum = QuorumCert { phase: Phase::Commit, view, header, votes: commits.into_iter().collect() };
     let successors = committee.halves(&at, view).unwrap().to_vec();
     let child_ring = successors[1].ring;
-    let order = Split { ring: RING, range: committee.range.clone(), at: Some(at), expires: Time(u64::MAX) };
+    let order = Split {
+        ring: RING,
+        range: committee.range.clone(),
+        at: Some(at),
+        by_name: false,
+        expires: Time(u64::MAX),
+    };
     let (certificate, split) =
         (Certificate(Arc::new(quorum)), Some(proven_order(&sim, Command::Split(order))));
     let split = EpochChange::Handover { certificate, successors, split };

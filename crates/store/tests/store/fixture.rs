@@ -81,7 +81,8 @@ impl Server {
 
     /// The administrator's order to split the ring as it was founded.
     pub fn order_split(&self) -> Box<ProvenOrder> {
-        let split = Split { ring: RING, range: KeyRange::born_in(RING), at: None, expires: Time(0) };
+        let split =
+            Split { ring: RING, range: KeyRange::born_in(RING), at: None, by_name: false, expires: Time(0) };
         let order = Order::new(self.directory.cluster, Command::Split(split)).signed_by(&administrator());
         Box::new(ProvenOrder::new(self.directory.founding.founding_summary(), Vec::new(), order))
     }

@@ -112,6 +112,7 @@ fn requests(pins: &mut Pins) {
         Setting::KeepVersions(Some(1)),
         Setting::Quota(Some(1)),
         Setting::Versioning(Versioning::Enabled),
+        Setting::SplitByName(true),
     ]);
     pins.variants([Condition::Always, Condition::Absent, condition]);
     pins.variants([
@@ -253,6 +254,9 @@ fn state(pins: &mut Pins) {
         counts: [(part, (5, Some(part)))].into(),
         heard: [(part, Era(6))].into(),
     });
+    pins.structure(Settings { split_by_name: true, ..SETTINGS });
+    pins.structure(Limits { split_by_name: true, ..Limits::default() });
+    pins.structure(Split { ring: RING, range: range(), at: None, by_name: true, expires: TIME });
     pins.structure(Takeover { order: HASH, owner: USER, time: TIME });
     pins.variants([Right::Read, Right::Write, Right::Own]);
     pins.variants([
@@ -323,7 +327,7 @@ fn administration(pins: &mut Pins) {
         }),
         Command::Fence { ring: RING, epoch: EPOCH },
         Command::Recover { last: Box::new(header()), next: Box::new(committee()), position: Some(POSITION) },
-        Command::Split(Split { ring: RING, range: range(), at: Some(key()), expires: TIME }),
+        Command::Split(Split { ring: RING, range: range(), at: Some(key()), by_name: false, expires: TIME }),
         Command::SetOwner(SetOwner { project: project.clone(), owner: USER, expires: TIME, submitter: USER }),
         Command::SetCap(SetCap { project, bytes: Some(2), shares: vec![(range(), 1)], expires: TIME }),
         Command::Reserve(Box::new(keel_proof::Reservation {
@@ -368,6 +372,7 @@ fn balancing(pins: &mut Pins) {
 
 fn policy() -> Policy {
     let limits = Limits {
+        split_by_name: false,
         period_s: 1,
         ring_updates_per_s: 2,
         ring_bytes: 3,
@@ -390,7 +395,7 @@ fn observation() -> Observation {
 }
 
 fn decision() -> Decision {
-    let change = Change::Split(Split { ring: RING, range: range(), at: None, expires: TIME });
+    let change = Change::Split(Split { ring: RING, range: range(), at: None, by_name: false, expires: TIME });
     Decision { change, reason: Reason::TooLarge, load: LOAD, time: TIME, status: Status::Abandoned }
 }
 

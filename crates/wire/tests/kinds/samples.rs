@@ -36,6 +36,7 @@ pub const REPLY_TO: ReplyTo = ReplyTo { tag: TAG, ring: RING, epoch: EPOCH, mark
 pub const SPAN: Span = Span { start: 1, end: 2 };
 pub const MEMBER: Member = Member { server: SERVER, site: SITE, identity: USER, voting: PublicKey([1; 32]) };
 pub const SETTINGS: Settings = Settings {
+    split_by_name: false,
     keep_seconds: Some(1),
     keep_versions: Some(2),
     quota: Some(3),

@@ -34,6 +34,10 @@ pub struct Changes {
     /// Split a ring whose versions take more than this. [default: 1TB]
     #[arg(long, value_name = "SIZE", value_parser = typed::size)]
     larger_than: Option<u64>,
+    /// Split inside any project, whatever its owners have set. That shows everyone the start of one file's name, with
+    /// its folders. [default: no]
+    #[arg(long, value_name = "yes|no", value_parser = clap::builder::BoolishValueParser::new(), hide_possible_values = true)]
+    split_by_name: Option<bool>,
     /// Split nothing once there are this many rings. [default: 1024]
     #[arg(long, value_name = "COUNT")]
     most_rings: Option<u32>,
@@ -131,6 +135,7 @@ impl Changes {
             at_once: self.at_once.unwrap_or(old.at_once),
             rest_s: self.rest.unwrap_or(old.rest_s),
             replace_after_s: self.replace_after.or(old.replace_after_s).filter(|_| !self.never_replace),
+            split_by_name: self.split_by_name.unwrap_or(old.split_by_name),
         };
         if let Some(names) = &self.except {
             policy.except = admin_ctx.servers(names)?.into_iter().collect();

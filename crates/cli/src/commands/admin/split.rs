@@ -14,7 +14,8 @@ use crate::commands::user::exit::{note, usage};
 #[derive(clap::Args)]
 #[command(group(clap::ArgGroup::new("which").required(true).multiple(true)))]
 pub struct Args {
-    /// Split this ring at the middle of its files.
+    /// Split this ring near the middle of its files. That is between two projects, unless `--split-by-name` is set for
+    /// the project there, or in the policy for balancing.
     #[arg(group = "which", conflicts_with_all = ["at", "larger_than", "busier_than"])]
     ring: Option<RingId>,
     /// Split the ring that holds this name, so that the new ring begins with it.

@@ -32,10 +32,15 @@ fn command(directory: &Directory, command: &Command) -> String {
                 Vec::from_iter(member_change.to.iter().map(|next| member(directory, *next, None))).join(", ");
             format!("{}, to be [{to}]", change(directory, member_change))
         }
-        Command::Split(Split { ring: id, range, at, .. }) => {
-            let place = at
-                .as_ref()
-                .map_or("its middle".into(), |at| format!("{:?} of project {}", at.path, at.project));
+        Command::Split(Split { ring: id, range, at, by_name, .. }) => {
+            let middle = match by_name {
+                true => {
+                    "its middle, even inside any project, which shows everyone the start of one of its files' names"
+                }
+                false => "its middle",
+            };
+            let place =
+                at.as_ref().map_or(middle.into(), |at| format!("{:?} of project {}", at.path, at.project));
             format!("split {}, which holds {}, at {place}", ring(directory, *id), keys(range))
         }
         Command::SetOwner(SetOwner { project, owner, submitter, .. }) => {

@@ -33,6 +33,10 @@ pub struct Set {
     /// The most that all kept versions may take together, or `unlimited`.
     #[arg(long, value_name = "SIZE", value_parser = typed::size_limit)]
     quota: Option<Limit>,
+    /// Let Keel spread the project over several rings when it is large or busy. Each split shows everyone in the cluster
+    /// the start of one file's name, with its folders. At first it is `no`.
+    #[arg(long, value_name = "yes|no", value_parser = clap::builder::BoolishValueParser::new(), hide_possible_values = true)]
+    split_by_name: Option<bool>,
     #[command(flatten)]
     consent: Consent,
 }
@@ -68,6 +72,7 @@ pub async fn set(user_ctx: &UserCtx, args: &Set) -> Result<()> {
         args.keep_for.map(|Limit(seconds)| Setting::KeepSeconds(seconds)),
         args.keep_versions.map(|Limit(count)| Setting::KeepVersions(count)),
         args.quota.map(|Limit(bytes)| Setting::Quota(bytes)),
+        args.split_by_name.map(Setting::SplitByName),
     ];
     let changes = Vec::from_iter(changes.into_iter().flatten());
     if args.keep_for.is_some() || args.keep_versions.is_some() {
@@ -107,7 +112,7 @@ pub fn whole(parts: &[Certified<Ledger>]) -> Ledger {
 /// `parts` has a ledger for each of the project's rings.
 fn line(name: &str, parts: &[Certified<Ledger>]) -> Line {
     let Ledger { settings, cap, files, live_bytes, old_versions, old_bytes, .. } = whole(parts);
-    let Settings { keep_seconds, keep_versions, quota, versioning, .. } = settings;
+    let Settings { keep_seconds, keep_versions, quota, versioning, split_by_name, .. } = settings;
     let versioning = match versioning {
         Versioning::Never => "never enabled",
         Versioning::Enabled => "enabled",
@@ -133,6 +138,7 @@ fn line(name: &str, parts: &[Certified<Ledger>]) -> Line {
         ),
         ("quota", quota_in_words(quota, cap.bytes) + &divided),
         ("S3 versioning", versioning.into()),
+        ("split by name", if split_by_name { "yes" } else { "no" }.into()),
     ];
     let in_step = parts.iter().all(|part| part.settings == settings);
     if !in_step {
@@ -158,7 +164,7 @@ fn line(name: &str, parts: &[Certified<Ledger>]) -> Line {
     let json = json!({
         "name": name, "files": files, "live_bytes": live_bytes, "old_versions": old_versions, "old_bytes": old_bytes,
         "keep_seconds": keep_seconds, "keep_versions": keep_versions, "quota": quota, "cap": cap.bytes, "room": room,
-        "versioning": versioning, "in_step": in_step && caps_agree, "frozen": frozen,
+        "versioning": versioning, "split_by_name": split_by_name, "in_step": in_step && caps_agree, "frozen": frozen,
     });
     Line { text: show::table(&rows), json }
 }
