@@ -312,12 +312,20 @@ impl Execution {
         }
         self.sweep(self.time.since(self.parent.time), self.outcomes.len())?;
         self.write_ledgers()?;
+        self.end_epoch_at_a_fall();
         self.renew_keys()?;
         self.log_recovery()?;
         if new_second {
             self.shed()?;
         }
         Ok(())
+    }
+
+    /// Rule H7. Whoever knows of the next epoch refuses the headers that were dated ahead.
+    fn end_epoch_at_a_fall(&mut self) {
+        if self.time < self.parent.time && self.successors.is_empty() && self.follows(Ruleset::SECOND) {
+            self.successors.push(self.rules.committee.successor(self.view));
+        }
     }
 
     /// Whether `next` can be executed after this batch's upkeep without hashing the map in between. That needs a

@@ -208,7 +208,8 @@ impl Propagation {
         }
     }
 
-    /// What is left to do if retired administrators still have a say in the ring, with this member's place in it.
+    /// What is left to do if retired administrators still have a say in the ring, or a client could take a header of a
+    /// time that the ring has taken back. It comes with this member's place in the ring.
     fn step_towards_administrators(&self, ring: RingId) -> Option<(usize, Appointing)> {
         let directory = Arc::clone(&self.directory.lock());
         let snapshot = self.snapshots.lock().get(&ring).cloned();
@@ -222,8 +223,13 @@ impl Propagation {
             return Some((place, Appointing::Appoint(committee.range.clone())));
         }
         let announced = directory.announcements.get(&ring).map_or(Epoch(0), |known| known.committee.epoch);
-        let is_due = snapshot?.certificate.header.epoch == committee.epoch
-            && directory.has_retired_administrators_of(epoch_chain.committee_at(announced)?);
+        let Snapshot { certificate, state, .. } = snapshot?;
+        // Rule H7.
+        let has_fallen =
+            || state.timeline().is_ok_and(|timeline| timeline.has_span_after(certificate.header.time));
+        let is_due = certificate.header.epoch == committee.epoch
+            && (directory.has_retired_administrators_of(epoch_chain.committee_at(announced)?)
+                || announced < committee.epoch && has_fallen());
         is_due.then(|| (place, Appointing::Announce(directory.unannounced(&epoch_chain))))
     }
 

@@ -362,13 +362,45 @@ fn a_header_that_was_stamped_far_ahead_does_not_pass_for_recent() {
     plain_read_is_recent(sim);
 }
 
-// Known issue B7a.
+/// The user hears of the next epoch from the catalog, and is then left with the secondaries.
 #[test]
-#[should_panic(expected = "an old header passed for recent")]
-fn a_header_that_was_stamped_far_ahead_does_not_pass_for_recent_when_its_date_is_near() {
+fn h7_a_header_that_was_stamped_far_ahead_does_not_pass_for_recent_when_its_date_is_near() {
     let mut sim = with_secondaries_left_ahead(480_000);
+    let job =
+        sim.operate(async |operator| operator.announce(&operator.survey().await.rings[&RingId(1)]).await);
+    sim.finish(&job, secs(20)).unwrap().unwrap();
+    let primaries = Vec::from_iter(sim.shape.primaries().into_iter().map(Node::Server));
+    let secondaries = Vec::from_iter(
+        sim.shape.servers().into_iter().map(Node::Server).filter(|it| !primaries.contains(it)),
+    );
+    sim.reconnect();
+    sim.cut(&primaries, &secondaries);
+    sim.cut(&[Node::User(0)], &secondaries);
+    sim.confirm_epochs(0);
+    sim.reconnect();
+    sim.cut(&primaries, &secondaries);
+    sim.cut(&[Node::User(0)], &primaries);
     sim.run_for(secs(90));
     plain_read_is_recent(sim);
+}
+
+/// The assumption on clocks: a user who has heard nothing since the error may be shown such a header. A fresh read is
+/// never shown it.
+#[test]
+fn a_header_that_was_stamped_far_ahead_does_not_pass_for_fresh() {
+    let mut sim = with_secondaries_left_ahead(480_000);
+    sim.run_for(secs(90));
+    assert!(sim.call(0, Ask::read(sim.file("a"), Recency::Fresh)).told().is_none());
+    sim.reconnect();
+    // The ring is in its pause by now, so nothing is recent. The second read goes by the floor.
+    for recency in [Recency::Fresh, Recency::NEVER_BACKWARD] {
+        let read = sim.call(0, Ask::read(sim.file("a"), recency));
+        assert!(
+            matches!(read.told(), Some(Told::Found(_, bytes)) if bytes[..] == *b"new"),
+            "{:?}",
+            read.ended
+        );
+    }
 }
 
 #[test]

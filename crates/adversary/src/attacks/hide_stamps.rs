@@ -62,8 +62,8 @@ fn chain_in_place_of(ctx: &mut Ctx, view: View, real: &Header) -> Option<Vec<Ful
     let (mut header, mut state, mut chain) = (parent.header, parent.state, Vec::new());
     for offset in offsets(ctx).into_iter().chain([Duration::ZERO]) {
         let (block, executed) = rules.draft(&header, &state, view, real.time + offset).finish().ok()?;
-        // Upkeep may end the epoch, and nothing extends a handover.
-        if executed.header.handover.is_some() {
+        // A fall of the time ends the epoch, and nothing extends a handover.
+        if executed.header.handover.is_some() && !offset.is_zero() {
             return None;
         }
         (header, state) = (executed.header, executed.state);

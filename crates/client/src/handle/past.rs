@@ -2,7 +2,8 @@
 
 use futures_util::{StreamExt, TryStreamExt, stream};
 use keel_proof::limits::LEAP;
-use keel_proof::{Condition, Key, Listed, Outcome, ProjectId, Time, Version, VersionNumber};
+use keel_proof::state::Timeline;
+use keel_proof::{Condition, Found, Key, Listed, Outcome, ProjectId, Query, Time, Version, VersionNumber};
 
 use super::User;
 use crate::{Certified, Error, Page, Paging, Recency};
@@ -89,9 +90,18 @@ impl User {
     ) -> Result<Vec<Change>, Error> {
         let mut files = files_among(items);
         files.retain(|(_, latest)| latest.time > moment);
-        let search = |(path, latest): (String, Version)| async move {
+        let (mut timelines, mut places) = (Vec::<Certified<Timeline>>::new(), Vec::new());
+        for (path, _) in &files {
+            let key = Key::new(project, path);
+            if timelines.last().is_none_or(|last| !last.certificate.header.range.contains(&key)) {
+                timelines.push(self.timeline_at(&key).await?);
+            }
+            places.push(timelines.len() - 1);
+        }
+        let timelines = &timelines;
+        let search = |((path, latest), place): ((String, Version), usize)| async move {
             let key = Key::new(project, &path);
-            let earlier = self.file_at(&key, &latest, moment).await?;
+            let earlier = self.search_by_date(&key, &latest, moment, &timelines[place]).await?;
             let is_unchanged = match (&earlier, latest.content) {
                 (Earlier::Live(then), Some(now)) if then.metadata == latest.metadata => {
                     self.have_same_bytes((&key, then.content.unwrap_or(now)), (&key, now)).await?
@@ -101,14 +111,35 @@ impl User {
             };
             Ok::<_, Error>((!is_unchanged).then_some(Change { path, latest, earlier }))
         };
-        let changes: Vec<_> =
-            stream::iter(files).map(search).buffered(HISTORIES_AT_ONCE).try_collect().await?;
+        let changes: Vec<_> = stream::iter(files.into_iter().zip(places))
+            .map(search)
+            .buffered(HISTORIES_AT_ONCE)
+            .try_collect()
+            .await?;
         Ok(changes.into_iter().flatten().collect())
     }
 
     /// What the file was at `moment`, by its ring's clock. This user must have read `latest`.
     pub async fn file_at(&self, key: &Key, latest: &Version, moment: Time) -> Result<Earlier, Error> {
-        let mut search = DateSearch::new(moment, keel_net::now());
+        self.search_by_date(key, latest, moment, &self.timeline_at(key).await?.value).await
+    }
+
+    /// The timeline of the ring that holds this key. It covers every version that this user has read there.
+    async fn timeline_at(&self, key: &Key) -> Result<Certified<Timeline>, Error> {
+        let (reading, provenance) =
+            self.ask(key, Query::Timeline(key.clone()), None, Recency::NEVER_BACKWARD).await?;
+        let Found::Timeline(timeline) = reading.found else { unreachable!("a timeline was looked up") };
+        Ok(provenance.with(timeline))
+    }
+
+    async fn search_by_date(
+        &self,
+        key: &Key,
+        latest: &Version,
+        moment: Time,
+        timeline: &Timeline,
+    ) -> Result<Earlier, Error> {
+        let mut search = DateSearch::new(moment, keel_net::now(), timeline);
         let (found, successor) = if search.ends_at(latest.time) {
             (Some(latest.clone()), latest.number.count() + 1)
         } else {
@@ -168,27 +199,28 @@ impl User {
     }
 }
 
-/// A search of a file's versions, newest first, for the first that is dated at or before a moment.
-struct DateSearch {
+/// A search of a file's versions, newest first, for the first that was surely saved at or before a moment.
+struct DateSearch<'a> {
     moment: Time,
-    /// The next version cannot truly be later than this: than now, or than any newer version.
-    bound: Time,
-    /// Whether the last version that was passed over has a date from wrong clocks (rule H5). It may then have been saved
-    /// before the moment.
+    /// No version can truly be later than this.
+    now: Time,
+    timeline: &'a Timeline,
+    /// Whether the last version that was passed over may have been saved before the moment after all, since its date is
+    /// from wrong clocks (rule H5).
     is_in_doubt: bool,
 }
 
-impl DateSearch {
-    fn new(moment: Time, now: Time) -> Self {
-        Self { moment, bound: now + LEAP, is_in_doubt: false }
+impl<'a> DateSearch<'a> {
+    fn new(moment: Time, now: Time, timeline: &'a Timeline) -> Self {
+        Self { moment, now, timeline, is_in_doubt: false }
     }
 
     fn ends_at(&mut self, date: Time) -> bool {
-        if date > self.moment {
-            self.is_in_doubt = date > self.bound;
-            self.bound = self.bound.min(date);
+        let (earliest, latest) = self.timeline.true_time(date).into_inner();
+        if latest > self.moment {
+            self.is_in_doubt = earliest <= self.moment || latest > self.now + LEAP;
         }
-        date <= self.moment
+        latest <= self.moment
     }
 }
 
@@ -201,16 +233,37 @@ fn files_among(items: Vec<Listed>) -> Vec<(String, Version)> {
 mod tests {
     use super::*;
 
+    fn day(nth: u64) -> Time {
+        Time(nth * 86_400_000_000)
+    }
+
+    /// The day of the version that was the latest on day 5, or `None` if that is in doubt. It is now day 10. The ring
+    /// has run for a minute on each of the days `lived`, in that order, and has been off in between.
+    fn latest_on_day_5(lived: &[u64], newest_first: &[u64]) -> Option<u64> {
+        let (mut timeline, mut now) = (Timeline::default(), Time(1));
+        for time in lived.iter().flat_map(|nth| [day(*nth), day(*nth) + std::time::Duration::from_secs(60)]) {
+            (timeline, now) = (timeline.then(now, time).unwrap(), time);
+        }
+        let mut search = DateSearch::new(day(5), day(10), &timeline);
+        let found = newest_first.iter().find(|date| search.ends_at(day(**date)));
+        (!search.is_in_doubt).then_some(*found.unwrap_or(&0))
+    }
+
     #[test]
     fn a_version_with_a_wrong_date_may_have_been_the_latest_at_an_earlier_moment() {
-        // The moment is on day 5, and it is now day 10.
-        let is_in_doubt = |newest_first: &[u64]| {
-            let day = |nth: u64| Time(nth * 86_400_000_000);
-            let mut search = DateSearch::new(day(5), day(10));
-            newest_first.iter().any(|date| search.ends_at(day(*date)));
-            search.is_in_doubt
-        };
-        assert!(is_in_doubt(&[400, 1]) && is_in_doubt(&[401, 400]) && is_in_doubt(&[6, 9, 1]));
-        assert!(!is_in_doubt(&[9, 6, 6, 1]) && !is_in_doubt(&[400, 6, 1]) && !is_in_doubt(&[4, 400]));
+        assert_eq!(latest_on_day_5(&[1, 400], &[400, 1]), None);
+        assert_eq!(latest_on_day_5(&[400, 401], &[401, 400]), None);
+        assert_eq!(latest_on_day_5(&[1, 9, 6], &[6, 9, 1]), None);
+        assert_eq!(latest_on_day_5(&[1, 6, 9], &[9, 6, 6, 1]), Some(1));
+        assert_eq!(latest_on_day_5(&[1, 6, 400], &[400, 6, 1]), Some(1));
+        assert_eq!(latest_on_day_5(&[400, 4], &[4, 400]), Some(4));
+    }
+
+    /// The file was not saved again, so only the ring's timeline shows that day 9 was a wrong date.
+    #[test]
+    fn a_wrong_date_is_not_believed_once_it_has_passed() {
+        assert_eq!(latest_on_day_5(&[1, 9, 2, 10], &[9, 1]), Some(9));
+        assert_eq!(latest_on_day_5(&[1, 9, 6, 10], &[9, 1]), None);
+        assert_eq!(latest_on_day_5(&[1, 6, 9, 7, 10], &[9, 1]), Some(1));
     }
 }

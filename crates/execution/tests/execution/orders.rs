@@ -99,7 +99,7 @@ impl Cluster {
     fn split(&self) -> Command {
         let Committee { ring, range, .. } = Committee::clone(&self.ring.rules.committee);
         let at = Some(Key::new(ProjectId(range.end.project.0 - 1), ""));
-        Command::Split(Split { ring, range, at, expires: self.expires() })
+        Command::Split(Split { ring, range, at, by_name: false, expires: self.expires() })
     }
 
     fn proven(&self, rotations: &[Order], order: &Order) -> Box<ProvenOrder> {

@@ -99,6 +99,8 @@ pub enum Query {
     RightUnderFirstRules(ProjectId, PublicKey),
     /// The ring's ledger and books under the limit of the key's project. The path only picks the ring.
     Account(Key),
+    /// The times that the ring has lived through (rule H5). The key picks the ring, and the project that one must be able to read.
+    Timeline(Key),
 }
 
 /// The result of a [`Query`].
@@ -136,6 +138,7 @@ pub enum Found {
     NextChange(Option<ProjectChange>),
     Transfers(Transfers),
     Account(Box<Account>),
+    Timeline(state::Timeline),
     /// A result of `ListAt`: a file's version of that moment is no longer kept, and files have been moved since. The
     /// page could show half of a move.
     Torn,
@@ -182,6 +185,7 @@ impl Query {
             | Self::Standing(key, _)
             | Self::Transfers(key, _)
             | Self::Account(key)
+            | Self::Timeline(key)
             | Self::Members { key, .. }
             | Self::Watermarks(key)
             | Self::Parts { key, .. } => Some(key.clone()),
@@ -210,6 +214,7 @@ impl Query {
             | Self::Standing(key, _)
             | Self::Transfers(key, _)
             | Self::Account(key)
+            | Self::Timeline(key)
             | Self::Members { key, .. } => Some(key.project),
             Self::History { key, .. } | Self::List { prefix: key, .. } | Self::ListAt { prefix: key, .. } => {
                 Some(key.project)
@@ -257,6 +262,7 @@ impl Query {
             | Self::Standing(key, _)
             | Self::Transfers(key, _)
             | Self::Account(key)
+            | Self::Timeline(key)
             | Self::Members { key, .. }
             | Self::Watermarks(key)
             | Self::Parts { key, .. } => range.contains(key),

@@ -35,6 +35,9 @@ pub(super) fn answer(map: &mut Reader<impl Fetch>, range: &KeyRange, query: &Que
         Query::Transfers(key, limit) => {
             super::first_rules::transfers(map, key.project, *limit).map(Found::Transfers)
         }
+        Query::Timeline(_) => {
+            Ok(Found::Timeline(long_values::get(map, RING, &encode(&Note::Timeline))?.unwrap_or_default()))
+        }
         Query::Account(key) => super::room::account(map, key.project).map(|it| Found::Account(it.into())),
         Query::Takeovers(key) => Ok(Found::Takeovers(
             long_values::get(map, &section(key.project, Part::Ledger), schema::TAKEOVERS)?

@@ -7,6 +7,7 @@
 //! - It can be taken back. The ring's time may fall into a gap that it leapt over.
 //! - The ring never comes to the same moment twice, since it has forgotten the requests of that moment (rule X1).
 
+use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -50,6 +51,11 @@ impl Start {
 }
 
 impl Span {
+    /// Whether the ring surely had this span before the other. Two that each had one header show no order.
+    fn precedes(&self, other: &Self) -> bool {
+        self.steady_end <= other.start.steady && self.start.steady < other.steady_end
+    }
+
     /// How long the ring has run since this span ended.
     fn age(&self, steady: Time) -> Duration {
         steady.since(self.steady_end)
@@ -92,6 +98,29 @@ impl Timeline {
     pub(super) fn is_present(&self, time: Time) -> bool {
         let present = self.present.time;
         present <= time && !self.past.iter().any(|span| present < span.start.time && span.start.time <= time)
+    }
+
+    /// Whether the ring has taken back times that are yet to come, under a header at `time`. Headers of those times exist.
+    pub fn has_span_after(&self, time: Time) -> bool {
+        self.past.last().is_some_and(|span| span.start.time > time)
+    }
+
+    /// When a header with this time was truly made. That is its own time, unless the ring has since fallen back below it.
+    /// It then lies between the believed spans before and after it, and its steady time says how far from each at least.
+    pub fn true_time(&self, time: Time) -> RangeInclusive<Time> {
+        let is_taken_back = |span: &Span| {
+            let later = self.past.iter().filter(|other| span.precedes(other)).map(|other| other.start);
+            later.chain([self.present]).any(|start| start.time < span.start.time)
+        };
+        let own = self.past.iter().find(|span| (span.start.time..=span.end).contains(&time));
+        let Some(own) = own.filter(|own| is_taken_back(own)) else { return time..=time };
+        let (believed, steady) =
+            (|| self.past.iter().filter(|span| !is_taken_back(span)), own.start.steady_at(time));
+        let after = believed().filter(|span| own.precedes(span)).map(|span| span.start).chain([self.present]);
+        let latest = after.map(|start| start.time - start.steady.since(steady)).fold(time, Time::min);
+        let before = believed().filter(|span| span.precedes(own));
+        let earliest = before.map(|span| span.end + steady.since(span.steady_end)).fold(Time(0), Time::max);
+        earliest.min(latest)..=earliest.max(latest)
     }
 
     /// The time by which outcomes and leases may end, under a header at `time`. Just after a leap, that is the time
@@ -164,6 +193,23 @@ mod tests {
                 assert_eq!(timeline.steady(now), lived);
             }
             assert_eq!(timeline.past.len(), SPANS);
+        }
+    }
+
+    /// The ring runs from 1,000 to 1,400 s, is off for 50 s, and runs for 100 s with its clocks far ahead. After another
+    /// 50 s it runs with the right time. In the end it passes the wrong date.
+    #[test]
+    fn a_time_that_was_taken_back_is_placed_by_the_steady_time() {
+        let at = |seconds: u64| Time(seconds * 1_000_000);
+        let (mut timeline, mut now) = (Timeline::default(), at(1000));
+        for (time, has_fallen) in
+            [(1400, false), (9000, false), (9100, false), (1600, true), (2000, true), (9600, true)]
+        {
+            (timeline, now) = (timeline.then(now, at(time)).unwrap(), at(time));
+            let placed = if has_fallen { at(1430)..=at(1530) } else { at(9030)..=at(9030) };
+            assert_eq!(timeline.true_time(at(9030)), placed, "at {time}");
+            assert!([1200, 1700, 9700].map(at).iter().all(|it| timeline.true_time(*it) == (*it..=*it)));
+            assert_eq!(timeline.has_span_after(now), has_fallen && time < 9000);
         }
     }
 

@@ -149,6 +149,7 @@ fn requests(pins: &mut Pins) {
         Query::Standing(key(), USER),
         Query::RightUnderFirstRules(PROJECT, USER),
         Query::Account(key()),
+        Query::Timeline(key()),
     ]);
 }
 
