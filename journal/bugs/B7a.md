@@ -1,6 +1,6 @@
 # B7a: a header that was certified under wrong clocks passes for recent
 
-**State:** narrowed
+**State:** fixed as far as it can be. The rest is among [the assumptions](../../docs/guarantees.md#assumptions).
 
 ## How it showed
 
@@ -24,11 +24,22 @@ Two other ideas fall to the proof, and were not built. A secondary could refuse 
 `restore --at` took a version that was saved under wrong clocks to be of its wrong date, and so restored the one before it. A version was truly saved before each newer one, and before now. So if the first version that is dated after the moment
 is dated later than one of those, the file is now named and left alone. Once the wrong date has passed, a file that was not saved again before then shows no such sign.
 
+### A fall ends the epoch
+
+The proof is about a reader who has heard nothing since the error. But a wrong date is mostly hours or years away, and a client reads the catalog every hour. So rule H7 gives it something to hear: the fall is a handover, and the members announce it.
+They announce for as long as the ring has a span ahead of its time, which needs no memory of their own. A liar cannot end epochs this way, since only a time that H3 and H5 both allow can be a fall.
+
+`restore --at` was meant to compare steady times. That alone is wrong in two ways. A moment in the ring's pause has the dates of the wrong span, and so got that span's steady time. And the ring may have been off before and after the error, which no steady time shows.
+So a date that was taken back becomes an interval: no earlier than the believed span before it plus the time run since, and no later than the fall less the time run until then. With no outage those meet.
+A moment inside the interval leaves the file alone. That replaced the guess from a newer version with an older date.
+
+Doubting both spans of a fall was weighed, since clocks can also fall wrongly, into an outage. Then one error would put every later version in doubt for good. So the later span is believed.
+
 ## Cost
 
 A machine whose clock is over 7 minutes slow gets no plain reads. It could not save before either.
 
 ## Tests
 
-In `sim/tests/retention.rs`: `a_header_that_was_stamped_far_ahead_does_not_pass_for_recent`, with the planted bug `h5-future-header-is-recent`. The test of the same name with `_when_its_date_is_near` is expected to fail.
+In `sim/tests/retention.rs`: `a_header_that_was_stamped_far_ahead_does_not_pass_for_recent`, with the planted bug `h5-future-header-is-recent`. The test that begins with `h7_` has the date near, and the planted bug `h7-a-fall-ends-no-epoch`.
 In `client/src/handle/past.rs`: `a_version_with_a_wrong_date_may_have_been_the_latest_at_an_earlier_moment`, with the planted bug `h5-restore-believes-a-wrong-date`. It tests the judgement and not the command, whose tests cannot set a server's clock.

@@ -6,7 +6,6 @@ was found while checking the fix of the bug before that letter. *Narrowed* means
 
 ## Open
 
-- [B7b](B7b.md): after a long outage, old versions stay past their limit
 - [B8a](B8a.md): the keys of an ended epoch can lead a member that is still behind that epoch's end onto a fork
 - [C2b](C2b.md): a server that keeps up stores its state whatever the free space
 - [C2c](C2c.md): a member that is behind and has almost no space frees none, whatever is deleted
@@ -17,7 +16,6 @@ was found while checking the fix of the bug before that letter. *Narrowed* means
 - [G5a](G5a.md): a crowd's burst on one ring, behind a narrow link, gets honest leaders replaced
 - [G5b](G5b.md): after a pause, reads can stay slow behind links with little room
 - [H20d](H20d.md): an owner with many keys can put off their removal from a split project's later rings
-- [H20i](H20i.md): a ring that a limit once left no room needs the project's other rings for its next save
 - [K24](K24.md): a lasting overload by a crowd of clients gets almost no save answered
 - [K26](K26.md): a member that copies slowly collects nothing
 - [K29](K29.md): relayed uploads, cold reads and pulls are not shared out among users
@@ -29,7 +27,6 @@ was found while checking the fix of the bug before that letter. *Narrowed* means
 - [K44](K44.md): a follower is slow to find a ring that has moved wholly
 - [K54](K54.md): outside the catalog a member keeps its voting key, and the catalog does not hear of a new one
 - [K60](K60.md): a recovery that must drop a save uses its number again
-- [K60b](K60b.md): a recovery that drops a gift of room leaves that room in two rings
 - [K60q](K60q.md): two signatures of one update get a leader blamed at a recovery
 - [K67](K67.md): on starved machines, storms leave updates unanswered and reads failed
 - [K73](K73.md): memory grows under a steady load, and takes a small secondary past its limit
@@ -40,8 +37,6 @@ was found while checking the fix of the bug before that letter. *Narrowed* means
 
 ## Narrowed
 
-- [B7](B7.md): clocks that jumped ahead together for seconds stopped every ring until that time came
-- [B7a](B7a.md): a header that was certified under wrong clocks passes for recent
 - [B13](B13.md): members with old disks took each other's word, and used a version number again
 - [B13a](B13a.md): a ring whose members start together waits a minute for a silent one
 - [C2a](C2a.md): a copy of a ring's state was written whatever the free space
@@ -60,8 +55,6 @@ was found while checking the fix of the bug before that letter. *Narrowed* means
 - [H13c](H13c.md): `admin sign` refuses an honest recovery after a higher lock has turned up
 - [H19a](H19a.md): an order whose reservation was voided can still be followed
 - [H20a](H20a.md): an owner can put off her removal from a split project's later rings
-- [H20j](H20j.md): rounding keeps a split project from the last bytes of its limit
-- [H20g](H20g.md): a division by figures that are out of date lets a project exceed its limit
 - [H21](H21.md): a retried `DeleteBucket` removed a project that had been made since
 - [I3e](I3e.md): a profile could not follow a recovery of the catalog that had lost a handover
 - [K17](K17.md): false conflicts and a lost `chmod` in `sync`, and certificates of joined files
@@ -74,7 +67,6 @@ was found while checking the fix of the bug before that letter. *Narrowed* means
 - [K41](K41.md): a network that is far slower than configured changes leaders for ever
 - [K42](K42.md): a flood of handshakes kept out a restarted server's links
 - [K45](K45.md): a server that is always just in time slows a copy or a transfer
-- [K55](K55.md): signing out of `keel web` left its token working
 - [K59](K59.md): a member with an old disk votes in one ring before another shows its loss
 - [K60a](K60a.md): an update that names a dropped save's number hits the save that has it now
 - [K60d](K60d.md): a record that a recovery of the catalog dropped hides the later ones from a profile that saw it
@@ -90,6 +82,13 @@ was found while checking the fix of the bug before that letter. *Narrowed* means
 
 ## Fixed
 
+- [K60b](K60b.md): a recovery that drops a gift of room leaves that room in two rings
+- [H20j](H20j.md): rounding keeps a split project from the last bytes of its limit
+- [H20i](H20i.md): a ring that a limit once left no room needs the project's other rings for its next save
+- [H20g](H20g.md): a division by figures that are out of date lets a project exceed its limit
+- [K55](K55.md): signing out of `keel web` left its token working
+- [B7a](B7a.md): a header that was certified under wrong clocks passes for recent
+- [B7](B7.md): clocks that jumped ahead together for seconds stopped every ring until that time came
 - [A1](A1.md): a server that was killed in its first start never started again
 - [A2](A2.md): a large transfer deadlocked when the check of the catalog fell due
 - [A3](A3.md): a recovery left a former member fenced
@@ -296,4 +295,5 @@ was found while checking the fix of the bug before that letter. *Narrowed* means
 ## No bug
 
 - [K49](K49.md): any listed server can fetch every project that is not private, which is a stated limit
+- [B7b](B7b.md): after a long outage, old versions stay past their limit, which is a stated limit
 - [K68](K68.md): two large runs ended with saved versions not read back

@@ -322,3 +322,18 @@ async fn a_recount_that_cannot_end_holds_up_growth_until_the_limit_is_set_again(
     );
     shell.run("cp half keel://reef/a");
 }
+
+#[test]
+fn w15_the_rings_of_a_recovered_project_are_counted_again_by_themselves() {
+    let cluster = Cluster::start();
+    let shell = Shell::new(&cluster);
+    shell.script(
+        "keel project create reef; keel project set reef --quota 20kB; keel admin split --at reef/m --yes
+         head -c 5000 /dev/urandom > some; head -c 15000 /dev/urandom > rest; keel cp some keel://reef/a",
+    );
+    let lost = [crate::harness::RING[0], crate::harness::RING[1]];
+    cluster.kill(&lost);
+    shell.run(&format!("admin recover --lost {} --yes", lost.join(",")));
+    shell.run("cp rest keel://reef/z");
+    shell.fails("cp some keel://reef/b", 6, "quota");
+}
