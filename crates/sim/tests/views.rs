@@ -337,8 +337,13 @@ fn strained_members_that_keep_stalling_still_replace_a_dead_leader() {
 #[test]
 #[should_panic(expected = "an honest leader was replaced")]
 fn a_copy_behind_links_of_15_mbit_s_replaces_no_leader() {
+    // The bug shows in about one run of five.
+    (0..20).for_each(copy_behind_links_of_15_mbit_s);
+}
+
+fn copy_behind_links_of_15_mbit_s(seed: u64) {
     let links = Some(Capacity { primary_mbit_s: Some(15), ..Capacity::default() });
-    let mut sim = Sim::new(0, Shape { links, ..Shape::tolerating(1) }, Detail::Nothing);
+    let mut sim = Sim::new(seed, Shape { links, ..Shape::tolerating(1) }, Detail::Nothing);
     sim.run_for(Duration::from_secs(2));
     let save = Ask::Save(sim.file("a"), vec![1; 64 * 1024].into(), Condition::Always);
     for call in Vec::from_iter((0..100).map(|_| sim.ask(1, save.clone()))) {

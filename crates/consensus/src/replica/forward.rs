@@ -107,11 +107,28 @@ impl Replica {
         if self.pbft.leader() != self.me
             && let Some(request) = self.pool.promote(ctx.instant())
         {
-            self.pool.guarantee(request, self.me);
-            self.send_to_leader(ctx, request);
-            self.pool.mark_forwarded(ctx.instant(), &request);
-            self.pacemaker.on_forwarded(ctx.instant(), request, Class::Guaranteed);
+            self.promote(ctx, request);
         }
+    }
+
+    /// Rule L2: guarantees a request that another member has relayed, if our share had no room when we forwarded it and
+    /// has some now. It takes 2f+1 complaints to replace a leader, so the others may be waiting for ours.
+    pub(super) fn promote_relayed(&mut self, ctx: &mut Ctx, request: RequestKey) {
+        let is_due = self.pool.get(&request).is_some_and(|pending| {
+            pending.forwarded.is_some()
+                && !pending.is_guaranteed()
+                && self.class_to_forward(ctx, &pending.account, pending.weight) == Class::Guaranteed
+        });
+        if is_due && self.pbft.leader() != self.me && !self.is_proposed(&request) {
+            self.promote(ctx, request);
+        }
+    }
+
+    fn promote(&mut self, ctx: &mut Ctx, request: RequestKey) {
+        self.pool.guarantee(request, self.me);
+        self.send_to_leader(ctx, request);
+        self.pool.mark_forwarded(ctx.instant(), &request);
+        self.pacemaker.on_forwarded(ctx.instant(), request, Class::Guaranteed);
     }
 
     /// Whether we can guarantee a request (rule L2). It must fit in our share whole, unless it is alone there.

@@ -118,6 +118,8 @@ impl Replica {
         }
         if is_guaranteed {
             self.pool.guarantee(request, from);
+        } else if guaranteed {
+            self.promote_relayed(ctx, request);
         }
     }
 
