@@ -36,7 +36,9 @@ Steps = Iterator[tuple[S, str]]
 Flaws = Iterator[tuple[str, str]]
 
 
-def search(first: S, steps: Callable[[S], Steps[S]], flaws: Callable[[S], Flaws], wanted: str | None) -> tuple[int, list[str]]:
+def search(
+    first: S, steps: Callable[[S], Steps[S]], flaws: Callable[[S], Flaws], wanted: str | None
+) -> tuple[int, list[str]]:
     """Returns the number of states, and the shortest run that has the wanted flaw, or any if none is named."""
     runs: dict[S, tuple[str, ...]] = {first: ()}
     unexplored = deque([first])
@@ -103,7 +105,9 @@ class Restarts:
             by_followers = sites == 2 and ring.saves > 0
             counts = by_members or by_followers and self.keeps("R2-followers")
             knew = member.knows and member.era == era
-            is_ordered = era > 0 and self.keeps("R1-way-out") and not (member.after_order and self.keeps("R1-new-order"))
+            is_ordered = (
+                era > 0 and self.keeps("R1-way-out") and not (member.after_order and self.keeps("R1-new-order"))
+            )
             if self.is_enough(list(heard), sites) or is_ordered:
                 has_key = member.has_key and not (counts and member.signed and not knew)
                 after = member._replace(era=era, knows=knew or counts, has_key=has_key, in_touch=True)
@@ -240,7 +244,9 @@ def main() -> None:
     for model in [] if named else [Restarts(None), Eras(None)]:
         states, run = model.search(None)
         failures += bool(run)
-        verdict = "\n    ".join(["FAILED with every rule:", *run]) if run else "ok     with every rule, no property fails"
+        verdict = (
+            "\n    ".join(["FAILED with every rule:", *run]) if run else "ok     with every rule, no property fails"
+        )
         print(f"{verdict} in {states:,} states of {type(model).__name__}")
     for rule in named or REMOVALS:
         change, wanted = REMOVALS[rule]

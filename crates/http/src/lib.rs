@@ -4,7 +4,9 @@
 mod listener;
 mod options;
 mod secret;
+mod tls;
 
-pub use listener::{Listener, Tls, keep_connection};
+pub use listener::{Listener, keep_connection};
 pub use options::{Options, cannot_serve};
 pub use secret::{new_secret, renew_secret, secret};
+pub use tls::Tls;

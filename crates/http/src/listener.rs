@@ -1,9 +1,6 @@
 //! Accepts HTTP/1.1 connections, with or without TLS, and bounds their number and their idle time.
 
-use std::io;
 use std::net::SocketAddr;
-use std::path::PathBuf;
-use std::sync::Arc;
 use std::time::Duration;
 
 use hyper::body::{Body, Incoming};
@@ -13,11 +10,10 @@ use hyper::{Request, Response};
 use hyper_util::rt::{TokioIo, TokioTimer};
 use keel_client::Error;
 use keel_net::{Claim, Places};
-use rustls::pki_types::pem::PemObject;
-use rustls::pki_types::{CertificateDer, PrivateKeyDer};
 use socket2::{SockRef, TcpKeepalive};
 use tokio::net::{TcpListener, TcpStream};
-use tokio_rustls::TlsAcceptor;
+
+use crate::tls::{Renewing, Tls};
 
 /// The most connections that are open at once. A further one displaces a stranger's, or else waits.
 const CONNECTIONS: usize = 1000;
@@ -31,24 +27,18 @@ const IDLE: Duration = Duration::from_secs(60);
 /// How long a client may go on sending after its last answer.
 const LINGER: Duration = Duration::from_secs(30);
 
-type AnyError = Box<dyn std::error::Error + Send + Sync>;
-
-/// The PEM files of a certificate chain and its private key.
-pub struct Tls {
-    pub certificates: PathBuf,
-    pub key: PathBuf,
-}
+pub(crate) type AnyError = Box<dyn std::error::Error + Send + Sync>;
 
 pub struct Listener {
     socket: TcpListener,
-    tls: Option<TlsAcceptor>,
+    tls: Option<Renewing>,
     url: String,
 }
 
 impl Listener {
     /// Starts to listen. It must be called within a tokio runtime.
     pub fn bind(address: SocketAddr, tls: Option<&Tls>) -> Result<Self, Error> {
-        let tls = tls.map(Tls::acceptor).transpose()?;
+        let tls = tls.map(Renewing::new).transpose()?;
         let scheme = if tls.is_some() { "https" } else { "http" };
         let bind = || {
             let socket = std::net::TcpListener::bind(address)?;
@@ -65,7 +55,7 @@ impl Listener {
     }
 
     /// Serves connections for ever. An error ends only the connection on which it happens.
-    pub async fn serve<S, B>(self, service: S)
+    pub async fn serve<S, B>(mut self, service: S)
     where
         S: Service<Request<Incoming>, Response = Response<B>, Future: Send, Error: Into<AnyError>>,
         S: Clone + Send + 'static,
@@ -84,7 +74,8 @@ impl Listener {
             // Without keepalives, a client that vanishes in the middle of an upload would keep its place for
             // ever.
             _ = SockRef::from(&stream).set_tcp_keepalive(&TcpKeepalive::new().with_time(IDLE));
-            let (tls, http, service) = (self.tls.clone(), http.clone(), service.clone());
+            let (tls, http, service) =
+                (self.tls.as_mut().map(Renewing::acceptor), http.clone(), service.clone());
             let place = places.take().await;
             let claim = place.claim();
             let service = service_fn(move |mut request: Request<Incoming>| {
@@ -119,19 +110,4 @@ async fn linger(mut stream: TcpStream) {
 /// a user's credentials.
 pub fn keep_connection(request: &Extensions) {
     request.get::<Claim>().into_iter().for_each(Claim::keep);
-}
-
-impl Tls {
-    fn acceptor(&self) -> Result<TlsAcceptor, Error> {
-        let load = || -> Result<_, AnyError> {
-            let chain = CertificateDer::pem_file_iter(&self.certificates)?.collect::<Result<_, _>>()?;
-            let key = PrivateKeyDer::from_pem_file(&self.key)?;
-            let provider = Arc::new(rustls::crypto::aws_lc_rs::default_provider());
-            let config = rustls::ServerConfig::builder_with_provider(provider)
-                .with_safe_default_protocol_versions()?;
-            Ok(config.with_no_client_auth().with_single_cert(chain, key)?)
-        };
-        let what = format!("cannot use {} with {}", self.certificates.display(), self.key.display());
-        load().map(|config| Arc::new(config).into()).map_err(io::Error::other).map_err(Error::io(what))
-    }
 }

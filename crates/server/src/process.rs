@@ -17,6 +17,8 @@ pub(crate) const NETWORK_THREAD: &str = "net";
 /// each line a JSON object.
 pub fn log_to_stderr() {
     let filter = EnvFilter::try_from_env("KEEL_LOG").unwrap_or_else(|_| EnvFilter::new("warn,keel=info"));
+    // The S3 gateway's parser logs every refusal as an error, and signatures at lower levels.
+    let filter = filter.add_directive("s3s=off".parse().expect("it is a directive"));
     let logger = tracing_subscriber::fmt().with_env_filter(filter).with_target(false).with_writer(io::stderr);
     let logger = logger.log_internal_errors(false);
     let _ = match std::env::var("KEEL_LOG_FORMAT").as_deref() {

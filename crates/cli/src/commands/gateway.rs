@@ -12,7 +12,7 @@ use crate::commands::user::exit::note;
 
 #[derive(clap::Args)]
 pub struct GatewayArgs {
-    /// Speak HTTPS, with the certificate chain in this PEM file.
+    /// Speak HTTPS, with the certificate chain in this PEM file. It is read again when it changes.
     #[arg(long, value_name = "FILE", requires = "tls_key")]
     tls_cert: Option<PathBuf>,
     /// The certificate's private key, in PEM.
@@ -33,6 +33,7 @@ impl GatewayArgs {
     /// gateway has no HTTPS. Must be called before the process starts any thread.
     pub fn prepare(&self, listen: SocketAddr, options: &Options, risk: &str) -> keel_s3::Options {
         hold_no_spare_memory();
+        keel_server::log_to_stderr();
         // The usual limit of 1,024 files is reached before the listener is full, and only a full one makes strangers leave.
         keel_server::raise_file_limit();
         let tls = self.tls_or_warn(listen, risk);

@@ -19,11 +19,15 @@ use crate::commands::user::exit::note;
 #[command(after_help = "Examples:
   keel s3
   keel s3 --max-stale 30s
+  KEEL_LOG=keel_s3=debug keel s3      # logs each request
   keel s3 --listen 0.0.0.0:9443 --tls-cert lab.pem --tls-key lab.key --user /srv/keel/ada")]
 pub struct Args {
     /// Where to listen. Port 0 is any free one.
     #[arg(long, value_name = "ADDRESS", default_value = "127.0.0.1:9000")]
     listen: SocketAddr,
+    /// Serve Prometheus's metrics at /metrics on this address.
+    #[arg(long, value_name = "ADDRESS")]
+    metrics: Option<SocketAddr>,
     #[command(flatten)]
     gateway: GatewayArgs,
 }
@@ -33,6 +37,9 @@ pub fn run(args: &Args, options: &Options) -> Result<ExitCode> {
     let profile = options.profile()?;
     let others = args.gateway.other_profiles()?;
     let gateway = Gateway::start(&profile, &others, &settings)?;
+    if let Some(address) = args.metrics {
+        note!("Serving metrics at {}", gateway.serve_metrics(address)?);
+    }
 
     for (user, key) in [&profile].into_iter().chain(&others).zip(gateway.keys()) {
         if options.json {

@@ -47,6 +47,11 @@ pub(super) fn is_unexplained(response: &HttpResponse) -> bool {
         && document(response).is_some_and(|xml| !xml.contains("<Message>"))
 }
 
+/// The message of an error document.
+pub(super) fn message(response: &HttpResponse) -> Option<String> {
+    Some(document(response)?.split_once("<Message>")?.1.split_once("</Message>")?.0.to_owned())
+}
+
 fn document(response: &HttpResponse) -> Option<String> {
     let xml = response.body().bytes().filter(|_| !response.status().is_success())?;
     Some(String::from_utf8_lossy(&xml).into_owned())

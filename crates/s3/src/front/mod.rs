@@ -7,12 +7,14 @@ mod errors;
 mod keys;
 mod length;
 mod long_copy;
+mod observe;
 mod quirks;
 mod signed;
 mod supported;
 mod xml_limit;
 
 use std::convert::Infallible;
+use std::net::SocketAddr;
 use std::sync::Arc;
 use std::thread;
 
@@ -34,6 +36,7 @@ use chunked_xml::ChunkedXml;
 use early::EarlyCheck;
 pub use keys::AccessKey;
 pub use keys::REGION;
+use observe::{Observer, Visit};
 use quirks::Quirks;
 use xml_limit::{ReadFailure, Tags, XmlBudget};
 
@@ -44,6 +47,7 @@ pub struct Gateway {
     runtime: Option<Runtime>,
     url: String,
     keys: Vec<AccessKey>,
+    observer: Arc<Observer>,
 }
 
 impl Gateway {
@@ -56,6 +60,7 @@ impl Gateway {
             runtime: Some(runtime.map_err(Error::io("cannot start the gateway"))?),
             url: String::new(),
             keys: Vec::new(),
+            observer: Arc::new(Observer::new()),
         };
         let runtime = gateway.runtime.as_ref().expect("it was just put there").handle().clone();
         let _inside = runtime.enter();
@@ -88,10 +93,22 @@ impl Gateway {
         service.set_route(detour::Detour(builder().build()));
         let (service, early) = (service.build(), EarlyCheck::new(&gateway.keys));
         let chunked = ChunkedXml::new(&gateway.keys);
-        let answer = move |request| answer(service.clone(), early.clone(), chunked.clone(), request);
+        let observer = Arc::clone(&gateway.observer);
+        let answer =
+            move |request| answer(service.clone(), early.clone(), chunked.clone(), observer.clone(), request);
         runtime.spawn(listener.serve(service_fn(answer)));
         runtime.spawn(async move { client.warm(&[]).await });
         Ok(gateway)
+    }
+
+    /// Serves Prometheus's metrics at another address, to anyone, and returns their URL. They name no user or file.
+    pub fn serve_metrics(&self, address: SocketAddr) -> Result<String, Error> {
+        let runtime = self.runtime.as_ref().expect("it is taken only by `drop`");
+        let _inside = runtime.enter();
+        let (listener, observer) = (Listener::bind(address, None)?, Arc::clone(&self.observer));
+        let url = format!("{}/metrics", listener.url());
+        runtime.spawn(listener.serve(service_fn(move |request| std::future::ready(observer.page(&request)))));
+        Ok(url)
     }
 
     pub fn url(&self) -> &str {
@@ -157,8 +174,10 @@ async fn answer(
     service: S3Service,
     early: EarlyCheck,
     chunked: ChunkedXml,
-    request: Request<Incoming>,
+    observer: Arc<Observer>,
+    mut request: Request<Incoming>,
 ) -> Result<HttpResponse, Infallible> {
+    let visit = Visit::begin(&mut request);
     let (quirks, resource) = (Quirks::of(&request), request.uri().path().to_owned());
     let response = match admit(request.map(Body::from), &early).await {
         Ok(mut request) if request.headers().contains_key(X_AMZ_COPY_SOURCE) => {
@@ -174,6 +193,7 @@ async fn answer(
     quirks.mend(&mut response);
     escape_returns(&mut response);
     errors::complete(&mut response, &resource);
+    observer.end(visit, &response);
     Ok(response)
 }
 

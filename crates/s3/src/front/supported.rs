@@ -10,6 +10,7 @@ use s3s::S3Result;
 use s3s::access::{S3Access, S3AccessContext};
 use s3s::validation::NameValidation;
 
+use super::observe::Caller;
 use super::xml_limit::{MOST_BYTES, XmlBudget};
 use crate::api::{Decoded, Forwarded, UnknownLength, XmlBody};
 use crate::checksum::Algorithm;
@@ -39,7 +40,9 @@ impl S3Access for Supported {
             fail!(AccessDenied, "the request is not signed");
         };
         keel_http::keep_connection(request.extensions_mut());
-        let operation = request.s3_op().name();
+        let operation = request.s3_op().name().to_owned();
+        let operation = operation.as_str();
+        Caller::note(request.extensions_mut(), operation, &key);
         match &forwarded {
             Some(sent) => check(operation, &sent.uri, &sent.headers)?,
             None => check(operation, request.uri(), request.headers())?,
