@@ -52,3 +52,16 @@ def test_odd_requests(bucket):
         bucket.list_objects_v2(ContinuationToken="made up")
     with refused("KeyTooLongError"):
         bucket.put("k" * 1025)
+
+
+def test_a_file_that_is_moved_between_two_pages_is_listed_once(user, bucket):
+    keys = [f"{number}" for number in range(1, 6)] + ["5[keel:AAAAAAAAAAAAAAAA]", "6"]
+    for key in keys:
+        bucket.put(key)
+    for operation in ["list_objects", "list_objects_v2"]:
+        pages = iter(bucket.client.get_paginator(operation).paginate(Bucket=bucket.name, PaginationConfig={"PageSize": 1}))
+        seen = names(next(pages))
+        user.run("keel", "mv", f"keel://{bucket.name}/6", f"keel://{bucket.name}/0")
+        assert [name for _, name in seen + [it for page in pages for it in names(page)]] == keys
+        user.run("keel", "mv", f"keel://{bucket.name}/0", f"keel://{bucket.name}/6")
+    assert names(bucket.list_objects(Marker=keys[5])) == [("file", "6")]

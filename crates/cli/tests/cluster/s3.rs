@@ -851,18 +851,63 @@ fn check_the_certificate_of_a_joined_file(project: &str, options: &str) {
     shell.fails("certificate check proof --local longer", 7, "not shown to be of");
 }
 
-// Known issue E10a.
+/// The text of each element of this name.
+fn elements<'a>(xml: &'a str, name: &str) -> Vec<&'a str> {
+    xml.split(&format!("<{name}>")).skip(1).map(|rest| rest.split_once('<').unwrap().0).collect()
+}
+
+/// The page that follows `page`, which is of either kind of listing.
+fn page_after(gateway: &Gateway, page: &str) -> (u16, String) {
+    let line = match (elements(page, "NextMarker").first(), elements(page, "NextContinuationToken").first()) {
+        (Some(marker), _) => {
+            format!("GET /demo?marker={}", marker.replace('[', "%5B").replace(':', "%3A").replace(']', "%5D"))
+        }
+        (None, token) => format!("GET /demo?continuation-token={}&list-type=2", token.unwrap()),
+    };
+    gateway.ask(&line, &[], "")
+}
+
 #[test]
-#[should_panic(expected = "the file has neither name")]
 fn a_tools_pages_show_no_half_of_a_move() {
     let cluster = Cluster::start();
     let shell = Shell::new(&cluster);
-    let gateway = Gateway::start(&shell, "");
+    let (gateway, other) = (Gateway::start(&shell, ""), Gateway::start(&shell, "--max-stale 30s"));
     shell.run("cp keel://demo/hello.txt keel://demo/z-moved");
+    for first in ["GET /demo?max-keys=1", "GET /demo?list-type=2&max-keys=1"] {
+        for (from, to) in [("z-moved", "a-moved"), ("a-moved", "z-moved")] {
+            let first = gateway.ask(first, &[], "").1;
+            shell.run(&format!("mv keel://demo/{from} keel://demo/{to}"));
+            for gateway in [&gateway, &other] {
+                let pages = first.clone() + &page_after(gateway, &first).1;
+                let mut names = elements(&pages, "Key");
+                names.retain(|name| *name != "hello.txt");
+                assert_eq!(names, [from], "half of a move was seen");
+            }
+        }
+    }
+    // A name begins a new listing.
+    shell.run("mv keel://demo/z-moved keel://demo/y-moved");
+    assert_eq!(elements(&gateway.ask("GET /demo?marker=hello.txt", &[], "").1, "Key"), ["y-moved"]);
+}
+
+#[test]
+fn a_tools_listing_fails_for_good_if_a_move_has_left_no_old_version() {
+    let cluster = Cluster::start();
+    let shell = Shell::new(&cluster);
+    let gateway = Gateway::start(&shell, "");
+    shell.script("keel project set demo --keep-versions 0; keel cp keel://demo/hello.txt keel://demo/z");
     let first = gateway.ask("GET /demo?max-keys=1", &[], "").1;
-    shell.run("mv keel://demo/z-moved keel://demo/a-moved");
-    let pages = first + &gateway.ask("GET /demo?marker=hello.txt", &[], "").1;
-    assert!(pages.contains("-moved</Key>"), "the file has neither name");
+    shell.script("echo new | keel cp - keel://demo/z");
+    let has_expired = |number| {
+        !shell.command(&format!("cat --version {number} keel://demo/z")).output().unwrap().status.success()
+    };
+    eventually("the old version expires", || has_expired(1));
+    assert_eq!(elements(&page_after(&gateway, &first).1, "Key"), ["z"], "a save alone fails no listing");
+    let first = gateway.ask("GET /demo?max-keys=1", &[], "").1;
+    shell.run("mv keel://demo/z keel://demo/a");
+    eventually("the moved version expires", || has_expired(2));
+    let (status, page) = page_after(&gateway, &first);
+    assert!(status == 409 && page.contains("list again from the start"), "{page}");
 }
 
 #[test]

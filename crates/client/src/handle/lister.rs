@@ -1,6 +1,7 @@
 //! A listing of many pages, which shows each ring's files at one moment (rule Q5). So it never shows half of a move.
 
-use keel_proof::{Found, Hash, Header, Key, Listed, PublicKey, Query, Refusal};
+use keel_proof::state::Moment;
+use keel_proof::{Found, Hash, Key, KeyRange, Listed, PublicKey, Query, Refusal};
 
 use super::{Page, Paging, User};
 use crate::{Certified, Error, Recency};
@@ -24,8 +25,9 @@ pub struct Lister<'a> {
     asked: Recency,
     /// The `from` of the next page, and the recency that it needs.
     next: Option<(String, Recency)>,
-    /// The header at whose time the rest of its range is listed.
-    fixed: Option<Header>,
+    /// The moment of the items that were returned last, and the range that is listed at that moment. Set it to go on
+    /// with a listing that another `Lister` began.
+    pub fixed: Option<(Moment, KeyRange)>,
     restarts: u8,
 }
 
@@ -57,17 +59,18 @@ impl<'a> Lister<'a> {
         self.next_of(usize::MAX).await
     }
 
-    /// Like [`Self::next`], for a caller that will take only `wanted` more items. Any beyond those may be of a later
-    /// moment.
+    /// Like [`Self::next`], for a caller that may take only `wanted` more items. If it then asks for more and a page is
+    /// torn, the listing cannot start again, and fails.
     pub async fn next_of(&mut self, wanted: usize) -> Result<Option<Vec<Listed>>, Error> {
-        // Several headers may have one time. So the pages of a ring's first header are held back until they are all
-        // that is needed, or a header with a later time shows that the first's time names one state. The pages of
-        // that time are held back too, since a later one may be torn.
-        let (mut held, mut first) = (Vec::new(), None::<Header>);
         let Some((start, _)) = self.next.clone() else { return self.require_project().await.map(|()| None) };
+        if !self.goes_on_at_its_moment() {
+            self.fixed = None;
+        }
+        // A ring's pages are held back until they are all that is needed, since a later one may be torn.
+        let (mut held, may_restart) = (Vec::new(), self.fixed.is_none());
         loop {
-            let page = match self.read(wanted.saturating_sub(held.len())).await {
-                Err(Error::KeepsMoving) if self.restarts < RESTARTS => {
+            let items = match self.read(wanted.saturating_sub(held.len())).await {
+                Err(Error::KeepsMoving) if may_restart && self.restarts < RESTARTS => {
                     (self.restarts, self.fixed) = (self.restarts + 1, None);
                     self.next = Some((start, self.asked));
                     return Ok(Some(Vec::new()));
@@ -76,38 +79,37 @@ impl<'a> Lister<'a> {
                     self.skip_ring().await?;
                     return Ok(Some(Vec::new()));
                 }
-                page => page?,
+                items => items?,
             };
-            let Some(page) = page else { break };
-            let (header, Page { items, .. }) = (page.certificate.header.clone(), page.value);
-            if let Some(first) = first.take_if(|first| *first != header) {
-                self.fixed = Some(first).filter(|first| first.time < header.time);
-                // After a split, the start may be in a ring that this user has not read yet.
-                let is_here = header.range.contains(&self.key_of(&start));
-                let recency = if is_here { Recency::NEVER_BACKWARD } else { Recency::Fresh };
-                self.next = Some((start, recency));
-                return Ok(Some(Vec::new()));
-            }
             held.extend(items);
-            if held.len() >= wanted || !self.goes_on_in(self.fixed.as_ref().unwrap_or(&header)) {
-                break;
+            if held.len() >= wanted || !self.goes_on_at_its_moment() {
+                return Ok(Some(held));
             }
-            first = self.fixed.is_none().then_some(header);
         }
-        Ok(Some(held))
     }
 
-    async fn read(&mut self, wanted: usize) -> Result<Option<Certified<Page>>, Error> {
-        self.fixed = self.fixed.take().filter(|fixed| self.goes_on_in(fixed));
-        let Some((from, recency)) = &self.next else { return Ok(None) };
+    async fn read(&mut self, wanted: usize) -> Result<Vec<Listed>, Error> {
+        let Some((from, recency)) = &self.next else { return Ok(Vec::new()) };
         let limit = u32::try_from(wanted).unwrap_or(u32::MAX);
         let paging = Paging { from, delimiter: self.delimiter, deleted: self.deleted, limit };
-        let moment = self.fixed.as_ref().map(|fixed| fixed.time);
-        let page = self.user.list_at(&self.prefix, paging, moment, *recency).await?;
+        let moment = self.fixed.as_ref().map(|(moment, _)| *moment);
+        let is_too_old = |page: &Certified<Page>| {
+            moment.is_some_and(|moment| !moment.is_reached_by(&page.certificate.header))
+        };
+        let mut page = self.user.list_at(&self.prefix, paging, moment, *recency).await?;
+        if is_too_old(&page) {
+            // The moment may be one that another client has seen.
+            page = self.user.list_at(&self.prefix, paging, moment, Recency::Fresh).await?;
+        }
+        if is_too_old(&page) {
+            return Err(Error::KeepsMoving);
+        }
+        let header = &page.certificate.header;
+        self.fixed.get_or_insert_with(|| (Moment::of(header), header.range.clone()));
         self.has_read = true;
         self.in_doubt.take_if(|_| !page.items.is_empty());
         self.next = page.next.clone().map(|from| (from, page.next_recency(&self.prefix, self.asked)));
-        Ok(Some(page))
+        Ok(page.value.items)
     }
 
     /// ⚠ Fails if the listing is empty because the project is gone. A liar can prove that a ring has no files of a
@@ -140,8 +142,9 @@ impl<'a> Lister<'a> {
         if self.next.is_none() && !self.has_read { Err(Error::Denied) } else { Ok(()) }
     }
 
-    fn goes_on_in(&self, header: &Header) -> bool {
-        self.next.as_ref().is_some_and(|(from, _)| header.range.contains(&self.key_of(from)))
+    fn goes_on_at_its_moment(&self) -> bool {
+        let both = self.fixed.as_ref().zip(self.next.as_ref());
+        both.is_some_and(|((_, range), (from, _))| range.contains(&self.key_of(from)))
     }
 
     fn key_of(&self, from: &str) -> Key {

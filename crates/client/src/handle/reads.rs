@@ -171,7 +171,7 @@ impl User {
         &self,
         prefix: &Key,
         paging: Paging<'_>,
-        moment: Option<Time>,
+        moment: Option<keel_proof::state::Moment>,
         recency: Recency,
     ) -> Result<Certified<Page>, Error> {
         let Paging { from, delimiter, deleted, limit } = paging;

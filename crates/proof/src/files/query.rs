@@ -83,7 +83,7 @@ pub enum Query {
     },
     /// Retired for `Account`. Old blocks hold answers to it.
     Transfers(Key, Limit),
-    /// Like `List`, but each file is as it was at `moment`, which is the time of an earlier header (rule Q5). A file
+    /// Like `List`, but each file is as it was at `moment`, which is that of an earlier header (rule Q5). A file
     /// whose version of that moment is no longer kept is listed as it is now.
     ListAt {
         prefix: Key,
@@ -91,7 +91,7 @@ pub enum Query {
         delimiter: Option<String>,
         deleted: bool,
         limit: u32,
-        moment: Time,
+        moment: crate::state::Moment,
     },
     /// What a member may know of the key's project, even while it is closed. The path only picks the ring.
     Standing(Key, PublicKey),

@@ -1,7 +1,7 @@
 //! The answer to each query. The server that proves and the client that verifies both run this code.
 
 use super::schema::{self, OUTCOMES, Part, RING, section};
-use super::{Note, Timeline, closure, keyring, long_values, propagation, rights, uploads};
+use super::{Moment, Note, Timeline, closure, keyring, long_values, propagation, rights, uploads};
 use crate::limits::{PAGE_ITEMS, PAGE_PROOF_BYTES};
 use crate::map::{Fetch, MissingNode, Reader};
 use crate::{Found, Key, KeyRange, Listed, Outcome, ProjectId, PublicKey, Query, RequestKey};
@@ -118,10 +118,10 @@ fn version_at(
     map: &mut Reader<impl Fetch>,
     key: &Key,
     latest: Version,
-    moment: Time,
+    moment: Moment,
 ) -> Lookup<Option<Version>> {
     let timeline: Timeline = long_values::get(map, RING, &encode(&Note::Timeline))?.unwrap_or_default();
-    let is_newer = |version: &Version| version.time > moment && timeline.is_present(version.time);
+    let is_newer = |version: &Version| moment.precedes(version) && timeline.is_present(version.time);
     if !is_newer(&latest) {
         return Ok(Some(latest));
     }
@@ -142,10 +142,11 @@ fn version_at(
     Ok(if is_kept { found } else { Some(latest) })
 }
 
-fn has_moved_since(map: &mut Reader<impl Fetch>, project: ProjectId, moment: Time) -> Lookup<bool> {
+/// A move notes only its time, so one of the moment's own time counts as later.
+fn has_moved_since(map: &mut Reader<impl Fetch>, project: ProjectId, moment: Moment) -> Lookup<bool> {
     let timeline: Timeline = long_values::get(map, RING, &encode(&Note::Timeline))?.unwrap_or_default();
     let moved: Option<Time> = map.get(&section(project, Part::Ledger), schema::MOVED)?;
-    Ok(moved.is_some_and(|moved| moved > moment && timeline.is_present(moved)))
+    Ok(moved.is_some_and(|moved| moved >= moment.time && timeline.is_present(moved)))
 }
 
 /// Whether a page should end. The proof's size counts too, since a deleted file adds to the proof and adds no item.
@@ -160,7 +161,7 @@ struct Listing<'a> {
     /// The first path that belongs to another ring.
     end: Option<&'a str>,
     /// If set, the files are listed as they were then.
-    moment: Option<Time>,
+    moment: Option<Moment>,
 }
 
 impl Listing<'_> {
@@ -178,10 +179,10 @@ impl Listing<'_> {
             }
             let mut version: Option<Version> = Some(file.decode()?);
             if let Some(moment) = self.moment
-                && let Some(latest) = version.take_if(|latest| latest.time > moment)
+                && let Some(latest) = version.take_if(|latest| moment.precedes(latest))
             {
                 version = version_at(map, &Key::new(self.prefix.project, path), latest, moment)?;
-                let is_later = version.as_ref().is_some_and(|version| version.time > moment);
+                let is_later = version.as_ref().is_some_and(|version| moment.precedes(version));
                 if is_later && has_moved_since(map, self.prefix.project, moment)? {
                     return Ok(Found::Torn);
                 }

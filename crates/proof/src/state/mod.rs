@@ -9,6 +9,7 @@ mod halves;
 mod keyring;
 mod long_values;
 mod lookup;
+mod moment;
 mod propagation;
 mod rights;
 mod room;
@@ -28,6 +29,7 @@ use crate::{Listed, RequestKey, Right, RingId, Version};
 
 pub use changes::Changes;
 pub use contents::{Bookmark, contents_of};
+pub use moment::Moment;
 pub use schema::Note;
 pub use spot_checks::SampleVersion;
 pub use terms::{MOST_MARKS, Mark, Past};

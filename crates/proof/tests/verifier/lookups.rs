@@ -3,7 +3,7 @@ use std::sync::Arc;
 
 use keel_proof::limits::PAGE_PROOF_BYTES;
 use keel_proof::map::MemoryNodes;
-use keel_proof::state::{Bookmark, Note, State, Timeline, contents_of};
+use keel_proof::state::{Bookmark, Moment, Note, State, Timeline, contents_of};
 use keel_proof::*;
 use proptest::collection::vec;
 use proptest::prelude::*;
@@ -273,7 +273,8 @@ fn deleted_files_cannot_make_a_page_costly() {
     assert_eq!(listed, ring.plain_listing("", None));
 }
 
-fn list_at(moment: Time, delimiter: Option<&str>) -> Query {
+fn list_at(time: Time, delimiter: Option<&str>) -> Query {
+    let moment = Moment { time, height: Height(5) };
     let (prefix, from, delimiter) = (file(""), String::new(), delimiter.map(Into::into));
     Query::ListAt { prefix, from, delimiter, deleted: false, limit: 99, moment }
 }
@@ -292,6 +293,21 @@ fn a_listing_at_a_moment_shows_what_the_ring_had_then() {
     }
 }
 
+/// Rule Q5.
+#[test]
+fn a_listing_at_a_moment_leaves_out_a_later_block_of_the_same_time() {
+    let (mut ring, time) = (Ring::new([]), Time(9));
+    let made = |number, live, height| Version { time, born: Height(height), ..version(number, live) };
+    let mut changes = ring.state.change();
+    changes.add_version(&file("old"), None, &made(1, true, 5)).unwrap();
+    changes.add_version(&file("old"), Some(&made(1, true, 5)), &made(2, false, 6)).unwrap();
+    changes.add_version(&file("new"), None, &made(1, true, 6)).unwrap();
+    ring.state = changes.finish().unwrap();
+    ring.certificate = certify(&ring.state, committee(1).range);
+    let items = vec![Listed::File { path: "old".into(), version: made(1, true, 5) }];
+    assert_eq!(ring.ask(list_at(time, None)), Found::Page { items, next: None });
+}
+
 #[test]
 fn a_listing_at_a_moment_shows_a_file_that_was_saved_while_the_clocks_were_ahead() {
     let (now, ahead) = (Time(1 << 40), Time(1 << 50));
@@ -308,7 +324,12 @@ fn a_listing_at_a_moment_shows_a_file_that_was_saved_while_the_clocks_were_ahead
 #[test]
 fn a_listing_at_a_moment_is_torn_if_a_version_is_not_kept_and_files_have_moved_since() {
     let page = Found::Page { items: vec![], next: None };
-    for (moved, found) in [(None, page.clone()), (Some(Time(1)), page), (Some(Time(2)), Found::Torn)] {
+    for (moved, found) in [
+        (None, page.clone()),
+        (Some(Time(0)), page),
+        (Some(Time(1)), Found::Torn),
+        (Some(Time(2)), Found::Torn),
+    ] {
         let mut ring = Ring::timed([("old".into(), true)], Time);
         let mut changes = ring.state.change();
         for (path, number, live) in [("old", 2, false), ("new", 1, true)] {

@@ -6,13 +6,14 @@ use s3s::{S3Request, S3Response, dto};
 
 use super::render::Reply;
 use super::render::{self, Names};
+use super::resume::Resume;
 use crate::bucket::{Account, Bucket, Labels, Listing};
-use crate::failure::{Result, fail};
+use crate::failure::Result;
 
 struct ListRequest<'a> {
     prefix: &'a str,
     delimiter: Option<&'a str>,
-    after: &'a str,
+    from: Resume,
     size: usize,
     names: Names,
     owners: bool,
@@ -22,8 +23,8 @@ struct ListRequest<'a> {
 struct Page {
     objects: Vec<dto::Object>,
     folders: Vec<CommonPrefix>,
-    /// The page's last name, if more names follow it.
-    continues_after: Option<String>,
+    /// Set if more names follow.
+    next: Option<Resume>,
 }
 
 pub async fn list_objects(
@@ -31,23 +32,25 @@ pub async fn list_objects(
     request: S3Request<ListObjectsInput>,
 ) -> Reply<ListObjectsOutput> {
     let input = request.input;
+    let (bucket, marker) =
+        (account.bucket(&input.bucket).await?, input.marker.as_deref().unwrap_or_default());
     let list = ListRequest {
         prefix: input.prefix.as_deref().unwrap_or_default(),
         delimiter: input.delimiter.as_deref().filter(|delimiter| !delimiter.is_empty()),
-        after: input.marker.as_deref().unwrap_or_default(),
+        from: Resume::of_marker(bucket.project, marker),
         size: render::page_size(input.max_keys)?,
         names: Names::new(input.encoding_type.as_ref())?,
         owners: true,
     };
-    let page = list.page(account.bucket(&input.bucket).await?).await?;
+    let page = list.page(bucket).await?;
     Ok(S3Response::new(ListObjectsOutput {
         // S3 does not encode the prefix in this reply, and SDKs rely on that.
         prefix: Some(list.prefix.to_owned()),
         delimiter: list.names.of_some(list.delimiter),
-        marker: Some(list.names.of(list.after)),
+        marker: Some(list.names.of(marker)),
         max_keys: Some(list.size as i32),
-        is_truncated: Some(page.continues_after.is_some()),
-        next_marker: list.names.of_some(page.continues_after.as_deref()),
+        is_truncated: Some(page.next.is_some()),
+        next_marker: page.next.map(|next| list.names.of(&next.marker(bucket.project))),
         contents: Some(page.objects),
         common_prefixes: Some(page.folders),
         name: Some(input.bucket),
@@ -61,30 +64,28 @@ pub async fn list_objects_v2(
     request: S3Request<ListObjectsV2Input>,
 ) -> Reply<ListObjectsV2Output> {
     let input = request.input;
-    let after = match input.continuation_token.as_deref().filter(|token| !token.is_empty()) {
-        None => input.start_after.clone().unwrap_or_default(),
-        Some(token) => match hex::decode(token).map(String::from_utf8) {
-            Ok(Ok(after)) => after,
-            _ => fail!(InvalidArgument, "that is not a continuation token"),
-        },
+    let bucket = account.bucket(&input.bucket).await?;
+    let from = match input.continuation_token.as_deref().filter(|token| !token.is_empty()) {
+        None => Resume { after: input.start_after.clone().unwrap_or_default(), fixed: None },
+        Some(token) => Resume::of_token(bucket.project, token)?,
     };
     let list = ListRequest {
         prefix: input.prefix.as_deref().unwrap_or_default(),
         delimiter: input.delimiter.as_deref().filter(|delimiter| !delimiter.is_empty()),
-        after: &after,
+        from,
         size: render::page_size(input.max_keys)?,
         names: Names::new(input.encoding_type.as_ref())?,
         owners: input.fetch_owner == Some(true),
     };
-    let page = list.page(account.bucket(&input.bucket).await?).await?;
+    let page = list.page(bucket).await?;
     Ok(S3Response::new(ListObjectsV2Output {
         prefix: Some(list.names.of(list.prefix)),
         delimiter: list.names.of_some(list.delimiter),
         start_after: list.names.of_some(input.start_after.as_deref()),
         max_keys: Some(list.size as i32),
         key_count: Some((page.objects.len() + page.folders.len()) as i32),
-        is_truncated: Some(page.continues_after.is_some()),
-        next_continuation_token: page.continues_after.map(hex::encode),
+        is_truncated: Some(page.next.is_some()),
+        next_continuation_token: page.next.map(|next| next.token(bucket.project)),
         contents: Some(page.objects),
         common_prefixes: Some(page.folders),
         name: Some(input.bucket),
@@ -96,15 +97,16 @@ pub async fn list_objects_v2(
 
 impl ListRequest<'_> {
     async fn page(&self, bucket: Bucket<'_>) -> Result<Page> {
-        let mut listing = Listing::new(bucket, bucket.key(self.prefix), self.after);
+        let mut listing = Listing::new(bucket, bucket.key(self.prefix), &self.from.after);
+        listing.resume(self.from.fixed.clone());
         (listing.delimiter, listing.wanted) = (self.delimiter, self.size as u32 + 1);
         let (mut page, mut last) = (Page::default(), None);
         while let Some(item) = listing.next_shown().await? {
             if page.objects.len() + page.folders.len() == self.size {
-                page.continues_after = last;
+                page.next = last;
                 break;
             }
-            last = Some(match item {
+            let after = match item {
                 Listed::Folder { path } => {
                     page.folders.push(self.names.folder(&path));
                     path
@@ -125,7 +127,8 @@ impl ListRequest<'_> {
                     }));
                     path
                 }
-            });
+            };
+            last = Some(Resume { after, fixed: listing.fixed.clone() });
         }
         Ok(page)
     }

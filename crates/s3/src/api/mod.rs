@@ -13,6 +13,7 @@ mod multipart;
 mod named;
 mod put;
 mod render;
+mod resume;
 mod unfinished;
 mod versions;
 mod xml;

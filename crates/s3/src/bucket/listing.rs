@@ -2,35 +2,54 @@
 
 use std::collections::VecDeque;
 
-use keel_client::Lister;
+use keel_client::{Error, Lister};
 use keel_proof::limits::PAGE_ITEMS;
-use keel_proof::{Key, Listed};
+use keel_proof::state::Moment;
+use keel_proof::{Key, KeyRange, Listed};
 
 use super::Bucket;
 use super::folders::keels_marker;
-use crate::failure::Result;
+use crate::failure::{Result, fail};
 
 pub struct Listing<'a> {
     lister: Lister<'a>,
     pub delimiter: Option<&'a str>,
     /// Whether deleted files are listed too.
     pub deleted: bool,
-    /// How many names the caller expects to take. Those of them that are in one ring are of one moment.
+    /// How many names the caller expects to take.
     pub wanted: u32,
     /// Only names that sort after this one are listed. A folder that contains this name is not.
     after: &'a str,
     page: VecDeque<Listed>,
+    /// The moment of the item that was returned last, and the range of its ring.
+    pub fixed: Option<(Moment, KeyRange)>,
+    is_resumed: bool,
 }
 
 impl<'a> Listing<'a> {
     pub fn new(bucket: Bucket<'a>, prefix: Key, after: &'a str) -> Self {
         let lister = Lister::new(bucket.user, prefix, after, bucket.recency);
-        Self { lister, delimiter: None, deleted: false, wanted: 0, after, page: VecDeque::new() }
+        Self {
+            lister,
+            delimiter: None,
+            deleted: false,
+            wanted: 0,
+            after,
+            page: VecDeque::new(),
+            fixed: None,
+            is_resumed: false,
+        }
+    }
+
+    /// Goes on at the moment of an earlier listing.
+    pub fn resume(&mut self, fixed: Option<(Moment, KeyRange)>) {
+        (self.is_resumed, self.lister.fixed) = (fixed.is_some(), fixed);
     }
 
     pub async fn next(&mut self) -> Result<Option<Listed>> {
         self.fill().await?;
         self.wanted = self.wanted.saturating_sub(1);
+        self.fixed.clone_from(&self.lister.fixed);
         Ok(self.page.pop_front())
     }
 
@@ -54,7 +73,16 @@ impl<'a> Listing<'a> {
         while self.page.is_empty() {
             // One extra name is requested, since the first may be `after` itself.
             let wanted = if self.wanted == 0 { PAGE_ITEMS } else { self.wanted + 1 };
-            let Some(items) = self.lister.next_of(wanted as usize).await? else { break };
+            let items = match self.lister.next_of(wanted as usize).await {
+                // Asking for this page again would not help, so this is no 503.
+                Err(Error::KeepsMoving) if self.is_resumed => fail!(
+                    OperationAborted,
+                    "files were moved during this listing, and the project no longer keeps what they replaced; list \
+                     again from the start"
+                ),
+                items => items?,
+            };
+            let Some(items) = items else { break };
             self.page = items.into_iter().filter(|item| path_of(item) > self.after).collect();
         }
         Ok(())

@@ -144,7 +144,7 @@ fn requests(pins: &mut Pins) {
             delimiter: None,
             deleted: true,
             limit: 1,
-            moment: TIME,
+            moment: keel_proof::state::Moment { time: TIME, height: keel_proof::Height(7) },
         },
         Query::Standing(key(), USER),
         Query::RightUnderFirstRules(PROJECT, USER),

@@ -33,7 +33,10 @@ async fn learns_nothing(attacker: &Attacker, user: &SecretKey, floor: Height) {
             delimiter: None,
             deleted: true,
             limit: 9,
-            moment: keel_proof::Time(u64::MAX),
+            moment: keel_proof::state::Moment {
+                time: keel_proof::Time(u64::MAX),
+                height: Default::default(),
+            },
         },
         Query::Right(attacker.project, attacker.owner.key()),
         Query::Members { key: key.clone(), from: keel_proof::PublicKey([0; 32]) },
