@@ -46,6 +46,8 @@ Then come the problem, the options, the figures, and our wrong guesses. Those ar
 - [Asking first](asking-first.md): before a command erases, empties or replaces, and units that people misread
 - [Private projects](private-projects.md): keys that no server vouches for, and the attack on the design
 - [S3 as tools expect it](s3-as-tools-expect-it.md): why rclone was slow, and who pays for an MD5
+- [S3 beside Keel's own programs](s3-beside-keel.md): folder markers, modes, history, mistyped buckets and long copies
+- [No false calm](no-false-calm.md): an alert that one server could silence, and a page that said "All is well"
 - [The S3 gateway](the-s3-gateway.md): why the ring, and not the gateway, keeps the rules of versions, uploads and retries
 - [A site in the browser](a-site-in-the-browser.md): a cookie on a shared machine, and a binary that installs anywhere
 

@@ -34,6 +34,7 @@ was found while checking the fix of the bug before that letter. *Narrowed* means
 - [K75](K75.md): slow reads of a map that is larger than memory get honest leaders replaced
 - [K76](K76.md): a test of S3 times out on a starved machine
 - [M7d](M7d.md): one writer can keep a project at its bound on unsaved uploads
+- [E10a](E10a.md): a listing could show half of a move whose old version is not kept, or to an S3 tool
 
 ## Narrowed
 
@@ -43,7 +44,6 @@ was found while checking the fix of the bug before that letter. *Narrowed* means
 - [E2](E2.md): a download went through a link that a co-writer had planted
 - [E2a](E2a.md): another profile's link is followed once it has lost both marks
 - [E10](E10.md): a listing of many pages showed half of a move
-- [E10a](E10a.md): a listing can show half of a move whose old version is not kept
 - [G2](G2.md): a frame of 8 MiB decoded to 227 MB, and waited for its turn counted as 8 MiB
 - [G3a](G3a.md): one ring's epoch chain can still outgrow a frame
 - [G4c](G4c.md): a ring that is slow and idle turns saves away

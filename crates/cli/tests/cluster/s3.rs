@@ -851,6 +851,15 @@ fn check_the_certificate_of_a_joined_file(project: &str, options: &str) {
     shell.fails("certificate check proof --local longer", 7, "not shown to be of");
 }
 
+#[test]
+fn a_name_close_to_a_private_projects_is_not_created() {
+    let cluster = Cluster::start();
+    let shell = Shell::new(&cluster);
+    let gateway = Gateway::start(&shell, "");
+    shell.run("project create --private trial");
+    assert_eq!(["PUT /trail", "PUT /dome"].map(|line| gateway.status(line, &[], "")), [403, 200]);
+}
+
 /// The text of each element of this name.
 fn elements<'a>(xml: &'a str, name: &str) -> Vec<&'a str> {
     xml.split(&format!("<{name}>")).skip(1).map(|rest| rest.split_once('<').unwrap().0).collect()

@@ -5,9 +5,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use keel_proof::limits::{PAGE_ITEMS, QUERY_BYTES};
-use keel_proof::{
-    Found, Invalid, Key, Listed, ProjectId, PublicKey, Query, Right, Time, Version, VersionNumber,
-};
+use keel_proof::{Found, Invalid, Key, Listed, ProjectId, PublicKey, Query, Right, Version, VersionNumber};
 use keel_wire::reads::Span;
 
 use super::User;

@@ -17,7 +17,7 @@ use crate::upload::{PartsPage, UploadId, UploadsPage};
 use crate::{
     Blob, Certificate, EpochChange, Invalid, Key, KeyRange, Outcome, ProjectId, PublicKey, RequestKey, Right,
 };
-use crate::{Directory, Ledger, Takeover, Time, Verified, Version, VersionNumber, state};
+use crate::{Directory, Ledger, Takeover, Verified, Version, VersionNumber, state};
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum Query {
@@ -91,7 +91,7 @@ pub enum Query {
         delimiter: Option<String>,
         deleted: bool,
         limit: u32,
-        moment: crate::state::Moment,
+        moment: state::Moment,
     },
     /// What a member may know of the key's project, even while it is closed. The path only picks the ring.
     Standing(Key, PublicKey),

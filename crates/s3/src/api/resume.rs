@@ -5,7 +5,7 @@
 
 use base64::prelude::{BASE64_URL_SAFE_NO_PAD, Engine};
 use keel_proof::state::Moment;
-use keel_proof::{Hash, Key, KeyRange, ProjectId, decode, encode};
+use keel_proof::{Hash, Key, KeyRange, ProjectId, encode};
 
 use crate::failure::{Result, fail};
 
@@ -47,7 +47,7 @@ impl Resume {
             let (after, checked) = marker.strip_suffix(']')?.rsplit_once(SEPARATOR)?;
             let checked = BASE64_URL_SAFE_NO_PAD.decode(checked).ok()?;
             let state = checked.strip_prefix(&check(after, checked.get(CHECK_BYTES..)?))?;
-            let (moment, end, listed): (Moment, Key, ProjectId) = decode(state).ok()?;
+            let (moment, end, listed): (Moment, Key, ProjectId) = borsh::from_slice(state).ok()?;
             // The bucket may have been deleted and made again, in another ring.
             let fixed =
                 (listed == project).then(|| (moment, KeyRange { start: Key::new(project, after), end }));
