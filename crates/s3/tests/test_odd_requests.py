@@ -5,7 +5,6 @@ import http.client
 from urllib.parse import urlsplit
 
 import pytest
-
 from harness import MIB, Bucket, fetch, noise, refused
 
 NAMED = 'attachment; filename="größe.csv"'

@@ -9,7 +9,6 @@ import pyarrow.dataset
 import pytest
 import s3fs
 import zarr
-
 from harness import Bucket, refused
 from tools import read_tree
 
