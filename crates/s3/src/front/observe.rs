@@ -17,10 +17,12 @@ use s3s::header::X_AMZ_REQUEST_ID;
 /// The operation of a request that was refused before its signature was accepted.
 const UNKNOWN: &str = "Unknown";
 
+type Labelled<const COUNT: usize> = [(&'static str, String); COUNT];
+
 pub(super) struct Observer {
     registry: Registry,
-    requests: Family<[(&'static str, String); 2], Counter>,
-    waits: Family<[(&'static str, String); 1], Histogram, fn() -> Histogram>,
+    requests: Family<Labelled<2>, Counter>,
+    waits: Family<Labelled<1>, Histogram, fn() -> Histogram>,
     sent: Counter,
 }
 
