@@ -26,6 +26,7 @@ Then come the problem, the options, the figures, and our wrong guesses. Those ar
 - [Closing a project](closing-a-project.md) in place of erasing it, and restoring it under another name
 - [Keys that are stolen later](keys-that-are-stolen-later.md): past members and retired administrators
 - [A change of administrators needs a confirmation](confirmed-rotations.md): why a nomination cannot be withdrawn
+- [Reconciling after a loss](reconciling-after-a-loss.md): provisional epochs, and seven runs that broke the first rule
 - [Changes that outlive their command](changes-that-outlive-their-command.md): a log in the deciding ring, and a watermark in each other
 - [Dividing a quota](dividing-a-quota.md): a recount by the first ring, in place of shares that clients computed
 - [Groups, caps, and a folder at a moment](groups-and-caps.md): where a membership lives, and a quota that no owner can raise

@@ -1,6 +1,6 @@
 # H9a: a removal from a group that the catalog lost holds only in the rings that had applied it
 
-**State:** narrowed
+**State:** fixed, by [reconciling after a loss](../reconciling-after-a-loss.md): the administrators publish the removal again.
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # K60d: a record that a recovery of the catalog dropped hides the later ones from a profile that saw it
 
-**State:** narrowed
+**State:** fixed, by [reconciling after a loss](../reconciling-after-a-loss.md). The checks in the client that are described below are gone.
 
 ## How it showed
 

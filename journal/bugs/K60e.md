@@ -1,6 +1,6 @@
 # K60e: a recovery that drops a project's freeze leaves its removal unfinished for good
 
-**State:** narrowed
+**State:** fixed, by [reconciling after a loss](../reconciling-after-a-loss.md). The checks in the client that are described below are gone.
 
 ## How it showed
 

@@ -51,7 +51,6 @@ was found while checking the fix of the bug before that letter. *Narrowed* means
 - [H1a](H1a.md): a recovery does not finish if the only survivor does not know the spares
 - [H2](H2.md): a recovery used an old order, and dropped every save since
 - [H9](H9.md): a revoked user went on saving in a ring that `revoke` had missed
-- [H9a](H9a.md): a removal from a group that the catalog lost holds only in the rings that had applied it
 - [H13c](H13c.md): `admin sign` refuses an honest recovery after a higher lock has turned up
 - [H19a](H19a.md): an order whose reservation was voided can still be followed
 - [H20a](H20a.md): an owner can put off her removal from a split project's later rings
@@ -69,8 +68,6 @@ was found while checking the fix of the bug before that letter. *Narrowed* means
 - [K45](K45.md): a server that is always just in time slows a copy or a transfer
 - [K59](K59.md): a member with an old disk votes in one ring before another shows its loss
 - [K60a](K60a.md): an update that names a dropped save's number hits the save that has it now
-- [K60d](K60d.md): a record that a recovery of the catalog dropped hides the later ones from a profile that saw it
-- [K60e](K60e.md): a recovery that drops a project's freeze leaves its removal unfinished for good
 - [K60f](K60f.md): a recovery that drops a whole epoch uses its number again, and the user is not told
 - [K60g](K60g.md): a client that has followed a voided recovery order reports a loss that did not happen
 - [K72](K72.md): a leader that is slow on purpose can cost more than its bar
@@ -229,6 +226,9 @@ was found while checking the fix of the bug before that letter. *Narrowed* means
 - [I2](I2.md): whoever invited a user could give her a key that he held too
 - [I3](I3.md): a retired administrator came back with an order that he had kept
 - [I3c](I3c.md): a proof from while the clocks were ahead refuses later administrators
+- [K60d](K60d.md): a record that a recovery of the catalog dropped hides the later ones from a profile that saw it
+- [K60e](K60e.md): a recovery that drops a project's freeze leaves its removal unfinished for good
+- [H9a](H9a.md): a removal from a group that the catalog lost holds only in the rings that had applied it
 - [I3a](I3a.md): a split project's rings disagreed for good about an owner or a cap
 - [I3b](I3b.md): a server that had followed unpublished administrators could never start again
 - [I3d](I3d.md): `set-owner` failed because an earlier, killed run had just applied

@@ -143,6 +143,7 @@ impl Grounds {
             | Command::Fence { .. }
             | Command::Split(_)
             | Command::SetOwner(_)
+            | Command::Reconcile(_)
             | Command::SetCap(_) => Ok(()),
         }
     }

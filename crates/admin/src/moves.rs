@@ -53,6 +53,7 @@ pub enum Stage {
 }
 
 /// The members that one ring should end up with.
+#[derive(Clone)]
 pub(crate) struct Goal {
     pub ring: RingId,
     pub members: Vec<ServerId>,
@@ -62,6 +63,7 @@ pub(crate) struct Goal {
 }
 
 /// How the joiners get their seats.
+#[derive(Clone)]
 pub(crate) enum Means {
     Handover(Box<ProvenOrder>),
     /// The joiners are members already, from this epoch on. The instruction has the order that begins it.

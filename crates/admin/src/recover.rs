@@ -64,6 +64,8 @@ pub struct Recovered {
     pub last: Header,
     /// How many of its versions have lost their bytes, in a recovery that said that saves may be lost.
     pub lacking: u64,
+    /// Whether saves may have been lost, so that it serves only after [`Operator::reconcile`].
+    pub is_provisional: bool,
 }
 
 /// The successor that one run proposes for an epoch.
@@ -370,6 +372,17 @@ impl<T: Transport> Operator<T> {
         &self,
         authority: &dyn Authority,
         plans: &[Recovery],
+        progress: impl FnMut(&[Progress]),
+    ) -> Result<Vec<Result<Recovered, Error>>, Error> {
+        self.recover_passing_over(authority, plans, &[], progress).await
+    }
+
+    /// As [`Self::recover`], with the rings that a [reconciliation](Self::reconcile) may pass over.
+    pub async fn recover_passing_over(
+        &self,
+        authority: &dyn Authority,
+        plans: &[Recovery],
+        passed_over: &[RingId],
         mut progress: impl FnMut(&[Progress]),
     ) -> Result<Vec<Result<Recovered, Error>>, Error> {
         let (mut due, mut results, mut goals) = (plans.to_vec(), Vec::new(), Vec::new());
@@ -397,6 +410,13 @@ impl<T: Transport> Operator<T> {
         }
         if goals.is_empty() {
             return Ok(results);
+        }
+        // The rings must not wait for all their content before they reopen.
+        if results.iter().flatten().any(|recovered| recovered.is_provisional) {
+            let quorums =
+                Vec::from_iter(goals.iter().map(|goal| Goal { joiners: Vec::new(), ..goal.clone() }));
+            self.drive_to_goals(authority, &quorums, |_| {}).await?;
+            self.reconcile(authority, passed_over).await?;
         }
         let mut latest = Vec::new();
         let show = |all: &[Progress]| {
@@ -534,7 +554,9 @@ impl<T: Transport> Operator<T> {
 
     /// Rule T1: the planned committee, as the one that goes on from `last` in an era that no other history has.
     fn in_new_era(&self, plan: &Recovery, fence: &ProvenOrder, now: &RingSurvey, last: &Header) -> Committee {
-        let least = plan.next.recovering_from(last.hash());
+        let is_provisional =
+            plan.next.is_provisional || witnesses(plan.found.committee(), &plan.survivors) == 0;
+        let least = Committee { is_provisional, ..plan.next.recovering_from(last.hash()) };
         let in_era = |era| Committee { era, ..least.clone() };
         // A run that repeats the last attempt needs the same orders, whose signatures it may have already.
         let repeated = reservations(now).max_by_key(|taken| taken.rank()).map(|taken| &taken.next);
@@ -719,7 +741,7 @@ impl<T: Transport> Operator<T> {
         let (joiners, means) =
             (next.servers().filter(is_joiner).collect(), Means::Recovery(next.epoch, instruction.into()));
         let goal = Goal { ring: next.ring, members, joiners, bytes: found.bytes(), means };
-        Ok((Recovered { ring: next.ring, last, lacking: 0 }, goal))
+        Ok((Recovered { ring: next.ring, last, lacking: 0, is_provisional: next.is_provisional }, goal))
     }
 
     /// Shows the members that the fenced epoch has ended. Otherwise a liar could show that to the operator alone.

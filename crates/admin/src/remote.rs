@@ -8,7 +8,7 @@ use futures_util::future::join_all;
 use keel_client::User;
 use keel_client::core::introduction;
 use keel_net::{Dialled, LinkError, LinkEvent};
-use keel_proof::{Key, Op, ProjectId, RingId, Server, ServerId, Time};
+use keel_proof::{Delegation, Height, Key, Op, ProjectId, RingId, Server, ServerId, Time};
 use keel_wire::reply::Reply;
 use keel_wire::{Lane, Message, Tag};
 use tokio::sync::{mpsc, oneshot};
@@ -138,9 +138,13 @@ impl Transport for Remote {
         join_all(questions.into_iter().map(|(server, question)| self.call(server, question))).await
     }
 
-    async fn submit(&self, op: Op) -> Result<(), keel_client::Error> {
-        let request = self.user.prepare(Key::new(ProjectId::CATALOG, ""), op)?;
-        self.user.submit(&request).await?.saved().map(drop)
+    async fn submit_to(&self, key: Key, op: Op) -> Result<Height, keel_client::Error> {
+        let outcome = self.user.submit(&self.user.prepare(key, op)?).await?;
+        outcome.saved().map(|_| outcome.certificate.header.height)
+    }
+
+    fn delegation(&self) -> Delegation {
+        self.user.session().delegation()
     }
 
     async fn is_decided(&self, key: Key, op: Op) -> bool {

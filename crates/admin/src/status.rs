@@ -460,6 +460,20 @@ impl Judge<'_> {
             let text = "retired administrators could still take it over; run `keel admin announce`";
             self.find(Severity::Degraded, true, Some(ring), text.into());
         }
+        if committee.is_provisional {
+            let what = if ring == RingId::CATALOG {
+                "no project can be created or removed"
+            } else {
+                "it serves nobody"
+            };
+            let text = format!("its recovery is not finished, so {what}; run `keel admin recover` again");
+            self.find(Severity::Stopped, true, Some(ring), text);
+        }
+        if directory.passed_over().any(|it| it == ring) {
+            let text = "a recovery of the catalog passed it over, so its projects may lack their names; run `keel admin \
+                        recover` once it is back";
+            self.find(Severity::Degraded, true, Some(ring), text.into());
+        }
         if ring == RingId::CATALOG && directory.open_nominations().next().is_some() {
             let text = "a change of administrators is not finished, and its keys may have power already; run `keel admin \
                         rotate` to its end, with those keys or with the present ones";

@@ -2,10 +2,10 @@
 
 use std::time::Duration;
 
-use keel_proof::{Key, Op, ProvenOrder, ServerId, Time};
+use keel_proof::{Delegation, Height, Key, Op, ProjectId, ProvenOrder, ServerId, Time};
 use keel_wire::admin::{Cursor, Instruction};
 use keel_wire::consensus::ToConsensus;
-use keel_wire::reads::ToReads;
+use keel_wire::reads::{Read, ToReads};
 use keel_wire::reply::Reply;
 use keel_wire::{Message, Tag};
 
@@ -17,7 +17,15 @@ pub trait Transport {
     fn ask(&self, questions: Vec<(ServerId, Question)>) -> impl Future<Output = Vec<Option<Heard>>>;
 
     /// Has the catalog carry out an operation that anyone may submit.
-    fn submit(&self, op: Op) -> impl Future<Output = Result<(), keel_client::Error>>;
+    fn submit(&self, op: Op) -> impl Future<Output = Result<(), keel_client::Error>> {
+        async { self.submit_to(Key::new(ProjectId::CATALOG, ""), op).await.map(drop) }
+    }
+
+    /// The same, for the ring that holds this key. Gives the height of the header that shows the outcome.
+    fn submit_to(&self, key: Key, op: Op) -> impl Future<Output = Result<Height, keel_client::Error>>;
+
+    /// What lets this transport's links read.
+    fn delegation(&self) -> Delegation;
 
     /// Whether the ring that holds this key certifies some outcome for this operation within [`crate::STOPPED_AFTER`].
     fn is_decided(&self, key: Key, op: Op) -> impl Future<Output = bool>;
@@ -33,6 +41,7 @@ pub enum Question {
     AdminOrder(Box<Instruction>),
     /// Leaves a firm reservation with a follower.
     Reserve(Box<ProvenOrder>),
+    Read(Box<Read>),
 }
 
 pub struct Heard {
@@ -47,6 +56,7 @@ impl Question {
             Self::MoreSeats(cursor) => Message::Consensus(ToConsensus::GetMoreStatus(tag, cursor)),
             Self::Holdings => Message::Reads(ToReads::GetStatus(tag)),
             Self::Reserve(proven_order) => Message::Reads(ToReads::Reserve(tag, proven_order)),
+            Self::Read(read) => Message::Reads(ToReads::Read(Box::new(Read { tag, ..*read }))),
             Self::AdminOrder(instruction) => Message::Consensus(ToConsensus::AdminOrder(tag, instruction)),
         }
     }

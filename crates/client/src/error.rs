@@ -7,7 +7,7 @@ use keel_proof::{Invalid, PublicKey, Refusal, RingId, ServerId, VersionNumber};
 use keel_wire::reply::Declined;
 
 use crate::core::Floor;
-use crate::{LeftBehind, PrivacyError, Ticket};
+use crate::{PrivacyError, Ticket};
 
 #[derive(Debug, thiserror::Error)]
 pub enum Error {
@@ -74,13 +74,9 @@ pub enum Error {
     NameTaken(String),
     #[error(
         "the project {name:?} that you knew was removed, and user {creator:.8} has created another of that name; \
-         if you mean to use theirs, run `keel project forget {name}`{}",
-        left.as_ref().map_or(String::new(), |left| format!("; {left}"))
+         if you mean to use theirs, run `keel project forget {name}`"
     )]
-    ChangedHands { name: String, creator: PublicKey, left: Option<Box<LeftBehind>> },
-    /// An earlier project of this name is in the way, and this user could not finish its removal.
-    #[error("{0}")]
-    LeftBehind(LeftBehind),
+    ChangedHands { name: String, creator: PublicKey },
     #[error("{0}")]
     NotFound(String),
     /// A certificate shows that the version once existed. That distinguishes this error from `NotFound`.
@@ -148,6 +144,10 @@ pub enum ServerError {
     Retired,
     #[error("answered from a history that lacks what you have seen")]
     Diverged,
+    #[error(
+        "answered for a recovery that is not finished; if that lasts, ask an administrator to run `keel admin recover` again"
+    )]
+    Provisional,
     /// No honest server would have sent this reply.
     #[error("sent a false answer ({0})")]
     Lied(Invalid),
@@ -175,7 +175,6 @@ impl Error {
             | Self::Refused(Refusal::NoProject | Refusal::NoUpload) => Class::NotFound,
             Self::Conflict { .. }
             | Self::NameTaken(_)
-            | Self::LeftBehind(_)
             | Self::Refused(
                 Refusal::Outdated
                 | Refusal::NotEmpty
@@ -192,7 +191,7 @@ impl Error {
             | Self::StillFrozen(_)
             | Self::RoomElsewhere(_)
             | Self::Recounting
-            | Self::Refused(Refusal::Frozen)
+            | Self::Refused(Refusal::Frozen | Refusal::Provisional)
             | Self::NotStored(_)
             | Self::KeepsMoving
             | Self::Unavailable(_) => Class::Unavailable,
@@ -219,12 +218,6 @@ impl Error {
         Self::NotFound(format!(
             "there is no project named {name:?}; see `keel project ls`, or `keel project restore` if an S3 tool removed it"
         ))
-    }
-
-    /// As [`Self::no_project`], for a name whose last project may have been left behind.
-    pub(crate) fn no_project_but(name: &str, left: Option<LeftBehind>) -> Self {
-        let but = |left| Self::NotFound(format!("there is no project named {name:?}, but {left}"));
-        left.map_or_else(|| Self::no_project(name), but)
     }
 
     pub fn folder_has_no_certificate() -> Self {
@@ -283,6 +276,7 @@ impl FailureReport {
                     | ServerError::Ahead
                     | ServerError::Retired
                     | ServerError::Diverged
+                    | ServerError::Provisional
             )
         });
         if liars > faults && !explained { Error::Unverified(self) } else { Error::Unavailable(self) }

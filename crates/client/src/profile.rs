@@ -174,7 +174,6 @@ impl Profile {
             memory.records.merge(Records::of_layout(layout));
         }
         client.learn(memory.records);
-        client.note_rechecked(memory.rechecked);
         client.put_off_confirmation(memory.confirmation_due);
         // A child ring becomes known only once its parent's epoch changes have been followed.
         let (mut epoch_chains, knows) = (memory.epoch_changes, |ring| {

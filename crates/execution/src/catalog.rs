@@ -95,14 +95,18 @@ impl Execution {
         let Some(Record::Administrators(administrators)) = self.record(&administrators_key())? else {
             return Err(Refusal::Denied.into());
         };
-        let Command::Publish(records) = self.command_of(&administrators, order)? else {
-            return Err(Refusal::Invalid.into());
-        };
+        let command = self.command_of(&administrators, order)?;
+        require(matches!(command, Command::Publish(_) | Command::Reconcile(_)), Refusal::Invalid)?;
         // The catalog's own committee takes an appointment only later, so the records decide.
         let mut directory = self.published_directory()?;
         require(order.appointment == directory.appointment(), Refusal::Outdated)?;
         let time = self.timeline.latest_since(order.planned, self.time);
         require(!order.has_expired(time), Refusal::Outdated)?;
+        let records = match command {
+            Command::Publish(records) => records,
+            Command::Reconcile(reconciliation) => return self.reconcile(id, request, reconciliation),
+            _ => return Err(Refusal::Invalid.into()),
+        };
         let keys: BTreeSet<Key> = records.iter().map(|(_, record)| record.key()).collect();
         require(keys.len() == records.len(), Refusal::Invalid)?;
         self.check_addresses(&directory, order, time, records)?;
@@ -163,6 +167,10 @@ impl Execution {
         }
         for mut new in child_rings.into_iter().chain([known]) {
             self.first_rules_trim(&mut new.cuts);
+            // A provisional catalog may lack removals, so it logs this only when it reopens.
+            if !self.rules.committee.is_provisional {
+                self.log_reopening(&new.committee)?;
+            }
             self.publish(id, request, &Record::Announcement(Box::new(new)))?;
         }
         Ok(())
@@ -278,7 +286,7 @@ impl Execution {
             Record::Membership(membership) => self.record(&group_key(&membership.group))?.is_some(),
             Record::Policy(policy) => policy.limits.check().is_ok() && policy.catalog.ring == RingId::CATALOG,
             // Only the catalog's own execution writes these.
-            Record::PolicyOrder(_) | Record::Decision(_) => false,
+            Record::PolicyOrder(_) | Record::Decision(_) | Record::Reconciled(_) => false,
             Record::Announcement(_) | Record::Rotation { .. } | Record::Removal(_) => false,
             // A ring's founding committee is the root of its epoch chain, so it is never replaced.
             Record::Ring(plan) => self.is_sound(plan) && !self.has_ring(plan.ring)?,

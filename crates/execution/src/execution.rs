@@ -231,6 +231,7 @@ impl Execution {
     /// Passes a request to the module that runs its operation.
     pub(crate) fn operate(&mut self, id: RequestId, request: &Request) -> Step<Outcome> {
         self.request = Some(id);
+        require(!self.rules.postpones(&request.op), Refusal::Provisional)?;
         match &request.op {
             Op::Save { condition, content, metadata } => {
                 self.authorize_write(request)?;
@@ -264,7 +265,10 @@ impl Execution {
             Op::GiveCredit(give) => self.give_credit(request, give)?,
             Op::ShowAccount(shown) => self.show_account(request, shown)?,
             Op::HoldRoom(hold) => self.hold_room(request, *hold)?,
-            Op::Freeze(history) => self.freeze(request, *history)?,
+            Op::Freeze(history) => {
+                self.freeze(request, *history)?;
+                self.update_register(request.key.project, |_| {})?
+            }
             Op::Remove(proof) => self.remove(id, request, proof, Progress::Committed)?,
             Op::Close(proof) => self.remove(id, request, proof, Progress::Closed)?,
             Op::Settle(settlement) => self.settle(id, request, settlement)?,

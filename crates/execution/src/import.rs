@@ -26,10 +26,10 @@ impl Execution {
         let (catalog, version) = self.version_in(fact)?;
         match Record::from_metadata(&version.metadata) {
             Some(Record::Project(project)) if project.id == request.key.project => {
-                self.create_project(project.id, project.owner)?;
+                self.take_claim(&catalog, version.number, project)?;
             }
             Some(Record::Removal(removal)) if removal.project == request.key.project => {
-                self.follow_removal(&removal)?;
+                self.take_removal(&catalog, &removal)?;
             }
             Some(Record::User(user)) if user.revoked => self.state.revoke(&user.key)?,
             Some(Record::Membership(membership)) => {
@@ -61,11 +61,13 @@ impl Execution {
                 }
                 // A removal that the ring refuses must not hold up the rest of the log.
                 News::Removal(removal) if self.rules.committee.range.meets(removal.project) => {
-                    if let Err(Stop::Missing(node)) = self.follow_removal(&removal) {
+                    if let Err(Stop::Missing(node)) = self.take_removal(&catalog, &removal) {
                         return Err(node.into());
                     }
                 }
                 News::Removal(_) => {}
+                News::Reopens(ring, era) if !must_reread => self.reopen_if(ring, era),
+                News::Reopens(..) => {}
                 News::Recovered(epoch) if reached == 0 || self.state.note(Note::Reread)? == Some(epoch) => {
                     self.state.end_memberships_before(epoch)?
                 }

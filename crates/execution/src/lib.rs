@@ -30,6 +30,7 @@ mod join;
 mod moves;
 mod project_changes;
 mod proven_order;
+mod reconcile;
 mod recount;
 mod rekey;
 mod removal;

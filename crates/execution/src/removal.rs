@@ -40,7 +40,7 @@ impl Execution {
 
     /// Applies the catalog's decision. A decision that the ring has applied before changes nothing, so an old
     /// cancellation cannot undo a later freeze.
-    pub(crate) fn follow_removal(&mut self, removal: &Removal) -> Step {
+    pub(crate) fn follow_removal(&mut self, removal: &Removal, may_lack_freeze: bool) -> Step {
         let (project, ledger) = (removal.project, self.ledger(removal.project)?);
         let closed = self.state.closure(project)?.filter(|closure| closure.owners.is_some());
         // Under the first rules a commit was final, so it applied whatever its attempt.
@@ -55,10 +55,10 @@ impl Execution {
         if !removal.is_committed() {
             return self.open_project(project, ledger, closed);
         }
-        // The ring must have frozen the project. Otherwise whoever forged a catalog certificate could erase any
-        // project.
-        require(ledger.frozen, Refusal::Invalid)?;
-        if removal.erases() && !self.state.is_kept(project)? {
+        // ⚠ The catalog's certificate may be forged. So a ring that has not frozen the project never erases it, and closes it
+        // only after a recovery (rule W16).
+        require(ledger.frozen || may_lack_freeze, Refusal::Invalid)?;
+        if removal.erases() && ledger.frozen && !self.state.is_kept(project)? {
             self.erase_project(project, ledger)
         } else {
             self.close_project(project, ledger, closed)

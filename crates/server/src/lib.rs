@@ -5,6 +5,7 @@
 //! The part's thread hands it to the machine (`driver`), and carries out the machine's actions (`world`).
 
 mod balancing;
+mod claims;
 mod clock;
 mod config;
 mod driver;

@@ -19,18 +19,22 @@ use keel_machine::{Event, Snapshot};
 use keel_proof::propagation::Watermarks;
 use keel_proof::state::Note;
 use keel_proof::{Committee, Directory, Epoch, EpochChain, Key, Op, RingId, SecretKey, SiteId, Verifier};
+use keel_proof::{Header, Ruleset};
 use keel_proof::{KeyRange, ProjectId};
 use parking_lot::Mutex;
 use tokio::runtime;
 use tokio::time::{Instant, sleep};
 
-use crate::Error;
+use crate::{Error, claims};
 
 /// How often a member compares each of its rings with the logs.
 const PERIOD: Duration = Duration::from_secs(1);
 
 /// How often a member that has vouched for a change looks whether its ring has applied it.
 const GLANCE: Duration = Duration::from_millis(20);
+
+/// How often a member looks for projects whose claims its ring lacks.
+const REGISTER_PERIOD: Duration = Duration::from_secs(30);
 
 /// For how many periods the members leave a change of administrators to its command.
 const COMMANDS_TURN: usize = 2;
@@ -145,6 +149,7 @@ impl Propagation {
                     set.spawn(Arc::clone(&self).follow_catalog(ring));
                     set.spawn(Arc::clone(&self).follow_first_ring(ring));
                     set.spawn(Arc::clone(&self).settle_share(ring));
+                    set.spawn(Arc::clone(&self).complete_register(ring));
                     set.spawn(Arc::clone(&self).follow_administrators(ring));
                 }
             }
@@ -172,6 +177,27 @@ impl Propagation {
                     None => break,
                 }
             }
+        }
+    }
+
+    /// The members take turns, as above. A project that the catalog has no name for is looked for only once.
+    async fn complete_register(self: Arc<Self>, ring: RingId) {
+        let mut nameless = Vec::new();
+        loop {
+            sleep(PERIOD * self.seat(ring).map_or(1, |seat| seat.place as u32 + 2)).await;
+            let Some(Snapshot { certificate, state, .. }) = self.snapshots.lock().get(&ring).cloned() else {
+                continue;
+            };
+            let Header { range, ruleset, .. } = &certificate.header;
+            if *ruleset == Ruleset::FIRST || self.seat(ring).is_none() {
+                continue;
+            }
+            let lacking = state.unregistered_projects(range).unwrap_or_default();
+            if lacking.iter().any(|project| !nameless.contains(project)) {
+                let imported = self.note(ring, claims::import(&self.user(), range, &lacking).await);
+                nameless = imported.unwrap_or(nameless);
+            }
+            sleep(REGISTER_PERIOD).await;
         }
     }
 

@@ -95,4 +95,9 @@ pub enum Declined {
     /// As `Overloaded`, but the sender has not kept the update.
     #[error("is too busy to take the update; try again later")]
     TurnedAway,
+    /// The sender has not kept the update, which must wait until the ring has reopened (rule W16).
+    #[error(
+        "has not finished a recovery; if that lasts, ask an administrator to run `keel admin recover` again"
+    )]
+    Provisional,
 }

@@ -168,10 +168,8 @@ fn a_removal_that_the_catalog_lost_hides_no_later_project() {
     }
 }
 
-// Known issue K60d. A file of format 3 does not say whether a record was read before the last recovery that it knows.
-// So a dropped record in it is ordered by its number alone, as this one is.
+/// A recovery under the first rules used numbers again, so a dropped record may have a higher one than the latest.
 #[test]
-#[should_panic(expected = "the lost project hid the new one")]
 fn a_lost_project_in_an_earlier_memory_hides_no_later_project() {
     let cluster = Cluster::start();
     let (owner, guest) = (Shell::new(&cluster), Shell::stranger(&cluster));

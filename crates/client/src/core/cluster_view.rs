@@ -304,19 +304,6 @@ impl ClusterView {
         Ok(verified)
     }
 
-    /// The first known epoch of the present era, unless that is era 0, for the catalog and each ring of this project's family.
-    pub(crate) fn last_recoveries(&self, project: ProjectId) -> Vec<(RingId, Epoch)> {
-        let child_rings = self.rings.range(RingId::FIRST_CHILD_RING..).map(|(id, _)| *id);
-        let family = child_rings.filter(|id| id.founded() == project.born_in());
-        let last = |id| {
-            let chain = &self.rings.get(&id).filter(|ring| !ring.disowned)?.epoch_chain;
-            let recoveries = chain.since(Epoch(0)).iter().filter(|it| it.recovery_order().is_some());
-            let began = recoveries.filter_map(|it| Some(it.ends().ok()?.next())).next_back();
-            Some((id, began.or((chain.committee().era.0 > 0).then(|| chain.first_epoch()))?))
-        };
-        [RingId::CATALOG, project.born_in()].into_iter().chain(family).filter_map(last).collect()
-    }
-
     /// Whether the ring has a member that the directory does not list.
     pub(crate) fn lacks_a_member(&self, ring: RingId) -> bool {
         self.committee(ring).servers().any(|server| !self.directory.servers.contains_key(&server))

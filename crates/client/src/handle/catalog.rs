@@ -7,27 +7,20 @@ use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
-use futures_util::future::BoxFuture;
 use keel_proof::catalog::{self, Fact, Project, Record};
-use keel_proof::limits::LEAP;
 use keel_proof::{Answer, Condition, Epoch, Invalid, Key, Listed, Outcome, ProjectId, RingId};
 use keel_proof::{Directory, EpochChange, Hash, SiteId, Version, VersionNumber};
-use keel_proof::{KeyRange, Op, ProvenLayout, Refusal, Right, Time};
-use tokio::time::Instant;
+use keel_proof::{KeyRange, Op, ProvenLayout, Refusal, Right};
 
-use super::names::{CONFIRMATION_AGE, NAME_LEASE};
+use super::names::NAME_LEASE;
 use super::propagation::{PAUSE, REREADS};
-use super::{Client, LeftBehind, Pick, User};
-use crate::core::Session;
+use super::{Client, Pick, User};
 use crate::driver::lock;
 use crate::{Certified, Error, Paging, PrivacyError, Recency};
 
 /// The timeout for reading the layout. It is enough to dial and ask a few servers, and short so that no operation
 /// hangs on the catalog.
 const LAYOUT_PATIENCE: Duration = Duration::from_secs(3);
-
-/// The longest wait for any copy of the catalog, in an operation that can do without one.
-const COPY_PATIENCE: Duration = Duration::from_millis(500);
 
 /// Verified catalog records by path.
 #[derive(Clone, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -49,7 +42,7 @@ impl Known {
         Self { number: version.number, recovery, record: Record::from_metadata(&version.metadata) }
     }
 
-    /// Rule W17: a version that was read after a recovery of the catalog replaces any from before.
+    /// A version that was read after a recovery of the catalog replaces any from before.
     fn is_newer_than(&self, other: &Self) -> bool {
         match (&self.record, &other.record) {
             (Some(Record::Announcement(ours)), Some(Record::Announcement(theirs)))
@@ -122,13 +115,14 @@ impl Records {
         self.0.get(path).filter(|known| known.record.is_none()).map(|known| known.number)
     }
 
-    /// Forgets a removal that was known before a fresh read, if that read shows that the catalog lacks it. A recovery
-    /// has then dropped it, and it would hide each later record with a number that is no higher.
-    fn forget_if_lost(&mut self, path: &str, removal: VersionNumber, fresh: Option<&Version>) {
+    /// Forgets a version that was known before a fresh read, if that read shows that the catalog lacks it. A recovery
+    /// has then dropped it, and it would hide each later version with a number that is no higher.
+    fn forget_if_lost(&mut self, path: &str, known: &Known, fresh: Option<&Version>) {
         let is_lost = fresh.is_none_or(|version| {
-            version.number < removal || (version.number == removal && version.content.is_some())
+            let record = || Record::from_metadata(&version.metadata);
+            version.number < known.number || (version.number == known.number && record() != known.record)
         });
-        if is_lost && self.removal(path) == Some(removal) {
+        if is_lost && self.0.get(path) == Some(known) {
             self.0.remove(path);
         }
     }
@@ -156,44 +150,6 @@ impl Client {
         self.driver().cluster_view(|cluster_view| cluster_view.follow(ring, epoch_changes))
     }
 
-    /// Learns the catalog's epoch changes from a copy that is at most this old, if one answers soon. The reads are
-    /// anonymous and name no project, so they tell the server nothing.
-    pub(super) async fn catch_up_with_catalog(&self, age: Duration) {
-        // A copy of an idle ring is up to a second old.
-        let read = |age: Duration| self.clone().read_a_copy(age.max(CONFIRMATION_AGE));
-        self.0.catching_up.hold(age.max(CONFIRMATION_AGE), read).await;
-    }
-
-    /// Gives the copy's stamp, or the time at which no copy was recent enough.
-    fn read_a_copy(self, age: Duration) -> BoxFuture<'static, Time> {
-        Box::pin(async move {
-            let (visitor, key) = (self.visitor_without_floor(), Key::new(ProjectId::CATALOG, ""));
-            let until = Instant::now() + COPY_PATIENCE;
-            // Even an old copy may show a recovery. But its server may lag or lie, so the others are then asked.
-            for recency in [Recency::NEVER_BACKWARD, Recency::Within(age)] {
-                let brief = visitor.with_patience(until.saturating_duration_since(Instant::now()));
-                match brief.watermarks(&key, recency).await {
-                    // A stamp that far ahead comes from wrong clocks, so the copy may be of any age (rule H5).
-                    Ok(copy) if copy.certificate.header.time > keel_net::now() + LEAP => {}
-                    Ok(copy) if copy.age <= age => return copy.certificate.header.time,
-                    Ok(_) => {}
-                    Err(_) => break,
-                }
-            }
-            keel_net::now()
-        })
-    }
-
-    /// Looks a name up, and caches the answer. No floor is used, since the only copies in reach may be below it.
-    /// The cache orders the records by itself (rule W17).
-    pub(super) async fn look_up_after_recovery(
-        &self,
-        name: &str,
-        recency: Recency,
-    ) -> Result<Certified<Option<ProjectId>>, Error> {
-        self.look_up_as(self.visitor_without_floor(), name, recency).await
-    }
-
     /// Asks the catalog even if the name is cached, since the project may have been removed or created again.
     pub async fn look_up_project(&self, name: &str, recency: Recency) -> Result<Option<Project>, Error> {
         self.catalogs_project(name, recency).await?;
@@ -216,10 +172,10 @@ impl Client {
         recency: Recency,
     ) -> Result<Certified<Option<ProjectId>>, Error> {
         let key = catalog::project_key(name);
-        let removal = lock(&self.0.records).removal(&key.path);
+        let known = lock(&self.0.records).0.get(&key.path).cloned();
         let found = visitor.stat(&key, Pick::Latest, recency).await?;
-        if let Some(removal) = removal.filter(|_| recency == Recency::Fresh) {
-            lock(&self.0.records).forget_if_lost(&key.path, removal, found.value.as_ref());
+        if let Some(known) = known.filter(|_| recency == Recency::Fresh) {
+            lock(&self.0.records).forget_if_lost(&key.path, &known, found.value.as_ref());
         }
         let news = self.record_in(key.path, &found);
         let project = news.project(name).map(|project| project.id);
@@ -374,13 +330,6 @@ impl Client {
             private: Arc::default(),
         }
     }
-
-    /// As [`Self::visitor`], with a session of its own. So it neither has nor leaves a floor that a recovery could drop.
-    fn visitor_without_floor(&self) -> User {
-        let visitor = &self.0.visitor;
-        let session = Session::new(visitor.secret().clone(), self.directory().cluster, &visitor.user());
-        User { session, ..self.visitor() }
-    }
 }
 
 impl User {
@@ -445,29 +394,7 @@ impl User {
         condition: Condition,
     ) -> Result<Project, Error> {
         let plan = self.plan_project(name, home, faults).await?;
-        Ok(self
-            .claim_and_found(if is_private { plan.into_private() } else { plan }, token, condition)
-            .await?
-            .0)
-    }
-
-    /// As [`Self::create_project`] or [`Self::create_private_project`], for a caller who can tell a person of the
-    /// earlier projects of this name that a recovery has left behind.
-    pub async fn create_project_and_report(
-        &self,
-        name: &str,
-        home: SiteId,
-        faults: u8,
-        is_private: bool,
-    ) -> Result<(Project, Vec<LeftBehind>), Error> {
-        let (plan, meant) = (self.plan_project(name, home, faults).await?, self.means(name));
-        let plan = if is_private { plan.into_private() } else { plan };
-        let (project, last) = self.claim_and_found(plan, None, Condition::Absent).await?;
-        let mut left = Vec::from_iter(last);
-        if let Some(meant) = meant.filter(|meant| left.iter().all(|left| left.project != *meant)) {
-            left.extend(self.left_behind(name, meant).await);
-        }
-        Ok((project, left))
+        self.claim_and_found(if is_private { plan.into_private() } else { plan }, token, condition).await
     }
 
     /// As [`Self::create_project`], for a project whose files only its members can read. This user holds its key.
@@ -491,16 +418,15 @@ impl User {
 
     /// As [`Self::create_project`], for a caller who chooses the ring and the id.
     pub async fn found_project(&self, wanted: Project) -> Result<Project, Error> {
-        Ok(self.claim_and_found(wanted, None, Condition::Absent).await?.0)
+        self.claim_and_found(wanted, None, Condition::Absent).await
     }
 
-    /// Also returns the name's previous project, if it is left behind.
     async fn claim_and_found(
         &self,
         wanted: Project,
         token: Option<Hash>,
         condition: Condition,
-    ) -> Result<(Project, Option<LeftBehind>), Error> {
+    ) -> Result<Project, Error> {
         wanted.check().map_err(Error::Invalid)?;
         let (name, home, faults) = (wanted.name.clone(), wanted.home, wanted.faults);
         let is_private = wanted.id.is_private();
@@ -534,11 +460,10 @@ impl User {
         {
             return Err(Error::NameTaken(project.name));
         }
-        let mut left = None;
         if found.as_ref().is_some_and(|record| record.number.count() > 1) {
             // The name has been used before. Finish that project's removal, or a client that remembers it would go
             // on reading it.
-            left = Box::pin(self.finish_earlier_removal(&name)).await?;
+            Box::pin(self.finish_earlier_removal(&name)).await?;
             if is_private {
                 Box::pin(self.finish_plain_removals(&name)).await?;
             }
@@ -567,7 +492,7 @@ impl User {
             // Until then, someone's save could still go to the earlier project, in the clear.
             tokio::time::sleep(NAME_LEASE).await;
         }
-        Ok((project, left))
+        Ok(project)
     }
 
     /// The catalog's record at this key, with its proof.

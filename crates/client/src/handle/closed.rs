@@ -97,11 +97,13 @@ impl User {
         let found = self.client.look_up_project(name, Recency::Fresh).await?;
         let Some(project) = found.filter(|project| project.restored.is_some()) else { return Ok(None) };
         let unpinned = self.unpinned();
-        unpinned.import_removal(&KeyRange::of(project.id)).await?;
+        let (rings, claim) = (KeyRange::of(project.id), self.prove(project_key(name), Recency::Fresh).await?);
+        unpinned.import_removal(&rings).await?;
         if unpinned.right(project.id, Recency::Fresh).await? != Some(Right::Own) {
             return Ok(None);
         }
         // As for a new project of this name.
+        unpinned.import(claim, &rings).await?;
         Box::pin(unpinned.finish_earlier_removal(name)).await?;
         if project.id.is_private() && self.client.is_reused(name) {
             Box::pin(unpinned.finish_plain_removals(name)).await?;

@@ -8,7 +8,6 @@ mod confirmation;
 mod content;
 mod defaults;
 mod groups;
-mod lease;
 mod left_behind;
 mod lister;
 mod losses;
@@ -49,10 +48,7 @@ pub use closed::ClosedProject;
 use confirmation::Confirmation;
 pub use content::{Draft, Staged};
 pub use groups::MissedRings;
-use lease::Lease;
 pub use left_behind::LeftBehind;
-pub(crate) use left_behind::Rechecked;
-use left_behind::Recoveries;
 pub use lister::Lister;
 pub use moves::moves_that_fit;
 pub use past::{Change, DeletedFile, DeletedPage, Earlier};
@@ -78,11 +74,6 @@ struct Shared {
     records: Mutex<Records>,
     /// The name of every project that the catalog has shown, even if the name now belongs to another project.
     names: Mutex<BTreeMap<ProjectId, String>>,
-    rechecked: Mutex<Rechecked>,
-    /// The lookups of each project's name after these recoveries, which are repeated until one settles it.
-    rechecks: Mutex<BTreeMap<(ProjectId, Recoveries), Lease>>,
-    /// The reads of a copy of the catalog that show its recoveries.
-    catching_up: Lease,
     confirmation: Confirmation,
     windows: Windows,
     indexes: content::Indexes,
@@ -127,9 +118,6 @@ impl Client {
             visitor_patience: Mutex::default(),
             records: Mutex::default(),
             names: Mutex::default(),
-            rechecked: Mutex::default(),
-            rechecks: Mutex::default(),
-            catching_up: Lease::default(),
             confirmation: Confirmation::default(),
             windows: Windows::default(),
             indexes: Default::default(),

@@ -68,13 +68,12 @@ impl User {
         let meant = || self.client.known_project(name).filter(|known| self.means(name) == Some(known.id));
         if let (Some(project), Recency::Fresh) = (meant(), recency) {
             self.try_to_confirm(&Key::new(project.id, ""), name).await;
-            self.recheck_name(project.id, name, Duration::ZERO).await;
         } else if let Some(project) = meant() {
             self.glance_at_name(project.id, name, recency).await;
         }
         let project = match meant() {
             Some(project) => project,
-            None => Box::pin(self.look_up_unless_left(name, recency)).await?,
+            None => Box::pin(self.look_up(name, recency)).await?,
         };
         self.bind(&project)?;
         self.last_confirmation(project.id);
@@ -96,48 +95,8 @@ impl User {
             let patient = self.with_patience(self.patience.unwrap_or(UPDATE_PATIENCE));
             Box::pin(patient.confirm_fresh(key, &name)).await?;
         }
-        self.recheck_name(project, &name, Duration::ZERO).await;
         let removed = || Error::NotFound(format!("not saved: the project {name:?} has just been removed"));
         has_name().then_some(()).ok_or_else(removed)
-    }
-
-    /// Runs a plain read, and fails if a recovery has left its project without its name. Such a read has no confirmation
-    /// before it. So its own answer may be the first to show a recovery of its ring, and a copy of the catalog is read
-    /// beside it. This applies only to a project that was found by [`Self::project`].
-    pub(super) async fn while_named<T>(
-        &self,
-        project: ProjectId,
-        max_stale: Duration,
-        read: impl Future<Output = Result<T, Error>>,
-    ) -> Result<T, Error> {
-        if !self.private.confirmed.lock().contains_key(&project) {
-            return read.await;
-        }
-        let (answer, ()) = tokio::join!(read, self.client.catch_up_with_catalog(max_stale));
-        let answer = answer?;
-        if self.client.recoveries(project).is_empty() {
-            return Ok(answer);
-        }
-        let Some(name) = self.client.name_of(project) else { return Ok(answer) };
-        Box::pin(self.recheck_name(project, &name, max_stale)).await;
-        let has_name = self.client.known_project(&name).is_some_and(|known| known.id == project);
-        let removed = || Error::NotFound(format!("the project {name:?} that you knew has been removed"));
-        has_name.then_some(answer).ok_or_else(removed)
-    }
-
-    /// As [`Self::look_up`]. If the project that the name meant has files that a recovery left behind, this fails and
-    /// says where they are, until the user forgets that project.
-    async fn look_up_unless_left(&self, name: &str, recency: Recency) -> Result<Project, Error> {
-        let found = self.look_up(name, recency).await;
-        let (Ok(_) | Err(Error::NotFound(_)), Some(meant)) = (&found, self.means(name)) else { return found };
-        match (found, self.left_behind(name, meant).await) {
-            (Err(_), left @ Some(_)) => Err(Error::no_project_but(name, left)),
-            // A private project's name has a sterner error of its own.
-            (Ok(new), Some(left)) if self.pinned_project(name).is_none() => {
-                Err(Error::ChangedHands { name: new.name, creator: new.owner, left: Some(left.into()) })
-            }
-            (found, _) => found,
-        }
     }
 
     /// Looks a name up afresh. Without the catalog's word, the project's own ring must show that it still exists.
@@ -157,10 +116,7 @@ impl User {
     /// Whether the project is known to have existed just now, or its cached name has been updated.
     async fn try_to_confirm(&self, key: &Key, name: &str) -> bool {
         let patience = self.patience.map_or(NAME_PATIENCE, |patience| patience.min(NAME_PATIENCE));
-        let by_ring = tokio::time::timeout(patience, Box::pin(self.confirm(key, name)));
-        // The ring knows nothing of a recovery of the catalog alone, which may have dropped the name.
-        let by_copy = tokio::time::timeout(patience, self.client.catch_up_with_catalog(CONFIRMATION_AGE));
-        tokio::join!(by_ring, by_copy).0.unwrap_or(false)
+        tokio::time::timeout(patience, Box::pin(self.confirm(key, name))).await.unwrap_or(false)
     }
 
     async fn confirm(&self, key: &Key, name: &str) -> bool {

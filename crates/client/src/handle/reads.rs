@@ -230,13 +230,7 @@ impl User {
         );
         let start = self.start.as_ref().filter(|_| is_of_files && recency == Recency::Fresh);
         let recency = if start.is_some_and(|it| it.covers(key)) { Recency::NEVER_BACKWARD } else { recency };
-        let read = || self.run(key, Operation::Read { query, span, recency }, READ_PATIENCE);
-        let done = match recency {
-            Recency::Within(max_stale) if is_of_files && recency != Recency::NEVER_BACKWARD => {
-                Box::pin(self.while_named(key.project, max_stale, read())).await?
-            }
-            _ => read().await?,
-        };
+        let done = self.run(key, Operation::Read { query, span, recency }, READ_PATIENCE).await?;
         let Done::Read(reading) = done else { unreachable!("a read ends in a reading") };
         if let Some(start) = start.filter(|_| recency == Recency::Fresh) {
             start.cover(&reading.certificate.header.range);

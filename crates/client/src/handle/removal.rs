@@ -10,11 +10,11 @@ use std::time::Duration;
 use keel_proof::catalog::{Fact, Record, project_key, removal_key};
 use keel_proof::limits::PAGE_ITEMS;
 use keel_proof::removal::{FreezeProof, History, Progress, Removal};
-use keel_proof::{Hash, Key, KeyRange, Ledger, Op, Outcome, ProjectId, Query, Refusal, RingId};
+use keel_proof::{Hash, Key, KeyRange, Ledger, Op, Outcome, ProjectId, Query, Refusal};
 use tokio::time::{Instant, sleep};
 
 use super::updates::UPDATE_PATIENCE;
-use super::{LeftBehind, Pick, User};
+use super::{Pick, User};
 use crate::{Certified, Error, Recency};
 
 /// How often a proof is tried. It is tried again only if the catalog did not know the ring's current epoch.
@@ -59,7 +59,9 @@ impl User {
         check: impl Future<Output = Result<(), E>>,
     ) -> Result<(), E> {
         let found = self.client.look_up_project(name, Recency::Fresh).await?;
-        let left = if found.is_none() { self.finish_earlier_removal(name).await? } else { None };
+        if found.is_none() {
+            self.finish_earlier_removal(name).await?;
+        }
         if let Some(token) = token {
             if self.effect_in_removed(name, "", token).await?.is_some() {
                 return Ok(());
@@ -68,7 +70,7 @@ impl User {
                 return Err(Error::Refused(Refusal::Cancelled).into());
             }
         }
-        let project = found.ok_or_else(|| Error::no_project_but(name, left))?;
+        let project = found.ok_or_else(|| Error::no_project(name))?;
         self.bind(&project)?;
         let rings = KeyRange::of(project.id);
         // Some rings may not have heard that an earlier attempt was cancelled.
@@ -244,67 +246,17 @@ impl User {
         })
     }
 
-    /// Has every ring erase a project, if the catalog has removed it. Returns `false` if a ring keeps it.
-    ///
-    /// A recovery may have dropped a ring's freeze, and the ring then refuses the catalog's decision. It is frozen again,
-    /// which takes an owner and fails if it has files.
-    async fn finish_removal(&self, project: ProjectId, history: History) -> Result<bool, Error> {
-        let Some((removal, fact)) = self.decision(project).await? else { return Ok(true) };
-        let imported = self.import(fact.clone(), &KeyRange::of(project)).await;
-        // ⚠ If no ring was recovered, none has lost a freeze, and the catalog's certificate is forged.
-        let was_recovered = self.client.recoveries(project).iter().any(|(ring, _)| *ring != RingId::CATALOG);
-        if !(matches!(imported, Err(Error::Refused(Refusal::Invalid)))
-            && removal.is_committed()
-            && was_recovered)
-        {
-            return imported.map(|()| true);
-        }
-        if self.keeps_versions(project, history).await? {
-            return Ok(false);
-        }
-        // A save may still come. So the first ring goes last, since it has the keyring that opens the others' files.
-        let first = Key::new(project, "");
-        let mut next = self.client.next_ring(&first)?;
-        while let Some(key) = next {
-            if !self.freeze_and_erase(&key, history, &fact).await? {
-                return Ok(false);
-            }
-            next = self.client.next_ring(&key)?;
-        }
-        self.freeze_and_erase(&first, history, &fact).await
-    }
-
-    /// Returns whether the ring of this key has erased the project.
-    async fn freeze_and_erase(&self, key: &Key, history: History, removal: &Fact) -> Result<bool, Error> {
-        let frozen = self.submit_once(&self.prepare(key.clone(), Op::Freeze(history))?).await?.saved();
-        match self.import(removal.clone(), &KeyRange { start: key.clone(), end: key.clone() }).await {
-            Err(Error::Refused(Refusal::Invalid)) if frozen.is_err() => Ok(false),
-            imported => imported.map(|()| true),
-        }
-    }
-
-    /// Ends a project that a recovery has left behind. It must have no live files, and this user must own it.
-    pub async fn remove_left_behind(&self, left: LeftBehind, history: History) -> Result<(), Error> {
-        if !self.decision(left.project).await?.is_some_and(|(removal, _)| removal.is_committed()) {
-            let why = "the catalog knows of no removal of that project, so only its files can be deleted";
-            return Err(Error::NotFound(why.into()));
-        }
-        if self.finish_removal(left.project, history).await? { Ok(()) } else { Err(Error::LeftBehind(left)) }
-    }
-
     /// Finishes removing the previous project of this name, in case its remover stopped before the rings had erased
     /// it. The name's latest version is that removal or a new project's claim, so the search starts one version
-    /// earlier. Returns that project if it is left behind. It is then erased only if it has no versions at all, since
-    /// any may have been saved after the removal.
-    pub(super) async fn finish_earlier_removal(&self, name: &str) -> Result<Option<LeftBehind>, Error> {
+    /// earlier.
+    pub(super) async fn finish_earlier_removal(&self, name: &str) -> Result<(), Error> {
         let versions = self.history(&project_key(name), None, 3, Recency::NEVER_BACKWARD).await?.value;
         if let Some(Record::Project(last)) =
             versions.iter().skip(1).find_map(|version| Record::from_metadata(&version.metadata))
-            && !self.finish_removal(last.id, History::MustBeEmpty).await?
         {
-            return Ok(Some(LeftBehind { name: name.into(), project: last.id }));
+            self.import_removal(&KeyRange::of(last.id)).await?;
         }
-        Ok(None)
+        Ok(())
     }
 
     /// Finishes removing every plain project that has had this name. A project that came between may have been
@@ -316,9 +268,8 @@ impl User {
             for version in &versions {
                 if let Some(Record::Project(project)) = Record::from_metadata(&version.metadata)
                     && !project.id.is_private()
-                    && !self.finish_removal(project.id, History::MustBeEmpty).await?
                 {
-                    return Err(Error::LeftBehind(LeftBehind { name: name.into(), project: project.id }));
+                    self.import_removal(&KeyRange::of(project.id)).await?;
                 }
             }
             before = versions.last().map(|oldest| oldest.number).filter(|number| number.count() > 1);

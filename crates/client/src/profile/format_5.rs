@@ -14,7 +14,7 @@ use super::memory::Memory;
 use super::{cannot_read, shelf, unreadable};
 use crate::Error;
 use crate::core::{Floor, Floors};
-use crate::handle::{Rechecked, Records};
+use crate::handle::Records;
 use crate::private::trust::Trust;
 
 const MEMORY: &str = "memory";
@@ -35,7 +35,8 @@ struct OldMemory {
     floors: BTreeMap<RingId, OldFloor>,
     epoch_changes: BTreeMap<RingId, (Epoch, Vec<EpochChange>)>,
     records: Records,
-    rechecked: Rechecked,
+    /// No longer used.
+    rechecked: BTreeMap<(keel_proof::ProjectId, RingId), Epoch>,
     confirmation_due: Time,
 }
 
@@ -61,10 +62,10 @@ impl Earlier {
     pub fn read(folder: &Path, directory: &Directory) -> Result<Self, Error> {
         let (old, trust) = (document::<OldMemory>(&folder.join(MEMORY))?, document(&folder.join(TRUST))?);
         let floors = old.as_ref().map(|old| old.floors(directory));
-        let memory = old.map(|OldMemory { epoch_changes, records, rechecked, confirmation_due, .. }| {
+        let memory = old.map(|OldMemory { epoch_changes, records, confirmation_due, .. }| {
             let in_first_era = |(ring, (epoch, changes))| (ring, ((Era(0), epoch), changes));
             let epoch_changes = epoch_changes.into_iter().map(in_first_era).collect();
-            Memory { epoch_changes, records, rechecked, confirmation_due }
+            Memory { epoch_changes, records, confirmation_due }
         });
         Ok(Self { floors, memory, trust })
     }

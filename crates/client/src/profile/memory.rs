@@ -12,7 +12,7 @@ use keel_proof::{
 use super::shelf::Shelf;
 use super::{SEEN, cannot_read, cannot_record, unreadable};
 use crate::core::Floors;
-use crate::handle::{Rechecked, Records};
+use crate::handle::Records;
 use crate::private::trust::Trust;
 use crate::{Error, User};
 
@@ -30,7 +30,6 @@ pub(super) struct Memory {
     /// Each ring's epoch changes, with the era and the epoch that they lead to.
     pub epoch_changes: BTreeMap<RingId, ((Era, Epoch), Vec<EpochChange>)>,
     pub records: Records,
-    pub rechecked: Rechecked,
     pub confirmation_due: Time,
 }
 
@@ -107,7 +106,6 @@ impl Part for Memory {
             }
         }
         self.records.merge(later.records);
-        self.rechecked.merge(later.rechecked);
         self.confirmation_due = later.confirmation_due;
     }
 }
@@ -124,12 +122,7 @@ impl Memory {
             };
             cluster_view.epoch_chains().filter_map(news).collect()
         });
-        Self {
-            epoch_changes,
-            records: client.records(),
-            rechecked: client.rechecked(),
-            confirmation_due: client.confirmation_due(),
-        }
+        Self { epoch_changes, records: client.records(), confirmation_due: client.confirmation_due() }
     }
 
     /// The catalog's epoch chain, as far as this memory or the profile's directory knows it.

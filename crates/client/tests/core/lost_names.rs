@@ -3,19 +3,13 @@
 use std::time::Duration;
 
 use keel_client::{Error, Pick, Profile, Recency, User};
-use keel_proof::catalog::project_key;
-use keel_proof::{Condition, Key, Metadata, RingId, ServerId};
+use keel_proof::{Condition, Key, RingId};
 
 use crate::colluders::{Colluders, Snapshot};
 use crate::ring::HOME;
 
 const MINUTE: Duration = Duration::from_secs(60);
 const PLAIN: Recency = Recency::Within(Duration::from_secs(30));
-
-/// The secondaries at the user's site, which are asked first.
-fn is_nearest(server: ServerId) -> bool {
-    [1, 2].contains(&server.0)
-}
 
 /// A profile that knows the project `reef`.
 struct Scene {
@@ -54,28 +48,6 @@ async fn read(user: &User) -> Result<(), Error> {
 }
 
 #[tokio::test]
-async fn an_old_copy_of_the_catalog_hides_no_recovery_that_another_shows() {
-    let scene = Scene::new().await;
-    scene.servers.keep_old_copy(MINUTE, is_nearest);
-    scene.lose_the_name().await;
-    let saved = save(&scene.profile.connect().unwrap()).await;
-    assert!(matches!(saved, Err(Error::ChangedHands { .. })), "{saved:?}");
-    let read = read(&scene.profile.connect().unwrap()).await;
-    assert!(matches!(read, Err(Error::NotFound(_))), "{read:?}");
-}
-
-#[tokio::test]
-async fn a_client_that_has_seen_dropped_headers_of_the_catalog_still_learns_that_a_name_is_lost() {
-    let scene = Scene::new().await;
-    let gateway = scene.profile.connect().unwrap();
-    gateway.client().set_catalog_patience(Some(Duration::from_secs(2)));
-    scene.servers.set_height(RingId::CATALOG, 1_000_000);
-    gateway.client().look_up_project("reef", Recency::Fresh).await.unwrap();
-    scene.lose_the_name().await;
-    assert!(save(&gateway).await.is_err(), "the save went to the project that the catalog lost");
-}
-
-#[tokio::test]
 async fn a_floor_that_a_recovery_has_dropped_stops_no_lookup() {
     let scene = Scene::new().await;
     let gateway = scene.profile.connect().unwrap();
@@ -84,43 +56,6 @@ async fn a_floor_that_a_recovery_has_dropped_stops_no_lookup() {
     // The catalog has passed the floor again, so this lookup's own answer is the first to show the loss.
     scene.servers.set_height(RingId::CATALOG, 1_000_000);
     assert_eq!(gateway.client().look_up_project("atoll", Recency::Fresh).await.unwrap(), None);
-}
-
-#[tokio::test]
-async fn a_copy_of_the_catalog_below_the_clients_floor_ends_a_name() {
-    let scene = Scene::new().await;
-    scene.servers.recover_catalog();
-    scene.servers.save(&project_key("reef"), None, Metadata::new());
-    let gateway = scene.profile.connect().unwrap();
-    scene.servers.set_height(RingId::CATALOG, 1_000_000);
-    gateway.client().look_up_project("atoll", Recency::Fresh).await.unwrap();
-    scene.servers.set_height(RingId::CATALOG, 1_000);
-    scene.servers.keep_old_copy(MINUTE, |_| true);
-    let read = read(&gateway).await;
-    assert!(matches!(read, Err(Error::NotFound(_))), "{read:?}");
-}
-
-#[tokio::test]
-async fn a_copy_of_the_catalog_that_is_stamped_ahead_hides_no_recovery() {
-    let scene = Scene::new().await;
-    scene.servers.keep_copy(|stamp| stamp + 60 * MINUTE, is_nearest);
-    scene.lose_the_name().await;
-    let saved = save(&scene.profile.connect().unwrap()).await;
-    assert!(matches!(saved, Err(Error::ChangedHands { .. })), "{saved:?}");
-}
-
-#[tokio::test]
-async fn the_newest_copy_of_a_stopped_catalog_ends_a_name() {
-    let scene = Scene::new().await;
-    scene.servers.recover_catalog();
-    scene.servers.keep_old_copy(2 * MINUTE, is_nearest);
-    scene.servers.save(&project_key("reef"), None, Metadata::new());
-    scene.servers.keep_old_copy(MINUTE, |server| !is_nearest(server));
-    // The nearest copy is recent enough for this read, and shows the recovery but not the removal.
-    let user = scene.profile.connect().unwrap();
-    let key = Key::new(user.project("reef", PLAIN).await.unwrap().id, "a");
-    let read = user.stat(&key, Pick::Latest, Recency::Within(10 * MINUTE)).await;
-    assert!(matches!(read, Err(Error::NotFound(_))), "{read:?}");
 }
 
 #[tokio::test]

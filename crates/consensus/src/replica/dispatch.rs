@@ -48,6 +48,7 @@ impl Replica {
             orphans: Orphans::new(ctx.orphan_bytes),
             job: None,
             pool: Pool::default(),
+            postponed: Vec::new(),
             waiters: Waiters::default(),
             catch_up: CatchUp::default(),
             restart: Restart::new(ctx),

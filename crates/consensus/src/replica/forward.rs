@@ -221,6 +221,7 @@ impl Replica {
 
     /// Gives every pooled request to the leader of a view that has just begun.
     pub(super) fn resubmit_all(&mut self, ctx: &mut Ctx) {
+        self.postpone_while_provisional(ctx);
         self.pool.reset();
         for request in self.pool.keys() {
             if self.pbft.leader() == self.me {

@@ -8,7 +8,7 @@ use keel_machine::Link;
 use keel_machine::admission::KnownUser;
 use keel_proof::catalog::USERS;
 use keel_proof::limits::{CLOCK_TOLERANCE, REQUEST_LIFETIME};
-use keel_proof::{Entry, Hash, Invalid, Op, PublicKey, Request, RequestKey, ServerId};
+use keel_proof::{Committee, Entry, Hash, Invalid, Op, PublicKey, Request, RequestKey, RingId, ServerId};
 use keel_wire::consensus::{Intent, ReplyTo, Update};
 use keel_wire::reply::{Declined, Reply};
 
@@ -166,6 +166,9 @@ impl Replica {
         }
         self.check_update(ctx, &update)
             .map_err(|why| Declined::Invalid(self.pbft.committee().epoch, why.to_string()))?;
+        if self.must_wait(ctx, &update) {
+            return Err(Declined::Provisional);
+        }
         let account = self.account_of(ctx, &update.entry);
         self.check_room(ctx, &update.entry.signed.request.author, &account, weight(&update.entry), source)?;
         // If our disk is nearly full, refuse content from clients, but accept it when another member relays it. So
@@ -191,6 +194,30 @@ impl Replica {
             }
         }
         Ok(())
+    }
+
+    /// Rule W16. A ring is provisional for seconds, so its clients try again, where execution would refuse them for good. The
+    /// catalog may wait for people, so it refuses.
+    fn must_wait(&self, ctx: &Ctx, update: &Update) -> bool {
+        let Committee { ring, is_provisional, .. } = **self.pbft.committee();
+        is_provisional
+            && ring != RingId::CATALOG
+            && self.rules(ctx).postpones(&update.entry.signed.request.op)
+    }
+
+    /// Sets aside the pooled requests that must wait, and takes back those that have waited enough.
+    pub(super) fn postpone_while_provisional(&mut self, ctx: &Ctx) {
+        for (request, update, account) in std::mem::take(&mut self.postponed) {
+            if request.expires >= ctx.now.time && !self.is_decided(&request) {
+                self.pool.insert(ctx.instant(), request, update, account);
+            }
+        }
+        for request in self.pool.keys() {
+            if let Some(pending) = self.pool.get(&request).filter(|it| self.must_wait(ctx, &it.update)) {
+                self.postponed.push((request, pending.update.clone(), pending.account));
+                self.pool.remove(&request);
+            }
+        }
     }
 
     /// Checks that the pool has room for a request. In an overload it has none for a client's best-effort request whose

@@ -89,6 +89,8 @@ pub(crate) struct Replica {
     /// The execution that is under way, on this thread or on a worker.
     job: Option<RunningJob>,
     pool: Pool,
+    /// What the pool held when the ring became provisional.
+    postponed: Vec<(keel_proof::RequestKey, keel_wire::consensus::Update, crate::pool::Account)>,
     waiters: Waiters,
     catch_up: CatchUp,
     restart: Restart,

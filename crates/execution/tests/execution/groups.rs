@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use keel_proof::catalog::{Fact, Invitation, Record, invitation_key};
 use keel_proof::group::{Group, INVITATION_LIFETIME, Inviter, Membership};
+use keel_proof::reconciliation::{Register, Registered};
 use keel_proof::*;
 
 use crate::ring::*;
@@ -297,7 +298,7 @@ fn a_group_makes_nobody_an_owner_and_gives_a_revoked_member_nothing() {
 
 impl Ring {
     /// Imports pages until the ring is level with the catalog, as its members do.
-    fn read_all_news_of(&mut self, catalog: &Self) {
+    pub(crate) fn read_all_news_of(&mut self, catalog: &Self) {
         while self.news_watermark() < catalog.news_watermark() {
             assert_eq!(self.run(GUEST, file(""), catalog.news_after(self.news_watermark())), DONE);
         }
@@ -322,16 +323,20 @@ fn a_recovery_of_the_catalog_ends_no_membership_that_it_kept_and_brings_back_non
     }
 }
 
-// Known issue H9a.
 #[test]
-#[should_panic(expected = "the catalog lists a member who has no right")]
-fn a_ring_that_is_level_with_a_recovered_catalog_has_each_member_whom_the_catalog_lists() {
-    let ([mut catalog, recovered], mut ring) = (catalog_and_recovered(&[true]), Ring::with_project());
-    ring.share_with_lab(Right::Write);
+fn a_ring_that_is_level_with_a_reconciled_catalog_has_each_member_whom_the_catalog_lists() {
+    let ([mut catalog, mut recovered], mut ring) = (catalog_and_recovered(&[true]), Ring::with_project());
+    let mut unaware = Ring::with_project();
+    [&mut ring, &mut unaware].into_iter().for_each(|ring| ring.share_with_lab(Right::Write));
     catalog.guest_in_lab(false);
     ring.read_all_news_of(&catalog);
     ring.read_all_news_of(&recovered);
-    assert!(ring.right_of(GUEST).is_some(), "the catalog lists a member who has no right");
+    assert_eq!(ring.register(Register::LostRemovals), [Registered::LostRemoval(membership(GUEST, true))]);
+    assert_eq!(recovered.repair(Record::Membership(membership(GUEST, false))), DONE);
+    for ring in [&mut ring, &mut unaware] {
+        ring.read_all_news_of(&recovered);
+        assert_eq!((ring.right_of(GUEST), ring.register(Register::LostRemovals)), (None, Vec::new()));
+    }
 }
 
 #[test]

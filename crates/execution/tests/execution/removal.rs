@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use keel_proof::catalog::{Project, Record};
-use keel_proof::removal::{FreezeProof, History, Removal};
+use keel_proof::removal::{FreezeProof, History, Progress, Removal};
 use keel_proof::*;
 
 use crate::ring::*;
@@ -187,7 +187,7 @@ fn the_catalogs_word_alone_erases_nothing() {
     assert_eq!([ring.touch(), ring.follow(&catalog), ring.touch()], [saved(1), INVALID, saved(2)]);
 }
 
-/// A recovery gives the catalog's word no more weight, so an owner must freeze the project again.
+/// After a recovery the catalog's word closes a project. It still takes an owner's new freeze to erase it.
 #[test]
 fn a_ring_whose_recovery_drops_a_freeze_can_finish_the_removal() {
     let (mut catalog, mut ring) = (Ring::catalog(), Ring::with_project());
@@ -197,6 +197,32 @@ fn a_ring_whose_recovery_drops_a_freeze_can_finish_the_removal() {
     ring.rules.committee = next.recovering_from(kept.header.hash()).into();
     ring.tip = kept;
     ring.idle(3);
-    assert_eq!([ring.follow(&catalog), ring.freeze()], [INVALID, DONE]);
-    assert_eq!([ring.follow(&catalog), ring.touch()], [DONE, NO_PROJECT]);
+    let is_kept = |ring: &Ring| {
+        let query = Query::Standing(file(""), public(OWNER));
+        ring.tip.state.prove(&ring.tip.header.range, &query).unwrap().0 != Found::Standing(None)
+    };
+    assert_eq!([ring.follow(&catalog), ring.follow(&catalog), ring.touch()], [DONE, DONE, NO_PROJECT]);
+    assert_eq!(
+        catalog.repair(Record::Removal(Removal {
+            attempt: 1,
+            progress: Progress::Committed,
+            project: project().id
+        })),
+        DONE
+    );
+    assert_eq!(ring.follow(&catalog), DONE);
+    assert!(is_kept(&ring), "the catalog's word alone has erased it");
+    assert_eq!(
+        [
+            ring.freeze(),
+            catalog.repair(Record::Removal(Removal {
+                attempt: 2,
+                progress: Progress::Committed,
+                project: project().id
+            }))
+        ],
+        [DONE; 2]
+    );
+    assert_eq!(ring.follow(&catalog), DONE);
+    assert!(!is_kept(&ring));
 }

@@ -8,6 +8,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use crate::balance::{Decision, Policy};
 use crate::group::{Group, Inviter, Membership};
 use crate::limits::ENTRY_BYTES;
+use crate::reconciliation::Reconciled;
 use crate::removal::Removal;
 use crate::{Administrators, Answer, Blob, Committee, Cut, Invalid, Key, Metadata, Op, ProjectId, PublicKey};
 use crate::{EpochChange, Hash, RingId, RingPlan, Server, Site, SiteId, Time, encode};
@@ -58,6 +59,7 @@ pub enum Record {
     Nomination(Nomination),
     /// Whether a new project is private, unless its creator says otherwise. Without this record it is not.
     PrivateByDefault(bool),
+    Reconciled(Reconciled),
 }
 
 /// The first step of a change of administrators (rule O4). It gives no power, but it lets those in office confirm the
@@ -268,6 +270,7 @@ impl Record {
             Self::Rotation { generation, .. } => rotation_key(*generation),
             Self::Nomination(it) => key(format!("{LAYOUT}nominations/{}", Hash::of("keel/nomination/1", it))),
             Self::Invitation(invitation) => invitation_key(&invitation.name),
+            Self::Reconciled(_) => reconciled_key(),
             Self::Policy(_) => policy_key(),
             Self::PrivateByDefault(_) => private_by_default_key(),
             Self::PolicyOrder(_) => policy_order_key(),
@@ -354,6 +357,15 @@ pub fn membership_key(group: &PublicKey, user: &PublicKey) -> Key {
 
 pub fn project_key(name: &str) -> Key {
     key(format!("projects/{name}"))
+}
+
+pub fn reconciled_key() -> Key {
+    key(format!("{LAYOUT}reconciled"))
+}
+
+/// The prefix of every [`removal_key`].
+pub fn removals_key() -> Key {
+    key("removals/".into())
 }
 
 pub fn removal_key(project: ProjectId) -> Key {

@@ -7,7 +7,7 @@ use std::time::Duration;
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::balance::Policy;
-use crate::catalog::{Announcement, Nomination, Record, in_runs};
+use crate::catalog::{Announcement, Nomination, Record, in_runs, reconciled_key};
 use crate::{
     Administrators, ClusterId, Command, Committee, Document, EpochChain, Founding, Hash, Invalid, Key, Order,
     Time,
@@ -151,7 +151,7 @@ impl Directory {
                 self.announcements.insert(new.committee.ring, *new);
             }
             Record::Policy(policy) => self.policy = Some(*policy),
-            Record::Nomination(_) => {}
+            Record::Nomination(_) | Record::Reconciled(_) => {}
             Record::PolicyOrder(_) | Record::PrivateByDefault(_) | Record::Decision(_) => return,
             Record::Rotation { generation, order } => {
                 self.rotations.extend(borsh::from_slice(&order).ok().map(|order| (generation, order)));
@@ -236,6 +236,15 @@ impl Directory {
             Record::Nomination(it) if it.appointment == self.appointment() => Some(it),
             _ => None,
         })
+    }
+
+    /// The rings without which the catalog has reopened after a recovery, and that it has not read since (rule W17).
+    pub fn passed_over(&self) -> impl Iterator<Item = RingId> {
+        let listed = match self.amendment(&reconciled_key()) {
+            Some(Record::Reconciled(reconciled)) => Some(&reconciled.passed_over),
+            _ => None,
+        };
+        listed.into_iter().flatten().copied()
     }
 
     /// Whether the catalog has published administrators who came after those of this committee.

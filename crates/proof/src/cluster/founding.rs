@@ -98,6 +98,7 @@ impl RingPlan {
             ruleset: self.ruleset,
             era: Era(0),
             appointment: self.appointment,
+            is_provisional: false,
             seated: None,
             members: self.members.clone(),
         }

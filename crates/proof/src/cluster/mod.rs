@@ -13,3 +13,4 @@ pub(crate) mod order;
 pub(crate) mod placement;
 pub(crate) mod proven_layout;
 pub(crate) mod proven_order;
+pub mod reconciliation;

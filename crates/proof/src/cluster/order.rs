@@ -10,6 +10,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use crate::Position;
 use crate::catalog::{Project, Record};
 use crate::limits::{ORDER_LIFETIME, ORDER_SIGNATURES};
+use crate::reconciliation::Reconciliation;
 use crate::{ClusterId, Hash, Invalid, PublicKey, SecretKey, Signature, Verified, Verifier, VersionNumber};
 use crate::{Committee, Epoch, Header, Key, KeyRange, Member, RingId, Server, ServerId, SiteId, Time};
 
@@ -41,6 +42,7 @@ pub enum Command {
     SetOwner(SetOwner),
     SetCap(SetCap),
     Reserve(Box<Reservation>),
+    Reconcile(Reconciliation),
 }
 
 /// Asks a fenced epoch's members to agree on its one successor, before the [`Command::Recover`] for it is sent (rule
@@ -244,7 +246,7 @@ impl Order {
     /// chain, which must verify for ever.
     pub fn expires(&self) -> Option<Time> {
         match &self.command {
-            Command::Publish(_) | Command::Fence { .. } | Command::Reserve(_) => {
+            Command::Publish(_) | Command::Fence { .. } | Command::Reserve(_) | Command::Reconcile(_) => {
                 Some(self.planned + ORDER_LIFETIME)
             }
             Command::ChangeMembers(MemberChange { expires, .. })

@@ -54,6 +54,8 @@ pub struct Committee {
     /// The digest of the order that appointed the administrators, or `None` under the founders. The administrators
     /// whom that order replaced have no say in this epoch.
     pub appointment: Option<Hash>,
+    /// Set by a recovery that may have lost saves, until the ring and the catalog agree again (rules W16 and W17).
+    pub is_provisional: bool,
     /// What [`Self::seating`] was when the last handover ended. Read it through that method.
     pub seated: Option<Hash>,
     /// The home member first, and then the order in which the others lead.
@@ -72,12 +74,14 @@ impl BorshSerialize for Committee {
             ruleset,
             era,
             appointment,
+            is_provisional,
             seated,
             members,
         } = self;
         (cluster, ring, epoch, range, first_view).serialize(writer)?;
         extension::write(recovered_from, (*ruleset, *era), writer)?;
-        (appointment, seated, members).serialize(writer)
+        extension::write(appointment, *is_provisional, writer)?;
+        (seated, members).serialize(writer)
     }
 }
 
@@ -85,7 +89,8 @@ impl BorshDeserialize for Committee {
     fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
         let (cluster, ring, epoch, range, first_view) = BorshDeserialize::deserialize_reader(reader)?;
         let (recovered_from, (ruleset, era)) = extension::read(reader)?;
-        let (appointment, seated, members) = BorshDeserialize::deserialize_reader(reader)?;
+        let (appointment, is_provisional) = extension::read(reader)?;
+        let (seated, members) = BorshDeserialize::deserialize_reader(reader)?;
         Ok(Self {
             cluster,
             ring,
@@ -96,6 +101,7 @@ impl BorshDeserialize for Committee {
             ruleset,
             era,
             appointment,
+            is_provisional,
             seated,
             members,
         })
@@ -201,7 +207,7 @@ impl Committee {
             return Err(Invalid::Ruleset(self.ruleset));
         }
         let members = &self.members;
-        let flaw = if self.ruleset == Ruleset::FIRST && self.era != Era(0) {
+        let flaw = if self.ruleset == Ruleset::FIRST && (self.era != Era(0) || self.is_provisional) {
             "the first rules have no eras"
         } else if members.len() % 3 != 1 || !(4..=RING_MEMBERS).contains(&members.len()) {
             "a ring needs 3f+1 members: 4, 7 or 10"

@@ -13,7 +13,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::group::Membership;
 use crate::removal::Removal;
-use crate::{Blob, Epoch, Hash, KeyRange, ProjectId, PublicKey, Time, VersionNumber};
+use crate::{Blob, Epoch, Era, Hash, KeyRange, ProjectId, PublicKey, RingId, Time, VersionNumber};
 
 /// An owner may change a split project this often in the long run (rule W9). A later ring needs a read and a request for
 /// each change, which take less.
@@ -33,6 +33,8 @@ pub enum News {
     Removal(Removal),
     /// The catalog was recovered into this epoch, and may have lost memberships that rings have applied (rule W11).
     Recovered(Epoch),
+    /// This ring has everything that it may have lost in the recovery which began this era (rule W16).
+    Reopens(RingId, Era),
 }
 
 /// A change of a split project's rights, settings or cap, as its first ring applied it.

@@ -11,6 +11,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use crate::first_rules::{Limit, Transfers};
 use crate::map::Node;
 use crate::propagation::{News, ProjectChange, Watermarks};
+use crate::reconciliation::{Register, Registered};
 use crate::removal::Standing;
 use crate::room::Account;
 use crate::upload::{PartsPage, UploadId, UploadsPage};
@@ -101,6 +102,12 @@ pub enum Query {
     Account(Key),
     /// The times that the ring has lived through (rule H5). The key picks the ring, and the project that one must be able to read.
     Timeline(Key),
+    /// A page of the ring's register. The key only picks the ring.
+    Register {
+        key: Key,
+        part: Register,
+        from: Vec<u8>,
+    },
 }
 
 /// The result of a [`Query`].
@@ -144,6 +151,11 @@ pub enum Found {
     Torn,
     /// `None` for someone who is no member, or if the project has been erased.
     Standing(Option<Standing>),
+    /// `next` is the `from` of the following page.
+    Register {
+        entries: Vec<Registered>,
+        next: Option<Vec<u8>>,
+    },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -188,6 +200,7 @@ impl Query {
             | Self::Timeline(key)
             | Self::Members { key, .. }
             | Self::Watermarks(key)
+            | Self::Register { key, .. }
             | Self::Parts { key, .. } => Some(key.clone()),
             Self::List { prefix, from, .. }
             | Self::ListAt { prefix, from, .. }
@@ -225,7 +238,7 @@ impl Query {
             | Self::Keyring { project, .. }
             | Self::NextChange { project, .. } => Some(*project),
             Self::News { .. } => Some(ProjectId::CATALOG),
-            Self::Outcome(_) | Self::Watermarks(_) => None,
+            Self::Outcome(_) | Self::Watermarks(_) | Self::Register { .. } => None,
         }
     }
 
@@ -265,6 +278,7 @@ impl Query {
             | Self::Timeline(key)
             | Self::Members { key, .. }
             | Self::Watermarks(key)
+            | Self::Register { key, .. }
             | Self::Parts { key, .. } => range.contains(key),
             Self::List { prefix, from, .. }
             | Self::ListAt { prefix, from, .. }

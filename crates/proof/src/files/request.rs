@@ -265,6 +265,10 @@ pub enum Refusal {
     TooOften,
     #[error("the file has had 999,999,999 versions, which is the most; save it under another name")]
     TooManyVersions,
+    #[error(
+        "a recovery is not finished yet; try again later, or ask an administrator to run `keel admin recover` again"
+    )]
+    Provisional,
 }
 
 /// The form that is shown to people: `ID@EXPIRY`.

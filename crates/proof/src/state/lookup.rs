@@ -30,6 +30,7 @@ pub(super) fn answer(map: &mut Reader<impl Fetch>, range: &KeyRange, query: &Que
         Query::Members { key, from } => members(map, key.project, from),
         Query::Keyring { project, from } => keyring::page(map, *project, *from),
         Query::Watermarks(key) => propagation::watermarks(map, key.project).map(Found::Watermarks),
+        Query::Register { part, from, .. } => super::register::page(map, *part, from),
         Query::News { after } => propagation::news(map, *after),
         Query::NextChange { project, after } => propagation::next_change(map, *project, *after),
         Query::Transfers(key, limit) => {

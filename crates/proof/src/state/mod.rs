@@ -11,6 +11,7 @@ mod long_values;
 mod lookup;
 mod moment;
 mod propagation;
+mod register;
 mod rights;
 mod room;
 mod schema;

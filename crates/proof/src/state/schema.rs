@@ -35,6 +35,7 @@
 //! | terms | nothing | the present term's first height and view, and how many terms have ended |
 //! | terms | falling first height | an ended term's first height, name and last height |
 //! | lost removals | group, user | the `Membership` that the catalog lists, and that this ring has seen ended |
+//! | register | project | `RegisteredProject` |
 //!
 //! Notes, memberships, books and takeovers can grow without a limit, so they are stored as `long_values`.
 //!
@@ -58,6 +59,7 @@ pub(super) const NEWS: &[u8] = &[8];
 pub(super) const NEWS_BY_RECORD: &[u8] = &[9];
 pub(super) const LOST_REMOVALS: &[u8] = &[10];
 pub(super) const TERMS: &[u8] = &[11];
+pub(super) const REGISTER: &[u8] = &[12];
 
 /// Keys in a project's ledger section.
 pub(super) const TAKEOVERS: &[u8] = b"takeovers";

@@ -129,6 +129,7 @@ pub async fn recover(
         operator.recover(&keys, &plans, |_| {}).await?.into_iter().collect::<Result<Vec<_>, _>>()
     };
     let mut recovered = recover_rings().await?;
+    operator.reconcile(&keys, &[]).await?;
     let planned = operator.plan_withdrawal(&operator.survey().await, lost);
     if operator.withdraw(&keys, &planned, lost).await? == Withdrawal::TooLate {
         recovered.extend(recover_rings().await?);

@@ -12,12 +12,12 @@ use std::time::Duration;
 use keel_admin::{Heard, Operator, Question, STOPPED_AFTER, Transport};
 use keel_client::Error;
 use keel_machine::Peer;
-use keel_proof::{Key, Op, Outcome, ProjectId, ServerId, Time};
+use keel_proof::{Delegation, Height, Key, Op, Outcome, ServerId, Time};
 use keel_wire::reply::Reply;
 use keel_wire::{Message, Tag};
 
 use super::{Sim, SimEvent};
-use crate::history::{Ask, CallId};
+use crate::history::{Ask, CallId, Told};
 
 /// The operator's first tag. The tags of the auditor's own client stay below it.
 pub const FIRST_TAG: Tag = Tag(1 << 62);
@@ -39,7 +39,8 @@ struct TransportState {
     /// number.
     to_submit: Vec<(u64, Key, Op)>,
     submitted: Vec<(u64, CallId)>,
-    outcomes: BTreeMap<u64, Option<Outcome>>,
+    outcomes: BTreeMap<u64, Option<(Outcome, Height)>>,
+    delegation: Option<Delegation>,
 }
 
 pub struct RunningJob {
@@ -59,6 +60,7 @@ impl Sim {
         let (state, result) = (SimTransport::default(), Rc::new(RefCell::new(None)));
         // Tags start from the time, so that a late reply to an earlier job is not taken for a reply to this job.
         state.0.borrow_mut().asked = self.now().as_micros() as u64;
+        state.0.borrow_mut().delegation = Some(self.users[self.auditor()].session.delegation());
         let (operator, slot) =
             (Operator::new(Arc::clone(&self.directory), state.clone()), Rc::clone(&result));
         let job = Box::pin(async move { drop(slot.replace(Some(job(operator).await))) });
@@ -97,7 +99,11 @@ impl Sim {
         for (number, call) in
             state.submitted.extract_if(.., |(_, call)| self.history.call(*call).ended.is_some())
         {
-            state.outcomes.insert(number, self.history.call(call).outcome());
+            let outcome = match self.history.call(call).told() {
+                Some(Told::Outcome(outcome)) => Some((outcome.value, outcome.certificate.header.height)),
+                _ => None,
+            };
+            state.outcomes.insert(number, outcome);
         }
     }
 }
@@ -146,13 +152,17 @@ impl Transport for SimTransport {
         .await
     }
 
-    async fn submit(&self, op: Op) -> Result<(), Error> {
-        let number = self.begin(Key::new(ProjectId::CATALOG, ""), op);
+    async fn submit_to(&self, key: Key, op: Op) -> Result<Height, Error> {
+        let number = self.begin(key, op);
         match self.until(|state| state.outcomes.remove(&number)).await {
-            Some(Outcome::Saved(_)) => Ok(()),
-            Some(Outcome::Refused(refusal)) => Err(Error::Refused(refusal)),
+            Some((Outcome::Saved(_), height)) => Ok(height),
+            Some((Outcome::Refused(refusal), _)) => Err(Error::Refused(refusal)),
             _ => Err(Error::Unavailable(Default::default())),
         }
+    }
+
+    fn delegation(&self) -> Delegation {
+        self.0.borrow().delegation.expect("a job has begun")
     }
 
     async fn is_decided(&self, key: Key, op: Op) -> bool {

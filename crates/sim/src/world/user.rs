@@ -31,7 +31,7 @@ pub struct User {
     /// The core's outputs that [`User::take_effects`] has not yet handled.
     pub outputs: Vec<Output>,
     pub next_poll: Option<Instant>,
-    session: Session,
+    pub(super) session: Session,
     /// The session that reads the cluster's layout. Those reads are not part of the user's history.
     anonymous: Session,
     layout_read: Option<Tag>,

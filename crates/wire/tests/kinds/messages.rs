@@ -205,6 +205,7 @@ fn replies(pins: &mut Pins) {
         Declined::OverQuota,
         Declined::Overloaded,
         Declined::TurnedAway,
+        Declined::Provisional,
     ]);
     use Activity::*;
     pins.variants([Voting, CatchingUp, Copying, AwaitingEpoch, Fenced, Retired]);

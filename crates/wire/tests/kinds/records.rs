@@ -5,6 +5,7 @@ use keel_proof::call::{Action, Call, Effect};
 use keel_proof::catalog::{Announcement, Invitation, Project, Record, Restoration, User};
 use keel_proof::group::{Group, Inviter, Membership};
 use keel_proof::propagation::{News, ProjectChange, Watermark};
+use keel_proof::reconciliation::{Reconciled, Reconciliation, RegisteredProject, Repair};
 use keel_proof::removal::*;
 use keel_proof::upload::{Upload, UploadId};
 use keel_proof::*;
@@ -102,6 +103,7 @@ fn requests(pins: &mut Pins) {
         News::Membership(MEMBERSHIP, NUMBER),
         News::Removal(Removal::begin(PROJECT, 1)),
         News::Recovered(EPOCH),
+        News::Reopens(RING, keel_proof::Era(3)),
     ]);
     pins.structure(Watermark { number: 1, differs: true });
     pins.variants([History::MustBeEmpty, History::Erase, History::Keep]);
@@ -150,6 +152,7 @@ fn requests(pins: &mut Pins) {
         Query::RightUnderFirstRules(PROJECT, USER),
         Query::Account(key()),
         Query::Timeline(key()),
+        Query::Register { key: key(), part: keel_proof::reconciliation::Register::Projects, from: vec![1] },
     ]);
 }
 
@@ -285,6 +288,7 @@ fn state(pins: &mut Pins) {
         Overtaken,
         TooOften,
         TooManyVersions,
+        Provisional,
     ]);
 }
 
@@ -315,6 +319,7 @@ fn administration(pins: &mut Pins) {
             nominees: administrators(),
         }),
         Record::PrivateByDefault(true),
+        Record::Reconciled(Reconciled { passed_over: [RING].into() }),
     ]);
     let to = vec![NextMember { server: SERVER, site: SITE, identity: USER }];
     pins.variants([
@@ -339,7 +344,20 @@ fn administration(pins: &mut Pins) {
             position: None,
             may_lose_saves: false,
         })),
+        Command::Reconcile(Reconciliation {
+            era: keel_proof::Era(3),
+            repairs: vec![Repair {
+                path: name(),
+                replaces: NUMBER,
+                versions: vec![None, Some(Record::Site(site()))],
+            }],
+        }),
     ]);
+    pins.structure(RegisteredProject {
+        closed_in: Some(1),
+        is_open: true,
+        ..RegisteredProject::new(PROJECT)
+    });
     pins.variants([Role::Primary, Role::Secondary]);
     let Answer { epoch_changes, certificate, proof } = answer();
     let layouts = vec![LayoutProof { epoch_changes, pages: vec![(certificate, proof)] }];

@@ -113,6 +113,7 @@ pub fn committee() -> Committee {
         first_view: VIEW,
         recovered_from,
         appointment: Some(HASH),
+        is_provisional: false,
         seated: Some(HASH),
         members,
         era: Default::default(),

@@ -20,6 +20,7 @@ mod keyring;
 mod link;
 mod login;
 mod projects;
+mod reconcile;
 mod recover;
 mod seats;
 mod signing;

@@ -6,7 +6,7 @@ use keel_proof::{Directory, Epoch, RingId, ServerId};
 
 use super::admin_ctx::AdminCtx;
 use super::{seats, words};
-use crate::commands::user::exit::{note, unavailable, usage};
+use crate::commands::user::exit::{is_unavailable, note, unavailable, usage};
 use crate::commands::user::show::date;
 
 /// Bring back the rings that have stopped saving for good. It says what is at risk before it acts.
@@ -18,6 +18,10 @@ pub struct Args {
     /// Only these rings.
     #[arg(long, value_name = "NUMBERS", value_delimiter = ',')]
     ring: Vec<RingId>,
+    /// If the catalog may have lost saves: let it give out names again without having read these rings, which are down.
+    /// Their projects lose any name that is taken before they are back and this command is run again.
+    #[arg(long, value_name = "NUMBERS", value_delimiter = ',')]
+    pass_over: Vec<RingId>,
 }
 
 impl Args {
@@ -68,12 +72,19 @@ fn check_followable(admin_ctx: &AdminCtx, plan: &Recovery) -> Result<()> {
 
 async fn recover(admin_ctx: &AdminCtx, args: &Args) -> Result<()> {
     let lost = admin_ctx.servers(&args.lost)?;
-    recover_rings(admin_ctx, args, &lost).await?;
+    let recovered = recover_rings(admin_ctx, args, &lost).await;
+    // The rings that were recovered must not stay provisional because another was not.
+    let reconciled = match &recovered {
+        Err(error) if !is_unavailable(error) => return recovered,
+        _ => super::reconcile::run(admin_ctx, &args.pass_over, |ring| args.covers(ring)).await,
+    };
+    recovered?;
     if withdraw_moves(admin_ctx, args, &lost).await? == Withdrawal::TooLate {
         say!("A server that you named has taken a seat meanwhile, so its ring needs a recovery too.\n");
         recover_rings(admin_ctx, args, &lost).await?;
+        return super::reconcile::run(admin_ctx, &args.pass_over, |ring| args.covers(ring)).await;
     }
-    Ok(())
+    reconciled
 }
 
 /// Rule F8.
@@ -121,10 +132,12 @@ async fn recover_rings(admin_ctx: &AdminCtx, args: &Args, lost: &[ServerId]) -> 
     let mut failed = stopped - plans.len();
     if !plans.is_empty() {
         admin_ctx.confirm(&format!("Fence and recover {} rings? This cannot be undone.", plans.len()))?;
-        for outcome in operator.recover(&admin_ctx.keyring, &plans, seats::ticker(directory)).await? {
+        let (authority, ticker) = (super::reconcile::Shown(admin_ctx), seats::ticker(directory));
+        for outcome in operator.recover_passing_over(&authority, &plans, &args.pass_over, ticker).await? {
             match outcome {
-                Ok(Recovered { ring, last, lacking }) => {
-                    say!("{} saves again, from height {}.", words::ring(directory, ring), last.height);
+                Ok(Recovered { ring, last, lacking, is_provisional }) => {
+                    let does = if is_provisional { "has a quorum" } else { "saves" };
+                    say!("{} {does} again, from height {}.", words::ring(directory, ring), last.height);
                     if lacking > 0 {
                         say!(
                             "  The bytes of {lacking} versions reached no new member. Unless a disk is full or a server \

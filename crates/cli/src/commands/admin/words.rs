@@ -2,6 +2,7 @@
 
 pub use keel_admin::words::{ring, stage, used_percent};
 use keel_proof::catalog::{Project, Record};
+use keel_proof::reconciliation::Repair;
 use keel_proof::{Administrators, SetCap, SetOwner, Split, VersionNumber};
 use keel_proof::{Command, Directory, KeyRange, Member, MemberChange, NextMember, Order, PublicKey, Role};
 
@@ -60,6 +61,10 @@ fn command(directory: &Directory, command: &Command) -> String {
             )))
             .join(", ")
         ),
+        Command::Reconcile(reconciliation) => {
+            let lines = Vec::from_iter(repairs(directory, &reconciliation.repairs)).join("\n  ");
+            format!("bring the catalog into line with the rings, on their word:\n  {lines}")
+        }
         Command::Fence { ring: id, epoch } => {
             format!("{}: stop epoch {epoch} for good", ring(directory, *id))
         }
@@ -81,6 +86,26 @@ fn command(directory: &Directory, command: &Command) -> String {
             members(directory, &next.members),
         ),
     }
+}
+
+/// One line for each version that the repairs write.
+pub fn repairs<'a>(directory: &'a Directory, repairs: &'a [Repair]) -> impl Iterator<Item = String> {
+    let line = |path: &str, version: &Option<Record>| match version {
+        None => format!("free the name {}", path.rsplit('/').next().unwrap_or_default()),
+        Some(Record::Removal(it)) if it.is_committed() => format!("list project {} as removed", it.project),
+        Some(Record::Removal(it)) => format!("list project {} as not removed", it.project),
+        Some(Record::Reconciled(it)) if it.passed_over.is_empty() => {
+            "give out names, with every ring read".into()
+        }
+        Some(Record::Reconciled(it)) => {
+            let rings = Vec::from_iter(it.passed_over.iter().map(|id| ring(directory, *id))).join(", ");
+            format!("give out names WITHOUT having read {rings}, whose projects may lose theirs")
+        }
+        Some(it) => record(directory, it),
+    };
+    repairs.iter().flat_map(move |it| {
+        it.versions.iter().map(move |version| printable(&line(&it.path, version)).to_string())
+    })
 }
 
 fn keys(KeyRange { start, end }: &KeyRange) -> String {
@@ -182,6 +207,7 @@ pub fn record(directory: &Directory, record: &Record) -> String {
         }
         Record::PolicyOrder(_)
         | Record::Decision(_)
+        | Record::Reconciled(_)
         | Record::Announcement(_)
         | Record::Rotation { .. }
         | Record::Removal(_) => "write a record that the catalog refuses".into(),

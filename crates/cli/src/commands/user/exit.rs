@@ -47,6 +47,10 @@ pub fn unavailable<T>(why: impl Into<String>) -> anyhow::Result<T> {
     Err(Reworded { why: why.into(), class: Class::Unavailable }.into())
 }
 
+pub fn is_unavailable(error: &anyhow::Error) -> bool {
+    class(error) == Some(Class::Unavailable)
+}
+
 pub fn is_conflict(error: &anyhow::Error) -> bool {
     class(error) == Some(Class::Conflict)
 }

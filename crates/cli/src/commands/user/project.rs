@@ -10,7 +10,7 @@ use keel_proof::catalog::Project;
 use serde_json::json;
 
 use super::address::project_name;
-use super::exit::{note, usage};
+use super::exit::usage;
 use super::show::Line;
 use super::user_ctx::{UserCtx, site_named};
 use super::{private, removal, settings, share};
@@ -110,18 +110,17 @@ async fn create(
     let faults = faults.unwrap_or(directory.usual_faults(home));
     let private =
         *private || recovery_key.is_some() || !plain && user_ctx.user.is_private_by_default(name).await?;
-    let (project, left) = match user_ctx.user.create_project_and_report(name, home, faults, private).await {
+    let project = match user_ctx
+        .user
+        .create_project_once(name, home, faults, private, None, keel_proof::Condition::Absent)
+        .await
+    {
         Err(Error::Refused(Refusal::Denied)) => {
             return Err(Error::Refused(Refusal::Denied))
                 .context("only users whom the administrators enrolled create projects");
         }
-        Err(error @ Error::LeftBehind(_)) => {
-            return Err(error)
-                .context("run this again once the earlier project, which is not private, is gone");
-        }
         result => result?,
     };
-    left.iter().for_each(|left| note!("keel: {left}"));
     let mut text =
         format!("keel://{name} is yours, at home in {}, with f = {faults}", directory.site_name(home));
     if private {

@@ -74,7 +74,7 @@ pub async fn remove(user_ctx: &UserCtx, args @ Remove { name, erase_history, .. 
                 list(&closed)
             ));
         }
-        ([], Some(left)) => user.remove_left_behind(left, history).await,
+        ([], Some(_)) => Err(Error::NotFound(format!("no removed project of yours is {name}"))),
         ([], None) => {
             // Whatever stands in the way of reading the ledgers is reported by the removal.
             if let Some(project) = live.filter(|_| *erase_history)

@@ -6,6 +6,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use keel_proof::ProjectId;
 use keel_proof::content::Slice;
 use keel_proof::limits::{LEAP, OUTCOME_RETENTION};
 use keel_proof::map::Node;
@@ -128,6 +129,11 @@ impl Read {
         }
         if header.time > self.not_after {
             return Err(ServerError::Ahead);
+        }
+        // Rule W16. The ring may still have a project whose removal it has lost.
+        let signers = ctx.cluster_view.ring(self.ring).epoch_chain.committee_at(header.epoch);
+        if signers.is_some_and(|it| it.is_provisional) && query.project() > Some(ProjectId::CATALOG) {
+            return Err(ServerError::Provisional);
         }
         let committee = ctx.cluster_view.committee(self.ring);
         if nonce.is_some() && header.epoch < committee.epoch {

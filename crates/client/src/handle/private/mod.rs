@@ -95,7 +95,7 @@ impl User {
             return Ok(());
         }
         if bound.is_some() && *owner != self.key() && !is_pinned {
-            return Err(Error::ChangedHands { name: name.clone(), creator: *owner, left: None });
+            return Err(Error::ChangedHands { name: name.clone(), creator: *owner });
         }
         self.change_trust(|trust| trust.bind(name, Some(*id)));
         Ok(())

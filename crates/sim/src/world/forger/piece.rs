@@ -190,7 +190,7 @@ kinds! {
         Crowded(ring),
         Outcomes(outcomes),
     }
-    Declined { Busy, Lacking, LeaderIsBusy, Behind(time), NoQuorum, NotHere(epoch_changes), NoContent, Full, OverQuota, Overloaded, TurnedAway, NotWriter, Invalid(epoch, why) }
+    Declined { Busy, Lacking, LeaderIsBusy, Behind(time), NoQuorum, NotHere(epoch_changes), NoContent, Full, OverQuota, Overloaded, TurnedAway, Provisional, NotWriter, Invalid(epoch, why) }
 }
 
 structures! {

@@ -1,0 +1,160 @@
+//! What a ring and the catalog do after a recovery that may have lost saves, which begins a *provisional* epoch.
+//!
+//! - A provisional ring takes nothing from users. It ends that by a handover once it has read the catalog's log up to an
+//!   entry that follows its own announcement, and so has every removal that it may have lost (rule W16).
+//! - A provisional catalog changes no name. The administrators end that, with an order that also writes what the rings'
+//!   registers have and the catalog has lost (rule W17).
+
+use keel_proof::catalog::{Project, Record, announcement_key, project_key};
+use keel_proof::propagation::News;
+use keel_proof::reconciliation::{Reconciliation, RegisteredProject, Repair};
+use keel_proof::removal::Removal;
+use keel_proof::{
+    Committee, Condition, Era, Key, Op, ProjectId, Refusal, Request, RequestId, RingId, Ruleset,
+    VersionNumber,
+};
+
+use crate::Rules;
+use crate::catalog::fits;
+use crate::execution::{Execution, Step, require};
+use crate::files::{is_live, number_of};
+
+impl Rules {
+    /// Whether this operation must wait until the ring is no longer provisional.
+    pub fn postpones(&self, op: &Op) -> bool {
+        match op {
+            _ if !self.committee.is_provisional => false,
+            Op::Rekey { .. } | Op::RaiseRules { .. } | Op::Appoint(_) | Op::Join { .. } => false,
+            Op::Import(_) | Op::ImportNews { .. } | Op::FollowCatalog(_) | Op::VouchForCatalog(_) => false,
+            Op::Order(_) | Op::Announce { .. } | Op::NextKeys(_) | Op::Observe(_) => false,
+            Op::Enrol(_) | Op::Invite(_) | Op::SetMember(_) => false,
+            Op::Guarded(guarded) => self.postpones(&guarded.op),
+            _ => true,
+        }
+    }
+}
+
+/// The side of a project's ring.
+impl Execution {
+    /// Founds the project that this version of the catalog's record names, unless the ring has it, and keeps the record.
+    pub(crate) fn take_claim(&mut self, catalog: &Committee, number: VersionNumber, claim: Project) -> Step {
+        if self.owners(claim.id)? == 0 {
+            require(!self.rules.committee.is_provisional && !catalog.is_provisional, Refusal::Provisional)?;
+            // A recovery may have dropped the project, but not its removal.
+            require(!self.state.registered(claim.id)?.removal.is_committed(), Refusal::Outdated)?;
+        }
+        self.create_project(claim.id, claim.owner)?;
+        self.update_register(claim.id, |entry| entry.learn_claim((number, claim)))
+    }
+
+    /// Applies a decision on a removal, and keeps it.
+    pub(crate) fn take_removal(&mut self, catalog: &Committee, removal: &Removal) -> Step {
+        // Only a recovery makes a ring and the catalog differ on a freeze. One under the first rules began no era, and left
+        // the project without a claim.
+        let may_lack_freeze = self.follows(Ruleset::SECOND)
+            && (self.rules.committee.era.max(catalog.era) > Era(0)
+                || self.state.registered(removal.project)?.claim.is_none());
+        self.follow_removal(removal, may_lack_freeze)?;
+        self.update_register(removal.project, |entry| entry.learn_removal(removal))
+    }
+
+    pub(crate) fn update_register(
+        &mut self,
+        project: ProjectId,
+        change: impl FnOnce(&mut RegisteredProject),
+    ) -> Step {
+        if !self.follows(Ruleset::SECOND) {
+            return Ok(());
+        }
+        let (before, ledger) = (self.state.registered(project)?, self.ledger(project)?);
+        let mut entry = before.clone();
+        change(&mut entry);
+        entry.learn_removal(&Removal::begin(project, ledger.removal_attempt));
+        entry.closed_in = self.state.closure(project)?.map(|closure| closure.attempt);
+        entry.is_open = !ledger.frozen && self.owners(project)? > 0;
+        if entry != before {
+            self.state.register(&entry)?;
+        }
+        Ok(())
+    }
+
+    /// Applies [`News::Reopens`].
+    pub(crate) fn reopen_if(&mut self, ring: RingId, era: Era) {
+        let ours = &self.rules.committee;
+        if ours.is_provisional && (ours.ring, ours.era) == (ring, era) {
+            self.successors.push(Committee { is_provisional: false, ..ours.successor(self.view) });
+        }
+    }
+}
+
+/// The catalog's side.
+impl Execution {
+    /// Tells a ring whose epoch has been announced that it may reopen, if it is provisional. From here on the catalog
+    /// takes no freeze of the ring's dropped history, so every removal that rests on one is earlier in the log.
+    pub(crate) fn log_reopening(&mut self, announced: &Committee) -> Step {
+        if announced.is_provisional {
+            let (path, news) =
+                (announcement_key(announced.ring).path, News::Reopens(announced.ring, announced.era));
+            self.state.add_news(self.rules.committee.epoch, &path, &news)?;
+        }
+        Ok(())
+    }
+
+    pub(crate) fn reconcile(&mut self, id: RequestId, request: &Request, order: &Reconciliation) -> Step {
+        require(self.follows(Ruleset::SECOND), Refusal::Invalid)?;
+        require(order.era == self.rules.committee.era, Refusal::Outdated)?;
+        let paths = std::collections::BTreeSet::from_iter(order.repairs.iter().map(|repair| &repair.path));
+        require(paths.len() == order.repairs.len(), Refusal::Invalid)?;
+        order.repairs.iter().try_for_each(|repair| self.check_repair(repair))?;
+        for Repair { path, versions, .. } in &order.repairs {
+            for version in versions {
+                match version {
+                    Some(record) => {
+                        self.end_invitations_against(id, request, record)?;
+                        self.publish(id, request, record)?;
+                    }
+                    None => {
+                        let key = Key::new(ProjectId::CATALOG, path);
+                        self.unpublish(
+                            id,
+                            &Request { key, op: Op::Delete { condition: Condition::Always }, ..*request },
+                        )?
+                    }
+                }
+            }
+        }
+        let mut records = order.repairs.iter().flat_map(|repair| repair.versions.iter().flatten());
+        if self.rules.committee.is_provisional
+            && records.any(|record| matches!(record, Record::Reconciled(_)))
+        {
+            for announced in self.published_directory()?.announcements.values() {
+                self.log_reopening(&announced.committee)?;
+            }
+            self.successors
+                .push(Committee { is_provisional: false, ..self.rules.committee.successor(self.view) });
+        }
+        Ok(())
+    }
+
+    /// Besides names, a repair can only take rights away.
+    fn check_repair(&self, Repair { path, replaces, versions }: &Repair) -> Step {
+        let key = Key::new(ProjectId::CATALOG, path);
+        let latest = self.state.latest(&key)?;
+        require(number_of(latest.as_ref()) == *replaces, Refusal::Outdated)?;
+        let mut has_record = is_live(latest.as_ref());
+        for version in versions {
+            let is_sound = match version {
+                None => has_record && path.starts_with(&project_key("").path),
+                Some(Record::Project(project)) => !has_record && project.check().is_ok(),
+                Some(Record::Removal(removal)) => removal.is_decision(),
+                Some(Record::Membership(membership)) => !membership.is_member,
+                Some(Record::User(user)) => user.revoked,
+                Some(Record::Reconciled(_)) => true,
+                Some(_) => false,
+            };
+            require(is_sound && version.iter().all(|it| it.key() == key && fits(it)), Refusal::Invalid)?;
+            has_record = version.is_some();
+        }
+        Ok(())
+    }
+}
