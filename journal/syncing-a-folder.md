@@ -4,7 +4,7 @@
 Permissions and times are S3 user metadata, a link is a file that holds its target, and every folder has a marker. A download
 reaches each path through open folders and follows no link. The code is in `crates/cli/src/commands/user`: the rules are in
 `sync/judge.rs`, the record is in `sync/record.rs`, and the rest is in `folder/`. [docs/cli.md](../docs/cli.md) has the promises.
-**Status:** holds, except that times no longer decide, even in a first sync ([E3](bugs/E3.md)). A folder that has gone back to an older copy is now mostly noticed ([M1](bugs/M1.md)), and so is a link on the way to the folder ([E2](bugs/E2.md)).
+**Status:** the record and the way of writing hold, and the code is now in `crates/sync`. Times no longer decide ([E3](bugs/E3.md)). What a sync replaces is [never a last copy](never-a-last-copy.md), and a download makes [no outward link of another author's](links-that-leave-the-folder.md).
 
 ## The problem
 

@@ -1,6 +1,6 @@
 # E2a: another profile's link is followed once it has lost both marks
 
-**State:** narrowed
+**State:** fixed. A download no longer makes such a link, so the marks below have been deleted. See [Links that leave the folder](../links-that-leave-the-folder.md).
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # M1: `sync` took a restored backup for an edit
 
-**State:** narrowed
+**State:** fixed, but for a limit: a sync cannot tell an edited backup from an edit. It no longer tries, and what it replaces still exists. See [Never a last copy](../never-a-last-copy.md). The fix below has been deleted.
 
 ## How it showed
 

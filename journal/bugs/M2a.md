@@ -1,6 +1,6 @@
 # M2a: `sync` misses a writer that it cannot see
 
-**State:** narrowed
+**State:** fixed. A kept file is now removed only by its user, and one that cannot be kept is a conflict. See [Never a last copy](../never-a-last-copy.md). The rest of this page is the earlier, partial fix.
 
 ## How it showed
 

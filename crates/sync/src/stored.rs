@@ -1,6 +1,7 @@
 //! Files as Keel has them.
 
 use std::ffi::OsString;
+use std::io::ErrorKind::{PermissionDenied, ReadOnlyFilesystem};
 use std::os::unix::ffi::OsStringExt;
 
 use anyhow::{Context, Result, ensure};
@@ -42,6 +43,19 @@ pub struct Stored {
 }
 
 impl Session<'_> {
+    /// Makes what the user has seen durable in the profile.
+    pub fn remember(&self) -> Result<()> {
+        self.profile.remember(self.user).map_err(|error| match &error {
+            Error::Io { cause, .. } if matches!(cause.kind(), PermissionDenied | ReadOnlyFilesystem) => {
+                anyhow::Error::new(error).context(
+                    "the profile records what you have read, so that no later read goes back. If it is read-only, \
+                     copy it to a folder that you can write, and set KEEL_HOME to the copy",
+                )
+            }
+            _ => error.into(),
+        })
+    }
+
     /// Every file, link and folder marker in a folder and below it. A folder with none of these does not exist.
     pub async fn files_in(&self, folder: &Remote) -> Result<Vec<Stored>> {
         let (prefix, mut files) = (folder.join(""), Vec::new());
@@ -59,7 +73,7 @@ impl Session<'_> {
             return Err(Error::NotFound("there is no such folder".into()))
                 .context(folder.address.to_string());
         }
-        self.profile.remember(self.user)?;
+        self.remember()?;
         Ok(files)
     }
 }

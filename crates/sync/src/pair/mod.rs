@@ -166,7 +166,7 @@ impl<'a> Pair<'a> {
     /// ⚠ The floors are written first. If the record knew of a save that they lack, a later sync could be shown Keel as
     /// it was before that save.
     fn flush(&self) -> Result<()> {
-        self.session.profile.remember(self.session.user)?;
+        self.session.remember()?;
         self.record.borrow_mut().flush()
     }
 }

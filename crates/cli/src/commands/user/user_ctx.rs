@@ -4,7 +4,6 @@
 //! the next command show something older.
 
 use std::collections::BTreeMap;
-use std::io::ErrorKind::{PermissionDenied, ReadOnlyFilesystem};
 use std::sync::{Mutex, PoisonError};
 use std::time::Duration;
 
@@ -181,15 +180,7 @@ impl UserCtx {
     }
 
     pub fn remember(&self) -> Result<()> {
-        self.profile.remember(&self.user).map_err(|error| match &error {
-            Error::Io { cause, .. } if matches!(cause.kind(), PermissionDenied | ReadOnlyFilesystem) => {
-                anyhow::Error::new(error).context(
-                    "the profile records what you have read, so that no later read goes back. If it is read-only, \
-                     copy it to a folder that you can write, and set KEEL_HOME to the copy",
-                )
-            }
-            _ => error.into(),
-        })
+        self.session().remember()
     }
 
     pub fn show(&self, lines: impl IntoIterator<Item = Line>) -> Result<()> {

@@ -59,8 +59,8 @@ fn what_a_recovery_has_dropped_is_not_deleted_or_replaced_and_is_saved_again() {
     cluster.start("a-1");
     eventually("it listens", || !cluster.get("a-1", "/health").is_empty());
     succeeds(&mut cluster.order(&["recover", "--lost", "b-1,c-1,d-1"]));
-    // She has seen what was lost, and accepts that.
-    fs::remove_file(cluster.path("una").join("memory")).unwrap();
+    fails(&mut una(&cluster, "sync --delete keel://p/w work"), 7, "keel accept-loss");
+    succeeds(&mut una(&cluster, "accept-loss"));
 
     for name in names {
         fails(

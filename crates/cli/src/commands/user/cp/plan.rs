@@ -8,7 +8,7 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow};
-use keel_client::{Attributes, Error, Kind, Paging, Pick, Recency, printable};
+use keel_client::{Attributes, Error, Kind, Lister, Pick, Recency, printable};
 use keel_proof::Condition;
 use keel_sync::{Entry, Excludes, Exclusions, Listing, LocalPath, OutwardLink, Remote, Source, Stored};
 use rustix::fs::Mode;
@@ -270,12 +270,9 @@ fn names_a_folder(destination: &Place) -> Result<bool> {
 async fn is_only_a_folder(user_ctx: &UserCtx, address: &Address) -> Result<bool> {
     let (to, user) = (user_ctx.remote_to_save(address).await?, &user_ctx.user);
     let look = async {
-        let first = Paging { limit: 1, ..Paging::starting_at("") };
-        let inside = user.list(&to.join("").key(), first, Recency::NEVER_BACKWARD).await.ok()?.value;
-        let has_files = !inside.items.is_empty()
-            || inside.next.is_some()
-                && user_ctx.list(&address.join(""), Some("/"), |_| Ok(())).await.ok()? > 0;
-        has_files.then_some(())?;
+        // A page of deleted files is empty, and need not be the last.
+        let mut inside = Lister::new(user, to.join("").key(), "", Recency::NEVER_BACKWARD);
+        while inside.next_of(1).await.ok()??.is_empty() {}
         let file = user.stat_stored(&to.key(), Pick::Latest, Recency::Fresh).await.ok()?.value;
         Some(file.is_none_or(|file| file.content.is_none()))
     };
