@@ -337,3 +337,33 @@ fn w15_the_rings_of_a_recovered_project_are_counted_again_by_themselves() {
     shell.run("cp rest keel://reef/z");
     shell.fails("cp some keel://reef/b", 6, "quota");
 }
+
+/// Three writers fill the project, each in its own ring, while its quota is set again and again.
+#[tokio::test(flavor = "multi_thread")]
+async fn w14_saves_during_recounts_fill_a_quota_exactly() {
+    let cluster = Cluster::start();
+    let shell = Shell::new(&cluster);
+    shell.script(
+        "keel project create reef; keel project set reef --quota 90kB
+         for at in f m; do keel admin split --at reef/$at --yes; done",
+    );
+    let owner = shell.profile.connect().unwrap();
+    let project = owner.project("reef", Recency::Fresh).await.unwrap().id;
+    let fill = async |(folder, size): (&str, usize)| {
+        for number in 0.. {
+            let key = Key::new(project, format!("{folder}/{number}"));
+            match owner.save(&key, vec![0; size].into(), keel_proof::Condition::Always).await.unwrap().saved()
+            {
+                Err(keel_client::Error::Refused(keel_proof::Refusal::Quota)) => break,
+                saved => _ = saved.unwrap(),
+            }
+        }
+    };
+    let set_again = async {
+        for _ in 0..4 {
+            owner.configure(project, vec![Setting::Quota(Some(90_000))]).await.unwrap().saved().unwrap();
+        }
+    };
+    tokio::join!(join_all([("a", 1000), ("g", 3000), ("z", 2000)].map(fill)), set_again);
+    assert_eq!(owner.ledger(project, Recency::Fresh).await.unwrap().bytes(), 90_000);
+}

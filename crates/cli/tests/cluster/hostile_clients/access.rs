@@ -47,7 +47,9 @@ async fn learns_nothing(attacker: &Attacker, user: &SecretKey, floor: Height) {
         Query::Parts { key: key.clone(), upload: Default::default(), from: 1, limit: 9 },
         Query::Uploads { prefix: attacker.key(""), from: Default::default() },
         Query::NextChange { project: key.project, after: 0 },
-        Query::Ledger(key),
+        Query::Ledger(key.clone()),
+        Query::Account(key.clone()),
+        Query::Timeline(key),
     ];
     for server in attacker.directory.servers.values() {
         for query in &queries {
