@@ -94,6 +94,8 @@ class History:
 
     def nothing_forged(self):
         for line in self.lines:
+            if "misnumbered" in line:
+                self.breach(*line["misnumbered"], line)
             if "wrong" in line and "TimeTooSkewed" not in line.get("err", ""):  # We set the gateway's clock wrong.
                 self.breach("P15/P71", line["wrong"], line)
         for line in self.by["get"]:

@@ -672,7 +672,7 @@ def lost_lookup():
     for n in range(5):
         w.keel(w.admin, "admin", "invite", f"dropped{n}", "--out", w.scratch / f"dropped{n}", "--yes", must=True)
     expect("the probe", all(s3_code(s3.head_bucket, Bucket="new") == "404" for s3 in (eager, idle)), "both look a name up in what will be dropped")
-    each(Server.stop, lost), each(Server.start, away), time.sleep(3), (w.admin / "memory").unlink()
+    each(Server.stop, lost), each(Server.start, away), time.sleep(3), [file.unlink() for kind in ("floors", "memory") for file in w.admin.glob(f"seen/{kind}-*")]
     with meanwhile(lambda: (s3_code(eager.head_bucket, Bucket="new"), time.sleep(0.3))):
         code, said, _ = keel(None, "admin", "recover", "--lost", ",".join(s.name for s in lost))
     expect("the probe", code == 0 and "dropped4" not in keel(None, "admin", "users")[1], "the recovery drops it")

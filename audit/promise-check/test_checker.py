@@ -133,6 +133,17 @@ class Eras(unittest.TestCase):
         misses = [{**file, "op": "get", "outcome": "not yet", "asked": asked} for asked in (3, ERA + 4, ERA + 5)]
         self.assertEqual([it["asked"] for it in counted([saved, *misses])[1:]], [3, 5])
 
+    def test_a_number_of_another_era_must_match_nothing(self):
+        def flaws(*saves):
+            put = {"op": "put", "project": "p", "path": "f", "outcome": "ok"}
+            lines = counted([{**put, "version": version, "if_version": named} for version, named in saves])
+            return [line["misnumbered"][0] for line in lines if "misnumbered" in line]
+
+        self.assertEqual(flaws((1, 0), (ERA + 2, 1), (ERA + 3, ERA + 2)), [])
+        self.assertEqual(flaws((ERA + 2, None), (ERA + 3, 2)), ["P26"])
+        self.assertEqual(flaws((2, None), (ERA + 2, None)), ["P9"])
+        self.assertEqual(flaws((ERA + 2, None), (3, None)), ["P23"])
+
 
 class Records(unittest.TestCase):
     def test_a_real_record_holds_and_is_caught_however_it_is_doctored(self):

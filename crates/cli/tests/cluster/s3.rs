@@ -24,7 +24,10 @@ pub struct Gateway {
 
 impl Gateway {
     pub fn start(shell: &Shell, options: &str) -> Self {
-        let mut command = shell.command(format!("s3 --json --listen 127.0.0.1:0 {options}").trim_end());
+        Self::run(shell.command(format!("s3 --json --listen 127.0.0.1:0 {options}").trim_end()))
+    }
+
+    pub fn run(mut command: std::process::Command) -> Self {
         let mut process = Process(command.stdout(Stdio::piped()).stderr(Stdio::null()).spawn().unwrap());
         let line = BufReader::new(process.0.stdout.as_mut().unwrap()).lines().next().unwrap().unwrap();
         let told: serde_json::Value = serde_json::from_str(&line).unwrap();

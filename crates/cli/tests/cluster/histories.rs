@@ -1,0 +1,89 @@
+//! What each interface shows after a recovery that has dropped a save.
+
+use std::fs;
+
+use rustix::process::Signal;
+
+use crate::harness::{eventually, fails, succeeds};
+use crate::s3::Gateway;
+use crate::site_by_site::Installation;
+use crate::web::browser;
+
+/// Una's file `reef/a` has version 1. The recovery drops her version 2, and Ada's save takes its place.
+fn with_a_dropped_save() -> Installation {
+    let mut cluster = Installation::running();
+    for person in ["una", "ada"] {
+        succeeds(&mut cluster.order(&["invite", person]));
+        succeeds(&mut cluster.keel(person, &["login", &format!("{person}.invite")]));
+    }
+    ["one", "two", "other"].iter().for_each(|text| fs::write(cluster.path(text), text).unwrap());
+    let spares = ["b-2", "c-2", "d-2"];
+    spares.iter().for_each(|name| cluster.prepare(name, &[]));
+    succeeds(&mut cluster.order(&["add", "cluster.toml"]));
+    spares.iter().for_each(|name| cluster.install(name));
+    for line in ["project create reef", "share reef ada --right own", "cp one keel://reef/a"] {
+        run(&cluster, "una", line);
+    }
+    let una = Gateway::run(cluster.keel("una", &["s3", "--json", "--listen", "127.0.0.1:0"]));
+    let enable = "<VersioningConfiguration><Status>Enabled</Status></VersioningConfiguration>";
+    assert_eq!(una.status("PUT /reef?versioning=", &[], enable), 200);
+    drop(una);
+    cluster.await_all_well();
+    cluster.stop("a-1", Signal::TERM);
+    run(&cluster, "una", "cp two keel://reef/a");
+    ["b-1", "c-1", "d-1"].iter().for_each(|name| _ = cluster.stop(name, Signal::KILL));
+    cluster.start("a-1");
+    eventually("it listens", || !cluster.get("a-1", "/health").is_empty());
+    succeeds(&mut cluster.order(&["recover", "--lost", "b-1,c-1,d-1"]));
+    run(&cluster, "ada", "cp --if-version 1 other keel://reef/a");
+    cluster
+}
+
+#[track_caller]
+fn run(cluster: &Installation, person: &str, line: &str) -> String {
+    succeeds(&mut cluster.keel(person, &Vec::from_iter(line.split(' '))))
+}
+
+#[test]
+fn a_dropped_save_is_reported_until_it_is_accepted_and_its_number_names_nothing() {
+    let cluster = with_a_dropped_save();
+    let refused = |person, line: &str, code, why| {
+        fails(&mut cluster.keel(person, &Vec::from_iter(line.split(' '))), code, why);
+    };
+    let stat: serde_json::Value =
+        serde_json::from_str(&run(&cluster, "ada", "--json stat keel://reef/a")).unwrap();
+    let number = stat["version"].as_u64().unwrap();
+    assert!(number > 2 && number % 1_000_000_000 == 2, "{number}");
+
+    // A gateway that runs meanwhile has the lost floor too, and must not bring it back.
+    let gateway = Gateway::run(cluster.keel("una", &["s3", "--json", "--listen", "127.0.0.1:0"]));
+    assert!(gateway.ask("GET /reef/a", &[], "").1.contains("accept-loss"));
+    for line in ["cat keel://reef/a", "--max-stale 1h cat keel://reef/a", "ls keel://reef"] {
+        refused("una", line, 7, "keel accept-loss");
+    }
+    assert!(run(&cluster, "una", "accept-loss").contains("reef"));
+    assert_eq!(gateway.ask("GET /reef/a", &[], ""), (200, "other".into()));
+    assert_eq!(run(&cluster, "una", "cat keel://reef/a"), "other");
+    assert_eq!(run(&cluster, "una", "accept-loss"), "");
+
+    refused("una", "cat --version 2 keel://reef/a", 3, "there is no version 2");
+    refused("una", "cp --if-version 2 two keel://reef/a", 4, &number.to_string());
+    run(&cluster, "una", &format!("cp --if-version {number} two keel://reef/a"));
+    assert_eq!(run(&cluster, "una", &format!("cat --version {number} keel://reef/a")), "other");
+    assert_eq!(run(&cluster, "una", "--json log keel://reef/a").lines().count(), 3);
+    run(&cluster, "una", &format!("certificate export --version {number} keel://reef/a a.cert"));
+    assert!(run(&cluster, "una", "certificate check a.cert").contains(&number.to_string()));
+
+    assert_eq!(gateway.ask(&format!("GET /reef/a?versionId={number}"), &[], ""), (200, "other".into()));
+    assert_eq!(gateway.status("GET /reef/a?versionId=2", &[], ""), 404);
+    let (_, versions) = gateway.ask("GET /reef?versions=", &[], "");
+    assert!(
+        versions.contains(&format!("<VersionId>{number}<")) && versions.matches("<Version>").count() == 3
+    );
+
+    let ask = browser(cluster.keel("una", &["web", "--json", "--listen", "127.0.0.1:0"]));
+    let content = "/projects/reef/content?path=a";
+    assert_eq!(ask("GET", &format!("{content}&version={number}"), ""), (200, "other".into()));
+    assert_eq!(ask("PUT", &format!("{content}&latest=3"), "web").0, 409);
+    assert_eq!(ask("PUT", &format!("{content}&latest={}", number + 1), "web").0, 200);
+}
