@@ -16,6 +16,9 @@ Then come the problem, the options, the figures, and our wrong guesses. Those ar
 
 **Members and keys**
 - [Seats and recovery](seats-and-recovery.md): new members, with a quorum or without
+- [Every recovery begins an era](eras.md): why no version's number is used again
+- [A floor names a term](terms.md): telling a user of any lost save, with no catalog and no extra round trip
+- [A profile has no lock](profile-without-a-lock.md): merging files in place of `flock`
 - [Restarting and moving under load](restarting-and-moving-under-load.md): what users feel of it
 - [Splitting a ring](splitting-a-ring.md): a handover with two successors
 - [Balancing without an operator](balancing-without-an-operator.md): who decides a move, when any server may lie about its load

@@ -1,6 +1,6 @@
 # K60: a recovery that must drop a save uses its number again
 
-**State:** open
+**State:** fixed, by [eras](../eras.md). What follows is about the rules before that.
 
 ## How it showed
 

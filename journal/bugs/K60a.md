@@ -1,6 +1,6 @@
 # K60a: an update that names a dropped save's number hits the save that has it now
 
-**State:** narrowed
+**State:** fixed, by [eras](../eras.md). What follows is about the rules before that.
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # K60f: a recovery that drops a whole epoch uses its number again, and the user is not told
 
-**State:** narrowed
+**State:** fixed, by [terms](../terms.md). What follows is about the rules before that.
 
 ## How it showed
 

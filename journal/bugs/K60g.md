@@ -1,6 +1,6 @@
 # K60g: a client that has followed a voided recovery order reports a loss that did not happen
 
-**State:** narrowed
+**State:** fixed, by [eras](../eras.md) and [terms](../terms.md). What follows is about the rules before that.
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # K60q: two signatures of one update get a leader blamed at a recovery
 
-**State:** open
+**State:** fixed, by [eras](../eras.md). What follows is about the rules before that.
 
 ## How it showed
 
