@@ -8,7 +8,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use keel_proof::catalog::{Announcement, Record};
 use keel_proof::state::Mark;
 use keel_proof::{Command, Committee, Cut, Directory, Document, Epoch, EpochChange, Era, Height, KeyRange};
-use keel_proof::{RingId, Term, Time, View};
+use keel_proof::{RingId, Term, Time, Unreadable, View};
 
 use super::memory::Memory;
 use super::{cannot_read, shelf, unreadable};
@@ -31,8 +31,8 @@ pub(super) struct Earlier {
 }
 
 #[derive(BorshSerialize, BorshDeserialize)]
-struct OldMemory {
-    floors: BTreeMap<RingId, OldFloor>,
+struct OldMemory<F = OldFloor> {
+    floors: BTreeMap<RingId, F>,
     epoch_changes: BTreeMap<RingId, (Epoch, Vec<EpochChange>)>,
     records: Records,
     /// No longer used.
@@ -57,10 +57,31 @@ impl Document for OldMemory {
     const FORMAT: u32 = 5;
 }
 
+/// Keel 0.1 also read format 4, and left it so until the profile was next used. Its floors end at `recovery`.
+type OlderMemory = OldMemory<(Epoch, Height, View, Option<(Epoch, u64)>)>;
+
+impl Document for OlderMemory {
+    const KIND: &'static str = Memory::KIND;
+    const FORMAT: u32 = 4;
+}
+
+impl OldMemory {
+    fn of_format_4_or_5(text: &[u8]) -> Result<Self, Unreadable> {
+        let Ok(older) = OlderMemory::from_text(text) else { return Self::from_text(text) };
+        let OldMemory { floors, epoch_changes, records, rechecked, confirmation_due } = older;
+        let floor = |(ring, (epoch, height, view, recovery))| {
+            (ring, OldFloor { epoch, height, view, recovery, committees: [None; 8], forked: None })
+        };
+        let floors = floors.into_iter().map(floor).collect();
+        Ok(Self { floors, epoch_changes, records, rechecked, confirmation_due })
+    }
+}
+
 impl Earlier {
     /// ⚠ Read this before the files that replace it, since another process may be converting the profile.
     pub fn read(folder: &Path, directory: &Directory) -> Result<Self, Error> {
-        let (old, trust) = (document::<OldMemory>(&folder.join(MEMORY))?, document(&folder.join(TRUST))?);
+        let old = document(&folder.join(MEMORY), OldMemory::of_format_4_or_5)?;
+        let trust = document(&folder.join(TRUST), Trust::from_text)?;
         let floors = old.as_ref().map(|old| old.floors(directory));
         let memory = old.map(|OldMemory { epoch_changes, records, confirmation_due, .. }| {
             let in_first_era = |(ring, (epoch, changes))| (ring, ((Era(0), epoch), changes));
@@ -79,9 +100,9 @@ impl Earlier {
     }
 }
 
-fn document<T: Document>(path: &Path) -> Result<Option<T>, Error> {
+fn document<T: Document>(path: &Path, parse: fn(&[u8]) -> Result<T, Unreadable>) -> Result<Option<T>, Error> {
     match std::fs::read(path) {
-        Ok(bytes) => T::from_text(&bytes).map(Some).map_err(|why| unreadable(path, T::KIND, why)),
+        Ok(bytes) => parse(&bytes).map(Some).map_err(|why| unreadable(path, T::KIND, why)),
         Err(error) if error.kind() == ErrorKind::NotFound => Ok(None),
         Err(error) => Err(cannot_read(path)(error)),
     }

@@ -279,8 +279,8 @@ async fn a_loss_that_a_profile_of_format_5_had_yet_to_accept_is_still_reported()
 async fn a_memory_of_an_unknown_format_is_refused_and_left_as_it_is() {
     let folder = tempfile::tempdir().unwrap();
     let profile = Profile::create(&folder, &founding(), &owner(), HOME).unwrap();
-    fs::write(folder.path().join("memory"), "keel memory 4\n00\n").unwrap();
-    assert!(profile.connect().is_err_and(|error| error.to_string().contains("format 4")));
+    fs::write(folder.path().join("memory"), "keel memory 3\n00\n").unwrap();
+    assert!(profile.connect().is_err_and(|error| error.to_string().contains("format 3")));
     assert!(folder.path().join("memory").exists());
 }
 
