@@ -67,7 +67,7 @@ def test_hostile_names_are_shown_as_text(cluster, browser, project, tmp_path):
 
 
 def test_a_name_cannot_hide_its_ending_or_lead_to_another_page(cluster, browser, project):
-    cluster.save(f"{project}/../../sign-out", b"still a file")
+    cluster.keel("cp", "--yes", "-", f"keel://{project}/../../sign-out", stdin=b"still a file")
     cluster.save(f"{project}/photo\u202egnp.exe", b"")
     browser.refresh()
     browser.shows(r"photo\u{202e}gnp.exe")
