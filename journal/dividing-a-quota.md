@@ -56,7 +56,7 @@ It has 333,000 states in seven scenes, and takes about 20 s of processor time.
 
 ## Cost
 
-A split project does not grow between a change of its limit and the end of the recount. That takes one to three seconds, and needs all its rings and the catalog. A save waits up to 20 s for it.
+A split project does not grow between a change of its limit and the end of the recount. That is a few rounds of requests after the members' next look at the log, which they take each second. It was not timed. It needs all its rings and the catalog. A save waits up to 20 s for it.
 The first ring's account grows by 64 to 104 bytes for each ring, and must fit in a request of 64 KiB. So a project with a limit can have about 500 rings. That was worked out, and not tried.
 
 Old blocks need the old division to replay, which is in the `first_rules` modules. A test pins the roots that the earlier code gave for a run with every kind of step.

@@ -93,8 +93,9 @@ fn the_halves_of_a_project_that_was_over_its_quota_grow_only_once_it_is_within_i
     project.split("m");
     project.delete("z");
     assert_eq!(project.save("y", 1), FULL);
-    project.delete("a");
     project.shed();
+    assert_eq!(project.save("y", 1), FULL);
+    project.delete("a");
     project.settle();
     assert_eq!((project.save("b", 1), project.free_room()), (saved(1), Some(39)));
 }
