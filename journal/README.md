@@ -19,6 +19,8 @@ Then come the problem, the options, the figures, and our wrong guesses. Those ar
 - [Every recovery begins an era](eras.md): why no version's number is used again
 - [A floor names a term](terms.md): telling a user of any lost save, with no catalog and no extra round trip
 - [A profile has no lock](profile-without-a-lock.md): merging files in place of `flock`
+- [Resuming on evidence](resuming-on-evidence.md): followers, and no timer, show that old disks are old
+- [The highest era wins](the-highest-era-wins.md): epochs that leap, and saves that are set aside
 - [Restarting and moving under load](restarting-and-moving-under-load.md): what users feel of it
 - [Splitting a ring](splitting-a-ring.md): a handover with two successors
 - [Balancing without an operator](balancing-without-an-operator.md): who decides a move, when any server may lie about its load

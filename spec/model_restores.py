@@ -184,7 +184,7 @@ class Eras:
         """Rule F6: the chain that a party has once it has asked the holder of another."""
         if theirs[: len(ours)] == ours:
             return theirs
-        parting = next((at for at, (a, b) in enumerate(zip(ours, theirs)) if a != b), None)
+        parting = next((at for at, (a, b) in enumerate(zip(ours, theirs, strict=False)) if a != b), None)
         if parting is None or not self.keeps("F6-highest"):
             return ours
         at = -1 if self.keeps("F6-whole-chain") else parting
@@ -241,7 +241,8 @@ def main() -> None:
     for unknown in set(named) - set(REMOVALS):
         parser.error(f"there is no rule {unknown}; --help lists them")
     failures = 0
-    for model in [] if named else [Restarts(None), Eras(None)]:
+    models: list[Restarts | Eras] = [] if named else [Restarts(None), Eras(None)]
+    for model in models:
         states, run = model.search(None)
         failures += bool(run)
         verdict = (

@@ -286,8 +286,13 @@ def check_epoch_change(present, epoch_change):
     if split:
         check_split(present, check_proven_order(present, split), *successors)
     elif len(successors) == 1:
-        require((first.cluster, first.range) == (present.cluster, present.range), "an epoch changes its ring's range")
-    require((first.ring, first.epoch) == (present.ring, present.epoch + 1), "a successor is not the next epoch")
+        # A recovery from before a split takes the upper keys back.
+        is_from_before = epoch_change.variant != "Handover" and first.era > present.era and last.epoch < present.epoch
+        is_wider = first.range.start == present.range.start and bounds(first.range)[1] > bounds(present.range)[1]
+        takes_back = is_from_before and first.range == last.range and is_wider
+        require(first.cluster == present.cluster and (first.range == present.range or takes_back), "an epoch changes its ring's range")
+    is_next = first.epoch == present.epoch + 1 or first.era > present.era
+    require(first.ring == present.ring and is_next, "a successor is not the next epoch")
     require(present.ruleset <= first.ruleset <= 1, "a ring goes back to earlier rules, or on to unknown ones")
     require(first.ruleset or not first.era, "the first rules have no eras")
     begins_an_era = epoch_change.variant != "Handover" and first.recovered_from is not None and first.ruleset
@@ -377,9 +382,10 @@ def check_decision(policy, decision):
     epoch_changes = decode("[EpochChange]", decision.epoch_changes)
     nested = [it.split if it.variant == "Handover" else it.proven_order.decision for it in epoch_changes]
     require(not any(nested), "the catalog's own epochs rest on a split or a decision")
-    catalog = check_answer(policy.catalog, epoch_changes, decision.certificate)[-1]
+    catalogs = check_answer(policy.catalog, epoch_changes, decision.certificate)
+    catalog = catalogs[-1]
     require(catalog.epoch == decision.certificate.header.epoch, "a decision is from a past epoch of the catalog")
-    require(catalog.epoch == policy.catalog.epoch + len(epoch_changes), "a decision holds epochs that it does not need")
+    require(len(catalogs) == 1 + len(epoch_changes), "a decision holds epochs that it does not need")
     branch, founded = divmod(decision.command.split.ring, 2**32)
     path = f"balance/decisions/{founded}" + (f"-{branch:08x}" if branch else "")
     record = record_in(look_up(decision, 0, path.encode()))

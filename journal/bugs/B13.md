@@ -1,6 +1,6 @@
 # B13: members with old disks took each other's word, and used a version number again
 
-**State:** narrowed
+**State:** fixed, within an assumption. See [the later rule](../resuming-on-evidence.md). What follows is from before it.
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # B13a: a ring whose members start together waits a minute for a silent one
 
-**State:** narrowed
+**State:** fixed. See [the later rule](../resuming-on-evidence.md). What follows is from before it.
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # H19a: an order whose reservation was voided can still be followed
 
-**State:** narrowed
+**State:** fixed, within an assumption. See [the later rule](../the-highest-era-wins.md). What follows is from before it.
 
 ## How it showed
 

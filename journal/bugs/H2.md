@@ -1,6 +1,6 @@
 # H2: a recovery used an old order, and dropped every save since
 
-**State:** narrowed
+**State:** fixed, within an assumption. See [the later rule](../the-highest-era-wins.md). What follows is from before it.
 
 ## How it showed
 

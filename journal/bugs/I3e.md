@@ -1,6 +1,6 @@
 # I3e: a profile could not follow a recovery of the catalog that had lost a handover
 
-**State:** narrowed
+**State:** fixed. See [the later rule](../the-highest-era-wins.md). What follows is from before it.
 
 ## How it showed
 

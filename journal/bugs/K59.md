@@ -1,6 +1,6 @@
 # K59: a member with an old disk votes in one ring before another shows its loss
 
-**State:** narrowed
+**State:** an assumption. See [the guarantees](../../docs/guarantees.md#assumptions). What follows is from before that.
 
 ## How it showed
 

@@ -6,7 +6,6 @@ was found while checking the fix of the bug before that letter. *Narrowed* means
 
 ## Open
 
-- [B8a](B8a.md): the keys of an ended epoch can lead a member that is still behind that epoch's end onto a fork
 - [C2b](C2b.md): a server that keeps up stores its state whatever the free space
 - [C2c](C2c.md): a member that is behind and has almost no space frees none, whatever is deleted
 - [D7a](D7a.md): content that travels with a read or an update can still be repeated on a slow link
@@ -25,7 +24,6 @@ was found while checking the fix of the bug before that letter. *Narrowed* means
 - [K39](K39.md): a ring that is taken over can harm the servers of other rings
 - [K43](K43.md): honest leaders are replaced behind a narrow link
 - [K44](K44.md): a follower is slow to find a ring that has moved wholly
-- [K54](K54.md): outside the catalog a member keeps its voting key, and the catalog does not hear of a new one
 - [K60](K60.md): a recovery that must drop a save uses its number again
 - [K60q](K60q.md): two signatures of one update get a leader blamed at a recovery
 - [K67](K67.md): on starved machines, storms leave updates unanswered and reads failed
@@ -38,8 +36,6 @@ was found while checking the fix of the bug before that letter. *Narrowed* means
 
 ## Narrowed
 
-- [B13](B13.md): members with old disks took each other's word, and used a version number again
-- [B13a](B13a.md): a ring whose members start together waits a minute for a silent one
 - [C2a](C2a.md): a copy of a ring's state was written whatever the free space
 - [E2](E2.md): a download went through a link that a co-writer had planted
 - [E2a](E2a.md): another profile's link is followed once it has lost both marks
@@ -49,13 +45,10 @@ was found while checking the fix of the bug before that letter. *Narrowed* means
 - [G4c](G4c.md): a ring that is slow and idle turns saves away
 - [G5](G5.md): after a pause of 2 s, separate clients kept the primaries' links full for good
 - [H1a](H1a.md): a recovery does not finish if the only survivor does not know the spares
-- [H2](H2.md): a recovery used an old order, and dropped every save since
 - [H9](H9.md): a revoked user went on saving in a ring that `revoke` had missed
 - [H13c](H13c.md): `admin sign` refuses an honest recovery after a higher lock has turned up
-- [H19a](H19a.md): an order whose reservation was voided can still be followed
 - [H20a](H20a.md): an owner can put off her removal from a split project's later rings
 - [H21](H21.md): a retried `DeleteBucket` removed a project that had been made since
-- [I3e](I3e.md): a profile could not follow a recovery of the catalog that had lost a handover
 - [K17](K17.md): false conflicts and a lost `chmod` in `sync`, and certificates of joined files
 - [K20](K20.md): an upload can lose chunks before it is saved
 - [K25](K25.md): a leader passed for hard-working with refused saves, and could then hold any request back for ever
@@ -66,7 +59,6 @@ was found while checking the fix of the bug before that letter. *Narrowed* means
 - [K41](K41.md): a network that is far slower than configured changes leaders for ever
 - [K42](K42.md): a flood of handshakes kept out a restarted server's links
 - [K45](K45.md): a server that is always just in time slows a copy or a transfer
-- [K59](K59.md): a member with an old disk votes in one ring before another shows its loss
 - [K60a](K60a.md): an update that names a dropped save's number hits the save that has it now
 - [K60f](K60f.md): a recovery that drops a whole epoch uses its number again, and the user is not told
 - [K60g](K60g.md): a client that has followed a voided recovery order reports a loss that did not happen
@@ -79,6 +71,11 @@ was found while checking the fix of the bug before that letter. *Narrowed* means
 
 ## Fixed
 
+- [B13](B13.md): members with old disks took each other's word, and used a version number again
+- [B13a](B13a.md): a ring whose members start together waits a minute for a silent one
+- [H2](H2.md): a recovery used an old order, and dropped every save since
+- [H19a](H19a.md): an order whose reservation was voided can still be followed
+- [I3e](I3e.md): a profile could not follow a recovery of the catalog that had lost a handover
 - [K60b](K60b.md): a recovery that drops a gift of room leaves that room in two rings
 - [H20j](H20j.md): rounding keeps a split project from the last bytes of its limit
 - [H20i](H20i.md): a ring that a limit once left no room needs the project's other rings for its next save
@@ -294,6 +291,9 @@ was found while checking the fix of the bug before that letter. *Narrowed* means
 
 ## No bug
 
+- [K59](K59.md): a member with an old disk votes in one ring before another shows its loss
+- [B8a](B8a.md): the keys of an ended epoch can lead a member that is still behind that epoch's end onto a fork
+- [K54](K54.md): outside the catalog a member keeps its voting key, and the catalog does not hear of a new one
 - [K49](K49.md): any listed server can fetch every project that is not private, which is a stated limit
 - [B7b](B7b.md): after a long outage, old versions stay past their limit, which is a stated limit
 - [K68](K68.md): two large runs ended with saved versions not read back

@@ -16,7 +16,7 @@ use keel_proof::{
     Command, Committee, Directory, Endorsement, EpochChain, EpochChange, Header, Member, NextMember,
 };
 use keel_proof::{
-    Epoch, Order, Position, QuorumCert, Reservation, RingId, ServerId, SignedTestimony, Testimony, Time,
+    Epoch, Era, Order, Position, QuorumCert, Reservation, RingId, ServerId, SignedTestimony, Testimony, Time,
     Verified, Verifier,
 };
 
@@ -25,6 +25,9 @@ use crate::{Operator, RingSurvey, Transport, words};
 
 /// How far the clocks of two administrators' machines may differ.
 pub(crate) const CLOCK_SLACK: Duration = Duration::from_secs(60);
+
+/// How far a recovery's era may be ahead of its date, since each attempt needs a new one.
+const ERA_SLACK: u64 = 1000;
 
 #[derive(Clone, Default, BorshSerialize, BorshDeserialize)]
 pub struct Grounds {
@@ -135,6 +138,20 @@ impl Grounds {
         }
         self.nominations.check(directory, order)?;
         let check = Check { grounds: self, directory, verifier };
+        let next = match &order.command {
+            Command::Recover { next, .. } => Some(&**next),
+            Command::Reserve(it) => Some(&it.next),
+            _ => None,
+        };
+        // An era or an epoch from the far future would outrank every later recovery (rule F6).
+        let latest = Era(order.planned.since(directory.founding.time).as_secs() / 60 + ERA_SLACK);
+        if let Some(next) = next.filter(|next| next.recovered_from.is_some()) {
+            proven(
+                next.era <= latest.max(Era(check.ended_by(next)?.1.era.0 + ERA_SLACK))
+                    && *next == next.in_era(next.era),
+                || format!("that it is time for era {}", next.era),
+            )?;
+        }
         match &order.command {
             Command::Publish(records) => records.iter().try_for_each(|(_, record)| check.record(record)),
             Command::Recover { last, next, position } => check.recovery(last, *position, next),
@@ -186,7 +203,13 @@ impl Grounds {
         }
         // Any 2f+1 members include an honest signer of every save. Among fewer, the only signers may be liars.
         if witnesses >= ended.quorum() {
-            return Ok(Vec::new());
+            missing.clear();
+        }
+        // Rule F6. The order would drop whatever a later epoch has saved.
+        let later =
+            directory.newest_committee(next.ring).filter(|it| it.epoch > ended.epoch && **it != *next);
+        if let Some(later) = later.filter(|_| next.recovered_from.is_some()) {
+            missing = BTreeSet::from_iter(later.servers().chain(missing)).into_iter().collect();
         }
         let is_named = |server: &ServerId| lost.contains(server) || directory.departed.contains_key(server);
         match Vec::from_iter(missing.iter().copied().filter(|server| !is_named(server))) {
@@ -240,9 +263,15 @@ impl Check<'_> {
             return Err(Objection::SkipsAnEpoch);
         }
         let prepared = self.position_of(last, &ended);
+        // Rule F6: an earlier epoch went on past this one's start.
+        let has_passed_it = chain.has_lost(last.epoch, last.height)
+            && last.height > self.start_of(&chain, &ended).height
+            && chain
+                .committee_at(last.epoch)
+                .is_some_and(|signers| self.position_of(last, signers).is_some());
         proven(
             prepared.is_some() && prepared >= position
-                || position.is_none() && self.start_of(&chain, &ended) == *last,
+                || position.is_none() && (self.start_of(&chain, &ended) == *last || has_passed_it),
             || format!("that ring {ring} ever had the header {}", last.hash()),
         )?;
         // An order that completes a handover names no keys of its own. It must name those that the header does.
@@ -260,7 +289,7 @@ impl Check<'_> {
     /// The ring's epoch chain, and the committee that `next` follows.
     fn ended_by(&self, next: &Committee) -> Result<(EpochChain, Arc<Committee>), Objection> {
         let (ring, chain) = (next.ring, self.epoch_chain(next.ring)?);
-        let ended = next.epoch.0.checked_sub(1).and_then(|epoch| chain.committee_at(Epoch(epoch)));
+        let ended = chain.committees().iter().rfind(|ended| next.succeeds(ended.epoch));
         let ended = ended.cloned().ok_or_else(|| {
             Objection::Unproven(format!("that ring {ring} has had the epoch before {}", next.epoch))
         })?;
@@ -309,18 +338,15 @@ impl Check<'_> {
         // Stolen keys could make a chain, but not one that agrees with the catalog's announcement.
         let agrees = |chain: &EpochChain| {
             let announced = self.directory.announcements.get(&ring).map(|announced| &announced.committee);
+            // `check_testimonies` has the signer name the members of a later epoch that a recovery would drop.
             announced.is_none_or(|announced| {
-                chain.committee_at(announced.epoch).is_some_and(|it| **it == *announced)
+                chain.agrees_with(announced) || chain.committee().epoch < announced.epoch
             })
         };
         // Nothing announces the catalog's own epochs, but the layout's proof has them.
         let known =
             self.directory.layouts().last().map(|it| it.catalog()).filter(|_| ring == RingId::CATALOG);
-        let is_no_fork = |chain: &EpochChain| {
-            let mut pairs =
-                (0..).map(Epoch).map_while(|at| chain.committee_at(at).zip(known?.committee_at(at)));
-            pairs.all(|(shown, known)| shown == known)
-        };
+        let is_no_fork = |chain: &EpochChain| known.is_none_or(|known| !chain.conflicts_with(known));
         let chain =
             self.directory.trace(self.verifier, ring, epoch_changes).ok().filter(agrees).filter(is_no_fork);
         chain.ok_or_else(|| Objection::Unproven(format!("which members ring {ring} has had")))

@@ -5,7 +5,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use keel_proof::{Committee, Epoch, EpochChange, RingId, ServerId};
+use keel_proof::{Committee, EpochChange, RingId, ServerId};
 use keel_wire::admin::{PAGE_BYTES, PAGE_ITEMS, Report, SeatReport};
 use keel_wire::reply::Reply;
 
@@ -78,7 +78,7 @@ pub(crate) fn epoch_changes_of(report: &Report, seat: &SeatReport) -> Vec<EpochC
     let (mut ring, mut epoch, mut found) = (seat.ring, seat.epoch, Vec::new());
     for epoch_change in report.epoch_changes.iter().rev() {
         if let (Ok(ended), Ok(parent)) = (epoch_change.ends(), epoch_change.ring())
-            && epoch.0.checked_sub(1).map(Epoch) == Some(ended)
+            && ended < epoch
             && (parent == ring || epoch_change.child_ring().is_some_and(|child| child.ring == ring))
         {
             (ring, epoch) = (parent, ended);

@@ -52,6 +52,8 @@ pub struct Recovery {
     /// The missing members that keep their seats, because no other server can take those seats and the ring must
     /// not shrink.
     pub absentees: Vec<ServerId>,
+    /// Whether the catalog knows of a later epoch than any server that answers, so that its saves are dropped (rule F6).
+    pub drops_an_epoch: bool,
     /// The committee that the recovery will name.
     pub next: Committee,
 }
@@ -97,6 +99,9 @@ impl Recovery {
     /// How many signers of any saved update are certain to be among the survivors. Nothing is lost if one of those
     /// is honest. If this is 0, the latest saves may have been known only to the lost members.
     pub fn witnesses(&self) -> usize {
+        if self.drops_an_epoch {
+            return 0;
+        }
         let later = self.successors().iter().map(|later| witnesses(later, &self.survivors_in(later)));
         later.fold(witnesses(self.found.committee(), &self.survivors), usize::min)
     }
@@ -120,6 +125,18 @@ impl Recovery {
     /// The next members, if an earlier run has settled them. They then take the place of [`Self::next`].
     pub fn reserved(&self) -> Option<&Committee> {
         self.binding(&self.found).map(|firm| &firm.next).filter(|next| next.recovered_from.is_some())
+    }
+
+    /// Rule F6: the highest header that the servers have certified past the start of an epoch that has prepared nothing.
+    /// They no longer have the state at that start. It takes f+1 of them, or all that have any state.
+    fn passed_start(&self) -> Option<Header> {
+        let RingSurvey { epoch_chain, seats, .. } = &self.found;
+        let shown = seats.iter().filter(|(server, _)| !self.lost.contains(server));
+        let (passed, others): (Vec<_>, Vec<_>) = (shown
+            .filter_map(|(_, seat)| Some(&seat.certificate.as_ref()?.header)))
+        .partition(|it| it.range == self.next.range && epoch_chain.has_lost(it.epoch, it.height));
+        let is_credible = passed.len() > self.found.committee().faults() || others.is_empty();
+        passed.into_iter().max_by_key(|it| (it.epoch, it.height)).filter(|_| is_credible).cloned()
     }
 
     /// The committees that the highest header names, if it is a handover.
@@ -353,7 +370,21 @@ impl<T: Transport> Operator<T> {
         next.check_shape().map_err(|_| Error::TooFewSites(ring))?;
         next.first_view = first_view(found, &survivors, &next);
         let (lost, answered) = (lost.to_vec(), survey.voting.keys().copied().collect());
-        let plan = Recovery { found: found.clone(), survivors, keyless, lost, answered, absentees, next };
+        let mut plan = Recovery {
+            found: found.clone(),
+            survivors,
+            keyless,
+            lost,
+            answered,
+            absentees,
+            drops_an_epoch: false,
+            next,
+        };
+        let announced = self.directory.newest_committee(ring).filter(|it| it.epoch > old.epoch);
+        if let Some(announced) = announced.filter(|_| plan.successors().is_empty()) {
+            account_for(announced, 0)?;
+            plan.drops_an_epoch = true;
+        }
         // A later committee may be saving out of our sight: one that a handover names, or an earlier recovery.
         for later in plan.successors() {
             account_for(later, plan.survivors_in(later).len())?;
@@ -523,7 +554,8 @@ impl<T: Transport> Operator<T> {
             }
             Err(detour) => return Err(detour),
         };
-        let last = highest.as_ref().map_or_else(|| self.start_of_epoch(found), |it| it.header.clone());
+        let last = highest.as_ref().map(|it| it.header.clone()).or_else(|| plan.passed_start());
+        let last = last.unwrap_or_else(|| self.start_of_epoch(found));
         let successors = highest.as_ref().and_then(|it| named_by(&it.header, &now)).unwrap_or_default();
         // Both halves of a split have the same members.
         if let Some(later) = successors.first() {
@@ -535,7 +567,7 @@ impl<T: Transport> Operator<T> {
             next: successors.first().cloned().unwrap_or_else(|| self.in_new_era(plan, fence, &now, &last)),
             last: last.clone(),
             position: highest.as_ref().map(|it| it.position()),
-            may_lose_saves: witnesses(committee, &plan.survivors) == 0,
+            may_lose_saves: plan.drops_an_epoch || witnesses(committee, &plan.survivors) == 0,
         };
         let mut chosen = plan.binding(&now).cloned().unwrap_or_else(ours);
         // A run that repeats the last attempt needs the same orders, whose signatures it may have already.
@@ -544,6 +576,7 @@ impl<T: Transport> Operator<T> {
         });
         let announced = self.directory.announcements.get(&committee.ring).map(|it| &it.committee);
         if chosen.next.recovered_from.is_some()
+            && !plan.drops_an_epoch
             && announced
                 .is_some_and(|announced| announced.epoch > committee.epoch && *announced != chosen.next)
         {
@@ -554,16 +587,18 @@ impl<T: Transport> Operator<T> {
 
     /// Rule T1: the planned committee, as the one that goes on from `last` in an era that no other history has.
     fn in_new_era(&self, plan: &Recovery, fence: &ProvenOrder, now: &RingSurvey, last: &Header) -> Committee {
-        let is_provisional =
-            plan.next.is_provisional || witnesses(plan.found.committee(), &plan.survivors) == 0;
+        let is_provisional = plan.next.is_provisional
+            || plan.drops_an_epoch
+            || witnesses(plan.found.committee(), &plan.survivors) == 0;
         let least = Committee { is_provisional, ..plan.next.recovering_from(last.hash()) };
-        let in_era = |era| Committee { era, ..least.clone() };
+        let in_era = |era| least.in_era(era);
         // A run that repeats the last attempt needs the same orders, whose signatures it may have already.
         let repeated = reservations(now).max_by_key(|taken| taken.rank()).map(|taken| &taken.next);
         if let Some(repeated) = repeated.filter(|it| **it == in_era(it.era)) {
             return repeated.clone();
         }
         let announced = self.directory.announcements.values().map(|it| &it.committee);
+        let announced = announced.chain(self.directory.newest_committee(least.ring));
         let family = announced.filter(|it| it.ring.founded() == least.ring.founded());
         let seen = reservations(now).map(|taken| &taken.next).chain(family).map(|it| Era(it.era.0 + 1));
         // The date tells apart two recoveries that know nothing of each other. A fence's stays the same while it is valid.

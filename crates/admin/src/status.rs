@@ -283,6 +283,11 @@ impl Judge<'_> {
                 format!("the catalog does not list {name} yet; once it saves, run `keel admin add` again");
             self.find(Severity::Degraded, true, None, text);
         }
+        if held.is_some_and(|held| held.set_aside > 0) {
+            let text =
+                format!("{name} keeps saves that a recovery dropped, in data/set-aside; see docs/runbook.md");
+            self.find(Severity::Fine, false, None, text);
+        }
         let space = held.and_then(|held| held.space);
         let disk_used_percent = space.map(words::used_percent);
         if let Some(used) = disk_used_percent.filter(|used| *used > self.full_percent) {

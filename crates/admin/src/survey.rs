@@ -134,7 +134,8 @@ impl<T: Transport> Operator<T> {
             let announced = &self.directory.announcements.get(&seat.ring)?.committee;
             let epoch_chain =
                 self.directory.trace(&self.verifier, seat.ring, &epoch_changes_of(report, seat)).ok()?;
-            (**epoch_chain.committee_at(announced.epoch)? == *announced).then_some(epoch_chain)
+            let is_current = !self.directory.has_displaced(epoch_chain.committee());
+            (is_current && epoch_chain.agrees_with(announced)).then_some(epoch_chain)
         })
     }
 
@@ -188,13 +189,11 @@ impl<T: Transport> Operator<T> {
         });
         // Stolen keys could make a longer chain, but not one that agrees with the catalog's announcement.
         let announced = self.directory.announcements.get(&ring).map(|announcement| &announcement.committee);
-        let agrees_with_catalog = |epoch_chain: &EpochChain| {
-            announced.is_some_and(|announced| {
-                epoch_chain.committee_at(announced.epoch).is_some_and(|at| **at == *announced)
-            })
-        };
-        let best =
-            shown.max_by_key(|epoch_chain| (agrees_with_catalog(epoch_chain), epoch_chain.committee().epoch));
+        let agrees_with_catalog =
+            |epoch_chain: &EpochChain| announced.is_some_and(|announced| epoch_chain.agrees_with(announced));
+        let best = shown.max_by_key(|epoch_chain| {
+            (agrees_with_catalog(epoch_chain), epoch_chain.committee().epoch, epoch_chain.committees().len())
+        });
         let epoch_chain = best.unwrap_or_else(|| known.clone());
         let evidence = said()
             .flat_map(|(_, seat)| &seat.evidence)
@@ -234,8 +233,11 @@ impl Survey {
 
     fn is_drained(&self, server: ServerId) -> bool {
         let sat = |ring: &RingSurvey| {
-            (0..ring.committee().epoch.0)
-                .filter_map(|epoch| ring.epoch_chain.committee_at(Epoch(epoch)))
+            ring.epoch_chain
+                .committees()
+                .iter()
+                .rev()
+                .skip(1)
                 .any(|committee| committee.member(server).is_ok())
         };
         self.seats_of(server) == 0 && self.rings.values().any(sat)
@@ -380,7 +382,7 @@ impl Seat {
             let Some(order) = &report.fence else { return false };
             let is_for_it = match order.command() {
                 Command::Fence { ring, epoch } => (*ring, *epoch) == (fenced.ring, fenced.epoch),
-                Command::Reserve(it) => (it.next.ring, it.next.epoch) == (fenced.ring, fenced.epoch.next()),
+                Command::Reserve(it) => it.next.ring == fenced.ring && it.next.succeeds(fenced.epoch),
                 _ => false,
             };
             is_for_it && verifier.proven_order(directory.cluster, fenced.appointment, order).is_ok()
@@ -388,7 +390,7 @@ impl Seat {
         Self {
             shows_fence: [committee].into_iter().chain(epoch_chain.handed_over_from()).any(fences),
             reservations: (reservations.filter_map(ProvenOrder::reservation))
-                .filter(|it| (it.next.ring, it.next.epoch) == (committee.ring, committee.epoch.next()))
+                .filter(|it| it.next.ring == committee.ring && it.next.succeeds(committee.epoch))
                 .cloned()
                 .collect(),
             certificate: report.certificate.clone().and_then(certificate),

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use keel_machine::admission::KnownUser;
 use keel_machine::{Context, Link, Snapshot};
-use keel_proof::{Block, Directory, Epoch, Invalid, ProjectId, Right, RingId, ServerId};
+use keel_proof::{Block, Directory, Invalid, ProjectId, Right, RingId, ServerId};
 use keel_proof::{Committee, KeyRange};
 use keel_proof::{Time, Verifier};
 use keel_wire::chunks::Uploader;
@@ -139,12 +139,12 @@ impl Seats {
     pub fn is_newcomer(&self, ring: RingId, within: Duration) -> bool {
         let Some(Snapshot { epoch_chain, certificate, .. }) = self.get(ring) else { return false };
         let Ok(me) = epoch_chain.committee().member(self.me) else { return false };
-        let has_just_ended = |epoch: &Epoch| {
-            let end = epoch_chain.since(*epoch).first();
+        let has_just_ended = |past: &&Arc<Committee>| {
+            let end = epoch_chain.since(past.epoch).first();
             end.is_some_and(|end| certificate.header.time.since(end.last_header().time) <= within)
         };
-        let recent = (0..epoch_chain.committee().epoch.0).rev().map(Epoch).take_while(has_just_ended);
-        recent.filter_map(|epoch| epoch_chain.committee_at(epoch)).any(|past| !past.members.contains(me))
+        let mut recent = epoch_chain.committees().iter().rev().skip(1).take_while(has_just_ended);
+        recent.any(|past| !past.members.contains(me))
     }
 
     /// For each past epoch, from the latest backwards: when it ended, and which of its members are no longer
@@ -154,8 +154,8 @@ impl Seats {
             self.get(ring).map(|snapshot| &snapshot.epoch_chain).zip(self.directory.servers.get(&self.me));
         known.into_iter().flat_map(move |(epoch_chain, me)| {
             let now = epoch_chain.committee();
-            (0..now.epoch.0).rev().map(Epoch).map_while(move |epoch| {
-                let members = epoch_chain.committee_at(epoch)?.members.iter();
+            epoch_chain.committees().iter().rev().skip(1).map_while(move |past| {
+                let (epoch, members) = (past.epoch, past.members.iter());
                 let gone =
                     members.filter(|member| member.server != self.me && now.member(member.server).is_err());
                 let gone = gone.map(|member| (member.server, self.directory.delay(me.site, member.site) * 2));

@@ -45,9 +45,9 @@ pub(crate) struct Reservations {
 }
 
 impl Reservations {
-    /// Whether this reservation is above all that were taken. Of one attempt's two, the firm one is the higher.
-    pub fn are_below(&self, new: &Reservation) -> bool {
-        let mut taken = self.all().filter_map(ProvenOrder::reservation);
+    /// Whether this reservation is above all that were taken in this epoch. Of one attempt's two, the firm one is the higher.
+    pub fn are_below(&self, epoch: Epoch, new: &Reservation) -> bool {
+        let mut taken = self.after(epoch).filter_map(ProvenOrder::reservation);
         taken.all(|old| (old.rank(), old.is_firm) < (new.rank(), new.is_firm))
     }
 
@@ -76,6 +76,6 @@ impl Reservations {
 
     /// Those for the successor of this epoch.
     pub fn after(&self, epoch: Epoch) -> impl Iterator<Item = &ProvenOrder> {
-        self.all().filter(move |it| it.reservation().is_some_and(|it| it.next.epoch == epoch.next()))
+        self.all().filter(move |it| it.reservation().is_some_and(|it| it.next.succeeds(epoch)))
     }
 }

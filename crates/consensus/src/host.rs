@@ -74,7 +74,7 @@ impl Consensus {
         let mut checkpoints = Checkpoints::new(now.instant, Hash::of("keel/phase", &context.entropy).0[0]);
         let mut shared = Shared::new(context, batch_signer, fences, recovered.provenance);
         // Recovery only repeats what was done before the restart, so its actions are dropped. The exception is
-        // pins, which a restart loses.
+        // pins and unfinished copies of dropped saves, which a restart loses.
         let mut pins = Vec::new();
         let replicas = Replicas::recover(
             &mut shared.ctx(now, &mut pins),
@@ -82,7 +82,7 @@ impl Consensus {
             logs,
             &mut checkpoints.child_states,
         );
-        pins.retain(|action| matches!(action, Action::Write(Write::Pin(..))));
+        pins.retain(|action| matches!(action, Action::Write(Write::Pin(..) | Write::SetAside(_))));
         let ctx = &shared.ctx(now, &mut pins);
         let unchecked = replicas.iter().filter(|replica| replica.may_have_lost_votes(ctx));
         shared.unchecked = unchecked.map(Replica::ring).collect();
@@ -219,7 +219,10 @@ impl Consensus {
         }
         let ctx = &mut self.shared.ctx(now, out);
         match event {
-            Event::Directory(_) => self.replicas.open_founded(ctx),
+            Event::Directory(_) => {
+                self.replicas.open_founded(ctx);
+                self.replicas.iter_mut().for_each(|replica| replica.on_directory(ctx));
+            }
             Event::Copied(snapshot) => {
                 self.replicas.visit(snapshot.ring(), |replica| replica.on_copied(ctx, &snapshot));
             }
@@ -450,11 +453,7 @@ fn apply_order(ctx: &mut Ctx, replicas: &mut Replicas, instruction: Instruction,
         Err(why) => return Reply::Declined(Declined::Invalid(Epoch(0), why.to_string())),
         Ok(Opens::Nothing) => {}
         Ok(Opens::Replica) => {
-            // The replica follows its ring's own recoveries once it is open, under rule F6.
-            let Instruction { ring, epoch_changes, .. } = &instruction;
-            let before =
-                epoch_changes.iter().take_while(|it| it.recovery_order().is_none() || it.ring() != Ok(*ring));
-            replicas.open_child_ring(ctx, *ring, &epoch_changes[..before.count()]);
+            replicas.open_child_ring(ctx, instruction.ring, &instruction.epoch_changes);
             replicas.open(ctx, instruction.ring);
         }
     }

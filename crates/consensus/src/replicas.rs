@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 use std::collections::btree_map::Entry;
 
 use keel_machine::{Context, Snapshot};
-use keel_proof::{Epoch, EpochChain, EpochChange, RingId, ServerId};
+use keel_proof::{EpochChain, EpochChange, RingId, ServerId};
 
 use crate::blocks::block_tree::trim_recent;
 use crate::blocks::orphans::trim_orphans;
@@ -102,7 +102,7 @@ impl Replicas {
     pub fn open_child_ring_of_ours(&mut self, ctx: &mut Ctx, ring: RingId, epoch_changes: &[EpochChange]) {
         let Context { me, directory, verifier, .. } = ctx.context;
         let is_ours = |epoch_chain: EpochChain| {
-            let mut committees = (0..).map_while(|epoch| epoch_chain.committee_at(Epoch(epoch)));
+            let mut committees = epoch_chain.committees().iter();
             committees.any(|committee| committee.ring == ring && committee.member(*me).is_ok())
         };
         if !self.0.contains_key(&ring) && directory.trace(verifier, ring, epoch_changes).is_ok_and(is_ours) {

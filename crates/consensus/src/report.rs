@@ -65,8 +65,11 @@ pub(crate) fn of_no_ring(ctx: &Ctx, doubts: &[Doubt]) -> Reply {
 fn epoch_changes(replicas: &Replicas) -> BTreeMap<Cursor, &EpochChange> {
     let mut all = BTreeMap::new();
     for replica in replicas.iter() {
-        for (epoch, epoch_change) in replica.epoch_chain().since(Epoch(0)).iter().enumerate().rev() {
-            let at = Cursor::EpochChange(Epoch(epoch as u64), epoch_change.ring().unwrap_or(replica.ring()));
+        for epoch_change in replica.epoch_chain().since(Epoch(0)).iter().rev() {
+            let at = Cursor::EpochChange(
+                epoch_change.ends().unwrap_or_default(),
+                epoch_change.ring().unwrap_or(replica.ring()),
+            );
             if all.insert(at, epoch_change).is_some() {
                 break;
             }

@@ -77,6 +77,9 @@ pub enum Write {
     Abandon(RingId),
     /// Stores the position that the scrub has reached. After a crash, an earlier position may come back.
     Scrubbed(Blob),
+    /// Copies out the versions that a recovery has dropped, before this part's next checkpoint is stored. Their chunks are
+    /// pinned meanwhile. Repeating it changes nothing (rule F6).
+    SetAside(Box<crate::Dropped>),
 }
 
 /// The chunks that a [`Write::Pin`] protects.

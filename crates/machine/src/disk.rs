@@ -65,6 +65,11 @@ pub trait Disk: Send + Sync {
     /// to hold up.
     fn prefetch_and_wait(&self, _: Vec<Lookup>) {}
 
+    /// How many dropped histories are [set aside](crate::Write::SetAside), until the operator deletes them.
+    fn set_aside(&self) -> u32 {
+        0
+    }
+
     /// Used and free space, for status reports. `None` if the disk cannot tell.
     fn space(&self) -> Option<Space> {
         None

@@ -86,6 +86,8 @@ pub enum RareEvent {
     WentOnWithoutSilentServers,
     /// Found that the disk was rolled back: peers hold later votes of this member, or the machine's memory counted them.
     FoundDiskRolledBack,
+    /// Set aside a state that a recovery has dropped. Any saves that only it had are in the folder `data/set-aside`.
+    SetStateAside,
     /// Came back with a voting key that the ring has retired.
     CameBackWithRetiredKey,
     /// Asked the ring to accept a new voting key.

@@ -47,6 +47,10 @@ impl KeyRange {
         (start < end).then(|| Self { start: start.clone(), end: end.clone() })
     }
 
+    pub fn covers(&self, other: &Self) -> bool {
+        self.start <= other.start && other.end <= self.end
+    }
+
     pub fn contains(&self, key: &Key) -> bool {
         self.start <= *key && *key < self.end
     }

@@ -9,7 +9,9 @@ use std::time::Duration;
 
 use keel_execution::{Error, Rules};
 use keel_machine::{Context, Instant, Snapshot};
-use keel_proof::{Block, Certificate, Committee, Epoch, EpochChain, Hash, Header, Height, Invalid, Verified};
+use keel_proof::{
+    Block, Certificate, Committee, Epoch, EpochChain, EpochChange, Hash, Header, Height, Invalid, Verified,
+};
 use keel_wire::reads::{Push, Tip};
 
 /// How long blocks are kept: long enough to resend a lost push, or to bring a copied state up to the present.
@@ -67,8 +69,10 @@ impl Chain {
     }
 
     fn tip_at(&self, certificate: &Certificate, known: Epoch) -> Tip {
-        let unknown = epoch_after(&certificate.header).0.saturating_sub(known.0) as usize;
-        let epoch_changes = self.snapshot.epoch_chain.since(known).iter().take(unknown).cloned().collect();
+        let is_needed =
+            |it: &&EpochChange| it.ends().is_ok_and(|ended| ended < epoch_after(&certificate.header));
+        let epoch_changes =
+            self.snapshot.epoch_chain.since(known).iter().take_while(is_needed).cloned().collect();
         Tip { epoch_changes, certificate: certificate.clone() }
     }
 
@@ -135,13 +139,10 @@ impl Chain {
     /// The epoch that a server must know if it holds this header's parent. A handover names the next epoch, but the
     /// header that a recovery builds on does not.
     fn epoch_before(&self, header: &Header) -> Epoch {
-        let recovered = |epoch: &Epoch| {
-            self.snapshot
-                .epoch_chain
-                .committee_at(*epoch)
-                .is_some_and(|next| next.recovered_from == Some(header.parent))
-        };
-        (0..=header.epoch.0).rev().map(Epoch).find(|epoch| !recovered(epoch)).unwrap_or_default()
+        let mut committees = self.snapshot.epoch_chain.committees().iter().rev();
+        let before =
+            committees.find(|it| it.epoch <= header.epoch && it.recovered_from != Some(header.parent));
+        before.map_or(Epoch(0), |committee| committee.epoch)
     }
 
     /// Verifies a push, and executes its blocks. The chain itself is not changed.
@@ -215,9 +216,15 @@ pub fn verify_tip(
 /// Whether a tip omits epoch changes that `known` lacks. That need not be a lie: the tip may answer a request from
 /// before our restart, when we knew of more epochs than our disk held.
 pub fn skips_epochs(known: &EpochChain, tip: &Tip) -> bool {
-    let header = &tip.certificate.header;
-    let needed = (header.epoch.0 as usize).saturating_add(header.handover.is_some().into());
-    needed > known.committee().epoch.0 as usize + tip.epoch_changes.len()
+    let mut reached = known.committee().epoch;
+    for epoch_change in &tip.epoch_changes {
+        if let (Ok(needed), Ok(ended)) = (epoch_change.needs(), epoch_change.ends())
+            && needed <= reached
+        {
+            reached = reached.max(ended.next());
+        }
+    }
+    epoch_after(&tip.certificate.header) > reached
 }
 
 /// The order of headers. A recovery may go back in height, but only in a later epoch.

@@ -10,7 +10,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use keel_execution::{ENTRY_WEIGHT, Error, weight};
-use keel_machine::{Action, Event, Instant, Link, Part, Peer, RareEvent, Snapshot, Ticket};
+use keel_machine::{Action, Dropped, Event, Instant, Link, Part, Peer, RareEvent, Snapshot, Ticket, Write};
 use keel_proof::content::CHUNK_BYTES;
 use keel_proof::content::ChunkId;
 use keel_proof::{Attestation, Block, Epoch, EpochChain, Hash, PublicKey, RingId, Role, ServerId};
@@ -319,11 +319,16 @@ impl Mirror {
             self.crossing_until = ctx.after(CROSSING);
             ctx.out.push(Action::Tell(Part::Consensus, Event::Copied(snapshot.clone())));
         }
-        if self
-            .chain
-            .as_ref()
-            .is_none_or(|chain| progress(chain.header()) <= progress(&snapshot.certificate.header))
-        {
+        // Rule F6. A member's consensus part sets its own state aside.
+        let dropped =
+            self.chain.as_ref().and_then(|chain| Dropped::of(&chain.snapshot, &snapshot.epoch_chain));
+        let is_newer = |chain: &Chain| progress(chain.header()) > progress(&snapshot.certificate.header);
+        if dropped.is_some() || !self.chain.as_ref().is_some_and(is_newer) {
+            ctx.out.extend(
+                dropped
+                    .filter(|_| self.is_followed || self.following.is_some())
+                    .map(|it| Action::Write(Write::SetAside(it))),
+            );
             self.advance(ctx, snapshot, Vec::new());
         }
     }

@@ -231,6 +231,7 @@ impl ReadServer {
         Reply::Holdings(Holdings {
             clock: now.time,
             space: self.topology.context.disk.space(),
+            set_aside: self.topology.context.disk.set_aside(),
             rings,
             release: keel_wire::RELEASE.into(),
         })

@@ -288,7 +288,7 @@ impl Propagation {
         let Snapshot { epoch_chain, state, .. } = self.snapshots.lock().get(&ring)?.clone();
         let (ours, catalog) = (epoch_chain.committee(), self.catalog.lock().clone()?);
         let known = state.note::<Committee>(Note::Catalog).ok()?.map_or(Epoch(0), |known| known.epoch);
-        let mut committees = (0..).map(Epoch).map_while(|epoch| catalog.committee_at(epoch));
+        let mut committees = catalog.committees().iter();
         let first = committees.find(|committee| committee.appointment == ours.appointment)?;
         (known < first.epoch).then(|| (ours.range.start.clone(), Committee::clone(first)))
     }

@@ -21,6 +21,8 @@ pub enum Chore {
     Checkpoint(Part, Ticket, Vec<Snapshot>),
     /// Delete the checkpoint and the nodes of a ring that this server has left.
     Abandon(RingId),
+    /// Copy out the saves that a recovery has dropped.
+    SetAside(Box<keel_machine::Dropped>),
 }
 
 /// Runs until every pack writer has stopped.
@@ -29,6 +31,7 @@ pub fn run(shared: &Shared, mut checkpointer: Checkpointer, chores: Receiver<Cho
         match chore {
             Chore::Index(packed) => shared.kept.index(packed)?,
             Chore::Abandon(ring) => checkpointer.abandon(ring)?,
+            Chore::SetAside(dropped) => crate::set_aside::store(shared, &dropped)?,
             Chore::Checkpoint(part, ticket, snapshots) => {
                 checkpointer.store(&snapshots)?;
                 (shared.report)(Completion::Checkpointed(part, ticket));

@@ -115,15 +115,15 @@ impl Checkpointer {
         for snapshot in snapshots {
             let (ring, header) = (snapshot.ring(), &snapshot.certificate.header);
             let previous = self.latest.get(&ring).map(|previous| (previous.epoch, previous.height));
-            if previous > Some((header.epoch, header.height)) {
+            let goes_back =
+                previous.is_some_and(|(epoch, height)| snapshot.epoch_chain.has_lost(epoch, height));
+            if previous > Some((header.epoch, header.height)) && !goes_back {
                 continue;
             }
             if previous.is_none() {
                 self.inherited_nodes.begin(&snapshot.epoch_chain, &mut batch);
             }
             self.abandoned.remove(&ring);
-            let goes_back =
-                previous.is_some_and(|(epoch, height)| snapshot.epoch_chain.has_lost(epoch, height));
             if goes_back {
                 // ⚠ A recovery has discarded the stored state. The collector judged nodes by that state, and nodes
                 // that it took for dead may be live again.

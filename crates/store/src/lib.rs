@@ -6,6 +6,7 @@
 //! nodes/   each ring's Merkle map               append-only; compacted when mostly dead; copied from peers if damaged
 //! index/   chunk locations, leases, checkpoints rebuilt from the packs and from peers if damaged
 //! cache/   cached chunks                        never synced; emptied at each start
+//! set-aside/ saves that a recovery dropped     plain files, which only the operator deletes
 //! format-N an empty file, whose name gives the version of this layout
 //! server-KEY, cluster-ID   empty files, whose names say whose the folder is
 //! ```
@@ -34,6 +35,7 @@ mod page_cache;
 mod provenance;
 mod queue;
 mod readers;
+mod set_aside;
 mod shared;
 
 use std::fs::{self, File, TryLockError};
@@ -42,7 +44,7 @@ use std::path::Path;
 use std::sync::{Arc, mpsc};
 use std::{io, thread};
 
-use keel_machine::{Disk, Lookup, Part, PrefetchClass, Recovered, Snapshot, Ticket, Write};
+use keel_machine::{Disk, Lookup, Part, Pinned, PrefetchClass, Recovered, Snapshot, Ticket, Write};
 use keel_proof::content::ChunkId;
 use keel_proof::{Blob, Directory, PublicKey, Role, Time, Verifier};
 
@@ -184,6 +186,10 @@ impl Store {
             Write::BeginCopy(epoch_chain) => return self.shared.nodes.begin_copy(epoch_chain),
             Write::Pin(ring, time, pinned) => return kept.with_pins(|pins| pins.pin(*ring, *time, pinned)),
             Write::Unpin(ring, before) => return kept.with_pins(|pins| pins.release(*ring, *before)),
+            Write::SetAside(dropped) => {
+                let (holder, time) = set_aside::pins_of(dropped.ring);
+                kept.with_pins(|pins| pins.pin(holder, time, &Pinned::All(dropped.range.clone())));
+            }
             Write::Abandon(ring) => {
                 self.shared.nodes.leave(*ring);
                 kept.with_pins(|pins| pins.release(*ring, Time(u64::MAX)));

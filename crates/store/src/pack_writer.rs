@@ -133,6 +133,7 @@ impl PackWriter {
             Write::Lease(id, _) | Write::Adopt(id) => self.packer.adopt(id)?,
             Write::Pin(..) | Write::Unpin(..) | Write::Discard(..) | Write::BeginCopy(_) => {}
             Write::Abandon(ring) => self.checkpoints.push(Chore::Abandon(ring)),
+            Write::SetAside(dropped) => self.checkpoints.push(Chore::SetAside(dropped)),
             Write::Scrubbed(note) => {
                 let mut batch = self.shared.index.batch();
                 batch.insert(Table::Scrub, &(), &note);

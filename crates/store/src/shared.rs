@@ -137,6 +137,10 @@ impl Disk for Shared {
         readers::run_all(self, &lookups);
     }
 
+    fn set_aside(&self) -> u32 {
+        crate::set_aside::count(&self.folder)
+    }
+
     fn space(&self) -> Option<Space> {
         device::space_under(&self.folder)
     }

@@ -134,6 +134,8 @@ impl Inventory {
 pub struct Holdings {
     pub clock: Time,
     pub space: Option<Space>,
+    /// How many dropped histories it keeps in `data/set-aside` (rule F6).
+    pub set_aside: u32,
     pub rings: Vec<HeldRing>,
     /// The server's [`crate::RELEASE`].
     pub release: String,

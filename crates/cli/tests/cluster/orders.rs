@@ -173,7 +173,7 @@ fn recover_withdraws_the_moves_of_a_ring_that_could_seat_a_named_server() {
     succeeds(&mut cluster.order(&["invite", "una"]));
 }
 
-/// The servers may refuse a recovery order for its date (rule F6).
+/// A recovery order counts for rule R1 by its date.
 #[test]
 fn a_recovery_that_is_run_again_has_its_order_signed_anew_only_if_it_was_used() {
     let (mut cluster, left) = (Installation::running(), ["a-2", "b-2", "c-1", "d-1"]);
@@ -204,7 +204,7 @@ fn a_recovery_that_is_run_again_has_its_order_signed_anew_only_if_it_was_used() 
 
 /// The catalog's only survivor has missed the change of administrators.
 #[test]
-fn the_catalog_is_not_recovered_by_administrators_whose_appointment_it_has_lost() {
+fn the_catalog_is_recovered_by_administrators_whose_appointment_it_has_lost() {
     let mut cluster = Installation::running();
     cluster.add(&["a-2", "b-2", "c-2"]);
     cluster.stop("d-1", Signal::TERM);
@@ -212,15 +212,14 @@ fn the_catalog_is_not_recovered_by_administrators_whose_appointment_it_has_lost(
     succeeds(&mut cluster.order(&["rotate", "--threshold", "2", &keys[0], &keys[1]]));
     ["a-1", "b-1", "c-1"].iter().for_each(|name| _ = cluster.stop(name, Signal::KILL));
     cluster.start("d-1");
-    fails(&mut cluster.order(&["recover", "--lost", "a-1,b-1,c-1"]), 5, "no profile could follow");
-    cluster.start("c-1");
-    succeeds(&mut cluster.order(&["recover", "--lost", "a-1,b-1"]));
+    succeeds(&mut cluster.order(&["recover", "--lost", "a-1,b-1,c-1"]));
+    fs::remove_file(cluster.path("ann").join("memory")).unwrap();
     succeeds(&mut cluster.order(&["invite", "una"]));
 }
 
 /// The catalog's only survivor has missed the move of a seat.
 #[test]
-fn a_recovery_that_the_operators_profile_cannot_follow_says_so_and_blames_no_server() {
+fn the_operators_profile_follows_a_recovery_that_drops_a_handover_of_the_catalog() {
     let mut cluster = Installation::running();
     cluster.add(&["a-2", "a-3", "b-2", "c-2"]);
     cluster.stop("a-3", Signal::TERM);
@@ -231,7 +230,7 @@ fn a_recovery_that_the_operators_profile_cannot_follow_says_so_and_blames_no_ser
     ["a-3", "d-1"].iter().for_each(|name| cluster.start(name));
     eventually("the spare is up", || !cluster.get("a-3", "/metrics").is_empty());
     let recover = ["recover", "--lost", "a-1,a-2,b-1,c-1", "--ring", "0"];
-    fails(&mut cluster.order(&recover), 5, "Log in with a new profile");
+    assert!(succeeds(&mut cluster.order(&recover)).contains("saves again"));
 }
 
 #[test]

@@ -397,7 +397,7 @@ fn on_a_voided_order() -> (Ring, Stage) {
 
 /// The two orders name the same members, so the process can follow the other's handovers too.
 #[test]
-fn a_process_on_a_voided_order_takes_no_floor_from_the_other_committee() {
+fn a_process_on_a_voided_order_follows_the_later_one_and_knows_what_is_lost() {
     for has_handed_over in [false, true] {
         let mut ring = Ring::new();
         let (mut stage, mut voided) = (Stage::new(&ring, HOME, owner()), ring.fork());
@@ -411,11 +411,7 @@ fn a_process_on_a_voided_order_takes_no_floor_from_the_other_committee() {
         let seen = ring.save("a", b"two");
         let (server, read) = stage.read(&ring, PLAIN);
         stage.reply(server, honest(&seen, &read, b"two"));
-        assert!(stage.result().is_none() && stage.liars().is_empty());
-        announce(&mut stage, &ring);
-        let (server, read) = stage.asked();
-        stage.reply(server, honest(&seen, &read, b"two"));
-        assert!(matches!(stage.result(), Some(Ok(Done::Read(_)))));
+        assert!(matches!(stage.result(), Some(Ok(Done::Read(_)))) && stage.liars().is_empty());
         assert!(!reports_a_loss(&mut ring, &floors_of(&stage)));
         // What the voided committee has itself saved is lost.
         assert!(reports_a_loss(&mut ring, &[floor_of_a_save(&mut voided)]));
@@ -546,9 +542,8 @@ fn a_process_on_a_voided_order_reports_no_loss_for_a_floor_from_the_later_one() 
     read_at(&mut stage, &ring, &latest, b"2nd").unwrap();
 }
 
-// Known issue K60g. As the test above, with no announcement.
+/// As the test above, with no announcement.
 #[test]
-#[should_panic(expected = "the read ends")]
 fn a_process_on_a_voided_order_needs_no_catalog_to_end_its_read() {
     let (mut ring, mut stage) = on_a_voided_order();
     let floor = floor_of_a_save(&mut ring);

@@ -146,7 +146,7 @@ async fn a_founding_file_signed_with_retired_keys_changes_no_profile_that_knows_
     let (mut catalog, folder) = (Ring::catalog(), tempfile::tempdir().unwrap());
     let first = moved(&mut catalog, 0, "true:1");
     let mut thief = catalog.fork();
-    catalog.recover();
+    catalog.retire_administrators();
     address_after(folder.path(), &first).unwrap();
     let profile = Profile::open(&folder).unwrap();
     let user = profile.connect().unwrap();

@@ -12,8 +12,8 @@ use std::time::Duration;
 use keel_machine::flow::RateLimit;
 use keel_machine::{Action, Event, Instant, Part, Peer, RareEvent, Snapshot};
 use keel_proof::{
-    Certificate, Epoch, EpochChain, EpochChange, Hash, Height, Invalid, Phase, ProvenOrder, ServerId, Time,
-    Verified,
+    Certificate, Epoch, EpochChain, EpochChange, Hash, Header, Height, Invalid, Phase, ProvenOrder, ServerId,
+    Time, Verified,
 };
 use keel_wire::consensus::{FullBlock, SyncInfo, ToMember};
 use keel_wire::reads::Tip;
@@ -307,7 +307,7 @@ impl Replica {
         sync_info: SyncInfo,
     ) -> Result<(), Invalid> {
         // An answer to a SYNC from before a restart may begin at an epoch that we have since lost.
-        let from_epoch = sync_info.epoch_changes.first().map_or(Ok(epoch), EpochChange::ends)?;
+        let from_epoch = sync_info.epoch_changes.first().map_or(Ok(epoch), EpochChange::needs)?;
         if from_epoch > self.pbft.committee().epoch {
             return Ok(());
         }
@@ -322,7 +322,6 @@ impl Replica {
         if let Some(proven_order) = sync_info.reservation {
             self.take_relayed_reservation(ctx, *proven_order);
         }
-        self.pending_order.iter_mut().for_each(|held| held.answered(from, sync_info.nonce));
         self.restart.answered(from, sync_info.nonce, sync_info.is_in_touch);
         self.tick_restart(ctx);
         Ok(())
@@ -487,7 +486,15 @@ impl Replica {
     pub fn on_copied(&mut self, ctx: &mut Ctx, snapshot: &Snapshot) {
         self.catch_up.copying = None;
         self.catch_up.failures = 0;
-        let height = snapshot.certificate.header.height;
+        let Header { epoch, height, .. } = snapshot.certificate.header;
+        if self.epoch_chain.has_lost(epoch, height) {
+            return;
+        }
+        // The copy may be the first that we hear of a recovery which has dropped our own state.
+        if snapshot.epoch_chain.has_lost(self.blocks.last().header.epoch, self.blocks.height()) {
+            _ = self.follow(ctx, snapshot.epoch_chain.since(self.pbft.committee().epoch));
+            self.set_dropped_state_aside(ctx, epoch);
+        }
         if height < self.blocks.height() || height == self.blocks.height() && !self.catch_up.damaged {
             return;
         }
@@ -498,7 +505,10 @@ impl Replica {
     /// Makes a snapshot our final state, and skips the blocks in between.
     pub(super) fn jump_to(&mut self, ctx: &mut Ctx, snapshot: &Snapshot) {
         // More than f liars can fork a ring's epochs. That must not stop this server's other rings.
-        if self.epoch_chain.conflicts_with(&snapshot.epoch_chain) {
+        let news = snapshot.epoch_chain.since(self.pbft.committee().epoch);
+        if self.epoch_chain.conflicts_with(&snapshot.epoch_chain)
+            || self.epoch_chain.clone().extend(&ctx.context.verifier, news).is_err()
+        {
             return ctx.rare(self.ring(), RareEvent::SawForkedEpochs);
         }
         // The candidates were built on the old state. Some may be prepared, so they are kept and executed again

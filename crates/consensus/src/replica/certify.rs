@@ -37,8 +37,11 @@ impl Replica {
         ctx: &mut Ctx,
         quorum: Arc<QuorumCert>,
     ) -> Result<(), Invalid> {
-        let unknown = Invalid::Epoch { expected: self.pbft.committee().epoch, found: quorum.header.epoch };
-        let committee = self.epoch_chain.committee_at(quorum.header.epoch).ok_or(unknown)?;
+        let (expected, found) = (self.pbft.committee().epoch, quorum.header.epoch);
+        let Some(committee) = self.epoch_chain.committee_at(found) else {
+            // An honest sender may be in an epoch that a recovery has dropped (rule F6).
+            return if found < expected { Ok(()) } else { Err(Invalid::Epoch { expected, found }) };
+        };
         let quorum = ctx.context.verifier.quorum(committee, quorum)?;
         self.on_quorum_cert(ctx, &quorum);
         Ok(())
@@ -59,7 +62,11 @@ impl Replica {
     /// end of its epoch is ignored (rule E1). `logged` says whether the certificate is in the vote log already.
     fn on_certificate(&mut self, ctx: &mut Ctx, certificate: Verified<Certificate>, logged: bool) {
         let Header { epoch, height, .. } = certificate.header;
-        if height <= self.blocks.height() || self.epoch_chain.has_lost(epoch, height) {
+        if self.epoch_chain.has_lost(epoch, height) {
+            return;
+        }
+        self.set_dropped_state_aside(ctx, epoch);
+        if height <= self.blocks.height() {
             return;
         }
         if self.blocks.holds(&certificate.header.hash()) {

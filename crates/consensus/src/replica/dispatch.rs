@@ -61,14 +61,19 @@ impl Replica {
             early: Vec::new(),
             fence_sync: Ticket(0),
             reservations: Reservations::default(),
-            pending_order: None,
+            is_displaced: false,
         };
         if let Some(snapshot) = snapshot {
             replica.blocks.jump_to(snapshot);
         }
+        replica.on_directory(ctx);
         replica.renew_key(ctx);
         replica.announce_child_rings(Epoch(0));
         replica
+    }
+
+    pub fn on_directory(&mut self, ctx: &Ctx) {
+        self.is_displaced = ctx.context.directory.has_displaced(self.pbft.committee());
     }
 
     /// Handles a message from another primary. An invalid message is held against its sender.
@@ -100,7 +105,7 @@ impl Replica {
                 self.on_forward(ctx, from, update, guaranteed)
             }
             ToMember::Forward { .. } => {}
-            message if epoch == current.next() && self.pbft.committee().member(from).is_ok() => {
+            message if epoch > current && self.pbft.committee().member(from).is_ok() => {
                 self.keep_for_next_epoch(from, epoch, message)
             }
             _ if epoch != current || self.pbft.committee().member(from).is_err() => {}
@@ -149,7 +154,7 @@ impl Replica {
     }
 
     fn has_early_messages_due(&self) -> bool {
-        self.early.first().is_some_and(|(_, epoch, _)| *epoch <= self.pbft.committee().epoch)
+        self.early.iter().any(|(_, epoch, _)| *epoch <= self.pbft.committee().epoch)
     }
 
     /// Handles the messages that were kept for an epoch that we have now entered.
@@ -189,7 +194,6 @@ impl Replica {
 
     /// Runs the periodic work. `stalled` says that this server itself has just been unable to run.
     pub fn tick(&mut self, ctx: &mut Ctx, stalled: bool) {
-        self.tick_pending_order(ctx);
         self.tick_restart(ctx);
         self.tick_membership(ctx);
         self.tick_catch_up(ctx);

@@ -4,12 +4,14 @@
 use std::iter::successors;
 use std::sync::Arc;
 
-use keel_machine::{RareEvent, Snapshot};
+use keel_machine::{Action, Dropped, Event, Part, RareEvent, Snapshot, Write};
 use keel_proof::{Epoch, EpochChange, Invalid};
 
-use super::{ChildStart, Replica};
-use crate::blocks::BlockId;
+use super::catch_up::CatchUp;
+use super::{ChildStart, Replica, genesis};
 use crate::blocks::block_tree::Held;
+use crate::blocks::orphans::Orphans;
+use crate::blocks::{BlockId, BlockTree};
 use crate::ctx::Ctx;
 use crate::pbft::Pbft;
 use crate::wal::record::ReplicaRecord;
@@ -32,11 +34,12 @@ impl Replica {
         self.renew_key(ctx);
         let (ended, committee) =
             (Arc::clone(self.pbft.committee()), Arc::clone(self.epoch_chain.committee()));
-        (self.proposer, self.pending_order) = (None, None);
+        self.proposer = None;
         self.catch_up.choices = Default::default();
         self.pbft = Pbft::new(self.me, Arc::clone(&committee), BlockId::from(last.last_header()));
         self.pacemaker.on_epoch(ctx.instant(), Arc::clone(&committee));
         self.carry_leader_over(ctx);
+        self.on_directory(ctx);
 
         if committee.range != ended.range {
             self.announce_child_rings(old);
@@ -53,6 +56,33 @@ impl Replica {
         let ((), certificates) = self.run_pbft(ctx, |pbft, ctx| pbft.resume(ctx, true));
         assert!(certificates.is_empty(), "a new epoch has no votes to count");
         verdict
+    }
+
+    /// Rule F6: if the ring has certified a header of this epoch, and did not go on from our final header to get there, has
+    /// our saves kept, and starts again without a state.
+    ///
+    /// ⚠ The order alone is not enough. Everyone may have passed its header, and ours is then the only state to go on from.
+    pub(super) fn set_dropped_state_aside(&mut self, ctx: &mut Ctx, certified: Epoch) {
+        let cut = self.epoch_chain.cut_below(self.blocks.last().header.epoch, self.blocks.height());
+        if !cut.is_some_and(|cut| {
+            cut.recovery_order().is_some() && cut.ends().is_ok_and(|ended| ended < certified)
+        }) {
+            return;
+        }
+        ctx.rare(self.ring(), RareEvent::SetStateAside);
+        let dropped = self.snapshot().and_then(|snapshot| Dropped::of(&snapshot, &self.epoch_chain));
+        ctx.out.extend(dropped.map(|dropped| Action::Write(Write::SetAside(dropped))));
+        ctx.out.push(Action::Tell(Part::Reads, Event::Left(self.epoch_chain.clone())));
+        self.membership.inventory = None;
+        self.forget_state(ctx);
+    }
+
+    /// Goes back to the ring's first, empty state.
+    pub(super) fn forget_state(&mut self, ctx: &Ctx) {
+        self.blocks = BlockTree::new(genesis(ctx, &self.epoch_chain));
+        self.on_state_replaced();
+        (self.orphans, self.catch_up) = (Orphans::new(ctx.orphan_bytes), CatchUp::default());
+        self.pbft.on_blocks_deleted();
     }
 
     /// Tells the pacemaker which member led when the last handover was certified, if that was not in this epoch's

@@ -186,12 +186,7 @@ impl Replica {
     /// The rules of the block's epoch. `None` if the block cannot be executed here and now.
     pub(super) fn rules_for(&self, ctx: &Ctx, Block { header, .. }: &Block) -> Option<Rules> {
         // An epoch that a recovery ended has no handover to stop its chain from growing, so check the height.
-        let end = self
-            .epoch_chain
-            .since(header.epoch)
-            .first()
-            .map(|epoch_change| epoch_change.last_header().height);
-        if self.catch_up.is_damaged() || end.is_some_and(|end| header.height > end) {
+        if self.catch_up.is_damaged() || self.epoch_chain.has_lost(header.epoch, header.height) {
             return None;
         }
         Some(rules(ctx, self.epoch_chain.committee_at(header.epoch)?))

@@ -10,7 +10,7 @@
 //! - M4. A member sends SYNC to each member that is silent. The ring may have replaced it while it was cut off, and
 //!   nobody sends heartbeats to a former member.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;
 
 use keel_execution::{ENTRY_WEIGHT, READY_FOR, weight};
@@ -20,10 +20,8 @@ use keel_proof::{Entry, Header, Height, Op, ProvenOrder, RingId, ServerId, Time}
 use keel_wire::admin::Inventory;
 use keel_wire::consensus::ToMember;
 
-use super::catch_up::CatchUp;
-use super::{Replica, genesis};
-use crate::blocks::block_tree::{BlockTree, Held};
-use crate::blocks::orphans::Orphans;
+use super::Replica;
+use crate::blocks::block_tree::Held;
 use crate::ctx::Ctx;
 use crate::wal::record::ReplicaRecord;
 
@@ -169,7 +167,11 @@ impl Replica {
             // member.
             let is_asked =
                 |server: &ServerId| !self.is_member() || !self.pacemaker.peers().is_alive(now, *server);
-            for server in self.others().filter(is_asked) {
+            // Rule F6. A recovery may have given the ring to servers that none of our members knows.
+            let announced = ctx.context.directory.announcements.get(&self.ring()).map(|it| &it.committee);
+            let later = announced.filter(|it| it.era > self.pbft.committee().era).into_iter();
+            let later = later.flat_map(|it| it.servers()).filter(|server| *server != self.me);
+            for server in BTreeSet::from_iter(self.others().filter(is_asked).chain(later)) {
                 self.send(ctx, server, ToMember::GetSyncInfo { nonce: Default::default() });
             }
         }
@@ -209,8 +211,7 @@ impl Replica {
     /// Rules M2 and M3: deletes the ring's data, if the ring has gone on without us. `certified` is a header that a
     /// quorum of this ring has certified.
     pub(super) fn consider_departing(&mut self, ctx: &mut Ctx, certified: &Header) {
-        let may_sit = self.wants_a_seat() || self.pending_order.is_some();
-        let without_us = !may_sit && certified.epoch == self.pbft.committee().epoch;
+        let without_us = !self.wants_a_seat() && certified.epoch == self.pbft.committee().epoch;
         let recent = ctx.now.time.since(certified.time) <= LEAVER_LAG && certified.handover.is_none();
         if self.membership.left || !without_us || !recent || !self.successors_have_all_content(ctx.instant())
         {
@@ -219,10 +220,7 @@ impl Replica {
         ctx.rare(self.ring(), RareEvent::LeftRing);
         self.membership =
             Membership { left: true, stopping: self.membership.stopping, ..Membership::default() };
-        self.blocks = BlockTree::new(genesis(ctx, &self.epoch_chain));
-        self.on_state_replaced();
-        (self.orphans, self.catch_up) = (Orphans::new(ctx.orphan_bytes), CatchUp::default());
-        self.pbft.on_blocks_deleted();
+        self.forget_state(ctx);
         // Every server keeps the catalog's state, since its reads part follows the catalog.
         if self.ring() != RingId::CATALOG {
             ctx.out.push(Action::Write(Write::Abandon(self.ring())));

@@ -6,7 +6,7 @@
 //! | files | what they do |
 //! |---|---|
 //! | [`dispatch`], [`orders`], [`split`] | take the inputs |
-//! | [`catch_up`], [`fetch_ranges`], [`restart`], [`membership`], [`pending_order`] | catch up, restart, join and leave |
+//! | [`catch_up`], [`fetch_ranges`], [`restart`], [`membership`] | catch up, restart, join and leave |
 //! | [`intake`], [`propose`], [`execute`], [`liveness`] | turn requests into blocks, and time the leader |
 //! | [`certify`], [`epoch`], [`effects`] | run PBFT, and act on its certificates |
 //! | [`renewal`], [`forward`], [`answer`], [`evidence`] | send what the files above have decided |
@@ -28,7 +28,6 @@ mod liveness;
 mod membership;
 mod offload;
 mod orders;
-mod pending_order;
 mod prefetch;
 mod propose;
 mod proposer;
@@ -55,7 +54,6 @@ use self::membership::Membership;
 pub(crate) use self::offload::Output;
 use self::offload::RunningJob;
 pub(crate) use self::orders::{Opens, check_order};
-use self::pending_order::PendingOrder;
 use self::proposer::Proposer;
 use self::restart::Restart;
 pub use self::roll_call::SILENCE;
@@ -109,7 +107,8 @@ pub(crate) struct Replica {
     /// (rules F1 and F4).
     fence_sync: Ticket,
     reservations: Reservations,
-    pending_order: Option<PendingOrder>,
+    /// Whether a recovery has dropped the split that made this ring. Its state is kept as it is (rule F6).
+    is_displaced: bool,
 }
 
 impl Replica {
@@ -206,7 +205,7 @@ impl Replica {
     /// Whether we may sign anything in this ring: we have caught up (rule R1), our state is intact, we have the key
     /// that the committee names (rule R3), and no fence carries over into this epoch (rule F2).
     fn may_sign(&self, ctx: &Ctx) -> bool {
-        let able = self.restart.is_done() && !self.catch_up.is_damaged();
+        let able = self.restart.is_done() && !self.catch_up.is_damaged() && !self.is_displaced;
         able && self.holds_the_rings_key(ctx) && !ctx.fences.carry_into(&self.epoch_chain)
     }
 

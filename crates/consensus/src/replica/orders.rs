@@ -6,7 +6,7 @@
 //!   that was ever saved is then at or below the highest held lock of the fenced members.
 //! - *Reserve* (rule F4). A member is fenced, and notes which successor the administrators mean to give this epoch.
 //! - *Split.* A member submits the order to its ring: see `split`.
-//! - *Recover.* The next epoch builds on the header that the administrators name: see `pending_order`.
+//! - *Recover.* The next epoch builds on the header that the administrators name, whatever we have heard since (rule F6).
 
 use std::sync::Arc;
 
@@ -67,9 +67,7 @@ impl Replica {
         if let Command::Recover { .. } = command {
             epoch_changes.push(EpochChange::Recovery(Box::new(proven_order.clone())));
         }
-        if !self.follow_from_client(ctx, &epoch_changes, &command)? {
-            return Ok(());
-        }
+        self.follow(ctx, &epoch_changes)?;
         match command {
             Command::ChangeMembers(member_change)
                 if member_change.joiners().any(|joiner| joiner.server == self.me) =>
@@ -134,7 +132,7 @@ impl Replica {
     /// Rule F4.
     fn reserve(&mut self, ctx: &mut Ctx, reservation: &Reservation, proven_order: ProvenOrder) {
         let epoch = self.pbft.committee().epoch;
-        if reservation.next.epoch != epoch.next() {
+        if !reservation.next.succeeds(epoch) {
             return;
         }
         self.fence(ctx, epoch, &proven_order);
@@ -142,7 +140,7 @@ impl Replica {
         let Context { verifier, directory, .. } = ctx.context;
         self.reservations
             .retain(|taken| verifier.proven_order(directory.cluster, directory.appointment(), taken).is_ok());
-        if self.reservations.are_below(reservation) {
+        if self.reservations.are_below(epoch, reservation) {
             ctx.log(self.ring(), ReplicaRecord::Reservation(Box::new(proven_order.clone())));
             self.reservations.take(proven_order);
             self.fence_sync = ctx.batch_signer.sync_soon();
@@ -154,7 +152,10 @@ impl Replica {
     pub(super) fn take_relayed_reservation(&mut self, ctx: &mut Ctx, proven_order: ProvenOrder) {
         let Context { verifier, directory, .. } = ctx.context;
         let is_new = |it: &&Reservation| {
-            it.is_firm && it.next.ring == self.ring() && self.is_member() && self.reservations.are_below(it)
+            it.is_firm
+                && it.next.ring == self.ring()
+                && self.is_member()
+                && self.reservations.are_below(self.pbft.committee().epoch, it)
         };
         let Some(reservation) = proven_order.reservation().filter(is_new).cloned() else { return };
         // An honest sender may not have heard of new administrators yet, so it is not blamed.

@@ -285,10 +285,6 @@ impl Replica {
     }
 
     pub(super) fn tick_restart(&mut self, ctx: &mut Ctx) {
-        // A joiner must hear from the members of the epoch that it is about to enter, and not from the old ones.
-        if self.pending_order.is_some() && !self.is_member() {
-            return;
-        }
         self.send_sync(ctx);
         if matches!(self.restart.stage, Stage::CatchingUp(height) if self.blocks.height() >= height)
             && ctx.unchecked.is_empty()
@@ -439,8 +435,7 @@ impl Replica {
 
     /// Whether an earlier epoch of this ring named our newest key.
     pub fn was_member_with_newest_key(&self, ctx: &Ctx) -> bool {
-        let earlier = (0..self.pbft.committee().epoch.0)
-            .filter_map(|epoch| self.epoch_chain.committee_at(Epoch(epoch)));
+        let earlier = self.epoch_chain.committees().iter().rev().skip(1);
         earlier
             .filter_map(|committee| committee.member(self.me).ok())
             .any(|member| member.voting == ctx.batch_signer.keys.newest().public())

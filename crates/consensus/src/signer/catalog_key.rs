@@ -39,7 +39,7 @@ impl CatalogKey {
     /// erased.
     pub fn follow(&mut self, me: ServerId, catalog: &EpochChain) -> bool {
         let (before, mut seated) = (self.current().public(), false);
-        for committee in (0..).map(Epoch).map_while(|epoch| catalog.committee_at(epoch)) {
+        for committee in catalog.committees() {
             let named = committee.member(me).ok().map(|member| member.voting);
             let place = self.keys.iter().position(|key| Some(key.public()) == named);
             // Move on to the key that this epoch names. If it names none of ours and the epoch before did, that

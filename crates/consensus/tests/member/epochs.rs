@@ -192,24 +192,19 @@ fn e1_a_certificate_past_the_end_of_its_epoch_is_forgotten_once_that_end_is_know
     assert_eq!(shown, Some(certificate));
 }
 
-// Known issue B8a.
+/// A member cannot tell a certificate by a quorum of stolen keys from a true one, unless it knows where the epoch ends.
 #[test]
-#[should_panic(expected = "it made the fork final")]
-fn e1_the_keys_of_an_ended_epoch_cannot_lead_a_member_that_is_behind_onto_a_fork() {
-    show_a_handover_and_a_fork(false);
-}
-
-// Known issue B8a. The member cannot tell this certificate from a true one.
-#[test]
-#[should_panic(expected = "it made the fork final")]
-fn e1_the_keys_of_an_ended_epoch_cannot_lead_a_member_that_has_not_heard_of_its_end_onto_a_fork() {
-    show_a_handover_and_a_fork(true);
+fn e1_stolen_keys_lead_only_a_member_that_has_not_heard_of_the_end_past_it_and_it_builds_nothing_there() {
+    for is_thief_first in [false, true] {
+        show_a_handover_and_a_fork(is_thief_first);
+    }
 }
 
 fn show_a_handover_and_a_fork(is_thief_first: bool) {
     let mut stage = Stage::new(1);
     let successors = vec![stage.peers.rules.committee.successor(View(0))];
-    let ([fork], [_, header]) = (stage.chain(0), stage.chain(0));
+    let ([below, fork], [header]) = (stage.chain(0), stage.chain(0));
+    stage.propose(0, &below);
     stage.propose(0, &fork);
     let last = Header { handover: Some(Header::digest_of_successors(&successors)), ..header };
     let [forged, certificate] =
@@ -220,5 +215,9 @@ fn show_a_handover_and_a_fork(is_thief_first: bool) {
     }
     stage.answer(&[2], SyncInfo { epoch_changes: vec![handover], ..stage.sync_info() });
     stage.answer(&[0], SyncInfo { certificate: Some(forged), ..stage.sync_info() });
-    assert!(stage.final_header() != Some(fork), "it made the fork final");
+    assert_eq!(stage.final_header() == Some(fork.clone()), is_thief_first);
+    let further = stage.child(&fork, 0);
+    stage.propose(0, &further);
+    stage.run_for(MOMENT);
+    assert!(!stage.prepared(0, &further), "it builds on the fork");
 }

@@ -724,9 +724,7 @@ fn a_recovery_applies_to_one_epoch_under_its_own_administrators_and_voids_every_
 }
 
 /// The catalog's only survivor has missed its last handover, so the recovery ends the same epoch a second time.
-// Known issue I3e.
 #[test]
-#[should_panic(expected = "the recovery is passed over")]
 fn whoever_has_followed_a_handover_that_the_catalog_lost_follows_its_recovery() {
     let (mut cluster, verifier) = (Cluster::new(), Verifier::default());
     let (ended, last) = (cluster.catalog.rules.committee.clone(), cluster.catalog.tip.header.clone());

@@ -192,7 +192,7 @@ impl Answer {
     /// request, and returns the operations that show a ring the earlier ones.
     pub fn take_early_epoch_changes(&mut self) -> Vec<Op> {
         let epoch = self.certificate.header.epoch;
-        self.epoch_changes.truncate(usize::try_from(epoch.0).unwrap_or(usize::MAX));
+        self.epoch_changes.retain(|change| change.ends().is_ok_and(|ended| ended < epoch));
         let mut runs = in_runs(std::mem::take(&mut self.epoch_changes));
         self.epoch_changes = runs.pop().unwrap_or_default();
         runs.into_iter().map(Op::FollowCatalog).collect()

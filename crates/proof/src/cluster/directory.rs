@@ -360,6 +360,19 @@ impl Directory {
         followers.filter(|here| !here.is_empty()).map(|here| &here[..here.len().min(2)])
     }
 
+    /// Rule F6: whether the catalog has announced a recovery that drops the split which made this ring.
+    pub fn has_displaced(&self, committee: &Committee) -> bool {
+        committee.ring != committee.ring.founded()
+            && self.announcements.values().any(|it| it.committee.displaces(committee))
+    }
+
+    /// The newest committee of this ring that the catalog is known to have certified, unless that is its first.
+    pub fn newest_committee(&self, ring: RingId) -> Option<&Committee> {
+        let catalog =
+            self.layouts.last().filter(|_| ring == RingId::CATALOG).map(|it| &**it.catalog().committee());
+        catalog.or(self.announcements.get(&ring).map(|announcement| &announcement.committee))
+    }
+
     pub fn primaries(&self) -> impl Iterator<Item = &Server> {
         self.servers.values().filter(|server| server.role == Role::Primary)
     }

@@ -160,9 +160,13 @@ pub struct Order {
 }
 
 impl Reservation {
-    /// The order of attempts. Two that have one number and differ in their successors never rank the same.
+    /// The order of the attempts to end one epoch, whatever their eras. Two that have one number and differ in their successors never rank the same.
     pub fn rank(&self) -> (Epoch, u32, Hash) {
-        (self.next.epoch, self.attempt, self.successor())
+        (
+            Epoch(self.next.epoch.0 % crate::consensus::committee::EPOCHS_AN_ERA),
+            self.attempt,
+            self.successor(),
+        )
     }
 
     /// The digest of what is reserved.

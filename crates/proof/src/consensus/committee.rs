@@ -12,6 +12,9 @@ use crate::{
 };
 use crate::{Era, Ruleset, extension};
 
+/// An era is a minute, and no ring hands over so often. Epochs then fit in 32 bits for 81 years (rule W1).
+pub(crate) const EPOCHS_AN_ERA: u64 = 100;
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Member {
     pub server: ServerId,
@@ -174,8 +177,25 @@ impl Committee {
 
     /// This committee as the one that a recovery begins on the header `last`, in the first era that it may have.
     pub fn recovering_from(&self, last: Hash) -> Self {
-        let era = Era(self.era.0.saturating_add(1));
-        Self { recovered_from: Some(last), ruleset: Ruleset::NEWEST, era, ..self.clone() }
+        let era = Era(self.era.0.max(self.epoch.0 / EPOCHS_AN_ERA).saturating_add(1));
+        Self { recovered_from: Some(last), ruleset: Ruleset::NEWEST, ..self.in_era(era) }
+    }
+
+    /// Rule F6: this committee in a later era. Its epoch leaps with the era, and so passes any handover that the recovery
+    /// has not heard of. It keeps its last two digits, which tell the epoch that it ends.
+    pub fn in_era(&self, era: Era) -> Self {
+        let epoch = era.0.saturating_mul(EPOCHS_AN_ERA).saturating_add(self.epoch.0 % EPOCHS_AN_ERA);
+        Self { era, epoch: Epoch(epoch), ..self.clone() }
+    }
+
+    /// Whether this committee was planned as the successor of that epoch.
+    pub fn succeeds(&self, ended: Epoch) -> bool {
+        self.epoch > ended && (self.epoch.0 - ended.0) % EPOCHS_AN_ERA == 1
+    }
+
+    /// Rule F6: whether this committee has taken back all the keys of another ring, whose split a recovery has dropped.
+    pub fn displaces(&self, other: &Self) -> bool {
+        self.ring != other.ring && self.era > other.era && self.range.covers(&other.range)
     }
 
     /// The same ring in its next epoch, for the caller to amend.

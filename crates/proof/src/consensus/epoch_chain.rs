@@ -82,7 +82,15 @@ impl EpochChange {
         }
     }
 
-    /// The epoch that this epoch change claims to end.
+    /// The epoch that one must know of to verify this epoch change.
+    pub fn needs(&self) -> Result<Epoch, Invalid> {
+        match self {
+            Self::Handover { certificate, .. } => Ok(certificate.header.epoch),
+            Self::Recovery(proven_order) => Ok(recovery(&proven_order.order.command)?.0.epoch),
+        }
+    }
+
+    /// The highest epoch that this epoch change claims to end. A recovery ends every epoch below its own (rule F6).
     pub fn ends(&self) -> Result<Epoch, Invalid> {
         match self {
             Self::Handover { certificate, .. } => Ok(certificate.header.epoch),
@@ -100,11 +108,14 @@ fn recovery(command: &Command) -> Result<(&Header, &Committee), Invalid> {
     }
 }
 
-/// Whether `next` recovers the whole of the `current` ring from the header `last`.
+/// Whether `next` recovers the whole of the `current` ring from the header `last`. That may be from before a split, which
+/// the recovery then drops (rule F6).
 fn goes_on_from(last: &Header, current: &Committee, next: &Committee) -> bool {
     // A child ring that has certified nothing goes on from a header of its parent.
-    (last.ring.founded(), next.cluster, &next.range)
-        == (current.ring.founded(), current.cluster, &current.range)
+    (last.ring.founded(), next.cluster) == (current.ring.founded(), current.cluster)
+        && (next.range == current.range
+            || next.era > current.era && last.epoch < current.epoch && next.range == last.range)
+        && next.range.covers(&current.range)
         && last.epoch <= current.epoch
         && next.recovered_from == Some(last.hash())
 }
@@ -135,6 +146,11 @@ impl EpochChain {
         self.committees[0].epoch
     }
 
+    /// Every committee, oldest first. Their epochs rise, and leap at a recovery.
+    pub fn committees(&self) -> &[Arc<Committee>] {
+        &self.committees
+    }
+
     /// The newest committee known.
     pub fn committee(&self) -> &Arc<Committee> {
         self.committees.last().expect("an epoch chain starts with its founders")
@@ -145,11 +161,15 @@ impl EpochChain {
     }
 
     /// The epoch chain of each ring that split off from this one in epoch `since` or later, as it was at that split.
+    /// One whose split a recovery has dropped is left out.
     pub fn child_rings(&self, since: Epoch) -> impl Iterator<Item = Self> {
         let first = self.epoch_changes.len() - self.since(since).len();
         (first..self.epoch_changes.len()).filter(|at| self.committees[*at].ring == self.ring()).filter_map(
             |at| {
                 let founders = Arc::new(self.epoch_changes[at].child_ring()?);
+                if self.committees[at + 1..].iter().any(|later| later.displaces(&founders)) {
+                    return None;
+                }
                 let committees = self.committees[..=at].iter().cloned().chain([founders]).collect();
                 Some(Self {
                     committees: Arc::new(committees),
@@ -166,13 +186,38 @@ impl EpochChain {
 
     /// Whether this header is above the end of its epoch or a later one. It is then lost to a recovery, or was forged.
     pub fn has_lost(&self, epoch: Epoch, height: Height) -> bool {
-        self.since(epoch).iter().any(|next| next.last_header().height < height)
+        self.cut_below(epoch, height).is_some()
     }
 
-    /// Whether the two have different committees in the last epoch that both know.
+    /// The earliest epoch change that leaves out this header. A recovery overrules the changes since its own header's epoch.
+    pub fn cut_below(&self, epoch: Epoch, height: Height) -> Option<&EpochChange> {
+        let (mut cut, mut built_on) = (None, Epoch(u64::MAX));
+        for epoch_change in self.since(epoch).iter().rev() {
+            let last = epoch_change.last_header();
+            if epoch_change.ends().is_ok_and(|ended| ended < built_on) {
+                built_on = last.epoch;
+                cut = Some(epoch_change).filter(|_| last.height < height || last.epoch < epoch).or(cut);
+            }
+        }
+        cut
+    }
+
+    /// Whether this chain has the committee, or a recovery that displaces it (rule F6).
+    ///
+    /// ⚠ A chain that was traced from the founding may have an order by administrators whom this committee has retired.
+    pub fn agrees_with(&self, committee: &Committee) -> bool {
+        let mut orders = self.since(committee.epoch).iter().filter_map(EpochChange::recovery_order);
+        let is_signed =
+            |order| Verifier::default().proven_order(committee.cluster, committee.appointment, order).is_ok();
+        self.committee_at(committee.epoch).is_some_and(|ours| **ours == *committee)
+            || self.committee().era > committee.era && orders.next_back().is_some_and(is_signed)
+    }
+
+    /// Whether the chain that reaches further neither has the other's newest committee, nor displaces it.
     pub fn conflicts_with(&self, other: &Self) -> bool {
-        let epoch = self.committee().epoch.min(other.committee().epoch);
-        self.committee_at(epoch).zip(other.committee_at(epoch)).is_some_and(|(ours, theirs)| ours != theirs)
+        let (low, high) =
+            if self.committee().epoch < other.committee().epoch { (self, other) } else { (other, self) };
+        low.committee().epoch >= high.first_epoch() && !high.agrees_with(low.committee())
     }
 
     /// The servers that were members and are no longer, the latest to leave first. Just after they leave, they may
@@ -254,24 +299,43 @@ impl EpochChain {
     }
 
     pub fn committee_at(&self, epoch: Epoch) -> Option<&Arc<Committee>> {
-        self.committees.get(usize::try_from(epoch.0.checked_sub(self.first_epoch().0)?).ok()?)
+        self.committees.get(self.committees.binary_search_by_key(&epoch, |committee| committee.epoch).ok()?)
     }
 
-    /// The epoch changes that lead from `epoch` to the present. The first of them ended `epoch`.
+    /// The epoch changes that lead from `epoch` to the present. The first of them ended `epoch`, even if that is one
+    /// which this chain never had.
     pub fn since(&self, epoch: Epoch) -> &[EpochChange] {
-        let known = usize::try_from(epoch.0.saturating_sub(self.first_epoch().0));
-        known.ok().and_then(|known| self.epoch_changes.get(known..)).unwrap_or_default()
+        &self.epoch_changes[self.committees[1..].partition_point(|committee| committee.epoch <= epoch)..]
     }
 
     /// Verifies and appends the epoch changes that are new. If one is invalid, the epoch changes before it are kept.
     pub fn extend(&mut self, verifier: &Verifier, epoch_changes: &[EpochChange]) -> Result<(), Invalid> {
-        for epoch_change in epoch_changes {
+        for (at, epoch_change) in epoch_changes.iter().enumerate() {
+            if let Some(ancestor) = self.taken_back_by(verifier, epoch_change) {
+                *self = ancestor.trace(verifier, self.ring(), &epoch_changes[at..])?;
+                break;
+            }
             if let Some(next) = verifier.epoch_change(self.committee(), epoch_change)? {
                 Arc::make_mut(&mut self.committees).push(Arc::new(next.into_inner()));
                 Arc::make_mut(&mut self.epoch_changes).push(epoch_change.clone());
             }
         }
         Ok(())
+    }
+
+    /// Rule F6: the chain of the ancestor that this order recovers from before our split. A later split of that ring
+    /// makes a child ring with our id again.
+    fn taken_back_by(&self, verifier: &Verifier, epoch_change: &EpochChange) -> Option<Self> {
+        let (ours, order) = (self.committee(), epoch_change.recovery_order()?);
+        let (_, next) = recovery(order.command())
+            .ok()
+            .filter(|(_, next)| next.epoch > ours.epoch && next.displaces(ours))?;
+        let last = self.committees.iter().rposition(|committee| committee.ring == next.ring)?;
+        verifier.proven_order(ours.cluster, ours.appointment, order).ok()?;
+        Some(Self {
+            committees: self.committees[..=last].to_vec().into(),
+            epoch_changes: self.epoch_changes[..last].to_vec().into(),
+        })
     }
 }
 
@@ -311,8 +375,9 @@ impl Verifier {
                 std::slice::from_ref(next)
             }
         };
-        let next =
-            successors.iter().find(|next| next.ring == current.ring && next.epoch == current.epoch.next());
+        // Rule F6. The check of eras below lets only a recovery leap.
+        let follows = |next: &Committee| next.epoch == current.epoch.next() || next.era > current.era;
+        let next = successors.iter().find(|next| next.ring == current.ring && follows(next));
         let next = next.ok_or(Invalid::Malformed("a handover does not continue its ring"))?;
         next.check_shape()?;
         if next.ruleset < current.ruleset {

@@ -3,7 +3,7 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use super::State;
-use super::schema::{Part, section, versions_of};
+use super::schema::{Part, path_in_history, section, versions_of};
 use crate::content::Content;
 use crate::map::{MissingNode, Node};
 use crate::{Key, KeyRange, ProjectId, Version};
@@ -24,6 +24,7 @@ impl Bookmark {
 }
 
 type Contents = Vec<(ProjectId, Content)>;
+type Versions = Vec<(Key, Version)>;
 
 /// The content of each version in this node.
 pub fn contents_of(node: &Node) -> Contents {
@@ -46,6 +47,23 @@ impl State {
             contents.extend(version.content.map(|content| (project, content)));
         })?;
         Ok((contents, rest))
+    }
+
+    /// As [`Self::contents`], but each version with its file. A part of an unfinished upload is left out.
+    pub fn versions(
+        &self,
+        range: &KeyRange,
+        from: &Bookmark,
+        limit: usize,
+    ) -> Result<(Versions, Option<Bookmark>), MissingNode> {
+        let mut versions = Vec::new();
+        let rest = self.each_version(range, from, limit, |project, version, found_in, key| {
+            let latest =
+                String::from_utf8(key.to_vec()).ok().filter(|_| found_in == section(project, Part::Files));
+            let old = path_in_history(key).filter(|_| found_in == section(project, Part::History));
+            versions.extend(latest.or(old).map(|path| (Key::new(project, path), version)));
+        })?;
+        Ok((versions, rest))
     }
 
     /// Visits each version of one piece, with its section and its key. Returns where the next piece begins.

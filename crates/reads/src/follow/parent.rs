@@ -16,11 +16,11 @@ use std::time::Duration;
 
 use keel_machine::flow::BanList;
 use keel_machine::{Instant, RareEvent};
-use keel_proof::{Block, EpochChain, Header, Height, ServerId};
+use keel_proof::{Block, Epoch, EpochChain, Header, Height, ServerId};
 use keel_wire::reads::{Tip, ToMirror};
 
 use super::discovery::{Discovery, SUSPECT_AGE};
-use crate::chain::{skips_epochs, verify_tip};
+use crate::chain::{progress, skips_epochs, verify_tip};
 use crate::ctx::Ctx;
 
 /// How often we renew our slot at the parent, and probe one peer.
@@ -245,7 +245,7 @@ impl Parent {
     /// `header` is the header that we hold. `epoch_chain` is extended with epoch changes that probed peers show.
     pub fn poll(&mut self, ctx: &mut Ctx, epoch_chain: &mut EpochChain, header: Option<&Header>) {
         let held = header.map(|header| header.height);
-        self.judge(ctx, epoch_chain, held);
+        self.judge(ctx, epoch_chain, header.map(progress));
         if ctx.is_liar(self.server) && self.candidates.iter().any(|candidate| !self.shuns(ctx, *candidate)) {
             self.leave(ctx, Offence::Lied);
         }
@@ -301,7 +301,7 @@ impl Parent {
         if rank(from) < rank(self.server) && keeps_up && !self.shuns(ctx, from) {
             self.adopt(from);
             self.probation_ends = ctx.after(PROBATION);
-        } else if from != self.server && header.is_none_or(|header| header.height < shown.height) {
+        } else if from != self.server && header.is_none_or(|header| progress(header) < progress(shown)) {
             let peer_tip = self.peer_tip(ctx, from, tip);
             self.ahead.entry(from).or_insert(peer_tip);
         }
@@ -320,12 +320,12 @@ impl Parent {
     }
 
     /// Leaves the parent if it has failed to match a probed peer's tip in time, and that tip is valid.
-    fn judge(&mut self, ctx: &mut Ctx, epoch_chain: &mut EpochChain, held: Option<Height>) {
+    fn judge(&mut self, ctx: &mut Ctx, epoch_chain: &mut EpochChain, held: Option<(Epoch, Height)>) {
         if ctx.passed(self.calm_at) {
             self.lag = LAG;
         }
         for (_, matched) in
-            self.ahead.extract_if(.., |_, peer| held >= Some(peer.tip.certificate.header.height))
+            self.ahead.extract_if(.., |_, peer| held >= Some(progress(&peer.tip.certificate.header)))
         {
             if ctx.passed(matched.slightly_late) {
                 self.probation_ends = ctx.after(PROBATION);

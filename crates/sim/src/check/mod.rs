@@ -61,6 +61,11 @@ pub fn history(history: &History) -> Verdict {
     recency::fresh(&observations, &ceilings)
 }
 
+/// The one of those that holds even if saves are lost: no number names two contents.
+pub fn numbers(history: &History) -> Verdict {
+    order::one_order(&observation::all(history)).map(drop)
+}
+
 impl Suspects {
     pub fn may_sign_anything(&self, server: ServerId) -> bool {
         self.liars.contains(&server) || self.forgetful.contains(&server)

@@ -33,6 +33,8 @@ pub struct VoteMonitor {
     pub level_as_of: BTreeMap<(ServerId, RingId), Duration>,
     first_final: BTreeMap<Hash, Duration>,
     finals: BTreeMap<(RingId, Height), Header>,
+    /// Whether a later era may have other headers, because saves may have been lost.
+    pub may_drop_histories: bool,
     /// The epoch of the first final block that holds each request.
     ordered: BTreeMap<RequestKey, Epoch>,
     /// The parent of every header that was proposed.
@@ -59,6 +61,7 @@ impl VoteMonitor {
             level_as_of: BTreeMap::new(),
             first_final: BTreeMap::new(),
             finals: BTreeMap::new(),
+            may_drop_histories: false,
             ordered: BTreeMap::new(),
             parents: BTreeMap::new(),
             epoch_chains,
@@ -77,8 +80,8 @@ impl VoteMonitor {
     /// committee is included even if it is older than `since`, because a user may learn of an epoch first.
     pub fn committees_since(&self, key: &Key, since: Epoch) -> Vec<&Committee> {
         let later = self.epoch_chains.values().flat_map(|epoch_chain| {
-            let epochs = (since.min(epoch_chain.committee().epoch).0..).map(Epoch);
-            epochs.map_while(|epoch| epoch_chain.committee_at(epoch))
+            let since = since.min(epoch_chain.committee().epoch);
+            epoch_chain.committees().iter().filter(move |committee| committee.epoch >= since)
         });
         later.map(|committee| &**committee).filter(|committee| committee.range.contains(key)).collect()
     }
@@ -200,7 +203,10 @@ impl VoteMonitor {
 
     fn check_final(&mut self, header: &Header, who: impl Fn() -> String) -> Verdict {
         let first = self.finals.entry((header.ring, header.height)).or_insert_with(|| header.clone());
-        require(first == header, "never a fork", || {
+        if self.may_drop_histories && first.era < header.era {
+            *first = header.clone();
+        }
+        require(first == header || self.may_drop_histories && first.era > header.era, "never a fork", || {
             format!("{} has another header {} in ring {}", who(), header.height, header.ring)
         })
     }

@@ -12,7 +12,7 @@ use std::sync::Arc;
 use keel_machine::{Disk, Kept, Lease, Leases, Lookup, Provenance, Recovered, Snapshot, Space, Write};
 use keel_proof::content::ChunkId;
 use keel_proof::map::{MissingNode, Node, NodeSource};
-use keel_proof::{Blob, Directory, Epoch, Hash, Height, RingId, Time, Verifier};
+use keel_proof::{Blob, Directory, Epoch, Hash, Height, Key, RingId, Time, Verifier, VersionNumber};
 use keel_store::log::{Files, Log, MemoryFiles};
 use keel_store::{Checkpoint, Pins};
 use parking_lot::Mutex;
@@ -60,6 +60,8 @@ struct Contents {
     /// The size of the disk, of which only chunks take any. `None` is without limit.
     capacity: Option<u64>,
     scrubbed: Option<Blob>,
+    /// The versions that were set aside, each with its content if that was one chunk on this disk.
+    set_aside: BTreeMap<(Key, VersionNumber), Option<Blob>>,
     /// For [`Provenance`]: how often the machine has lost its memory or the log a record, and whether that memory shows
     /// a loss.
     streak: u64,
@@ -117,6 +119,10 @@ impl SimulatedDisk {
             .map_or(reader, |page_cache| std::mem::replace(&mut page_cache.reader, reader))
     }
 
+    pub fn remove_log(&mut self) {
+        self.log = MemoryFiles::default();
+    }
+
     pub fn log_contains(&self, bytes: &[u8]) -> bool {
         self.log.contain(bytes)
     }
@@ -160,6 +166,9 @@ impl SimulatedDisk {
 
     /// Makes a write readable.
     pub fn apply(&self, write: &Write) {
+        if let Write::SetAside(dropped) = write {
+            return self.copy_out(dropped);
+        }
         let contents = &mut *self.contents.lock();
         match write {
             Write::Record(_) | Write::Mark | Write::Forget | Write::Shred | Write::Adopt(_) => {}
@@ -187,7 +196,7 @@ impl SimulatedDisk {
                 contents.cache.truncate(CACHED_CHUNKS - 1);
                 contents.cache.push_front((*id, bytes.clone()));
             }
-            Write::BeginCopy(_) => {}
+            Write::BeginCopy(_) | Write::SetAside(_) => {}
             Write::Scrubbed(note) => contents.scrubbed = Some(note.clone()),
             Write::Abandon(ring) => {
                 contents.nodes.retain(|(of, _), _| of != ring);
@@ -205,6 +214,20 @@ impl SimulatedDisk {
                 }
             }
         }
+    }
+
+    fn copy_out(&self, dropped: &keel_machine::Dropped) {
+        let reader = self.swap_reader(Reader::Prefetch);
+        for (key, version) in dropped.versions().flatten() {
+            let id = version.content.map(|content| ChunkId { project: key.project, hash: content.root });
+            let bytes = id.and_then(|id| self.chunk(&id));
+            self.contents.lock().set_aside.entry((key, version.number)).or_insert(bytes);
+        }
+        self.swap_reader(reader);
+    }
+
+    pub fn set_aside_version(&self, key: &Key, number: VersionNumber) -> Option<Blob> {
+        self.contents.lock().set_aside.get(&(key.clone(), number)).cloned()?
     }
 
     /// Makes a write that was applied survive a crash.
@@ -230,7 +253,10 @@ impl SimulatedDisk {
             self.copy_inherited_nodes(snapshot);
         }
         let contents = &mut *self.contents.lock();
-        if contents.heights.get(&ring) <= Some(&(header.epoch, header.height)) {
+        let is_due = |stored: &(Epoch, Height)| {
+            *stored <= (header.epoch, header.height) || snapshot.epoch_chain.has_lost(stored.0, stored.1)
+        };
+        if contents.heights.get(&ring).is_none_or(is_due) {
             for node in snapshot.state.map().unflushed() {
                 node.mark_flushed();
                 contents.page_cache.iter_mut().for_each(|page_cache| page_cache.insert(node.hash()));

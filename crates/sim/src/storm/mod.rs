@@ -1,12 +1,13 @@
 //! A storm is one seed's run of random faults. It founds a cluster, runs a load while it injects faults, undoes
 //! all faults but the liars, demands progress, may cut all power, and reads everything back. In a storm of
-//! disasters, a loss and its recovery come before the demand for progress.
+//! disasters, a loss and its recovery come before the demand for progress, and half end with a restore from old disks.
 
 mod disaster;
 mod handover;
 mod healed;
 mod injector;
 mod load;
+mod restore;
 
 use std::cell::RefCell;
 use std::collections::BTreeMap;
@@ -77,9 +78,13 @@ pub fn storm(seed: u64, faults: Faults, detail: Detail) -> Report {
                 .and_then(|()| healed::finish_backfill(&mut sim))
                 .and_then(|()| healed::audit(&mut sim))
         });
+        let checked = sim.check().and(after_healing);
+        let is_restored = faults == Faults::Disasters && seed % 2 == 1;
+        let verdict =
+            checked.and_then(|()| if is_restored { restore::restore(&mut sim, &mut rng) } else { Ok(()) });
         report.updates = sim.history.calls.iter().filter(|call| call.signed.is_some()).count();
         (report.digest, report.rare) = (sim.digest(), std::mem::take(&mut sim.rare));
-        sim.check().and(after_healing)
+        verdict
     });
     report
 }

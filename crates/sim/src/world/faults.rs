@@ -190,6 +190,17 @@ impl Sim {
         self.change(backup.0, |host| host.disk.fall_short());
     }
 
+    /// Removes the vote log of a server that is stopped.
+    pub fn remove_log(&mut self, server: ServerId) {
+        self.trace_fault(format_args!("s{server}'s vote log is removed"));
+        self.change(server, |host| host.disk.remove_log());
+    }
+
+    /// From now on a fork is a violation only within one era.
+    pub fn allow_dropped_histories(&mut self) {
+        self.vote_monitor.may_drop_histories = true;
+    }
+
     /// Makes the server's disk report that it is nearly full.
     pub fn fill_disk(&mut self, server: ServerId) {
         self.trace_fault(format_args!("s{server}'s disk is nearly full"));
@@ -229,6 +240,16 @@ impl Sim {
         let disk = self.hosts[server.0 as usize].disk.copy();
         disk.crash(true, &mut self.rng);
         Backup(server, disk)
+    }
+
+    /// The bytes of a small version that the server has set aside, because a recovery dropped it.
+    pub fn set_aside(
+        &self,
+        server: ServerId,
+        key: &keel_proof::Key,
+        number: keel_proof::VersionNumber,
+    ) -> Option<keel_proof::Blob> {
+        self.hosts[server.0 as usize].disk.set_aside_version(key, number)
     }
 
     /// Stops excusing the server for lost content: from now on the checkers treat its disk as sound.

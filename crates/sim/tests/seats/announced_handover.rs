@@ -63,7 +63,10 @@ fn survey_after_a_recovery(liar_announces: bool) -> (Epoch, bool) {
         operator.recover(&vec![key("administrator", 0)], &plans, |_| {}).await
     });
     // Once the order is on its way, the liar answers the operator again.
-    assert!(sim.run_until(secs(60), |sim| sim.committee(RING).epoch == Epoch(2)));
+    assert!(
+        sim.run_until(secs(60), |sim| sim.committee(RING).succeeds(Epoch(1))
+            && sim.committee(RING).era.0 > 0)
+    );
     hides.set(false);
     println!("the recovery: {:?}", sim.finish(&job, secs(400)).map(|all| all.map(|all| all.len())));
     assert!(sim.call(0, Ask::Save(sim.file("file"), vec![1].into(), Condition::Always)).outcome().is_some());
@@ -77,10 +80,10 @@ fn survey_after_a_recovery(liar_announces: bool) -> (Epoch, bool) {
 
 #[test]
 fn control_the_operator_sees_the_recovered_ring() {
-    assert_eq!(survey_after_a_recovery(false), (Epoch(2), false));
+    assert_eq!(survey_after_a_recovery(false), (Epoch(102), false));
 }
 
 #[test]
 fn the_operator_sees_the_recovered_ring_though_the_skipped_epoch_was_announced() {
-    assert_eq!(survey_after_a_recovery(true), (Epoch(2), false));
+    assert_eq!(survey_after_a_recovery(true), (Epoch(102), false));
 }

@@ -47,6 +47,12 @@ fn recover_the_catalog(followers_hear_of_it: bool) {
         operator.watch(&operator.survey().await, &[RingId::CATALOG], &[]).await.stopped
     });
     assert_eq!(sim.finish(&job, JOB).unwrap(), [].into(), "the catalog is still stopped");
+    sim.run_for(secs(20));
+    let job = sim.operate(async |operator| operator.holdings(&servers([4, 5])).await);
+    for (server, (held, _)) in sim.finish(&job, JOB).unwrap() {
+        let shown = held.rings[0].certificate.as_ref().unwrap();
+        assert!(shown.header.era > Era(0), "s{server} still follows the dropped epoch");
+    }
 }
 
 #[test]
@@ -54,9 +60,7 @@ fn control_the_catalog_is_recovered_from_before_a_handover_that_no_follower_hear
     recover_the_catalog(false);
 }
 
-// Known issue I3e.
 #[test]
-#[should_panic(expected = "the joiners copy the dropped epoch again and again")]
 fn the_catalog_is_recovered_though_its_joiners_have_followed_the_handover_that_it_lost() {
     recover_the_catalog(true);
 }

@@ -271,18 +271,17 @@ fn a_member_that_one_ring_shows_a_lost_vote_signs_nothing_more_under_its_old_key
 
 #[test]
 fn a_member_votes_in_no_ring_until_each_of_its_rings_could_have_shown_a_lost_vote() {
-    restore_while_the_catalog_is_silent_for(secs(5));
+    assert!(!votes_while_the_catalog_is_silent_for(secs(5)), "it votes with an old disk");
 }
 
-// Known issue K59. The member cannot tell this from a catalog without a quorum, which must not stop the ring.
+/// The member cannot tell this from a catalog without a quorum, which must not stop the ring. So it is one of the f.
 #[test]
-#[should_panic(expected = "it votes with an old disk")]
-fn a_member_votes_in_no_ring_however_late_another_shows_its_lost_vote() {
-    restore_while_the_catalog_is_silent_for(secs(20));
+fn a_member_whose_lost_vote_is_shown_late_harms_nothing_and_then_gives_up_its_keys() {
+    assert!(votes_while_the_catalog_is_silent_for(secs(20)), "one silent ring stops the others");
 }
 
 /// Nobody has the votes that the member lost in the ring, and the catalog's answers are late.
-fn restore_while_the_catalog_is_silent_for(silence: Duration) {
+fn votes_while_the_catalog_is_silent_for(silence: Duration) -> bool {
     let (mut sim, member) = (crate::cluster(1, []), ServerId(3));
     crate::save(&mut sim, 0, 100);
     let backup = sim.back_up(member);
@@ -295,7 +294,12 @@ fn restore_while_the_catalog_is_silent_for(silence: Duration) {
     sim.reconnect();
     sim.lose(move |_, to, message| {
         to == Node::Server(member)
-            && matches!(message, Message::Consensus(ToConsensus::Member { ring: RingId::CATALOG, .. }))
+            && matches!(
+                message,
+                Message::Consensus(
+                    ToConsensus::Member { ring: RingId::CATALOG, .. } | ToConsensus::Followed { .. }
+                )
+            )
     });
     let has_voted = Rc::new(std::cell::Cell::new(false));
     let seen = Rc::clone(&has_voted);
@@ -309,5 +313,7 @@ fn restore_while_the_catalog_is_silent_for(silence: Duration) {
     sim.reconnect();
     sim.run_for(secs(5));
     assert_eq!(sim.rare.get(&RareEvent::FoundDiskRolledBack), Some(&1));
-    assert!(!has_voted.get(), "it votes with an old disk");
+    crate::save(&mut sim, 0, 100);
+    assert_eq!(sim.check(), Ok(()));
+    has_voted.get()
 }

@@ -529,14 +529,28 @@ fn come_back_to_a_signed_order(out_of_reach: &[u32]) {
     audit(&mut sim, number.next());
 }
 
+/// The survivor has caught up with the others, so nobody has the order's state any more.
 #[test]
-fn a_signed_order_drops_nothing_that_members_save_out_of_the_survivors_reach() {
+fn an_order_whose_header_everyone_has_passed_stops_the_ring_and_the_next_recovery_loses_nothing() {
     let (mut sim, archive) = (cluster(1, 1..4), Archive::default());
     let latest = save_after_an_interrupted_recovery(&mut sim, &archive, true);
+    // After a checkpoint and a restart, the blocks up to that header are gone too.
+    sim.run_for(secs(25));
+    servers(0..4).into_iter().for_each(|server| sim.kill(server));
+    servers(0..4).into_iter().for_each(|server| sim.start(server));
+    sim.run_for(secs(3));
+    survive_the_orders_of(&mut sim, &archive, latest);
+}
+
+#[test]
+fn an_order_that_reaches_resumed_members_late_wins_and_their_saves_are_set_aside() {
+    let (mut sim, archive) = (cluster(1, 1..4), Archive::default());
+    let latest = save_after_an_interrupted_recovery(&mut sim, &archive, true);
+    // The survivor hears of no later certificate, and so keeps the order's state.
+    sim.lose(|from, to, _| matches!((from, to), (Node::Server(ServerId(1..6)), Node::Server(ServerId(0)))));
     hand_out(&mut sim, archive.orders());
-    sim.run_for(secs(10));
-    recover(&mut sim, &[]).unwrap();
-    assert_eq!(save(&mut sim, 2, 100).count(), latest.count() + 1, "a save is lost");
+    sim.reconnect();
+    ends_on_one_history_and_keeps(&mut sim, latest);
 }
 
 #[test]
@@ -546,7 +560,7 @@ fn nobody_follows_an_order_whose_reservation_later_saves_have_voided() {
     sim.run_for(secs(5));
     recover(&mut sim, &[]).unwrap();
     let spare = sim.shape.spare(0);
-    // To ask the old members, the spare opens a replica. That must stay without a seat.
+    // The order opens a replica at the spare. That must end without a seat.
     let seats = |sim: &mut Sim| {
         Vec::from_iter(activities(sim, spare).into_iter().filter(|it| *it != Activity::Retired))
     };
@@ -563,14 +577,42 @@ fn epoch_change_in(sim: &Sim, archive: &Archive) -> ProvenOrder {
     ProvenOrder::new(sim.directory.founding.founding_summary(), Vec::new(), order)
 }
 
-fn keeps_the_saves_up_to(sim: &mut Sim, latest: VersionNumber) {
+/// Servers 1 to 3 were named as lost, and yet have saved up to `latest` for user 1. An order has now dropped that.
+fn ends_on_one_history_and_keeps(sim: &mut Sim, latest: VersionNumber) {
     sim.run_for(secs(10));
     recover(sim, &[]).unwrap();
-    assert_eq!(save(sim, 2, 100).count(), latest.count() + 1, "a save is lost");
+    let (file, next) = (sim.file("file"), save(sim, 2, 100));
+    assert!(next.count() == 2 && next > latest, "{next} is used twice, or is of the dropped history");
+    let told = crate::read(sim, 1, Recency::Fresh).map(drop).unwrap_err();
+    assert_eq!(told.class(), keel_client::Class::Unverified, "its author is not told: {told}");
+
+    let is_it = |call: &&keel_sim::Call| call.outcome() == Some(Outcome::Saved(latest));
+    let Ask::Save(_, bytes, _) = &sim.history.calls.iter().find(is_it).unwrap().ask else { unreachable!() };
+    for server in servers(1..4) {
+        assert_eq!(
+            sim.set_aside(server, &file, latest).as_ref(),
+            Some(bytes),
+            "s{server} has deleted its copy"
+        );
+    }
+    sim.run_for(secs(20));
+    let job = sim.operate(async |operator| {
+        let (survey, followers) = (operator.survey().await, operator.holdings(&servers([4, 5])).await);
+        // A server that has left does not hear of later handovers.
+        let is_current = |ring, epoch| {
+            let chain = &survey.rings[&ring].epoch_chain;
+            chain.committee_at(epoch).is_some_and(|it| it.era == chain.committee().era)
+        };
+        let mut followed = followers.values().flat_map(|(held, _)| &held.rings);
+        survey.rings.iter().all(|(id, ring)| ring.seats.values().all(|seat| is_current(*id, seat.epoch)))
+            && followed
+                .all(|it| it.certificate.as_ref().is_none_or(|shown| is_current(it.ring, shown.header.epoch)))
+    });
+    assert!(sim.finish(&job, JOB).unwrap(), "some server stays in the dropped history");
 }
 
 #[test]
-fn an_outdated_order_drops_nothing_if_it_comes_among_the_epoch_changes_of_an_instruction() {
+fn an_outdated_order_wins_if_it_comes_among_the_epoch_changes_of_an_instruction() {
     let (mut sim, archive) = (cluster(1, 1..4), Archive::default());
     let latest = save_after_an_interrupted_recovery(&mut sim, &archive, true);
     let proven_order = epoch_change_in(&sim, &archive);
@@ -580,7 +622,7 @@ fn an_outdated_order_drops_nothing_if_it_comes_among_the_epoch_changes_of_an_ins
         let order = ToConsensus::AdminOrder(Tag(0), Box::new(instruction.clone()));
         sim.inject_from_user(0, server, Message::Consensus(order));
     }
-    keeps_the_saves_up_to(&mut sim, latest);
+    ends_on_one_history_and_keeps(&mut sim, latest);
 }
 
 /// A first recovery has its order signed, and is interrupted. Its survivor is rolled back to before the reservation, and a
@@ -657,10 +699,8 @@ fn hand_to_joiner(sim: &mut Sim, planned: &Move, epoch_changes: Vec<EpochChange>
     joiner
 }
 
-// Known issue H2.
 #[test]
-#[should_panic(expected = "a save is lost")]
-fn a_signed_order_drops_nothing_if_it_is_handed_out_where_the_resumed_members_cannot_be_reached() {
+fn a_signed_order_wins_if_it_is_handed_out_where_the_resumed_members_cannot_be_reached() {
     let (mut sim, archive) = (cluster(1, 1..4), Archive::default());
     let latest = save_after_an_interrupted_recovery(&mut sim, &archive, true);
     let is_resumed = |node| matches!(node, Node::Server(ServerId(1..4)));
@@ -668,7 +708,7 @@ fn a_signed_order_drops_nothing_if_it_is_handed_out_where_the_resumed_members_ca
     hand_out(&mut sim, archive.orders());
     sim.run_for(secs(10));
     sim.reconnect();
-    keeps_the_saves_up_to(&mut sim, latest);
+    ends_on_one_history_and_keeps(&mut sim, latest);
 }
 
 fn answer_to_sync(epoch: Epoch, amend: impl FnOnce(&mut SyncInfo)) -> Message {
@@ -678,17 +718,15 @@ fn answer_to_sync(epoch: Epoch, amend: impl FnOnce(&mut SyncInfo)) -> Message {
     Message::Consensus(ToConsensus::Member { ring: RING, epoch, message })
 }
 
-// Known issue H19a.
 #[test]
-#[should_panic(expected = "a save is lost")]
-fn an_outdated_order_drops_nothing_if_a_lying_server_says_that_it_has_followed_it() {
+fn an_outdated_order_wins_if_a_lying_server_says_that_it_has_followed_it() {
     let (mut sim, archive) = (cluster(1, 1..4), Archive::default());
     let latest = save_after_an_interrupted_recovery(&mut sim, &archive, true);
     let recovery = EpochChange::Recovery(epoch_change_in(&sim, &archive).into());
-    let lie = answer_to_sync(Epoch(1), |it| it.epoch_changes = vec![recovery]);
+    let lie = answer_to_sync(recovery.ends().unwrap().next(), |it| it.epoch_changes = vec![recovery]);
     servers(0..3).into_iter().for_each(|to| sim.forge(ServerId(3), Node::Server(to), lie.clone()));
     hand_out(&mut sim, archive.recoveries());
-    keeps_the_saves_up_to(&mut sim, latest);
+    ends_on_one_history_and_keeps(&mut sim, latest);
 }
 
 /// The one survivor has missed the last save. A liar hides its certificate from the operator, and shows it, without the
@@ -700,22 +738,14 @@ fn a_liar_that_withholds_a_certified_block_cannot_have_a_recovery_order_refused(
     save(&mut sim, 2, 100);
 }
 
-/// By an operator's slow clock, the liar's certificate is later than the order. Those who are shown it refuse.
+/// By an operator's slow clock, the liar's certificate is later than the order.
 #[test]
-fn a_recovery_ends_though_only_some_of_the_next_members_follow_its_order() {
-    for deceived in [1..2, 1..4] {
+fn a_recovery_ends_whatever_its_orders_date() {
+    for deceived in [1..2, 1..4, 0..4] {
         let (mut sim, ended) = recover_while_a_liar_shows_a_certificate(deceived, secs(3600));
         ended.unwrap();
         save(&mut sim, 2, 100);
     }
-}
-
-#[test]
-fn a_recovery_whose_order_all_refuse_for_its_date_ends_when_it_is_run_with_a_true_clock() {
-    let (mut sim, ended) = recover_while_a_liar_shows_a_certificate(0..4, secs(3600));
-    assert!(matches!(ended, Err(JobError::Refused { .. })), "{ended:?}");
-    recover(&mut sim, &servers(1..4)).unwrap();
-    save(&mut sim, 2, 100);
 }
 
 /// Signs recovery orders as an operator would whose clock is so far behind.
@@ -774,7 +804,7 @@ fn recover_while_a_liar_shows_a_certificate(
 
 /// As for a founded ring: the order of an interrupted recovery is handed out after the missing members have resumed.
 #[test]
-fn an_outdated_order_drops_nothing_of_a_child_ring() {
+fn an_outdated_order_wins_in_a_child_ring() {
     let (mut sim, archive) = (cluster(1, 1..4), Archive::default());
     crate::leavers::split_at(&mut sim, "a");
     let child = *sim.rings().last().unwrap();
@@ -803,7 +833,7 @@ fn an_outdated_order_drops_nothing_of_a_child_ring() {
         let order = ToConsensus::AdminOrder(Tag(0), Box::new(instruction.clone()));
         sim.inject_from_user(0, server, Message::Consensus(order));
     }
-    keeps_the_saves_up_to(&mut sim, first.next());
+    ends_on_one_history_and_keeps(&mut sim, first.next());
 }
 
 /// The second recovery's joiners open the child ring from before the first, and must follow both.

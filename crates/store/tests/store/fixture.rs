@@ -90,8 +90,7 @@ impl Server {
     /// The epoch chain after a recovery that went on from this header.
     pub fn recover(&self, last: &Snapshot) -> EpochChain {
         let mut epoch_chain = last.epoch_chain.clone();
-        let recovered_from = Some(last.certificate.header.hash());
-        let next = Committee { recovered_from, ..epoch_chain.committee().successor(View(1)) };
+        let next = epoch_chain.committee().successor(View(1)).recovering_from(last.certificate.header.hash());
         let command = Command::Recover {
             last: last.certificate.header.clone().into(),
             next: next.into(),
@@ -118,7 +117,7 @@ pub fn certify(epoch_chain: EpochChain, height: u64, state: &State, handover: Op
         root: state.root(),
         handover,
         updates: 0,
-        era: Default::default(),
+        era: committee.era,
         ruleset: keel_proof::Ruleset::NEWEST,
         term: Default::default(),
     };

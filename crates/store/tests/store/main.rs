@@ -8,6 +8,7 @@ mod leases;
 mod nodes;
 mod prefetch;
 mod reclaim;
+mod set_aside;
 
 use std::fs;
 use std::os::unix::fs::FileExt;

@@ -285,6 +285,7 @@ pub fn holdings() -> Holdings {
         copy: Some(Copying { bytes: 1, millis: 2 }),
     };
     Holdings {
+        set_aside: 1,
         clock: TIME,
         space: Some(Space { free: 3, total: 4 }),
         rings: vec![held],

@@ -162,7 +162,7 @@ impl Keyring {
     /// Signs the orders, and waits until their file has enough signatures.
     fn gather(&self, orders: Vec<Order>) -> Result<Vec<Order>> {
         let file = self.folder.join(format!("{:.12}.keel", Hash::of("keel/orders/2", &undated(&orders))));
-        // The servers may have refused a recovery order for its date (rule F6), so one that was used is signed anew.
+        // A recovery order ends the wait only of members that started before its date (rule R1), so one that was used is signed anew.
         // One whose signatures came while no job was running is still good.
         let (used, name) = (file.with_extension("used"), |orders: &[Order]| {
             String::from_iter(orders.iter().map(|order| format!("{}\n", order.digest())))

@@ -2,7 +2,7 @@
 
 use anyhow::{Result, ensure};
 use keel_admin::{Recovered, Recovery, Withdrawal};
-use keel_proof::{Directory, Epoch, RingId, ServerId};
+use keel_proof::{Directory, RingId, ServerId};
 
 use super::admin_ctx::AdminCtx;
 use super::{seats, words};
@@ -31,46 +31,6 @@ impl Args {
 }
 
 pub async fn run(admin_ctx: &AdminCtx, args: &Args) -> Result<()> {
-    let result = recover(admin_ctx, args).await;
-    // Such a profile takes the catalog's true answers for false ones, so its own error would blame honest servers.
-    if has_parted_from_the_catalog(admin_ctx).await {
-        return unavailable(
-            "the catalog was recovered from before a change of epoch that this profile has followed, so this profile \
-             cannot verify its answers. Log in with a new profile, from a founding.keel that is older than that change, \
-             and run this command again there. Everyone whose profile has followed that change needs a new one",
-        );
-    }
-    result
-}
-
-/// Whether the servers show another end of one of the catalog's epochs than this profile has followed.
-async fn has_parted_from_the_catalog(admin_ctx: &AdminCtx) -> bool {
-    let followed = admin_ctx.user_ctx.user.client().catalog_epoch_changes();
-    if followed.is_empty() {
-        return false;
-    }
-    let survey = admin_ctx.operator.survey().await;
-    let shown = survey.rings.get(&RingId::CATALOG).map_or(&[][..], |it| it.epoch_chain.since(Epoch(0)));
-    followed.iter().zip(shown).any(|(ours, theirs)| ours.last_header() != theirs.last_header())
-}
-
-/// Refuses to recover the catalog under administrators whose appointment it has lost. Nobody could follow it then: a
-/// profile that knows them has followed the lost handover, and any other refuses their order (rule O4).
-fn check_followable(admin_ctx: &AdminCtx, plan: &Recovery) -> Result<()> {
-    let (old, followed) =
-        (plan.found.committee(), admin_ctx.user_ctx.user.client().committee(RingId::CATALOG));
-    let completes_a_handover = plan.highest().is_some_and(|header| header.handover.is_some());
-    if followed.epoch > old.epoch && followed.appointment != old.appointment && !completes_a_handover {
-        return unavailable(
-            "no member that answers has heard that the catalog took on the present administrators, so no profile could \
-             follow their recovery of it. Nothing was changed. Bring back a member of the catalog that has heard of it, \
-             and run this command again. Until then, `--ring` recovers other rings",
-        );
-    }
-    Ok(())
-}
-
-async fn recover(admin_ctx: &AdminCtx, args: &Args) -> Result<()> {
     let lost = admin_ctx.servers(&args.lost)?;
     let recovered = recover_rings(admin_ctx, args, &lost).await;
     // The rings that were recovered must not stay provisional because another was not.
@@ -119,9 +79,6 @@ async fn recover_rings(admin_ctx: &AdminCtx, args: &Args, lost: &[ServerId]) -> 
         say!("Every ring asked about is saving, so there is nothing to recover.");
         return seats::announce(admin_ctx).await;
     }
-    if let Some(Ok(plan)) = planned.get(&RingId::CATALOG) {
-        check_followable(admin_ctx, plan)?;
-    }
     let (mut plans, stopped) = (Vec::new(), planned.len());
     for plan in planned.into_values() {
         match plan {
@@ -163,6 +120,10 @@ fn findings(directory: &Directory, plan: &Recovery) -> String {
     let header =
         plan.highest().map(|header| format!("height {}, stamped {}", header.height, date(header.time)));
     let risk = match plan.witnesses() {
+        _ if plan.drops_an_epoch => {
+            "SAVES MAY BE LOST: all since a change of its members, which no server that answers has heard of"
+                .into()
+        }
         0 => "SAVES MAY BE LOST: any that only the missing members had, most likely the last few seconds'"
             .into(),
         1 => "nothing saved is lost, unless a survivor lies".into(),

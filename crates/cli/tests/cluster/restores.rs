@@ -1,0 +1,103 @@
+//! Every primary is put back to a backup, as after ransomware.
+
+use std::fs;
+use std::process::Command;
+
+use rustix::process::Signal;
+
+use crate::harness::{eventually, fails, succeeds};
+use crate::site_by_site::Installation;
+
+const PRIMARIES: [&str; 4] = ["a-1", "b-1", "c-1", "d-1"];
+
+fn save(cluster: &Installation, person: &str, text: &str, options: &[&str]) -> Command {
+    fs::write(cluster.path(text), text).unwrap();
+    cluster.keel(person, &[&["cp", text, "keel://p/f"], options].concat())
+}
+
+fn copy(cluster: &Installation, from: String, to: String) {
+    succeeds(Command::new("cp").arg("-a").args([cluster.path(&from), cluster.path(&to)]));
+}
+
+/// Version 1 is in the backups. Una has saved version 2 since, and the primaries are off.
+fn restored(secondaries: &[&str], reboots: bool) -> Installation {
+    let mut cluster = Installation::running();
+    if !secondaries.is_empty() {
+        secondaries.iter().for_each(|name| cluster.prepare(name, &["--secondary"]));
+        succeeds(&mut cluster.order(&["add", "cluster.toml"]));
+        secondaries.iter().for_each(|name| cluster.install(name));
+    }
+    for person in ["una", "ada"] {
+        succeeds(&mut cluster.order(&["invite", person]));
+        succeeds(&mut cluster.keel(person, &["login", &format!("{person}.invite")]));
+    }
+    succeeds(&mut cluster.keel("una", &["project", "create", "p"]));
+    succeeds(&mut cluster.keel("una", &["share", "p", "ada", "--right", "write"]));
+    succeeds(&mut save(&cluster, "una", "one", &[]));
+    for name in PRIMARIES {
+        cluster.stop(name, Signal::KILL);
+        copy(&cluster, format!("{name}/data"), format!("{name}.backup"));
+    }
+    PRIMARIES.iter().for_each(|name| cluster.start(name));
+    cluster.await_all_well();
+    succeeds(&mut save(&cluster, "una", "two", &["--if-version", "1"]));
+    let heights = |name| {
+        let metrics = cluster.get(name, "/metrics");
+        let lines =
+            metrics.lines().filter_map(|line| line.strip_prefix("keel_ring_height{")?.split_once("} "));
+        Vec::from_iter(lines.map(|(ring, height)| (ring.to_owned(), height.parse::<f64>().unwrap())))
+    };
+    let reached = heights("a-1");
+    for name in secondaries {
+        let has =
+            |(ring, height): &(String, f64)| heights(name).iter().any(|it| it.0 == *ring && it.1 > *height);
+        eventually("the secondary has the save", || reached.iter().all(has));
+    }
+    PRIMARIES.iter().for_each(|name| _ = cluster.stop(name, Signal::KILL));
+    for name in PRIMARIES {
+        fs::remove_dir_all(cluster.path(name).join("data")).unwrap();
+        copy(&cluster, format!("{name}.backup"), format!("{name}/data"));
+        if reboots {
+            let identity = keel_server::Folder::new(cluster.path(name)).identity().unwrap().public();
+            fs::remove_file(format!("/dev/shm/keel-{identity}")).unwrap();
+        }
+    }
+    cluster
+}
+
+/// The rings wait, the operator is told why, and nobody gets other bytes as version 2.
+fn waits_for_a_recovery(mut cluster: Installation) -> (Installation, String) {
+    PRIMARIES.iter().for_each(|name| cluster.start(name));
+    fails(&mut save(&cluster, "ada", "another", &["--if-version", "1"]), 5, "");
+    cluster.await_status(8, "came back with old or empty disks");
+    let doctor = cluster.keel("ann", &["doctor"]).output().unwrap();
+    assert!(String::from_utf8_lossy(&doctor.stdout).contains("run `keel admin recover`"), "{doctor:?}");
+    let said = succeeds(&mut cluster.order(&["recover"]));
+    succeeds(&mut save(&cluster, "ada", "another", &[]));
+    fails(&mut cluster.keel("una", &["cat", "--version", "2", "keel://p/f"]), 7, "lost");
+    (cluster, said)
+}
+
+#[test]
+fn secondaries_show_that_all_the_primaries_are_old() {
+    let (cluster, said) = waits_for_a_recovery(restored(&["a-s"], true));
+    assert!(said.contains("The bytes of 1 versions reached no new member"), "{said}");
+    assert_eq!(succeeds(&mut cluster.keel("una", &["cat", "--version", "1", "keel://p/f"])), "one");
+}
+
+#[test]
+fn primaries_that_have_not_rebooted_know_that_their_folders_are_old() {
+    waits_for_a_recovery(restored(&[], false));
+}
+
+/// Nothing can show that the disks are old, so the operator does as the runbook says.
+#[test]
+fn primaries_that_start_without_their_logs_begin_a_new_era() {
+    let cluster = restored(&[], true);
+    for name in PRIMARIES {
+        fs::rename(cluster.path(name).join("data/log"), cluster.path(name).join("old-log")).unwrap();
+    }
+    let mut cluster = cluster;
+    PRIMARIES.iter().for_each(|name| cluster.start(name));
+    cluster.await_status(8, "came back with old or empty disks");
+}

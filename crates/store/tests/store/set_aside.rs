@@ -1,0 +1,49 @@
+//! The saves that a recovery has dropped are kept as plain files (rule F6).
+
+use std::fs;
+
+use keel_machine::{Dropped, Part, Write};
+use keel_proof::content::{ChunkId, split};
+use keel_proof::state::State;
+use keel_proof::{Blob, Height, Role, Time, Version};
+
+use crate::fixture::{RING, Server, chunk, key, saved};
+
+#[test]
+fn the_dropped_versions_are_copied_out_once_with_the_bytes_that_the_disk_has() {
+    let server = Server::new(Role::Primary);
+    let running = server.start();
+    let kept = saved(&State::empty(running.store.disk().nodes(RING)), 0..3);
+    let (large, mut changes) = (chunk(0, 3_000_000).1, kept.change());
+    let (content, chunks) = split(large.clone());
+    for it in chunks {
+        let id = ChunkId { project: key(0).project, hash: it.hash };
+        running.store.write(Part::Consensus, Write::Chunk(id, it.bytes));
+    }
+    let absent = split(Blob::from(vec![7; 10])).0;
+    for (file, content) in [(0, Some(content)), (1, Some(absent)), (2, None)] {
+        let old = kept.latest(&key(file)).unwrap().unwrap();
+        let new =
+            Version { number: old.number.next(), time: Time(1), born: Height(2), content, ..old.clone() };
+        changes.add_version(&key(file), Some(&old), &new).unwrap();
+    }
+    let (lost, chain) =
+        (server.certify(2, &changes.finish().unwrap()), server.recover(&server.certify(1, &kept)));
+    assert!(Dropped::of(&server.certify(1, &kept), &chain).is_none());
+    for _ in 0..2 {
+        running.store.write(Part::Consensus, Write::SetAside(Dropped::of(&lost, &chain).unwrap()));
+        running.store.checkpoint(Part::Consensus, keel_machine::Ticket(1), Vec::new());
+        running.completions.recv().unwrap();
+    }
+
+    assert_eq!(running.store.disk().set_aside(), 1);
+    let folder = fs::read_dir(server.path("set-aside")).unwrap().next().unwrap().unwrap().path();
+    let list = fs::read_to_string(folder.join("versions.tsv")).unwrap();
+    let lines = Vec::from_iter(list.lines().skip(1).map(|line| Vec::from_iter(line.split('\t'))));
+    assert_eq!(
+        Vec::from_iter(lines.iter().map(|it| (it[1].to_owned(), it[2]))),
+        [0, 1, 2].map(|it| (key(it).path, "2"))
+    );
+    assert!(fs::read(folder.join(lines[0][5])).unwrap() == large[..]);
+    assert_eq!([lines[1][5], lines[2][5]], [&format!("0 chunks of {}", absent.root), "deleted"]);
+}
