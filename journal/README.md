@@ -15,6 +15,7 @@ Then come the problem, the options, the figures, and our wrong guesses. Those ar
 - [Safety apart from liveness](safety-apart-from-liveness.md): what is in `pbft/`, and what is not
 
 **Members and keys**
+- [Formats that can change](formats-that-can-change.md): rulesets, and new fields in bytes that are signed for good
 - [Seats and recovery](seats-and-recovery.md): new members, with a quorum or without
 - [Every recovery begins an era](eras.md): why no version's number is used again
 - [A floor names a term](terms.md): telling a user of any lost save, with no catalog and no extra round trip
