@@ -88,7 +88,9 @@ Then come the problem, the options, the figures, and our wrong guesses. Those ar
 - [The lab's load](the-labs-load.md), and [judging its history](judging-a-history.md)
 - [Links like real ones](links-like-real-ones.md): real packets on one machine, and the collapses that they show
 - [A model of the commands](a-model-of-the-commands.md): the real binary, killed at random, while rings split and move
-- [The independent check](the-independent-check.md): every promise, by someone who wrote none of the code
+- [The independent check](the-independent-check.md): every promise, by models that wrote none of the code
+- [A short check](a-short-check.md): cores for each cluster, and one outside checker
+- [Host names, and the cluster's file](host-names.md): look-ups, where a server listens, and what `admin init` refuses
 - [Earlier figures](earlier-figures.md): the benchmarks of older commits
 - [Bugs that the fault tests found](bugs-found.md): symptom, cause, fix and test
 - [One file for each bug](bugs/README.md) in recovery, in changes of members and rights, in the tools, and in missing bounds
