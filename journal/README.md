@@ -50,6 +50,8 @@ Then come the problem, the options, the figures, and our wrong guesses. Those ar
 - [Abridged answers](abridged-answers.md): a read names what its client holds
 - [Moving large files](moving-large-files.md): one uplink, seven members
 - [Syncing a folder](syncing-a-folder.md): which side changed, and links that lead outside
+- [Never a last copy](never-a-last-copy.md): a sync that guesses nothing, and keeps what it replaces
+- [Links that leave the folder](links-that-leave-the-folder.md): which of them a download makes, and what an upload says
 - [Asking first](asking-first.md): before a command erases, empties or replaces, and units that people misread
 - [Private projects](private-projects.md): keys that no server vouches for, and the attack on the design
 - [S3 as tools expect it](s3-as-tools-expect-it.md): why rclone was slow, and who pays for an MD5

@@ -38,7 +38,6 @@ was found while checking the fix of the bug before that letter. *Narrowed* means
 
 - [C2a](C2a.md): a copy of a ring's state was written whatever the free space
 - [E2](E2.md): a download went through a link that a co-writer had planted
-- [E2a](E2a.md): another profile's link is followed once it has lost both marks
 - [E10](E10.md): a listing of many pages showed half of a move
 - [G2](G2.md): a frame of 8 MiB decoded to 227 MB, and waited for its turn counted as 8 MiB
 - [G3a](G3a.md): one ring's epoch chain can still outgrow a frame
@@ -64,15 +63,14 @@ was found while checking the fix of the bug before that letter. *Narrowed* means
 - [K60g](K60g.md): a client that has followed a voided recovery order reports a loss that did not happen
 - [K72](K72.md): a leader that is slow on purpose can cost more than its bar
 - [K89](K89.md): the audit left out many commands and faults
-- [M1](M1.md): `sync` took a restored backup for an edit
 - [M2](M2.md): `sync` lost what a program wrote to a file that it had open
-- [M2a](M2a.md): `sync` misses a writer that it cannot see
 - [M7](M7.md): saves that a quota refused filled the disks
 
 ## Fixed
 
 - [B13](B13.md): members with old disks took each other's word, and used a version number again
 - [B13a](B13a.md): a ring whose members start together waits a minute for a silent one
+- [E2a](E2a.md): another profile's link is followed once it has lost both marks
 - [H2](H2.md): a recovery used an old order, and dropped every save since
 - [H19a](H19a.md): an order whose reservation was voided can still be followed
 - [I3e](I3e.md): a profile could not follow a recovery of the catalog that had lost a handover
@@ -262,6 +260,8 @@ was found while checking the fix of the bug before that letter. *Narrowed* means
 - [L2](L2.md): after a failed sync, a restarted server signed for bytes that never reached its disk
 - [L2a](L2a.md): a read error in the vote log passed for a torn write
 - [L3](L3.md): `drain`, run again, and `remove` let a server go that had a needed copy
+- [M1](M1.md): `sync` took a restored backup for an edit
+- [M2a](M2a.md): `sync` misses a writer that it cannot see
 - [M3](M3.md): a killed `project rm` left the old versions readable
 - [M4](M4.md): a writer's malformed private file got honest servers accused
 - [M5](M5.md): after splits, saves were refused as over a quota that was mostly free
