@@ -45,4 +45,7 @@ Instead a floor notes up to eight marks that it was proved to descend from. That
 
 The model finds no flaw in 4,150 trees of four steps, or 67,586 of five, and a counterexample for each of 12 weakenings. 300 new seeds of the simulator's disasters, from 9200000, passed.
 
+With every message 2.5 s late, leaders keep changing (K41), and one test's seed then had a save time out after 30 s. Terms were suspected. In 8 seeds of 10 saves, 5 timed out with terms and 2 with terms switched off.
+Two of the seeds gave the same waits either way, to the second, through up to 7 views in one save. The others parted ways after some saves, since hashes and sizes differ. So a change of term adds no round trip, and the timeouts are K41's.
+
 A floor of Keel 0.1 is in term 0. If its profile knows of a cut below it, it gets a term that no ring has. A cut that the profile had not heard of by then is not reported.

@@ -370,8 +370,11 @@ fn settles_on_a_leader(delay: Duration) {
     sim.set_network_faults(NetworkFaults { delay, ..NetworkFaults::default() });
     sim.run_for(Duration::from_secs(120));
     let before = sim.final_position(ServerId(0), RING).view;
-    (0..10).for_each(|_| _ = timed_save(&mut sim));
+    // While leaders keep changing a save may time out too, so the cause is checked first.
+    let save = |_| sim.call(0, Ask::Save(sim.file("a"), vec![1].into(), Condition::Always)).outcome();
+    let outcomes = Vec::from_iter((0..10).map(save));
     assert_eq!(sim.final_position(ServerId(0), RING).view, before, "leaders keep changing");
+    assert!(outcomes.iter().all(Option::is_some), "{outcomes:?}");
 }
 
 fn slow_network(sim: &mut Sim, delay_ms: u64) {
