@@ -1,6 +1,7 @@
 //! The `keel` command, for users and operators. Each subcommand is one module of [`commands`].
 
 mod commands;
+mod version;
 
 use std::fs;
 use std::io::Write;
@@ -15,7 +16,7 @@ static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
 /// A file store that keeps saved work safe from lost sites and lying servers.
 #[derive(Parser)]
-#[command(name = "keel", version, after_help = commands::user::CODES)]
+#[command(name = "keel", version = version::VERSION.as_str(), after_help = commands::user::CODES)]
 struct Cli {
     #[command(subcommand)]
     command: Command,

@@ -26,7 +26,7 @@ mod world;
 pub use config::Config;
 pub use error::Error;
 pub use folder::Folder;
-pub use keel_store::space_under;
+pub use keel_store::{FOLDER_FORMAT, space_under};
 pub use metrics::Metrics;
 pub use process::{exit_with_parent, log_to_stderr, raise_file_limit, refuse_huge_pages};
 pub use server::{Hooks, Server, Wrap};

@@ -54,6 +54,7 @@ pub use completion::Completion;
 pub use config::Config;
 pub use device::space_under;
 pub use error::Error;
+pub use format::FORMAT as FOLDER_FORMAT;
 pub use pack_writer::Job;
 
 use background::Chore;

@@ -56,6 +56,22 @@ fn every_release_in_the_changelog_has_an_archive() {
 }
 
 #[test]
+fn the_version_shows_the_formats_that_the_manual_lists() {
+    let said = succeeds(&mut keel(&["--version"]));
+    assert!(said.starts_with(concat!("keel ", env!("CARGO_PKG_VERSION"), " (commit ")), "{said}");
+    let written = |what: &str| {
+        let row = include_str!("../../../../docs/formats.md").lines().find(|row| row.starts_with(what));
+        row.unwrap().split('|').nth(3).unwrap().trim()
+    };
+    let [rules, messages, folder, profile, certificate] =
+        ["| a ring's", "| messages", "| a server's", "| a profile's", "| [certificates]"].map(written);
+    let formats = format!(
+        "; ruleset {rules}, messages {messages}, data folder {folder}, profile {profile}, certificate {certificate})\n"
+    );
+    assert!(said.ends_with(&formats), "{said}");
+}
+
+#[test]
 fn a_certificate_of_an_unknown_format_is_not_called_a_forgery() {
     let folder = tempfile::tempdir().unwrap();
     let sound = include_str!("../../../../spec/vectors/valid-plain.cert");

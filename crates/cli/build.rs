@@ -1,0 +1,18 @@
+//! Tells the program which commit it is built from, for `keel --version`.
+
+use std::process::Command;
+
+fn git(arguments: &str) -> Option<String> {
+    let output = Command::new("git").args(arguments.split(' ')).output().ok()?;
+    output.status.success().then(|| String::from_utf8_lossy(&output.stdout).trim().to_owned())
+}
+
+fn main() {
+    // An unpacked archive has no commit of its own, even if it lies inside another repository.
+    let commit = git("log -1 --format=%h --abbrev=8 HEAD")
+        .filter(|_| git("ls-files --error-unmatch build.rs").is_some());
+    println!("cargo::rustc-env=KEEL_COMMIT={}", commit.as_deref().unwrap_or("unknown"));
+    // Git appends to this log whenever the checkout moves to another commit.
+    let log = git("rev-parse --path-format=absolute --git-path logs/HEAD");
+    println!("cargo::rerun-if-changed={}", log.as_deref().unwrap_or("build.rs"));
+}
