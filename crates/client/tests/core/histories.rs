@@ -705,3 +705,26 @@ fn a_proof_in_one_half_of_a_split_leaves_the_floor_of_the_other() {
         matches!(&lower[..], [floor] if floor.mark == before.mark && floor.mark.height > old.certificate.header.height)
     );
 }
+
+#[test]
+fn bytes_are_called_lost_only_if_a_quorum_of_the_members_lacks_them() {
+    for (lacking, is_lost) in [(2, false), (3, true)] {
+        let ring = Ring::new();
+        let mut stage = Stage::new(&ring, HOME, owner());
+        let others = Vec::from_iter(ring.epoch_chain.committee().servers().skip(lacking));
+        let mut asked = vec![stage.read(&ring, PLAIN).0];
+        let error = loop {
+            for server in asked {
+                let why = if others.contains(&server) { Declined::Busy } else { Declined::NoContent };
+                stage.reply(server, Reply::Declined(why));
+            }
+            asked = Vec::from_iter(stage.sent().into_iter().map(|(server, _)| server));
+            match stage.result() {
+                Some(result) => break result.unwrap_err(),
+                None if asked.is_empty() => _ = stage.wait(),
+                None => {}
+            }
+        };
+        assert_eq!(matches!(error, Error::BytesLost(_)), is_lost, "{error}");
+    }
+}
