@@ -135,6 +135,18 @@ fn check(archive: &Path) {
         run("vera", "certificate check new");
     }
 
+    // Rule W17: the members fetch the claims that the first rules did not keep, for both halves of a split.
+    let runtime = tokio::runtime::Runtime::new().unwrap();
+    let profile = keel_client::Profile::open(folder.path().join("profiles/vera")).unwrap();
+    let vera = runtime.block_on(async { profile.connect().unwrap() });
+    for (name, path) in [("reef", ""), ("reef", "z"), ("trial", "")] {
+        let project = runtime.block_on(vera.client().project(name)).unwrap();
+        let key = keel_proof::Key::new(project.id, path);
+        eventually("the ring has its project's claim", || {
+            runtime.block_on(vera.registered_claims(&key)).is_ok_and(|claims| claims.contains(&project))
+        });
+    }
+
     // A server takes what it cannot decode for damage, and its peers would hide the loss from the reads above.
     for log in servers.each_ref().map(|(name, _)| log_of(*name)) {
         assert!(!log.contains("without a vote log") && !log.contains("damaged"), "{log}");

@@ -6,7 +6,9 @@
 
 use std::time::Duration;
 
+use keel_proof::catalog::Project;
 use keel_proof::propagation::{News, Watermarks};
+use keel_proof::reconciliation::{Register, Registered};
 use keel_proof::{Answer, Found, Key, KeyRange, Op, ProjectId, Query, Refusal};
 use tokio::time::{Instant, sleep};
 
@@ -29,6 +31,17 @@ impl User {
         let (reading, provenance) = self.ask(key, Query::Watermarks(key.clone()), None, recency).await?;
         let Found::Watermarks(watermarks) = reading.found else { unreachable!("watermarks were looked up") };
         Ok(provenance.with(watermarks))
+    }
+
+    /// The projects whose claims the ring of this key has registered, from the first page of its register (rule W17).
+    pub async fn registered_claims(&self, key: &Key) -> Result<Vec<Project>, Error> {
+        let query = Query::Register { key: key.clone(), part: Register::Projects, from: Vec::new() };
+        let (reading, _) = self.ask(key, query, None, Recency::Fresh).await?;
+        let Found::Register { entries, .. } = reading.found else {
+            unreachable!("the register was looked up")
+        };
+        let claim = |entry| if let Registered::Project(project) = entry { project.claim } else { None };
+        Ok(entries.into_iter().filter_map(claim).map(|(_, claim)| claim).collect())
     }
 
     /// Reads a ring's watermarks until they are as wanted, or the time is up. Returns the last that it read.
