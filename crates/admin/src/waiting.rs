@@ -1,5 +1,7 @@
 //! Why a ring has not resumed after its members started (rules R1 and R2), and what the operator does about it.
 
+use std::collections::BTreeSet;
+
 use keel_proof::{Directory, ServerId};
 
 use crate::RingSurvey;
@@ -12,7 +14,7 @@ impl RingSurvey {
         let is_confirmed = |server: &ServerId| {
             lists.iter().filter(|list| list.contains(server)).count() > committee.faults()
         };
-        let named = std::collections::BTreeSet::from_iter(lists.iter().copied().flatten().copied());
+        let named = BTreeSet::from_iter(lists.iter().copied().flatten().copied());
         named.into_iter().filter(is_confirmed).collect()
     }
 
@@ -25,7 +27,7 @@ impl RingSurvey {
                 .get(server)
                 .is_some_and(|seat| seat.epoch == committee.epoch && Ok(seat.voting) != named)
         };
-        let keyless = Vec::from_iter(committee.servers().filter(has_lost_its_key));
+        let keyless = BTreeSet::from_iter(committee.servers().filter(has_lost_its_key));
         if keyless.len() > committee.faults() {
             return Some(format!(
                 "{} came back with old or empty disks, so no quorum remembers its votes; \

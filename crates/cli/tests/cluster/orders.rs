@@ -213,7 +213,7 @@ fn the_catalog_is_recovered_by_administrators_whose_appointment_it_has_lost() {
     ["a-1", "b-1", "c-1"].iter().for_each(|name| _ = cluster.stop(name, Signal::KILL));
     cluster.start("d-1");
     succeeds(&mut cluster.order(&["recover", "--lost", "a-1,b-1,c-1"]));
-    fs::remove_file(cluster.path("ann").join("memory")).unwrap();
+    succeeds(&mut cluster.keel("ann", &["accept-loss"]));
     succeeds(&mut cluster.order(&["invite", "una"]));
 }
 
@@ -230,7 +230,7 @@ fn the_operators_profile_follows_a_recovery_that_drops_a_handover_of_the_catalog
     ["a-3", "d-1"].iter().for_each(|name| cluster.start(name));
     eventually("the spare is up", || !cluster.get("a-3", "/metrics").is_empty());
     let recover = ["recover", "--lost", "a-1,a-2,b-1,c-1", "--ring", "0"];
-    assert!(succeeds(&mut cluster.order(&recover)).contains("saves again"));
+    assert!(succeeds(&mut cluster.order(&recover)).contains("again, from height"));
 }
 
 #[test]

@@ -69,7 +69,7 @@ fn restored(secondaries: &[&str], reboots: bool) -> Installation {
 fn waits_for_a_recovery(mut cluster: Installation) -> (Installation, String) {
     PRIMARIES.iter().for_each(|name| cluster.start(name));
     fails(&mut save(&cluster, "ada", "another", &["--if-version", "1"]), 5, "");
-    cluster.await_status(8, "came back with old or empty disks");
+    cluster.await_status(5, "came back with old or empty disks");
     let doctor = cluster.keel("ann", &["doctor"]).output().unwrap();
     assert!(String::from_utf8_lossy(&doctor.stdout).contains("run `keel admin recover`"), "{doctor:?}");
     let said = succeeds(&mut cluster.order(&["recover"]));
@@ -92,12 +92,12 @@ fn primaries_that_have_not_rebooted_know_that_their_folders_are_old() {
 
 /// Nothing can show that the disks are old, so the operator does as the runbook says.
 #[test]
-fn primaries_that_start_without_their_logs_begin_a_new_era() {
+fn primaries_that_start_without_their_logs_wait_for_a_recovery() {
     let cluster = restored(&[], true);
     for name in PRIMARIES {
         fs::rename(cluster.path(name).join("data/log"), cluster.path(name).join("old-log")).unwrap();
     }
     let mut cluster = cluster;
     PRIMARIES.iter().for_each(|name| cluster.start(name));
-    cluster.await_status(8, "came back with old or empty disks");
+    cluster.await_status(5, "came back with old or empty disks");
 }
