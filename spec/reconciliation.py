@@ -19,6 +19,7 @@ from multiprocessing import Pool
 from typing import NamedTuple, TypeVar
 
 TWO, NAMELESS, MEMBER = "one name for two projects", "a served project that the catalog lacks", "a lost group removal"
+REVOKED = "a claim that is taken back with no recovery since"
 ABSENT, LIVE, FROZEN, CLOSED = "absent", "live", "frozen", "closed"
 RECOVERIES = 2
 
@@ -26,7 +27,7 @@ WEAKENINGS = {
     "ring-serves": ("a recovered ring serves at once", NAMELESS),
     "by-stamp": ("a ring reopens on any page that is later than its recovery, announced or not", NAMELESS),
     "early-release": ("a provisional catalog lets a ring reopen", TWO),
-    "catalog-claims": ("a provisional catalog gives out names", TWO),
+    "catalog-claims": ("a provisional catalog gives out names", REVOKED),
     "catalog-founds": ("a ring founds a project on a provisional catalog's word", TWO),
     "catalog-cancels": ("a provisional catalog cancels removals", TWO),
     "no-fence": ("the operator reads a ring that has not followed the catalog's recovery", NAMELESS),
@@ -192,11 +193,14 @@ def flaws(world: World) -> Iterator[str]:
     ring, catalog = world.rings[0], world.catalog
     if not catalog.is_provisional and ring.era <= catalog.era and ring.has_ousted > catalog.has_ousted:
         yield MEMBER
+    # No owner removes the second project, so only an order can have done so.
+    if 1 in catalog.removed and any(it.holder == 1 and it.claim[0] == catalog.era > 0 for it in world.certified):
+        yield REVOKED
 
 
 def search(weakening: str) -> tuple[int, list[str]]:
     """Returns the number of states seen, and the shortest run that ends in this weakening's flaw."""
-    wanted = {WEAKENINGS[weakening][1]} if weakening else {TWO, NAMELESS, MEMBER}
+    wanted = {WEAKENINGS[weakening][1]} if weakening else {TWO, NAMELESS, MEMBER, REVOKED}
     came_from: dict[World, Step | None] = {World(): None}
     unexplored = deque(came_from)
     while unexplored:
