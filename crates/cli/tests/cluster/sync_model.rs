@@ -46,13 +46,21 @@ impl SeededRng {
 
 /// The texts of all the files and links at a path or below it.
 fn texts(path: &Path) -> BTreeSet<String> {
+    texts_without(path, Draft::is_hidden_name)
+}
+
+/// As [`texts`], less the kept files. A text that a sync has moved there is no longer a current one.
+fn current_texts(path: &Path) -> BTreeSet<String> {
+    texts_without(path, |name| Draft::is_hidden_name(name) || name.starts_with(".keel-kept-"))
+}
+
+fn texts_without(path: &Path, is_skipped: fn(&str) -> bool) -> BTreeSet<String> {
     match fs::symlink_metadata(path) {
-        _ if path.file_name().is_some_and(|name| Draft::is_hidden_name(&name.to_string_lossy())) => {
-            BTreeSet::new()
-        }
-        Ok(it) if it.is_dir() => {
-            fs::read_dir(path).unwrap().flat_map(|it| texts(&it.unwrap().path())).collect()
-        }
+        _ if path.file_name().is_some_and(|name| is_skipped(&name.to_string_lossy())) => BTreeSet::new(),
+        Ok(it) if it.is_dir() => fs::read_dir(path)
+            .unwrap()
+            .flat_map(|it| texts_without(&it.unwrap().path(), is_skipped))
+            .collect(),
         Ok(it) if it.is_symlink() => [fs::read_link(path).unwrap().display().to_string()].into(),
         Ok(_) => [fs::read_to_string(path).unwrap()].into(),
         Err(_) => BTreeSet::new(),
@@ -267,9 +275,11 @@ fn run(shell: &Shell, seed: u64, more: More) {
             ["unlimited", "0"][seed as usize % 2]
         ));
     }
+    // Only force or a third person can send a wanted text to the kept files.
+    let wanted_in = if more == More::ForceAndNoHistory { texts } else { current_texts };
     let kept = || {
         shell.script(&format!("rm -rf all; keel cp -r {shared} all || true"));
-        BTreeSet::from_iter([first, second, "all"].iter().flat_map(|it| texts(&shell.path(it))))
+        BTreeSet::from_iter([first, second, "all"].iter().flat_map(|it| wanted_in(&shell.path(it))))
     };
     for round in 0..ROUNDS {
         if more == More::OpenFilesAndReusedNames && more_rng.below(10) == 0 {
