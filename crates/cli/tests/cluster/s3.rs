@@ -113,6 +113,28 @@ impl Gateway {
     }
 }
 
+#[test]
+fn a_folders_marker_goes_only_with_an_object_that_is_deleted() {
+    let cluster = Cluster::start();
+    let shell = Shell::new(&cluster);
+    let gateway = Gateway::start(&shell, "");
+    shell.script("mkdir -p s/empty s/full v/d; echo 1 | tee s/full/a > v/d/a; keel cp -r s keel://demo/s");
+    for (name, marker) in [("empty", 200), ("full", 404)] {
+        assert_eq!(gateway.status(&format!("DELETE /demo/s/{name}/a"), &[], ""), 204);
+        assert_eq!(gateway.status(&format!("HEAD /demo/s/{name}/"), &[], ""), marker, "{name}");
+    }
+    // A tool erases each version that it was shown, in any order, and then deletes the bucket.
+    let enable = "<VersioningConfiguration><Status>Enabled</Status></VersioningConfiguration>";
+    assert_eq!(
+        [gateway.status("PUT /kept", &[], ""), gateway.status("PUT /kept?versioning=", &[], enable)],
+        [200; 2]
+    );
+    shell.run("cp -r v/ keel://kept/");
+    for target in ["/d/a?versionId=1", "/d/?versionId=1", ""] {
+        assert_eq!(gateway.status(&format!("DELETE /kept{target}"), &[], ""), 204, "{target}");
+    }
+}
+
 /// The body never comes, so the gateway ends the connection. A tool that is not told may send its next request there.
 #[test]
 fn a_refusal_that_leaves_a_body_unread_says_that_the_connection_ends() {

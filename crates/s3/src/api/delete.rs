@@ -19,6 +19,20 @@ use crate::failure::{Result, fail};
 const MOST_OBJECTS: usize = 1000;
 const KEYS_AT_ONCE: usize = 256;
 
+struct Deletion {
+    reply: DeletedObject,
+    /// False if there was nothing to delete, or a version was erased.
+    is_a_version: bool,
+}
+
+impl Deletion {
+    /// The path, if its folder's marker may go with it. A tool that erases versions is shown the marker's too, and
+    /// would not expect one more.
+    fn emptied_path(&self) -> Option<&str> {
+        self.reply.key.as_deref().filter(|_| self.is_a_version)
+    }
+}
+
 pub async fn delete_object(
     account: &Account,
     request: S3Request<DeleteObjectInput>,
@@ -27,8 +41,9 @@ pub async fn delete_object(
     let modified_at = input.if_match_last_modified_time.map(render::date_of);
     let conditions = Conditions::of_delete_request(&headers, input.if_match_size, modified_at)?;
     let bucket = account.fresh_bucket(&input.bucket).await?;
-    let deleted = delete(bucket, &input.key, input.version_id, &conditions, &headers).await?;
-    bucket.drop_emptied_folders([input.key.as_str()].into_iter()).await;
+    let deletion = delete(bucket, &input.key, input.version_id, &conditions, &headers).await?;
+    bucket.drop_emptied_folders(deletion.emptied_path().into_iter()).await;
+    let deleted = deletion.reply;
     let version_id = deleted.version_id.or(deleted.delete_marker_version_id);
     Ok(S3Response::new(DeleteObjectOutput {
         delete_marker: deleted.delete_marker,
@@ -55,11 +70,11 @@ pub async fn delete_objects(
     let (mut deleted, mut errors) = (Vec::new(), Vec::new());
     let is_retry = Attempt::of(&headers, "").is_retry;
     let results = results.buffered(KEYS_AT_ONCE).concat().await;
-    bucket.drop_emptied_folders(results.iter().flatten().filter_map(|object| object.key.as_deref())).await;
+    bucket.drop_emptied_folders(results.iter().flatten().filter_map(Deletion::emptied_path)).await;
     for result in results {
         match result {
             Ok(_) if input.delete.quiet == Some(true) => {}
-            Ok(object) => deleted.push(object),
+            Ok(deletion) => deleted.push(deletion.reply),
             // No SDK retries an error inside a success, and the name may now mean another project.
             Err(error) if error.code.as_deref() == Some(S3ErrorCode::NoSuchBucket.as_str()) => {
                 fail!(NoSuchBucket, "{}", error.message.unwrap_or_default())
@@ -82,7 +97,7 @@ async fn delete_in_turn(
     bucket: Bucket<'_>,
     objects: Vec<ObjectIdentifier>,
     headers: &HeaderMap,
-) -> Vec<Result<DeletedObject, Error>> {
+) -> Vec<Result<Deletion, Error>> {
     let mut results = Vec::new();
     for ObjectIdentifier { key, version_id, e_tag, last_modified_time, size } in objects {
         let conditions =
@@ -104,7 +119,7 @@ async fn delete(
     version_id: Option<String>,
     conditions: &Conditions,
     headers: &HeaderMap,
-) -> Result<DeletedObject> {
+) -> Result<Deletion> {
     let key = bucket.key(path);
     let id = version_id.as_deref().map(str::parse).transpose()?;
     let attempt = Attempt::of(headers, &format!("delete {id:?}"));
@@ -130,10 +145,11 @@ async fn delete(
         Effect::Erased { was_delete } => id.filter(|_| was_delete),
         _ => Written::of(applied)?.id,
     };
-    Ok(DeletedObject {
+    let reply = DeletedObject {
         key: Some(key.path),
         version_id,
         delete_marker: marker.map(|_| true),
         delete_marker_version_id: render::id(marker),
-    })
+    };
+    Ok(Deletion { reply, is_a_version: matches!(applied.effect, Effect::Version { .. }) })
 }
