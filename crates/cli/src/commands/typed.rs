@@ -13,6 +13,9 @@ use keel_proof::limits::CLOCK_TOLERANCE;
 
 use super::user::show;
 
+/// From here on, a size with no unit is in bytes.
+const PLAINLY_BYTES: f64 = 1e6;
+
 /// A number, or `None` for no limit.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Limit(pub Option<u64>);
@@ -47,10 +50,10 @@ pub fn count(text: &str) -> Result<Limit, String> {
     limit(text, |text| text.parse().map_err(|_| "give a whole number, or unlimited".into()))
 }
 
-/// Parses a size, which must have a unit. Other tools take a bare number for KB, MB or GB.
+/// Parses a size. Other tools take a bare number for KB, MB or GB, so one that is small enough for that needs a unit.
 pub fn size(text: &str) -> Result<u64, String> {
     let text = text.trim();
-    if text.parse::<f64>().is_ok_and(|number| number != 0.0) {
+    if text.parse::<f64>().is_ok_and(|number| number != 0.0 && number < PLAINLY_BYTES) {
         return Err(format!("give a unit, as in {text}GB, {text}GiB or {text}B"));
     }
     let size = text.parse::<ByteSize>().map_err(|_| "give a size such as 500GB, 1.5TB or 64GiB")?;
@@ -125,7 +128,7 @@ mod tests {
         assert!(retention("6m").unwrap_err().ends_with("write 6min or 6months"));
         assert!(retention("30").is_err() && retention("").is_err() && retention("-1d").is_err());
         assert!(duration("6M").is_err() && wait("6M").is_err() && moment("6M").is_err());
-        for text in ["500", "1.5", "1,5GB", "-1GB", "lots", ""] {
+        for text in ["500", "999999", "-2000000", "inf", "NaN", "1.5", "1,5GB", "-1GB", "lots", ""] {
             assert!(size(text).is_err(), "{text}");
         }
     }
@@ -147,6 +150,7 @@ mod tests {
         for text in ["500GB", "500 GB", "500gb", "500G", "0.5TB", " 500GB\r"] {
             assert_eq!(size(text), Ok(500_000_000_000), "{text}");
         }
+        assert_eq!([size("1000000"), size(" 500000000000 ")], [Ok(1_000_000), Ok(500_000_000_000)]);
         assert_eq!([size("0"), size("500B"), size("1KiB")], [Ok(0), Ok(500), Ok(1024)]);
         assert_eq!([wait("5m"), wait("300")], [const { Ok(Duration::from_secs(300)) }; 2]);
     }

@@ -38,14 +38,14 @@ impl FromStr for Place {
 
 impl Place {
     /// Refuses another tool's address, such as `s3://bucket` or `host:path`, which would otherwise become a local
-    /// folder that looks like a copy made elsewhere. As for `scp`, a colon before the first slash makes one. A name such as
-    /// `run-09:30.log` is spared if it exists already.
+    /// folder that looks like a copy made elsewhere. As for `scp`, a colon before the first slash makes one. A name is
+    /// spared if it exists already, or if that colon is in a time of day, as in `run-09:30.log`.
     fn local(path: PathBuf) -> Result<Self, String> {
         let text = path.to_string_lossy();
         let first = text.split('/').next().unwrap_or_default();
         // An earlier mistake may have left a folder named `s3:`, which must not hide the next.
         let is_here = !first.ends_with(':') && Path::new(first).symlink_metadata().is_ok();
-        if !first.contains(':') || is_here {
+        if first.split_once(':').is_none_or(is_in_a_time) || is_here {
             return Ok(Self::Local(path));
         }
         Err(format!(
@@ -54,6 +54,18 @@ impl Place {
             printable(&text)
         ))
     }
+}
+
+/// Whether the colon between these two has an hour before it and minutes after it. The hour must stand apart, or follow a
+/// date's `T`, so that `node12:30` and `10.0.0.12:30` stay addresses.
+fn is_in_a_time((before, after): (&str, &str)) -> bool {
+    let is_digit = |letter: char| letter.is_ascii_digit();
+    let (start, end) = (before.trim_end_matches(is_digit), after.trim_start_matches(is_digit));
+    let (hour, minutes) = (&before[start.len()..], &after[..after.len() - end.len()]);
+    let stands_apart = start.is_empty() || start.ends_with(['-', '_', ' ']);
+    let follows_a_date = start.strip_suffix('T').is_some_and(|date| date.ends_with(is_digit));
+    let is_time = hour.len() == 2 && hour < "24" && minutes.len() == 2 && minutes < "60";
+    is_time && (stands_apart || follows_a_date) && !before.contains('@')
 }
 
 /// A local path need not be UTF-8, so that one such name does not fail a command with many.
@@ -89,7 +101,13 @@ mod tests {
         {
             assert!(foreign.parse::<Place>().is_err_and(|why| why.contains("./")), "{foreign}");
         }
-        for local in ["./s3:/a", "/data/09:30", "logs/09:30.log"] {
+        for foreign in
+            ["node12:30", "10.0.0.12:30/a", "me@node-12:30", "node-12:2027/a", "node-42:30", "node-12:/a"]
+        {
+            assert!(foreign.parse::<Place>().is_err(), "{foreign}");
+        }
+        let dated = ["09:30", "run-09:30.log", "copy_2027-01-08T13:56:39+00:00/a", "8 Jan 13:56"];
+        for local in ["./s3:/a", "/data/09:30", "logs/09:30.log"].into_iter().chain(dated) {
             assert_eq!(local.parse(), Ok(Place::Local(local.into())));
         }
     }
