@@ -93,6 +93,7 @@ Then come the problem, the options, the figures, and our wrong guesses. Those ar
 - [The independent check](the-independent-check.md): every promise, by models that wrote none of the code
 - [A short check](a-short-check.md): cores for each cluster, and one outside checker
 - [Host names, and the cluster's file](host-names.md): look-ups, where a server listens, and what `admin init` refuses
+- [A review of the tools](review-of-the-tools.md): links that changed hands, markers, and old lines that failed for no gain
 - [Earlier figures](earlier-figures.md): the benchmarks of older commits
 - [Bugs that the fault tests found](bugs-found.md): symptom, cause, fix and test
 - [One file for each bug](bugs/README.md) in recovery, in changes of members and rights, in the tools, and in missing bounds

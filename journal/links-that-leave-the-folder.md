@@ -28,7 +28,7 @@ The user's own links are made first, so that the walk sees them.
 
 The author of a version is whoever saved it, so `keel sync keel://theirs keel://mine` would have made every link the user's own. A copy of another's link now gets the label `keel.link-of`.
 
-A move inside a ring, a restore and a copy through S3 still make the link the mover's. The way to close all three is the opposite label: a signature on the target, made when a link is saved from a disk. It was not built.
+At first a move inside a ring, a restore and a copy through S3 still made the link the mover's. They now add the label too: see [the review](review-of-the-tools.md). The opposite label, a signature on the target that is made when a link is saved from a disk, was not built.
 Links that the user saved through S3 or the library would all need `--trust-links`, so would those of 59e05953 once moved, and a co-writer could still copy a signed target to a name of their choice.
 
 ## Saying what is not saved

@@ -10,6 +10,11 @@ pub fn printable(name: &str) -> String {
     name.chars().map(escape).collect()
 }
 
+/// Whether a disk would read this path as it stands: it has no part that is empty, `.` or `..`.
+pub fn is_plain_path(path: &str) -> bool {
+    !path.split_terminator('/').any(|part| matches!(part, "" | "." | ".."))
+}
+
 /// A user's name as it is enrolled: composed (NFC), with single spaces, and none at its ends.
 pub fn tidy_name(name: &str) -> String {
     Vec::from_iter(ComposingNormalizerBorrowed::new_nfc().normalize(name).split_whitespace()).join(" ")

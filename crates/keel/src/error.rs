@@ -13,7 +13,8 @@ pub type Result<T> = std::result::Result<T, Error>;
 #[error(transparent)]
 pub struct Error(Box<Cause>);
 
-/// What a program needs to know of an [`Error`]. Only after [`Self::OutcomeUnknown`] may a file have been changed.
+/// What a program needs to know of an [`Error`]. Only after [`Self::OutcomeUnknown`] or [`Self::Local`] may a file have
+/// been changed.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 #[non_exhaustive]
 pub enum ErrorKind {
@@ -35,7 +36,7 @@ pub enum ErrorKind {
     OutcomeUnknown,
     /// No answer could be verified, or a recovery has dropped what the user had seen.
     Unverified,
-    /// A fault on this machine, as with a profile that cannot be written.
+    /// A fault on this machine. If the profile could not be written after an update, the update is saved all the same.
     Local,
 }
 

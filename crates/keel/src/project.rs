@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use keel_client::{Error as Cause, Kind, Lister, Pick, Recency, Ticket, WHOLE};
+use keel_client::{Attributes, Error as Cause, Kind, Lister, Pick, Recency, Ticket, WHOLE, is_plain_path};
 use keel_proof::limits::{PAGE_ITEMS, PATH_BYTES};
 use keel_proof::{Condition, Document, Key, Move, Version, VersionNumber, catalog};
 
@@ -94,7 +94,7 @@ impl Project {
 
     /// Begins a new version of a file. Nothing changes until [`Writer::commit`], which checks the condition.
     pub fn create(&self, path: &str, condition: Condition) -> Result<Writer> {
-        Ok(Writer::new(self.keel.clone(), self.key(path)?, condition))
+        Ok(Writer::new(self.keel.clone(), self.key_to_save(path)?, condition))
     }
 
     /// Saves these bytes as a file's next version, if the condition holds.
@@ -111,7 +111,7 @@ impl Project {
     /// Moves a file or a link in one step, if the condition holds at `to`. Its history stays with the old path. If
     /// someone changes either path meanwhile, that is a conflict, and nothing moves.
     pub async fn rename(&self, from: &str, to: &str, condition: Condition) -> Result<Saved> {
-        let (user, source, target) = (self.keel.user(), self.key(from)?, self.key(to)?);
+        let (user, source, target) = (self.keel.user(), self.key(from)?, self.key_to_save(to)?);
         if from.ends_with('/') || to.ends_with('/') {
             return Err(Error::invalid("only a file or a link can be renamed in one step, and not a folder"));
         }
@@ -120,8 +120,9 @@ impl Project {
                 user.stat(&source, Pick::Latest, Recency::Fresh),
                 user.stat_stored(&target, Pick::Latest, Recency::Fresh),
             )?;
-            let moved = moved.value.and_then(|version| Some((version.number, version.content?)));
-            let (version, content) = moved.ok_or_else(|| self.no_file(from))?;
+            let moved = moved.value.and_then(|version| Some((version.content?, version)));
+            let (content, moved) = moved.ok_or_else(|| self.no_file(from))?;
+            let (version, kind) = (moved.number, Attributes::of_version(from, &moved).kind);
             let latest = replaced.as_ref().map_or(VersionNumber(0), |version| version.number);
             let live = replaced.as_ref().is_some_and(|version| version.content.is_some());
             let holds = match condition {
@@ -133,7 +134,7 @@ impl Project {
                 return Err(Cause::Conflict { latest, live }.into());
             }
             let (from, to) = (from.into(), to.into());
-            let moves = vec![Move { from, version, content, to, replaces: latest, path_tag: None }];
+            let moves = vec![(Move { from, version, content, to, replaces: latest, path_tag: None }, kind)];
             Saved::of(user.move_files(self.record.id, moves).await?)
         };
         self.keel.remembering(rename).await
@@ -181,6 +182,16 @@ impl Project {
             return Err(Error::invalid("a file's path must have 1 to 1024 bytes"));
         }
         Ok(Key::new(self.record.id, path))
+    }
+
+    /// Keel resolves no path, and a download leaves out a file whose path a disk would read in another way.
+    fn key_to_save(&self, path: &str) -> Result<Key> {
+        if !is_plain_path(path) {
+            return Err(Error::invalid(
+                "a new file's path may not begin with a slash, or have //, . or .. in it",
+            ));
+        }
+        self.key(path)
     }
 
     fn no_file(&self, path: &str) -> Error {

@@ -59,7 +59,7 @@ impl Address {
 
     /// Whether a disk would read the path as it stands: it has no part that is empty, `.` or `..`.
     pub fn is_plain(&self) -> bool {
-        !self.path.split_terminator('/').any(|part| matches!(part, "" | "." | ".."))
+        keel_client::is_plain_path(&self.path)
     }
 
     /// Parses an address that must name a file.

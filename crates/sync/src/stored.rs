@@ -5,7 +5,7 @@ use std::io::ErrorKind::{PermissionDenied, ReadOnlyFilesystem};
 use std::os::unix::ffi::OsStringExt;
 
 use anyhow::{Context, Result, ensure};
-use keel_client::{Attributes, Error, Kind, LeftBehind, Lister, Profile, Recency, User, WHOLE};
+use keel_client::{Attributes, Error, Kind, LeftBehind, Lister, Profile, Recency, User, WHOLE, origin_of};
 use keel_proof::content::Content;
 use keel_proof::limits::PAGE_ITEMS;
 use keel_proof::{Key, Listed, Metadata, ProjectId, PublicKey, Time, Version, VersionNumber};
@@ -14,10 +14,6 @@ use crate::{Address, Remote, State};
 
 /// The longest target of a link that Linux allows.
 const LINK_BYTES: u64 = 4095;
-
-/// The label that a copy of another author's link gets, with that author's key. The copy's author did not choose its
-/// target.
-const LINK_OF: &str = "keel.link-of";
 
 /// How many versions each read of a history asks for. The one that is sought is nearly always the last but one.
 const HISTORY_PAGES: [u32; 2] = [2, PAGE_ITEMS];
@@ -36,7 +32,8 @@ pub struct Stored {
     pub address: Address,
     pub key: Key,
     pub number: VersionNumber,
-    pub author: PublicKey,
+    /// See [`origin_of`].
+    pub origin: Option<PublicKey>,
     pub content: Content,
     pub time: Time,
     pub metadata: Metadata,
@@ -80,9 +77,10 @@ impl Session<'_> {
 
 impl Stored {
     pub fn of(address: Address, project: ProjectId, version: Version) -> Option<Self> {
-        let Version { number, author, time, content, metadata, .. } = version;
+        let origin = origin_of(&version);
+        let Version { number, time, content, metadata, .. } = version;
         let key = Key::new(project, &address.path);
-        Some(Self { key, address, number, author, content: content?, time, metadata })
+        Some(Self { key, address, number, origin, content: content?, time, metadata })
     }
 
     /// Whether the servers keep the bytes that this version names. A private project's writer can name others.
@@ -111,16 +109,13 @@ impl Stored {
 
     /// Whether this is a link whose target someone other than `user` chose.
     pub fn is_anothers_link(&self, user: &User) -> bool {
-        self.attributes().kind == Kind::Link
-            && (self.author != user.key() || self.metadata.contains_key(LINK_OF))
+        self.attributes().kind == Kind::Link && self.origin != Some(user.key())
     }
 
     /// The metadata of a copy that `user` makes.
     pub(crate) fn metadata_of_copy(&self, user: &User) -> Metadata {
         let mut metadata = self.metadata.clone();
-        if self.is_anothers_link(user) {
-            metadata.entry(LINK_OF.into()).or_insert_with(|| self.author.to_string().into_bytes().into());
-        }
+        user.label_copy(self.origin, self.content.size, &mut metadata);
         metadata
     }
 }

@@ -117,6 +117,18 @@ fn a_move_replaces_nothing_without_a_word() {
 }
 
 #[test]
+fn a_move_between_private_projects_that_was_cut_short_is_simply_run_again() {
+    let cluster = Cluster::start();
+    let shell = Shell::new(&cluster);
+    shell.script(
+        "for name in one two; do keel project create --private $name; echo same | keel cp - keel://$name/d/a; done
+         keel mv -r keel://one/d keel://two/d; echo else | keel cp - keel://one/d/a",
+    );
+    shell.fails("mv -r keel://one/d keel://two/d", 2, "--yes");
+    assert_eq!(shell.run("cat keel://two/d/a"), "same\n");
+}
+
+#[test]
 fn nothing_leaves_a_private_project_for_a_plain_one_without_a_yes() {
     let cluster = Cluster::start();
     let shell = Shell::new(&cluster);

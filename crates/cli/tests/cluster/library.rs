@@ -73,7 +73,8 @@ async fn a_conflict_and_a_missing_file_are_errors_and_change_nothing() {
     let history = project.history("b").await.unwrap();
     assert_eq!(Vec::from_iter(history.iter().map(|it| (it.number.0, it.size()))), [(2, 0), (1, 5)]);
     assert_eq!(kind(project.history("never").await), Some(ErrorKind::NotFound));
-    for path in ["", &"x".repeat(1025)] {
+    for path in ["", &"x".repeat(1025), "/data/a", "./a", "d//a", "d/../a"] {
+        assert_eq!(kind(project.rename("a", path, Condition::Always).await), Some(ErrorKind::Invalid));
         assert_eq!(kind(project.write(path, "", Condition::Always).await), Some(ErrorKind::Invalid));
     }
 

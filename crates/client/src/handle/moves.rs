@@ -7,7 +7,7 @@ use keel_proof::{Hash, Key, Move, Op, Outcome, ProjectId, RingId, encode};
 
 use super::{Client, User};
 
-use crate::{Certified, Error, Pick, Recency};
+use crate::{Certified, Error, Kind, Pick, Recency};
 
 /// The bytes of moves in one request. The rest is room for the request's own key, author and signature.
 const MOVE_BYTES: usize = ENTRY_BYTES - 2 * PATH_BYTES;
@@ -21,13 +21,19 @@ impl Client {
 
 impl User {
     /// Moves all of these files or none, in one request. One ring must hold all their paths, and they must fit:
-    /// see [`moves_that_fit`].
+    /// see [`moves_that_fit`]. Each comes with its file's kind, since another's link first gets a label.
     pub async fn move_files(
         &self,
         project: ProjectId,
-        mut moves: Vec<Move>,
+        moves: Vec<(Move, Kind)>,
     ) -> Result<Certified<Outcome>, Error> {
-        try_join_all(moves.iter_mut().map(|next| self.name_stored_content(project, next))).await?;
+        let prepare = |(mut next, kind)| async move {
+            if kind == Kind::Link {
+                self.label_before_move(project, &mut next).await?;
+            }
+            self.name_stored_content(project, &mut next).await.map(|()| next)
+        };
+        let moves = try_join_all(moves.into_iter().map(prepare)).await?;
         let key = Key::new(project, moves.first().map_or("", |first| &first.to));
         self.submit(&self.prepare(key, Op::Move(moves))?).await
     }

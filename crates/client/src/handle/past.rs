@@ -169,7 +169,9 @@ impl User {
         let condition = Condition::Version(latest);
         let Some(content) = old.content else { return self.delete(key, condition).await };
         let staged = self.stage_copy(key, content, key).await?;
-        self.submit(&self.prepare_staged(key, staged, condition, old.metadata.clone()).await?).await
+        let mut metadata = old.metadata.clone();
+        self.label_copy(crate::origin_of(old), content.size, &mut metadata);
+        self.submit(&self.prepare_staged(key, staged, condition, metadata).await?).await
     }
 
     /// The newest kept version below `latest` that is `wanted`, and the number of the oldest version that was

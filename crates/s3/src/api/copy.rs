@@ -93,7 +93,7 @@ async fn labels_of_copy(
     is_onto_itself: bool,
 ) -> Result<Labels> {
     let old = &source.object.labels;
-    let labels = match input.metadata_directive.as_ref().map(MetadataDirective::as_str) {
+    let mut labels = match input.metadata_directive.as_ref().map(MetadataDirective::as_str) {
         Some(MetadataDirective::REPLACE) => Labels::of_request(headers)?,
         None | Some(MetadataDirective::COPY) if is_onto_itself => {
             fail!(InvalidRequest, "a copy of an object onto itself must replace its metadata");
@@ -101,6 +101,7 @@ async fn labels_of_copy(
         None | Some(MetadataDirective::COPY) => old.description(),
         Some(_) => fail!(InvalidArgument, "the metadata directive is COPY or REPLACE"),
     };
+    account.user.label_copy(source.object.origin, source.content.size, &mut labels.0);
     let mut checksum = old.checksum();
     let wanted = input.checksum_algorithm.as_ref().and_then(|name| Algorithm::named(name.as_str()));
     // An empty object gets S3's default checksum, since a folder's marker without one would pass for Keel's.

@@ -33,6 +33,8 @@ pub struct Object {
     pub number: VersionNumber,
     pub time: Time,
     pub author: PublicKey,
+    /// See [`keel_client::origin_of`].
+    pub origin: Option<PublicKey>,
     /// `None` for a delete marker.
     pub content: Option<Content>,
     pub labels: Labels,
@@ -66,8 +68,9 @@ impl Object {
 
     pub(super) fn with_id(version: Version, id: VersionId) -> Self {
         let (number, time) = (version.original_number(), version.original_time());
+        let origin = keel_client::origin_of(&version);
         let Version { author, content, metadata, .. } = version;
-        Self { id, number, time, author, content, labels: Labels::of_version(metadata) }
+        Self { id, number, time, author, origin, content, labels: Labels::of_version(metadata) }
     }
 
     /// The current version, if S3 shows any.

@@ -178,8 +178,14 @@ async fn look_at_destination(user_ctx: &UserCtx, file: Stored, to: Address, if_a
         return Err(Error::Conflict { latest: replaces, live })
             .with_context(|| format!("{to} exists, so nothing was moved"));
     }
-    let displaces = latest.and_then(|version| Stored::of(to.clone(), to_key.project, version));
-    let displaces = displaces.filter(|old| old.content != file.content);
+    let mut displaces = latest.and_then(|version| Stored::of(to.clone(), to_key.project, version));
+    // A move that was cut short has left such a copy, which a private project has encrypted in its own way.
+    if let Some(old) = &displaces
+        && let Ok(true) =
+            user_ctx.user.have_same_bytes((&file.key, file.content), (&old.key, old.content)).await
+    {
+        displaces = None;
+    }
     Ok(Item { file, to, to_key, replaces, displaces })
 }
 
@@ -243,8 +249,8 @@ async fn move_together(user_ctx: &UserCtx, items: &[Item]) -> Result<Certified<O
         0 => format!("{} to {}", first.file.address, first.to),
         _ => format!("{} to {}, with {others} more", first.file.address, first.to),
     };
-    let outcome =
-        user_ctx.user.move_files(first.to_key.project, items.iter().map(Item::as_move).collect()).await;
+    let moves = items.iter().map(|item| (item.as_move(), item.file.attributes().kind));
+    let outcome = user_ctx.user.move_files(first.to_key.project, moves.collect()).await;
     let outcome = outcome.with_context(|| format!("moving {what}"))?;
     let why = if let Outcome::Conflict { .. } = outcome.value {
         ", since someone has just changed one of them"

@@ -2,6 +2,7 @@
 
 use crate::harness::Cluster;
 use crate::projects::Shell;
+use crate::s3::Gateway;
 
 const NOT_MADE: &str = "--trust-links";
 
@@ -51,6 +52,46 @@ fn a_download_makes_no_link_of_another_authors_that_leads_out() {
     }
     user.fails("cp keel://demo/s/d/up .", 1, NOT_MADE);
     user.script("keel cp keel://demo/s/own keel://demo/s/in .; test -L own -a -L in");
+}
+
+#[test]
+fn anothers_link_stays_anothers_when_it_is_moved_restored_or_copied_through_s3() {
+    let cluster = Cluster::start();
+    let (user, other) = two_writers(&cluster);
+    let gateway = Gateway::start(&user, "");
+    user.run("project create --private vault");
+    let shared = user.run(&format!("share vault {} --right write", other.profile.key().public()));
+    other.run(shared.lines().find_map(|line| line.trim().strip_prefix("keel ")).unwrap());
+    other.script("mkdir s; ln -s /etc s/theirs; ln -s own s/in");
+    user.script("mkdir s; ln -s /usr s/mine");
+    for project in ["demo", "vault"] {
+        let top = format!("keel://{project}/t");
+        let versioning = "<VersioningConfiguration><Status>Enabled</Status></VersioningConfiguration>";
+        assert_eq!(gateway.status(&format!("PUT /{project}?versioning="), &[], versioning), 200);
+        for shell in [&other, &user] {
+            shell.script(&format!("for to in old restored rolled; do keel cp -r s {top}/$to; done"));
+        }
+        user.script(&format!("keel rm -r {top}/restored; keel restore -r {top}/restored"));
+        for name in ["theirs", "in", "mine"] {
+            let source = format!("x-amz-copy-source:{project}/t/old/{name}");
+            let replace = [&*source, "x-amz-metadata-directive:REPLACE", "x-amz-meta-mode:41471"];
+            assert_eq!(gateway.status(&format!("PUT /{project}/t/copied/{name}"), &[&source], ""), 200);
+            assert_eq!(gateway.status(&format!("PUT /{project}/t/renamed/{name}"), &replace, ""), 200);
+        }
+        assert_eq!(gateway.status(&format!("PUT /{project}/t/rolled/theirs"), &[], "plain"), 200);
+        assert_eq!(gateway.status(&format!("DELETE /{project}/t/rolled/theirs?versionId=2"), &[], ""), 204);
+        let moves = user.json(&format!("mv -r {top}/old {top}/moved"), "atomic");
+        assert!(moves.len() >= 3 && moves.iter().all(|atomic| *atomic != false), "{moves:?}");
+
+        for folder in ["restored", "copied", "renamed", "rolled", "moved"] {
+            let here = format!("{project}-{folder}");
+            user.fails(&format!("sync {top}/{folder} {here}"), 1, NOT_MADE);
+            assert_eq!(links(&user, &here), "./in ./mine\n", "{here}");
+            user.script(&format!(
+                "keel sync --trust-links {top}/{folder} {here}; test $(readlink {here}/theirs) = /etc"
+            ));
+        }
+    }
 }
 
 #[test]
