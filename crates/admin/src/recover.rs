@@ -331,7 +331,7 @@ impl<T: Transport> Operator<T> {
         lost: &[ServerId],
     ) -> Result<Recovery, Error> {
         let old = found.committee();
-        let (ring, keyless) = (old.ring, found.keyless(lost));
+        let (ring, mut keyless) = (old.ring, found.keyless(lost));
         let survivors = [found.survivors(lost), survey.unaware_members(found, lost)].concat();
         let silent_in = |committee: &Committee| {
             let is_silent = |server: &ServerId| !lost.contains(server) && !survey.voting.contains_key(server);
@@ -345,6 +345,10 @@ impl<T: Transport> Operator<T> {
         };
         account_for(old, survivors.len())?;
         let silent = silent_in(old);
+        // The ring may have split off since its members' backups. They then copy it from a follower.
+        if survivors.is_empty() && keyless.is_empty() && !found.followed.is_empty() {
+            keyless.extend(old.servers().filter(|it| !lost.contains(it) && survey.voting.contains_key(it)));
+        }
         if survivors.is_empty() && keyless.is_empty() {
             return Err(Error::NoSurvivor(ring));
         }

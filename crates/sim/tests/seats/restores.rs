@@ -200,3 +200,18 @@ fn a_ring_that_nobody_can_vouch_for_waits_for_the_operator() {
         assert_eq!(sim.check(), Ok(()));
     }
 }
+
+#[test]
+fn a_ring_that_split_off_after_the_backups_is_recovered_from_a_follower() {
+    let mut sim = with_followers_at(&[0]);
+    let backups = [0, 1, 2, 3].map(|id| sim.back_up(ServerId(id)));
+    // Long enough that the members cannot reach the split by blocks.
+    sim.run_for(secs(30));
+    crate::leavers::split_at(&mut sim, "a");
+    sim.run_for(secs(30));
+    backups.iter().for_each(|backup| sim.roll_back(backup));
+    start(&mut sim, 0..4);
+    sim.run_for(secs(10));
+    assert_eq!(recover(&mut sim, &[]).unwrap().len(), 3);
+    save(&mut sim, 3, 100);
+}
