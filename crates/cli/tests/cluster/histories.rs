@@ -87,3 +87,19 @@ fn a_dropped_save_is_reported_until_it_is_accepted_and_its_number_names_nothing(
     assert_eq!(ask("PUT", &format!("{content}&latest=3"), "web").0, 409);
     assert_eq!(ask("PUT", &format!("{content}&latest={}", number + 1), "web").0, 200);
 }
+
+#[test]
+fn a_move_after_a_recovery_reports_each_files_whole_number() {
+    let cluster = with_a_dropped_save();
+    run(&cluster, "ada", "cp one keel://reef/from/new");
+    run(&cluster, "ada", "cp one keel://reef/from/used");
+    run(&cluster, "ada", "cp two keel://reef/to/used");
+    run(&cluster, "ada", "rm keel://reef/to/used");
+    let json = |line: &str| serde_json::from_str::<serde_json::Value>(line).unwrap();
+    let moved = run(&cluster, "ada", "--json mv -r keel://reef/from keel://reef/to");
+    assert_eq!(moved.lines().count(), 2, "{moved}");
+    for told in moved.lines().map(json) {
+        let stat = json(&run(&cluster, "ada", &format!("--json stat {}", told["url"].as_str().unwrap())));
+        assert_eq!(told["version"], stat["version"]);
+    }
+}

@@ -88,9 +88,7 @@ pub async fn run(user_ctx: &UserCtx, args: &Args) -> Result<()> {
     let (mut batch, is_whole) = (Batch::new(user_ctx), requests.len() == 1 && copies.is_empty());
     for (index, items) in requests.iter().enumerate() {
         match move_together(user_ctx, items).await {
-            Ok(outcome) => {
-                items.iter().for_each(|item| batch.add(Ok(moved(user_ctx, item, &outcome, is_whole))))
-            }
+            Ok(outcome) => items.iter().for_each(|item| batch.add(moved(user_ctx, item, &outcome, is_whole))),
             Err(error) => {
                 // The other files stay where they are, so that running the command again finishes the move.
                 batch.add_error_for(
@@ -262,17 +260,18 @@ async fn move_together(user_ctx: &UserCtx, items: &[Item]) -> Result<Certified<O
 }
 
 /// The result line for one moved file. `atomic` says whether the whole command was a single request.
-fn moved(user_ctx: &UserCtx, item: &Item, outcome: &Certified<Outcome>, atomic: bool) -> Line {
-    let (directory, Item { file, to, .. }, number) =
-        (user_ctx.user.client().directory(), item, item.replaces.next());
+fn moved(user_ctx: &UserCtx, item: &Item, outcome: &Certified<Outcome>, atomic: bool) -> Result<Line> {
+    let (directory, Item { file, to, .. }) = (user_ctx.user.client().directory(), item);
+    // The outcome has only the first file's number. The others were made in the same era.
+    let number = item.replaces.next_in(outcome.saved()?.era()).context("the file has too many versions")?;
     let signers = show::signers(&directory, outcome).join(", ");
-    Line {
+    Ok(Line {
         text: format!("moved {} to {to} as version {number}, signed by {signers}", file.address),
         json: serde_json::json!({
             "url": to.url(), "from": file.address.url(), "outcome": "moved", "version": number.0, "atomic": atomic,
             "certificate": show::certificate(&directory, outcome),
         }),
-    }
+    })
 }
 
 async fn copy_and_delete(user_ctx: &UserCtx, Item { file, to, replaces, .. }: Item) -> Result<Line> {
