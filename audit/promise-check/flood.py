@@ -28,7 +28,7 @@ def as_user(address, **more):
     link, name = ed25519.Ed25519PrivateKey.generate(), b"projects/alpha"
     delegation = public(user) + user.sign(digest(b"keel/pass/1", cluster + public(link)))
     query = bytes(17) + struct.pack("<I", len(name)) + name
-    read = frame(b"\1\0" + bytes(8) + delegation + bytes(33) + query + struct.pack("<BH", 0, 5000) + bytes(5))
+    read = frame(b"\1\0" + bytes(8) + delegation + bytes(45) + query + struct.pack("<BH", 0, 5000) + bytes(5))
     connection = Connection(address, cluster, key=link, **more)
     connection.send(read)
     connection.receive(), connection.receive()
@@ -47,7 +47,7 @@ def requests(address):
     """Well signed, for a ring that does not exist."""
     key = ed25519.Ed25519PrivateKey.generate()
     request = cluster + public(key) + bytes(36) + b"\2" + bytes(4)
-    submit = frame(b"\0\0" + struct.pack("<QQQ", 1, 999, 0) + request + key.sign(digest(b"keel/request/1", request)) + bytes(9))
+    submit = frame(b"\0\0" + struct.pack("<QQQx", 1, 999, 0) + request + key.sign(digest(b"keel/request/1", request)) + bytes(9))
     (connection := Connection(address, cluster)).send(submit * 15)
     return connection
 

@@ -19,6 +19,7 @@ from verify_certificate import Invalid, Reader, look_up, record_in
 u32, u64, u128 = (lambda n, width=width: n.to_bytes(width, "little") for width in (4, 8, 16))
 blob = lambda data: u32(len(data)) + data
 many = lambda items: u32(len(items)) + b"".join(items)
+RULES = u32(1) + u64(0)  # The ruleset of a new cluster, and its first era.
 micros = lambda later=0: u64(int((now() + later) * 1e6))
 
 
@@ -94,7 +95,7 @@ def impersonate(server, serve):
 def send(cluster, user, servers, *messages):
     """Sends the messages to each server on a connection that has shown the user's delegation, and gives the connections."""
     link = ed25519.Ed25519PrivateKey.generate()
-    read = b"\1\0" + bytes(8) + delegation(cluster, user, public(link)) + bytes(33) + bytes(17) + blob(b"projects/p") + struct.pack("<BH", 0, 5000) + bytes(5)
+    read = b"\1\0" + bytes(8) + delegation(cluster, user, public(link)) + bytes(45) + bytes(17) + blob(b"projects/p") + struct.pack("<BH", 0, 5000) + bytes(5)
 
     def one(server):
         connection = Connection((server.ip, 7400), cluster, key=link)
@@ -107,7 +108,7 @@ def send(cluster, user, servers, *messages):
 
 def submit(cluster, author, ring, key, op):
     request = cluster + public(author) + micros(60) + os.urandom(8) + key + op
-    return b"\0\0" + u64(1) + u64(ring) + u64(0) + request + author.sign(digest(b"keel/request/1", request)) + bytes(9)
+    return b"\0\0" + u64(1) + u64(ring) + u64(0) + b"\0" + request + author.sign(digest(b"keel/request/1", request)) + bytes(9)
 
 
 def voting_key(server, wanted):
@@ -122,7 +123,7 @@ def voting_key(server, wanted):
 
 def certify(voters, cluster, ring, epoch, height, span, root, successors=None):
     """A certificate of a new header, by the voting keys that `voters` has for some servers' ids."""
-    handover = b"\1" + digest(b"keel/successors/1", many(successors)) if successors else b"\0"
+    handover = (b"\3" + digest(b"keel/successors/1", many(successors)) if successors else b"\2") + RULES + os.urandom(8)  # The last is its term.
     header = cluster + u64(ring) + span + u64(epoch) + u64(height) + os.urandom(32) + micros() + os.urandom(32) + root + handover + u64(height)
     statement = cluster + u64(ring) + u64(epoch) + b"\0\1" + u64(1000) + u64(height) + digest(b"keel/head/1", header)
     leaf = digest(b"keel/list/leaf/1", digest(b"keel/statement/1", statement))

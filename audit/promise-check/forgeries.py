@@ -247,7 +247,7 @@ def stolen_ring():
     voters = {s.id: forger.voting_key(s, member.voting) for s, member in zip(robbed, three)}
     span = lambda first, past: u128(first << 96) + blob(b"") + u128(past << 96) + blob(b"")
     own, theirs, wide = span(prey.ring, prey.ring + 1), span(victim, victim + 1), span(min(prey.ring, victim), max(prey.ring, victim) + 1)
-    committee = lambda ring, span: ours + u64(ring) + u64(1) + span + u64(1001) + b"\0\0\0" + many([it.raw for it in prey.members])
+    committee = lambda ring, span: ours + u64(ring) + u64(1) + span + u64(1001) + b"\2" + forger.RULES + b"\0\0" + many([it.raw for it in prey.members])
     handover = lambda ring, span, *successors: [b"\0" + forger.certify(voters, ours, ring, 0, 10**6, span, root, successors) + many(successors) + b"\0"]
     forgeries = {  # The changes of epoch, and the ring, epoch and range of the header that shows the old version.
         "a header of the other ring": ([], victim, 0, theirs),
@@ -335,7 +335,8 @@ def garbled():
                 behind.send(frame(message))
                 kind = copy[:2] + {b"\0\3": copy[18:19], b"\1\3": copy[10:11]}.get(copy[:2], b"")
                 if copy[:2] == b"\0\0":  # Only Eve's own requests are hers to sign again.
-                    kind = copy[:2] + copy[126 + int.from_bytes(copy[122:126], "little") :][:1] if copy[58:90] == public(keys[1]) else None
+                    copy = copy[:26] + b"\0" + copy[27 + 16 * copy[26] :]  # Without its floor.
+                    kind = copy[:2] + copy[127 + int.from_bytes(copy[123:127], "little") :][:1] if copy[59:91] == public(keys[1]) else None
                 if kind and len(copy) < 300_000:
                     (kept := corpus["user" if server_id is None else "server"][kind]).append(copy)
                     len(kept) > 30 and kept.pop(rng.randrange(30))
@@ -343,12 +344,12 @@ def garbled():
             behind.socket.shutdown(2)
 
     def signed_again(submit):
-        for end in range(127, min(len(submit) - 64, 3000)):
+        for end in range(128, min(len(submit) - 64, 3000)):
             with contextlib.suppress(Exception):
-                keys[1].public_key().verify(submit[end : end + 64], digest(b"keel/request/1", submit[26:end]))
-                request = submit[26:90] + forger.micros(60) + os.urandom(8) + submit[106:122] + garble(submit[122:end])
+                keys[1].public_key().verify(submit[end : end + 64], digest(b"keel/request/1", submit[27:end]))
+                request = submit[27:91] + forger.micros(60) + os.urandom(8) + submit[107:123] + garble(submit[123:end])
                 counts["signed"] += 1
-                return submit[:26] + request + keys[1].sign(digest(b"keel/request/1", request)) + submit[end + 64 :]
+                return submit[:27] + request + keys[1].sign(digest(b"keel/request/1", request)) + submit[end + 64 :]
         return garble(submit)
 
     def pester(liar):
@@ -386,7 +387,7 @@ def garbled():
         """With no --yes, these only work out a plan from the servers' reports."""
         tool(w.admin, "admin", *rng.choice([["rebalance"], ["drain", "boston-p1"], ["replace", "bergen-p1"], ["split", "--larger-than", "1MB"], ["projects"], ["recover", "--lost", "bergen"], ["remove", "bergen-s1"]]))
 
-    greeting = b"\1\0" + bytes(8) + hers + bytes(33) + bytes(17) + blob(b"projects/p") + b"\0\x88\x13" + bytes(5)
+    greeting = b"\1\0" + bytes(8) + hers + bytes(45) + bytes(17) + blob(b"projects/p") + b"\0\x88\x13" + bytes(5)
     chores = itertools.chain([["admin", "split", "--at", at, "--yes"] for at in ("p/m", "own/m")], itertools.cycle([["status"], ["doctor"], ["status"], ["admin", "users"], ["admin", "evidence", "list"]]))
     crashes, wrong, colleagues = [], [], [Bystander(ann, "p"), Bystander(ann, "secret", [100, 1_500_000])]
     for liar in liars:

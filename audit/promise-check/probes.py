@@ -15,6 +15,7 @@ from world import Host, Server, World, each, now, sh
 SIX = ["bergen", "boston", "hamburg", "lisbon", "miami", "seattle"]
 DOCTORED = "--doctored" in sys.argv  # The probes that look at this then spoil their own situation, and must fail.
 failures = []
+OLDEST = {"data": 8, "cert": 2, "founding.keel": 3}  # The formats of 59e05953, which every release reads.
 
 
 def cluster(primaries=SIX, secondaries=SIX, spares=(), wan=1):
@@ -554,7 +555,7 @@ def deliver(user, file):
     addresses = [(s.ip, 7400) for s in members("0") if s.process]
     cluster = flood.cluster_of(addresses[0])
     request = cluster + flood.public(key) + struct.pack("<Q", int((now() + 60) * 1e6)) + os.urandom(8) + bytes(20) + b"\4" + order
-    submit = flood.frame(b"\0\0" + struct.pack("<QQQ", 1, 0, 0) + request + key.sign(flood.digest(b"keel/request/1", request)) + bytes(9))
+    submit = flood.frame(b"\0\0" + struct.pack("<QQQx", 1, 0, 0) + request + key.sign(flood.digest(b"keel/request/1", request)) + bytes(9))
     connections = [flood.Connection(address, cluster, key=key) for address in addresses]
     for connection in connections:
         connection.send(submit)
@@ -668,7 +669,7 @@ def formats():
     ann.insist("project", "create", "p"), keel(ann, "cp", "-", "keel://p/a", content=b"one"), keel(ann, "certificate", "export", "keel://p/a", ann.home / "cert")
     (server := w.primaries[0]).stop()
     ours = int((mark := next(server.data.glob("format-*"))).name[7:])
-    for other in (ours - 1, ours + 1):
+    for other in (OLDEST["data"] - 1, ours + 1):
         DOCTORED or mark.rename(server.data / f"format-{other}")
         sh(f"rm -rf {server.folder}/was; cp -a {server.data} {server.folder}/was")
         done = sh(f"timeout 5 keel serve {server.folder}", check=False, capture_output=True, encoding="utf-8")
@@ -679,9 +680,10 @@ def formats():
     for file, words in ((ann.home / "cert", ["certificate", "check", ann.home / "cert"]), (w.scratch / "made/founding.keel", ["login", w.scratch / "made/founding.keel", "--site", "bergen"])):
         head, _, rest = file.read_text().partition("\n")
         kind, _, number = head.rpartition(" ")
-        DOCTORED or file.write_text(f"{kind} {int(number) - 1}\n{rest}")
-        code, _, err = keel(ann, *words)
-        expect("P92", code != 0 and f" {int(number) - 1}" in err and f" {number}" in err, f"an older {file.name} is refused, with both numbers")
+        for other in (OLDEST[file.name] - 1, int(number) + 1):
+            DOCTORED or file.write_text(f"{kind} {other}\n{rest}")
+            code, _, err = keel(ann, *words)
+            expect("P92", code != 0 and f" {other}" in err and f" {number}" in err, f"a {file.name} of format {other} is refused, with both numbers")
     spec = (w.scratch / "cluster.toml").read_text()
     layouts = {"three sites": re.sub(f'site = "({"|".join(w.sites[3:])})"', 'site = "bergen"', spec), "one address twice": spec.replace(w.servers[1].ip, server.ip), "one key twice": spec.replace(w.servers[1].key, server.key), "too high a threshold": spec.replace("threshold = 1", "threshold = 2")}
     for n, (name, text) in enumerate(layouts.items()):
