@@ -35,12 +35,24 @@ bursts
 outage --quota
 robbed --seconds 60
 RUNS
+while read -r -u 3 recorder judge scenario options; do
+    run=$out/$scenario-$seed
+    timeout -s KILL 1200 python3 "$here/$recorder" "$scenario" "$seed" "$run" $options
+    python3 "$here/$judge" "$run" || failed=1
+    seed=$((seed + 1))
+done 3<<'RUNS'
+scarce.py check.py harsh
+losses.py check_losses.py all_restored --deletes
+losses.py check_losses.py most_restored --deletes --big
+losses.py check_losses.py ransomed --deletes
+losses.py check_losses.py dropped --deletes
+RUNS
 for probe in cut_off_site catalog_down dropped_save desk_power verdicts months resumes copies late_share stays_full slow_link flooded tools hostile_servers \
     orders managers lost_keys formats lone_liar late_seat policy erasures whole_folders copies_killed copies_rebooted snapshots_killed snapshots_rebooted; do
     timeout -s KILL 600 python3 "$here/probes.py" $probe "$out/$probe" > "$out/$probe.txt" 2>&1 && echo "$probe: held" || { echo "$probe: BROKEN, see $out/$probe.txt"; failed=1; }
 done
 for probe in edges:{large_uploads,save_flood,memory,quotas,divided_quota,saw_only,sync_kinds,watch,removes,removed_site,removed_twice,browser,empty_listings,lost_lookup,lapsed_move,refused_uploads,lapsed_urls} \
-    jobs:{other_tools,restores,removals,stalled_recovery} \
+    jobs:{other_tools,restores,removals,closings,stalled_recovery} \
     forgeries:{former_member,forged_keyring,ring_orders,stolen_ring,garbled,junk,other_version}; do
     file=${probe%:*} probe=${probe#*:}
     CHECK_SEED=$seed timeout -s KILL 900 python3 "$here/$file.py" $probe "$out/$probe" > "$out/$probe.txt" 2>&1 && echo "$probe: held" || { echo "$probe: BROKEN, see $out/$probe.txt"; failed=1; }

@@ -65,6 +65,17 @@ class History:
     def fact(self, file, version, name):
         return self.truth[file].get(version, {}).get(name, (None,))[0]
 
+    def second_clicks(self):
+        """The site answers a delete that conflicts like one that applied, if that user has deleted the file meanwhile.
+        It is taken so only if another update was given its number, and that user's other delete is in the record."""
+        saved = [l for l in self.by["put"] + self.by["delete"] if l["outcome"] == "ok"]
+        for line in [l for l in saved if (l["via"], l["op"]) == ("web", "delete")]:
+            others = [l for l in saved if l is not line and file_of(l) == file_of(line) and l["t0"] < line["t1"] and l["version"] >= line["version"]]
+            hers = [l for l in others if l["op"] == "delete" and l["user"] == line["user"] and l["via"] != "web"]
+            was_latest = any(not any(l["version"] > it["version"] and l["t1"] < line["t0"] for l in others) for it in hers)
+            if was_latest and any(l["version"] == line["version"] for l in others):
+                line["outcome"] = "conflict"
+
     def one_history(self):
         for line in self.lines:
             op, ok = line["op"], line.get("outcome") == "ok"
@@ -213,6 +224,11 @@ class History:
             for line, version in sights:
                 if file in ring_of and (file, version) in sent_at and not line.get("killed") and line.get("exit", 0) in (0, 3, 4):
                     horizon[line["user"], ring_of[file]].append((line["t1"], sent_at[file, version], line))
+        # Her own fresh read or update, if it was answered, has shown her all that was saved there before it began.
+        for line in self.by["get"] + self.by["put"] + self.by["delete"]:
+            is_fresh = line["op"] != "get" or line["stale"] is None and not line.get("asked")
+            if is_fresh and line["outcome"] in ("ok", "absent", "conflict") and file_of(line) in ring_of:
+                horizon[line["user"], ring_of[file_of(line)]].append((line["t1"], line["t0"], line))
         horizon = defaultdict(lambda: Before([]), {key: Before(events) for key, events in horizon.items()})
 
         wrong = [l for l in self.by["fault"] if l["kind"] == "desk clock"]
@@ -506,7 +522,7 @@ class History:
             for found in set(re.findall(r"panicked at .*\n.*", text)):
                 self.breach("P40", f"{name}: {found}")
         # No promise forbids these lines, but each is a sign of a bug unless we caused it.
-        damaged = {l["server"] for l in self.by["damage"]} | {name for l in self.by["fault_begins"] if l["kind"] in ("eio", "syncfail", "old") for name in l["servers"]}
+        damaged = {l["server"] for l in self.by["damage"] + self.by["limited"]} | {name for l in self.by["fault_begins"] if l["kind"] in ("eio", "syncfail", "old") for name in l["servers"]}
         spare = "lisbon-p4" if stolen else "lisbon-p2"
         ids = sorted(name[:-4] for name in self.logs if not name.startswith("gateway") and name != spare + ".log") + [spare]
         for name, text in self.logs.items():
@@ -553,7 +569,7 @@ class History:
             self.breach("P35/P84", f"{name} is a member, and lacks the bytes of {len(lines)} versions", *lines[:2])
 
     def judge(self):
-        for rule in (self.one_history, self.index, self.nothing_forged, self.updates_once, self.survives, self.order_of_reads, self.moves, self.syncs, self.folders, self.quotas, self.ages, self.presigned, self.long_listings, self.web_site, self.rights_and_codes, self.progress, self.operators, self.disks):
+        for rule in (self.second_clicks, self.one_history, self.index, self.nothing_forged, self.updates_once, self.survives, self.order_of_reads, self.moves, self.syncs, self.folders, self.quotas, self.ages, self.presigned, self.long_listings, self.web_site, self.rights_and_codes, self.progress, self.operators, self.disks):
             rule()
         for line in self.by["recorder_error"]:
             self.breach("recorder", line["error"])
@@ -571,10 +587,10 @@ def brief(line, t0):
     return f"{line['t0'] - t0:.2f}-{line['t1'] - t0:.2f} s {json.dumps(shown)}"[:1100]
 
 
-def main():
+def main(history_in=lambda folder: History(*read(folder))):
     failed = False
     for folder in map(Path, sys.argv[1:]):
-        history = History(*read(folder))
+        history = history_in(folder)
         breaches, by, t0 = history.judge(), history.by, history.lines[0]["t0"]
         summary = dict(operations=sum("via" in l for l in history.lines), saved=sum(bool(l["landed"]) for l in by["put"] + by["delete"]) + sum(len(l["saved"]) for l in by["copy_in"]), audited=history.audited, seconds=round(history.lines[-1]["t1"] - t0))
         summary.update(faults=Counter(l["kind"] for l in by["fault"] + [l for l in by["fault_begins"] if l["kind"] == "destroy"]), orders=Counter(l["words"][0] for l in by["order"]), longest_calm=round(max((l["t1"] - l["t0"] for l in by["calm"]), default=0)))

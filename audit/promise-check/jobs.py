@@ -17,7 +17,7 @@ from datetime import UTC, datetime
 from pathlib import Path
 
 import load as L
-from edges import project, rng, users
+from edges import project, quietly, rng, s3_code, users
 from probes import DOCTORED, SIX, cluster, expect, keel, members, ring_of, shaken, status
 from world import Server, each
 
@@ -117,6 +117,42 @@ def removals() -> None:
         expect("P61", saved != 0 or is_kept, f"the save to {name} ({saved}) is not lost with its project")
         is_sound = takes_saves == (name in listed) and not (removed == 0 and name in listed)
         expect("P61", is_sound, f"after its removal ({removed}), {name} is whole or gone")
+
+
+def closings() -> None:
+    """P61, P98: `DeleteBucket` races with a save and `project restore` is killed, while members lose power."""
+    w = cluster(secondaries=SIX[:2])
+    ann, bob = users(w, "bergen", "ann", "bob")
+    ring, s3 = project(ann, "p"), L.Gateway(ann, 9000).s3
+
+    def close_and_restore(name: str) -> None:
+        project(ann, name, bob, flags=["--private"] * (rng.random() < 0.3))
+        saves = [bob.put((name, path), data := L.make(name, rng.choice(SIZES[1:]))) | {"data": data} for path in "aazz"]
+        if rng.random() < 0.5:
+            keel(None, "admin", "split", "--at", f"{name}/m")
+        ann.insist("rm", "-r", f"keel://{name}")
+        delay = rng.choice([None, rng.uniform(0, 1)])
+
+        def save() -> None:
+            if delay is not None:
+                time.sleep(delay)
+                saves.append(bob.put((name, "late"), data := L.make(name, 900)) | {"data": data})
+
+        each(lambda job: job(), [lambda: s3_code(s3.delete_bucket, Bucket=name), save])
+        if name not in {it["name"] for it in ann.insist("project", "ls")}:
+            expect("P61", all(it["path"] != "late" or it["exit"] for it in saves), "a save cancels a removal")
+            expect("P98", keel(bob, "cat", "--version", 1, f"keel://{name}/a")[0] == 3, "a removed project is not read")
+            expect("P98", keel(bob, "project", "restore", name)[0] != 0, "a writer cannot restore it")
+            keel(ann, "project", "restore", name, limit=rng.uniform(0.1, 1.5))
+            keel(ann, "project", "restore", name)
+        if DOCTORED:
+            keel(ann, "rm", "--erase-version", 1, f"keel://{name}/a")
+        for line in (it for it in saves if it["exit"] == 0):
+            got = quietly(bob, "cat", "--version", line["version"], f"keel://{name}/{line['path']}")
+            expect("P98", got[:2] == (0, line["data"]), f"{name}/{line['path']} is there: {got[0]} {got[2]}")
+        expect("P98", all(keel(bob, "cp", "-", f"keel://{name}/{path}")[0] == 0 for path in "az"), "it takes saves")
+
+    shaken(members(ring), lambda: each(close_and_restore, [f"bucket{n}" * 2 for n in range(12)], 4))
 
 
 def stalled_recovery() -> None:

@@ -246,6 +246,7 @@ class User:
         line, out = self.run("sync", (project, "sync/"), ["sync", *["--delete"] * delete, *(ends if up else ends[::-1])], kill_after=kill_after, up=up, delete=delete, before=before)
         line.update(after=look(), outcome={0: "ok", 4: "conflict", 3: "absent"}.get(line["exit"], "unknown"))
         line["saved"] = {it["url"].rpartition("/")[2]: it["version"] for it in objects(out) if it.get("outcome") == "saved"}
+        line["kept"] = [about(path.read_bytes())["sha"] for path in folder.glob(".keel-kept-*/*") if path.is_file()]
         return self.done(line)
 
 

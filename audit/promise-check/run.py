@@ -21,6 +21,8 @@ CRASHES = ["kill", "power", "power", "power", "pause", "cut", "cut_in", "cut_out
 
 
 class Run:
+    tolerated = []  # Further findings of `keel status` that a calm may have.
+
     def __init__(self, args, scratch):
         self.args, self.rng, self.f = args, random.Random(args.seed), 2 if args.big else 1
         sites, rng = EIGHT if args.big else SIX, self.rng
@@ -167,10 +169,15 @@ class Run:
             t0 = now()
             code, out, err = self.world.keel(f"{self.world.admin}{'2' * second}", "admin", *words, "--yes", limit=interrupt or limit)
             self.world.record.add({"op": "order", "words": list(map(str, words)), "exit": code, "interrupted": bool(interrupt) and code is None, "out": out[-12000:], "err": err[-2500:], "t0": t0, "t1": now()})
+            if words[0] == "rotate":  # `status` reports one that was cut short, until another has ended.
+                self.tolerated = ["a change of administrators is not finished"] * (code != 0)
             if code == 0 or "one half would have no keys" in err:
                 return True
             time.sleep(1)
         return False
+
+    def allow_splits(self):
+        each(lambda project: self.load.owner.insist("project", "set", project, "--split-by-name", "yes"), self.load.projects)
 
     def split_words(self, rng):
         self.splits += 1
@@ -225,7 +232,7 @@ class Run:
 
     def calm(self, why, patience=100):
         """With no fault left and no order, every ring must save, and every server catch up."""
-        t0, expected = now(), ["caught lying", "run `keel admin announce`", "run `keel admin rebalance`", "run `keel admin balance set`", *[f"{name} " for name in self.gone]]
+        t0, expected = now(), ["caught lying", "run `keel admin announce`", "run `keel admin rebalance`", "run `keel admin balance set`", *self.tolerated, *[f"{name} " for name in self.gone]]
         while True:
             code, status = self.look()
             left = [f"{f['text']} {f['rings']}" for f in status.get("findings", []) if (f["severity"] != "fine" or "votes, and" in f["text"]) and not any(e in f["text"] for e in expected) and f["rings"] != [self.stolen]]
@@ -497,7 +504,7 @@ class Run:
     def balanced(self):
         """Under a brisk policy: faults, and now and then a primary that is away for longer than `--replace-after`."""
         w, rng = self.world, self.rng
-        self.order("balance", "set", "--larger-than", rng.choice(["3MB", "8MB"]), "--most-rings", len(self.rings_at_start) + self.args.splits, "--rest", "10s", "--replace-after", "10s", "--period", "2s", tries=3)
+        self.order("balance", "set", "--split-by-name", "yes", "--larger-than", rng.choice(["3MB", "8MB"]), "--most-rings", len(self.rings_at_start) + self.args.splits, "--rest", "10s", "--replace-after", "10s", "--period", "2s", tries=3)
         if rng.random() < 0.5:
             return self.harsh(orders=False)
         away = self.victims(1, rng)
@@ -744,9 +751,10 @@ class Stuck(Exception):
     pass
 
 
-def main():
+def prepare(scenarios):
+    """The arguments, and a folder in memory for the disks."""
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("scenario", choices=["gentle", "harsh", "rolling", "disaster", "balanced", "absence", "rotates", "rewipe", "mixed", "clocks", "slow_clock", "syncfail", "full", "floods", "bursts", "outage", "robbed"])
+    parser.add_argument("scenario", choices=scenarios)
     parser.add_argument("seed", type=int)
     parser.add_argument("out", type=Path)
     parser.add_argument("--big", action="store_true", help="eight sites and f = 2, not six and f = 1")
@@ -774,9 +782,20 @@ def main():
     scratch = args.out / "scratch"
     scratch.mkdir(parents=True)
     sh(f"mkdir -p /run/netns && mount -t tmpfs none /run/netns && mount -t tmpfs -o size=8G none {scratch}")
+    return args, scratch
+
+
+def main():
+    args, scratch = prepare(["gentle", "harsh", "rolling", "disaster", "balanced", "absence", "rotates", "rewipe", "mixed", "clocks", "slow_clock", "syncfail", "full", "floods", "bursts", "outage", "robbed"])
     run = Run(args, scratch)
-    run.undone = None
+    run.allow_splits()
     run.load.start()
+    play(run)
+
+
+def play(run):
+    """The rounds and the audit, under a load that has begun."""
+    args, run.undone = run.args, None
     try:
         until = now() + args.seconds
         while now() < until:
@@ -794,4 +813,5 @@ def main():
     os._exit(0)
 
 
-main()
+if __name__ == "__main__":
+    main()

@@ -27,6 +27,19 @@ def go_back(l, all):
     l.update(version=older(l), sha=true.fact(file_of(l), older(l), "sha"))
 
 
+def go_back_after_a_miss(l, all):
+    """Her only sight of the ring was a fresh read of a file that never existed."""
+    l["user"] = "newcomer"
+    ring = next(p["cert"] for p in true.by["put"] if p.get("last") and file_of(p) == file_of(l))
+    all.append({**l, "path": "none", "stale": None, "outcome": "absent", "version": 0, "t0": l["t0"] - 0.002, "t1": l["t0"] - 0.001})
+    all.append({**l, "op": "put", "path": "none", "outcome": "unknown", "last": True, "cert": ring})
+    go_back(l, all)
+
+
+def click_delete(l, all, **other):
+    all.append({**l, "op": "delete", "via": "web", "status": 303, "sha": None, "if_version": l["version"] - 1, "t0": l["t1"] + 0.001, "t1": l["t1"] + 0.002, **other})
+
+
 def apply_again(l, all):
     log = next(x for x in all if x["op"] == "log" and x["phase"] == "audit" and file_of(x) == file_of(l))
     log["logged"].insert(0, [top := log["logged"][0][0] + 1, False, "another request", l["key"][:16]])
@@ -46,6 +59,7 @@ DOCTORS = [
     ("two saves get one number", "P9", lambda l: ok(l, "put") and plain(l) and l["version"] > 1, lambda l, _: l.update(version=l["version"] - 1)),
     ("forged bytes", "P15", lambda l: ok(l, "get"), lambda l, _: l.update(sha="forged")),
     ("a read goes backward", "P16-P18", lambda l: ok(l, "get") and plain(l) and l["stale"] == 3600 and not l.get("asked") and at_floor(l, true.own[l["user"], file_of(l)]), go_back),
+    ("a read is behind her own fresh one", "P17", lambda l: ok(l, "get") and plain(l) and l["stale"] == 3600 and not l.get("asked") and at_floor(l, true.seen[file_of(l)], 0.002), go_back_after_a_miss),
     ("a fresh read misses a save", "P19", lambda l: ok(l, "get") and plain(l) and l["stale"] is None and not l.get("asked") and at_floor(l, true.seen[file_of(l)]), go_back),
     ("a plain read is too stale", "P20", lambda l: ok(l, "get") and plain(l) and l["stale"] == 2 and not l.get("asked") and at_floor(l, true.seen[file_of(l)], 5.5), go_back),
     ("a listing hides files", "P19", lambda l: ok(l, "ls") and l["stale"] is None and sum("/u" in path for path, _ in l["listed"]) > 4, hide),
@@ -74,6 +88,9 @@ DOCTORS = [
     ("the site saves with no session", "P78", lambda l: "intruder" in l, lambda l, _: l.update(status=200)),
     ("the site lets a script run", "P78", lambda l: l.get("inert"), lambda l, _: l.update(inert=False)),
     ("the site saves over a colleague", "P26", lambda l: ok(l, "put") and l["via"] == "web" and l["if_version"], lambda l, _: l.update(if_version=l["if_version"] - 1)),
+    ("the site confirms a colleague's delete", "P9", lambda l: ok(l, "delete") and plain(l), lambda l, all: click_delete(l, all, user="other")),
+    ("the site takes her save for a delete", "P9", lambda l: ok(l, "put") and l.get("last") and plain(l), click_delete),
+    ("the site confirms her delete of long ago", "P9", lambda l: ok(l, "delete") and plain(l), lambda l, all: click_delete(l, all, t0=lines[-1]["t1"], t1=lines[-1]["t1"])),
     ("an order blames this machine", "P69", lambda l: l["op"] == "order" and l["exit"] == 0, lambda l, _: l.update(exit=1)),
     ("an order is never carried out", "P83", lambda l: l["op"] == "order", lambda l, all: all.append({"op": "repeated", "words": l["words"], "ok": False, "t0": l["t1"] + 1, "t1": l["t1"] + 1})),
     ("no answer after a burst", "P31", lambda l: ok(l, "put") and l.get("last"), lambda l, all: (l.update(outcome="unknown", exit=5), all.extend({"op": op, "t0": l["t0"] - back, "t1": l["t0"] - back} for op, back in (("beyond_f", 0.2), ("owed_again", 0.1))))),

@@ -1,5 +1,6 @@
 """Can the checker fail? It must pass true records, and catch each that is doctored. `python3 test_checker.py`"""
 
+import json
 import lzma
 import subprocess
 import sys
@@ -7,6 +8,7 @@ import tempfile
 import unittest
 from pathlib import Path
 
+from check_losses import Losses
 from eras import ERA, counted
 
 from lab import LabHistory
@@ -143,6 +145,79 @@ class Eras(unittest.TestCase):
         self.assertEqual(flaws((ERA + 2, None), (ERA + 3, 2)), ["P26"])
         self.assertEqual(flaws((2, None), (ERA + 2, None)), ["P9"])
         self.assertEqual(flaws((ERA + 2, None), (3, None)), ["P23"])
+
+
+def loss(kind="dropped"):
+    """Ann's version 2 is dropped, and Bob's takes its place. Ann is told, and accepts the loss."""
+
+    def at(second, op, user="ann", **more):
+        known = {"via": "keel", "phase": "run", "project": "p", "path": "sync/a", "stale": None, "outcome": "ok"}
+        return {"op": op, "t0": second, "t1": second + 0.5, "user": user, "key": user, **known, **more}
+
+    def note(second, op, **more):
+        return {"op": op, "t0": second, "t1": second, **more}
+
+    log = [[ERA + 2, False, "r2", "bob"], [1, False, "r1", "ann"]]
+    return {
+        "run": note(0, "run", scenario=kind),
+        "projects": note(0, "projects", keeps={}, projects={}),
+        "first": at(1, "put", version=1, sha="one", tag="one"),
+        "safe": note(10, "safe_until"),
+        "dropped": at(11, "put", version=2, sha="two", tag="two"),
+        "loss": note(20, "loss"),
+        "recovered": note(30, "recovered"),
+        "calm": note(30, "calm", ok=True, left=["something"]),
+        "other": at(31, "put", "bob", version=ERA + 2, sha="other", tag="other", if_version=1, last=True),
+        "told": at(32, "get", outcome="failed", exit=7),
+        "accept": at(33, "accept", accepted=["p"]),
+        "after": at(34, "get", version=ERA + 2, sha="other"),
+        "sync": at(35, "sync", before={"a": "two"}, after={"a": "other"}, saved={}, kept=["two"]),
+        "last": at(36, "log", phase="last", logged=log),
+        "set aside": note(40, "set_aside", tags=["two"]),
+        "audit": at(41, "log", "auditor", phase="audit", logged=log),
+        "audit 1": at(42, "get", "auditor", phase="audit", version=1, asked=1, sha="one"),
+        "audit 2": at(42, "get", "auditor", phase="audit", version=ERA + 2, asked=ERA + 2, sha="other"),
+        "audit b": at(42, "log", "auditor", phase="audit", path="b", logged=[[ERA + 1, False, "r4", "bob"]]),
+        "end": note(43, "audit_ends"),
+    }
+
+
+DOCTORED_LOSSES = [
+    ("P93", "other", {"version": 2}),
+    ("P93", "other", {"if_version": 2}),
+    ("P93", "after", {"asked": 2}),
+    ("P15", "after", {"sha": "forged"}),
+    ("P15", "after", {"wrong": "other bytes than were saved"}),
+    ("P94", "told", {"outcome": "ok", "exit": 0, "version": ERA + 2, "sha": "other"}),
+    ("P94", "told", {"outcome": "ok", "exit": 0, "version": 1, "sha": "one", "stale": 3600}),
+    ("P94", "told", {"outcome": "absent", "exit": 3, "version": 0, "stale": 3600}),
+    ("P94", "told", {"op": "ls", "outcome": "ok", "exit": 0, "listed": [["b", ERA + 1]]}),
+    ("P94", "accept", {"accepted": []}),
+    ("P95", "calm", {"ok": False}),
+    ("P95", "other", {"outcome": "unknown"}),
+    ("P95", "last", {"logged": [[2, False, "r3", "ann"], [1, False, "r1", "ann"]]}),
+    ("P19", "after", {"version": 2, "sha": "two"}),
+    ("P96", "audit 1", {"outcome": "failed"}),
+    ("P96", "audit 2", {"outcome": "failed"}),
+    ("P96", "set aside", {"tags": []}),
+    ("P96", "run", {"scenario": "all_restored"}),
+    ("P99", "sync", {"kept": []}),
+]
+
+
+class BeyondTheAssumptions(unittest.TestCase):
+    def broken(self, record):
+        return [breach[0] for breach in Losses(json.loads(json.dumps(list(record.values())))).judge()]
+
+    def test_a_loss_that_is_told_holds(self):
+        self.assertEqual(self.broken(loss()), [])
+
+    def test_each_doctored_loss_breaks_its_promise(self):
+        for promise, name, change in DOCTORED_LOSSES:
+            with self.subTest(name=name, change=change):
+                record = loss()
+                record[name].update(change)
+                self.assertIn(promise, self.broken(record))
 
 
 class Records(unittest.TestCase):
