@@ -112,10 +112,8 @@ fn a_joiners_request_does_not_count_after_the_rings_time_has_fallen_back() {
     let (proven_order, right) = (order_to_move(&ring, to), ring.time);
     let ask = |ring: &mut Ring, n| {
         let (proven_order, voting) = (proven_order.clone(), offer(n + 100, IDENTITY + n));
-        assert_eq!(
-            ring.run(IDENTITY + n, file(""), Op::Join { proven_order, epoch: Epoch(0), voting }),
-            DONE
-        );
+        let epoch = ring.rules.committee.epoch;
+        assert_eq!(ring.run(IDENTITY + n, file(""), Op::Join { proven_order, epoch, voting }), DONE);
         ring.rules.committee.members.len()
     };
     assert!(ring.set_clocks(right + Duration::from_secs(3600)));
