@@ -10,7 +10,7 @@
 use std::collections::BTreeSet;
 
 use keel_proof::balance::Policy;
-use keel_proof::catalog::{Announcement, LAYOUT, Nomination, Record};
+use keel_proof::catalog::{Announcement, LAYOUT, Nomination, Project, Record};
 use keel_proof::catalog::{administrators_key, announcement_key, group_key, ring_key, token_of_claim};
 use keel_proof::content::Content;
 use keel_proof::guard::Subject;
@@ -208,6 +208,11 @@ impl Execution {
                 News::Membership(*membership, number_of(self.state.latest(&record.key())?.as_ref()))
             }
             Record::Removal(removal) if removal.is_decision() => News::Removal(removal.clone()),
+            // The entry is the project's and not the name's, which another project may get.
+            Record::Project(Project { id, restored: Some(it), .. }) => {
+                let (path, news) = (format!("restored/{id}"), News::Restored(*id, it.closed_in));
+                return Ok(self.state.add_news(self.rules.committee.epoch, &path, &news)?);
+            }
             _ => return Ok(()),
         };
         Ok(self.state.add_news(self.rules.committee.epoch, &record.key().path, &news)?)

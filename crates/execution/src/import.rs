@@ -65,7 +65,10 @@ impl Execution {
                         return Err(node.into());
                     }
                 }
-                News::Removal(_) => {}
+                News::Restored(project, closed_in) if self.rules.committee.range.meets(project) => {
+                    self.take_restoration(&catalog, project, closed_in)?
+                }
+                News::Removal(_) | News::Restored(..) => {}
                 News::Reopens(ring, era) if !must_reread => self.reopen_if(ring, era),
                 News::Reopens(..) => {}
                 News::Recovered(epoch) if reached == 0 || self.state.note(Note::Reread)? == Some(epoch) => {

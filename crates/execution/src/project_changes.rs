@@ -16,15 +16,11 @@ use keel_proof::limits::PROJECT_CHANGE_BYTES;
 use keel_proof::map::MissingNode;
 use keel_proof::propagation::{CHANGE_BURST, CHANGE_PERIOD, ProjectChange, Watermark};
 use keel_proof::room::Recount;
-use keel_proof::{Blob, Committee, Epoch, Ruleset, Settings, SignedRequest, encode};
+use keel_proof::{Blob, Ruleset, Settings, SignedRequest, encode};
 use keel_proof::{Hash, Key, Ledger, Op, ProjectId, Refusal, Request, RequestId, Right};
 
 use crate::execution::{Execution, Step, Stop, require};
 use crate::recount::names_a_limit;
-
-/// A recovery that drops handovers uses their epochs' numbers again. So the numbers of a project's log also rise by this
-/// many epochs for each step of the era, which counts minutes.
-const EPOCHS_PER_ERA: u64 = 64;
 
 /// The first ring's side.
 impl Execution {
@@ -68,8 +64,7 @@ impl Execution {
         project: ProjectId,
         request: Blob,
     ) -> Result<Recount, MissingNode> {
-        let Committee { epoch, era, .. } = *self.rules.committee;
-        let end = self.state.watermark(project)?.next(Epoch(epoch.0 + era.0 * EPOCHS_PER_ERA));
+        let end = self.state.watermark(project)?.next(self.rules.committee.epoch);
         let result = self.digest_of_shared_state(project)?;
         let change = ProjectChange { number: end.number, time: self.time, request, result };
         self.state.add_project_change(project, &change)?;

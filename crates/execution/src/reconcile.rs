@@ -38,24 +38,47 @@ impl Rules {
 impl Execution {
     /// Founds the project that this version of the catalog's record names, unless the ring has it, and keeps the record.
     pub(crate) fn take_claim(&mut self, catalog: &Committee, number: VersionNumber, claim: Project) -> Step {
-        if self.owners(claim.id)? == 0 {
+        let is_new = self.owners(claim.id)? == 0;
+        if is_new {
             require(!self.rules.committee.is_provisional && !catalog.is_provisional, Refusal::Provisional)?;
             // A recovery may have dropped the project, but not its removal.
             require(!self.state.registered(claim.id)?.removal.is_committed(), Refusal::Outdated)?;
         }
         self.create_project(claim.id, claim.owner)?;
+        if let Some(restored) = claim.restored.as_ref().filter(|_| is_new) {
+            self.note_closing(claim.id, restored.closed_in)?;
+        }
         self.update_register(claim.id, |entry| entry.learn_claim((number, claim)))
+    }
+
+    /// Rule W18. A ring that has missed the closing would confirm the project's old name, and never its new one. This
+    /// takes a name away as closing does, so it needs the same grounds.
+    pub(crate) fn take_restoration(
+        &mut self,
+        catalog: &Committee,
+        project: ProjectId,
+        closed_in: u64,
+    ) -> Step {
+        let is_here = self.owners(project)? > 0 || self.state.closure(project)?.is_some();
+        if is_here && (self.ledger(project)?.frozen || self.may_lack_freeze(catalog, project)?) {
+            self.note_closing(project, closed_in)?;
+            self.update_register(project, |_| {})?;
+        }
+        Ok(())
     }
 
     /// Applies a decision on a removal, and keeps it.
     pub(crate) fn take_removal(&mut self, catalog: &Committee, removal: &Removal) -> Step {
-        // Only a recovery makes a ring and the catalog differ on a freeze. One under the first rules began no era, and left
-        // the project without a claim.
-        let may_lack_freeze = self.follows(Ruleset::SECOND)
-            && (self.rules.committee.era.max(catalog.era) > Era(0)
-                || self.state.registered(removal.project)?.claim.is_none());
-        self.follow_removal(removal, may_lack_freeze)?;
+        self.follow_removal(removal, self.may_lack_freeze(catalog, removal.project)?)?;
         self.update_register(removal.project, |entry| entry.learn_removal(removal))
+    }
+
+    /// Only a recovery makes a ring and the catalog differ on a freeze. One under the first rules began no era, and left
+    /// the project without a claim.
+    fn may_lack_freeze(&self, catalog: &Committee, project: ProjectId) -> Step<bool> {
+        Ok(self.follows(Ruleset::SECOND)
+            && (self.rules.committee.era.max(catalog.era) > Era(0)
+                || self.state.registered(project)?.claim.is_none()))
     }
 
     pub(crate) fn update_register(

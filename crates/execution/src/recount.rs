@@ -37,13 +37,15 @@ impl Execution {
         self.set_account(project, Account { ledger, books: Books { count, heard, ..Books::default() } })
     }
 
-    /// The projects of which another ring has a part. There are at most two, at the ends of the range.
+    /// The projects of which another ring has a part. There are at most two, at the ends of the range. A closed one
+    /// counts, since it may be restored.
     pub(crate) fn split_projects(&self) -> Result<Vec<ProjectId>, MissingNode> {
         let (range, mut projects) = (&self.rules.committee.range, Vec::new());
         for end in [&range.start, &range.end] {
             if !end.path.is_empty()
                 && !projects.contains(&end.project)
-                && self.state.note::<u64>(Note::Owners(end.project))? > Some(0)
+                && (self.state.note::<u64>(Note::Owners(end.project))? > Some(0)
+                    || self.state.closure(end.project)?.is_some())
             {
                 projects.push(end.project);
             }
@@ -51,7 +53,7 @@ impl Execution {
         Ok(projects)
     }
 
-    /// Rule W15, in the ring's first block of an era. A later ring that has no limit may have lost it.
+    /// Rule W15, in the ring's first block of an era. A ring that has no limit may have lost it.
     pub(crate) fn doubt_shares(&mut self) -> Result<(), MissingNode> {
         for project in self.split_projects()? {
             let mut ledger = self.ledger(project)?;
@@ -60,7 +62,7 @@ impl Execution {
                 ledger.share =
                     Some(Share { recount, standing: Standing::InDoubt, bytes: ledger.bytes().into() });
                 self.ledgers.insert(project, ledger);
-            } else if ledger.limit().is_some() {
+            } else {
                 self.log_recount(project)?;
             }
         }
@@ -76,10 +78,8 @@ impl Execution {
     /// Acts on the verified account of another of the project's rings.
     pub(crate) fn learn_from(&mut self, project: ProjectId, other: &Committee, theirs: &Account) -> Step {
         let Account { mut ledger, mut books } = self.account(project)?;
-        let (Some(ours), Some(shown), Some(limit)) = (ledger.share, theirs.ledger.share, ledger.limit())
-        else {
-            return Err(Refusal::Outdated.into());
-        };
+        require(self.owners(project)? > 0, Refusal::Outdated)?;
+        let shown = theirs.ledger.share.ok_or(Refusal::Outdated)?;
         let (here, there) = (self.rules.committee.range.part_name(project), other.range.part_name(project));
         let is_first = here == PartName::first(project);
         if is_first && shown.standing == Standing::InDoubt && !books.has_heard(there, other.era) {
@@ -87,6 +87,7 @@ impl Execution {
             self.state.set_books(project, &books)?;
             return Ok(self.log_recount(project)?);
         }
+        let ours = ledger.share.ok_or(Refusal::Outdated)?;
         require(shown.recount == ours.recount, Refusal::Outdated)?;
         if ours.standing == Standing::InDoubt {
             require(theirs.books.has_heard(here, self.rules.committee.era), Refusal::Outdated)?;
@@ -100,7 +101,8 @@ impl Execution {
         match &theirs.books.count {
             Some(count) if is_first && ours.standing == Standing::Closed => {
                 books.counts.insert(there, (count.bytes, count.next_part(project)));
-                divide_if_counted(project, limit, &mut ledger, &mut books);
+                // If a recovery has lost the limit here, a later ring that has it is held by that alone.
+                divide_if_counted(project, ledger.limit().unwrap_or(u64::MAX), &mut ledger, &mut books);
             }
             _ if !is_first && shown.standing == Standing::Open && theirs.ledger.credit() >= 0 => {
                 set_standing(&mut ledger, Standing::Open);

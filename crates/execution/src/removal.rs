@@ -18,6 +18,9 @@ use keel_proof::{
 
 use crate::execution::{Execution, Step, require};
 
+/// The most attempts that one decision may pass over. A forged one could otherwise leave none for a restoration.
+const LONGEST_LEAP: u64 = 1 << 24;
+
 /// The participants' side, which runs in the project's rings.
 impl Execution {
     pub(crate) fn freeze(&mut self, request: &Request, history: History) -> Step {
@@ -51,6 +54,8 @@ impl Execution {
         if !is_news || self.owners(project)? == 0 && closed.is_none() {
             return Ok(());
         }
+        let leap = removal.attempt.saturating_sub(ledger.removal_attempt);
+        require(leap <= LONGEST_LEAP || !self.follows(Ruleset::SECOND), Refusal::Invalid)?;
         let ledger = Ledger { removal_attempt: removal.attempt, ..ledger };
         if !removal.is_committed() {
             return self.open_project(project, ledger, closed);
@@ -68,11 +73,10 @@ impl Execution {
     /// Hides a project as if it were erased: it has no owner, and nobody has a right. Only its unfinished uploads go,
     /// which nobody could complete or abort.
     fn close_project(&mut self, project: ProjectId, mut ledger: Ledger, closed: Option<Closure>) -> Step {
-        if closed.is_none() {
-            let closure = Closure { attempt: ledger.removal_attempt, owners: Some(self.owners(project)?) };
-            self.state.set_closure(project, closure)?;
-            self.state.set_note(Note::Owners(project), &0_u64)?;
-        }
+        // A ring that is closed already may have missed a restoration, whose record names the earlier attempt.
+        let owners = closed.and_then(|closed| closed.owners).or(Some(self.owners(project)?));
+        self.state.set_closure(project, Closure { attempt: ledger.removal_attempt, owners })?;
+        self.state.set_note(Note::Owners(project), &0_u64)?;
         // With live files, the ledger does not tell the uploads' bytes from theirs.
         if ledger.files == 0 {
             self.state.clear_uploads(project)?;
@@ -81,6 +85,12 @@ impl Execution {
         }
         self.ledgers.insert(project, Ledger { frozen: true, ..ledger });
         Ok(self.state.set_kept(project, true)?)
+    }
+
+    /// Notes that this attempt closed the project, unless the ring knows of a later closing.
+    pub(crate) fn note_closing(&mut self, project: ProjectId, attempt: u64) -> Step {
+        let known = self.state.closure(project)?.unwrap_or(Closure { attempt, owners: None });
+        Ok(self.state.set_closure(project, Closure { attempt: attempt.max(known.attempt), ..known })?)
     }
 
     /// Ends a freeze, or restores a closed project.

@@ -42,7 +42,7 @@ pub(super) fn repairs(
     registers: &[(Committee, Vec<Registered>)],
 ) -> Vec<Repair> {
     let mut projects = merge(catalog, is_provisional, registers);
-    let holders = award_names(&mut projects);
+    let holders = award_names(catalog, &mut projects);
     let is_lost = |removal: &Removal| {
         let mut known = RegisteredProject::new(removal.project);
         if let Some(Record::Removal(listed)) = catalog.get(&removal_key(removal.project).path) {
@@ -115,9 +115,15 @@ fn merge(catalog: &Records, is_provisional: bool, registers: &[(Committee, Vec<R
 
 /// Gives each name to one project: one that is in use, or else the latest to claim it. The others are closed, and so is
 /// a project that was restored under a name which nobody has kept. Their owners can restore them.
-fn award_names(projects: &mut Projects) -> BTreeMap<String, Project> {
+///
+/// Of two in use, the one that the catalog lists keeps the name, since a stolen ring can give its claim any number.
+fn award_names(catalog: &Records, projects: &mut Projects) -> BTreeMap<String, Project> {
     let mut live = Vec::from_iter(projects.values_mut().filter(|it| !it.removal.is_committed()));
-    live.sort_by_key(|it| std::cmp::Reverse((it.is_open, it.claim.as_ref().map(|(number, _)| *number))));
+    let is_listed = |claim: &Project| matches!(catalog.get(&project_key(&claim.name).path), Some(Record::Project(listed)) if listed == claim);
+    live.sort_by_cached_key(|it| {
+        let rank = |(number, claim): &(VersionNumber, Project)| (it.is_open && is_listed(claim), *number);
+        std::cmp::Reverse((it.is_open, it.claim.as_ref().map(rank)))
+    });
     let mut holders = BTreeMap::new();
     for project in live {
         let Some((_, claim)) = &project.claim else { continue };
@@ -228,6 +234,15 @@ mod tests {
         let written =
             written(repairs(&listing(&new, 1_000_000_001), false, &[ring(1, false, entry(&old, 1, true))]));
         assert_eq!(written, [closed(&old, 0), None, named(&old), None, named(&new)]);
+    }
+
+    #[test]
+    fn w17_a_stolen_ring_takes_no_name_that_the_catalog_lists_for_a_project_in_use() {
+        let (theirs, thiefs) = (project(1), project(2));
+        let rings = [ring(1, false, entry(&theirs, 1, true)), ring(2, false, entry(&thiefs, u64::MAX, true))];
+        let kept = [closed(&thiefs, 0), None, named(&thiefs), None, named(&theirs)];
+        assert_eq!(written(repairs(&listing(&theirs, 1), true, &rings)), kept);
+        assert_eq!(written(repairs(&listing(&theirs, 1), false, &rings[1..])), kept);
     }
 
     #[test]

@@ -2,8 +2,9 @@
 
 use std::time::Duration;
 
+use keel_execution::Executed;
 use keel_proof::catalog::{Project, Record, Restoration};
-use keel_proof::removal::{History, Settlement};
+use keel_proof::removal::{History, Progress, Removal, Settlement};
 use keel_proof::*;
 
 use crate::removal::{name, split_project};
@@ -28,6 +29,19 @@ impl Ring {
 
     fn old_versions(&self) -> u64 {
         self.tip.state.ledger(project().id).unwrap().old_versions
+    }
+
+    fn confirms(&self, record: &Option<Project>) -> bool {
+        let standing = self.tip.state.change().standing(project().id, &public(OWNER)).unwrap();
+        standing.unwrap().confirms(record.as_ref().unwrap())
+    }
+
+    /// Loses all that followed `kept`, and reads the catalog's log until it has reopened.
+    fn go_back_to(&mut self, kept: Executed, catalog: &mut Ring) {
+        self.tip = kept;
+        self.recover_lossily();
+        catalog.announce(self);
+        self.read_all_news_of(catalog);
     }
 
     fn leave_a_deleted_file(&mut self) {
@@ -134,7 +148,7 @@ fn the_catalogs_word_alone_erases_no_closed_project() {
     let [mut catalog, mut ring, _] = closed_project();
     assert_eq!([catalog.run(OWNER, name(), ring.settlement(OWNER, None)), ring.follow(&catalog)], [DONE; 2]);
     assert_eq!(ring.old_versions(), 1);
-    let restore = ring.settlement(OWNER, restored("survey", 0));
+    let restore = ring.settlement(OWNER, restored("survey", 1));
     assert_eq!(
         [catalog.run(OWNER, name(), restore), ring.follow(&catalog), ring.touch()],
         [DONE, DONE, saved(3)]
@@ -164,6 +178,112 @@ fn a_closed_project_splits_into_closed_halves() {
     assert_eq!(middle.touch(), NO_PROJECT);
     assert_eq!(catalog.run(OWNER, name(), lower.settlement(OWNER, restored("survey", 0))), DONE);
     assert_eq!([middle.follow(&catalog), middle.touch()], [DONE, saved(1)]);
+}
+
+fn close_and_restore(catalog: &mut Ring, ring: &mut Ring, record: &Option<Project>) -> Executed {
+    assert_eq!([ring.keep(), catalog.close(ring), ring.follow(catalog)], [DONE; 3]);
+    let closed = ring.tip.clone();
+    let restore = ring.settlement(OWNER, record.clone());
+    assert_eq!([catalog.run(OWNER, name(), restore), ring.follow(catalog)], [DONE; 2]);
+    closed
+}
+
+/// The catalog's log has only the latest decision, which says nothing of a closing.
+#[test]
+fn w18_a_ring_that_has_lost_a_closing_and_a_restoration_confirms_only_the_new_name() {
+    let (mut catalog, mut ring) = (Ring::catalog(), Ring::with_project());
+    let (kept, renamed) = (ring.tip.clone(), restored("atoll", 0));
+    close_and_restore(&mut catalog, &mut ring, &renamed);
+    ring.go_back_to(kept, &mut catalog);
+    assert_eq!([ring.confirms(&Some(project())), ring.confirms(&renamed)], [false, true]);
+    assert!(ring.touch().is_applied());
+}
+
+#[test]
+fn w18_a_ring_that_has_lost_a_restored_project_altogether_confirms_only_the_new_name() {
+    let (mut catalog, mut ring) = (Ring::catalog(), Ring::with_project());
+    let renamed = restored("atoll", 0);
+    close_and_restore(&mut catalog, &mut ring, &renamed);
+    let mut ring = Ring::new(RingId(1));
+    ring.go_back_to(ring.tip.clone(), &mut catalog);
+    assert_eq!(ring.import(catalog.fact(&Record::Project(renamed.clone().unwrap()))), DONE);
+    assert_eq!([ring.confirms(&Some(project())), ring.confirms(&renamed)], [false, true]);
+}
+
+#[test]
+fn w18_a_ring_that_has_lost_a_restoration_and_the_next_closing_confirms_one_name() {
+    let (mut catalog, mut ring) = (Ring::catalog(), Ring::with_project());
+    let second = restored("atoll", 0);
+    let kept = close_and_restore(&mut catalog, &mut ring, &second);
+    assert_eq!(ring.keep(), DONE);
+    assert_eq!(catalog.run(OWNER, catalog::project_key("atoll"), Op::Close(ring.proof(OWNER))), DONE);
+    ring.go_back_to(kept, &mut catalog);
+    let closed_in = ring.tip.state.change().closure(project().id).unwrap().unwrap().attempt;
+    let third = restored("lagoon", closed_in);
+    let restore = ring.settlement(OWNER, third.clone());
+    assert_eq!([catalog.run(OWNER, name(), restore), ring.follow(&catalog)], [DONE; 2]);
+    assert_eq!([ring.confirms(&second), ring.confirms(&third)], [false, true]);
+}
+
+#[test]
+fn w18_the_catalogs_word_alone_renames_no_project() {
+    let (mut catalog, mut twin, mut ring) = (Ring::catalog(), Ring::with_project(), Ring::with_project());
+    let renamed = restored("atoll", 0);
+    close_and_restore(&mut catalog, &mut twin, &renamed);
+    ring.read_all_news_of(&catalog);
+    assert_eq!(ring.import(catalog.fact(&Record::Project(renamed.clone().unwrap()))), DONE);
+    assert_eq!([ring.confirms(&Some(project())), ring.confirms(&renamed)], [true, false]);
+}
+
+/// A certificate of this decision, by whoever has the catalog's keys.
+fn forged(attempt: u64, progress: Progress) -> Op {
+    let (mut catalog, record) =
+        (Ring::catalog(), Record::Removal(Removal { project: project().id, attempt, progress }));
+    let mut state = catalog.tip.state.change();
+    let version = Version { metadata: record.to_metadata(), ..state.latest(&name()).unwrap().unwrap() };
+    state.add_version(&record.key(), None, &version).unwrap();
+    catalog.set_state(state.finish().unwrap());
+    catalog.decision()
+}
+
+fn recovered_ring() -> Ring {
+    let mut ring = Ring::with_project();
+    ring.go_back_to(ring.tip.clone(), &mut Ring::catalog());
+    ring
+}
+
+/// A restoration needs a later attempt.
+#[test]
+fn w18_a_forged_decision_cannot_use_up_a_projects_attempts() {
+    let mut ring = recovered_ring();
+    assert_eq!(ring.run(GUEST, file(""), forged(u64::MAX, Progress::Closed)), INVALID);
+    assert!(ring.touch().is_applied());
+}
+
+// Known issue R12.
+#[test]
+#[should_panic(expected = "the project was closed")]
+fn a_forged_decision_closes_no_project_of_a_ring_that_has_reopened() {
+    let mut ring = recovered_ring();
+    ring.run(GUEST, file(""), forged(0, Progress::Closed));
+    assert!(ring.touch().is_applied(), "the project was closed");
+}
+
+// Known issue R11.
+#[test]
+#[should_panic(expected = "the name can never be removed")]
+fn a_project_that_is_restored_with_one_part_erased_can_be_removed_again() {
+    let [mut catalog, mut lower, mut upper] = split_project();
+    let kept = lower.tip.clone();
+    assert_eq!([lower.freeze(), upper.freeze()], [DONE; 2]);
+    assert_eq!(
+        [catalog.remove(OWNER, &lower), catalog.remove(OWNER, &upper), upper.follow(&catalog)],
+        [DONE; 3]
+    );
+    lower.go_back_to(kept, &mut catalog);
+    assert_eq!(catalog.run(OWNER, name(), lower.settlement(OWNER, restored("survey", 0))), DONE);
+    assert_eq!([lower.follow(&catalog), upper.follow(&catalog), lower.freeze()], [DONE; 3]);
+    assert_eq!(upper.freeze(), DONE, "the name can never be removed");
 }
 
 /// An old block of the catalog holds a proof of the remover's right, with only the nodes that the first rules visited.

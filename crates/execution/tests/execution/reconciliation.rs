@@ -22,7 +22,7 @@ fn reconciled() -> Record {
 
 impl Ring {
     /// The administrators recover this ring at its last header, with too few survivors to be sure of every save.
-    fn recover_lossily(&mut self) {
+    pub(crate) fn recover_lossily(&mut self) {
         let (ended, last) = (self.rules.committee.clone(), self.tip.header.clone());
         let next = Committee { is_provisional: true, ..ended.successor(VIEW).recovering_from(last.hash()) };
         let command = Command::Recover { last: last.into(), next: next.clone().into(), position: None };

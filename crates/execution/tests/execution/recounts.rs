@@ -213,3 +213,52 @@ fn a_recount_reaches_the_other_rings_after_a_recovery_that_drops_handovers() {
     halves.settle();
     assert_eq!(halves.shares(), [50, 50]);
 }
+
+#[test]
+fn w15_a_ring_opens_though_a_recovery_of_the_first_has_lost_the_limit() {
+    let mut halves = Project::of(Ring::with_project());
+    halves.split("m");
+    let kept = halves.rings[0].tip.clone();
+    halves.set_quota(100);
+    halves.follow_log();
+    halves.recover(0, kept);
+    halves.settle();
+    assert_eq!([halves.save("z", 101), halves.save("z", 100)], [FULL, saved(1)]);
+}
+
+#[test]
+fn w15_the_first_ring_opens_though_its_recovery_has_lost_the_lifting_of_the_limit() {
+    let mut halves = Project::halves(0);
+    let kept = halves.rings[0].tip.clone();
+    assert_eq!(halves.run(0, OWNER, Op::Configure(vec![Setting::Quota(None)])), DONE);
+    halves.follow_log();
+    halves.recover(0, kept);
+    halves.settle();
+    assert!(halves.save("b", 50).is_applied());
+}
+
+#[test]
+fn w15_a_ring_that_is_recovered_with_a_closed_project_does_not_get_back_room_that_it_gave() {
+    for (giver, taker) in [(0, 1), (1, 0)] {
+        let mut halves = Project::halves(0);
+        halves.rings.iter_mut().for_each(|ring| ring.set_owners(0));
+        let kept = halves.rings[giver].tip.clone();
+        halves.rings.iter_mut().for_each(|ring| ring.set_owners(1));
+        halves.bring(giver, taker, 0);
+        halves.recover(giver, kept);
+        halves.rings[giver].set_owners(1);
+        halves.settle();
+        assert_eq!(halves.shares(), [50, 50]);
+    }
+}
+
+impl Ring {
+    /// Closes the project if `owners` is 0, and otherwise restores it, without the catalog.
+    fn set_owners(&mut self, owners: u64) {
+        let (mut state, id) = (self.tip.state.change(), project().id);
+        let closure = removal::Closure { attempt: 0, owners: (owners == 0).then_some(1) };
+        state.set_closure(id, closure).unwrap();
+        state.set_note(state::Note::Owners(id), &owners).unwrap();
+        self.set_state(state.finish().unwrap());
+    }
+}

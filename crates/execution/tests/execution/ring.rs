@@ -145,6 +145,12 @@ impl Ring {
         }
     }
 
+    /// Puts this state in the tip's place, as if a block had made it.
+    pub fn set_state(&mut self, state: state::State) {
+        (self.tip.header.root, self.tip.state) = (state.root(), state);
+        self.recent.clear();
+    }
+
     pub fn request(&mut self, author: u32, key: Key, op: Op) -> Request {
         self.nonce += 1;
         let (cluster, expires) = (self.rules.committee.cluster, self.time + Duration::from_secs(30));

@@ -111,6 +111,9 @@ impl Project {
 
     /// One step of a later ring's members. Returns whether they had one.
     pub fn settle_one(&mut self, ring: usize) -> bool {
+        if !self.rings[ring].counted().is_being_counted() {
+            return false;
+        }
         let header = &self.rings[ring].tip.header;
         let (to, op) = match self.account(ring).settling(project().id, header, &self.account(0)) {
             Some(Settling::Report) => (0, self.show(ring)),

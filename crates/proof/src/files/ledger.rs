@@ -93,7 +93,7 @@ pub struct Ledger {
     /// When the ring next looks for expired versions in this project. `None` if the project is not in the queue of
     /// sweeps.
     pub next_sweep: Option<Time>,
-    /// This ring's part of the limit. `None` if the project has never been split and limited at once.
+    /// This ring's part of the limit. `None` until the project is split with a limit, or is counted.
     pub share: Option<Share>,
 }
 
@@ -182,7 +182,12 @@ impl Ledger {
 
     /// Whether the ring may spend its credit.
     pub fn is_open(&self) -> bool {
-        self.limit().is_none() || self.share.is_none_or(|share| share.standing == Standing::Open)
+        self.limit().is_none() || !self.is_being_counted()
+    }
+
+    /// Whether the ring has yet to finish a recount. It does even if it has no limit, since another ring may have one.
+    pub fn is_being_counted(&self) -> bool {
+        self.share.is_some_and(|share| share.standing != Standing::Open)
     }
 
     /// The most that [`Self::bytes`] may grow to in this ring.

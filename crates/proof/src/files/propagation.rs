@@ -35,6 +35,8 @@ pub enum News {
     Recovered(Epoch),
     /// This ring has everything that it may have lost in the recovery which began this era (rule W16).
     Reopens(RingId, Era),
+    /// The project was restored from the closing in this attempt, whose own entry the log no longer has (rule W18).
+    Restored(ProjectId, u64),
 }
 
 /// A change of a split project's rights, settings or cap, as its first ring applied it.

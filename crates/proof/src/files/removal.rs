@@ -42,7 +42,7 @@ pub enum History {
 /// What a ring remembers of the last time that it closed a project.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Closure {
-    /// The attempt that closed it.
+    /// The last attempt that closed it, or that left it closed.
     pub attempt: u64,
     /// While it is closed, the count of its owners. `None` once it has been restored.
     pub owners: Option<u64>,

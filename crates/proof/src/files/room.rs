@@ -150,12 +150,14 @@ impl Account {
     /// The next step for the later ring that has certified this account under `header`. `None` if it is open, or must
     /// wait for the project's log, for another ring, or for room to be freed.
     pub fn settling(&self, project: ProjectId, header: &Header, first: &Self) -> Option<Settling> {
-        let (ours, theirs, here) = (self.ledger.share?, first.ledger.share?, header.range.part_name(project));
-        first.ledger.limit()?;
+        let (ours, here) = (self.ledger.share?, header.range.part_name(project));
+        if ours.standing == Standing::InDoubt && !first.books.has_heard(here, header.era) {
+            return Some(Settling::Report);
+        }
+        let theirs = first.ledger.share?;
         let is_paying = self.books.route(PartName::first(project)).given > first.books.route(here).taken;
         match (ours.standing, theirs.standing) {
             (Standing::Open, _) => None,
-            (Standing::InDoubt, _) if !first.books.has_heard(here, header.era) => Some(Settling::Report),
             _ if ours.recount != theirs.recount => None,
             (Standing::InDoubt, _) => Some(Settling::Learn),
             (_, Standing::Open) if first.ledger.credit() >= 0 => Some(Settling::Learn),

@@ -32,10 +32,10 @@ impl Propagation {
         }
     }
 
-    /// `None` unless the ring has a later part of a project that has a limit, and may not grow.
+    /// `None` unless the ring has a later part of a project, and has yet to finish a recount.
     fn closed_share(&self, ring: RingId) -> Option<Seat> {
         let seat = self.seat(ring).filter(|seat| seat.continues_a_project)?;
         let state = self.snapshots.lock().get(&ring)?.state.clone();
-        (!state.ledger(seat.first_key.project).ok()?.is_open()).then_some(seat)
+        state.ledger(seat.first_key.project).ok()?.is_being_counted().then_some(seat)
     }
 }

@@ -104,6 +104,7 @@ fn requests(pins: &mut Pins) {
         News::Removal(Removal::begin(PROJECT, 1)),
         News::Recovered(EPOCH),
         News::Reopens(RING, keel_proof::Era(3)),
+        News::Restored(PROJECT, 1),
     ]);
     pins.structure(Watermark { number: 1, differs: true });
     pins.variants([History::MustBeEmpty, History::Erase, History::Keep]);
