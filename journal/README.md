@@ -35,6 +35,7 @@ Then come the problem, the options, the figures, and our wrong guesses. Those ar
 - [Reconciling after a loss](reconciling-after-a-loss.md): provisional epochs, and seven runs that broke the first rule
 - [Changes that outlive their command](changes-that-outlive-their-command.md): a log in the deciding ring, and a watermark in each other
 - [Dividing a quota](dividing-a-quota.md): a recount by the first ring, in place of shares that clients computed
+- [A review of quotas, names and old blocks](a-review-of-quotas-and-names.md): six faults where two features meet, and 8,689 blocks replayed
 - [Groups, caps, and a folder at a moment](groups-and-caps.md): where a membership lives, and a quota that no owner can raise
 
 **Reads and clients**

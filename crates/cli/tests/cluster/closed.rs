@@ -4,10 +4,10 @@ use std::process::Command;
 
 use keel_client::{HOME_VARIABLE, Recency};
 use keel_proof::catalog::{Project, Restoration, removal_key};
-use keel_proof::removal::Settlement;
+use keel_proof::removal::{History, Settlement};
 use keel_proof::{Key, Op};
 
-use crate::harness::{Cluster, eventually, succeeds};
+use crate::harness::{Cluster, RING, eventually, succeeds};
 use crate::projects::Shell;
 use crate::s3::Gateway;
 
@@ -178,4 +178,32 @@ async fn a_restoration_that_stops_after_the_catalogs_decision_is_finished_by_the
     user.submit(&settle).await.unwrap().saved().unwrap();
     let read = || member.command("cat --version 1 keel://survey/z").output().unwrap().stdout;
     eventually("the last ring has opened the project", || read() == b"late");
+}
+
+/// Each round begins as another member is killed, so some steps meet a change of leader.
+#[test]
+fn a_split_project_is_closed_restored_and_counted_while_each_member_in_turn_is_down() {
+    let mut cluster = Cluster::start();
+    let shell = Shell::new(&cluster);
+    tidied(&shell, "survey", "", &Shell::stranger(&cluster));
+    for (round, member) in RING.into_iter().enumerate() {
+        let shell = Shell::new(&cluster);
+        cluster.kill(&[member]);
+        let close = async { shell.profile.connect().unwrap().remove_project("survey", History::Keep).await };
+        tokio::runtime::Runtime::new().unwrap().block_on(close).unwrap();
+        shell.fails("cat --version 1 keel://survey/z", 3, "keel project restore");
+        shell.run("project restore survey");
+        assert_eq!(shell.run("cat --version 1 keel://survey/z"), "late");
+
+        // The history has 9 bytes, and 10 more from each earlier round.
+        shell.script(&format!(
+            "keel project set survey --quota {}B; printf 0123456789 > ten; printf 1 > one
+             keel cp ten keel://survey/y",
+            19 + 10 * round
+        ));
+        shell.fails("cp one keel://survey/b", 6, "quota");
+        shell.run("rm keel://survey/y");
+        cluster.restart(member);
+        eventually("all is well", || cluster.keel(&["status"]).output().unwrap().status.success());
+    }
 }

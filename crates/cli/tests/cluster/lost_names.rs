@@ -4,6 +4,7 @@ use std::fs;
 use std::process::Command;
 
 use keel_client::{Profile, Recency, User};
+use keel_proof::removal::History;
 use keel_proof::{Condition, Key, ProjectId};
 use rustix::process::Signal;
 
@@ -182,6 +183,22 @@ fn w16_a_split_project_whose_removal_was_lost_keeps_its_files_within_reach() {
     scene.run("una", "project restore reef");
     assert_eq!(scene.run("ada", "cat keel://reef/a"), "precious");
     assert_eq!(scene.run("ada", "cat --version 1 keel://reef/z"), "precious");
+}
+
+#[test]
+fn w18_an_old_name_does_not_mean_a_project_whose_ring_has_lost_its_renaming() {
+    let mut scene = Scene::new();
+    scene.create("reef");
+    scene.run("una", "cp precious keel://reef/a");
+    scene.lose(&[], |scene| {
+        scene.run("una", "rm keel://reef/a");
+        scene.call(async |una| una.remove_project("reef", History::Keep).await.unwrap());
+        scene.run("una", "project restore reef --as atoll");
+        scene.await_spares();
+    });
+    fails(&mut scene.keel("ada", "cp precious keel://reef/b"), 3, "no project named");
+    scene.run("ada", "cp precious keel://atoll/c");
+    assert_eq!(scene.run("una", "ls keel://atoll"), "a\nc\n");
 }
 
 #[test]
