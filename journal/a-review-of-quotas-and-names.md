@@ -36,3 +36,11 @@ That gave 8,689 distinct blocks, with up to 9 MB from each test. All decode, enc
 
 R11 needs the catalog to count an erased ring as frozen, and such a ring has no rights left by which to show that. R12 needs 2f+1 of the catalog's keys.
 In a reconciliation a stolen ring can still ask for any user's revocation. The signers are shown that, and can only refuse the whole order, or stop the ring and pass it over.
+
+## The round's changes of tests
+
+The tests that the cures changed in `execution`, `settings.rs`, `propagation.rs`, `splits.rs`, `keys.rs` and `retention.rs` are as strict as before, but where a promise was reworded. One test of joiners had failed since H7, and now names the new epoch.
+K43's expected failure runs 20 seeds, so its fix must pass them all. The model's `catalog-claims` breaks a new property, which the true rules must keep too.
+
+`a_leader_cannot_keep_its_backoff_by_making_some_blocks_slow` was run with seeds 0 to 19, and with its filter ended when the leader is muted, so that only one member is faulty. Of 80 cases, two passed its limit of 1,500 ms, by 15 and 53 ms.
+So most of its other failures are the test's second fault, and the limit has little slack. The test was not changed.

@@ -148,11 +148,12 @@ def recoveries(world: World, weakening: str) -> Iterator[Step]:
 
 
 def reconciled(catalog: Catalog, rings: list[Ring], weakening: str) -> Catalog:
-    """What the administrators' order makes of the catalog. A served project wins the name, or else the latest claim."""
+    """The catalog after the order. A served project wins the name, first the listed one, or else the latest claim."""
     removed = catalog.removed | {at for at, ring in enumerate(rings) if ring.project == CLOSED}
     claims = {at: ring.claim for at, ring in enumerate(rings) if ring.project in (LIVE, FROZEN)}
     claims |= {} if catalog.holder is None else {catalog.holder: catalog.claim}
-    live = sorted(set(claims) - removed, key=lambda at: (is_served(rings[at]), claims[at]))
+    rank = {at: is_served(rings[at]) * (1 + (at == catalog.holder)) for at in claims}
+    live = sorted(set(claims) - removed, key=lambda at: (rank[at], claims[at]))
     holder = live.pop() if live else None
     return catalog._replace(
         holder=holder,
