@@ -61,6 +61,7 @@ pub use draft::Draft;
 pub use dry_run::has_upkeep;
 use execution::Execution;
 pub use join::READY_FOR;
+pub use terms::LONGEST_GAP;
 pub use weight::{ENTRY_WEIGHT, weight};
 
 /// A header, with the state that it names.

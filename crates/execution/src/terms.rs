@@ -10,7 +10,7 @@ use crate::execution::Execution;
 
 /// A block that is stamped more than this after its parent begins a term. A ring whose disks are all put back reaches
 /// the same views again, and only the time shows the break.
-const LONGEST_GAP: Duration = Duration::from_secs(5);
+pub const LONGEST_GAP: Duration = Duration::from_secs(5);
 
 impl Execution {
     pub(crate) fn begins_term(&self) -> Result<bool, MissingNode> {

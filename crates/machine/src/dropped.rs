@@ -1,10 +1,10 @@
-//! What a server holds of a history that has lost to a recovery (rule F6).
+//! What a server holds of a history that has lost to a recovery, or to members with old disks (rule F6).
 
 use std::fmt;
 
 use keel_proof::map::MissingNode;
 use keel_proof::state::{Bookmark, State};
-use keel_proof::{Epoch, EpochChain, Header, Key, KeyRange, RingId, Time, Version};
+use keel_proof::{Epoch, EpochChain, Header, Height, Key, KeyRange, RingId, Term, Time, Version};
 
 use crate::Snapshot;
 
@@ -17,23 +17,49 @@ pub struct Dropped {
     pub ring: RingId,
     /// The epoch that has displaced it.
     pub by: Epoch,
+    /// The term of its header, since a ring can fork twice in one epoch.
+    pub term: Term,
     pub range: KeyRange,
     state: State,
     /// The last header that is certain to be in both histories.
-    kept: (keel_proof::Height, Time),
+    kept: (Height, Time),
 }
 
 impl Dropped {
     /// `None` if the chain goes on from this state.
     pub fn of(snapshot: &Snapshot, chain: &EpochChain) -> Option<Box<Self>> {
-        let Header { epoch, height, ref range, .. } = snapshot.certificate.header;
-        let cut = chain.cut_below(epoch, height)?;
+        let header = &snapshot.certificate.header;
+        let cut = chain.cut_below(header.epoch, header.height)?;
         // If our chain had left the cut's epoch by a handover, the histories may part there.
         let ours = snapshot.epoch_chain.since(cut.last_header().epoch).first();
-        let ends = ours.into_iter().chain([cut]).map(|it| it.last_header());
-        let kept = ends.map(|last| (last.height, last.time)).min()?;
-        let (ring, by, state) = (chain.ring(), cut.ends().ok()?.next(), snapshot.state.clone());
-        Some(Box::new(Self { ring, by, range: range.clone(), state, kept }))
+        let last = ours.into_iter().chain([cut]).map(|it| it.last_header()).min_by_key(|it| it.height)?;
+        // If the ring had forked below the cut, only the other state could show where.
+        let had_forked = term_at(snapshot, last.height).is_some_and(|ours| ours != last.term);
+        let kept = if had_forked { Default::default() } else { (last.height, last.time) };
+        Some(Self::new(snapshot, cut.ends().ok()?.next(), kept))
+    }
+
+    /// `None` unless the two states are on different branches, which members with old disks can make with no recovery.
+    pub fn beside(ours: &Snapshot, theirs: &Snapshot) -> Option<Box<Self>> {
+        let differ = |height| {
+            let terms = term_at(ours, Height(height)).zip(term_at(theirs, Height(height)));
+            terms.is_some_and(|(ours, theirs)| ours != theirs)
+        };
+        let (mut shared, mut parted) =
+            (0, ours.certificate.header.height.min(theirs.certificate.header.height).0);
+        if !differ(parted) {
+            return None;
+        }
+        while shared + 1 < parted {
+            let middle = shared.midpoint(parted);
+            *(if differ(middle) { &mut parted } else { &mut shared }) = middle;
+        }
+        Some(Self::new(ours, theirs.certificate.header.epoch, (Height(shared), Time(u64::MAX))))
+    }
+
+    fn new(snapshot: &Snapshot, by: Epoch, kept: (Height, Time)) -> Box<Self> {
+        let Header { term, range, .. } = snapshot.certificate.header.clone();
+        Box::new(Self { ring: snapshot.ring(), by, term, range, state: snapshot.state.clone(), kept })
     }
 
     /// The versions that the other history may lack. An error ends them.
@@ -55,6 +81,11 @@ impl Dropped {
     fn is_later(&self, version: &Version) -> bool {
         version.born > self.kept.0 || version.time > self.kept.1
     }
+}
+
+/// `None` if the state is damaged, or does not list that height.
+fn term_at(snapshot: &Snapshot, height: Height) -> Option<Term> {
+    snapshot.state.term_at(&snapshot.certificate.header, height).ok()?
 }
 
 impl fmt::Debug for Dropped {

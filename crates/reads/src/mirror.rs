@@ -320,10 +320,11 @@ impl Mirror {
             ctx.out.push(Action::Tell(Part::Consensus, Event::Copied(snapshot.clone())));
         }
         // Rule F6. A member's consensus part sets its own state aside.
-        let dropped =
-            self.chain.as_ref().and_then(|chain| Dropped::of(&chain.snapshot, &snapshot.epoch_chain));
+        let ours = self.chain.as_ref().map(|chain| &chain.snapshot);
+        let cut_off = ours.and_then(|ours| Dropped::of(ours, &snapshot.epoch_chain));
         let is_newer = |chain: &Chain| progress(chain.header()) > progress(&snapshot.certificate.header);
-        if dropped.is_some() || !self.chain.as_ref().is_some_and(is_newer) {
+        if cut_off.is_some() || !self.chain.as_ref().is_some_and(is_newer) {
+            let dropped = ours.and_then(|ours| Dropped::beside(ours, &snapshot)).or(cut_off);
             ctx.out.extend(
                 dropped
                     .filter(|_| self.is_followed || self.following.is_some())

@@ -1,9 +1,9 @@
 //! Keeps the saves that a recovery has dropped, as plain files that only the operator deletes (rule F6).
 //!
 //! ```text
-//! set-aside/ring-R-before-epoch-E/versions.tsv   one line for each version, with the name of its content
-//! set-aside/ring-R-before-epoch-E/HASH           a version's content
-//! set-aside/ring-R-before-epoch-E/HASH.chunk     one chunk of a content that could not be joined
+//! set-aside/ring-R-before-epoch-E-T/versions.tsv   one line for each version, with the name of its content
+//! set-aside/ring-R-before-epoch-E-T/HASH           a version's content
+//! set-aside/ring-R-before-epoch-E-T/HASH.chunk     one chunk of a content that could not be joined
 //! ```
 
 use std::fs::{self, File};
@@ -29,7 +29,8 @@ pub fn count(data: &Path) -> u32 {
 
 /// An error stops the server, whose log still leads to this state. So no copy is lost to a full disk.
 pub fn store(shared: &Shared, dropped: &Dropped) -> io::Result<()> {
-    let done = shared.folder.join(FOLDER).join(format!("ring-{}-before-epoch-{}", dropped.ring, dropped.by));
+    let name = format!("ring-{}-before-epoch-{}-{:016x}", dropped.ring, dropped.by, dropped.term.0);
+    let done = shared.folder.join(FOLDER).join(name);
     let mut versions = dropped.versions().peekable();
     if !done.exists() && versions.peek().is_some() {
         let draft = done.with_extension("unfinished");

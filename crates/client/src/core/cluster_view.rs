@@ -7,7 +7,7 @@ use std::time::Duration;
 use keel_machine::Instant;
 use keel_machine::flow::BanList;
 use keel_proof::{Certificate, Committee, Directory, Epoch, EpochChain, Hash, Invalid, Key, RingId};
-use keel_proof::{EpochChange, KeyRange, ProjectId, ServerId, SiteId, Verified, Verifier, View};
+use keel_proof::{EpochChange, Header, ProjectId, ServerId, SiteId, Verified, Verifier, View};
 
 use super::content::{Detours, Transit};
 use super::lateness::Slack;
@@ -225,12 +225,13 @@ impl ClusterView {
             .ok_or(Error::NoRing)
     }
 
-    /// Whether part of this range is known to have split off into a child ring.
-    pub(crate) fn is_divided(&self, range: &KeyRange) -> bool {
+    /// Whether part of this header's range is known to have split off since. A child ring of no later epoch is from a split
+    /// that a recovery has dropped (rule F6).
+    pub(crate) fn is_divided(&self, Header { range, epoch, .. }: &Header) -> bool {
         let child_rings = self.rings.range(RingId::FIRST_CHILD_RING..).filter(|(_, ring)| !ring.disowned);
-        child_rings
-            .map(|(_, ring)| &ring.committee().range.start)
-            .any(|at| range.start < *at && *at < range.end)
+        child_rings.map(|(_, ring)| ring.committee()).any(|child| {
+            child.epoch > *epoch && range.start < child.range.start && child.range.start < range.end
+        })
     }
 
     pub(crate) fn knows(&self, ring: RingId) -> bool {

@@ -677,12 +677,20 @@ fn a_change_of_leader_costs_a_save_no_message_and_leaves_one_floor() {
     );
 }
 
+/// More than one node of the list holds, so that the proof of one floor does not happen to show the next.
+fn pass_many_terms(ring: &mut Ring) {
+    for _ in 0..100 {
+        ring.view = ring.view.next();
+        ring.certify(START, None);
+    }
+}
+
 #[test]
 fn more_floors_than_one_answer_proves_are_all_checked() {
     for dropped_at in [None, Some(0), Some(6), Some(13)] {
         let (mut ring, mut floors) = (Ring::new(), Vec::new());
         for view in 0..14 {
-            ring.view = View(view);
+            pass_many_terms(&mut ring);
             floors.push(floor_of_a_save(&mut ring));
             floors.extend((dropped_at == Some(view)).then(|| floor_of_a_save(&mut ring.fork())));
         }
@@ -727,4 +735,59 @@ fn bytes_are_called_lost_only_if_a_quorum_of_the_members_lacks_them() {
         };
         assert_eq!(matches!(error, Error::BytesLost(_)), is_lost, "{error}");
     }
+}
+
+/// The catalog goes on listing a child ring whose split was dropped.
+#[test]
+fn a_ring_is_read_after_a_recovery_has_dropped_a_split_that_the_client_knows() {
+    let mut ring = Ring::new();
+    ring.save("a", b"one");
+    let mut lower = ring.fork();
+    let mut stage = announced(&lower.split("a"));
+    announce(&mut stage, &lower);
+    ring.recover();
+    announce(&mut stage, &ring);
+    let latest = ring.certify(START, None);
+    read_at(&mut stage, &ring, &latest, b"one").unwrap();
+}
+
+/// The first answer proves some of the floors. The next server is one header behind it, and above every floor.
+#[test]
+fn a_read_with_many_floors_takes_no_slower_server_for_a_loss() {
+    for recency in [Recency::Fresh, PLAIN] {
+        let mut ring = Ring::new();
+        let mut stage = Stage::new(&ring, HOME, owner());
+        for _ in 0..14 {
+            stage.session.raise(floor_of_a_save(&mut ring));
+            pass_many_terms(&mut ring);
+        }
+        let [earlier, later] = [(); 2].map(|()| ring.certify(START, None));
+        let (server, read) = stage.read(&ring, recency);
+        stage.reply(server, honest(&later, &read, b"two"));
+        let (server, read) = stage.asked();
+        stage.reply(server, honest(&earlier, &read, b"two"));
+        assert_eq!(stage.liars(), []);
+        let result = stage.result().unwrap_or_else(|| Err(stage.wait_for_the_end()));
+        assert!(!matches!(result, Err(Error::Rewound { .. })), "a loss is reported that did not happen");
+    }
+}
+
+#[test]
+fn a_read_does_not_go_behind_what_was_kept_once_a_loss_is_accepted() {
+    let mut ring = Ring::new();
+    let (old, mut stage) = (ring.save("a", b"one"), Stage::new(&ring, HOME, owner()));
+    ring.view = View(1);
+    let kept = ring.save("a", b"two");
+    read_at(&mut stage, &ring, &kept, b"two").unwrap();
+    let mut before = ring.fork();
+    let seen = before.save("a", b"3rd");
+    read_at(&mut stage, &before, &seen, b"3rd").unwrap();
+    let latest = ring.certify(START + Duration::from_secs(6), None);
+    let Err(Error::Rewound { lost, .. }) = read_at(&mut stage, &ring, &latest, b"two") else {
+        panic!("no loss")
+    };
+    stage.session.accept_loss(&lost);
+    let (server, read) = stage.read(&ring, PLAIN);
+    stage.reply(server, honest(&old, &read, b"one"));
+    assert!(stage.result().is_none(), "the read goes backward");
 }

@@ -81,6 +81,8 @@ pub(crate) struct Ctx<'a> {
     pub verifier: &'a Verifier,
     /// The member's clock, which a proposal's time must be close to (rule H3).
     pub time: Time,
+    /// When the member started, unless its log is known to be whole. It may have forgotten votes from before then (rule T3).
+    pub in_doubt_before: Time,
     /// The highest height that the member knows to be certified, whether or not it holds that block.
     pub certified: Height,
     /// Whether the member has caught up since it started (rule R1), and has the voting key that the committee names

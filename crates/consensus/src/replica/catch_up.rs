@@ -10,7 +10,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use keel_machine::flow::RateLimit;
-use keel_machine::{Action, Event, Instant, Part, Peer, RareEvent, Snapshot};
+use keel_machine::{Action, Dropped, Event, Instant, Part, Peer, RareEvent, Snapshot, Write};
 use keel_proof::{
     Certificate, Epoch, EpochChain, EpochChange, Hash, Header, Height, Invalid, Phase, ProvenOrder, ServerId,
     Time, Verified,
@@ -510,6 +510,10 @@ impl Replica {
             || self.epoch_chain.clone().extend(&ctx.context.verifier, news).is_err()
         {
             return ctx.rare(self.ring(), RareEvent::SawForkedEpochs);
+        }
+        if let Some(dropped) = self.snapshot().and_then(|ours| Dropped::beside(&ours, snapshot)) {
+            ctx.rare(self.ring(), RareEvent::SetStateAside);
+            ctx.out.push(Action::Write(Write::SetAside(dropped)));
         }
         // The candidates were built on the old state. Some may be prepared, so they are kept and executed again
         // (rule H4).

@@ -23,6 +23,7 @@ impl Replica {
             blocks: &self.blocks,
             verifier: &ctx.context.verifier,
             time: ctx.now.time,
+            in_doubt_before: self.restart.in_doubt_before(),
             certified: self.highest_certified(),
             may_sign: self.may_sign(ctx),
             effects: pbft::Effects::default(),

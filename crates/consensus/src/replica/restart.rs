@@ -95,6 +95,11 @@ impl Restart {
         matches!(self.stage, Stage::Done)
     }
 
+    /// The time before which we may have signed votes that our log lacks.
+    pub fn in_doubt_before(&self) -> Time {
+        if self.is_whole { Time(0) } else { self.opened }
+    }
+
     pub fn answered(&mut self, from: ServerId, nonce: Hash, is_in_touch: bool) {
         self.unheard.remove(&from);
         if let Stage::Asking(roll_call) = &mut self.stage

@@ -258,3 +258,25 @@ fn r2_a_vote_that_was_signed_too_late_to_be_sent_does_not_look_lost() {
     stage.answer(&[0], SyncInfo { your_votes, ..empty });
     assert!(!stage.noticed(ROLLED_BACK));
 }
+
+/// The member's disk may be a minute old. If it prepared the last header, that would have the term and the height of one
+/// that the ring certified during that minute, and its readers would not be told of the loss.
+#[test]
+fn t3_a_leader_cannot_carry_a_term_across_a_members_outage() {
+    let mut stage = Stage::new(3);
+    let [first] = stage.chain(0);
+    stage.propose(0, &first);
+    stage.now.time = stage.now.time + Duration::from_secs(60);
+    stage.restart();
+    stage.answer_the_roll();
+    let mut top = first.clone();
+    while top.time < stage.now.time {
+        top = stage.peers.build(&top, 0, top.time + Duration::from_secs(2), Vec::new());
+        stage.propose(0, &top);
+    }
+    assert!(top.term == first.term && !stage.prepared(0, &top));
+    let after_a_gap = stage.peers.build(&top, 0, top.time + Duration::from_secs(6), Vec::new());
+    stage.now.time = after_a_gap.time;
+    stage.propose(0, &after_a_gap);
+    assert!(after_a_gap.term != first.term && stage.prepared(0, &after_a_gap));
+}

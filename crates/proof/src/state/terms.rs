@@ -77,10 +77,12 @@ fn key_of(first: Height) -> [u8; 8] {
 
 /// Whether the list has this mark, which is of an ended term if of any.
 fn lists(map: &mut Reader<impl Fetch>, mark: Mark) -> Result<bool, MissingNode> {
-    let mut terms = map.section(TERMS)?;
-    let ended: Option<Ended> =
-        terms.seek(map, &key_of(mark.height))?.map(|item| item.decode()).transpose()?;
-    Ok(ended.is_none_or(|ended| ended.last.reaches(mark)))
+    Ok(ended_at(map, mark.height)?.is_none_or(|ended| ended.last.reaches(mark)))
+}
+
+/// The last ended term that began at or below this height.
+fn ended_at(map: &mut Reader<impl Fetch>, height: Height) -> Result<Option<Ended>, MissingNode> {
+    map.section(TERMS)?.seek(map, &key_of(height))?.map(|item| item.decode()).transpose()
 }
 
 impl Changes {
@@ -107,6 +109,16 @@ impl Changes {
 }
 
 impl State {
+    /// The term that this state's history had at a height up to its header's. `None` if the list no longer goes back so far.
+    pub fn term_at(&self, header: &Header, height: Height) -> Result<Option<Term>, MissingNode> {
+        let mut map = self.0.prover(&[]);
+        let current: Current = map.get(TERMS, CURRENT)?.unwrap_or_default();
+        if height >= current.first {
+            return Ok(Some(header.term));
+        }
+        Ok(ended_at(&mut map, height)?.map(|ended| ended.last.term))
+    }
+
     /// Appends to a proof the nodes that show whether this state's header descends from each mark. A mark of the header's
     /// own term needs none.
     pub fn prove_past(&self, header: &Header, marks: &[Mark], proof: &mut Proof) -> Result<(), MissingNode> {

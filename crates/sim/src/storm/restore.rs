@@ -5,7 +5,7 @@
 
 use std::time::Duration;
 
-use keel_client::Class;
+use keel_client::Error;
 use keel_client::core::Recency;
 use keel_proof::{Condition, Outcome, ServerId};
 
@@ -79,8 +79,10 @@ pub fn restore(sim: &mut Sim, rng: &mut SeededRng) -> Verdict {
     }
     for save in at_risk {
         let read = read_back(sim, AUTHOR, save);
-        let is_told =
-            matches!(&sim.history.call(read).ended, Some((_, Err(why))) if why.class() == Class::Unverified);
+        let is_told = matches!(
+            &sim.history.call(read).ended,
+            Some((_, Err(Error::Rewound { .. } | Error::BytesLost(_))))
+        );
         require(is_told || has_bytes_of(sim, read, save), "whoever saw a dropped save is told", || {
             format!("{:?}", sim.history.call(read))
         })?;

@@ -5,11 +5,11 @@ use std::time::Duration;
 use keel_client::core::Recency;
 use keel_consensus::SILENCE;
 use keel_machine::RareEvent;
-use keel_proof::{Outcome, ServerId, SiteId, VersionNumber};
+use keel_proof::{Blob, Outcome, ServerId, SiteId, VersionNumber};
 use keel_sim::{Ask, Backup, Detail, Node, Shape, Sim};
 
 use crate::recoveries::recover;
-use crate::{JOB, RING, begin_save, save, secs, servers};
+use crate::{JOB, RING, begin_save, read, save, saved, secs, servers};
 
 const LONG: Duration = Duration::from_secs(130);
 
@@ -214,4 +214,89 @@ fn a_ring_that_split_off_after_the_backups_is_recovered_from_a_follower() {
     sim.run_for(secs(10));
     assert_eq!(recover(&mut sim, &[]).unwrap().len(), 3);
     save(&mut sim, 3, 100);
+}
+
+/// The restored members have gone on in their old era, and have made so many seconds' headers. Only server 0 has version 1,
+/// and `ahead` seconds' headers after it. Returns that version's bytes.
+fn fork_in_one_era(ahead: u64, made: u64) -> (Sim, Blob) {
+    let mut sim = crate::cluster(1, [0]);
+    sim.run_for(secs(3));
+    sim.lose(|_, to, message| {
+        matches!(to, Node::Server(ServerId(4..)))
+            && matches!(message, keel_wire::Message::Reads(keel_wire::reads::ToReads::Mirror { .. }))
+    });
+    sim.run_for(secs(1));
+    sim.cut_power(ServerId(3));
+    let backups = [1, 2].map(|id| sim.back_up(ServerId(id)));
+    let call = begin_save(&mut sim, 0, 100);
+    assert_eq!(saved(&mut sim, call), VersionNumber(1));
+    let Ask::Save(_, bytes, _) = sim.history.call(call).ask.clone() else { unreachable!() };
+    sim.run_for(secs(1 + ahead));
+    isolate(&mut sim, [0]);
+    backups.iter().for_each(|backup| sim.roll_back(backup));
+    sim.run_for(Duration::from_millis(200));
+    start(&mut sim, 1..4);
+    sim.run_for(SILENCE + secs(5));
+    assert_eq!(save(&mut sim, 3, 100), VersionNumber(1));
+    sim.run_for(secs(made));
+    (sim, bytes)
+}
+
+/// No order cuts the history at the place where the two branches part.
+#[test]
+fn the_intact_member_sets_aside_a_save_that_restored_members_have_gone_on_without() {
+    for (ahead, made) in [(0, 20), (40, 0)] {
+        let (mut sim, bytes) = fork_in_one_era(ahead, made);
+        sim.reconnect();
+        sim.run_for(secs(20));
+        recover(&mut sim, &[]).unwrap();
+        sim.run_for(LONG);
+        let file = sim.file("file");
+        let (_, present) = read(&mut sim, 2, Recency::Fresh).unwrap();
+        let kept =
+            Vec::from_iter(servers(0..4).iter().filter_map(|it| sim.set_aside(*it, &file, VersionNumber(1))));
+        assert!(present == bytes || kept.contains(&bytes), "{ahead} s ahead: the last copy is deleted");
+        assert!(kept.iter().any(|it| *it != present), "{ahead} s ahead: the other save is deleted");
+    }
+}
+
+// Known issue R1. A leaver gets only a certificate, which does not show that its own state is on another branch.
+#[test]
+#[should_panic(expected = "the last copy is deleted")]
+fn an_intact_member_that_has_lost_its_seat_sets_aside_a_save_that_restored_members_have_gone_on_without() {
+    let (mut sim, bytes) = fork_in_one_era(0, 20);
+    sim.cut_power(ServerId(0));
+    sim.reconnect();
+    crate::replace(&mut sim, servers([0]));
+    start(&mut sim, [0]);
+    assert!(sim.run_until(LONG, |sim| sim.rare.contains_key(&RareEvent::LeftRing)));
+    sim.run_for(LONG);
+    let kept = sim.set_aside(ServerId(0), &sim.file("file"), VersionNumber(1));
+    assert!(kept == Some(bytes), "the last copy is deleted");
+}
+
+/// The only survivor and the followers were cut off before the split. The other members come back after the recovery.
+#[test]
+fn a_ring_serves_all_its_keys_after_a_recovery_has_dropped_its_split() {
+    let (mut sim, lost) = (crate::cluster(1, 1..4), servers(1..4));
+    save(&mut sim, 1, 100);
+    sim.run_for(secs(2));
+    isolate(&mut sim, [0, 4, 5]);
+    crate::leavers::split_at(&mut sim, "a");
+    let dropped = save(&mut sim, 1, 100);
+    read(&mut sim, 3, Recency::Fresh).unwrap();
+    lost.iter().for_each(|server| sim.cut_power(*server));
+    sim.reconnect();
+    recover(&mut sim, &lost).unwrap();
+    start(&mut sim, 1..4);
+    sim.run_for(LONG);
+    for user in [2, 3] {
+        let next = save(&mut sim, user, 100);
+        assert!(next.era() > dropped.era(), "user {user} has saved {next} in the dropped history");
+    }
+    read(&mut sim, 2, Recency::Fresh).unwrap();
+    for user in [1, 3] {
+        let told = read(&mut sim, user, Recency::Fresh).map(drop).unwrap_err();
+        assert!(matches!(told, keel_client::Error::Rewound { .. }), "user {user} is not told: {told}");
+    }
 }

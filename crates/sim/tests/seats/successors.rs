@@ -584,7 +584,7 @@ fn ends_on_one_history_and_keeps(sim: &mut Sim, latest: VersionNumber) {
     let (file, next) = (sim.file("file"), save(sim, 2, 100));
     assert!(next.count() == 2 && next > latest, "{next} is used twice, or is of the dropped history");
     let told = crate::read(sim, 1, Recency::Fresh).map(drop).unwrap_err();
-    assert_eq!(told.class(), keel_client::Class::Unverified, "its author is not told: {told}");
+    assert!(matches!(told, keel_client::Error::Rewound { .. }), "its author is not told: {told}");
 
     let is_it = |call: &&keel_sim::Call| call.outcome() == Some(Outcome::Saved(latest));
     let Ask::Save(_, bytes, _) = &sim.history.calls.iter().find(is_it).unwrap().ask else { unreachable!() };

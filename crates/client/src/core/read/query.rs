@@ -12,7 +12,7 @@ use keel_proof::limits::{LEAP, OUTCOME_RETENTION};
 use keel_proof::map::Node;
 use keel_proof::state::{MOST_MARKS, Past};
 use keel_proof::{Answer, Blob, Epoch, Found, Freshness, Hash, Header, Invalid, Key, PublicKey, Query};
-use keel_proof::{Proof, RingId, ServerId, Time, Version};
+use keel_proof::{Era, Height, Proof, RingId, ServerId, Time, Version};
 use keel_wire::Message;
 use keel_wire::reads::{self, Span, ToReads};
 use keel_wire::reply::{Declined, Reply};
@@ -47,8 +47,9 @@ pub(crate) struct Read {
     is_next_request_fresh: bool,
     /// The floors that a verified header lacks. They are reported if no server has them.
     missing: Vec<Floor>,
-    /// Whether `floors` has changed, so that an honest answer may be about other floors.
-    was_narrowed: bool,
+    /// The header that has taken the place of some of `floors`. An honest answer may then be about other floors, or be
+    /// lower than this one, even if it is fresh.
+    stand_in: Option<(Era, Height)>,
     not_before: Time,
     /// A header that is stamped later than this comes from wrong clocks, so nothing shows how old it is (rule H5).
     not_after: Time,
@@ -97,7 +98,7 @@ impl Read {
             doubts: 0,
             is_next_request_fresh: false,
             missing: Vec::new(),
-            was_narrowed: false,
+            stand_in: None,
             not_before,
             not_after,
             nonce,
@@ -149,7 +150,7 @@ impl Read {
         // Rule S5. Both halves of a split hold outcomes and rights, but only the half with the key has the latest.
         // ⚠ A header from before a split covers both halves, and the user may have seen newer state in the other
         // half.
-        if !header.range.contains(&self.key) || ctx.cluster_view.is_divided(&header.range) {
+        if !header.range.contains(&self.key) || ctx.cluster_view.is_divided(header) {
             return Err(ServerError::Retired);
         }
         let proof = proof_of(&visited, &past);
@@ -190,6 +191,9 @@ impl Read {
         past: &Past,
         is_fresh: bool,
     ) -> Result<Result<(), Error>, ServerError> {
+        if self.stand_in > Some((header.era, header.height)) {
+            return Err(ServerError::Declined(Declined::Behind(None)));
+        }
         let judged = |wanted| {
             let floors = self.floors.iter().filter(|floor| floor.meets(&header.range));
             let floors = floors.filter(|floor| floor.verdict(header, past, is_fresh) == wanted);
@@ -203,6 +207,8 @@ impl Read {
             return Err(ServerError::Retired);
         }
         if !lost.is_empty() && !self.session.is_forgetful() {
+            // The lost floor stood for the earlier ones too. Once it is given up, this one does.
+            self.session.saw(header, past);
             return Ok(Err(Error::Rewound { ring: self.ring, lost }));
         }
         self.session.accept_loss(&lost);
@@ -214,7 +220,7 @@ impl Read {
         if unproven.is_empty() {
             return Ok(Ok(()));
         }
-        if self.floors.len() <= MOST_MARKS && !self.was_narrowed {
+        if self.floors.len() <= MOST_MARKS && self.stand_in.is_none() {
             return Err(
                 Invalid::Malformed("it does not show whether it goes on from what you have seen").into()
             );
@@ -226,7 +232,8 @@ impl Read {
         lost.into_iter().for_each(|floor| _ = floors.accept_loss(floor));
         floors.saw(header, past);
         self.session.saw(header, past);
-        (self.floors, self.was_narrowed) = (floors.iter().cloned().collect(), true);
+        self.floors = floors.iter().cloned().collect();
+        self.stand_in = Some((header.era, header.height));
         Err(ServerError::Declined(Declined::Behind(None)))
     }
 
