@@ -43,7 +43,8 @@ Nothing was found in rule Q6 or in the two caches. An index is named by its proj
 ## A test that had become weaker
 
 The model test of `sync` demands that a text stays current unless someone who had a copy replaced it. It counted the kept files as current. That was harmless while they were rare.
-But `sync` now keeps whatever Keel lacks, so a sync that wrongly replaced a local edit would have passed. The runs with no force and no third writer now leave the kept files out.
+But `sync` now keeps whatever Keel lacks, so a download that wrongly replaced a local edit passed: that bug was planted, and the first model test missed it.
+The runs with no force and no third writer now leave the kept files out, and that test then caught it in round 10 of seed 1.
 
 ## What stays
 
