@@ -18,3 +18,8 @@ The wrong guess was that this was the test's only way to fail. With seeds 0 to 1
 proposals while the last is still mute. That is two faulty members at f = 1, so the limit is not promised there. The other six were not traced. The test stays as it was, and a change of timing can flip it again.
 
 The expected failure of K43 showed its bug with only 3 to 5 of 20 seeds, and seed 0 stopped being one. It now runs all 20.
+
+## A grace on top of a wait
+
+Seed 14 of the storms of handovers failed once members waited 5 s for silent servers after a power cut. The leader then resigned to a silent liar, and nobody complained for 2 s, since no deadline runs for 1.5 s after a member
+has caught up. That grace is for servers that start a little later, and the 5 s had already given them their time. A member that has waited now gives no more. The read that had timed out after 10 s is answered.

@@ -57,7 +57,8 @@ const PROVEN_AFTER: Duration = Duration::from_millis(750);
 /// A new leader cannot save its extra grace for later: it ends this long after the first certificate.
 const EXTRA_GRACE_LASTS: Duration = Duration::from_secs(2);
 
-/// How long after our own start no deadline runs, since the other servers may start a little later.
+/// How long after our own start no deadline runs, since the other servers may start a little later. A member that has
+/// already waited for them under rule R1 gives no more.
 const START_GRACE: Duration = Duration::from_millis(1500);
 
 /// A faulty leader can make its members' heartbeats so rare that they never seem to be in touch with a quorum, and
@@ -167,8 +168,8 @@ impl Clocks {
         self.next_check = Some(now);
     }
 
-    pub fn on_caught_up(&mut self, now: Instant) {
-        self.restarted = now + START_GRACE;
+    pub fn on_caught_up(&mut self, now: Instant, has_waited: bool) {
+        self.restarted = if has_waited { now } else { now + START_GRACE };
     }
 
     /// Sets the grace for the next leader. A negligent leader is one that was running and did not serve. Its

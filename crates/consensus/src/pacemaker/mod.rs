@@ -165,8 +165,8 @@ impl Pacemaker {
     }
 
     /// Called when the member has caught up after its start, and may vote from now on.
-    pub fn on_caught_up(&mut self, now: Instant) {
-        self.clocks.on_caught_up(now);
+    pub fn on_caught_up(&mut self, now: Instant, has_waited: bool) {
+        self.clocks.on_caught_up(now, has_waited);
     }
 
     /// Whether we lead, and give the lead to the leader of the `next` view of our own will.

@@ -57,6 +57,8 @@ pub(super) struct Restart {
     signed: Option<(Place, Place)>,
     /// The members that had not answered when we went on without them. They are asked until they do (rule R2).
     unheard: BTreeSet<ServerId>,
+    /// Whether we have waited long for silent servers, which has given the others their time to start.
+    has_waited: bool,
     next_sync: Instant,
     next_try: Instant,
 }
@@ -86,6 +88,7 @@ impl Restart {
             opened: ctx.now.time,
             signed: None,
             unheard: BTreeSet::new(),
+            has_waited: false,
             next_sync: ctx.instant(),
             next_try: ctx.instant(),
         }
@@ -331,7 +334,8 @@ impl Replica {
         let (unheard, followers) =
             (roll_call.silent(&roll.members), roll_call.silent(roll.followers.iter().flatten()));
         if roll_call.is_over(now, &roll, is_sound) {
-            if has_reported && !(unheard.is_empty() && followers.is_empty()) {
+            self.restart.has_waited = has_reported && !(unheard.is_empty() && followers.is_empty());
+            if self.restart.has_waited {
                 ctx.rare(ring, RareEvent::WentOnWithoutSilentServers);
             }
             ctx.unchecked.remove(&ring);
@@ -371,7 +375,7 @@ impl Replica {
         let may_propose =
             untouched && self.pbft.state().tip == Some(BlockId::from(&self.blocks.last().header));
         self.agree(ctx, |pbft, ctx| pbft.resume(ctx, may_propose));
-        self.pacemaker.on_caught_up(ctx.instant());
+        self.pacemaker.on_caught_up(ctx.instant(), self.restart.has_waited);
         self.settle_all(ctx);
         self.publish(ctx, Vec::new());
     }
