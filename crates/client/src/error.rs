@@ -14,8 +14,10 @@ pub enum Error {
     /// The update may still apply. Submit it again, or recall it with the ticket.
     #[error("not known to be saved, and it may yet apply (request {request}): {report}")]
     Unknown { request: Ticket, report: FailureReport },
-    /// A certificate shows that the request expired before the ring ordered it.
-    #[error("the request expired and will never apply; it is safe to make a new one")]
+    /// A certificate shows that the request expired before the ring ordered it, or came while the ring lacked credit.
+    #[error(
+        "the request expired, or found no credit in its ring, and will never apply; it is safe to make a new one"
+    )]
     Expired,
     /// A change to a whole project was interrupted. Each of its rings has either applied the change or works as
     /// before.

@@ -104,7 +104,10 @@ impl User {
             )));
         }
         let request = ticket.request;
-        self.run(key, Operation::Recall { key: key.clone(), request }, READ_PATIENCE).await.map(outcome)
+        let outcome =
+            outcome(self.run(key, Operation::Recall { key: key.clone(), request }, READ_PATIENCE).await?);
+        // That refusal says nothing of the project's quota. Its author would have brought room, and tried again.
+        if is_share_full(&outcome, key.project) { Err(Error::Expired) } else { Ok(outcome) }
     }
 
     pub(super) fn sign(&self, key: Key, op: Op, bytes: Blob) -> Result<SignedUpdate, Error> {
