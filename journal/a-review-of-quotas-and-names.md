@@ -39,7 +39,7 @@ In a reconciliation a stolen ring can still ask for any user's revocation. The s
 
 ## The round's changes of tests
 
-The tests that the cures changed in `execution`, `settings.rs`, `propagation.rs`, `splits.rs`, `keys.rs` and `retention.rs` are as strict as before, but where a promise was reworded. One test of joiners had failed since H7, and now names the new epoch.
+The tests that the cures changed in `execution`, `settings.rs`, `propagation.rs`, `splits.rs`, `keys.rs` and `retention.rs` are as strict as before, but where a promise was reworded. Two in `lost_names.rs` were looser, and are strict again: one took any failure of a creation for the right one, and one had dropped its copy by id. One test of joiners had failed since H7, and now names the new epoch.
 K43's expected failure runs 20 seeds, so its fix must pass them all. The model's `catalog-claims` breaks a new property, which the true rules must keep too.
 
 `a_leader_cannot_keep_its_backoff_by_making_some_blocks_slow` was run with seeds 0 to 19, and with its filter ended when the leader is muted, so that only one member is faulty. Of 80 cases, two passed its limit of 1,500 ms, by 15 and 53 ms.

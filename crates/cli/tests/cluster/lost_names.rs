@@ -179,6 +179,7 @@ fn w16_a_split_project_whose_removal_was_lost_keeps_its_files_within_reach() {
         assert!(scene.0.path("mine/a").exists(), "the sync took a missing source for an empty one");
         assert_eq!(synced.status.code(), Some(6));
     }
+    fails(&mut scene.keel("ada", &format!("cp -r {by_id} rescued")), 6, "may not read");
     fails(&mut scene.keel("una", "project rm --erase-history --yes reef"), 4, "still has files");
     scene.run("una", "project restore reef");
     assert_eq!(scene.run("ada", "cat keel://reef/a"), "precious");
@@ -299,6 +300,7 @@ fn a_name_means_one_project_even_if_no_copy_in_reach_shows_the_recovery() {
     ["b-1", "c-1", "d-1"].iter().for_each(|name| scene.0.start(name));
     let save = scene.keel("ada", "cp precious keel://reef/a").output().unwrap();
     assert!(!created.status.success(), "the save went to the project that the catalog lost: {save:?}");
+    assert!(String::from_utf8_lossy(&created.stderr).contains("a recovery is not finished"), "{created:?}");
 }
 
 #[test]
