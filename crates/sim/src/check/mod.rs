@@ -25,10 +25,10 @@ mod tests;
 mod verdict;
 mod vote_monitor;
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 
-use keel_proof::ServerId;
+use keel_proof::{Key, ServerId};
 
 pub use durability::{is_durable, receipt_is_backed_by_disk, saved_chunks};
 pub use keys::LoggedKeys;
@@ -61,9 +61,14 @@ pub fn history(history: &History) -> Verdict {
     recency::fresh(&observations, &ceilings)
 }
 
-/// The one of those that holds even if saves are lost: no number names two contents.
-pub fn numbers(history: &History) -> Verdict {
-    order::one_order(&observation::all(history)).map(drop)
+/// The one of those that holds even if saves are lost: no number names two contents. A file that may have lost versions
+/// has one order in each era, since a later era counts on from what was kept (rule T2). Any other has one in all.
+pub fn numbers(history: &History, is_at_risk: impl Fn(&Key) -> bool) -> Verdict {
+    let mut histories = BTreeMap::<_, Vec<_>>::new();
+    for seen in observation::all(history) {
+        histories.entry(is_at_risk(&seen.key).then(|| seen.number.era())).or_default().push(seen);
+    }
+    histories.values().try_for_each(|observations| order::one_order(observations).map(drop))
 }
 
 impl Suspects {

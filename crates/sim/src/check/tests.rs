@@ -5,7 +5,7 @@ use std::time::Duration;
 use keel_client::core::Recency;
 use keel_proof::{Condition, Found, Op, Outcome, Setting, VersionNumber};
 
-use super::history;
+use super::{history, numbers};
 use crate::{Ask, CallId, Detail, Shape, Sim, Told};
 
 const PLAIN: Recency = Recency::Within(Duration::MAX);
@@ -67,6 +67,17 @@ fn two_saves_with_one_number() {
     let mut story = Story::new();
     story.set_outcome(story.saves[1], Outcome::Saved(VersionNumber(1)));
     assert_eq!(story.broken(), Some("one order of versions"));
+}
+
+#[test]
+fn only_a_file_at_risk_may_have_a_count_twice_and_only_in_two_eras() {
+    for (number, is_at_risk, holds) in
+        [(1, true, false), (1_000_000_001, false, false), (1_000_000_001, true, true)]
+    {
+        let mut story = Story::new();
+        story.set_outcome(story.saves[1], Outcome::Saved(VersionNumber(number)));
+        assert_eq!(numbers(&story.sim.history, |_| is_at_risk).is_ok(), holds);
+    }
 }
 
 #[test]

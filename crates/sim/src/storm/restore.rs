@@ -87,7 +87,8 @@ pub fn restore(sim: &mut Sim, rng: &mut SeededRng) -> Verdict {
             format!("{:?}", sim.history.call(read))
         })?;
     }
-    sim.check_servers().and(check::numbers(&sim.history)).and_then(|()| end_on_one_history(sim))
+    let numbers = check::numbers(&sim.history, |key| key.path.ends_with("at risk"));
+    sim.check_servers().and(numbers).and_then(|()| end_on_one_history(sim))
 }
 
 /// Begins to save a small and a large file in each project.
