@@ -12,7 +12,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use futures_util::future::{join, join_all};
-use keel_proof::{Epoch, Op, Position, RingId, ServerId, Time};
+use keel_proof::{Epoch, Member, Op, Position, RingId, ServerId, Time};
 
 use crate::{Operator, RingSurvey, Survey, Transport};
 
@@ -111,6 +111,7 @@ impl<T: Transport> Operator<T> {
             stopped.retain(|id| {
                 let (before, now) = (first.rings.get(id), survey.rings.get(id));
                 now.and_then(RingSurvey::newest_certified) <= before.and_then(RingSurvey::newest_prepared)
+                    || now.is_some_and(RingSurvey::has_lost_its_keys)
             });
             if stopped.is_empty() || asked >= until {
                 let stopped = stopped.into_iter().map(|ring| (ring, Stoppage::NoNewHeader)).collect();
@@ -132,6 +133,18 @@ impl RingSurvey {
         // The leader may hide from the survey, so go by the certificate.
         let newest = self.certificate().filter(|_| self.has_certified())?;
         lost.contains(&committee.leader(newest.view).server).then_some(Stoppage::LostLeader)
+    }
+
+    /// Whether too many members say that they lack the epoch's key for the rest to be a quorum. They have lost their
+    /// logs too, so a certificate that seems new may be one that they have forgotten. One of them is honest, and a ring
+    /// that saves soon gives it a key.
+    fn has_lost_its_keys(&self) -> bool {
+        let committee = self.committee();
+        let lacks_key = |member: &&Member| {
+            let seat = self.seats.get(&member.server);
+            seat.is_some_and(|seat| seat.epoch == committee.epoch && seat.voting != member.voting)
+        };
+        committee.members.iter().filter(lacks_key).count() > committee.members.len() - committee.quorum()
     }
 
     fn newest_certified(&self) -> Option<(Epoch, Position)> {

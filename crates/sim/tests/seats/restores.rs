@@ -300,3 +300,23 @@ fn a_ring_serves_all_its_keys_after_a_recovery_has_dropped_its_split() {
         assert!(matches!(told, keel_client::Error::Rewound { .. }), "user {user} is not told: {told}");
     }
 }
+
+/// Server 3 misses the first survey, and then shows a certificate from before the restore. Its other signers have
+/// forgotten it, so none of them showed it as prepared.
+#[test]
+fn an_old_certificate_that_restored_members_have_forgotten_does_not_show_that_their_ring_saves() {
+    let mut sim = with_followers_at(&[]);
+    let backups = [0, 1, 2].map(|id| sim.back_up(ServerId(id)));
+    sim.run_for(secs(5));
+    isolate(&mut sim, [3]);
+    backups.iter().for_each(|backup| sim.restore_files(backup));
+    sim.run_for(secs(1));
+    start(&mut sim, 0..3);
+    sim.run_for(secs(1));
+    let job = sim.operate(async |operator| operator.survey().await);
+    let first = sim.finish(&job, JOB).unwrap();
+    sim.reconnect();
+    let job = sim.operate(async move |operator| operator.catalog_has_stopped(&first).await);
+    assert!(sim.finish(&job, JOB).unwrap());
+    assert_saves_nothing_for(&mut sim, secs(10));
+}
