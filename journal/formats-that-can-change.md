@@ -49,4 +49,4 @@ The last four are reasoned, and nothing of them is built. Ruleset 1 stays open u
 ## Wrong guesses
 
 - We expected the archive in the tests to be of 59e05953's formats. Its profiles are in format 4, one older. Deleting that reader broke the test, and the archive must not be made again, so the reader of 4 stays.
-- We expected new bytes to change no behaviour. They changed the cluster's id, and through it the timing of a simulated test: see [two tests that a change of format flipped](tests-that-a-format-flipped.md).
+- We expected new bytes to change no behaviour. They changed the cluster's id, and through it the timing of a simulated test: see [tests that a change of format flipped](tests-that-a-format-flipped.md).

@@ -1,6 +1,6 @@
-# Two tests that a change of format flipped
+# Tests that a change of format flipped
 
-**Decided:** when new bytes or a new order of starting made a simulated test miss its limit, the system was changed, and the limit and the seed were not. Both changes hold.
+**Decided:** when new bytes or a new order of starting made a simulated test miss its limit, the system was changed, and the limit and the seed were not. The changes hold.
 The code is `end_round` in `reads/src/state_transfer/mod.rs`, and `promote_relayed` in `consensus/src/replica/forward.rs`.
 
 ## A copy that ran all its rounds
@@ -23,3 +23,8 @@ The expected failure of K43 showed its bug with only 3 to 5 of 20 seeds, and see
 
 Seed 14 of the storms of handovers failed once members waited 5 s for silent servers after a power cut. The leader then resigned to a silent liar, and nobody complained for 2 s, since no deadline runs for 1.5 s after a member
 has caught up. That grace is for servers that start a little later, and the 5 s had already given them their time. A member that has waited now gives no more. The read that had timed out after 10 s is answered.
+
+## Challenges that found no version
+
+A member that had mended itself was still doubted after 45 s, since it had passed 95 challenges from each peer and needs 100. Half of the challenges pick a random section of the map, and give up after 16 that hold no versions.
+The terms, the register and the books are new sections, and only 1,223 of 1,800 turns still made a challenge. With 128 tries, all of them do. A try reads a node or two, once a second.

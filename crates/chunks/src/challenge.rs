@@ -28,8 +28,8 @@ use crate::periods::Periods;
 /// How long a challenge waits for its verdict.
 const PATIENCE: Duration = Duration::from_secs(10);
 
-/// How many times to try for a random version. Most sections of a map hold no versions, so it takes several tries.
-const DRAWS: usize = 16;
+/// How many times to try for a random version. Most sections of a map hold no versions, so it takes many tries.
+const DRAWS: usize = 128;
 
 /// A member's failures are forgotten once it has passed this many challenges in a row.
 const FORGIVEN_AFTER: u64 = 100;
