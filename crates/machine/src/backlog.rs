@@ -26,7 +26,7 @@ pub enum Patience {
     Endless,
     /// As long as its reader waits. Reads may be handled out of order.
     Read(Duration),
-    /// For [`UPDATE_PATIENCE`]. These keep their order, since a retry that passed its update would get the content sent twice.
+    /// For `UPDATE_PATIENCE`. These keep their order, since a retry that passed its update would get the content sent twice.
     Update,
 }
 

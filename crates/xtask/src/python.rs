@@ -16,7 +16,7 @@ pub fn test(name: &str, arguments: &[String]) -> Result<()> {
     run(pytest(name, &format!("crates/{name}/tests"))?.args(arguments))
 }
 
-/// Installs what [`test`] needs, and returns the folder of its commands.
+/// Installs what [`test()`] needs, and returns the folder of its commands.
 pub fn prepare(name: &str) -> Result<PathBuf> {
     install(name, Path::new(&format!("crates/{name}/tests/requirements.txt")))
 }
