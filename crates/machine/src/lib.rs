@@ -97,7 +97,7 @@ pub struct Recovered {
 /// What a server can tell of its vote log's past, from outside the log.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Provenance {
-    /// Whether the machine's memory shows that the log has lost records that were synced (rule R2).
+    /// Whether the machine's memory, or the operator's mark, shows that the log has lost records that were synced (rule R2).
     pub is_short: bool,
     /// A number that stays the same for as long as the machine's memory shows that the log has lost no record (rule R1).
     pub streak: Option<u64>,

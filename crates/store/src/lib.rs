@@ -131,7 +131,7 @@ impl Store {
         let examine = |log: &Log<Folder>| {
             provenance::examine(folder, config.memory.as_deref(), identity, log.progress())
         };
-        let (provenance, tally) = log.as_ref().map(examine).transpose().map_err(at)?.unwrap_or_default();
+        let (provenance, tally) = log.as_ref().map(examine).transpose().map_err(at)?.unzip();
         let [consensus_readers, other_readers, bulk_readers] =
             [("prefetch-ring", SMALL_THREADS), ("prefetch", SMALL_THREADS), ("prefetch-bulk", BULK_THREADS)]
                 .map(|(name, threads)| Readers::new(name, threads, shared.clone()));
@@ -153,7 +153,7 @@ impl Store {
             .start(checkpointer, log, tally, chunks)
             .and_then(|()| store.spawn("store-collect".into(), collect))
             .map_err(at)?;
-        Ok((store, Recovered { snapshots, records, provenance }))
+        Ok((store, Recovered { snapshots, records, provenance: provenance.unwrap_or_default() }))
     }
 
     pub fn disk(&self) -> Arc<dyn Disk> {

@@ -1,12 +1,12 @@
 //! Evidence of whether the vote log is the one that this server last wrote (rules R1 and R2). Nothing in the log can tell,
 //! since a restore brings back all of its bytes. So a *tally* in the machine's memory counts the records that have been
-//! synced. It outlives the process, but not a reboot.
+//! synced. It outlives the process, but not a reboot. An operator can also *mark* a folder as restored, with a file.
 
 use std::fs::{self, File, Metadata};
 use std::hash::{BuildHasher, RandomState};
 use std::io;
 use std::os::unix::fs::{FileExt, MetadataExt};
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
 use keel_machine::Provenance;
 use keel_proof::{Hash, PublicKey, encode};
@@ -16,6 +16,8 @@ use crate::log::Progress;
 
 const TMPFS_MAGIC: i128 = 0x0102_1994;
 
+const MARK: &str = "restored";
+
 /// `memory` is where to keep the tally. Without a usable one, the server merely has no streak. The streak goes on if the log
 /// has all the records that the tally has counted.
 pub fn examine(
@@ -23,17 +25,20 @@ pub fn examine(
     memory: Option<&Path>,
     identity: PublicKey,
     recovered: Progress,
-) -> io::Result<(Provenance, Option<Tally>)> {
+) -> io::Result<(Provenance, Tally)> {
     let ours = folder.join("lock").metadata()?;
     let file = memory.and_then(|memory| open_tally(&memory.join(format!("keel-{identity}")), &ours));
     let place = Hash::of_bytes(folder.canonicalize()?.as_os_str().as_encoded_bytes());
     let kept = file.as_ref().and_then(|file| read_tally(file, place));
-    let is_short = kept.is_some_and(|(_, synced)| synced > recovered.0);
+    let is_marked = folder.join(MARK).try_exists()?;
+    let is_short = is_marked || kept.is_some_and(|(_, synced)| synced > recovered.0);
     let streak = kept.filter(|_| !is_short).map_or_else(|| RandomState::new().hash_one(()), |(it, _)| it);
-    // ⚠ The count of a short log stands until this run's first sync, which has the erasure of its keys.
-    let tally = file.map(|file| Tally { file, place, streak });
-    let tally = tally.filter(|tally| is_short || tally.count(recovered).is_ok());
-    Ok((Provenance { is_short, streak: tally.as_ref().map(|tally| tally.streak) }, tally))
+    // ⚠ The count or mark of a short log stands until this run's first sync, which has the erasure of its keys.
+    let mut tally = Tally { file, place, streak, marked: is_marked.then(|| folder.into()) };
+    if !(is_short || tally.count(recovered).is_ok()) {
+        tally.file = None;
+    }
+    Ok((Provenance { is_short, streak: tally.file.is_some().then_some(streak) }, tally))
 }
 
 fn open_tally(path: &Path, ours: &Metadata) -> Option<File> {
@@ -60,15 +65,23 @@ fn read_tally(file: &File, place: Hash) -> Option<(u64, u64)> {
 }
 
 pub struct Tally {
-    file: File,
+    file: Option<File>,
     /// The hash of the folder's path.
     place: Hash,
     streak: u64,
+    /// The folder, while it has the operator's mark.
+    marked: Option<PathBuf>,
 }
 
 impl Tally {
     /// ⚠ Call this before a sync is reported, since a vote is signed as soon as it is.
-    pub fn count(&self, Progress(synced): Progress) -> io::Result<()> {
-        self.file.write_all_at(&encode(&(self.place, self.streak, synced)), 0)
+    pub fn count(&mut self, Progress(synced): Progress) -> io::Result<()> {
+        if let Some(folder) = self.marked.take() {
+            fs::remove_file(folder.join(MARK))?;
+            File::open(folder)?.sync_all()?;
+        }
+        self.file
+            .iter()
+            .try_for_each(|file| file.write_all_at(&encode(&(self.place, self.streak, synced)), 0))
     }
 }

@@ -90,7 +90,16 @@ fn primaries_that_have_not_rebooted_know_that_their_folders_are_old() {
     waits_for_a_recovery(restored(&[], false));
 }
 
-/// Nothing can show that the disks are old, so the operator does as the runbook says.
+/// Nothing can show that the disks are old, so the operator does as the runbook says. The backups were made just after
+/// version 1, which only the vote logs need have.
+#[test]
+fn primaries_that_are_marked_as_restored_wait_for_a_recovery_and_keep_what_the_backups_have() {
+    let cluster = restored(&[], true);
+    PRIMARIES.iter().for_each(|name| fs::write(cluster.path(name).join("data/restored"), "").unwrap());
+    let (cluster, _) = waits_for_a_recovery(cluster);
+    assert_eq!(succeeds(&mut cluster.keel("ada", &["cat", "--version", "1", "keel://p/f"])), "one");
+}
+
 #[test]
 fn primaries_that_start_without_their_logs_wait_for_a_recovery() {
     let cluster = restored(&[], true);

@@ -119,10 +119,6 @@ impl SimulatedDisk {
             .map_or(reader, |page_cache| std::mem::replace(&mut page_cache.reader, reader))
     }
 
-    pub fn remove_log(&mut self) {
-        self.log = MemoryFiles::default();
-    }
-
     pub fn log_contains(&self, bytes: &[u8]) -> bool {
         self.log.contain(bytes)
     }

@@ -60,7 +60,7 @@ pub fn restore(sim: &mut Sim, rng: &mut SeededRng) -> Verdict {
         }
         // As the runbook says, if no secondary can show that the disks are old.
         if reboots && !is_shown {
-            sim.remove_log(*server);
+            sim.mark_as_restored(*server);
         }
     }
     victims.iter().for_each(|server| sim.start(*server));

@@ -190,10 +190,10 @@ impl Sim {
         self.change(backup.0, |host| host.disk.fall_short());
     }
 
-    /// Removes the vote log of a server that is stopped.
-    pub fn remove_log(&mut self, server: ServerId) {
-        self.trace_fault(format_args!("s{server}'s vote log is removed"));
-        self.change(server, |host| host.disk.remove_log());
+    /// Makes the file `data/restored` on a server that is stopped.
+    pub fn mark_as_restored(&mut self, server: ServerId) {
+        self.trace_fault(format_args!("s{server}'s folder is marked as restored"));
+        self.change(server, |host| host.disk.fall_short());
     }
 
     /// From now on a fork is a violation only within one era.

@@ -68,7 +68,7 @@ impl WalThread {
                 Step::CollectFlushes { all } => self.collect_flushes(all)?,
                 Step::AboutToSync => {}
                 Step::Synced(ticket) => {
-                    self.tally.iter().try_for_each(|tally| tally.count(self.wal_writer.progress()))?;
+                    self.tally.iter_mut().try_for_each(|tally| tally.count(self.wal_writer.progress()))?;
                     (self.shared.report)(Completion::Synced(Part::Consensus, ticket));
                 }
             }

@@ -113,6 +113,16 @@ fn an_old_log_that_is_put_back_is_short_until_a_run_has_synced_a_record() {
     assert!(!start_and_vote(&server).is_short);
 }
 
+#[test]
+fn a_folder_that_is_marked_as_restored_keeps_its_log_and_is_short_until_a_run_has_synced_a_record() {
+    let server = Server::new(Role::Primary);
+    assert!(!start_and_vote(&server).is_short);
+    fs::write(server.path("restored"), "").unwrap();
+    assert_eq!(server.start().recovered.records, [record("vote")]);
+    assert!(start_and_vote(&server).is_short, "a run that has erased no key forgets the mark");
+    assert!(!start_and_vote(&server).is_short);
+}
+
 /// Some systems let any user link to another's file, and a server uses no tally that has a second name.
 #[test]
 fn a_tally_that_has_missed_a_run_vouches_for_no_log() {

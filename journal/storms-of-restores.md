@@ -1,0 +1,37 @@
+# What the storms of restores found
+
+Every other storm of disasters ends with a restore from backups. That act was new, so we swept fresh seeds from 7800000, and traced one seed that was known to fail. A model did the tracing.
+
+## A forgotten certificate passed for a new one
+
+**Symptom (seed 7700103).** `recover` ended, and saves were then refused as provisional for good.
+
+**Wrong guess.** We suspected the reconciliation, with a split and the leaping epochs. It was right to wait: a child ring had never been recovered, so its register could not be read.
+
+**Cause.** `recover` leaves a ring alone if it shows a certificate beyond every header that a member had prepared at the first survey. The argument was that a withheld certificate's honest signers show it as prepared.
+Restored members do not. They copied a later state from a liar while the command watched, and its certificate, from before the restore, counted as progress.
+
+**Options.**
+- Compare the certificate's time with the survey's. A skew between the ring's clocks and the operator's would then stop a working ring, or spare a stopped one.
+- Demand that f+1 members say that they vote. Then f liars and one slow joiner could have a working ring recovered.
+- Chosen: no certificate counts while over f members say that they lack the epoch's key. A member that has forgotten a vote gives up its key, and a working ring gives it another within the watch.
+
+Other changes had meanwhile altered that seed's run, so that it passed by luck. We applied the fix alone to the commit on which it failed: the trace is the same up to the recovery, which now fences the child ring too.
+The test is `an_old_certificate_that_restored_members_have_forgotten_does_not_show_that_their_ring_saves`.
+
+## The runbook threw away the backups' last saves
+
+**Symptom (seeds 7800589 and 7800749).** A save that was confirmed 2 s before the backups was gone, or had lost its bytes.
+
+**Cause.** If no secondary can show that the disks are old, the runbook had the operator move `data/log` away, so that the server loses its keys. But up to 10 s of blocks and small files are only in that log.
+Few seeds saw it, since it takes a lying follower, and no member with a checkpoint in those 2 s.
+
+**Options.** Admitting the loss in the runbook is no fix. An option of the server would have to be taken out of its service file again, or every start would cost the keys.
+Chosen: the operator makes the file `data/restored`. That has the effect of a log which the machine's memory shows to be short, a path that was tested already. The server removes the file at its first sync, which has the erasure of the keys.
+
+The storm follows the runbook, so it now marks the folders. It no longer starts all members without logs, and only a test of `status` does.
+
+## A checker that was wrong
+
+Seed 7800003 had version 1 in the dropped history, and version 1000000001 in the next era. That is rule T2, but the check after a restore keyed versions by their count. It now does so within each era for the files that
+were saved after the backups, and is unchanged for all others. Most seeds missed this, since a follower shows the later versions, and the count goes on.
