@@ -35,3 +35,11 @@ The storm follows the runbook, so it now marks the folders. It no longer starts 
 
 Seed 7800003 had version 1 in the dropped history, and version 1000000001 in the next era. That is rule T2, but the check after a restore keyed versions by their count. It now does so within each era for the files that
 were saved after the backups, and is unchanged for all others. Most seeds missed this, since a follower shows the later versions, and the count goes on.
+
+## A read that outwaits its ring (R31, open)
+
+Seed 7801003 had a power cut with two silent secondaries at the reader's site. The ring resumed after 5.6 s, and a read that began at the cut still failed at 10 s. A read asks each server once in a round.
+In its second round the members said that they were behind, and the silent two then got waits of 2.5 s and more, so no member was asked again.
+
+We saw three cures, and measured none. Asking the members again after each late server can keep a read from the one secondary that would answer while the ring is down. Skipping a secondary that was late fails if it only dropped the request.
+Asking it again without waiting for it looks best, but raises the bound of 22 requests a read, so it needs the overload trials.

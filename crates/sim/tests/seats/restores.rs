@@ -320,3 +320,24 @@ fn an_old_certificate_that_restored_members_have_forgotten_does_not_show_that_th
     assert!(sim.finish(&job, JOB).unwrap());
     assert_saves_nothing_for(&mut sim, secs(10));
 }
+
+/// Two of the three secondaries at the reader's site are silent, so after a power cut the members wait out
+/// [`SILENCE`]. They have refused the read by then, and it waits on the silent two before it asks a member again.
+// Known issue R31.
+#[test]
+#[should_panic(expected = "the read failed, though the ring had resumed")]
+fn a_read_that_begins_before_a_ring_resumes_is_answered_past_two_silent_secondaries() {
+    for seed in 0..16 {
+        let shape = Shape { secondaries: vec![SiteId(0); 3], ..Shape::tolerating(1) };
+        let mut sim = Sim::new(seed, shape, Detail::Nothing);
+        sim.run_for(secs(3));
+        save(&mut sim, 0, 100);
+        sim.attack(&servers([3, 4, 5]), keel_adversary::Attack::Silent);
+        (0..7).for_each(|id| sim.cut_power(ServerId(id)));
+        start(&mut sim, 0..7);
+        let (began, read) = (sim.now(), sim.ask(0, Ask::read(sim.file("file"), Recency::Fresh)));
+        sim.run_for(SILENCE + secs(2));
+        assert!((0..3).all(|id| sim.has_voted_since(ServerId(id), began)), "the ring has not resumed");
+        assert!(sim.wait(read).told().is_some(), "the read failed, though the ring had resumed: seed {seed}");
+    }
+}
