@@ -121,12 +121,15 @@ impl Stored {
 }
 
 /// Whether Keel proves that one of this file's recent versions has this content.
+///
+/// ⚠ A version of an earlier era proves nothing, since a recovery can keep a version whose bytes are lost.
 pub(crate) async fn is_in_history(user: &User, key: &Key, content: Content) -> Result<bool> {
     let mut before = None;
     for limit in HISTORY_PAGES {
-        let page = user.history(key, before, limit, Recency::NEVER_BACKWARD).await?.value;
+        let page = user.history(key, before, limit, Recency::NEVER_BACKWARD).await?;
         if let Some(version) = page.iter().find(|version| version.content == Some(content)) {
-            return Ok(user.is_kept(key, version.number, content).await?);
+            let is_of_this_era = version.number.era() == page.certificate.header.era;
+            return Ok(is_of_this_era && user.is_kept(key, version.number, content).await?);
         }
         let Some(oldest) = page.last() else { break };
         before = Some(oldest.number);

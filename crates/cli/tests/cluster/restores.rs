@@ -110,3 +110,23 @@ fn primaries_that_start_without_their_logs_wait_for_a_recovery() {
     PRIMARIES.iter().for_each(|name| cluster.start(name));
     cluster.await_status(5, "came back with old or empty disks");
 }
+
+#[test]
+fn a_sync_keeps_a_file_whose_version_has_lost_its_bytes() {
+    let mut cluster = restored(&["a-s"], true);
+    PRIMARIES.iter().for_each(|name| cluster.start(name));
+    cluster.await_status(5, "came back with old or empty disks");
+    succeeds(&mut cluster.order(&["recover"]));
+    fs::create_dir(cluster.path("work")).unwrap();
+    fs::write(cluster.path("work/f"), "two").unwrap();
+    let sync = || succeeds(&mut cluster.keel("una", &["sync", "keel://p", "work"]));
+    sync();
+    for text in ["three", "four"] {
+        succeeds(&mut save(&cluster, "ada", text, &[]));
+        sync();
+        assert_eq!(fs::read_to_string(cluster.path("work/f")).unwrap(), text);
+    }
+    let paths = |folder| fs::read_dir(folder).unwrap().map(|entry| entry.unwrap().path());
+    let kept = paths(cluster.path("work")).filter(|path| path.is_dir()).flat_map(paths);
+    assert_eq!(Vec::from_iter(kept.map(|path| fs::read_to_string(path).unwrap())), ["two"]);
+}
