@@ -94,6 +94,7 @@ Then come the problem, the options, the figures, and our wrong guesses. Those ar
 - [A model of the commands](a-model-of-the-commands.md): the real binary, killed at random, while rings split and move
 - [The independent check](the-independent-check.md): every promise, by models that wrote none of the code
 - [A short check](a-short-check.md): cores for each cluster, and one outside checker
+- [Checking beyond the assumptions](checking-beyond-the-assumptions.md): runs that lose saves, a number with no era, and a last copy
 - [Host names, and the cluster's file](host-names.md): look-ups, where a server listens, and what `admin init` refuses
 - [A review of the tools](review-of-the-tools.md): links that changed hands, markers, and old lines that failed for no gain
 - [What the storms of restores found](storms-of-restores.md): a forgotten certificate, and a runbook step that lost saves

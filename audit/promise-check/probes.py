@@ -231,8 +231,14 @@ def months():
     expect("P6", all(read(*key) == (0, data) for key, data in sent.items()), "after 29 days every version is there")
     expect("P48", w.keel(out / "scratch/latecomer", "login", out / "scratch/late", site="bergen")[0] != 0, "an invitation has lapsed")
     passes(5)
+    for project in ("open", "secret"):
+        ann.insist("project", "set", project, "--keep-for", "30min", "--yes")
+    expect("P6", all(read(*key) == (0, data) for key, data in sent.items()), "34 days of pauses count towards no age")
+    for _ in range(7):  # A pause of under 7 minutes does count.
+        w.skip(300)
+        time.sleep(4)
     for key, data in sent.items():
-        expect("P6/P7", read(*key) == ((0, data) if is_latest(*key[1:]) else (3, b"")), f"after 34 days, {key}")
+        expect("P6/P7", read(*key) == ((0, data) if is_latest(*key[1:]) else (3, b"")), f"after 35 minutes of running, {key}")
     passes(1)
     drain()
     passes(400)

@@ -12,10 +12,12 @@ from world import World, each
 
 File = tuple[str, str]
 
+LOST = 7  # The exit code for bytes that are gone. Asking again would only take time.
+
 
 def persist(attempt: Callable[..., Line], *arguments: object) -> Line:
     tries = (attempt(*arguments) for _ in range(3))
-    return next((line for line in tries if line["outcome"] != "failed"), {})
+    return next((line for line in tries if line["outcome"] != "failed" or line["exit"] == LOST), {})
 
 
 def read_back(world: World, load: Load, site: str) -> None:
