@@ -22,7 +22,7 @@ Then come the problem, the options, the figures, and our wrong guesses. Those ar
 - [A profile has no lock](profile-without-a-lock.md): merging files in place of `flock`
 - [Resuming on evidence](resuming-on-evidence.md): followers, and no timer, show that old disks are old
 - [The highest era wins](the-highest-era-wins.md): epochs that leap, and saves that are set aside
-- [A review of eras, terms and restores](review-of-histories.md): five faults that a model-made review found
+- [A review of eras, terms and restores](review-of-histories.md): six faults that a model-made review found
 - [Restarting and moving under load](restarting-and-moving-under-load.md): what users feel of it
 - [Splitting a ring](splitting-a-ring.md): a handover with two successors
 - [Balancing without an operator](balancing-without-an-operator.md): who decides a move, when any server may lie about its load

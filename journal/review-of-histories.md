@@ -1,6 +1,6 @@
 # A review of eras, terms and restores
 
-A model that wrote none of this code read rules R1, R2, F6 and T1 to T5, and the code for them. It found five faults, which are fixed, and one, R1, which is open.
+A model that wrote none of this code read rules R1, R2, F6 and T1 to T5, and the code for them. It found six faults, which are fixed. The last was known as R1.
 Each has a test that failed first. The code is in `machine/src/dropped.rs`, `consensus/src/pbft/vote.rs`, `client/src/core/cluster_view.rs` and `client/src/core/read/query.rs`.
 
 ## The last copy of a save was deleted
@@ -13,8 +13,15 @@ A member that is above the order's header has only that header, and not the othe
 
 A wrong guess: the first test gave the member 20 s, and failed with the fix too. A member on another branch goes on fetching blocks until they are out of reach, which takes a minute. The test now waits, and fails with either half of the fix taken out.
 
-**R1 is what remains.** A member that has lost its seat deletes its state on a certificate alone. Unless that is of its own term, it cannot tell a fork from being behind, which is the usual case.
-Setting all aside would fill the disk of every server that leaves. The cure is for the answer to SYNC to prove the asker's mark, as an answer to a client does.
+**R1 was the same loss in a leaver.** A member that had lost its seat deleted its state on a certificate alone. Unless that is of its own term, it cannot tell a fork from being behind, which is the usual case.
+Setting all aside would fill the disk of every server that leaves. So a member now proves the leaver's mark, as it does a client's (`consensus/src/replica/membership.rs`).
+
+The first plan put the mark in SYNC and the proof in its answer. But that answer's certificate may be ahead of the sender's state, which then cannot prove anything under it, and only a leaver needs the proof. So it has two messages of its own.
+The usual leaver needs neither: its last header is in the term of the handover. That shortcut is not taken across a recovery, whose header may be on another branch than the handover.
+A header that is lower than the mark counts as proof of a fork only if its epoch is later. In one epoch, a joiner whose order has lapsed may just be ahead of the member that answers.
+
+The proof does not show where the branches part, so all versions are set aside. A bisection over the network would save disk in a case that needs restored disks and a replacement together, and was not built.
+A leaver whose own map is damaged has no state to list, and still deletes it.
 
 ## A dropped split stopped reads for good
 

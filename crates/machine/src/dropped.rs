@@ -57,6 +57,11 @@ impl Dropped {
         Some(Self::new(ours, theirs.certificate.header.epoch, (Height(shared), Time(u64::MAX))))
     }
 
+    /// For a state that is proved to be on another branch than a header of this epoch. Nothing shows where the two part.
+    pub fn whole(ours: &Snapshot, by: Epoch) -> Box<Self> {
+        Self::new(ours, by, Default::default())
+    }
+
     fn new(snapshot: &Snapshot, by: Epoch, kept: (Height, Time)) -> Box<Self> {
         let Header { term, range, .. } = snapshot.certificate.header.clone();
         Box::new(Self { ring: snapshot.ring(), by, term, range, state: snapshot.state.clone(), kept })

@@ -6,7 +6,8 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use keel_proof::state::Mark;
 use keel_proof::{BatchSignature, EpochChange, Evidence, ProvenOrder, PublicKey, ServerId, SiteId, View};
 use keel_proof::{
-    Blob, Block, Certificate, Entry, Epoch, Hash, Height, Phase, QuorumCert, RequestKey, RingId, VoteTarget,
+    Blob, Block, Certificate, Entry, Epoch, Hash, Height, Phase, Proof, QuorumCert, RequestKey, RingId,
+    VoteTarget,
 };
 
 use crate::admin::{Cursor, Instruction};
@@ -127,6 +128,13 @@ pub enum ToMember {
     },
     /// Goes with a complaint: a request of mine has waited for seconds (rule L9).
     Starved,
+    /// From a leaver: does the ring's history include my final header (rule M2)?
+    GetPast(Mark),
+    /// The answer to `GetPast`: the sender's final header, and the nodes of its list of terms that settle the question.
+    Past {
+        certificate: Certificate,
+        proof: Proof,
+    },
 }
 
 /// A block with its inline content. There is one blob for each entry, which is empty if the entry has no inline
@@ -237,6 +245,8 @@ impl ToMember {
             | Self::Have(_)
             | Self::Wanted(_)
             | Self::Starved
+            | Self::GetPast(_)
+            | Self::Past { .. }
             | Self::Evidence(_) => 0,
         }
     }

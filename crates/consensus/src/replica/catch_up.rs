@@ -317,7 +317,7 @@ impl Replica {
             self.on_unverified_quorum_cert(ctx, Arc::clone(quorum))?;
         }
         if let Some(certificate) = sync_info.certificate.filter(|quorum| quorum.phase == Phase::Commit) {
-            self.consider_departing(ctx, &certificate.header);
+            self.consider_departing(ctx, from, &certificate.header);
         }
         if let Some(proven_order) = sync_info.reservation {
             self.take_relayed_reservation(ctx, *proven_order);

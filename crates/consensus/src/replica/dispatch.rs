@@ -95,6 +95,8 @@ impl Replica {
             // These messages carry their own proof, or ask for proof, so they are accepted from any epoch.
             ToMember::GetSyncInfo { nonce } => self.on_get_sync_info(ctx, from, epoch, nonce),
             ToMember::SyncInfo(sync_info) => self.on_sync_info(ctx, from, epoch, *sync_info)?,
+            ToMember::GetPast(mark) => self.on_get_past(ctx, from, mark),
+            ToMember::Past { certificate, proof } => self.on_past(ctx, certificate, &proof)?,
             ToMember::Fetched { header, full_blocks } => self.on_fetched(ctx, from, header, full_blocks)?,
             ToMember::Fetch { header, above } => self.on_fetch(ctx, from, header, above),
             ToMember::Range { above, full_blocks, certificate } => {

@@ -3,7 +3,8 @@
 //! - M1. A joiner follows the ring without voting. It asks for its seat only once it has a recent state and the
 //!   content of every version.
 //! - M2. A server that has lost its seat deletes the ring's data only on a recent certificate of an epoch that
-//!   leaves it out. Until then the ring may still need a recovery, and this copy of the data.
+//!   leaves it out. Until then the ring may still need a recovery, and this copy of the data. It also needs proof
+//!   that the ring has gone on from its own final header, or else it sets its versions aside first (rule F6).
 //! - M3. The leaver also waits until 2f+1 members have read back all the content from its time, in this ring and in
 //!   each that has split off from it. Large files that were saved just before the handover rely on the leavers'
 //!   receipts, and the joiners have yet to fetch them.
@@ -14,9 +15,12 @@ use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;
 
 use keel_execution::{ENTRY_WEIGHT, READY_FOR, weight};
-use keel_machine::{Action, Event, Instant, Part, RareEvent, Ticket, Write};
+use keel_machine::{Action, Dropped, Event, Instant, Part, RareEvent, Ticket, Write};
 use keel_proof::limits::CLOCK_TOLERANCE;
-use keel_proof::{Entry, Header, Height, Op, ProvenOrder, RingId, ServerId, Time};
+use keel_proof::state::{Mark, Past};
+use keel_proof::{
+    Certificate, Entry, Header, Height, Invalid, Op, Phase, Proof, ProvenOrder, RingId, ServerId, Time,
+};
 use keel_wire::admin::Inventory;
 use keel_wire::consensus::ToMember;
 
@@ -209,14 +213,69 @@ impl Replica {
     }
 
     /// Rules M2 and M3: deletes the ring's data, if the ring has gone on without us. `certified` is a header that a
-    /// quorum of this ring has certified.
-    pub(super) fn consider_departing(&mut self, ctx: &mut Ctx, certified: &Header) {
-        let without_us = !self.wants_a_seat() && certified.epoch == self.pbft.committee().epoch;
-        let recent = ctx.now.time.since(certified.time) <= LEAVER_LAG && certified.handover.is_none();
-        if self.membership.left || !without_us || !recent || !self.successors_have_all_content(ctx.instant())
-        {
+    /// quorum of this ring has certified. If it may be on another branch than our state, its sender is asked.
+    pub(super) fn consider_departing(&mut self, ctx: &mut Ctx, from: ServerId, certified: &Header) {
+        if !self.may_depart(ctx, certified) {
             return;
         }
+        if self.snapshot().is_none() || self.plainly_leads_to(certified) {
+            self.depart(ctx);
+        } else if self.pbft.committee().member(from).is_ok() {
+            self.send(ctx, from, ToMember::GetPast(Mark::of(&self.blocks.last().header)));
+        }
+    }
+
+    /// Whether this header of the present epoch descends from our final header, by its term or by handovers alone.
+    fn plainly_leads_to(&self, certified: &Header) -> bool {
+        let ours = &self.blocks.last().header;
+        let changes = self.epoch_chain.since(ours.epoch);
+        let next = changes.first().map_or(certified, |change| change.last_header());
+        changes.iter().all(|change| change.recovery_order().is_none())
+            && Mark::of(next).reaches(Mark::of(ours))
+    }
+
+    pub(super) fn on_get_past(&self, ctx: &mut Ctx, from: ServerId, mark: Mark) {
+        let Some(ours) = self.snapshot() else { return };
+        let mut proof = Proof(Vec::new());
+        if ours.state.prove_past(&ours.certificate.header, &[mark], &mut proof).is_ok() {
+            self.send(ctx, from, ToMember::Past { certificate: ours.certificate.into_inner(), proof });
+        }
+    }
+
+    /// An answer that settles nothing is ignored, since every member is asked again each second.
+    pub(super) fn on_past(
+        &mut self,
+        ctx: &mut Ctx,
+        certificate: Certificate,
+        proof: &Proof,
+    ) -> Result<(), Invalid> {
+        let certified = &certificate.header;
+        if certificate.phase != Phase::Commit || !self.may_depart(ctx, certified) {
+            return Ok(());
+        }
+        self.on_unverified_quorum_cert(ctx, certificate.0.clone())?;
+        let ours = &self.blocks.last().header;
+        // A joiner whose order has lapsed may be ahead of the sender.
+        let is_stale = ours.epoch == certified.epoch && ours.height > certified.height;
+        let holds = Past::new(certified, &proof.0)?.holds(Mark::of(ours));
+        let Some(holds) = holds.filter(|_| !is_stale && self.may_depart(ctx, certified)) else {
+            return Ok(());
+        };
+        if let Some(ours) = self.snapshot().filter(|_| !holds) {
+            ctx.rare(self.ring(), RareEvent::SetStateAside);
+            ctx.out.push(Action::Write(Write::SetAside(Dropped::whole(&ours, certified.epoch))));
+        }
+        self.depart(ctx);
+        Ok(())
+    }
+
+    fn may_depart(&self, ctx: &Ctx, certified: &Header) -> bool {
+        let without_us = !self.wants_a_seat() && certified.epoch == self.pbft.committee().epoch;
+        let recent = ctx.now.time.since(certified.time) <= LEAVER_LAG && certified.handover.is_none();
+        !self.membership.left && without_us && recent && self.successors_have_all_content(ctx.instant())
+    }
+
+    fn depart(&mut self, ctx: &mut Ctx) {
         ctx.rare(self.ring(), RareEvent::LeftRing);
         self.membership =
             Membership { left: true, stopping: self.membership.stopping, ..Membership::default() };

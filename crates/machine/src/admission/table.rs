@@ -148,6 +148,8 @@ fn to_member(member: Sender, message: &ToMember) -> Row {
         ToMember::Fetched { .. } | ToMember::Range { .. } => from(Primary, LARGE).answers(Blocks),
         ToMember::GetSyncInfo { .. } => from(Primary, SMALL).asks(SyncInfo).causes(A_CERTIFICATE),
         ToMember::SyncInfo(_) => from(Primary, LARGE).answers(SyncInfo),
+        ToMember::GetPast(_) => from(Primary, SMALL).asks(SyncInfo).causes(A_CERTIFICATE),
+        ToMember::Past { .. } => from(Primary, LARGE).answers(SyncInfo),
     }
 }
 

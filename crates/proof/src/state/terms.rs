@@ -139,7 +139,8 @@ impl State {
 }
 
 impl Past {
-    pub(super) fn new(header: &Header, nodes: &[Blob]) -> Result<Self, Invalid> {
+    /// The caller has verified the header.
+    pub fn new(header: &Header, nodes: &[Blob]) -> Result<Self, Invalid> {
         if nodes.len() > MOST_NODES {
             return Err(Invalid::Proof);
         }

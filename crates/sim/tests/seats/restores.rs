@@ -260,19 +260,37 @@ fn the_intact_member_sets_aside_a_save_that_restored_members_have_gone_on_withou
     }
 }
 
-// Known issue R1. A leaver gets only a certificate, which does not show that its own state is on another branch.
+/// A certificate alone does not show a leaver that its own state is on another branch, be that shorter or longer.
 #[test]
-#[should_panic(expected = "the last copy is deleted")]
 fn an_intact_member_that_has_lost_its_seat_sets_aside_a_save_that_restored_members_have_gone_on_without() {
-    let (mut sim, bytes) = fork_in_one_era(0, 20);
-    sim.cut_power(ServerId(0));
-    sim.reconnect();
+    for (ahead, made) in [(0, 20), (120, 0)] {
+        let (mut sim, bytes) = fork_in_one_era(ahead, made);
+        sim.cut_power(ServerId(0));
+        sim.reconnect();
+        crate::replace(&mut sim, servers([0]));
+        start(&mut sim, [0]);
+        assert!(sim.run_until(LONG, |sim| sim.rare.contains_key(&RareEvent::LeftRing)));
+        sim.run_for(LONG);
+        let kept = sim.set_aside(ServerId(0), &sim.file("file"), VersionNumber(1));
+        assert!(kept == Some(bytes), "{ahead} s ahead: the last copy is deleted");
+    }
+}
+
+/// Its last header is of an earlier term than the handover, since the whole ring was down in between.
+#[test]
+fn a_replaced_member_that_is_only_behind_sets_nothing_aside() {
+    let mut sim = crate::cluster(1, [0]);
+    save(&mut sim, 0, 100);
+    sim.run_for(secs(2));
+    servers(0..4).into_iter().for_each(|server| sim.cut_power(server));
+    sim.run_for(secs(10));
+    start(&mut sim, 1..4);
+    sim.run_for(SILENCE + secs(5));
     crate::replace(&mut sim, servers([0]));
     start(&mut sim, [0]);
     assert!(sim.run_until(LONG, |sim| sim.rare.contains_key(&RareEvent::LeftRing)));
-    sim.run_for(LONG);
-    let kept = sim.set_aside(ServerId(0), &sim.file("file"), VersionNumber(1));
-    assert!(kept == Some(bytes), "the last copy is deleted");
+    sim.run_for(secs(10));
+    assert!(!sim.rare.contains_key(&RareEvent::SetStateAside));
 }
 
 /// The only survivor and the followers were cut off before the split. The other members come back after the recovery.

@@ -90,6 +90,8 @@ fn to_ring(pins: &mut Pins) {
         ToMember::FetchRange { above: HEIGHT, up_to: HEIGHT },
         ToMember::Range { above: HEIGHT, full_blocks: vec![full_block()], certificate: Some(certificate()) },
         ToMember::Starved,
+        ToMember::GetPast(keel_proof::state::Mark { term: keel_proof::Term(7), height: HEIGHT }),
+        ToMember::Past { certificate: certificate(), proof: Proof(vec![blob()]) },
     ]);
 }
 

@@ -143,6 +143,8 @@ kinds! {
         FetchRange { above, up_to },
         Range { above, full_blocks, certificate },
         Evidence(evidence),
+        GetPast(mark),
+        Past { certificate, proof },
     }
     ToReads {
         Read(read),
