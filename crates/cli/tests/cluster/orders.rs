@@ -230,7 +230,9 @@ fn the_operators_profile_follows_a_recovery_that_drops_a_handover_of_the_catalog
     ["a-3", "d-1"].iter().for_each(|name| cluster.start(name));
     eventually("the spare is up", || !cluster.get("a-3", "/metrics").is_empty());
     let recover = ["recover", "--lost", "a-1,a-2,b-1,c-1", "--ring", "0"];
-    assert!(succeeds(&mut cluster.order(&recover)).contains("again, from height"));
+    assert!(succeeds(&mut cluster.order(&recover)).contains("has a quorum again, from height"));
+    succeeds(&mut cluster.keel("ann", &["accept-loss"]));
+    succeeds(&mut cluster.order(&["invite", "una"]));
 }
 
 #[test]
