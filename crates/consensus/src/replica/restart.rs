@@ -294,7 +294,7 @@ impl Replica {
 
     pub(super) fn tick_restart(&mut self, ctx: &mut Ctx) {
         self.send_sync(ctx);
-        if matches!(self.restart.stage, Stage::CatchingUp(height) if self.blocks.height() >= height)
+        if matches!(self.restart.stage, Stage::CatchingUp(height) if self.has_caught_up_to(height))
             && ctx.unchecked.is_empty()
         {
             self.finish_restart(ctx);
@@ -305,6 +305,15 @@ impl Replica {
             self.restart.next_try = ctx.instant() + EPOCH_REPEAT;
             if self.is_member() { self.ask_for_new_key(ctx) } else { self.ask_to_join(ctx) }
         }
+    }
+
+    /// The header that a recovery goes on from may have no certificate. It then becomes final only once we vote again, so
+    /// holding it is enough.
+    fn has_caught_up_to(&self, height: Height) -> bool {
+        let recovery = self.epoch_chain.since(Epoch(0)).last().filter(|it| it.recovery_order().is_some());
+        let start = recovery.map(|it| it.last_header());
+        self.blocks.height() >= height
+            || start.is_some_and(|it| it.height >= height && self.blocks.holds(&it.hash()))
     }
 
     /// Whether enough members have answered our SYNC.

@@ -359,3 +359,25 @@ fn a_read_that_begins_before_a_ring_resumes_is_answered_past_two_silent_secondar
         assert!(sim.wait(read).told().is_some(), "the read failed, though the ring had resumed: seed {seed}");
     }
 }
+
+/// Rule F3: going on without a certified header drops saves, so that takes the operator's word.
+#[test]
+fn a_follower_that_withholds_the_highest_state_holds_up_a_recovery_only_until_it_is_named() {
+    let mut sim = with_followers_at(&[0]);
+    restore_all_members(&mut sim);
+    sim.lose(|from, to, message| {
+        from == Node::Server(ServerId(4))
+            && matches!(to, Node::Server(_))
+            && !matches!(message, keel_wire::Message::Consensus(_))
+    });
+    start(&mut sim, 0..4);
+    sim.run_for(secs(10));
+    let mut recover = |lost: Vec<ServerId>| {
+        let job = sim.operate(async move |operator| keel_sim::recover(&operator, &lost).await);
+        sim.finish(&job, secs(300)).unwrap()
+    };
+    let why = recover(Vec::new()).unwrap_err().to_string();
+    assert!(why.contains("from server4 (name with --lost"), "{why}");
+    recover(servers([4])).unwrap();
+    save(&mut sim, 3, 100);
+}
