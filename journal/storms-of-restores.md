@@ -49,10 +49,10 @@ Asking it again without waiting for it looks best, but raises the bound of 22 re
 **Seed 7801363** fails, since its operator names only primaries. All members were restored, and a lying secondary showed the highest certificate and withheld its state. `recover` stops and says to name that server, as rule F3 wants.
 With it named from the start, the seed is clean. A test now shows both steps, and the storm's operator is unchanged.
 
-**Seed 7801065** takes many minutes of real time, in the wait for a disturbed run of `recover`, while liars fill blocks with junk. A job's result can be taken only once, so if that run has already ended, the second wait lasts all of its 600 s. That is the likely cause, and we did not confirm it.
+**Seed 7801065** takes many minutes of real time, in the wait for a disturbed run of `recover`, while liars fill blocks with junk. A job's result can be taken only once, so if that run has already ended, the second wait lasts all of its 600 s. That is the likely cause, and we did not confirm it. The seed ends clean.
 
 ## Members waited for a certificate that only they could make
 
-That test of naming the follower failed at first, on a bug that no seed had shown: the second `recover` never ended. The members had seen the follower's certificate, and were to catch up to it before voting (rule R1).
+That test of naming the follower failed at first, on a bug that seed 7801799 later showed too: the second `recover` never ended. The members had seen the follower's certificate, and were to catch up to it before voting (rule R1).
 The order lowered that goal to its own header. But that header was only prepared in the backups, so it could become final only by their votes. A member has now caught up once it holds the header that the recovery goes on from.
 Dropping the goal altogether would have let a member that is far behind resume with its old state.
