@@ -50,3 +50,5 @@ The last four are reasoned, and nothing of them is built. Ruleset 1 stays open u
 
 - We expected the archive in the tests to be of 59e05953's formats. Its profiles are in format 4, one older. Deleting that reader broke the test, and the archive must not be made again, so the reader of 4 stays.
 - We expected new bytes to change no behaviour. They changed the cluster's id, and through it the timing of a simulated test: see [tests that a change of format flipped](tests-that-a-format-flipped.md).
+- We expected only execution to need the ruleset. A later check before the vote refused any term that spans an outage. Under ruleset 0 every header is of term 0, so no upgraded ring certified anything.
+  The archive's test caught it, since the archive is years old. A check that reads a new field must say what it does where that field is always 0.
