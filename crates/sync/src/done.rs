@@ -10,6 +10,8 @@ use crate::{Address, LocalPath, State};
 pub enum Done {
     Saved(Address, Certified<Outcome>),
     Deleted(Address, Certified<Outcome>),
+    /// A file in Keel that another writer has deleted first.
+    Absent(Address),
     /// A folder in Keel that needed no marker, or has got one from another writer.
     Exists(Address),
     Wrote {

@@ -251,6 +251,9 @@ impl Applier<'_> {
         match &entry {
             Entry::Keel(file) => {
                 let outcome = self.user().delete(&file.key, self.condition(Some(&entry))).await;
+                if outcome.as_ref().is_ok_and(|it| matches!(it.value, keel_proof::Outcome::Absent(_))) {
+                    return Ok(Done::Absent(file.address.clone()));
+                }
                 let outcome = outcome.and_then(|outcome| outcome.saved().map(|_| outcome));
                 Ok(Done::Deleted(file.address.clone(), outcome.with_context(|| file.address.to_string())?))
             }

@@ -118,6 +118,10 @@ pub fn line(user_ctx: &UserCtx, done: Done) -> Line {
     match done {
         Done::Saved(address, outcome) => update("saved", address, outcome),
         Done::Deleted(address, outcome) => update("deleted", address, outcome),
+        Done::Absent(at) => Line {
+            text: format!("{at} has been deleted already"),
+            json: json!({ "url": at.url(), "outcome": "absent" }),
+        },
         Done::Exists(to) => {
             Line { text: format!("{to} exists"), json: json!({ "url": to.url(), "outcome": "exists" }) }
         }
