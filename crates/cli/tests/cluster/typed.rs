@@ -107,6 +107,8 @@ fn ordinary_spellings_work_and_what_is_missing_names_the_way() {
     shell.fails("diff --help", 2, "keel verify -r");
     shell.fails("project rename p q", 2, "keel mv -r");
 
+    // A read that shows nothing new has nothing to record.
+    Shell::elsewhere(&cluster).script("echo news | keel cp - keel://demo/hello.txt");
     let mut read_only = Command::new("unshare");
     let script = r#"mount --bind -o ro "$KEEL_HOME" "$KEEL_HOME" && "$0" cat keel://demo/hello.txt"#;
     read_only.args(["-rm", "sh", "-c", script, KEEL]).env(HOME_VARIABLE, cluster.folder().join("home"));
