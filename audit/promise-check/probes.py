@@ -234,9 +234,11 @@ def months():
     for project in ("open", "secret"):
         ann.insist("project", "set", project, "--keep-for", "30min", "--yes")
     expect("P6", all(read(*key) == (0, data) for key, data in sent.items()), "34 days of pauses count towards no age")
-    for _ in range(7):  # A pause of under 7 minutes does count.
+    for pauses in range(1, 8):  # A pause of under 7 minutes does count.
         w.skip(300)
         time.sleep(4)
+        if pauses == 5:
+            expect("P6", all(read(*key) == (0, data) for key, data in sent.items()), "after 25 of 30 minutes every version is there")
     for key, data in sent.items():
         expect("P6/P7", read(*key) == ((0, data) if is_latest(*key[1:]) else (3, b"")), f"after 35 minutes of running, {key}")
     passes(1)

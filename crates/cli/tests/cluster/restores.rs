@@ -142,3 +142,18 @@ fn a_local_file_does_not_verify_against_a_version_that_has_lost_its_bytes() {
     let verified = cluster.keel("una", &["verify", "keel://p/f", "--local", "two"]).output().unwrap();
     assert!(!verified.status.success(), "a version without bytes was taken for saved");
 }
+
+// Known issue R21.
+#[test]
+#[should_panic(expected = "the sync took a version without bytes for saved")]
+fn a_sync_saves_again_a_file_whose_version_has_lost_its_bytes() {
+    let mut cluster = restored(&["a-s"], true);
+    PRIMARIES.iter().for_each(|name| cluster.start(name));
+    cluster.await_status(5, "came back with old or empty disks");
+    succeeds(&mut cluster.order(&["recover"]));
+    fs::create_dir(cluster.path("work")).unwrap();
+    copy(&cluster, "two".into(), "work/f".into());
+    succeeds(&mut cluster.keel("una", &["sync", "work", "keel://p"]));
+    let read = cluster.keel("ada", &["cat", "keel://p/f"]).output().unwrap();
+    assert!(read.stdout == b"two", "the sync took a version without bytes for saved: {read:?}");
+}
