@@ -98,6 +98,7 @@ Then come the problem, the options, the figures, and our wrong guesses. Those ar
 - [Host names, and the cluster's file](host-names.md): look-ups, where a server listens, and what `admin init` refuses
 - [A review of the tools](review-of-the-tools.md): links that changed hands, markers, and old lines that failed for no gain
 - [What the storms of restores found](storms-of-restores.md): a forgotten certificate, and a runbook step that lost saves
+- [Versions without bytes](versions-without-bytes.md): what a listed version proves after a recovery
 - [Earlier figures](earlier-figures.md): the benchmarks of older commits
 - [Bugs that the fault tests found](bugs-found.md): symptom, cause, fix and test
 - [One file for each bug](bugs/README.md) in recovery, in changes of members and rights, in the tools, and in missing bounds

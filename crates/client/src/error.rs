@@ -263,6 +263,11 @@ fn complaint(why: &Invalid) -> String {
 }
 
 impl FailureReport {
+    pub(crate) fn most_lack_content(&self) -> bool {
+        let lacks = |said: &&ServerReport| said.server_error == ServerError::Declined(Declined::NoContent);
+        2 * self.servers.iter().filter(lacks).count() > self.servers.len()
+    }
+
     /// The error for a read that timed out, in a ring that tolerates this many faults. It is `Unverified` only if more
     /// servers than that lied, and no server gave an honest reason. Otherwise it is an outage, since so few liars
     /// cannot fail a read by themselves.

@@ -32,7 +32,8 @@ impl Execution {
             {
                 *tag = path_tag.ok_or(Refusal::Invalid)?.0.to_vec().into();
             }
-            let saved = self.next_version(id, request, target.as_ref(), moved.content, metadata)?;
+            let saved =
+                self.next_version(id, request, target.as_ref(), moved.content, metadata)?.taken_from(moved);
             let deleted = self.next_version(id, request, Some(moved), None, Metadata::new())?;
             writes.extend([(to, target, saved), (from, source, deleted)]);
         }

@@ -35,8 +35,9 @@ impl Execution {
             born: self.born(),
             stack: latest.stack_of_restoration(old.as_ref()),
             content: old.as_ref().and_then(|old| old.content),
-            metadata: old.map(|old| old.metadata).unwrap_or_default(),
+            metadata: old.as_ref().map(|old| old.metadata.clone()).unwrap_or_default(),
         };
+        let restoration = old.iter().fold(restoration, Version::taken_from);
         let mut ledger = self.ledger(key.project)?;
         ledger.replace_latest(Some(latest), &restoration);
         self.ledgers.insert(key.project, ledger);

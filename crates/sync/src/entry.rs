@@ -8,9 +8,9 @@ use std::path::PathBuf;
 
 use anyhow::{Context, Result, bail};
 use borsh::{BorshDeserialize, BorshSerialize};
-use keel_client::{Attributes, Kind, Timestamp, User};
+use keel_client::{Attributes, Error, Kind, Timestamp, User};
 use keel_proof::content::Content;
-use keel_proof::{Hash, Key, ProjectId, VersionNumber};
+use keel_proof::{Era, Hash, Key, ProjectId, VersionNumber, extension};
 use rustix::fs::{AtFlags, FileType, Mode, OFlags, Stat};
 use rustix::io::Errno;
 
@@ -72,7 +72,7 @@ impl Stamp {
 pub(crate) struct Special(&'static str);
 
 /// What an entry held at some moment.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct State {
     pub attributes: Attributes,
     pub content: Content,
@@ -80,6 +80,30 @@ pub struct State {
     pub stamp: Option<Stamp>,
     /// The number of a version in Keel.
     pub version: Option<VersionNumber>,
+    /// The last era in which that version's ring was known to have its bytes.
+    pub stored_in: Era,
+}
+
+impl BorshSerialize for State {
+    fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
+        (self.attributes, self.content, self.stamp).serialize(writer)?;
+        extension::write(&self.version, self.stored_in, writer)
+    }
+}
+
+impl BorshDeserialize for State {
+    fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
+        let (attributes, content, stamp) = BorshDeserialize::deserialize_reader(reader)?;
+        let (version, stored_in) = extension::read(reader)?;
+        Ok(Self { attributes, content, stamp, version, stored_in })
+    }
+}
+
+impl State {
+    /// The state of something that is not a version in Keel, and has no stamp.
+    pub(crate) fn new(attributes: Attributes, content: Content) -> Self {
+        Self { attributes, content, stamp: None, version: None, stored_in: Era::default() }
+    }
 }
 
 impl Entry {
@@ -116,9 +140,7 @@ impl Entry {
         match self {
             Self::Local(local) => local.state(bytes),
             Self::Keel(file) => file.state(),
-            Self::Implied => {
-                State { attributes: self.attributes(), content: bytes, stamp: None, version: None }
-            }
+            Self::Implied => State::new(self.attributes(), bytes),
         }
     }
 
@@ -235,6 +257,7 @@ impl LocalEntry {
             content,
             stamp: self.is_settled.then_some(self.stamp),
             version: None,
+            stored_in: Era::default(),
         }
     }
 
@@ -255,7 +278,13 @@ impl LocalEntry {
             Ok(self.contents(user, file.key.project).await?.contains(&file.content))
         } else {
             write_back(self.path.to_path()).await?;
-            Ok(user.matches_file(&file.key, file.content, &self.path.to_path()).await?)
+            match user.matches_file(&file.key, file.content, &self.path.to_path()).await {
+                // Without the version's indexes, only its root can be compared.
+                Err(Error::BytesLost(_)) => {
+                    Ok(self.contents(user, file.key.project).await?.contains(&file.content))
+                }
+                matches => Ok(matches?),
+            }
         }
     }
 

@@ -8,7 +8,7 @@ use anyhow::{Context, Result, ensure};
 use keel_client::{Attributes, Error, Kind, LeftBehind, Lister, Profile, Recency, User, WHOLE, origin_of};
 use keel_proof::content::Content;
 use keel_proof::limits::PAGE_ITEMS;
-use keel_proof::{Key, Listed, Metadata, ProjectId, PublicKey, Time, Version, VersionNumber};
+use keel_proof::{Era, Key, Listed, Metadata, ProjectId, PublicKey, Time, Version, VersionNumber};
 
 use crate::{Address, Remote, State};
 
@@ -35,6 +35,8 @@ pub struct Stored {
     /// See [`origin_of`].
     pub origin: Option<PublicKey>,
     pub content: Content,
+    /// See [`Version::stored_in`].
+    pub stored_in: Era,
     pub time: Time,
     pub metadata: Metadata,
 }
@@ -77,15 +79,21 @@ impl Session<'_> {
 
 impl Stored {
     pub fn of(address: Address, project: ProjectId, version: Version) -> Option<Self> {
-        let origin = origin_of(&version);
+        let (origin, stored_in) = (origin_of(&version), version.stored_in());
         let Version { number, time, content, metadata, .. } = version;
         let key = Key::new(project, &address.path);
-        Some(Self { key, address, number, origin, content: content?, time, metadata })
+        Some(Self { key, address, number, origin, content: content?, stored_in, time, metadata })
     }
 
     /// Whether the servers keep the bytes that this version names. A private project's writer can name others.
     pub async fn is_kept(&self, user: &User) -> Result<bool> {
         Ok(user.is_kept(&self.key, self.number, self.content).await?)
+    }
+
+    /// Whether a recovery has kept this version without its bytes. Nothing is sent unless one came after the save.
+    pub async fn is_lost(&self, user: &User) -> Result<bool> {
+        let is_in_doubt = self.stored_in < user.client().era_at(&self.key)?;
+        Ok(is_in_doubt && !Box::pin(user.has_bytes(&self.key, self.number, self.content)).await?)
     }
 
     pub fn attributes(&self) -> Attributes {
@@ -98,6 +106,7 @@ impl Stored {
             content: self.content,
             stamp: None,
             version: Some(self.number),
+            stored_in: self.stored_in,
         }
     }
 
@@ -122,13 +131,13 @@ impl Stored {
 
 /// Whether Keel proves that one of this file's recent versions has this content.
 ///
-/// ⚠ A version of an earlier era proves nothing, since a recovery can keep a version whose bytes are lost.
+/// ⚠ A version that was stored in an earlier era proves nothing, since a recovery can keep a version whose bytes are lost.
 pub(crate) async fn is_in_history(user: &User, key: &Key, content: Content) -> Result<bool> {
     let mut before = None;
     for limit in HISTORY_PAGES {
         let page = user.history(key, before, limit, Recency::NEVER_BACKWARD).await?;
         if let Some(version) = page.iter().find(|version| version.content == Some(content)) {
-            let is_of_this_era = version.number.era() == page.certificate.header.era;
+            let is_of_this_era = version.stored_in() == page.certificate.header.era;
             return Ok(is_of_this_era && user.is_kept(key, version.number, content).await?);
         }
         let Some(oldest) = page.last() else { break };

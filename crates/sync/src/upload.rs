@@ -6,7 +6,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
 use keel_client::{Attributes, Kind, Md5, Staged, Timestamp, User};
-use keel_proof::{Condition, Key, Metadata, Outcome};
+use keel_proof::{Condition, Key, Metadata, Outcome, VersionNumber};
 use tokio::io::AsyncRead;
 
 use crate::entry::write_back;
@@ -65,7 +65,7 @@ impl Source {
             }
         };
         let content = staged.content;
-        Ok((staged, State { attributes, content, stamp: None, version: None }))
+        Ok((staged, State::new(attributes, content)))
     }
 
     /// A copy within Keel keeps its source's labels, and so its source's MD5.
@@ -88,8 +88,10 @@ pub async fn upload(
     let (key, mut md5) = (to.key(), Md5::default());
     let (staged, state) = source.stage(user, &key, &mut md5).await?;
     let destination = State { content: staged.content, stamp: None, ..state };
-    let copied =
-        |done, version| Copied { done, source: state, destination: State { version, ..destination } };
+    let copied = |done, version: Option<VersionNumber>| {
+        let stored_in = version.unwrap_or_default().era();
+        Copied { done, source: state, destination: State { version, stored_in, ..destination } }
+    };
     let is_folder = state.attributes.kind == Kind::Folder;
     // The top of a project has no marker.
     if is_folder && key.path.is_empty() {

@@ -21,6 +21,11 @@ fn copy(cluster: &Installation, from: String, to: String) {
 
 /// Version 1 is in the backups. Una has saved version 2 since, and the primaries are off.
 fn restored(secondaries: &[&str], reboots: bool) -> Installation {
+    restored_after(secondaries, reboots, |_, _| {})
+}
+
+/// `work` runs before the backups and after them, and is told whether they will have what it saves.
+fn restored_after(secondaries: &[&str], reboots: bool, work: impl Fn(&Installation, bool)) -> Installation {
     let mut cluster = Installation::running();
     if !secondaries.is_empty() {
         secondaries.iter().for_each(|name| cluster.prepare(name, &["--secondary"]));
@@ -33,6 +38,7 @@ fn restored(secondaries: &[&str], reboots: bool) -> Installation {
     }
     succeeds(&mut cluster.keel("una", &["project", "create", "p"]));
     succeeds(&mut cluster.keel("una", &["share", "p", "ada", "--right", "write"]));
+    work(&cluster, true);
     succeeds(&mut save(&cluster, "una", "one", &[]));
     for name in PRIMARIES {
         cluster.stop(name, Signal::KILL);
@@ -40,6 +46,7 @@ fn restored(secondaries: &[&str], reboots: bool) -> Installation {
     }
     PRIMARIES.iter().for_each(|name| cluster.start(name));
     cluster.await_all_well();
+    work(&cluster, false);
     succeeds(&mut save(&cluster, "una", "two", &["--if-version", "1"]));
     let heights = |name| {
         let metrics = cluster.get(name, "/metrics");
@@ -126,34 +133,81 @@ fn a_sync_keeps_a_file_whose_version_has_lost_its_bytes() {
         sync();
         assert_eq!(fs::read_to_string(cluster.path("work/f")).unwrap(), text);
     }
+    assert_eq!(kept_in_work(&cluster), ["two"]);
+}
+
+fn kept_in_work(cluster: &Installation) -> Vec<String> {
     let paths = |folder| fs::read_dir(folder).unwrap().map(|entry| entry.unwrap().path());
     let kept = paths(cluster.path("work")).filter(|path| path.is_dir()).flat_map(paths);
-    assert_eq!(Vec::from_iter(kept.map(|path| fs::read_to_string(path).unwrap())), ["two"]);
+    Vec::from_iter(kept.map(|path| fs::read_to_string(path).unwrap()))
 }
 
-// Known issue R21.
+fn recovered(mut cluster: Installation) -> Installation {
+    PRIMARIES.iter().for_each(|name| cluster.start(name));
+    cluster.await_status(5, "came back with old or empty disks");
+    succeeds(&mut cluster.order(&["recover"]));
+    cluster
+}
+
 #[test]
-#[should_panic(expected = "a version without bytes was taken for saved")]
 fn a_local_file_does_not_verify_against_a_version_that_has_lost_its_bytes() {
-    let mut cluster = restored(&["a-s"], true);
-    PRIMARIES.iter().for_each(|name| cluster.start(name));
-    cluster.await_status(5, "came back with old or empty disks");
-    succeeds(&mut cluster.order(&["recover"]));
-    let verified = cluster.keel("una", &["verify", "keel://p/f", "--local", "two"]).output().unwrap();
-    assert!(!verified.status.success(), "a version without bytes was taken for saved");
+    let cluster = recovered(restored(&["a-s"], true));
+    fails(
+        &mut cluster.keel("una", &["verify", "keel://p/f", "--local", "two"]),
+        7,
+        "1 local files are not saved",
+    );
+
+    succeeds(&mut cluster.keel("ada", &["mv", "keel://p/f", "keel://p/g"]));
+    fails(&mut cluster.keel("una", &["verify", "-r", "keel://p"]), 7, "the bytes of 1 files are lost");
+    fs::create_dir(cluster.path("work")).unwrap();
+    copy(&cluster, "two".into(), "work/g".into());
+    succeeds(&mut cluster.keel("una", &["sync", "keel://p", "work"]));
+    succeeds(&mut cluster.keel("ada", &["cp", "one", "keel://p/g"]));
+    succeeds(&mut cluster.keel("una", &["sync", "keel://p", "work"]));
+    assert_eq!(kept_in_work(&cluster), ["two"]);
 }
 
-// Known issue R21.
 #[test]
-#[should_panic(expected = "the sync took a version without bytes for saved")]
 fn a_sync_saves_again_a_file_whose_version_has_lost_its_bytes() {
-    let mut cluster = restored(&["a-s"], true);
-    PRIMARIES.iter().for_each(|name| cluster.start(name));
-    cluster.await_status(5, "came back with old or empty disks");
-    succeeds(&mut cluster.order(&["recover"]));
+    let cluster = recovered(restored(&["a-s"], true));
     fs::create_dir(cluster.path("work")).unwrap();
     copy(&cluster, "two".into(), "work/f".into());
     succeeds(&mut cluster.keel("una", &["sync", "work", "keel://p"]));
-    let read = cluster.keel("ada", &["cat", "keel://p/f"]).output().unwrap();
-    assert!(read.stdout == b"two", "the sync took a version without bytes for saved: {read:?}");
+    assert_eq!(succeeds(&mut cluster.keel("ada", &["cat", "keel://p/f"])), "two");
+}
+
+#[test]
+fn a_sync_saves_again_what_it_had_saved_itself_and_only_what_is_lost() {
+    let files = [("small", "s".repeat(9)), ("large", "l".repeat(3 << 20))];
+    let sync = |cluster: &Installation, person| {
+        succeeds(&mut cluster.keel(person, &["sync", folder_of(person), &format!("keel://p/{person}")]))
+    };
+    let cluster = recovered(restored_after(&["a-s"], true, |cluster, is_in_backups| {
+        for person in ["una", "ada"] {
+            let folder = cluster.path(folder_of(person));
+            fs::create_dir_all(&folder).unwrap();
+            match is_in_backups {
+                true => fs::write(folder.join("safe"), "safe").unwrap(),
+                false => files.iter().for_each(|(name, text)| {
+                    fs::write(folder.join(name), format!("{person}{text}")).unwrap()
+                }),
+            }
+            sync(cluster, person);
+        }
+    }));
+    // Ada's sync has no record to go by, and compares the large file with a version whose index is lost.
+    fs::remove_dir_all(cluster.path("ada").join("syncs")).unwrap();
+    for person in ["una", "ada"] {
+        let (there, here) = (format!("keel://p/{person}"), folder_of(person));
+        let verify = || cluster.keel(person, &["verify", "-r", &there, "--local", here, "--read"]);
+        fails(&mut verify(), 7, "2 local files are not saved");
+        let said = sync(&cluster, person);
+        assert!(said.contains("small") && said.contains("large") && !said.contains("safe"), "{said}");
+        succeeds(&mut verify());
+    }
+}
+
+fn folder_of(person: &str) -> &'static str {
+    if person == "una" { "work" } else { "other" }
 }

@@ -109,3 +109,29 @@ fn a_move_names_a_bounded_number_of_distinct_paths_and_few_fit_in_a_batch() {
     }
     assert!(entries <= 4, "{entries}");
 }
+
+#[test]
+fn a_move_does_not_make_content_of_an_earlier_era_count_as_stored_in_this_one() {
+    let mut ring = Ring::with_files(&["old"]);
+    let next = ring.rules.committee.successor(View(0));
+    ring.rules.committee = next.recovering_from(ring.tip.header.hash()).into();
+    ring.idle(1);
+    let (condition, content, metadata) = (Condition::Always, Content::of_chunk(BYTES), Metadata::new());
+    let save = Op::Save { condition, content, metadata };
+    ring.run(OWNER, file("new"), save.clone());
+    let latest = |ring: &Ring, path| ring.tip.state.latest(&file(path)).unwrap().unwrap();
+    for (from, to) in [("old", "old 2"), ("old 2", "old 3"), ("new", "new 2")] {
+        let version = latest(&ring, from).number;
+        assert!(matches!(ring.move_files(OWNER, &[Move { version, ..first(from, to) }]), Outcome::Saved(_)));
+    }
+    let era = ring.rules.committee.era;
+    assert_ne!(era, Era(0));
+    assert_eq!(["old 3", "new 2"].map(|path| latest(&ring, path).stored_in()), [Era(0), era]);
+
+    let to = latest(&ring, "old 3").number;
+    ring.run(OWNER, file("old 3"), save);
+    let action = call::Action::RollBack { latest: latest(&ring, "old 3").number, to };
+    ring.run(OWNER, file("old 3"), Op::Call(Box::new(call::Call { token: None, alias: None, action })));
+    let restoration = latest(&ring, "old 3");
+    assert_eq!((restoration.is_restoration(), restoration.stored_in()), (true, Era(0)));
+}

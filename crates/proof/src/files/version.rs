@@ -6,7 +6,7 @@ use std::io;
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::content::Content;
-use crate::{Blob, Height, PublicKey, RequestId, Time, VersionNumber, extension};
+use crate::{Blob, Era, Height, PublicKey, RequestId, Time, VersionNumber, extension};
 
 /// The user's own labels, which servers never interpret outside the catalog.
 pub type Metadata = BTreeMap<String, Blob>;
@@ -54,7 +54,7 @@ pub enum Versioning {
 
 /// A version's place among the file's other versions, as S3's versioning needs it. Only the ring sets this, so no
 /// writer can forge or copy it.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct StackInfo {
     /// The project's versioning state when the version was made.
     pub versioning: Versioning,
@@ -65,6 +65,23 @@ pub struct StackInfo {
     pub restores: Option<Restored>,
     /// Set in an old version that was restored and then replaced again. Its age runs from that time.
     pub replaced_again: Option<Time>,
+    /// Rule T6: whether a move or a rollback gave the version content that was last stored in an earlier era.
+    pub is_inherited: bool,
+}
+
+impl BorshSerialize for StackInfo {
+    fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
+        (self.versioning, self.earlier_null, self.restores).serialize(writer)?;
+        extension::write(&self.replaced_again, self.is_inherited, writer)
+    }
+}
+
+impl BorshDeserialize for StackInfo {
+    fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
+        let (versioning, earlier_null, restores) = BorshDeserialize::deserialize_reader(reader)?;
+        let (replaced_again, is_inherited) = extension::read(reader)?;
+        Ok(Self { versioning, earlier_null, restores, replaced_again, is_inherited })
+    }
 }
 
 /// The old version that is current again. Number 0 means that the file is absent again.
@@ -84,6 +101,7 @@ impl StackInfo {
                 .filter(|_| versioning == Versioning::Enabled),
             restores: None,
             replaced_again: None,
+            is_inherited: false,
         }
     }
 }
@@ -106,6 +124,17 @@ impl Version {
     /// The content's size in bytes, or 0 for a delete.
     pub fn size(&self) -> u64 {
         self.content.map_or(0, |content| content.size)
+    }
+
+    /// Rule T6: the version proves that its ring has its bytes only while the ring's era is no later than this.
+    pub fn stored_in(&self) -> Era {
+        if self.stack.is_inherited { Era::default() } else { self.number.era() }
+    }
+
+    /// This version, given that it takes the content of `source` with no receipts.
+    pub fn taken_from(mut self, source: &Self) -> Self {
+        self.stack.is_inherited = source.stored_in() < self.number.era();
+        self
     }
 
     pub fn is_restoration(&self) -> bool {
@@ -137,6 +166,7 @@ impl Version {
             earlier_null: self.null_version(),
             restores: Some(restored.unwrap_or_default()),
             replaced_again: None,
+            is_inherited: false,
         }
     }
 }

@@ -8,6 +8,7 @@ use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use keel_client::{Attributes, Kind, Pick, Recency, User};
+use keel_proof::Era;
 use keel_proof::content::Content;
 use tokio::sync::OnceCell;
 
@@ -69,14 +70,17 @@ impl Judge<'_> {
             }
             _ => source.shared_content(old, self.user).await?,
         };
-        if let Some(agreed) = shared.and_then(|content| agreement(source, old, content, last)) {
+        if let Some(mut agreed) = shared.and_then(|content| agreement(source, old, content, last)) {
+            let Some(era) = self.era_with_bytes(old, last).await? else { return Ok(Action::Copy(None)) };
+            agreed.destination.stored_in = era;
             return Ok(Action::Keep(agreed.into()));
         }
         let undoes_chmod = last.is_some_and(|last| has_other_mode(old, &last.destination));
         self.protect(undoes_chmod && source.attributes().mode_differs(old.attributes()), Conflict::Changed)?;
         if let Some(content) = shared {
             self.protect(last.is_none() && has_newer_mode(old, source), Conflict::Unseen)?;
-            return Ok(Action::SetAttributes(content));
+            let era = self.era_with_bytes(old, last).await?;
+            return Ok(era.map_or(Action::Copy(None), |_| Action::SetAttributes(content)));
         }
         self.protect(last.is_none(), Conflict::Unseen)?;
         self.protect(last.is_some_and(|last| is_from_before(source, &last.source)), Conflict::Dropped)?;
@@ -149,6 +153,15 @@ impl Judge<'_> {
         }
     }
 
+    /// Rule T6: the ring's era, unless the destination is a version that has lost its bytes. The record spares the
+    /// question until the next recovery.
+    async fn era_with_bytes(&self, old: &Entry, last: Option<Agreed>) -> Result<Option<Era>> {
+        let Some(file) = old.stored() else { return Ok(Some(Era::default())) };
+        let era = self.user.client().era_at(&file.key)?;
+        let is_known = last.is_some_and(|last| known_era(&file.state(), &last.destination) >= era);
+        Ok((is_known || !file.is_lost(self.user).await?).then_some(era))
+    }
+
     /// The content that the last sync left at the destination, if that is still there.
     async fn content_if_as_left(
         &self,
@@ -171,9 +184,15 @@ fn is_from_before(entry: &Entry, recorded: &State) -> bool {
     entry.stored().is_some_and(|file| Some(file.number) < recorded.version)
 }
 
+/// The last era in which a version's bytes are known to have been stored, by the version itself or by the record.
+fn known_era(now: &State, recorded: &State) -> Era {
+    if now.version == recorded.version { now.stored_in.max(recorded.stored_in) } else { now.stored_in }
+}
+
 /// What to record for two entries with the same bytes. `None` if the destination needs the source's attributes.
 fn agreement(source: &Entry, old: &Entry, content: Content, last: Option<Agreed>) -> Option<Agreed> {
     let mut now = Agreed { source: source.state(content), destination: old.state(content) };
+    now.source.stored_in = known_era(&now.source, &last.unwrap_or(now).source);
     let (wanted, found) = (source.attributes(), old.attributes());
     // The last copy may have left a difference, if the destination's file system keeps no permissions.
     if last.is_some_and(|last| (last.source.attributes, last.destination.attributes) == (wanted, found)) {

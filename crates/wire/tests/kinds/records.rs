@@ -226,6 +226,7 @@ fn state(pins: &mut Pins) {
         content,
         metadata: metadata(),
         stack: StackInfo {
+            is_inherited: false,
             versioning: Versioning::Enabled,
             earlier_null: Some(VersionNumber(1)),
             restores: Some(Restored { number: VersionNumber(3), time: TIME }),

@@ -78,12 +78,7 @@ impl User {
         } else if !key.project.is_private() || content.depth == 0 {
             return Ok(true);
         }
-        let version = self.stat_stored(key, Pick::Version(number), Recency::NEVER_BACKWARD).await?.value;
-        let Some(stored) = version.and_then(|version| version.content) else {
-            return Err(Error::NotFound(format!(
-                "version {number} has just expired or been erased; try again"
-            )));
-        };
+        let stored = self.stored_content(key, number).await?;
         // A few indexes can list one subtree any number of times, so each walk opens an index only once.
         let (mut kept, mut visited) = (HashSet::new(), Visited::default());
         let mut walk = DistinctWalk::new(key.project, stored).map_err(Error::Invalid)?;
@@ -108,6 +103,13 @@ impl User {
             }
         }
         Ok(true)
+    }
+
+    /// The content of a version that this user has read, as the servers hold it.
+    pub(super) async fn stored_content(&self, key: &Key, number: VersionNumber) -> Result<Content, Error> {
+        let version = self.stat_stored(key, Pick::Version(number), Recency::NEVER_BACKWARD).await?.value;
+        let gone = || Error::NotFound(format!("version {number} has just expired or been erased; try again"));
+        version.and_then(|version| version.content).ok_or_else(gone)
     }
 
     /// Whether two files' contents are known to be the same bytes. Equal bytes encrypt differently under different

@@ -5,6 +5,7 @@ mod draft;
 mod indexes;
 mod join;
 mod sparse;
+mod survival;
 mod upload;
 
 pub use draft::Draft;

@@ -327,10 +327,7 @@ async fn resend_if_lost<F: Future<Output = Result<Staged, Error>>>(
     resend: impl Fn() -> F,
 ) -> Result<Staged, Error> {
     for _ in 0..RESENDS {
-        let Err(Error::NotStored(FailureReport { servers, .. })) = &staged else { break };
-        let lacking =
-            servers.iter().filter(|said| said.server_error == ServerError::Declined(Declined::NoContent));
-        if 2 * lacking.count() <= servers.len() {
+        if !matches!(&staged, Err(Error::NotStored(report)) if report.most_lack_content()) {
             break;
         }
         staged = resend().await;

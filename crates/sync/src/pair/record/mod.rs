@@ -256,6 +256,7 @@ mod tests {
 
     fn agreed(source: &[u8], destination: &[u8]) -> Option<Agreed> {
         let state = |bytes| State {
+            stored_in: keel_proof::Era(7),
             attributes: Attributes::bare(Kind::File),
             content: Content::of_chunk(bytes),
             stamp: None,

@@ -17,7 +17,7 @@ type OldState = (Attributes, Content, Option<Stamp>, Option<Timestamp>);
 pub fn parse(mut body: &[u8]) -> Option<Changes> {
     let names = BTreeMap::<String, Option<[OldState; 2]>>::deserialize(&mut body).ok()?;
     let state =
-        |(attributes, content, stamp, _): OldState| State { attributes, content, stamp, version: None };
+        |(attributes, content, stamp, _): OldState| State { stamp, ..State::new(attributes, content) };
     let noted = |states: [OldState; 2]| Noted { states: states.map(state), disk: None };
     Some(names.into_iter().map(|(name, states)| (name, states.map(noted))).collect())
 }

@@ -1,11 +1,13 @@
 //! `keel verify --local`: whether what is on this machine would come back from Keel.
 
+use std::collections::BTreeSet;
 use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 
 use anyhow::Result;
 use futures_util::{StreamExt, stream};
 use keel_client::{Attributes, Kind};
+use keel_proof::Key;
 use keel_sync::{Entry, Listing, LocalEntry, LocalPath, OutwardLink, Unstorable};
 
 use super::AT_ONCE;
@@ -14,13 +16,23 @@ use crate::commands::user::user_ctx::{Stored, UserCtx};
 const EXECUTABLE: u32 = 0o111;
 const SET_GROUP: u32 = 0o2000;
 
+const LOST: &str = "Keel has lost its bytes; save it again";
+
 pub struct Unsaved {
     pub path: LocalPath,
     pub why: String,
 }
 
 /// Compares the bytes of one file that the user named.
-pub async fn check_file(user_ctx: &UserCtx, path: &Path, saved: &Stored) -> Result<Option<Unsaved>> {
+pub async fn check_file(
+    user_ctx: &UserCtx,
+    path: &Path,
+    saved: &Stored,
+    lost: &BTreeSet<&Key>,
+) -> Result<Option<Unsaved>> {
+    if lost.contains(&saved.key) {
+        return Ok(Some(Unsaved { path: LocalPath::top(path), why: LOST.into() }));
+    }
     let is_same = if saved.attributes().kind == Kind::Link {
         let link = LocalEntry::at(&LocalPath::typed(path)?)?.map(Entry::Local);
         match link {
@@ -40,11 +52,17 @@ pub fn link_at(path: &Path, saved: &Stored) -> Result<Option<OutwardLink>> {
     target.map(|target| Ok(OutwardLink { path: LocalPath::typed(path)?, target })).transpose()
 }
 
-pub async fn check_folder(user_ctx: &UserCtx, local: Listing, saved: &Listing) -> Result<Vec<Unsaved>> {
+pub async fn check_folder(
+    user_ctx: &UserCtx,
+    local: Listing,
+    saved: &Listing,
+    lost: &BTreeSet<&Key>,
+) -> Result<Vec<Unsaved>> {
     let unstorable = |Unstorable { path, why, .. }| Unsaved { path, why: format!("cannot be stored: {why}") };
     let mut unsaved: Vec<_> = local.unstorable.into_iter().map(unstorable).collect();
-    let check =
-        async |(name, entry): (String, Entry)| (difference(user_ctx, &name, &entry, saved).await, entry);
+    let check = async |(name, entry): (String, Entry)| {
+        (difference(user_ctx, &name, &entry, saved, lost).await, entry)
+    };
     let mut checks = stream::iter(local.entries).map(check).buffered(AT_ONCE);
     while let Some((why, entry)) = checks.next().await {
         if let (Some(why), Entry::Local(local)) = (why?, entry) {
@@ -73,6 +91,7 @@ async fn difference(
     name: &str,
     local: &Entry,
     saved: &Listing,
+    lost: &BTreeSet<&Key>,
 ) -> Result<Option<&'static str>> {
     if name.is_empty() {
         return Ok(None);
@@ -83,6 +102,8 @@ async fn difference(
     let is_program = here.kind == Kind::File && here.mode.is_some_and(|mode| mode & EXECUTABLE != 0);
     Ok(if saved.entries.contains_key(&other_kind) {
         Some("Keel holds both a file and a folder of this name, and only one can come back")
+    } else if in_keel.stored().is_some_and(|file| lost.contains(&file.key)) {
+        Some(LOST)
     } else if local.shared_content(in_keel, &user_ctx.user).await?.is_none() {
         Some("Keel holds something else")
     } else if here.mode_differs(there) || is_program && there.mode.is_none() {

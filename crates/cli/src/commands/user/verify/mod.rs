@@ -2,12 +2,13 @@
 
 mod local;
 
+use std::collections::BTreeSet;
 use std::path::PathBuf;
 
 use anyhow::{Context, Result};
 use futures_util::{StreamExt, TryStreamExt, stream};
 use keel_client::{Certified, Error, Kind, Pick, PrivacyError, Recency, WHOLE};
-use keel_proof::Version;
+use keel_proof::{Key, Version};
 use keel_sync::{Entry, Listing, LocalPath, OutwardLink};
 use serde_json::json;
 
@@ -66,6 +67,7 @@ pub async fn run(user_ctx: &UserCtx, args: &Args) -> Result<()> {
         None => vec![user_ctx.find(address, None).await?.0],
     };
     let mut excluded = listing.as_ref().map(|listing| listing.excluded.clone()).unwrap_or_default();
+    let lost = lost_among(user_ctx, &files).await?;
     let unsaved = match (&args.local, &listing) {
         (Some(top), Some(saved)) => {
             let top = LocalPath::top(top);
@@ -73,11 +75,11 @@ pub async fn run(user_ctx: &UserCtx, args: &Args) -> Result<()> {
             listing.respell(&top, saved);
             excluded.extend(&listing.excluded);
             outward_links = std::mem::take(&mut listing.outward_links);
-            local::check_folder(user_ctx, listing, saved).await?
+            local::check_folder(user_ctx, listing, saved, &lost).await?
         }
         (Some(path), None) => {
             outward_links.extend(local::link_at(path, &files[0])?);
-            Vec::from_iter(local::check_file(user_ctx, path, &files[0]).await?)
+            Vec::from_iter(local::check_file(user_ctx, path, &files[0], &lost).await?)
         }
         (None, _) => Vec::new(),
     };
@@ -85,7 +87,8 @@ pub async fn run(user_ctx: &UserCtx, args: &Args) -> Result<()> {
     // Where a local file differs, the report says more than a failed check would.
     if args.read || unsaved.is_empty() {
         let check = |file| check(user_ctx, file, args.read);
-        stream::iter(&files).map(check).buffer_unordered(AT_ONCE).try_collect::<()>().await?;
+        let others = files.iter().filter(|file| !lost.contains(&file.key));
+        stream::iter(others).map(check).buffer_unordered(AT_ONCE).try_collect::<()>().await?;
     }
     user_ctx.show([report(
         user_ctx,
@@ -93,9 +96,23 @@ pub async fn run(user_ctx: &UserCtx, args: &Args) -> Result<()> {
         &files,
         evidence(user_ctx, &files).await?,
         &unsaved,
+        &lost,
         &outward_links,
     )])?;
-    if unsaved.is_empty() { Ok(()) } else { mismatch(format!("{} local files are not saved", unsaved.len())) }
+    match (unsaved.len(), lost.len()) {
+        (0, 0) => Ok(()),
+        (0, lost) => mismatch(format!("the bytes of {lost} files are lost; save those files again")),
+        (unsaved, _) => mismatch(format!("{unsaved} local files are not saved")),
+    }
+}
+
+/// The files that a recovery has kept without their bytes.
+async fn lost_among<'a>(user_ctx: &UserCtx, files: &'a [Stored]) -> Result<BTreeSet<&'a Key>> {
+    let ask = async |file: &'a Stored| {
+        let is_lost = file.is_lost(&user_ctx.user).await.with_context(|| file.address.to_string());
+        is_lost.map(|is_lost| is_lost.then_some(&file.key)).transpose()
+    };
+    stream::iter(files).map(ask).buffer_unordered(AT_ONCE).filter_map(std::future::ready).try_collect().await
 }
 
 /// A fresh header from each ring that holds some of these files, which must be sorted.
@@ -125,6 +142,7 @@ fn report(
     files: &[Stored],
     headers: Vec<Certified<Option<Version>>>,
     unsaved: &[Unsaved],
+    lost: &BTreeSet<&Key>,
     outward_links: &[OutwardLink],
 ) -> Line {
     let directory = user_ctx.user.client().directory();
@@ -151,7 +169,11 @@ fn report(
         rings.push(json!({ "members": members, "faults": faults, "certificate": certificate }));
     }
     let synced = "were on a quorum's disks when they were saved; --read fetches them now";
-    rows.push(("bytes", if args.read { "were all fetched and checked just now" } else { synced }.into()));
+    if lost.is_empty() {
+        rows.push(("bytes", if args.read { "were all fetched and checked just now" } else { synced }.into()));
+    }
+    let lost = Vec::from_iter(files.iter().filter(|file| lost.contains(&file.key)).map(|file| &file.address));
+    rows.extend(lost.iter().map(|address| ("BYTES LOST", address.to_string())));
     rows.extend(unsaved.iter().map(|Unsaved { path, why }| ("NOT SAVED", format!("{path}: {why}"))));
     rows.extend(name_links(outward_links).map(|link| ("LINK ONLY", link)));
     if let Some(local) = args.local.as_ref().filter(|_| unsaved.is_empty()) {
@@ -181,6 +203,7 @@ fn report(
         "rings": rings,
         "unsaved": paths,
         "reasons": reasons,
+        "lost": Vec::from_iter(lost.iter().map(|address| address.url())),
         "outward_links": Vec::from_iter(outward_links.iter().map(|link| link.path.to_path().display().to_string())),
     });
     Line { text: show::table(&rows), json }
