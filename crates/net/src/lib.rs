@@ -55,4 +55,4 @@ pub use network::Network;
 pub use per_key::PerKey;
 pub use places::{Claim, Place, Places};
 pub use stripes::Dialled;
-pub use wan::{Direction, Queueing, Wan};
+pub use wan::{Direction, Queueing, Wan, monotonic_now, stamp_frames};
