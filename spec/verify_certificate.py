@@ -17,7 +17,7 @@ from primitives import blake3, decode_point, has_small_order, is_signed
 PAGE = Path(__file__).parent.parent / "docs" / "certificate.md"
 NUMBERS = {"u8": 1, "u16": 2, "u32": 4, "u64": 8, "u128": 16}
 ARRAYS = {"Hash": 32, "PublicKey": 32, "Signature": 64}
-FILES, HISTORY = 1, 2
+FILES, HISTORY, PINNED = 1, 2, 12
 
 
 class Invalid(Exception):
@@ -122,15 +122,18 @@ def bounds(key_range):
     return [(key.project, key.path) for key in (key_range.start, key_range.end)]
 
 
-def check_file(text, cluster):
-    """Step 1."""
+def read_body(text: str, kind: str, formats: tuple[str, ...]) -> bytes:
     words = text.split()
-    require(words[:2] == ["keel", "certificate"] and len(words) > 2 and words[2].isdigit(), "it is not a certificate")
-    if words[2] not in ("2", "3"):
-        raise OtherFormat(f"it is in format {words[2]}, and this verifier reads formats 2 and 3")
+    require(words[:2] == ["keel", kind] and len(words) > 2 and words[2].isdigit(), f"it is not a {kind}")
+    if words[2] not in formats:
+        raise OtherFormat(f"it is in format {words[2]}, and this verifier reads formats {' and '.join(formats)}")
     data = bytes.fromhex("".join(words[3:]))
     require(blake3(data[:-8])[:8] == data[-8:], "the checksum is wrong")
-    save_proof = decode("SaveProof", data[:-8])
+    return data[:-8]
+
+
+def check_project(save_proof: SimpleNamespace, cluster: bytes) -> SimpleNamespace:
+    """Step 1, but for its last lookup. Returns the project."""
     founding = save_proof.founding
     founding_summary = founding.administrators.raw + H("keel/layout/1", founding.raw)
     require(H("keel/founding/1", founding_summary) == cluster, "it is from another cluster")
@@ -146,10 +149,17 @@ def check_file(text, cluster):
         start = founders.get(save_proof.answer.certificate.header.ring % 2**32)
         require(start, "no such ring was founded")
     check_answer(start, save_proof.answer.epoch_changes, save_proof.answer.certificate)
-    version = look_up(save_proof.answer, record.project.id, save_proof.path, save_proof.number)
+    return record.project
+
+
+def check_file(text, cluster):
+    """Step 1."""
+    save_proof = decode("SaveProof", read_body(text, "certificate", ("2", "3")))
+    project = check_project(save_proof, cluster)
+    version = look_up(save_proof.answer, project.id, save_proof.path, save_proof.number)
     content = version.content
     return {
-        "project": record.project.name.decode(),
+        "project": project.name.decode(),
         "path": save_proof.path.decode(),
         "version": version.number,
         "author": version.author.hex(),
@@ -226,11 +236,11 @@ def check_certificate(committee, certificate):
         require(is_signed(keys[vote.server], x, vote.signature), "a vote's signature is wrong")
 
 
-def look_up(answer, project, path, number=None):
-    """Step 5. With no number, it returns the latest version."""
+def get(answer: SimpleNamespace, file: tuple[int, bytes], part: int, key: bytes) -> bytes | None:
+    """Step 5. A value in a section of the file's project, in the ring that holds the file."""
     header = answer.certificate.header
     start, end = bounds(header.range)
-    require(start <= (project, path) < end, "the key is outside the ring's range")
+    require(start <= file < end, "the key is outside the ring's range")
     nodes = {H("keel/node/1", node): node for node in answer.proof}
 
     def find(root, key):
@@ -241,20 +251,28 @@ def look_up(answer, project, path, number=None):
             key_length, value_length = node.read("u16"), node.read("u16")
             entries.append((node.take(key_length), node.take(value_length)))
         if level == 0:
-            require(key in dict(entries), "the state has no such version")
-            return dict(entries)[key]
+            return dict(entries).get(key)
         require(entries, "a branch is empty")
         return find([value for index, (least, value) in enumerate(entries) if index == 0 or least <= key][-1], key)
 
-    def get(part, key):
-        return decode("Version", find(find(header.root, b"\3" + project.to_bytes(16, "big") + bytes([part])), key))
+    section = find(header.root, b"\3" + file[0].to_bytes(16, "big") + bytes([part]))
+    return section and find(section, key)
 
-    latest = get(FILES, path)
+
+def look_up(answer, project, path, number=None):
+    """Step 5. With no number, it returns the latest version."""
+
+    def version(key: bytes, *parts: int) -> SimpleNamespace:
+        found = next(filter(None, (get(answer, (project, path), part, key) for part in parts)), None)
+        require(found, "the state has no such version")
+        return decode("Version", found)
+
+    latest = version(path, FILES)
     if number in (None, latest.number):
         return latest
     count = number % 10**9
     require(number < latest.number and 1 <= count < latest.number % 10**9, "the state has no such version")
-    old = get(HISTORY, bytes(byte + 1 for byte in path) + b"\0" + (2**64 - 1 - count).to_bytes(8, "big"))
+    old = version(bytes(byte + 1 for byte in path) + b"\0" + (2**64 - 1 - count).to_bytes(8, "big"), HISTORY, PINNED)
     require(old.number == number, "the state has no such version")
     return old
 

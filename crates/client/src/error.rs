@@ -84,6 +84,23 @@ pub enum Error {
     /// A certificate shows that the version once existed. That distinguishes this error from `NotFound`.
     #[error("version {0} was saved, but has expired or been erased since")]
     Gone(VersionNumber),
+    /// A read at a time. It is never answered with another version, or without the file.
+    #[error(
+        "what {0:?} was at that time is not known: a version of it has expired or been erased, or was saved under wrong clocks"
+    )]
+    NotKept(String),
+    #[error(
+        "ring {0} lacks its part of the snapshot: it is being taken or has been removed, or a recovery has lost it"
+    )]
+    SnapshotMissing(RingId),
+    #[error("the ring's clock and this machine's differ, so that time cannot be read; check both")]
+    ClocksDiffer,
+    #[error("the owner {0:.8} has recorded an id for that folder which its files do not have")]
+    Miscited(PublicKey),
+    #[error(
+        "a snapshot or an earlier time can only be read; for anything else, name the project without its @"
+    )]
+    ReadOnly,
     #[error("no known ring holds this project")]
     NoRing,
     #[error(transparent)]
@@ -168,13 +185,17 @@ impl From<LinkError> for ServerError {
 impl Error {
     pub fn class(&self) -> Class {
         match self {
-            Self::Invalid(_) | Self::Refused(Refusal::Invalid | Refusal::Latest | Refusal::HasHistory) => {
-                Class::Usage
-            }
+            Self::Invalid(_)
+            | Self::ReadOnly
+            | Self::Refused(
+                Refusal::TooMuchToPublish | Refusal::Invalid | Refusal::Latest | Refusal::HasHistory,
+            ) => Class::Usage,
             Self::NotFound(_)
             | Self::Gone(_)
+            | Self::NotKept(_)
+            | Self::SnapshotMissing(_)
             | Self::NoRing
-            | Self::Refused(Refusal::NoProject | Refusal::NoUpload) => Class::NotFound,
+            | Self::Refused(Refusal::NoProject | Refusal::NoUpload | Refusal::NoSnapshot) => Class::NotFound,
             Self::Conflict { .. }
             | Self::NameTaken(_)
             | Self::Refused(
@@ -183,6 +204,9 @@ impl Error {
                 | Refusal::Cancelled
                 | Refusal::SpansRings
                 | Refusal::Overtaken
+                | Refusal::InSnapshot
+                | Refusal::HasSnapshots
+                | Refusal::SnapshotNameUsed
                 | Refusal::TooOften,
             ) => Class::Conflict,
             Self::Unknown { .. }
@@ -196,11 +220,14 @@ impl Error {
             | Self::Refused(Refusal::Frozen | Refusal::Provisional)
             | Self::NotStored(_)
             | Self::KeepsMoving
+            | Self::ClocksDiffer
             | Self::Unavailable(_) => Class::Unavailable,
             Self::Denied
             | Self::ChangedHands { .. }
             | Self::Refused(Refusal::Denied | Refusal::Quota | Refusal::TooManyVersions) => Class::Denied,
-            Self::Unverified(_) | Self::Rewound { .. } | Self::BytesLost(_) => Class::Unverified,
+            Self::Unverified(_) | Self::Rewound { .. } | Self::Miscited(_) | Self::BytesLost(_) => {
+                Class::Unverified
+            }
             Self::Privacy(error) => error.class(),
             Self::Io { .. } => Class::Local,
         }
@@ -224,8 +251,8 @@ impl Error {
 
     pub fn folder_has_no_certificate() -> Self {
         Self::Invalid(Invalid::Malformed(
-            "a certificate proves one version of one file, and would say nothing of what is in a folder; export one for \
-             each file, or for an archive of the folder",
+            "a certificate proves one version of one file, and would say nothing of what is in a folder; to cite a folder, \
+             run `keel snapshot create keel://PROJECT NAME`, and export keel://PROJECT@NAME/FOLDER",
         ))
     }
 

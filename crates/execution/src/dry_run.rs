@@ -16,7 +16,14 @@ impl Rules {
         let request = &entry.signed.request;
         let is_cheap = matches!(
             request.op.unguarded(),
-            Op::Save { .. } | Op::Delete { .. } | Op::Move(_) | Op::Call(_) | Op::Erase(_) | Op::Share { .. }
+            Op::Save { .. }
+                | Op::Delete { .. }
+                | Op::Move(_)
+                | Op::Call(_)
+                | Op::Erase(_)
+                | Op::Share { .. }
+                | Op::Stage(_)
+                | Op::Publish(_)
         );
         if is_cheap
             && let Ok(key) = self.readmit(entry, request.expires)

@@ -87,7 +87,10 @@ pub(crate) fn require(holds: bool, otherwise: Refusal) -> Step {
 /// Whether an operation counts towards [`Header::updates`]. Only a user with the right to write can have such an
 /// operation applied, so no server can inflate the count.
 fn is_file_update(op: &Op) -> bool {
-    matches!(op, Op::Save { .. } | Op::Delete { .. } | Op::Call(_) | Op::Move(_))
+    matches!(
+        op,
+        Op::Save { .. } | Op::Delete { .. } | Op::Call(_) | Op::Move(_) | Op::Stage(_) | Op::Publish(_)
+    )
 }
 
 pub(crate) fn is_new_second(before: Time, now: Time) -> bool {
@@ -194,6 +197,11 @@ impl Execution {
             || self.bytes + ENTRY_BYTES + INLINE_BYTES as usize > BATCH_BYTES
     }
 
+    /// Counts the changes of a publication, so that a large one ends its batch. Their author has waited her turn for each.
+    pub(crate) fn weigh_published(&mut self, changes: u32) {
+        self.weight += changes as usize * ENTRY_WEIGHT;
+    }
+
     /// Executes an admitted entry, and records its outcome. An invalid entry changes nothing.
     pub(crate) fn apply(&mut self, key: RequestKey, entry: &Entry) -> Result<Outcome, Error> {
         if self.is_closed() {
@@ -278,6 +286,13 @@ impl Execution {
                     return Ok(Outcome::Absent(Default::default()));
                 }
             }
+            Op::TakeSnapshot(take) => self.take_snapshot(id, request, take)?,
+            Op::RemoveSnapshot(name) => self.remove_snapshot(request, name)?,
+            Op::Cite(cite) => self.cite(request, cite)?,
+            Op::BeginPublication => self.begin_publication(id, request)?,
+            Op::Stage(stage) => self.stage(id, request, stage)?,
+            Op::Publish(publish) => self.publish_staged(id, request, publish)?,
+            Op::AbandonPublication(publication) => self.abandon_publication(request, *publication)?,
             Op::Import(fact) => self.import(request, fact)?,
             Op::ImportNews { after, answer } => self.import_news(*after, answer)?,
             Op::VouchForCatalog(catalog) => self.vouch_for_catalog(request, catalog)?,
@@ -315,6 +330,9 @@ impl Execution {
             self.state.forget_effects(self.steady_time())?;
         }
         self.sweep(self.time.since(self.parent.time), self.outcomes.len())?;
+        if new_second {
+            self.do_chores()?;
+        }
         self.write_ledgers()?;
         self.end_epoch_at_a_fall();
         self.renew_keys()?;

@@ -134,6 +134,8 @@ impl Execution {
             Op::Share { grants } | Op::AppendToKeyring { grants, .. } => {
                 self.change_rights(project, grants)?
             }
+            Op::TakeSnapshot(take) => self.record_snapshot(id, request, take, change.time)?,
+            Op::RemoveSnapshot(name) => self.forget_snapshot(project, name)?,
             Op::Configure(changes) => self.change_settings(request, changes, None)?,
             Op::ConfigureRings(changes, shares) => self.change_settings(request, changes, Some(shares))?,
             Op::Call(call) => match **call {

@@ -31,6 +31,7 @@ impl Execution {
             self.require_right(request, Right::Own)?;
         }
         let ledger = self.ledger(project)?;
+        require(ledger.snapshots.count == 0, Refusal::HasSnapshots)?;
         require(ledger.files == 0, Refusal::NotEmpty)?;
         require(ledger.old_versions == 0 || history != History::MustBeEmpty, Refusal::HasHistory)?;
         // An owner's leave to erase holds for the whole attempt, since the catalog may be about to decide so.
@@ -77,6 +78,7 @@ impl Execution {
         let owners = closed.and_then(|closed| closed.owners).or(Some(self.owners(project)?));
         self.state.set_closure(project, Closure { attempt: ledger.removal_attempt, owners })?;
         self.state.set_note(Note::Owners(project), &0_u64)?;
+        self.end_publications(project, &mut ledger, |_| true)?;
         // With live files, the ledger does not tell the uploads' bytes from theirs.
         if ledger.files == 0 {
             self.state.clear_uploads(project)?;
@@ -109,6 +111,9 @@ impl Execution {
         self.release(ledger.bytes());
         self.ledgers.insert(project, Ledger::default());
         self.state.clear_project(project)?;
+        if self.follows(Ruleset::SECOND) {
+            self.state.clear_snapshots_and_publications(project)?;
+        }
         Ok(self.state.set_note(Note::Owners(project), &0_u64)?)
     }
 }

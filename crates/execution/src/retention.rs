@@ -27,6 +27,8 @@ pub(crate) struct Replacement<'a> {
     restored: Option<Version>,
     /// The old version that the limit on the number of versions now drops.
     surplus: Option<Version>,
+    /// The versions that would be dropped, if no snapshot had them.
+    pinned: Vec<Version>,
     released_bytes: u64,
 }
 
@@ -63,10 +65,11 @@ impl Execution {
         // A restoration is dropped, since the version that it stands for is in the history already.
         let replaced = previous.filter(|previous| !previous.is_restoration());
         let kept = replaced.filter(|_| keep_versions != Some(0));
-        let restored = match previous.and_then(|previous| previous.stack.restores) {
+        let mut restored = match previous.and_then(|previous| previous.stack.restores) {
             Some(restored) => self.state.old_version(key, restored.number)?,
             None => None,
         };
+        restored.iter_mut().for_each(|restored| restored.stack.replaced_again = Some(self.time));
         let surplus = match keep_versions {
             Some(count) if self.state.history_length(key)? + u64::from(kept.is_some()) > count => {
                 self.state.oldest_version(key, VersionNumber(0))?
@@ -76,9 +79,18 @@ impl Execution {
         ledger.replace_latest(previous, version);
         kept.iter().for_each(|kept| ledger.add_old(kept));
         surplus.iter().for_each(|surplus| ledger.remove_old(surplus));
-        let dropped = surplus.iter().chain(replaced.filter(|_| kept.is_none()));
-        let released_bytes = dropped.map(Version::size).fold(0, u64::saturating_add);
-        Ok(Replacement { key, version, kept, restored, surplus, released_bytes })
+        let (mut pinned, mut released_bytes) = (Vec::new(), 0_u64);
+        for dropped in surplus.iter().chain(previous.filter(|_| kept.is_none())) {
+            if self.is_in_a_snapshot(ledger, key, dropped)? {
+                ledger.snapshots.pin(dropped);
+                pinned.push(
+                    restored.as_ref().filter(|it| it.number == dropped.number).unwrap_or(dropped).clone(),
+                );
+            } else if !dropped.is_restoration() {
+                released_bytes = released_bytes.saturating_add(dropped.size());
+            }
+        }
+        Ok(Replacement { key, version, kept, restored, surplus, pinned, released_bytes })
     }
 
     /// Applies all of the replacements that `ledger` counts, or none if together they exceed the quota.
@@ -86,17 +98,17 @@ impl Execution {
         &mut self,
         project: ProjectId,
         mut ledger: Ledger,
-        replacements: impl IntoIterator<Item = Replacement<'a>>,
+        replacements: impl AsRef<[Replacement<'a>]>,
     ) -> Step {
         self.require_room(project, &self.ledger(project)?, &ledger)?;
-        for Replacement { key, version, kept, restored, surplus, released_bytes } in replacements {
+        let replacements = replacements.as_ref();
+        self.note_writes(project, &mut ledger, replacements.iter().map(|it| it.key))?;
+        for Replacement { key, version, kept, restored, surplus, pinned, released_bytes } in replacements {
             self.state.add_version(key, None, version)?;
-            if let Some(mut restored) = restored {
-                restored.stack.replaced_again = Some(self.time);
-                self.state.set_old_version(key, &restored)?;
-            }
-            self.state.change_history(key, kept, surplus.map(|surplus| surplus.number))?;
-            self.release(released_bytes);
+            restored.iter().try_for_each(|restored| self.state.set_old_version(key, restored))?;
+            self.state.change_history(key, *kept, surplus.as_ref().map(|surplus| surplus.number))?;
+            pinned.iter().try_for_each(|pinned| self.state.pin(key, pinned))?;
+            self.release(*released_bytes);
         }
         if let (1.., None, Some(age)) = (ledger.old_versions, ledger.next_sweep, ledger.settings.keep_for()) {
             self.queue_sweep(project, &mut ledger, self.steady_time() + age, None)?;
@@ -105,16 +117,37 @@ impl Execution {
         Ok(())
     }
 
-    /// Erases one old version at an owner's request. Returns that version, or `None` if it was not kept.
+    /// Ends the publications whose folders have any of these files (rule U2), and notes the height for rule N4.
+    pub(crate) fn note_writes<'a>(
+        &mut self,
+        project: ProjectId,
+        ledger: &mut Ledger,
+        files: impl Iterator<Item = &'a Key> + Clone,
+    ) -> Result<(), MissingNode> {
+        if ledger.snapshots.count > 0 {
+            ledger.snapshots.written = self.born();
+        }
+        self.end_publications(project, ledger, |it| {
+            files.clone().any(|file| file.path.starts_with(&it.folder))
+        })
+    }
+
+    /// Erases one old version at an owner's request, unless a snapshot has it. Returns that version, or `None` if it was
+    /// not kept.
     pub(crate) fn erase(&mut self, request: &Request, number: VersionNumber) -> Step<Option<Version>> {
         self.authorize(request, Right::Own)?;
         let is_current =
             |latest: Version| number.0 > 0 && [latest.number, latest.original_number()].contains(&number);
         require(!self.state.latest(&request.key)?.is_some_and(is_current), Refusal::Latest)?;
+        if self.state.pinned_version(&request.key, number)?.is_some() {
+            return Ok(Some(self.unpin(&request.key, number)?.ok_or(Refusal::InSnapshot)?));
+        }
+        let old = self.state.old_version(&request.key, number)?;
+        old.iter().try_for_each(|old| self.require_no_snapshot_of(&request.key, old))?;
         Ok(self.drop_old_version(&request.key, number)?)
     }
 
-    /// Drops one old version. Returns that version, or `None` if it was not kept.
+    /// Takes one version out of the history, and pins it if a snapshot has it. Returns that version, or `None` if it was not kept.
     pub(crate) fn drop_old_version(
         &mut self,
         key: &Key,
@@ -123,13 +156,18 @@ impl Execution {
         let Some(version) = self.state.old_version(key, number)? else { return Ok(None) };
         let mut ledger = self.ledger(key.project)?;
         ledger.remove_old(&version);
+        let mut released = version.size();
         if !self.rules.committee.range.contains(key) {
             // This key went to the other half of a split, which expires the version too. The freed room belongs to
             // that half.
             self.shed_share(&mut ledger, key, Ledger::cost(&version))?;
+        } else if self.is_in_a_snapshot(&ledger, key, &version)? {
+            ledger.snapshots.pin(&version);
+            self.state.pin(key, &version)?;
+            released = 0;
         }
         self.ledgers.insert(key.project, ledger);
-        self.release(version.size());
+        self.release(released);
         self.state.change_history(key, None, Some(number)).map(|()| Some(version))
     }
 

@@ -27,6 +27,8 @@ impl Execution {
             return Ok(conflict_with(latest.as_ref()));
         };
         require(to < latest.original_number(), Refusal::Invalid)?;
+        let restored = self.state.old_version(key, latest.original_number())?;
+        self.require_no_snapshot_of(key, restored.as_ref().unwrap_or(latest))?;
         let restoration = Version {
             number: self.number_after(Some(latest))?,
             author: request.author,
@@ -40,6 +42,7 @@ impl Execution {
         let restoration = old.iter().fold(restoration, Version::taken_from);
         let mut ledger = self.ledger(key.project)?;
         ledger.replace_latest(Some(latest), &restoration);
+        self.note_writes(key.project, &mut ledger, [key].into_iter())?;
         self.ledgers.insert(key.project, ledger);
         self.state.add_version(key, None, &restoration)?;
         if latest.is_restoration() {

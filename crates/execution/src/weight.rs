@@ -35,7 +35,7 @@ pub fn weight(entry: &Entry) -> usize {
     let request = &entry.signed.request;
     let per_byte = match request.op {
         // Most of these requests' bytes are metadata, which is only stored.
-        Op::Save { .. } | Op::Delete { .. } | Op::Call(_) | Op::Move(_) => 1,
+        Op::Save { .. } | Op::Delete { .. } | Op::Call(_) | Op::Move(_) | Op::Stage(_) => 1,
         // The ring also notes when each key's right was decided.
         Op::Guarded(_) => 2 * WEIGHT_PER_BYTE,
         _ => WEIGHT_PER_BYTE,

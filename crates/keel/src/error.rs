@@ -22,6 +22,10 @@ pub enum ErrorKind {
     Invalid,
     /// There is no such project, file or version, or no longer.
     NotFound,
+    /// Part of a snapshot or of an earlier time is no longer kept. The file may well have existed then.
+    NoLongerKept,
+    /// A snapshot or an earlier time cannot be changed.
+    ReadOnly,
     /// A condition did not hold, or someone else's change came first.
     Conflict,
     /// The two paths of a rename are in different rings, so it cannot be atomic. Copy the file, and remove it.
@@ -47,6 +51,8 @@ impl Error {
             (Cause::Unknown { .. }, _) => ErrorKind::OutcomeUnknown,
             (Cause::Refused(Refusal::Quota), _) => ErrorKind::Quota,
             (Cause::Refused(Refusal::SpansRings), _) => ErrorKind::CrossesRings,
+            (Cause::NotKept(_) | Cause::SnapshotMissing(_), _) => ErrorKind::NoLongerKept,
+            (Cause::ReadOnly, _) => ErrorKind::ReadOnly,
             (_, Class::Usage) => ErrorKind::Invalid,
             (_, Class::NotFound) => ErrorKind::NotFound,
             (_, Class::Conflict) => ErrorKind::Conflict,
@@ -87,7 +93,8 @@ impl From<Error> for io::Error {
             ErrorKind::Quota => io::ErrorKind::QuotaExceeded,
             ErrorKind::Unavailable | ErrorKind::OutcomeUnknown => io::ErrorKind::TimedOut,
             ErrorKind::Unverified => io::ErrorKind::InvalidData,
-            ErrorKind::Conflict | ErrorKind::Local => io::ErrorKind::Other,
+            ErrorKind::ReadOnly => io::ErrorKind::ReadOnlyFilesystem,
+            ErrorKind::NoLongerKept | ErrorKind::Conflict | ErrorKind::Local => io::ErrorKind::Other,
         };
         Self::new(kind, error)
     }

@@ -11,7 +11,7 @@ use crate::{Error, Project, Result};
 
 /// One user's connections, and a cache of verified bytes. Clones share both.
 #[derive(Clone)]
-pub struct Keel(Arc<Shared>);
+pub struct Keel(Arc<Shared>, Option<User>);
 
 struct Shared {
     user: User,
@@ -84,15 +84,19 @@ impl Keel {
             Freshness::Within(age) => (user.clone(), Recency::Within(age)),
         };
         let (floors, cache) = (FloorStore::new(profile, user.clone())?, Cache::new(options.cache_bytes));
-        Ok(Self(Arc::new(Shared { user, reader, recency, floors, cache })))
+        Ok(Self(Arc::new(Shared { user, reader, recency, floors, cache }), None))
     }
 
     /// The project that this name means to the user. If that project was removed and someone else has taken the name,
     /// this fails. The handle stays with one project, whatever happens to the name afterwards.
+    ///
+    /// `demo@paper-1` opens a snapshot, and `demo@2027-03-01T09:00:00Z` the project as it was then. Those can only be read.
     pub async fn project(&self, name: &str) -> Result<Project> {
-        let project =
-            self.remembering(async { Ok(self.user().project(name, self.0.recency).await?) }).await?;
-        Ok(Project::new(self.clone(), project))
+        let (reader, project) =
+            self.remembering(async { Ok(self.user().open_project(name, self.0.recency).await?) }).await?;
+        // The project's own clone acts through the user who reads its state, and who refuses every change.
+        let earlier = reader.earlier().is_some().then_some(reader);
+        Ok(Project::new(Self(Arc::clone(&self.0), earlier), project))
     }
 
     /// Runs a call between two exchanges with the profile. So it starts from all that the user's other programs have
@@ -107,12 +111,12 @@ impl Keel {
     }
 
     pub(crate) fn user(&self) -> &User {
-        &self.0.user
+        self.1.as_ref().unwrap_or(&self.0.user)
     }
 
     /// The user and the recency that give the chosen [`Freshness`].
     pub(crate) fn reader(&self) -> (&User, Recency) {
-        (&self.0.reader, self.0.recency)
+        (self.1.as_ref().unwrap_or(&self.0.reader), self.0.recency)
     }
 
     pub(crate) fn cache(&self) -> &Cache {

@@ -27,6 +27,11 @@ impl Project {
         self.record.id.is_private()
     }
 
+    /// Whether this is a snapshot or an earlier time. Its files then never change.
+    pub fn is_read_only(&self) -> bool {
+        self.keel.user().earlier().is_some()
+    }
+
     /// The file, link or folder at this path. If a file and a folder have one name, a final slash picks the folder.
     pub async fn stat(&self, path: &str) -> Result<Entry> {
         let ((user, recency), prefix) = (self.keel.reader(), folder_prefix(path));
@@ -186,6 +191,9 @@ impl Project {
 
     /// Keel resolves no path, and a download leaves out a file whose path a disk would read in another way.
     fn key_to_save(&self, path: &str) -> Result<Key> {
+        if self.is_read_only() {
+            return Err(Cause::ReadOnly.into());
+        }
         if !is_plain_path(path) {
             return Err(Error::invalid(
                 "a new file's path may not begin with a slash, or have //, . or .. in it",

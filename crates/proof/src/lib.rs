@@ -55,7 +55,9 @@ pub use files::query::{Answer, Found, Listed, Proof, Query};
 pub use files::request::{Condition, Entry, Op, Outcome, Refusal, Request, RequestKey, Right, SignedRequest};
 pub use files::save_proof::{ProvenSave, SaveProof};
 pub use files::version::{Metadata, Restored, StackInfo, Version, Versioning};
-pub use files::{call, first_rules, guard, propagation, removal, room, upload};
+pub use files::{
+    call, citation, first_rules, guard, propagation, publication, removal, room, snapshot, upload,
+};
 pub use ids::{
     ClusterId, Epoch, Era, Height, ProjectId, RequestId, RingId, Ruleset, ServerId, SiteId, Term,
     VersionNumber, View,

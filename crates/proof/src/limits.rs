@@ -31,6 +31,18 @@ pub const PAGE_NEWS: usize = 64;
 /// The files that one request may move.
 pub const MOVED_FILES: usize = 256;
 
+/// The files that one publication may save or delete. Every project of the ring waits while they are written.
+pub const PUBLISHED_CHANGES: u32 = 21_000;
+
+/// The paths and versions, with their metadata, that one publication may write. The versions that it replaces count too.
+pub const PUBLISHED_RECORD_BYTES: u64 = 16 * 1024 * 1024;
+
+/// The publications that one project may have open in a ring. One more ends the one that has been idle longest.
+pub const OPEN_PUBLICATIONS: usize = 64;
+
+/// A publication ends this long after its last request.
+pub const PUBLICATION_IDLE: Duration = Duration::from_secs(24 * 3600);
+
 /// The most requests in a batch, which keeps its execution to a few tens of milliseconds.
 pub const BATCH_ENTRIES: usize = 1024;
 

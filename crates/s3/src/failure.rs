@@ -73,7 +73,15 @@ impl From<Error> for Failure {
             (Error::Refused(Refusal::Quota), _) => {
                 return Self::custom("QuotaExceeded", http::StatusCode::FORBIDDEN, error.to_string());
             }
-            (Error::Refused(Refusal::NotEmpty | Refusal::HasHistory), _) => S3ErrorCode::BucketNotEmpty,
+            (Error::Refused(Refusal::NotEmpty | Refusal::HasHistory | Refusal::HasSnapshots), _) => {
+                S3ErrorCode::BucketNotEmpty
+            }
+            // A tool would take 404 for a file that was absent, and leave it out.
+            (Error::NotKept(_) | Error::SnapshotMissing(_), _) => {
+                return Self::custom("NoLongerKept", http::StatusCode::GONE, error.to_string());
+            }
+            // As for a version under S3's object lock.
+            (Error::Refused(Refusal::InSnapshot), _) => S3ErrorCode::AccessDenied,
             (Error::Refused(Refusal::NoUpload), _) => S3ErrorCode::NoSuchUpload,
             (Error::NameTaken(_), _) => S3ErrorCode::BucketAlreadyExists,
             (_, Class::Usage) => S3ErrorCode::InvalidArgument,

@@ -3,7 +3,7 @@
 use std::fmt;
 use std::str::FromStr;
 
-use keel_client::printable;
+use keel_client::{printable, split_name};
 use keel_proof::{Key, ProjectId};
 
 pub const SCHEME: &str = "keel://";
@@ -11,6 +11,7 @@ pub const SCHEME: &str = "keel://";
 /// `keel://project/path`. The path is taken literally: nothing in it is decoded or resolved.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Address {
+    /// It may end in `@SNAPSHOT` or `@TIME`, which names an earlier state.
     pub project: String,
     pub path: String,
 }
@@ -26,6 +27,10 @@ pub struct Remote {
 impl Address {
     pub fn is_folder(&self) -> bool {
         self.path.is_empty() || self.path.ends_with('/')
+    }
+
+    pub fn is_earlier(&self) -> bool {
+        split_name(&self.project).1.is_some()
     }
 
     pub fn with_path(&self, path: impl Into<String>) -> Self {
@@ -82,7 +87,9 @@ impl Remote {
 
     /// As [`Address::overlaps`], however the two name their projects.
     pub fn overlaps(&self, other: &Self) -> bool {
-        self.project == other.project && self.address.overlaps(&self.address.with_path(&other.address.path))
+        self.project == other.project
+            && split_name(&self.address.project).1 == split_name(&other.address.project).1
+            && self.address.overlaps(&self.address.with_path(&other.address.path))
     }
 }
 

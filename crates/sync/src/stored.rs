@@ -58,7 +58,9 @@ impl Session<'_> {
     /// Every file, link and folder marker in a folder and below it. A folder with none of these does not exist.
     pub async fn files_in(&self, folder: &Remote) -> Result<Vec<Stored>> {
         let (prefix, mut files) = (folder.join(""), Vec::new());
-        let mut lister = Lister::new(self.user, prefix.key(), "", self.recency);
+        let reader = self.user.reader_of(folder.project, &folder.address.project).await;
+        let mut lister =
+            Lister::new(&reader.with_context(|| folder.address.to_string())?, prefix.key(), "", self.recency);
         lister.skips_denied = LeftBehind::parse(&folder.address.project).is_some();
         while let Some(items) = lister.next().await.with_context(|| prefix.address.to_string())? {
             files.extend(items.into_iter().filter_map(|item| match item {

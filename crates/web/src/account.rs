@@ -32,6 +32,9 @@ pub struct Account {
 pub struct Target {
     pub account: Arc<Account>,
     pub project: Project,
+    /// The project's name, with its `@` if the address names an earlier state.
+    pub name: String,
+    reader: User,
     pub key: Key,
     pub pick: Pick,
 }
@@ -82,9 +85,19 @@ impl FromRequestParts<Arc<Account>> for Target {
             return Err(Failure::malformed(format!("a path may have at most {PATH_BYTES} bytes")));
         }
         let recency = if parts.method.is_safe() { account.recency } else { Recency::Fresh };
-        let project = account.user.project(&name, recency).await?;
+        let (reader, project) = account.user.open_project(&name, recency).await?;
+        if reader.earlier().is_some() && !parts.method.is_safe() {
+            return Err(Error::ReadOnly.into());
+        }
         let pick = version.map(VersionNumber).map_or(Pick::Latest, Pick::Version);
-        Ok(Self { account: Arc::clone(account), key: Key::new(project.id, path), project, pick })
+        Ok(Self {
+            account: Arc::clone(account),
+            key: Key::new(project.id, path),
+            project,
+            name,
+            reader,
+            pick,
+        })
     }
 }
 
@@ -98,7 +111,7 @@ impl Target {
     }
 
     pub fn user(&self) -> &User {
-        &self.account.user
+        &self.reader
     }
 
     pub fn path(&self) -> &str {
@@ -106,12 +119,13 @@ impl Target {
     }
 
     pub fn links(&self) -> ProjectLinks<'_> {
-        self.account.links().project(&self.project.name)
+        self.account.links().project(&self.name)
     }
 
     /// The user's right in the project. It only decides which buttons are shown: the ring enforces it.
     pub async fn right(&self) -> Result<Option<Right>, Error> {
-        self.user().right(self.project.id, self.account.recency).await
+        let most = if self.reader.earlier().is_some() { Right::Read } else { Right::Own };
+        Ok(self.user().right(self.project.id, self.account.recency).await?.min(Some(most)))
     }
 
     /// The version that the address names, which may be a delete, and the certified answer that it came in.

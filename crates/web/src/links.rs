@@ -97,6 +97,10 @@ impl ProjectLinks<'_> {
         self.to("/deleted", folder)
     }
 
+    pub fn snapshots(self) -> String {
+        self.to("/snapshots", "")
+    }
+
     pub fn people(self) -> String {
         self.to("/people", "")
     }

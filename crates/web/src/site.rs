@@ -107,6 +107,7 @@ fn routes_of(account: Arc<Account>) -> Router {
         .route("/projects/{project}/delete", post(forms::delete))
         .route("/projects/{project}/delete-folder", get(pages::delete_folder).post(folders::delete))
         .route("/projects/{project}/restore", post(forms::restore))
+        .route("/projects/{project}/snapshots", get(pages::snapshots))
         .route("/projects/{project}/people", get(pages::people).post(forms::share))
         .route("/cluster", get(pages::cluster))
         .route("/cluster/evidence", get(content::evidence))

@@ -7,8 +7,8 @@ use anyhow::Result;
 
 use super::command::{all_of, root, run};
 
-/// The checker of certificates, which the Rust tests run.
-const NOT_MODELS: [&str; 2] = ["primitives.py", "verify_certificate.py"];
+/// The checkers of certificates, which the Rust tests run.
+const NOT_MODELS: [&str; 3] = ["primitives.py", "verify_certificate.py", "verify_citation.py"];
 
 /// Runs every other Python file in spec/, so that a new model needs no mention here.
 pub fn check_models() -> Result<()> {

@@ -10,6 +10,7 @@ use serde_json::json;
 
 use super::gateway::GatewayArgs;
 use super::user::Options;
+use super::user::address::When;
 use crate::commands::user::exit::note;
 
 /// Serve your projects as S3 buckets, verifying every answer for the tools that cannot.
@@ -19,6 +20,7 @@ use crate::commands::user::exit::note;
 #[command(after_help = "Examples:
   keel s3
   keel s3 --max-stale 30s
+  keel s3 --at 7d                     # read-only, as it was a week ago
   KEEL_LOG=keel_s3=debug keel s3      # logs each request
   keel s3 --listen 0.0.0.0:9443 --tls-cert lab.pem --tls-key lab.key --user /srv/keel/ada")]
 pub struct Args {
@@ -29,6 +31,8 @@ pub struct Args {
     #[arg(long, value_name = "ADDRESS")]
     metrics: Option<SocketAddr>,
     #[command(flatten)]
+    when: When,
+    #[command(flatten)]
     gateway: GatewayArgs,
 }
 
@@ -36,7 +40,7 @@ pub fn run(args: &Args, options: &Options) -> Result<ExitCode> {
     let settings = args.gateway.prepare(args.listen, options, "read and alter files");
     let profile = options.profile()?;
     let others = args.gateway.other_profiles()?;
-    let gateway = Gateway::start(&profile, &others, &settings)?;
+    let gateway = Gateway::start_at(args.when.at, &profile, &others, &settings)?;
     if let Some(address) = args.metrics {
         note!("Serving metrics at {}", gateway.serve_metrics(address)?);
     }

@@ -104,7 +104,6 @@ fn ordinary_spellings_work_and_what_is_missing_names_the_way() {
     shell.fails("admin invite una --valid 30M --yes", 2, "minutes or months");
     shell.fails("restore --at 2020-01-07 keel://demo/hello.txt", 3, "going back to 2020-01-07T00:00:00");
     shell.fails("find keel://demo -name *.txt", 2, "keel ls -r");
-    shell.fails("diff --help", 2, "keel verify -r");
     shell.fails("project rename p q", 2, "keel mv -r");
 
     // A read that shows nothing new has nothing to record.

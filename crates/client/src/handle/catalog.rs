@@ -324,6 +324,7 @@ impl Client {
     fn visitor(&self) -> User {
         User {
             start: None,
+            mode: None,
             client: self.clone(),
             session: self.0.visitor.clone(),
             patience: *lock(&self.0.visitor_patience),

@@ -14,7 +14,7 @@ pub struct LeftBehind {
 
 impl LeftBehind {
     pub fn parse(text: &str) -> Option<Self> {
-        let (name, id) = text.split_once('~')?;
+        let (name, id) = super::split_name(text).0.split_once('~')?;
         Some(Self { name: name.into(), project: ProjectId(u128::from_str_radix(id, 16).ok()?) })
     }
 }

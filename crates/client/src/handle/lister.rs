@@ -92,7 +92,7 @@ impl<'a> Lister<'a> {
         let Some((from, recency)) = &self.next else { return Ok(Vec::new()) };
         let limit = u32::try_from(wanted).unwrap_or(u32::MAX);
         let paging = Paging { from, delimiter: self.delimiter, deleted: self.deleted, limit };
-        let moment = self.fixed.as_ref().map(|(moment, _)| *moment);
+        let moment = self.fixed.as_ref().filter(|_| self.user.earlier().is_none()).map(|(moment, _)| *moment);
         let is_too_old = |page: &Certified<Page>| {
             moment.is_some_and(|moment| !moment.is_reached_by(&page.certificate.header))
         };
@@ -105,7 +105,10 @@ impl<'a> Lister<'a> {
             return Err(Error::KeepsMoving);
         }
         let header = &page.certificate.header;
-        self.fixed.get_or_insert_with(|| (Moment::of(header), header.range.clone()));
+        // An earlier state is one moment already.
+        if self.user.earlier().is_none() {
+            self.fixed.get_or_insert_with(|| (Moment::of(header), header.range.clone()));
+        }
         self.has_read = true;
         self.in_doubt.take_if(|_| !page.items.is_empty());
         self.next = page.next.clone().map(|from| (from, page.next_recency(&self.prefix, self.asked)));
@@ -131,7 +134,7 @@ impl<'a> Lister<'a> {
         let Some((from, _)) = self.next.clone() else { return Ok(()) };
         // A ring that only lacks her right denies a read in the same way, and may have files. It refuses an update for
         // another reason, though. This one changes no file.
-        match Box::pin(self.user.use_up(self.key_of(&from), Hash::default())).await {
+        match Box::pin(self.user.in_the_present().use_up(self.key_of(&from), Hash::default())).await {
             Err(Error::Refused(Refusal::NoProject)) => {}
             Ok(()) | Err(Error::Refused(_)) => return Err(Error::Denied),
             Err(error) => return Err(error),

@@ -3,10 +3,12 @@
 mod across;
 mod calls;
 mod catalog;
+mod citation;
 mod closed;
 mod confirmation;
 mod content;
 mod defaults;
+mod earlier;
 mod groups;
 mod left_behind;
 mod links;
@@ -18,11 +20,13 @@ mod past;
 mod people;
 mod private;
 mod propagation;
+mod publication;
 mod reads;
 mod removal;
 mod room;
 mod save_proof;
 mod settings;
+mod snapshots;
 mod start;
 mod turns;
 mod updates;
@@ -34,9 +38,10 @@ use std::sync::{Arc, Mutex, Weak};
 use std::time::Duration;
 
 use keel_net::Endpoint;
+use keel_proof::snapshot::At;
 use keel_proof::{
-    Committee, Directory, Key, Outcome, ProjectId, PublicKey, Refusal, RingId, SecretKey, ServerId, SiteId,
-    Verifier,
+    Committee, Directory, Key, Outcome, ProjectId, PublicKey, Refusal, RequestId, RingId, SecretKey,
+    ServerId, SiteId, Verifier,
 };
 use tokio::sync::Notify;
 
@@ -48,6 +53,7 @@ pub(crate) use catalog::Records;
 pub use closed::ClosedProject;
 use confirmation::Confirmation;
 pub use content::{Draft, Staged};
+pub use earlier::{name_at, split_name};
 pub use groups::MissedRings;
 pub use left_behind::LeftBehind;
 pub use links::origin_of;
@@ -57,7 +63,9 @@ pub use past::{Change, DeletedFile, DeletedPage, Earlier};
 pub use people::{Access, Identity, IdentityKind};
 pub use private::KeyHolders;
 use private::PrivateProjects;
+pub use publication::Publication;
 pub use reads::{File, Page, Paging, Pick, WHOLE};
+pub use snapshots::{ListedSnapshot, TakenSnapshot};
 
 /// How often links are kept from going idle. It is well within the time after which an idle link closes.
 const REWARM: Duration = Duration::from_secs(15);
@@ -79,6 +87,7 @@ struct Shared {
     confirmation: Confirmation,
     windows: Windows,
     indexes: content::Indexes,
+    snapshot_ids: snapshots::SnapshotIds,
     next_nonce: AtomicU64,
     kept_warm: AtomicBool,
 }
@@ -92,6 +101,15 @@ pub struct User {
     patience: Option<Duration>,
     private: Arc<PrivateProjects>,
     start: Option<Arc<start::Start>>,
+    mode: Option<Arc<Mode>>,
+}
+
+/// What a user works on, if it is not the present files.
+enum Mode {
+    /// Reads of this project's files are of that state, and nothing can be changed.
+    Earlier(ProjectId, At),
+    /// Saves and deletes are staged in this publication.
+    Staging(RequestId),
 }
 
 impl Client {
@@ -123,6 +141,7 @@ impl Client {
             confirmation: Confirmation::default(),
             windows: Windows::default(),
             indexes: Default::default(),
+            snapshot_ids: Default::default(),
             next_nonce: AtomicU64::new(u64::from_le_bytes(first_nonce)),
             kept_warm: AtomicBool::new(false),
         });
@@ -132,7 +151,14 @@ impl Client {
 
     pub fn user(&self, key: SecretKey) -> User {
         let session = Session::new(key, self.directory().cluster, &self.endpoint().key());
-        User { client: self.clone(), session, patience: None, private: Arc::default(), start: None }
+        User {
+            client: self.clone(),
+            session,
+            patience: None,
+            private: Arc::default(),
+            start: None,
+            mode: None,
+        }
     }
 
     /// Keeps the window of each upload and download within this many bytes, or 8 MiB if that is more. This saves

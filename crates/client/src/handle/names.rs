@@ -64,7 +64,12 @@ impl User {
     /// The project that this name means to this user. With [`Recency::Fresh`] the project still existed a few
     /// seconds ago, unless neither its ring nor the catalog answers. In any case, bytes are staged for it only while
     /// that is known.
+    ///
+    /// A name with an `@` is refused, so no caller can change the present by mistake. Readers call [`Self::open_project`].
     pub async fn project(&self, name: &str, recency: Recency) -> Result<Project, Error> {
+        if super::split_name(name).1.is_some() {
+            return Err(Error::ReadOnly);
+        }
         let meant = || self.client.known_project(name).filter(|known| self.means(name) == Some(known.id));
         if let (Some(project), Recency::Fresh) = (meant(), recency) {
             self.try_to_confirm(&Key::new(project.id, ""), name).await;
@@ -84,6 +89,9 @@ impl User {
     /// it after reading plain bytes, and before sending them. It applies only to a project that was found by
     /// [`Self::project`].
     pub(super) async fn require_name(&self, key: &Key) -> Result<(), Error> {
+        if self.earlier().is_some() {
+            return Err(Error::ReadOnly);
+        }
         let project = key.project;
         // However the caller came by the id, the name must not mean another project to this user.
         let holder = self.client.name_of(project).and_then(|name| self.client.known_project(&name));

@@ -8,8 +8,8 @@ use keel_proof::limits::{PAGE_ITEMS, QUERY_BYTES};
 use keel_proof::{Found, Invalid, Key, Listed, ProjectId, PublicKey, Query, Right, Version, VersionNumber};
 use keel_wire::reads::Span;
 
-use super::User;
 use super::private::stored_span;
+use super::{Mode, User};
 use crate::core::{Done, Operation, Reading};
 use crate::{Certified, Error, Recency};
 
@@ -220,15 +220,27 @@ impl User {
         span: Option<Span>,
         recency: Recency,
     ) -> Result<(Reading, Certified<()>), Error> {
+        match self.mode.as_deref() {
+            Some(Mode::Earlier(project, at)) if *project == key.project && is_of_files(&query) => {
+                Box::pin(self.ask_earlier(key, query, at, span, recency)).await
+            }
+            _ => self.send(key, query, span, recency).await,
+        }
+    }
+
+    /// Asks exactly this query, whichever state the user reads.
+    pub(super) async fn send(
+        &self,
+        key: &Key,
+        query: Query,
+        span: Option<Span>,
+        recency: Recency,
+    ) -> Result<(Reading, Certified<()>), Error> {
         // Servers do not answer such a query, so waiting for one would look like an outage.
         if !borsh::object_length(&query).is_ok_and(|bytes| bytes <= QUERY_BYTES) {
             return Err(Error::Invalid(Invalid::Malformed("a path may have at most 1024 bytes")));
         }
-        let is_of_files = matches!(
-            query,
-            Query::Latest(_) | Query::Version(..) | Query::History { .. } | Query::List { .. }
-        );
-        let start = self.start.as_ref().filter(|_| is_of_files && recency == Recency::Fresh);
+        let start = self.start.as_ref().filter(|_| is_of_files(&query) && recency == Recency::Fresh);
         let recency = if start.is_some_and(|it| it.covers(key)) { Recency::NEVER_BACKWARD } else { recency };
         let done = self.run(key, Operation::Read { query, span, recency }, READ_PATIENCE).await?;
         let Done::Read(reading) = done else { unreachable!("a read ends in a reading") };
@@ -237,6 +249,10 @@ impl User {
         }
         Ok(reading.split())
     }
+}
+
+fn is_of_files(query: &Query) -> bool {
+    matches!(query, Query::Latest(_) | Query::Version(..) | Query::History { .. } | Query::List { .. })
 }
 
 fn version_in(found: Found) -> Result<Option<Version>, Error> {

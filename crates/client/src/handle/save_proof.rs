@@ -1,10 +1,10 @@
 //! Building a save proof, with which a third party can check offline that a version was saved.
 
 use keel_proof::catalog::{Fact, announcement_key, project_key, ring_key};
-use keel_proof::{Answer, Epoch, EpochChain, Key, SaveProof, VersionNumber};
+use keel_proof::{Answer, Epoch, EpochChain, Founding, Invalid, Key, SaveProof, VersionNumber};
 
 use super::{Pick, User};
-use crate::{Error, Recency};
+use crate::{Certified, Error, Recency};
 
 /// The parts of a save proof are read one after another, and do not match if the ring begins a new epoch in
 /// between. The proof is then built again.
@@ -21,16 +21,12 @@ impl User {
         if key.path.ends_with('/') && is_marker().await? {
             return Err(Error::folder_has_no_certificate());
         }
-        let verifier = self.verifier();
-        let mut attempt = 1;
-        loop {
-            let save_proof = self.gather_save_proof(name, key, number).await?;
-            match verifier.save_proof(&save_proof) {
-                Ok(_) => return Ok(save_proof),
-                Err(why) if attempt == ATTEMPTS => return Err(Error::Invalid(why)),
-                Err(_) => attempt += 1,
-            }
-        }
+        let user = self.in_the_present();
+        until_sound(
+            || user.gather_save_proof(name, key, number),
+            |proof| self.verifier().save_proof(proof).map(drop),
+        )
+        .await
     }
 
     async fn gather_save_proof(
@@ -42,6 +38,15 @@ impl User {
         let project = self.prove(project_key(name), Recency::Fresh).await?;
         let found = self.stat_stored(key, Pick::Version(number), Recency::Fresh).await?;
         found.as_ref().ok_or_else(|| Error::NotFound(format!("there is no version {number}")))?;
+        let (founding, ring, answer) = self.prove_answer(&found).await?;
+        Ok(SaveProof { founding, project, ring, path: key.path.clone(), number, answer })
+    }
+
+    /// An answer, with all that leads to its certificate from the cluster's id.
+    pub(super) async fn prove_answer<T>(
+        &self,
+        found: &Certified<T>,
+    ) -> Result<(Founding, Option<Fact>, Answer), Error> {
         let (certificate, proof) = found.certificate_and_proof();
         let epoch_chain = self
             .client
@@ -50,7 +55,7 @@ impl User {
         let (founding, ring) =
             ((*self.client.directory().founding).clone(), self.prove_root(&epoch_chain).await?);
         let answer = Answer { epoch_changes: epoch_chain.since(Epoch(0)).to_vec(), certificate, proof };
-        Ok(SaveProof { founding, project, ring, path: key.path.clone(), number, answer })
+        Ok((founding, ring, answer))
     }
 
     /// The catalog's record of some committee in this epoch chain, or `None` if the founding document names one.
@@ -69,5 +74,21 @@ impl User {
             }
         }
         Ok(None)
+    }
+}
+
+/// Gathers a proof until it passes `check`.
+pub(super) async fn until_sound<T, F: Future<Output = Result<T, Error>>>(
+    gather: impl Fn() -> F,
+    check: impl Fn(&T) -> Result<(), Invalid>,
+) -> Result<T, Error> {
+    let mut attempt = 1;
+    loop {
+        let proof = gather().await?;
+        match check(&proof) {
+            Ok(()) => return Ok(proof),
+            Err(why) if attempt == ATTEMPTS => return Err(Error::Invalid(why)),
+            Err(_) => attempt += 1,
+        }
     }
 }

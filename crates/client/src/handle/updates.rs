@@ -9,9 +9,9 @@ use std::time::Duration;
 use bytes::Bytes;
 use keel_proof::{Blob, Condition, Invalid, Key, Metadata, Op, Order, Outcome, ProjectId, Refusal};
 
-use super::User;
 use super::reads::READ_PATIENCE;
 use super::room::is_share_full;
+use super::{Mode, User};
 use crate::core::{Done, Operation};
 use crate::{Certified, Error, SignedUpdate, Ticket};
 
@@ -111,6 +111,11 @@ impl User {
     }
 
     pub(super) fn sign(&self, key: Key, op: Op, bytes: Blob) -> Result<SignedUpdate, Error> {
+        let op = match self.mode.as_deref() {
+            None => op,
+            Some(Mode::Earlier(..)) => return Err(Error::ReadOnly),
+            Some(Mode::Staging(publication)) => super::publication::staged(*publication, op)?,
+        };
         let nonce = self.client.0.next_nonce.fetch_add(1, Ordering::Relaxed);
         self.session.prepare(keel_net::now(), nonce, key, op, bytes)
     }

@@ -84,7 +84,7 @@ fn nonce(segment: u64) -> Nonce {
 
 impl ProjectKey {
     /// Derives a secret for one purpose.
-    pub(super) fn derive(&self, label: &str, context: &impl BorshSerialize) -> [u8; 32] {
+    pub(crate) fn derive(&self, label: &str, context: &impl BorshSerialize) -> [u8; 32] {
         *blake3::keyed_hash(&self.secret, &encode(&(label, self.generation, context))).as_bytes()
     }
 

@@ -51,7 +51,7 @@ impl Ring {
         self.run(OWNER, file("a"), call(Some(token), action))
     }
 
-    fn set(&mut self, setting: Setting) {
+    pub fn set(&mut self, setting: Setting) {
         assert_eq!(self.act("", Action::Configure(setting)), Outcome::Applied(Effect::Configured));
     }
 

@@ -115,7 +115,7 @@ fn to_consensus(message: &ToConsensus) -> Row {
     match message {
         // A request that is merely too large is let in, so that its author is told why it is invalid.
         ToConsensus::Submit { update, .. } => match update.entry.signed.request.op {
-            Op::Save { .. } | Op::Delete { .. } => from(Client, CHUNK).causes(A_SAVE),
+            Op::Save { .. } | Op::Delete { .. } | Op::Stage(_) => from(Client, CHUNK).causes(A_SAVE),
             Op::Call(_) | Op::Move(_) => from(Client, CHUNK).causes(AN_OPERATION),
             _ => from(Client, CHUNK).causes(AN_OPERATION).rationed(),
         },
@@ -160,6 +160,8 @@ fn to_reads(message: &ToReads) -> Row {
                 read.query,
                 Query::List { .. }
                     | Query::ListAt { .. }
+                    | Query::ListEarlier { .. }
+                    | Query::Snapshots { limit: 2.., .. }
                     | Query::History { .. }
                     | Query::Keyring { .. }
                     | Query::News { .. }

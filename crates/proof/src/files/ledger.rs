@@ -6,6 +6,7 @@ use std::time::Duration;
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::room::{Share, Standing};
+use crate::snapshot::SnapshotTotals;
 use crate::upload::Upload;
 use crate::{Time, Version, Versioning, extension};
 
@@ -84,7 +85,7 @@ pub struct Ledger {
     pub frozen: bool,
     /// The number of files whose latest version is not a delete.
     pub files: u64,
-    /// The sizes of the latest versions and of the parts of unfinished uploads, together.
+    /// The sizes of the latest versions, of staged versions and of the parts of unfinished uploads, together.
     pub live_bytes: u64,
     pub old_versions: u64,
     pub old_bytes: u64,
@@ -95,6 +96,25 @@ pub struct Ledger {
     pub next_sweep: Option<Time>,
     /// This ring's part of the limit. `None` until the project is split with a limit, or is counted.
     pub share: Option<Share>,
+    pub snapshots: SnapshotTotals,
+    /// Whether the project may have an open publication. Only then does a save look for one.
+    pub is_publishing: bool,
+}
+
+/// The fields that a ledger has gained since the first rules.
+#[derive(Default, PartialEq)]
+struct Added(Option<Share>, (SnapshotTotals, bool));
+
+impl BorshSerialize for Added {
+    fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
+        extension::write(&self.0, self.1, writer)
+    }
+}
+
+impl BorshDeserialize for Added {
+    fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
+        extension::read(reader).map(|(share, rest)| Self(share, rest))
+    }
 }
 
 impl BorshSerialize for Ledger {
@@ -102,7 +122,7 @@ impl BorshSerialize for Ledger {
         (self.settings, self.cap, self.removal_attempt, self.frozen).serialize(writer)?;
         (self.files, self.live_bytes, self.old_versions, self.old_bytes, self.upload_records)
             .serialize(writer)?;
-        extension::write(&self.next_sweep, self.share, writer)
+        extension::write(&self.next_sweep, Added(self.share, (self.snapshots, self.is_publishing)), writer)
     }
 }
 
@@ -111,7 +131,7 @@ impl BorshDeserialize for Ledger {
         let (settings, cap, removal_attempt, frozen) = BorshDeserialize::deserialize_reader(reader)?;
         let (files, live_bytes, old_versions, old_bytes, upload_records) =
             BorshDeserialize::deserialize_reader(reader)?;
-        let (next_sweep, share) = extension::read(reader)?;
+        let (next_sweep, Added(share, (snapshots, is_publishing))) = extension::read(reader)?;
         Ok(Self {
             settings,
             cap,
@@ -124,6 +144,8 @@ impl BorshDeserialize for Ledger {
             upload_records,
             next_sweep,
             share,
+            snapshots,
+            is_publishing,
         })
     }
 }
@@ -167,7 +189,7 @@ impl Ledger {
 
     /// The sizes of all kept versions. Bytes that two of them share count twice.
     pub fn bytes(&self) -> u64 {
-        self.live_bytes.saturating_add(self.old_bytes)
+        self.live_bytes.saturating_add(self.old_bytes).saturating_add(self.snapshots.pinned_bytes)
     }
 
     /// What a version, or a part of an upload, counts towards the limit. Every sum in a ledger goes by this.
@@ -257,6 +279,10 @@ impl Ledger {
         self.live_bytes = self.live_bytes.saturating_add(part.live_bytes);
         self.old_versions = self.old_versions.saturating_add(part.old_versions);
         self.old_bytes = self.old_bytes.saturating_add(part.old_bytes);
+        let (sum, part) = (&mut self.snapshots, part.snapshots);
+        sum.count = sum.count.max(part.count);
+        sum.pinned_versions = sum.pinned_versions.saturating_add(part.pinned_versions);
+        sum.pinned_bytes = sum.pinned_bytes.saturating_add(part.pinned_bytes);
     }
 
     pub fn add_old(&mut self, version: &Version) {

@@ -1,15 +1,18 @@
 //! Updates and queries of files, and their results.
 
 pub mod call;
+pub mod citation;
 pub mod first_rules;
 pub mod guard;
 pub(crate) mod ledger;
 pub(crate) mod moves;
 pub mod propagation;
+pub mod publication;
 pub(crate) mod query;
 pub mod removal;
 pub(crate) mod request;
 pub mod room;
 pub(crate) mod save_proof;
+pub mod snapshot;
 pub mod upload;
 pub(crate) mod version;

@@ -14,6 +14,7 @@ use crate::propagation::{News, ProjectChange, Watermarks};
 use crate::reconciliation::{Register, Registered};
 use crate::removal::Standing;
 use crate::room::Account;
+use crate::snapshot::{At, Cited, Snapshot};
 use crate::upload::{PartsPage, UploadId, UploadsPage};
 use crate::{
     Blob, Certificate, EpochChange, Invalid, Key, KeyRange, Outcome, ProjectId, PublicKey, RequestKey, Right,
@@ -108,6 +109,29 @@ pub enum Query {
         part: Register,
         from: Vec<u8>,
     },
+    /// The version that was a file's latest in an earlier state.
+    Earlier(Key, At),
+    /// Like `List`, in an earlier state. It never shows a later version in place of one that has gone.
+    ListEarlier {
+        prefix: Key,
+        from: String,
+        delimiter: Option<String>,
+        deleted: bool,
+        limit: u32,
+        at: At,
+    },
+    /// A page of the snapshots of the key's project, from this name on. The path only picks the ring.
+    Snapshots {
+        key: Key,
+        from: String,
+        limit: u32,
+    },
+    /// The citation of one folder of a snapshot. Only the project's first ring may answer.
+    Cited {
+        project: ProjectId,
+        snapshot: String,
+        folder: String,
+    },
 }
 
 /// The result of a [`Query`].
@@ -156,6 +180,16 @@ pub enum Found {
         entries: Vec<Registered>,
         next: Option<Vec<u8>>,
     },
+    /// A result of `Earlier` or `ListEarlier`: this ring has no such snapshot, or not yet.
+    NoSnapshot,
+    /// A result of the same: the version that this file had at that time may no longer be kept.
+    NotKept(String),
+    /// `next` is the `from` of the following page.
+    Snapshots {
+        snapshots: Vec<Snapshot>,
+        next: Option<String>,
+    },
+    Cited(Option<Cited>),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -191,6 +225,8 @@ impl Query {
         match self {
             Self::Latest(key)
             | Self::Version(key, _)
+            | Self::Earlier(key, _)
+            | Self::Snapshots { key, .. }
             | Self::History { key, .. }
             | Self::Ledger(key)
             | Self::Takeovers(key)
@@ -204,12 +240,14 @@ impl Query {
             | Self::Parts { key, .. } => Some(key.clone()),
             Self::List { prefix, from, .. }
             | Self::ListAt { prefix, from, .. }
+            | Self::ListEarlier { prefix, from, .. }
             | Self::Uploads { prefix, from: (from, _) } => {
                 Some(Key::new(prefix.project, from.max(&prefix.path)))
             }
             Self::Right(project, _)
             | Self::RightUnderFirstRules(project, _)
             | Self::Keyring { project, .. }
+            | Self::Cited { project, .. }
             | Self::NextChange { project, .. } => Some(Key::new(*project, "")),
             Self::News { .. } => Some(Key::new(ProjectId::CATALOG, "")),
             Self::Outcome(_) => None,
@@ -222,6 +260,8 @@ impl Query {
         match self {
             Self::Latest(key)
             | Self::Version(key, _)
+            | Self::Earlier(key, _)
+            | Self::Snapshots { key, .. }
             | Self::Ledger(key)
             | Self::Takeovers(key)
             | Self::Standing(key, _)
@@ -232,10 +272,13 @@ impl Query {
             Self::History { key, .. } | Self::List { prefix: key, .. } | Self::ListAt { prefix: key, .. } => {
                 Some(key.project)
             }
-            Self::Parts { key, .. } | Self::Uploads { prefix: key, .. } => Some(key.project),
+            Self::Parts { key, .. }
+            | Self::Uploads { prefix: key, .. }
+            | Self::ListEarlier { prefix: key, .. } => Some(key.project),
             Self::Right(project, _)
             | Self::RightUnderFirstRules(project, _)
             | Self::Keyring { project, .. }
+            | Self::Cited { project, .. }
             | Self::NextChange { project, .. } => Some(*project),
             Self::News { .. } => Some(ProjectId::CATALOG),
             Self::Outcome(_) | Self::Watermarks(_) | Self::Register { .. } => None,
@@ -269,6 +312,8 @@ impl Query {
         match self {
             Self::Latest(key)
             | Self::Version(key, _)
+            | Self::Earlier(key, _)
+            | Self::Snapshots { key, .. }
             | Self::History { key, .. }
             | Self::Ledger(key)
             | Self::Takeovers(key)
@@ -282,14 +327,15 @@ impl Query {
             | Self::Parts { key, .. } => range.contains(key),
             Self::List { prefix, from, .. }
             | Self::ListAt { prefix, from, .. }
+            | Self::ListEarlier { prefix, from, .. }
             | Self::Uploads { prefix, from: (from, _) } => {
                 range.contains(&Key::new(prefix.project, from.max(&prefix.path)))
             }
             Self::Outcome(_) => true,
             Self::Right(project, _) | Self::RightUnderFirstRules(project, _) => range.meets(*project),
-            Self::Keyring { project, .. } | Self::NextChange { project, .. } => {
-                range.contains(&Key::new(*project, ""))
-            }
+            Self::Cited { project, .. }
+            | Self::Keyring { project, .. }
+            | Self::NextChange { project, .. } => range.contains(&Key::new(*project, "")),
             Self::News { .. } => range.contains(&Key::new(ProjectId::CATALOG, "")),
         }
     }

@@ -18,8 +18,10 @@ use crate::group::Membership;
 use crate::guard::Guarded;
 use crate::limits::{INLINE_BYTES, KEYRING_ENTRY_BYTES, METADATA_BYTES, PATH_BYTES};
 use crate::propagation::ProjectChange;
+use crate::publication::{Publish, Stage};
 use crate::removal::{FreezeProof, History, Settlement};
 use crate::room::{GiveCredit, HoldRoom, ShowAccount};
+use crate::snapshot::{self, Cite, TakeSnapshot};
 use crate::{
     Answer, Committee, EpochChange, ProvenOrder, RingId, Setting, Signature, Time, Verified, Verifier,
     VersionNumber,
@@ -162,6 +164,19 @@ pub enum Op {
     GiveCredit(Box<GiveCredit>),
     /// A writer, or a member of either ring, shows this ring the account of another of the project's rings.
     ShowAccount(Box<ShowAccount>),
+    /// An owner names the project's present state, in its first ring.
+    TakeSnapshot(Box<TakeSnapshot>),
+    /// An owner removes the snapshot of this name, in the project's first ring. The name is never used again.
+    RemoveSnapshot(String),
+    /// An owner records what a folder of a snapshot holds, in the project's first ring.
+    Cite(Box<Cite>),
+    /// A writer begins a publication of the paths that start with the request's.
+    BeginPublication,
+    Stage(Box<Stage>),
+    /// Makes all the changes that a publication has staged, or none.
+    Publish(Publish),
+    /// Ends a publication, and changes no file.
+    AbandonPublication(RequestId),
 }
 
 /// What must be true of a file for a save or a delete to apply. Otherwise the outcome is a conflict.
@@ -269,6 +284,18 @@ pub enum Refusal {
         "a recovery is not finished yet; try again later, or ask an administrator to run `keel admin recover` again"
     )]
     Provisional,
+    #[error(
+        "a snapshot has that version, and never changes; see `keel snapshot ls`, and remove the snapshot first"
+    )]
+    InSnapshot,
+    #[error("the project has snapshots; see `keel snapshot ls`, and remove them first")]
+    HasSnapshots,
+    #[error("the project has, or once had, a snapshot of that name; a name is never used twice")]
+    SnapshotNameUsed,
+    #[error("there is no such snapshot; see `keel snapshot ls`")]
+    NoSnapshot,
+    #[error("that is more files, or more of their names and metadata, than can be published at once")]
+    TooMuchToPublish,
 }
 
 /// The form that is shown to people: `ID@EXPIRY`.
@@ -305,6 +332,13 @@ impl Op {
                 Ruleset::SECOND..=Ruleset::NEWEST
             }
             Self::GiveCredit(_) | Self::ShowAccount(_) => Ruleset::SECOND..=Ruleset::NEWEST,
+            Self::TakeSnapshot(_)
+            | Self::RemoveSnapshot(_)
+            | Self::Cite(_)
+            | Self::BeginPublication
+            | Self::Stage(_)
+            | Self::Publish(_)
+            | Self::AbandonPublication(_) => Ruleset::SECOND..=Ruleset::NEWEST,
             _ => Ruleset::FIRST..=Ruleset::NEWEST,
         }
     }
@@ -345,6 +379,7 @@ impl Request {
         match &self.op {
             Op::Save { content, .. } => Some(*content),
             Op::Call(call) => call.action.content(),
+            Op::Stage(stage) => stage.content,
             _ => None,
         }
     }
@@ -363,6 +398,7 @@ impl Request {
         match &self.op {
             Op::Save { metadata, .. } => Some(metadata),
             Op::Call(call) => call.action.metadata(),
+            Op::Stage(stage) => Some(&stage.metadata),
             _ => None,
         }
     }
@@ -374,6 +410,12 @@ impl Request {
         }
         if let Op::Move(moves) = &self.op {
             Move::check_shape(moves, &self.key.path)?;
+        }
+        if let Op::TakeSnapshot(take) = &self.op {
+            snapshot::check_name(&take.name)?;
+        }
+        if matches!(&self.op, Op::Cite(cite) if cite.folder.len() > PATH_BYTES) {
+            return Err(Invalid::Malformed("a folder's path may have at most 1024 bytes"));
         }
         if matches!(&self.op, Op::AppendToKeyring { entry, .. } if entry.len() > KEYRING_ENTRY_BYTES) {
             return Err(Invalid::Malformed("an entry of a keyring may have at most 48 KiB"));
@@ -388,7 +430,7 @@ impl Request {
             return Err(Invalid::Ruleset(ruleset));
         }
         let needs_path = match &self.op {
-            Op::Save { .. } | Op::Delete { .. } => true,
+            Op::Save { .. } | Op::Delete { .. } | Op::Stage(_) => true,
             Op::Call(call) => !matches!(call.action, Action::Configure(_) | Action::Recall | Action::Cancel),
             _ => false,
         };

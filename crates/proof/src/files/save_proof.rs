@@ -43,29 +43,41 @@ impl Verifier {
     /// Verifies a certificate file. The caller must still check that the founding document's hash is the id of the
     /// cluster that it trusts.
     pub fn save_proof(&self, save_proof: &SaveProof) -> Result<Verified<ProvenSave>, Invalid> {
-        let directory = Directory::new(save_proof.founding.clone())?;
+        let SaveProof { founding, project, ring, path, number, answer } = save_proof;
+        let (project, committee, certificate) = self.in_project(founding, project, ring.as_ref(), answer)?;
+        let version =
+            version_under(&certificate, &Query::Version(Key::new(project.id, path), *number), answer)?;
+        Ok(Verified(ProvenSave { project, version, committee, certificate }))
+    }
+
+    /// Verifies a project's record, and the certificate of an answer, from the founding document on.
+    pub(super) fn in_project(
+        &self,
+        founding: &Founding,
+        project: &Fact,
+        ring: Option<&Fact>,
+        answer: &Answer,
+    ) -> Result<(Project, Arc<Committee>, Verified<Certificate>), Invalid> {
+        let directory = Directory::new(founding.clone())?;
         let misplaced = Invalid::Malformed("a record is not the one that it stands for");
         let record = |fact| self.record(&directory, fact);
-        let Record::Project(project) = record(&save_proof.project)? else { return Err(misplaced) };
-        let epoch_chain = match save_proof.ring.as_ref().map(record).transpose()? {
+        let Record::Project(project) = record(project)? else { return Err(misplaced) };
+        let epoch_chain = match ring.map(record).transpose()? {
             Some(Record::Announcement(known)) => EpochChain::new(Arc::new(known.committee)),
             Some(Record::Ring(plan)) => EpochChain::new(Arc::new(plan.committee(directory.cluster))),
-            None => {
-                directory.epoch_chain(save_proof.answer.certificate.header.ring.founded()).ok_or(misplaced)?
-            }
+            None => directory.epoch_chain(answer.certificate.header.ring.founded()).ok_or(misplaced)?,
             Some(_) => return Err(misplaced),
         };
-        let query = Query::Version(Key::new(project.id, &save_proof.path), save_proof.number);
-        let epoch_chain = self.epochs_to(&save_proof.answer, epoch_chain)?;
-        let (committee, certificate, version) = self.version(&epoch_chain, &query, &save_proof.answer)?;
-        Ok(Verified(ProvenSave { project, version, committee, certificate }))
+        let (committee, certificate) = self.certified(&self.epochs_to(answer, epoch_chain)?, answer)?;
+        Ok((project, committee, certificate))
     }
 
     fn record(&self, directory: &Directory, Fact { path, answer }: &Fact) -> Result<Record, Invalid> {
         let founded = directory.epoch_chain(RingId::CATALOG).expect("a directory has a catalog");
         let catalog = self.epochs_to(answer, founded)?;
-        let (.., version) =
-            self.version(&catalog, &Query::Latest(Key::new(ProjectId::CATALOG, path)), answer)?;
+        let (_, certificate) = self.certified(&catalog, answer)?;
+        let version =
+            version_under(&certificate, &Query::Latest(Key::new(ProjectId::CATALOG, path)), answer)?;
         Record::from_metadata(&version.metadata).ok_or(Invalid::Proof)
     }
 
@@ -73,19 +85,26 @@ impl Verifier {
         start.trace(self, answer.certificate.header.ring, &answer.epoch_changes)
     }
 
-    fn version(
+    fn certified(
         &self,
         epoch_chain: &EpochChain,
-        query: &Query,
         answer: &Answer,
-    ) -> Result<(Arc<Committee>, Verified<Certificate>, Version), Invalid> {
+    ) -> Result<(Arc<Committee>, Verified<Certificate>), Invalid> {
         let header = &answer.certificate.header;
         let (expected, found) = (epoch_chain.committee().epoch, header.epoch);
         let committee = epoch_chain.committee_at(found).ok_or(Invalid::Epoch { expected, found })?;
         let certificate = self.certificate(committee, answer.certificate.clone())?;
-        match certificate.lookup(query, &answer.proof)?.into_inner() {
-            Found::Version(Some(version)) => Ok((Arc::clone(committee), certificate, version)),
-            _ => Err(Invalid::Proof),
-        }
+        Ok((Arc::clone(committee), certificate))
+    }
+}
+
+fn version_under(
+    certificate: &Verified<Certificate>,
+    query: &Query,
+    answer: &Answer,
+) -> Result<Version, Invalid> {
+    match certificate.lookup(query, &answer.proof)?.into_inner() {
+        Found::Version(Some(version)) => Ok(version),
+        _ => Err(Invalid::Proof),
     }
 }

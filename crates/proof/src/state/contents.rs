@@ -3,7 +3,7 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use super::State;
-use super::schema::{Part, path_in_history, section, versions_of};
+use super::schema::{PARTS_WITH_VERSIONS, Part, path_in_history, project_of, section, versions_of};
 use crate::content::Content;
 use crate::map::{MissingNode, Node};
 use crate::{Key, KeyRange, ProjectId, Version};
@@ -19,7 +19,8 @@ pub struct Bookmark {
 impl Bookmark {
     /// Whether the walk has gone past the place of this file's latest version.
     pub fn is_past(&self, file: &Key) -> bool {
-        (&section(file.project, Part::Files)[..], file.path.as_bytes()) < (&self.section[..], &self.key[..])
+        (turn_of(&section(file.project, Part::Files)), file.path.as_bytes())
+            < (turn_of(&self.section), &self.key[..])
     }
 }
 
@@ -49,7 +50,7 @@ impl State {
         Ok((contents, rest))
     }
 
-    /// As [`Self::contents`], but each version with its file. A part of an unfinished upload is left out.
+    /// As [`Self::contents`], but each version with its file. Staged versions and the parts of uploads are left out.
     pub fn versions(
         &self,
         range: &KeyRange,
@@ -60,7 +61,8 @@ impl State {
         let rest = self.each_version(range, from, limit, |project, version, found_in, key| {
             let latest =
                 String::from_utf8(key.to_vec()).ok().filter(|_| found_in == section(project, Part::Files));
-            let old = path_in_history(key).filter(|_| found_in == section(project, Part::History));
+            let is_old = [Part::History, Part::Pinned].iter().any(|part| found_in == section(project, *part));
+            let old = path_in_history(key).filter(|_| is_old);
             versions.extend(latest.or(old).map(|path| (Key::new(project, path), version)));
         })?;
         Ok((versions, rest))
@@ -75,29 +77,42 @@ impl State {
         mut visit: impl FnMut(ProjectId, Version, &[u8], &[u8]),
     ) -> Result<Option<Bookmark>, MissingNode> {
         let (mut reader, mut steps) = (self.0.reader(), 0);
-        let mut next_section = from.section.clone();
-        while let Some((section, mut cursor)) = reader.section_from(&next_section)? {
-            let start = if section == from.section { from.key.as_slice() } else { &[] };
-            if let Some(project) = versions_of(&section).filter(|project| range.meets(*project)) {
-                let [first, end] = Self::bounds(range, project, &section);
+        let mut next_project = Some(range.start.project).max(project_of(&from.section));
+        while let Some(least) = next_project
+            && let Some((name, _)) = reader.section_from(&section(least, Part::Rights))?
+            && let Some(project) = project_of(&name).filter(|project| range.meets(*project))
+        {
+            let sections = PARTS_WITH_VERSIONS.map(|part| section(project, part));
+            for section in sections.iter().filter(|section| turn_of(*section) >= turn_of(&from.section)) {
+                let start = if *from.section == *section { from.key.as_slice() } else { &[] };
+                let ([first, end], mut cursor) =
+                    (Self::bounds(range, project, section), reader.section(section)?);
                 let mut item = cursor.seek(&mut reader, start.max(first.as_deref().unwrap_or_default()))?;
                 while let Some(version) =
                     item.filter(|item| end.as_deref().is_none_or(|end| item.key() < end))
                 {
                     if steps >= limit.max(1) {
-                        return Ok(Some(Bookmark { section, key: version.key().to_vec() }));
+                        return Ok(Some(Bookmark { section: section.to_vec(), key: version.key().to_vec() }));
                     }
                     steps += 1;
-                    visit(project, version.decode()?, &section, version.key());
+                    visit(project, version.decode()?, section, version.key());
                     item = cursor.next(&mut reader)?;
                 }
             }
-            next_section = [section.as_slice(), &[0]].concat();
-            steps += 1;
+            (next_project, steps) = (project.0.checked_add(1).map(ProjectId), steps + sections.len());
             if steps >= limit {
-                return Ok(Some(Bookmark { section: next_section, key: Vec::new() }));
+                let first = |project| Bookmark {
+                    section: section(project, PARTS_WITH_VERSIONS[0]).to_vec(),
+                    key: Vec::new(),
+                };
+                return Ok(next_project.map(first));
             }
         }
         Ok(None)
     }
+}
+
+/// A section's place in the walk.
+fn turn_of(section: &[u8]) -> (Option<ProjectId>, Option<usize>) {
+    (project_of(section), PARTS_WITH_VERSIONS.iter().position(|part| section.last() == Some(&(*part as u8))))
 }

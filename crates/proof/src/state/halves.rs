@@ -144,6 +144,10 @@ impl Changes {
                 self.map.remove(&section(project, Part::HistoryLengths), key)?;
             } else if name == section(project, Part::History) {
                 ledger.remove_old(&version);
+            } else if name == section(project, Part::Pinned) {
+                ledger.snapshots.unpin(&version);
+            } else if name == section(project, Part::Staged) {
+                ledger.live_bytes = ledger.live_bytes.saturating_sub(Ledger::cost(&version));
             } else {
                 ledger.remove_upload_record(Ledger::cost(&version));
             }

@@ -1,9 +1,11 @@
 //! The answer to each query. The server that proves and the client that verifies both run this code.
 
+use super::earlier::{EarlierState, NotKept};
 use super::schema::{self, OUTCOMES, Part, RING, section};
-use super::{Moment, Note, Timeline, closure, keyring, long_values, propagation, rights, uploads};
+use super::{Moment, Note, Timeline, closure, keyring, long_values, propagation, rights, snapshots, uploads};
 use crate::limits::{PAGE_ITEMS, PAGE_PROOF_BYTES};
 use crate::map::{Fetch, MissingNode, Reader};
+use crate::snapshot::At;
 use crate::{Found, Key, KeyRange, Listed, Outcome, ProjectId, PublicKey, Query, RequestKey};
 use crate::{Time, Version, VersionNumber, encode};
 
@@ -15,12 +17,23 @@ pub(super) fn answer(map: &mut Reader<impl Fetch>, range: &KeyRange, query: &Que
         Query::Version(key, number) => version(map, key, *number),
         Query::History { key, before, limit } => history(map, key, *before, *limit).map(Found::History),
         Query::List { prefix, from, delimiter, deleted, limit }
-        | Query::ListAt { prefix, from, delimiter, deleted, limit, .. } => {
+        | Query::ListAt { prefix, from, delimiter, deleted, limit, .. }
+        | Query::ListEarlier { prefix, from, delimiter, deleted, limit, .. } => {
+            let mut earlier = None;
+            if let Query::ListEarlier { at, .. } = query {
+                let Some(state) = EarlierState::open(map, prefix.project, at)? else {
+                    return Ok(Found::NoSnapshot);
+                };
+                earlier = Some(state);
+            }
             let moment = if let Query::ListAt { moment, .. } = query { Some(*moment) } else { None };
             let end = (range.end.project == prefix.project).then_some(range.end.path.as_str());
             let delimiter = delimiter.as_deref().filter(|delimiter| !delimiter.is_empty());
-            Listing { prefix, delimiter, deleted: *deleted, end, moment }.page(map, from, *limit)
+            Listing { prefix, delimiter, deleted: *deleted, end, moment, earlier }.page(map, from, *limit)
         }
+        Query::Earlier(key, at) => earlier_version(map, key, at),
+        Query::Snapshots { key, from, limit } => snapshots::page(map, key.project, from, *limit),
+        Query::Cited { project, snapshot, folder } => snapshots::cited(map, *project, snapshot, folder),
         Query::Outcome(request) => outcome(map, request).map(Found::Outcome),
         Query::Right(project, user) => rights::right(map, *project, user).map(Found::Right),
         Query::RightUnderFirstRules(project, user) => {
@@ -77,17 +90,28 @@ fn members(map: &mut Reader<impl Fetch>, project: ProjectId, from: &PublicKey) -
     Ok(Found::Members { members, next: None })
 }
 
-/// One version of a file. Counts run from 1 without a gap. So if a count below the latest is not in the history, that
+/// One version of a file. Counts run from 1 without a gap. So if a count below the latest is neither in the history nor pinned, that
 /// version has expired or been erased. If the version with that count is of another era, the number names none (rule T2).
 pub(super) fn version(map: &mut Reader<impl Fetch>, key: &Key, number: VersionNumber) -> Lookup<Found> {
     match latest(map, key)? {
         Some(latest) if number < latest.number && (1..latest.number.count()).contains(&number.count()) => {
-            let old: Option<Version> =
-                map.get(&section(key.project, Part::History), &schema::history_key(&key.path, number))?;
+            let place = schema::history_key(&key.path, number);
+            let mut old: Option<Version> = map.get(&section(key.project, Part::History), &place)?;
+            if old.is_none() {
+                old = map.get(&section(key.project, Part::Pinned), &place)?;
+            }
             Ok(old.map_or(Found::Gone(number), |old| Found::Version((old.number == number).then_some(old))))
         }
         latest => Ok(Found::Version(latest.filter(|latest| latest.number == number))),
     }
+}
+
+fn earlier_version(map: &mut Reader<impl Fetch>, key: &Key, at: &At) -> Lookup<Found> {
+    let Some(mut state) = EarlierState::open(map, key.project, at)? else { return Ok(Found::NoSnapshot) };
+    let Some(latest) = latest(map, key)? else { return Ok(Found::Version(None)) };
+    Ok(state
+        .version(map, &key.path, latest)?
+        .map_or_else(|NotKept| Found::NotKept(key.path.clone()), Found::Version))
 }
 
 fn history(
@@ -163,10 +187,11 @@ struct Listing<'a> {
     end: Option<&'a str>,
     /// If set, the files are listed as they were then.
     moment: Option<Moment>,
+    earlier: Option<EarlierState>,
 }
 
 impl Listing<'_> {
-    fn page(&self, map: &mut Reader<impl Fetch>, from: &str, limit: u32) -> Lookup<Found> {
+    fn page(mut self, map: &mut Reader<impl Fetch>, from: &str, limit: u32) -> Lookup<Found> {
         let mut items = Vec::new();
         let mut cursor = map.section(&section(self.prefix.project, Part::Files))?;
         let mut item = cursor.seek(map, from.max(&self.prefix.path).as_bytes())?;
@@ -188,16 +213,27 @@ impl Listing<'_> {
                     return Ok(Found::Torn);
                 }
             }
+            // A folder that may have existed is shown, and listing it is the error.
+            let (folder, mut may_have_existed) = (self.folder_of(path), false);
+            if let Some(earlier) = &mut self.earlier
+                && let Some(latest) = version.take()
+            {
+                match earlier.version(map, path, latest)? {
+                    Ok(then) => version = then,
+                    Err(NotKept) if folder.is_some() => may_have_existed = true,
+                    Err(NotKept) => return Ok(Found::NotKept(path.to_owned())),
+                }
+            }
             let shown = version.filter(|version| version.content.is_some() || self.deleted);
-            item = match (shown, self.folder_of(path)) {
-                (None, _) => cursor.next(map)?,
-                (Some(_), Some(folder)) => {
+            item = match (shown, folder) {
+                (shown, Some(folder)) if shown.is_some() || may_have_existed => {
                     // No path has the byte 255, so this is past all that the folder holds.
                     let past = [folder.as_bytes(), &[u8::MAX]].concat();
                     items.push(Listed::Folder { path: folder.to_owned() });
                     cursor.seek(map, &past)?
                 }
-                (Some(version), None) => {
+                (None, _) => cursor.next(map)?,
+                (Some(version), _) => {
                     items.push(Listed::File { path: path.to_owned(), version });
                     cursor.next(map)?
                 }

@@ -2,8 +2,10 @@
 
 mod calls;
 mod changes;
+mod chores;
 mod closure;
 mod contents;
+mod earlier;
 mod first_rules;
 mod halves;
 mod keyring;
@@ -11,10 +13,12 @@ mod long_values;
 mod lookup;
 mod moment;
 mod propagation;
+mod publications;
 mod register;
 mod rights;
 mod room;
 mod schema;
+mod snapshots;
 mod spot_checks;
 mod terms;
 mod timeline;
@@ -29,8 +33,10 @@ use crate::{Found, Hash, Header, Invalid, Key, KeyRange, Outcome, ProjectId, Pro
 use crate::{Listed, RequestKey, Right, RingId, Version};
 
 pub use changes::Changes;
+pub use chores::{Chore, ChoreKind};
 pub use contents::{Bookmark, contents_of};
 pub use moment::Moment;
+pub use publications::StagedChange;
 pub use schema::Note;
 pub use spot_checks::SampleVersion;
 pub use terms::{MOST_MARKS, Mark, Past};

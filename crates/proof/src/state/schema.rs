@@ -26,6 +26,14 @@
 //! | a project's decisions | `pace`, owner | until when that owner's changes have used up their allowance |
 //! | a project's decisions | `books` | `Books` |
 //! | a project's decisions | `room`, limit | `Transfers`, under the first rules only |
+//! | a project's pinned versions | path, falling count | a `Version` that only snapshots keep |
+//! | a project's staged changes | folder, publication, the rest of the path | a `Version` with the count 1 |
+//! | a project's snapshots | 0, name | `Snapshot` |
+//! | a project's snapshots | 1, height, name | nothing |
+//! | a project's snapshots | 2, a removed snapshot's name | nothing |
+//! | a project's snapshots | 3, name, 0, folder | `Cited` |
+//! | a project's publications | nothing | every open `Publication` |
+//! | chores | when it is due, project, kind | `Chore` |
 //! | sweeps | when it is due, project | `Sweep` |
 //! | calls | period, hash of author, file and token | `Effect` |
 //! | watermarks | project | `Watermark` |
@@ -37,7 +45,7 @@
 //! | lost removals | group, user | the `Membership` that the catalog lists, and that this ring has seen ended |
 //! | register | project | `RegisteredProject` |
 //!
-//! Notes, memberships, books and takeovers can grow without a limit, so they are stored as `long_values`.
+//! Notes, memberships, books, publications and takeovers can grow without a limit, so they are stored as `long_values`.
 //!
 //! Rights have a section of their own because a user without a right is shown the proof of that, which must reveal no
 //! files.
@@ -60,6 +68,7 @@ pub(super) const NEWS_BY_RECORD: &[u8] = &[9];
 pub(super) const LOST_REMOVALS: &[u8] = &[10];
 pub(super) const TERMS: &[u8] = &[11];
 pub(super) const REGISTER: &[u8] = &[12];
+pub(super) const CHORES: &[u8] = &[13];
 
 /// Keys in a project's ledger section.
 pub(super) const TAKEOVERS: &[u8] = b"takeovers";
@@ -93,7 +102,16 @@ pub(super) enum Part {
     Changes = 8,
     AppliedChanges = 9,
     Decisions = 10,
+    Pinned = 12,
+    Staged = 13,
+    Snapshots = 14,
+    Publications = 15,
 }
+
+/// The parts whose values are versions, in the order in which the collector walks them. A version moves only to a later
+/// one, so the walk cannot miss it (rules N2 and U4).
+pub(super) const PARTS_WITH_VERSIONS: [Part; 5] =
+    [Part::Staged, Part::Files, Part::History, Part::UploadParts, Part::Pinned];
 
 impl Part {
     fn is_among(part: u8, parts: &[Self]) -> bool {
@@ -169,7 +187,11 @@ pub(super) fn project_of(section: &[u8]) -> Option<ProjectId> {
 pub(super) fn place_of(path: &str, section: &[u8]) -> Option<Vec<u8>> {
     match section.last().copied()? {
         part if Part::is_among(part, &[Part::Files, Part::HistoryLengths]) => Some(path.into()),
-        part if Part::is_among(part, &[Part::History, Part::Uploads, Part::UploadParts]) => {
+        part if Part::is_among(
+            part,
+            &[Part::History, Part::Uploads, Part::UploadParts, Part::Pinned, Part::Staged],
+        ) =>
+        {
             Some(history_prefix(path))
         }
         _ => None,
@@ -180,7 +202,7 @@ pub(super) fn place_of(path: &str, section: &[u8]) -> Option<Vec<u8>> {
 pub(super) fn versions_of(section: &[u8]) -> Option<ProjectId> {
     let [PROJECT, id @ .., part] = section else { return None };
     let project = ProjectId(u128::from_be_bytes(id.try_into().ok()?));
-    Part::is_among(*part, &[Part::Files, Part::History, Part::UploadParts]).then_some(project)
+    Part::is_among(*part, &PARTS_WITH_VERSIONS).then_some(project)
 }
 
 pub(super) fn outcome_key(request: &RequestKey) -> [u8; 40] {

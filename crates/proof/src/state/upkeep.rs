@@ -88,9 +88,28 @@ impl Changes {
         after: Option<&Reached>,
         limit: usize,
     ) -> Result<Vec<(String, Version)>, MissingNode> {
+        self.versions_after(&section(project, Part::History), after, limit)
+    }
+
+    /// As [`Self::old_versions`], for those that only snapshots keep.
+    pub fn pinned_versions(
+        &self,
+        project: ProjectId,
+        after: Option<&Reached>,
+        limit: usize,
+    ) -> Result<Vec<(String, Version)>, MissingNode> {
+        self.versions_after(&section(project, Part::Pinned), after, limit)
+    }
+
+    fn versions_after(
+        &self,
+        section: &[u8],
+        after: Option<&Reached>,
+        limit: usize,
+    ) -> Result<Vec<(String, Version)>, MissingNode> {
         let past = |last: &Reached| [schema::history_key(&last.path, last.number), vec![0]].concat();
         let (mut reader, mut versions) = (self.before().0.reader(), Vec::new());
-        let mut cursor = reader.section(&section(project, Part::History))?;
+        let mut cursor = reader.section(section)?;
         let mut item = cursor.seek(&mut reader, &after.map(past).unwrap_or_default())?;
         while let Some(old) = item.filter(|_| versions.len() < limit) {
             let path = schema::path_in_history(old.key()).ok_or(MissingNode(self.base.root()))?;
@@ -117,6 +136,13 @@ impl Changes {
         ];
         self.remove_watermark(project)?;
         parts
+            .into_iter()
+            .try_for_each(|part| self.map.remove_before(&section(project, part), schema::PAST_ALL))
+    }
+
+    /// The same for the sections that the first rules lack.
+    pub fn clear_snapshots_and_publications(&mut self, project: ProjectId) -> Result<(), MissingNode> {
+        [Part::Pinned, Part::Staged, Part::Snapshots, Part::Publications]
             .into_iter()
             .try_for_each(|part| self.map.remove_before(&section(project, part), schema::PAST_ALL))
     }

@@ -88,7 +88,7 @@ fn check_new_name(name: &str) -> Result<()> {
 
 /// The bucket's region. It fails unless the user has a right in the project.
 async fn location(account: &Account, bucket: &str) -> Result<Option<String>> {
-    let project = account.user.project(bucket, account.recency).await?;
+    let (_, project) = account.user.open_project(&account.in_keel(bucket), account.recency).await?;
     account.user.right(project.id, account.recency).await?.ok_or(Error::Denied)?;
     Ok(home_of(account, &project))
 }

@@ -49,14 +49,14 @@ pub async fn copy_object(account: &Account, request: S3Request<CopyObjectInput>)
     // The source is read within the attempt, since an earlier attempt may have replaced it.
     let copy = async {
         for _ in 0..ROUNDS {
-            let (source, is_of_a_version) = source(account, &input.copy_source, &headers).await?;
-            let is_onto_itself = source.key == key && !is_of_a_version;
+            let (source, is_of_a_version, is_earlier) = source(account, &input.copy_source, &headers).await?;
+            let is_onto_itself = source.key == key && !is_of_a_version && !is_earlier;
             Underway::note(&extensions, source.content.size);
             let labels = labels_of_copy(account, &input, &headers, &source, is_onto_itself).await?;
             let staged = bucket.user.stage_copy(&source.key, source.content, &key).await?;
             own = Some((labels.clone(), source.id));
             let change = Change::Save { staged, labels, completes: None };
-            if source.key != key {
+            if source.key != key || is_earlier {
                 return bucket.write(&key, change, &conditions, attempt).await;
             }
             // ⚠ The bytes that were read must not replace a save that has come since.
@@ -125,7 +125,7 @@ pub async fn upload_part_copy(
     let (attempt, mut own) = (Attempt::of(&headers, &what), None);
     // The source is read within the attempt, since it may have changed after an earlier attempt read it.
     let copy = async {
-        let (upload, (source, is_of_a_version)) = tokio::try_join!(
+        let (upload, (source, is_of_a_version, _)) = tokio::try_join!(
             bucket.upload(&key, &input.upload_id),
             source(account, &input.copy_source, &headers)
         )?;
@@ -170,12 +170,13 @@ fn restore_bucket(source: &mut CopySource, request: &Extensions) {
     }
 }
 
-/// Finds the source of a copy and checks its conditions. Also returns whether the request named a version of it.
-async fn source(account: &Account, source: &CopySource, headers: &HeaderMap) -> Result<(Found, bool)> {
+/// Finds the source of a copy and checks its conditions. Also returns whether the request named a version of it, and
+/// whether it named an earlier state.
+async fn source(account: &Account, source: &CopySource, headers: &HeaderMap) -> Result<(Found, bool, bool)> {
     let CopySource::Bucket { bucket, key, version_id } = source else {
         fail!(NotImplemented, "access points are not supported");
     };
-    let bucket = account.fresh_bucket(bucket).await?;
+    let bucket = account.bucket_to_read(bucket, keel_client::Recency::Fresh).await?;
     let found = match find(bucket, key, version_id.as_deref(), None).await {
         Err(failure) if *failure.0.code() == S3ErrorCode::MethodNotAllowed => {
             fail!(InvalidRequest, "the source is a delete marker")
@@ -187,7 +188,7 @@ async fn source(account: &Account, source: &CopySource, headers: &HeaderMap) -> 
     {
         fail!(PreconditionFailed, "the source is not as the condition requires");
     }
-    Ok((found, version_id.is_some()))
+    Ok((found, version_id.is_some(), bucket.user.earlier().is_some()))
 }
 
 fn source_range(asked: Option<&str>, size: u64) -> Result<Range<u64>> {

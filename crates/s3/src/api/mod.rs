@@ -84,7 +84,7 @@ macro_rules! operations {
             $(async fn $name(&self, mut request: S3Request<$input>) -> S3Result<S3Response<$output>> {
                 Forwarded::restore(&mut request);
                 XmlBody::check(&request).map_err(|failure| failure.0)?;
-                let (account, names) = (self.account(&request)?, NamedBuckets::by(&request));
+                let (account, names) = (&self.account(&request)?.clone(), NamedBuckets::by(&request));
                 let answer = names.run(account, $module::$name(account, request));
                 account.serve(answer).await.map_err(|failure| failure.0)
             })*

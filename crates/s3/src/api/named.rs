@@ -36,6 +36,11 @@ impl NamedBuckets {
     /// in transit may yet apply, once the bucket is made or the right is given. So a retry is told that its outcome is
     /// not known, and never that it has failed.
     pub async fn run<T>(self, account: &Account, operation: impl Future<Output = Result<T>>) -> Result<T> {
+        let [bucket, _] = &self.names;
+        let is_earlier = |bucket: &String| account.in_keel(&bucket.replace("%40", "@")).contains('@');
+        if !self.is_read && bucket.as_ref().is_some_and(is_earlier) {
+            fail!(AccessDenied, "a snapshot or an earlier time can only be read");
+        }
         match self.recheck_if_denied(account, operation).await {
             Err(failure) if failure.is_denial() && self.is_retried_write => Err(failure.of_one_attempt()),
             Err(failure) if self.is_read => Err(failure.of_a_read()),

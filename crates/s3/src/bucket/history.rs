@@ -15,6 +15,9 @@ use crate::failure::Result;
 impl Bucket<'_> {
     /// Whether the history is shown, going by the ring that holds this key.
     pub async fn shows_history(&self, key: &Key) -> Result<bool> {
+        if self.user.earlier().is_some() {
+            return Ok(false);
+        }
         let is_ours = |claim: &Version| matches!(Record::from_metadata(&claim.metadata), Some(Record::Project(it)) if it.id == self.project);
         // A claim does not change, so any copy will do that has it. Then the catalog's ring need not be up.
         let name = project_key(self.name);

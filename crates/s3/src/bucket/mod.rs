@@ -14,10 +14,10 @@ mod stack;
 mod uploads;
 mod write;
 
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
-use keel_client::{FloorStore, Recency, User};
-use keel_proof::{Key, ProjectId};
+use keel_client::{FloorStore, Recency, User, name_at};
+use keel_proof::{Key, ProjectId, Time};
 
 use crate::failure::Result;
 pub use attempt::Attempt;
@@ -29,9 +29,15 @@ pub use uploads::{Part, Plan};
 pub use write::{Change, ROUNDS, Written, contended};
 
 /// One user of the gateway.
+#[derive(Clone)]
 pub struct Account {
     pub user: User,
     pub recency: Recency,
+    /// The time of `keel s3 --at`.
+    pub at: Option<Time>,
+    /// The user who reads the earlier state that a request names. Each request has its own clone of the account, and names
+    /// at most one such state: its bucket, or the source of its copy.
+    earlier: OnceLock<User>,
     floor_store: Arc<FloorStore>,
 }
 
@@ -46,8 +52,8 @@ pub struct Bucket<'a> {
 }
 
 impl Account {
-    pub fn new(user: User, floor_store: Arc<FloorStore>, recency: Recency) -> Self {
-        Self { user, recency, floor_store }
+    pub fn new(user: User, floor_store: Arc<FloorStore>, recency: Recency, at: Option<Time>) -> Self {
+        Self { user, recency, at, earlier: OnceLock::new(), floor_store }
     }
 
     /// ⚠ Runs a request between loading the floors from the user's profile and storing the new ones. So no answer
@@ -62,13 +68,24 @@ impl Account {
 
     /// The bucket of a request that only reads.
     pub async fn bucket<'a>(&'a self, name: &'a str) -> Result<Bucket<'a>> {
-        let project = self.user.project(name, self.recency).await?.id;
-        Ok(Bucket { user: &self.user, project, name, recency: self.recency })
+        self.bucket_to_read(name, self.recency).await
+    }
+
+    pub async fn bucket_to_read<'a>(&'a self, name: &'a str, recency: Recency) -> Result<Bucket<'a>> {
+        let (reader, project) = self.user.open_project(&self.in_keel(name), recency).await?;
+        let user = if reader.earlier().is_some() { self.earlier.get_or_init(|| reader) } else { &self.user };
+        Ok(Bucket { user, project: project.id, name, recency })
+    }
+
+    /// Keel's name for a bucket. Most tools allow no `@` in one, so `.AT.` stands for it. No project's name has capitals.
+    pub fn in_keel(&self, bucket: &str) -> String {
+        let name = bucket.replacen(".AT.", "@", 1);
+        self.at.filter(|_| !name.contains('@')).map(|time| name_at(&name, time)).unwrap_or(name)
     }
 
     /// The bucket of a request that writes. A write never rests on a stale read, whatever `--max-stale` allows.
     pub async fn fresh_bucket<'a>(&'a self, name: &'a str) -> Result<Bucket<'a>> {
-        let project = self.user.project(name, Recency::Fresh).await?.id;
+        let project = self.user.project(&self.in_keel(name), Recency::Fresh).await?.id;
         Ok(Bucket { user: &self.user, project, name, recency: Recency::Fresh })
     }
 }

@@ -152,8 +152,9 @@ impl<'a> Bucket<'a> {
     /// The versions that are older than `after`, which may itself be gone. With `None`, all versions.
     pub fn stack(&self, key: &'a Key, latest: &Version, after: Option<VersionId>) -> Stack<'a> {
         let after = after.and_then(|after| after.number(latest)).unwrap_or(VersionNumber(u64::MAX));
-        // A restoration is not shown itself, because the version that it restores is in the history.
-        let top = (latest.number < after && !latest.is_restoration()).then(|| latest.clone());
+        // A restoration is not shown itself, because the version that it restores is in the history. An earlier state has no history.
+        let is_shown = !latest.is_restoration() || self.user.earlier().is_some();
+        let top = (latest.number < after && is_shown).then(|| latest.clone());
         let (null, reached) = (latest.null_version(), after.min(latest.number));
         Stack {
             bucket: *self,

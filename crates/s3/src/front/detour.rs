@@ -17,7 +17,7 @@ use s3s::route::S3Route;
 use s3s::service::S3Service;
 use s3s::{Body, S3Request, S3Response, S3Result, s3_error};
 
-use super::supported::PRESIGNING;
+use super::supported::{BUCKET_BYTES, PRESIGNING};
 use crate::api::{Decoded, Forwarded};
 use crate::bucket::STANDARD_HEADERS;
 use crate::failure::fail;
@@ -96,7 +96,7 @@ fn split_source(headers: &HeaderMap) -> Option<(String, String)> {
     let (path, version) = source.split_at(source.find('?').unwrap_or(source.len()));
     let path = percent_decode_str(path).decode_utf8().ok()?;
     let (bucket, key) = path.strip_prefix('/').unwrap_or(&path).split_once('/')?;
-    let is_keels = (1..=63).contains(&bucket.len())
+    let is_keels = (1..=BUCKET_BYTES).contains(&bucket.len())
         && !bucket.starts_with("arn:")
         && !s3s::path::check_bucket_name(bucket);
     is_keels.then(|| (bucket.to_owned(), format!("{}{version}", utf8_percent_encode(key, NON_ALPHANUMERIC))))

@@ -23,6 +23,7 @@ use hyper::body::Incoming;
 use hyper::service::service_fn;
 use keel_client::{Error, Profile};
 use keel_http::{Listener, Options};
+use keel_proof::Time;
 use s3s::config::{S3Config, StaticConfigProvider};
 use s3s::header::{X_AMZ_CONTENT_SHA256, X_AMZ_COPY_SOURCE};
 use s3s::service::{S3Service, S3ServiceBuilder};
@@ -53,6 +54,16 @@ pub struct Gateway {
 impl Gateway {
     /// Serves the user of `profile`, from that profile's site, and the users of the `others`.
     pub fn start(profile: &Profile, others: &[Profile], options: &Options) -> Result<Self, Error> {
+        Self::start_at(None, profile, others, options)
+    }
+
+    /// As [`Self::start`]. With a time, every bucket is served as it was then, and nothing can be changed.
+    pub fn start_at(
+        at: Option<Time>,
+        profile: &Profile,
+        others: &[Profile],
+        options: &Options,
+    ) -> Result<Self, Error> {
         let threads = thread::available_parallelism().map_or(1, usize::from).min(MOST_THREADS);
         let runtime =
             tokio::runtime::Builder::new_multi_thread().worker_threads(threads).enable_all().build();
@@ -73,7 +84,7 @@ impl Gateway {
         for theirs in [profile].into_iter().chain(others) {
             let (user, floor_store) = options.session(&client, theirs)?;
             let key = AccessKey::of(theirs)?;
-            accounts.push((key.id.clone(), Account::new(user, floor_store, options.recency)));
+            accounts.push((key.id.clone(), Account::new(user, floor_store, options.recency, at)));
             gateway.keys.push(key);
         }
 

@@ -181,8 +181,11 @@ fn changes_nothing(name: &str, value: &str) -> bool {
 /// `CreateBucket` applies S3's rules to a new name.
 pub(super) struct ProjectNames;
 
+/// A project's name, `.AT.`, and a snapshot's.
+pub(super) const BUCKET_BYTES: usize = 63 + 4 + 63;
+
 impl NameValidation for ProjectNames {
     fn validate_bucket_name(&self, name: &str) -> bool {
-        (1..=63).contains(&name.len())
+        (1..=BUCKET_BYTES).contains(&name.len())
     }
 }

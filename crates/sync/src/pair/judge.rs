@@ -83,7 +83,9 @@ impl Judge<'_> {
             return Ok(era.map_or(Action::Copy(None), |_| Action::SetAttributes(content)));
         }
         self.protect(last.is_none(), Conflict::Unseen)?;
-        self.protect(last.is_some_and(|last| is_from_before(source, &last.source)), Conflict::Dropped)?;
+        if let Some(last) = last.filter(|last| is_from_before(source, &last.source)) {
+            self.protect(!self.was_only_later(name, &last.source).await?, Conflict::Dropped)?;
+        }
         let left = self.content_if_as_left(name, old, last).await?;
         let was_dropped = last.is_some_and(|last| is_from_before(old, &last.destination));
         self.protect(left.is_none() && !was_dropped, Conflict::Changed)?;
@@ -103,7 +105,11 @@ impl Judge<'_> {
         if let Some((folder, last)) =
             self.source.zip(last).filter(|_| !self.options.force && !stray.is_folder())
         {
-            ensure!(self.was_deleted(folder, name, &last.source).await?, Conflict::Dropped);
+            ensure!(
+                self.was_only_later(name, &last.source).await?
+                    || self.was_deleted(folder, name, &last.source).await?,
+                Conflict::Dropped
+            );
         }
         self.require_history(stray).await?;
         Ok(left)
@@ -143,6 +149,14 @@ impl Judge<'_> {
         let latest =
             self.user.stat_stored(&folder.join(name).key(), Pick::Latest, Recency::NEVER_BACKWARD).await?;
         Ok(latest.value.is_some_and(|latest| Some(latest.number) > recorded.version))
+    }
+
+    /// Whether the source lacks the recorded version because it is an earlier state, and not because of a recovery.
+    async fn was_only_later(&self, name: &str, recorded: &State) -> Result<bool> {
+        let Some(folder) = self.source.filter(|folder| folder.address.is_earlier()) else { return Ok(false) };
+        let latest =
+            self.user.stat_stored(&folder.join(name).key(), Pick::Latest, Recency::NEVER_BACKWARD).await?;
+        Ok(latest.value.map(|latest| latest.number) >= recorded.version)
     }
 
     /// A later version of a private file may name the recorded content, and have the servers keep other bytes.

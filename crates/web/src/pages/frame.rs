@@ -1,7 +1,7 @@
 //! What surrounds every page, and the pages that need no account.
 
 use axum::http::StatusCode;
-use keel_client::printable;
+use keel_client::{printable, split_name};
 use maud::{Markup, html};
 
 use super::parts::{Icon, icon, name, name_of};
@@ -19,6 +19,7 @@ pub enum Section {
 pub enum Tab {
     Files,
     Deleted,
+    Snapshots,
     People,
 }
 
@@ -51,14 +52,17 @@ pub fn page(account: &Account, section: Section, title: &str, main: Markup) -> M
 pub fn project_page(target: &Target, tab: Tab, main: Markup) -> Markup {
     let (links, path) = (target.links(), target.path());
     let folder = &path[..path.rfind('/').map_or(0, |slash| slash + 1)];
+    let (present, when) = (target.account.links().project(&target.project.name), split_name(&target.name).1);
+    let tab = if when.is_some() { Tab::Snapshots } else { tab };
     let tabs = [
-        (Tab::Files, Icon::Folder, "Files", links.folder(folder)),
-        (Tab::Deleted, Icon::Bin, "Deleted", links.deleted(folder)),
-        (Tab::People, Icon::People, "People", links.people()),
+        (Tab::Files, Icon::Folder, "Files", present.folder(folder)),
+        (Tab::Deleted, Icon::Bin, "Deleted", present.deleted(folder)),
+        (Tab::Snapshots, Icon::Restore, "Snapshots", present.snapshots()),
+        (Tab::People, Icon::People, "People", present.people()),
     ];
     let main = html! {
         h1.path {
-            a href=(links.folder("")) { (target.project.name) }
+            a href=(links.folder("")) { (target.name) }
             @for (slash, _) in folder.match_indices('/') {
                 span.slash { "/" }
                 a href=(links.folder(&path[..=slash])) { (name(name_of(&path[..=slash]))) }
@@ -73,9 +77,12 @@ pub fn project_page(target: &Target, tab: Tab, main: Markup) -> Markup {
                 a href=(link) aria-current=[(this == tab).then_some("true")] { (icon(symbol)) (label) }
             }
         }
+        @if let Some(when) = when {
+            p #earlier.notice { "These are the files of " (name(when)) ". They can be read, and never change." }
+        }
         (main)
     };
-    page(&target.account, Section::Projects, &format!("{}/{path}", target.project.name), main)
+    page(&target.account, Section::Projects, &format!("{}/{path}", target.name), main)
 }
 
 pub fn sign_in(complaint: Option<&str>) -> Markup {

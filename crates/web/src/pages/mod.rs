@@ -9,6 +9,7 @@ mod frame;
 mod parts;
 mod people;
 mod projects;
+mod snapshots;
 mod window;
 
 pub use cluster::cluster;
@@ -20,3 +21,4 @@ pub use frame::{not_found, sign_in};
 pub use parts::{count, image_type, name_of};
 pub use people::{people, people_after_a_slip};
 pub use projects::projects;
+pub use snapshots::snapshots;

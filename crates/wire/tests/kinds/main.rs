@@ -65,8 +65,8 @@ fn every_kind_has_its_pinned_bytes() {
 /// A certificate file can hold an order, and so any command or record.
 #[test]
 fn the_page_on_certificates_describes_every_type_that_one_can_hold() {
-    const KINDS: [&str; 7] =
-        ["SaveProof", "Version", "EpochChange", "Command", "Record", "Change", "Progress"];
+    const KINDS: [&str; 8] =
+        ["SaveProof", "Citation", "Version", "EpochChange", "Command", "Record", "Change", "Progress"];
     let mut pins = Pins::default();
     messages::pin(&mut pins);
     records::pin(&mut pins);

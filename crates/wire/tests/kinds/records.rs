@@ -3,10 +3,14 @@
 use keel_proof::balance::*;
 use keel_proof::call::{Action, Call, Effect};
 use keel_proof::catalog::{Announcement, Invitation, Project, Record, Restoration, User};
+use keel_proof::citation::Citation;
 use keel_proof::group::{Group, Inviter, Membership};
 use keel_proof::propagation::{News, ProjectChange, Watermark};
+use keel_proof::publication::{Publication, Publish, Stage};
 use keel_proof::reconciliation::{Reconciled, Reconciliation, RegisteredProject, Repair};
 use keel_proof::removal::*;
+use keel_proof::snapshot::{At, Cite, Cited, Snapshot, SnapshotId, SnapshotTotals, TakeSnapshot};
+use keel_proof::state::{Chore, ChoreKind};
 use keel_proof::upload::{Upload, UploadId};
 use keel_proof::*;
 
@@ -97,6 +101,20 @@ fn requests(pins: &mut Pins) {
             from: fact(),
             account: (answer().certificate, answer().proof),
         })),
+        Op::TakeSnapshot(Box::new(TakeSnapshot {
+            name: "name".into(),
+            eras: vec![("path".into(), keel_proof::Era(3))],
+        })),
+        Op::RemoveSnapshot("name".into()),
+        Op::Cite(Box::new(Cite { snapshot: snapshot_id(), folder: "path/".into(), files: 2, digest: HASH })),
+        Op::BeginPublication,
+        Op::Stage(Box::new(Stage {
+            publication: RequestId(HASH),
+            content: Some(CONTENT),
+            metadata: metadata(),
+        })),
+        Op::Publish(Publish { publication: RequestId(HASH), changes: 2, era: keel_proof::Era(3) }),
+        Op::AbandonPublication(RequestId(HASH)),
     ]);
     pins.variants([
         News::Revoked(USER),
@@ -154,7 +172,54 @@ fn requests(pins: &mut Pins) {
         Query::Account(key()),
         Query::Timeline(key()),
         Query::Register { key: key(), part: keel_proof::reconciliation::Register::Projects, from: vec![1] },
+        Query::Earlier(key(), At::Time(TIME)),
+        Query::ListEarlier {
+            prefix: key(),
+            from: "from".into(),
+            delimiter: Some("/".into()),
+            deleted: true,
+            limit: 2,
+            at: At::Time(TIME),
+        },
+        Query::Snapshots { key: key(), from: "from".into(), limit: 2 },
+        Query::Cited { project: PROJECT, snapshot: "name".into(), folder: "path/".into() },
     ]);
+    snapshots(pins);
+}
+
+fn snapshot_id() -> SnapshotId {
+    SnapshotId { name: "name".into(), request: RequestId(HASH) }
+}
+
+fn snapshots(pins: &mut Pins) {
+    let (id, folder) = (RequestId(HASH), || "path/".to_owned());
+    pins.variants([At::Time(TIME), At::Snapshot(snapshot_id())]);
+    pins.structure(Snapshot { id: snapshot_id(), author: USER, time: TIME, height: HEIGHT });
+    pins.structure(Cited { taken: Time(1), author: USER, time: TIME, files: 2, digest: HASH });
+    let totals =
+        SnapshotTotals { count: 1, pinned_versions: 2, pinned_bytes: 3, written: HEIGHT, passes_due: 2 };
+    pins.line("Ledger+snapshots", &Ledger { snapshots: totals, is_publishing: true, ..Ledger::default() });
+    pins.structure(Publication {
+        id,
+        author: USER,
+        folder: folder(),
+        touched: TIME,
+        changes: 1,
+        bytes: 2,
+        record_bytes: 3,
+    });
+    pins.structure(Chore { due: TIME, project: PROJECT, kind: ChoreKind::EndIdlePublications });
+    pins.variants([ChoreKind::Unpin(None), ChoreKind::EndIdlePublications]);
+    pins.structure(Citation {
+        founding: founding(),
+        project: fact(),
+        ring: Some(fact()),
+        snapshot: "name".into(),
+        folder: folder(),
+        id: HASH,
+        salt: Some(HASH),
+        answer: answer(),
+    });
 }
 
 fn restored_project() -> Project {
@@ -235,6 +300,8 @@ fn state(pins: &mut Pins) {
         born: Default::default(),
     });
     pins.structure(Ledger {
+        snapshots: Default::default(),
+        is_publishing: false,
         settings: SETTINGS,
         cap: Cap { bytes: Some(11), reserved: 12, order_expires: TIME },
         removal_attempt: 9,
@@ -291,6 +358,11 @@ fn state(pins: &mut Pins) {
         TooOften,
         TooManyVersions,
         Provisional,
+        InSnapshot,
+        HasSnapshots,
+        SnapshotNameUsed,
+        NoSnapshot,
+        TooMuchToPublish,
     ]);
 }
 

@@ -4,9 +4,13 @@ use std::path::{Path, PathBuf};
 use std::str::FromStr;
 
 use clap::builder::{OsStringValueParser, TypedValueParser, ValueParser, ValueParserFactory};
-use keel_client::printable;
+use keel_client::{name_at, printable};
+use keel_proof::Time;
 pub use keel_sync::Address;
 use keel_sync::SCHEME;
+
+use super::exit::usage;
+use crate::commands::typed;
 
 /// The source or the destination of a copy.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -15,6 +19,32 @@ pub enum Place {
     Local(PathBuf),
     /// `-`: standard input or output.
     Standard,
+}
+
+/// `--at`, which is short for an address of the form `keel://PROJECT@TIME/path`.
+#[derive(clap::Args, Clone, Copy)]
+pub struct When {
+    /// Read the files as they were then: a time such as 2027-03-01T09:00:00Z, or an age such as 2h.
+    #[arg(long, value_name = "TIME", value_parser = typed::moment)]
+    pub at: Option<Time>,
+}
+
+impl When {
+    /// Writes the time into each of the addresses that a command reads.
+    pub fn put_into<'a>(self, addresses: impl IntoIterator<Item = &'a mut Address>) -> anyhow::Result<()> {
+        let Some(time) = self.at else { return Ok(()) };
+        let addresses = Vec::from_iter(addresses);
+        if addresses.is_empty() {
+            return usage("--at picks what to read from Keel, so it needs a keel://project/path to read");
+        }
+        for address in addresses {
+            if address.is_earlier() {
+                return usage(format!("{address} names a snapshot or a time already, so leave out --at"));
+            }
+            address.project = name_at(&address.project, time);
+        }
+        Ok(())
+    }
 }
 
 /// Parses `demo` or `keel://demo`.
@@ -37,6 +67,10 @@ impl FromStr for Place {
 }
 
 impl Place {
+    pub fn in_keel(&mut self) -> Option<&mut Address> {
+        if let Self::Keel(address) = self { Some(address) } else { None }
+    }
+
     /// Refuses another tool's address, such as `s3://bucket` or `host:path`, which would otherwise become a local
     /// folder that looks like a copy made elsewhere. As for `scp`, a colon before the first slash makes one. A name is
     /// spared if it exists already, or if that colon is in a time of day, as in `run-09:30.log`.

@@ -5,7 +5,7 @@ use std::str::FromStr;
 
 use anyhow::{Context, Result};
 
-use super::address::Address;
+use super::address::{Address, When};
 use super::exit::usage;
 use super::folder::Kind;
 use super::pipes;
@@ -28,6 +28,8 @@ pub struct Args {
     /// Only these bytes, as in HTTP: FIRST-LAST (both included), FIRST-, or -COUNT for the end.
     #[arg(long, allow_hyphen_values = true, default_value = "0-", hide_default_value = true)]
     range: Bytes,
+    #[command(flatten)]
+    when: When,
 }
 
 #[derive(Clone, Copy)]
@@ -37,7 +39,9 @@ pub enum Bytes {
 }
 
 pub async fn run(user_ctx: &UserCtx, args: &Args) -> Result<()> {
-    for address in &args.files {
+    let mut files = args.files.clone();
+    args.when.put_into(&mut files)?;
+    for address in &files {
         write_out(user_ctx, address, args.version, args.range).await?;
     }
     Ok(())

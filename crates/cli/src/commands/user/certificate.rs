@@ -4,32 +4,37 @@ use std::fs::{self, File};
 use std::io::Read;
 use std::path::{Path, PathBuf};
 
-use anyhow::{Context, Result, bail};
-use keel_client::{Error, Paging};
-use keel_proof::Unreadable;
+use anyhow::{Context, Result, anyhow};
+use keel_client::{Paging, split_name};
+use keel_proof::citation::Citation;
 use keel_proof::content::{Builder, CHUNK_BYTES, Content};
+use keel_proof::{Certificate, Committee, Founding, Unreadable};
 use keel_proof::{ClusterId, Directory, Document, Hash, Metadata, ProvenSave, SaveProof, Verifier};
 use serde_json::json;
 
 use super::address::Address;
+use super::citation;
 use super::exit::{Mismatch, mismatch};
 use super::show::{self, Line};
 use super::user_ctx::{Options, UserCtx};
 use crate::commands::files;
 
-/// Export the proof that a version was saved, or check one with no network.
+/// Export the proof that a version was saved, or the citation of a snapshot, or check one with no network.
 #[derive(clap::Subcommand)]
 pub enum Command {
     Export(Export),
     Check(Check),
 }
 
-/// Write the proof to a file. It also shows the names and sizes of a few neighbouring files of the project.
+/// Write the proof to a file. That of one file also shows the names and sizes of a few of its neighbours.
+///
+/// A snapshot, or a folder of one, gets a citation, with an id that depends only on its files' names and bytes. That reads
+/// each file over 1 MiB, or each file of a private project. An owner must be the first to export it.
 #[derive(clap::Args)]
-#[command(after_help = "Example:
-  keel certificate export keel://demo/notes.txt notes.cert")]
+#[command(after_help = "Examples:
+  keel certificate export keel://demo/notes.txt notes.cert
+  keel certificate export keel://demo@paper-1/results results.cert")]
 pub struct Export {
-    #[arg(value_parser = Address::of_file)]
     address: Address,
     file: PathBuf,
     /// This version, rather than the latest.
@@ -39,11 +44,12 @@ pub struct Export {
 
 /// Check an exported proof. It needs no network, and with --cluster no profile.
 #[derive(clap::Args)]
-#[command(after_help = "Example:
-  keel certificate check notes.cert --local notes.txt")]
+#[command(after_help = "Examples:
+  keel certificate check notes.cert --local notes.txt
+  keel certificate check results.cert --local results")]
 pub struct Check {
     file: PathBuf,
-    /// Also check that this file has the version's bytes.
+    /// Also check that this file has the version's bytes, or this folder exactly the cited files.
     #[arg(long, value_name = "PATH")]
     local: Option<PathBuf>,
     /// The id of the cluster that you trust [default: your profile's].
@@ -52,14 +58,18 @@ pub struct Check {
 }
 
 pub async fn export(user_ctx: &UserCtx, Export { address, file, version }: &Export) -> Result<()> {
+    if address.path.is_empty() || address.is_folder() && address.is_earlier() {
+        return citation::export(user_ctx, address, file).await;
+    }
     let stored = match user_ctx.find(address, *version).await {
         Ok((stored, _)) => stored,
         Err(_) if is_folder(user_ctx, address).await => {
-            return Err(Error::folder_has_no_certificate()).with_context(|| address.to_string());
+            return citation::export(user_ctx, &address.join(""), file).await;
         }
         Err(error) => return Err(error),
     };
-    let save_proof = user_ctx.user.save_proof(&address.project, &stored.key, stored.number).await?;
+    let save_proof =
+        user_ctx.user.save_proof(split_name(&address.project).0, &stored.key, stored.number).await?;
     fs::write(file, save_proof.to_text()).with_context(|| format!("cannot write {}", file.display()))?;
     user_ctx.show([Line {
         text: format!("wrote {}, which proves version {} of {address}", file.display(), stored.number),
@@ -68,9 +78,8 @@ pub async fn export(user_ctx: &UserCtx, Export { address, file, version }: &Expo
 }
 
 async fn is_folder(user_ctx: &UserCtx, address: &Address) -> bool {
-    let Ok(folder) = user_ctx.key(&address.join("")).await else { return false };
-    let first =
-        user_ctx.user.list(&folder, Paging { limit: 1, ..Paging::starting_at("") }, user_ctx.recency).await;
+    let Ok((reader, folder)) = user_ctx.reader(&address.join("")).await else { return false };
+    let first = reader.list(&folder, Paging { limit: 1, ..Paging::starting_at("") }, user_ctx.recency).await;
     first.is_ok_and(|page| !page.items.is_empty())
 }
 
@@ -79,15 +88,25 @@ pub fn check(Check { file, local, cluster }: &Check, options: &Options) -> Resul
         Some(id) => ClusterId(*id),
         None => options.profile().context("give the cluster's id with --cluster")?.directory().cluster,
     };
-    let text = fs::read(file).with_context(|| format!("cannot read {}", file.display()))?;
+    let text =
+        files::document_in(&fs::read(file).with_context(|| format!("cannot read {}", file.display()))?);
     let unsound = |why: &dyn std::fmt::Display| Mismatch(format!("{} proves nothing: {why}", file.display()));
-    let save_proof = match SaveProof::from_text(&files::document_in(&text)) {
-        Err(why @ Unreadable::Format { .. }) => bail!("cannot check {}: {why}", file.display()),
-        read => read.map_err(|why| unsound(&why))?,
+    let unreadable = |why| match why {
+        Unreadable::Format { .. } => anyhow!("cannot check {}: {why}", file.display()),
+        _ => unsound(&why).into(),
     };
-    if save_proof.founding.cluster() != trusted {
-        return Err(unsound(&"it is from another cluster").into());
+    let require_trusted = |founding: &Founding| {
+        if founding.cluster() != trusted { Err(unsound(&"it is from another cluster")) } else { Ok(()) }
+    };
+    if text.starts_with(format!("keel {} ", Citation::KIND).as_bytes()) {
+        let cited = Citation::from_text(&text).map_err(unreadable)?;
+        require_trusted(&cited.founding)?;
+        let proven = Verifier::default().citation(&cited).map_err(|why| unsound(&why))?;
+        local.iter().try_for_each(|folder| citation::check_folder(&cited, &proven, folder, file))?;
+        return show::print([citation::describe(&cited, &proven)?], options.json);
     }
+    let save_proof = SaveProof::from_text(&text).map_err(unreadable)?;
+    require_trusted(&save_proof.founding)?;
     let proven = Verifier::default().save_proof(&save_proof).map_err(|why| unsound(&why))?.into_inner();
     if let (Some(_), Some(fact)) = (local, fact_without_bytes(&save_proof.path, &proven)) {
         return mismatch(format!("the certificate is of no file's bytes. It proves {fact}"));
@@ -167,8 +186,7 @@ fn describe(
 ) -> Result<Line> {
     let directory = Directory::new(save_proof.founding.clone())?;
     let address = Address { project: project.name.clone(), path: save_proof.path.clone() };
-    let members = certificate.votes.iter().filter_map(|(server, _)| committee.member(*server).ok());
-    let signers: Vec<_> = members.map(|member| directory.site_name(member.site)).collect();
+    let signers = signers(&directory, committee, certificate);
     let remark = if project.id.is_private() { " when encrypted" } else { "" };
     let saved = format!("version {} of {address}, {} bytes{remark}", version.number, version.size());
     let rows = [
@@ -183,4 +201,10 @@ fn describe(
     let mut json = show::version(&address, version);
     (json["signers"], json["cluster"]) = (signers.into(), directory.cluster.to_string().into());
     Ok(Line { text: show::table(&rows), json })
+}
+
+/// The sites whose members signed.
+pub fn signers(directory: &Directory, committee: &Committee, certificate: &Certificate) -> Vec<String> {
+    let members = certificate.votes.iter().filter_map(|(server, _)| committee.member(*server).ok());
+    members.map(|member| directory.site_name(member.site)).collect()
 }

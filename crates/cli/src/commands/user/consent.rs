@@ -63,7 +63,8 @@ impl Consent {
             self.ask(user_ctx, &what, Script::IsRefused)?;
         }
         for from in BTreeMap::from_iter(sources.into_iter().map(|from| (&from.project, from))).into_values() {
-            if user_ctx.key(from).await?.project.is_private() && !user_ctx.key(to).await?.project.is_private()
+            if user_ctx.remote(from).await?.project.is_private()
+                && !user_ctx.key(to).await?.project.is_private()
             {
                 let what = format!(
                     "{} is private and {} is not, so this puts the files in the clear, where the operator of any server \

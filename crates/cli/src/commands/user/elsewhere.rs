@@ -10,9 +10,5 @@ pub struct Anything {
 pub const FIND: &str = "there is no `keel find`. To search by name, run `keel ls -r keel://PROJECT | grep TEXT`. \
     With --json, each line also has the size, time, author and metadata, for jq";
 
-pub const DIFF: &str = "there is no `keel diff`. For two versions, run \
-    `diff <(keel cat --version 1 ADDRESS) <(keel cat ADDRESS)`. For a folder against your own copy, run \
-    `keel verify -r ADDRESS --local FOLDER`, or `keel sync --dry-run`";
-
 pub const RENAME: &str = "a project with files cannot be renamed. Create the new one, share it, and run \
     `keel mv -r keel://OLD keel://NEW`. Old versions stay with the old project";

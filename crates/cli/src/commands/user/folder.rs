@@ -16,7 +16,7 @@ use super::user_ctx::UserCtx;
 /// How many links a text names. JSON names all.
 const MOST_NAMED: usize = 10;
 
-#[derive(clap::Args)]
+#[derive(clap::Args, Clone)]
 pub struct Picking {
     /// Leave out what matches, on both sides. It is a line of a .gitignore, or all of one. May be repeated.
     #[arg(long = "exclude", value_name = "PATTERN")]

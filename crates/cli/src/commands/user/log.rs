@@ -23,10 +23,10 @@ pub struct Args {
 }
 
 pub async fn run(user_ctx: &UserCtx, Args { address, limit }: &Args) -> Result<()> {
-    let key = user_ctx.key(address).await?;
+    let (reader, key) = user_ctx.reader(address).await?;
     let (mut before, mut recency, mut left) = (None, user_ctx.recency, limit.unwrap_or(u32::MAX));
     while left > 0 {
-        let page = user_ctx.user.history(&key, before, left.min(PAGE_ITEMS), recency).await;
+        let page = reader.history(&key, before, left.min(PAGE_ITEMS), recency).await;
         let versions = page.with_context(|| address.to_string())?.value;
         let Some(oldest) = versions.last() else { break };
         (before, recency, left) =

@@ -5,7 +5,8 @@ use keel_client::{DeletedFile, Identity};
 use keel_proof::Listed;
 use serde_json::json;
 
-use super::address::Address;
+use super::address::{Address, When};
+use super::exit::usage;
 use super::folder::{Attributes, Kind};
 use super::project;
 use super::show::{self, Line, printable};
@@ -29,11 +30,19 @@ pub struct Args {
     /// List the deleted files in the folder and below it instead, with who deleted each, and when.
     #[arg(long, requires = "address")]
     deleted: bool,
+    #[command(flatten)]
+    when: When,
 }
 
 pub async fn run(user_ctx: &UserCtx, args: &Args) -> Result<()> {
-    let Some(address) = &args.address else { return project::list_readable(user_ctx).await };
-    if args.deleted {
+    let mut address = args.address.clone();
+    args.when.put_into(&mut address)?;
+    let Some(address) = &address else { return project::list_readable(user_ctx).await };
+    if args.deleted && address.is_earlier() {
+        return usage(
+            "--deleted lists what is deleted now; `keel diff` shows what has gone since a snapshot or a time",
+        );
+    } else if args.deleted {
         return list_deleted(user_ctx, &address.join("")).await;
     }
     let mut count = list(user_ctx, args, &address.join("")).await?;

@@ -5,8 +5,10 @@ pub mod address;
 mod batch;
 mod cat;
 mod certificate;
+mod citation;
 mod consent;
 mod cp;
+mod diff;
 mod du;
 mod elsewhere;
 pub mod exit;
@@ -21,12 +23,14 @@ mod pipes;
 mod private;
 mod progress;
 mod project;
+mod publish;
 mod removal;
 mod restore;
 mod rm;
 pub mod settings;
 mod share;
 pub mod show;
+mod snapshot;
 mod stat;
 mod sync;
 pub mod user_ctx;
@@ -48,6 +52,7 @@ const DISK_THREADS: usize = 16;
 pub enum Command {
     Cp(cp::Args),
     Sync(sync::Args),
+    Publish(publish::Args),
     Mv(mv::Args),
     Cat(cat::Args),
     Ls(ls::Args),
@@ -56,6 +61,9 @@ pub enum Command {
     Restore(restore::Args),
     Stat(stat::Args),
     Log(log::Args),
+    Diff(diff::Args),
+    #[command(subcommand)]
+    Snapshot(snapshot::Command),
     Verify(verify::Args),
     #[command(subcommand)]
     Certificate(certificate::Command),
@@ -75,8 +83,6 @@ pub enum Command {
     Whoami,
     #[command(hide = true)]
     Find(elsewhere::Anything),
-    #[command(hide = true)]
-    Diff(elsewhere::Anything),
 }
 
 pub fn run(command: &Command, options: &Options) -> Result<ExitCode> {
@@ -96,6 +102,9 @@ async fn run_command(command: &Command, options: &Options) -> Result<()> {
     let result = match command {
         Command::Cp(args) => cp::run(&user_ctx, args).await,
         Command::Sync(args) => sync::run(&user_ctx, args).await,
+        Command::Publish(args) => publish::run(&user_ctx, args).await,
+        Command::Diff(args) => diff::run(&user_ctx, args).await,
+        Command::Snapshot(command) => snapshot::run(&user_ctx, command).await,
         Command::Mv(args) => mv::run(&user_ctx, args).await,
         Command::Du(args) => du::run(&user_ctx, args).await,
         Command::Restore(args) => restore::run(&user_ctx, args).await,
@@ -117,7 +126,6 @@ async fn run_command(command: &Command, options: &Options) -> Result<()> {
         Command::AcceptLoss => accept_loss::run(&user_ctx).await,
         Command::Whoami => whoami::run(&user_ctx).await,
         Command::Find(_) => exit::usage(elsewhere::FIND),
-        Command::Diff(_) => exit::usage(elsewhere::DIFF),
     };
     // Remember what was seen even after an error, since "no such file" and "conflict" are verified answers too.
     result.and(user_ctx.remember())

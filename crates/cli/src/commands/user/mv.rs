@@ -66,6 +66,7 @@ struct Item {
 
 pub async fn run(user_ctx: &UserCtx, args: &Args) -> Result<()> {
     user_ctx.key(&args.destination).await?;
+    user_ctx.key(&args.source).await?;
     // A project's root has no marker, so the marker of a folder that moves there is only deleted.
     let (markers, pairs): (Vec<_>, Vec<_>) =
         pairs(user_ctx, args).await?.into_iter().partition(|(_, to)| to.path.is_empty());

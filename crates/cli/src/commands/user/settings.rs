@@ -111,7 +111,7 @@ pub fn whole(parts: &[Certified<Ledger>]) -> Ledger {
 
 /// `parts` has a ledger for each of the project's rings.
 fn line(name: &str, parts: &[Certified<Ledger>]) -> Line {
-    let Ledger { settings, cap, files, live_bytes, old_versions, old_bytes, .. } = whole(parts);
+    let Ledger { settings, cap, files, live_bytes, old_versions, old_bytes, snapshots, .. } = whole(parts);
     let Settings { keep_seconds, keep_versions, quota, versioning, split_by_name, .. } = settings;
     let versioning = match versioning {
         Versioning::Never => "never enabled",
@@ -140,6 +140,10 @@ fn line(name: &str, parts: &[Certified<Ledger>]) -> Line {
         ("S3 versioning", versioning.into()),
         ("split by name", if split_by_name { "yes" } else { "no" }.into()),
     ];
+    if snapshots.count + snapshots.pinned_versions > 0 {
+        let pinned = show::amount(snapshots.pinned_versions, "more version", snapshots.pinned_bytes);
+        rows.insert(2, ("snapshots", format!("{}, keeping {pinned}", snapshots.count)));
+    }
     let in_step = parts.iter().all(|part| part.settings == settings);
     if !in_step {
         let advice = format!(
@@ -163,6 +167,7 @@ fn line(name: &str, parts: &[Certified<Ledger>]) -> Line {
     }
     let json = json!({
         "name": name, "files": files, "live_bytes": live_bytes, "old_versions": old_versions, "old_bytes": old_bytes,
+        "snapshots": snapshots.count, "pinned_versions": snapshots.pinned_versions, "pinned_bytes": snapshots.pinned_bytes,
         "keep_seconds": keep_seconds, "keep_versions": keep_versions, "quota": quota, "cap": cap.bytes, "room": room,
         "versioning": versioning, "split_by_name": split_by_name, "in_step": in_step && caps_agree, "frozen": frozen,
     });

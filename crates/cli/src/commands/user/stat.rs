@@ -39,7 +39,7 @@ pub async fn run(user_ctx: &UserCtx, args: &Args) -> Result<()> {
         ("header", format!("ring {}, epoch {}, height {}", header.ring, header.epoch, header.height)),
         (
             "answer",
-            if user_ctx.recency == Recency::Fresh {
+            if user_ctx.recency == Recency::Fresh && !args.address.is_earlier() {
                 "fresh".into()
             } else {
                 format!("at most {age:.1} s old")

@@ -6,7 +6,7 @@ use anyhow::Result;
 use keel_sync::{Change, Kept, Options, Pair, Plan, Report, Side};
 use serde_json::json;
 
-use super::address::Place;
+use super::address::{Place, When};
 use super::batch::Batch;
 use super::consent::Consent;
 use super::exit::{note, usage};
@@ -35,6 +35,8 @@ pub struct Args {
     /// A local folder, or keel://project/folder.
     source: Place,
     destination: Place,
+    #[command(flatten)]
+    when: When,
     /// Delete the files that only the destination has, once everything else is copied.
     #[arg(long)]
     delete: bool,
@@ -71,7 +73,7 @@ pub async fn run(user_ctx: &UserCtx, args: &Args) -> Result<()> {
     // A project may have been made anew during the wait.
     for place in [&args.source, &args.destination] {
         if let Place::Keel(folder) = place {
-            user_ctx.key(folder).await?;
+            user_ctx.remote(folder).await?;
         }
     }
     let mut plan = pair.plan().await?;
@@ -117,7 +119,9 @@ impl Args {
 }
 
 async fn sides(user_ctx: &UserCtx, args: &Args) -> Result<(Side, Side)> {
-    let (from, to) = match (&args.source, &args.destination) {
+    let mut source = args.source.clone();
+    args.when.put_into(source.in_keel())?;
+    let (from, to) = match (&source, &args.destination) {
         (Place::Keel(from), Place::Keel(to)) if from.overlaps(to) => {
             return usage("neither folder may be inside the other");
         }

@@ -8,7 +8,7 @@ use std::sync::{Mutex, PoisonError};
 use std::time::Duration;
 
 use anyhow::{Context, Result};
-use keel_client::{Certified, Error, LeftBehind, Lister, Pick, Profile, Recency, User};
+use keel_client::{Certified, Error, LeftBehind, Lister, Pick, Profile, Recency, User, split_name};
 use keel_proof::catalog::Project;
 use keel_proof::{Directory, Key, Listed, ProjectId, SiteId, Version, VersionNumber};
 pub use keel_sync::Stored;
@@ -83,18 +83,37 @@ impl UserCtx {
         Ok(project)
     }
 
+    /// The key of a present file. An earlier state is refused, so that no command takes it for the present.
     pub async fn key(&self, address: &Address) -> Result<Key> {
+        if address.is_earlier() {
+            return Err(Error::ReadOnly).with_context(|| address.to_string());
+        }
+        Ok(self.remote(address).await?.key())
+    }
+
+    /// The key, and the user who reads the state that the address names.
+    pub async fn reader(&self, address: &Address) -> Result<(User, Key)> {
+        let key = self.remote(address).await?.key();
+        let reader = self.user.reader_of(key.project, &address.project).await;
+        Ok((reader.with_context(|| address.to_string())?, key))
+    }
+
+    pub async fn remote(&self, address: &Address) -> Result<Remote> {
         let project = match LeftBehind::parse(&address.project) {
             Some(left) => left.project,
-            None => self.project(&address.project).await?.id,
+            None => self.project(split_name(&address.project).0).await?.id,
         };
-        Ok(Key::new(project, address.path.clone()))
+        Ok(Remote { address: address.clone(), project })
     }
 
     /// Refuses two addresses that name one project in two ways, since the checks for overlap compare their text.
     pub async fn require_one_spelling(&self, a: &Address, b: &Address) -> Result<()> {
         let has_an_id = [a, b].iter().any(|address| LeftBehind::parse(&address.project).is_some());
-        if has_an_id && a.project != b.project && self.key(a).await?.project == self.key(b).await?.project {
+        if has_an_id
+            && !a.is_earlier()
+            && a.project != b.project
+            && self.key(a).await?.project == self.key(b).await?.project
+        {
             return usage("both addresses are in the same project; write it in the same way in both");
         }
         Ok(())
@@ -114,9 +133,9 @@ impl UserCtx {
         address: &Address,
         number: Option<u64>,
     ) -> Result<(Stored, Certified<Option<Version>>)> {
-        let (key, pick) =
-            (self.key(address).await?, number.map(VersionNumber).map_or(Pick::Latest, Pick::Version));
-        let found = self.user.stat(&key, pick, self.recency).await.with_context(|| address.to_string())?;
+        let ((reader, key), pick) =
+            (self.reader(address).await?, number.map(VersionNumber).map_or(Pick::Latest, Pick::Version));
+        let found = reader.stat(&key, pick, self.recency).await.with_context(|| address.to_string())?;
         self.remember()?;
         if let Some(file) =
             found.value.clone().and_then(|version| Stored::of(address.clone(), key.project, version))
@@ -149,7 +168,8 @@ impl UserCtx {
     }
 
     async fn lister(&self, prefix: &Address) -> Result<Lister<'_>> {
-        let mut lister = Lister::new(&self.user, self.key(prefix).await?, "", self.recency);
+        let (reader, key) = self.reader(prefix).await?;
+        let mut lister = Lister::new(&reader, key, "", self.recency);
         lister.skips_denied = LeftBehind::parse(&prefix.project).is_some();
         Ok(lister)
     }
@@ -161,13 +181,10 @@ impl UserCtx {
         Ok(lister)
     }
 
-    /// Every file, link and folder marker in a folder and below it. A folder with none of these does not exist.
+    /// Every present file, link and folder marker in a folder and below it. A folder with none of these does not exist.
     pub async fn files_in(&self, folder: &Address) -> Result<Vec<Stored>> {
+        self.key(folder).await?;
         self.session().files_in(&self.remote(folder).await?).await
-    }
-
-    pub async fn remote(&self, address: &Address) -> Result<Remote> {
-        Ok(Remote { address: address.clone(), project: self.key(address).await?.project })
     }
 
     /// As [`Self::key_to_save`].

@@ -125,7 +125,7 @@ impl User {
         tokio::try_join!(self.digest(a.0, a.1), self.digest(b.0, b.1)).map(|(a, b)| a == b)
     }
 
-    async fn digest(&self, key: &Key, content: Content) -> Result<blake3::Hash, Error> {
+    pub(in crate::handle) async fn digest(&self, key: &Key, content: Content) -> Result<blake3::Hash, Error> {
         let (mut reader, writer) = tokio::io::duplex(CHUNK_BYTES as usize);
         let hash = async {
             let (mut hasher, mut bytes) = (blake3::Hasher::new(), Vec::with_capacity(CHUNK_BYTES as usize));

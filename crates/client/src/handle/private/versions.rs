@@ -129,6 +129,20 @@ impl User {
         Ok(envelope::retag(&keys, &stored.metadata, &from.path, to)?)
     }
 
+    /// A secret for citing this folder of a snapshot, which every member of a private project can derive. It rests on the
+    /// first key, since later ones come and go. So a former member can derive it too.
+    pub(in crate::handle) async fn salt_for(
+        &self,
+        project: ProjectId,
+        cited: &impl borsh::BorshSerialize,
+    ) -> Result<Option<Hash>, Error> {
+        if !project.is_private() {
+            return Ok(None);
+        }
+        let keys = self.keys_up_to(project, 0).await??;
+        Ok(Some(Hash(keys.newest_first().last().ok_or(PrivacyError::NoKey)?.derive("citation", cited))))
+    }
+
     /// Refuses the content of a listed version that did not open.
     pub(in crate::handle) fn require_readable(
         &self,

@@ -11,7 +11,7 @@ const USERS_PREFIX: &str = "x-amz-meta-";
 /// S3's limit on the names and values of a user's metadata, less the permissions and the time.
 const MOST_BYTES: usize = 2048 - 64;
 
-#[derive(clap::Args)]
+#[derive(clap::Args, Clone)]
 pub struct Labels {
     /// Save each file with this label. May be repeated.
     #[arg(long, value_name = "NAME=VALUE", value_parser = pair)]

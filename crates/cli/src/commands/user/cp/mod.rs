@@ -11,7 +11,7 @@ use keel_proof::{Condition, Metadata, VersionNumber};
 pub use keel_sync::Source;
 use keel_sync::{Done, Expect, LinkRule, LocalChange, Stored, download, upload};
 
-use super::address::{Address, Place};
+use super::address::{Address, Place, When};
 use super::batch::Batch;
 use super::cat::{Bytes, write_out};
 use super::consent::Consent;
@@ -23,7 +23,7 @@ use labels::Labels;
 use plan::{Copy, Plan, is_stream};
 
 /// Copy files into Keel, out of it, or within it.
-#[derive(clap::Args)]
+#[derive(clap::Args, Clone)]
 #[command(after_help = "Examples:
   keel cp notes.txt keel://demo/                      save, under the same name
   keel cp keel://demo/notes.txt .                     read back, verified
@@ -50,6 +50,8 @@ pub struct Args {
     /// Read this version, rather than the latest.
     #[arg(long, value_name = "N", conflicts_with = "recursive")]
     version: Option<u64>,
+    #[command(flatten)]
+    when: When,
     /// Save only if the latest version is this one. 0 is a file that never existed.
     #[arg(long, value_name = "N", conflicts_with_all = ["recursive", "if_absent"])]
     if_version: Option<u64>,
@@ -62,6 +64,9 @@ pub struct Args {
 
 pub async fn run(user_ctx: &UserCtx, args: &Args) -> Result<()> {
     args.check()?;
+    let mut args = args.clone();
+    args.when.put_into(args.sources.iter_mut().filter_map(Place::in_keel))?;
+    let args = &args;
     if args.writes_out() {
         for source in &args.sources {
             let Place::Keel(address) = source else { unreachable!("one side is in Keel") };

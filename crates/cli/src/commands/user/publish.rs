@@ -1,0 +1,221 @@
+//! `keel publish`
+
+use std::path::PathBuf;
+
+use anyhow::{Context, Result};
+use futures_util::{StreamExt, TryStreamExt, stream};
+use keel_client::{Class, Error, Publication, User};
+use keel_proof::limits::PUBLISHED_CHANGES;
+use keel_proof::{Condition, Metadata, Refusal};
+use keel_sync::{Entry, Listing, LocalPath, Remote, Source, upload};
+use serde_json::json;
+
+use super::address::Address;
+use super::consent::{Consent, Script, amount_of, fate_of_old_versions};
+use super::diff::{AT_ONCE, Difference, differences};
+use super::exit::{self, Reworded, usage};
+use super::folder::{Picking, tell_findings};
+use super::progress::Progress;
+use super::show::{self, Line};
+use super::user_ctx::UserCtx;
+
+/// Make a folder in Keel the same as a local one, in one step. Readers see all of the old files or all of the new.
+#[derive(clap::Args)]
+#[command(
+    after_help = "Only what differs is sent. Files that only Keel has are deleted, and what is replaced or deleted \
+stays in the history. If the command is killed, or anyone changes the folder meanwhile, nothing is published. One step can \
+save or delete 21,000 files, in one ring.
+
+Examples:
+  keel diff keel://demo/release release      shows what would change
+  keel publish release keel://demo/release"
+)]
+pub struct Args {
+    folder: PathBuf,
+    /// keel://project/folder.
+    destination: Address,
+    #[command(flatten)]
+    picking: Picking,
+    #[command(flatten)]
+    consent: Consent,
+}
+
+pub async fn run(user_ctx: &UserCtx, args: &Args) -> Result<()> {
+    if !args.folder.is_dir() {
+        return usage(format!("{} is no local folder", LocalPath::top(&args.folder)));
+    }
+    args.consent.to_save(user_ctx, [], &args.destination).await?;
+    let (to, excludes) =
+        (user_ctx.remote_to_save(&args.destination).await?.join(""), args.picking.excludes()?);
+    let top = LocalPath::anchored(&args.folder)?;
+    let mut local = Listing::of_local(&top, &to.address, &excludes, args.picking.follow_links)?;
+    if let Some(unstorable) = local.unstorable.pop() {
+        return Err(unstorable).context("nothing was published");
+    }
+    let publication =
+        user_ctx.user.begin_publication(&to.key()).await.map_err(|error| explain(error.into(), args))?;
+    let result = publish(user_ctx, args, &publication, local, &to).await;
+    // What is left of a publication ends by itself in a day.
+    if result.as_ref().is_err_and(|error| !exit::is_unavailable(error)) {
+        _ = publication.abandon().await;
+    }
+    result.map_err(|error| explain(error, args))
+}
+
+async fn publish(
+    user_ctx: &UserCtx,
+    args: &Args,
+    publication: &Publication,
+    mut local: Listing,
+    to: &Remote,
+) -> Result<()> {
+    let excludes = args.picking.excludes()?;
+    let mut old = match Listing::of_keel(user_ctx.session(), to, &excludes).await {
+        Err(error) if matches!(error.downcast_ref(), Some(Error::NotFound(_))) => Listing::default(),
+        old => old?,
+    };
+    local.excluded.extend(&old.excluded);
+    tell_findings(user_ctx, &excludes, &local.excluded, &local.outward_links, true);
+    let [had, files] = [&old, &local].map(|side| side.entries.values().filter(|it| !it.is_folder()).count());
+    forget_lost(&user_ctx.user, &mut old, &local).await?;
+    let mut changes = differences(&user_ctx.user, old.entries, local.entries).await?;
+    // A project's top has no marker, and a folder without one needs no delete.
+    changes.retain(|it| {
+        let has_version = it.second.is_some() || it.first.as_ref().is_some_and(|old| old.stored().is_some());
+        has_version && !to.join(&it.name).address.path.is_empty()
+    });
+    let count = u32::try_from(changes.len()).ok().filter(|count| *count <= PUBLISHED_CHANGES);
+    let count = count.ok_or(Error::Refused(Refusal::TooMuchToPublish))?;
+    let is_file = |entry: &Option<Entry>| entry.as_ref().is_some_and(|it| !it.is_folder());
+    let saved = changes.iter().filter(|it| is_file(&it.second)).count();
+    let deleted = changes.iter().filter(|it| is_file(&it.first) && it.second.is_none()).count();
+    ask_before_replacing(user_ctx, args, to, &changes, had, files).await?;
+
+    stage(user_ctx, &publication.stager(), changes, to).await?;
+    let outcome = publication.publish(count).await.map_err(|error| match error {
+        Error::Unknown { report, .. } => Reworded {
+            why: format!("either all of it is published or none, and it is not known which; run the command again: {report}"),
+            class: Class::Unavailable,
+        }
+        .into(),
+        error => anyhow::Error::new(error),
+    })?;
+    let (address, unchanged) = (&to.address, files - saved);
+    let certificate = show::certificate(&user_ctx.user.client().directory(), &outcome);
+    user_ctx.show([Line {
+        text: format!("published {address}: {saved} saved, {deleted} deleted, {unchanged} unchanged"),
+        json: json!({
+            "url": address.url(), "outcome": "published", "saved": saved, "deleted": deleted, "unchanged": unchanged,
+            "certificate": certificate,
+        }),
+    }])
+}
+
+/// Rule T6: takes out of `old` the files whose bytes a recovery has lost, so that they are saved again.
+async fn forget_lost(user: &User, old: &mut Listing, local: &Listing) -> Result<()> {
+    let files = local.entries.keys().filter_map(|name| Some((name, old.entries.get(name)?.stored()?)));
+    let checks = files.map(async |(name, file)| anyhow::Ok(file.is_lost(user).await?.then_some(name)));
+    let lost: Vec<_> = stream::iter(checks).buffer_unordered(AT_ONCE).try_collect().await?;
+    lost.into_iter().flatten().for_each(|name| _ = old.entries.remove(name));
+    Ok(())
+}
+
+/// Asks if that cannot be undone, or leaves under half as many files, as a wrong folder on either side would.
+async fn ask_before_replacing(
+    user_ctx: &UserCtx,
+    args: &Args,
+    to: &Remote,
+    changes: &[Difference],
+    had: usize,
+    files: usize,
+) -> Result<()> {
+    let replaced =
+        || changes.iter().filter_map(|it| it.first.as_ref().filter(|old| !old.is_folder())?.stored());
+    if replaced().next().is_none() {
+        return Ok(());
+    }
+    let (fate, script) = fate_of_old_versions(user_ctx, &to.key()).await?;
+    if script == Script::IsTold && 2 * files >= had {
+        return Ok(());
+    }
+    let (address, amount) = (&to.address, amount_of(replaced()));
+    let what = format!(
+        "this leaves {files} in place of the {had} files in {address}, and replaces or deletes {amount}; {fate}"
+    );
+    args.consent.ask(user_ctx, &what, Script::IsRefused)
+}
+
+/// Stages every change, or stops at the first that fails.
+async fn stage(user_ctx: &UserCtx, stager: &User, changes: Vec<Difference>, to: &Remote) -> Result<()> {
+    let job = |Difference { name, second, .. }| {
+        let (to, source) = (to.join(&name), second.and_then(Source::of_entry));
+        (source.as_ref().map_or(0, Source::size), async move {
+            let staged = match source {
+                Some(source) => {
+                    upload(stager, &source, &to, Condition::Always, &Metadata::new()).await.map(drop)
+                }
+                None => stager
+                    .delete(&to.key(), Condition::Always)
+                    .await
+                    .and_then(|it| it.saved())
+                    .map(drop)
+                    .map_err(Into::into),
+            };
+            staged.map_err(as_unpublished).with_context(|| to.address.to_string())
+        })
+    };
+    let jobs = Vec::from_iter(changes.into_iter().map(job));
+    let (progress, (fail, mut failures)) =
+        (Progress::of(jobs.iter().map(|(size, _)| *size)), tokio::sync::mpsc::channel(1));
+    let all = keel_sync::run_jobs(jobs, |result| {
+        result.map_or_else(|error| _ = fail.try_send(error), |()| progress.count_one())
+    });
+    let first_failure = async {
+        tokio::select! {
+            _ = all => None,
+            failure = failures.recv() => failure,
+        }
+    };
+    let failure = progress.shown_during(user_ctx, first_failure).await;
+    failure.or(failures.try_recv().ok()).map_or(Ok(()), |error| Err(error.context("nothing was published")))
+}
+
+/// Whether a change was staged does not matter, so its outcome is not worth asking for.
+fn as_unpublished(error: anyhow::Error) -> anyhow::Error {
+    match error.downcast_ref() {
+        Some(Error::Unknown { report, .. }) => Error::Unavailable(report.clone()).into(),
+        _ => error,
+    }
+}
+
+fn explain(error: anyhow::Error, Args { folder, destination, .. }: &Args) -> anyhow::Error {
+    let project = &destination.project;
+    let snapshot = Address { project: format!("{project}@NAME"), ..destination.clone() };
+    let other_way = format!(
+        "Use a snapshot instead: run `keel sync --delete {} {destination}` and `keel snapshot create keel://{project} NAME`, \
+         and have readers use {snapshot}",
+        LocalPath::top(folder)
+    );
+    let (why, class) = match error.downcast_ref() {
+        Some(Error::Refused(Refusal::TooMuchToPublish)) => (
+            format!(
+                "one step can save or delete {PUBLISHED_CHANGES} files, with 16 MiB of names and metadata. {other_way}"
+            ),
+            Class::Usage,
+        ),
+        Some(Error::Refused(Refusal::SpansRings)) => (
+            format!(
+                "{destination} is held by several rings, which cannot change it in one step. {other_way}"
+            ),
+            Class::Usage,
+        ),
+        Some(Error::Refused(Refusal::Overtaken)) => (
+            format!(
+                "another change or publication of {destination} came first; look at it, and run the command again"
+            ),
+            Class::Conflict,
+        ),
+        _ => return error,
+    };
+    Reworded { why: format!("nothing was published: {why}"), class }.into()
+}

@@ -1,0 +1,73 @@
+//! Changing many files of a folder at once (rules U1 to U3).
+
+use std::sync::Arc;
+
+use keel_proof::publication::{Publish, Stage};
+use keel_proof::{Condition, Era, Invalid, Key, Metadata, Op, Outcome, Refusal, RequestId};
+
+use super::{Mode, User};
+use crate::{Certified, Error};
+
+/// An open publication. ⚠ List its folder only once it has begun: it is published only if nothing there has changed since.
+pub struct Publication {
+    author: User,
+    folder: Key,
+    id: RequestId,
+    era: Era,
+}
+
+impl User {
+    /// Begins a publication of the paths that start with `folder.path`. One ring must hold them all.
+    pub async fn begin_publication(&self, folder: &Key) -> Result<Publication, Error> {
+        let begin = async || {
+            let update = self.prepare(folder.clone(), Op::BeginPublication)?;
+            let outcome = self.submit_once(&update).await?;
+            let (id, era) = (update.request().id(), outcome.certificate.header.era);
+            outcome.saved().map(|_| Publication { author: self.clone(), folder: folder.clone(), id, era })
+        };
+        match begin().await {
+            Err(Error::Refused(Refusal::Frozen)) => Box::pin(self.thaw(folder)).await?,
+            begun => return begun,
+        }
+        begin().await
+    }
+}
+
+impl Publication {
+    /// The same user, whose saves and deletes are only staged. They take no condition, and each path takes one.
+    pub fn stager(&self) -> User {
+        User { mode: Some(Arc::new(Mode::Staging(self.id))), ..self.author.clone() }
+    }
+
+    /// Makes all the staged changes, if there are this many. [`Refusal::Overtaken`] means that the publication has ended,
+    /// as it does when anyone changes the folder.
+    pub async fn publish(&self, changes: u32) -> Result<Certified<Outcome>, Error> {
+        let outcome =
+            self.submit(Op::Publish(Publish { publication: self.id, changes, era: self.era })).await?;
+        outcome.saved().map(|_| outcome)
+    }
+
+    /// Drops what was staged. Otherwise that counts towards the quota for a day.
+    pub async fn abandon(&self) -> Result<(), Error> {
+        self.submit(Op::AbandonPublication(self.id)).await?.saved().map(drop)
+    }
+
+    async fn submit(&self, op: Op) -> Result<Certified<Outcome>, Error> {
+        self.author.submit(&self.author.prepare(self.folder.clone(), op)?).await
+    }
+}
+
+/// What a stager sends in place of `op`.
+pub(super) fn staged(publication: RequestId, op: Op) -> Result<Op, Error> {
+    let (content, metadata) = match op {
+        Op::Save { condition: Condition::Always, content, metadata } => (Some(content), metadata),
+        Op::Delete { condition: Condition::Always } => (None, Metadata::new()),
+        Op::Save { .. } | Op::Delete { .. } | Op::Move(_) | Op::Call(_) => {
+            return Err(Error::Invalid(Invalid::Malformed(
+                "only a save or a delete with no condition can be staged",
+            )));
+        }
+        other => return Ok(other),
+    };
+    Ok(Op::Stage(Box::new(Stage { publication, content, metadata })))
+}

@@ -1,0 +1,141 @@
+//! Taking, listing and removing a project's snapshots.
+
+use std::collections::BTreeMap;
+
+use keel_proof::limits::PAGE_ITEMS;
+use keel_proof::snapshot::{Snapshot, SnapshotId, TakeSnapshot, check_name};
+use keel_proof::{Found, Key, Op, ProjectId, Query, Refusal, RequestId};
+
+use super::{Client, User};
+use crate::{Certified, Error, Recency};
+
+/// The request that took each snapshot which has been looked up. A name is never used twice, so they do not go stale.
+#[derive(Default)]
+pub(super) struct SnapshotIds(parking_lot::Mutex<BTreeMap<ProjectId, BTreeMap<String, RequestId>>>);
+
+/// A snapshot that has just been taken.
+#[derive(Clone, Debug)]
+pub struct TakenSnapshot {
+    pub snapshot: Snapshot,
+    /// Each ring's part is of one instant. This says whether they are sure to be of the same one.
+    pub is_one_instant: bool,
+}
+
+#[derive(Clone, Debug)]
+pub struct ListedSnapshot {
+    pub snapshot: Snapshot,
+    /// Whether every ring of the project has it. If not, it is being taken or removed, or a recovery has lost part of it.
+    pub is_whole: bool,
+}
+
+impl Client {
+    pub(super) fn forget_snapshot_ids(&self, project: ProjectId) {
+        self.0.snapshot_ids.0.lock().remove(&project);
+    }
+}
+
+impl User {
+    /// Names the present state of a project that this user owns. The snapshot has every save that ended before this
+    /// call, and none that begins after it.
+    pub async fn take_snapshot(&self, project: ProjectId, name: &str) -> Result<TakenSnapshot, Error> {
+        check_name(name).map_err(Error::Invalid)?;
+        let parts = self.ledgers(project, Recency::Fresh).await?;
+        let headers = parts.iter().map(|part| &part.certificate.header);
+        let mut eras =
+            Vec::from_iter(headers.map(|header| (header.range.first_key(project).path, header.era)));
+        eras.dedup_by_key(|(_, era)| *era);
+        let decided =
+            self.decide(project, Op::TakeSnapshot(TakeSnapshot { name: name.into(), eras }.into())).await?;
+        decided.saved()?;
+        self.await_decision(project, &decided).await?;
+        self.review_snapshot(project, name).await.map_err(Error::unfinished)
+    }
+
+    /// Rule N4. Once every ring has the snapshot, it is the project's present state if no ring has changed a file since.
+    async fn review_snapshot(&self, project: ProjectId, name: &str) -> Result<TakenSnapshot, Error> {
+        let in_ring = async |key: &Key| {
+            let page = self.snapshots_from(key, name, 1, Recency::NEVER_BACKWARD).await?;
+            let missing = Error::SnapshotMissing(page.certificate.header.ring);
+            let (next, found) =
+                (page.next_part(project), page.value.0.into_iter().find(|it| it.id.name == name));
+            found.map(|snapshot| (snapshot, next)).ok_or(missing)
+        };
+        let (snapshot, next) = in_ring(&Key::new(project, "")).await?;
+        let parts = if next.is_some() { self.ledgers(project, Recency::Fresh).await? } else { Vec::new() };
+        let mut is_one_instant = true;
+        for part in parts {
+            let (here, _) = in_ring(&part.certificate.header.range.first_key(project)).await?;
+            if here.id != snapshot.id {
+                return Err(Error::SnapshotMissing(part.certificate.header.ring));
+            }
+            is_one_instant &= part.snapshots.written <= here.height;
+        }
+        Ok(TakenSnapshot { snapshot, is_one_instant })
+    }
+
+    /// Removes a snapshot from every ring that has it. The versions that only it kept go soon afterwards.
+    pub async fn remove_snapshot(&self, project: ProjectId, name: &str) -> Result<(), Error> {
+        if self.snapshots(project, Recency::Fresh).await?.iter().all(|it| it.snapshot.id.name != name) {
+            return Err(Error::Refused(Refusal::NoSnapshot));
+        }
+        let decided = self.decide(project, Op::RemoveSnapshot(name.into())).await?;
+        decided.saved()?;
+        self.client.forget_snapshot_ids(project);
+        self.await_decision(project, &decided).await
+    }
+
+    /// The snapshots that any of the project's rings has, oldest first.
+    pub async fn snapshots(
+        &self,
+        project: ProjectId,
+        recency: Recency,
+    ) -> Result<Vec<ListedSnapshot>, Error> {
+        let (mut found, mut rings) = (BTreeMap::<SnapshotId, (Snapshot, usize)>::new(), 0);
+        let mut next = Some((Key::new(project, ""), String::new()));
+        while let Some((key, from)) = next {
+            let ((snapshots, rest), page) =
+                self.snapshots_from(&key, &from, PAGE_ITEMS, recency).await?.split();
+            snapshots.into_iter().for_each(|it| found.entry(it.id.clone()).or_insert((it, 0)).1 += 1);
+            rings += usize::from(rest.is_none());
+            next = rest.map(|from| (key, from)).or_else(|| Some((page.next_part(project)?, String::new())));
+        }
+        let listed = |(snapshot, count)| ListedSnapshot { snapshot, is_whole: count == rings };
+        let mut all = Vec::from_iter(found.into_values().map(listed));
+        all.sort_by_key(|it| it.snapshot.time);
+        Ok(all)
+    }
+
+    /// The snapshot that has this name in the project's first ring.
+    pub(super) async fn snapshot_id(&self, project: ProjectId, name: &str) -> Result<SnapshotId, Error> {
+        check_name(name).map_err(Error::Invalid)?;
+        let ids = &self.client.0.snapshot_ids.0;
+        if let Some(request) = ids.lock().get(&project).and_then(|ids| ids.get(name).copied()) {
+            return Ok(SnapshotId { name: name.into(), request });
+        }
+        let id_in = |found: &Found| {
+            let Found::Snapshots { snapshots, .. } = found else { unreachable!("snapshots were looked up") };
+            snapshots.first().map(|first| first.id.clone()).filter(|id| id.name == name)
+        };
+        let key = Key::new(project, "");
+        let query = Query::Snapshots { key: key.clone(), from: name.into(), limit: 1 };
+        let (reading, _) = self.ask_nearby(&key, query, None, |found| id_in(found).is_some()).await?;
+        let id = id_in(&reading.found).ok_or(Error::Refused(Refusal::NoSnapshot))?;
+        ids.lock().entry(project).or_default().insert(name.into(), id.request);
+        Ok(id)
+    }
+
+    async fn snapshots_from(
+        &self,
+        key: &Key,
+        from: &str,
+        limit: u32,
+        recency: Recency,
+    ) -> Result<Certified<(Vec<Snapshot>, Option<String>)>, Error> {
+        let query = Query::Snapshots { key: key.clone(), from: from.into(), limit };
+        let (reading, provenance) = self.ask(key, query, None, recency).await?;
+        let Found::Snapshots { snapshots, next } = reading.found else {
+            unreachable!("snapshots were looked up")
+        };
+        Ok(provenance.with((snapshots, next)))
+    }
+}

@@ -1,0 +1,89 @@
+//! Taking, citing and removing snapshots. The project's first ring decides, and [its others follow](crate::project_changes).
+//!
+//! A snapshot is only a name for a height (rule N1). What keeps its versions is in `pins`.
+
+use keel_proof::snapshot::{Cite, Cited, Snapshot, SnapshotId, TakeSnapshot};
+use keel_proof::{ProjectId, Refusal, Request, RequestId, Right, Time};
+
+use crate::execution::{Execution, Step, require};
+
+/// The first ring's side.
+impl Execution {
+    pub(crate) fn take_snapshot(&mut self, id: RequestId, request: &Request, take: &TakeSnapshot) -> Step {
+        self.authorize_decision(request)?;
+        let (project, name) = (request.key.project, &take.name);
+        let is_used = self.state.snapshot(project, name)?.is_some()
+            || self.state.has_removed_snapshot(project, name)?;
+        require(!is_used, Refusal::SnapshotNameUsed)?;
+        self.record_snapshot(id, request, take, self.time)
+    }
+
+    pub(crate) fn remove_snapshot(&mut self, request: &Request, name: &str) -> Step {
+        self.authorize_decision(request)?;
+        let project = request.key.project;
+        // Another ring may have a snapshot that a recovery of this one has lost.
+        require(
+            self.has_split(project) || self.state.snapshot(project, name)?.is_some(),
+            Refusal::NoSnapshot,
+        )?;
+        self.forget_snapshot(project, name)
+    }
+
+    /// Rule N6. A folder's first citation stands, so a second changes nothing.
+    pub(crate) fn cite(
+        &mut self,
+        request: &Request,
+        Cite { snapshot, folder, files, digest }: &Cite,
+    ) -> Step {
+        self.authorize(request, Right::Own)?;
+        self.require_first_ring(request)?;
+        let (project, name) = (request.key.project, &snapshot.name);
+        let taken = self.state.snapshot(project, name)?.filter(|it| it.id == *snapshot);
+        let taken = taken.ok_or(Refusal::NoSnapshot)?.time;
+        if self.state.cited(project, name, folder)?.is_none() {
+            let cited =
+                Cited { taken, author: request.author, time: self.time, files: *files, digest: *digest };
+            self.state.set_cited(project, name, folder, &cited)?;
+        }
+        Ok(())
+    }
+}
+
+/// What every ring of the project does.
+impl Execution {
+    pub(crate) fn record_snapshot(
+        &mut self,
+        id: RequestId,
+        request: &Request,
+        take: &TakeSnapshot,
+        time: Time,
+    ) -> Step {
+        let (project, committee) = (request.key.project, &self.rules.committee);
+        // Rule N4: a recovery may have lost this snapshot, and the files have changed since.
+        require(
+            take.era_at(&committee.range.first_key(project).path) == Some(committee.era),
+            Refusal::Outdated,
+        )?;
+        // A later ring may have an older one of this name, which the first ring has lost.
+        self.forget_snapshot(project, &take.name)?;
+        let id = SnapshotId { name: take.name.clone(), request: id };
+        self.state
+            .add_snapshot(project, &Snapshot { id, author: request.author, time, height: self.born() })?;
+        let mut ledger = self.ledger(project)?;
+        ledger.snapshots.count += 1;
+        self.ledgers.insert(project, ledger);
+        Ok(())
+    }
+
+    pub(crate) fn forget_snapshot(&mut self, project: ProjectId, name: &str) -> Step {
+        if let Some(snapshot) = self.state.snapshot(project, name)? {
+            self.state.remove_snapshot(project, &snapshot)?;
+            let mut ledger = self.ledger(project)?;
+            ledger.snapshots.count = ledger.snapshots.count.saturating_sub(1);
+            self.queue_unpinning(project, &mut ledger)?;
+            self.ledgers.insert(project, ledger);
+        }
+        self.has_changed_project = true;
+        Ok(())
+    }
+}

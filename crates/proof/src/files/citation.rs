@@ -1,0 +1,80 @@
+//! A citation: proof that a ring has recorded the id of a snapshot's files (rule N6). Anyone can check it, and a folder
+//! against it, with nothing but the cluster's id. `docs/certificate.md` specifies its bytes.
+
+use std::sync::Arc;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+
+use crate::catalog::{Fact, Project};
+use crate::snapshot::Cited;
+use crate::{Answer, Certificate, Committee, Document, Found, Founding, Hash, Invalid, Query};
+use crate::{Verified, Verifier};
+
+/// The content of a citation file. Its first three fields and its last are those of a [`crate::SaveProof`].
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub struct Citation {
+    pub founding: Founding,
+    pub project: Fact,
+    pub ring: Option<Fact>,
+    pub snapshot: String,
+    pub folder: String,
+    /// See [`id_of`].
+    pub id: Hash,
+    /// See [`blind`].
+    pub salt: Option<Hash>,
+    pub answer: Answer,
+}
+
+/// What a valid citation file proves.
+pub struct ProvenCitation {
+    pub project: Project,
+    pub cited: Cited,
+    pub committee: Arc<Committee>,
+    pub certificate: Verified<Certificate>,
+}
+
+/// A file or a link in a cited folder.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize)]
+pub struct CitedFile {
+    /// Its path from the folder.
+    pub name: String,
+    pub is_link: bool,
+    /// The BLAKE3 hash of all its bytes, however they were cut into chunks. A link's bytes are its target's path.
+    pub hash: Hash,
+}
+
+/// The id of a folder with these files. It depends on nothing else: no time, author, project or cluster.
+pub fn id_of(mut files: Vec<CitedFile>) -> Hash {
+    files.sort_unstable();
+    Hash::of("keel/data-set/1", &files)
+}
+
+/// What the ring is told of an id. A private project has a salt, or its servers could test guesses at its bytes.
+pub fn blind(id: Hash, salt: Option<Hash>) -> Hash {
+    salt.map_or(id, |salt| Hash::of("keel/blinded-id/1", &(salt, id)))
+}
+
+impl Document for Citation {
+    const KIND: &'static str = "citation";
+    const FORMAT: u32 = 1;
+    const OLDEST_FORMAT: u32 = 1;
+}
+
+impl Verifier {
+    /// Verifies a citation file. The caller must still check that the founding document's hash is the id of the cluster
+    /// that it trusts.
+    pub fn citation(&self, citation: &Citation) -> Result<Verified<ProvenCitation>, Invalid> {
+        let Citation { founding, project, ring, snapshot, folder, id, salt, answer } = citation;
+        let (project, committee, certificate) = self.in_project(founding, project, ring.as_ref(), answer)?;
+        crate::snapshot::check_name(snapshot)?;
+        let query = Query::Cited { project: project.id, snapshot: snapshot.clone(), folder: folder.clone() };
+        match certificate.lookup(&query, &answer.proof)?.into_inner() {
+            Found::Cited(Some(cited))
+                if cited.digest == blind(*id, *salt) && salt.is_some() == project.id.is_private() =>
+            {
+                Ok(Verified(ProvenCitation { project, cited, committee, certificate }))
+            }
+            _ => Err(Invalid::Proof),
+        }
+    }
+}

@@ -1,0 +1,95 @@
+//! Finding a file's version in a snapshot (rule N3), or at a time (rule N5).
+
+use super::schema::{self, Part, RING, section};
+use super::{Note, Timeline, long_values, snapshots};
+use crate::map::{Cursor, Fetch, MissingNode, Reader};
+use crate::snapshot::At;
+use crate::{Height, ProjectId, Time, Version, VersionNumber, encode};
+
+type Lookup<T> = Result<T, MissingNode>;
+
+/// An earlier state of one project. Its cursors keep their places, so neighbouring files share their proofs' nodes.
+pub(super) struct EarlierState {
+    end: End,
+    /// In the project's history, and among its pinned versions.
+    kept: [Cursor; 2],
+}
+
+enum End {
+    Height(Height),
+    Time(Time, Timeline),
+}
+
+/// A version that may have been the file's latest at that time is no longer kept, or was saved under wrong clocks.
+pub(super) struct NotKept;
+
+impl EarlierState {
+    /// `None` if this ring has no such snapshot.
+    pub fn open(map: &mut Reader<impl Fetch>, project: ProjectId, at: &At) -> Lookup<Option<Self>> {
+        let end = match at {
+            At::Time(time) => {
+                End::Time(*time, long_values::get(map, RING, &encode(&Note::Timeline))?.unwrap_or_default())
+            }
+            At::Snapshot(id) => match snapshots::snapshot(map, project, &id.name)? {
+                Some(snapshot) if snapshot.id == *id => End::Height(snapshot.height),
+                _ => return Ok(None),
+            },
+        };
+        let kept =
+            [map.section(&section(project, Part::History))?, map.section(&section(project, Part::Pinned))?];
+        Ok(Some(Self { end, kept }))
+    }
+
+    /// The file's version in this state, which may be a delete. After a look at the last but one, the search halves the
+    /// counts, so a long history cannot make the proof large.
+    pub fn version(
+        &mut self,
+        map: &mut Reader<impl Fetch>,
+        path: &str,
+        latest: Version,
+    ) -> Lookup<Result<Option<Version>, NotKept>> {
+        if !self.precedes(&latest) {
+            return Ok(Ok(Some(latest)));
+        }
+        // No kept version up to `low` is later, and `found` is the last of them. `successor` is later, and has the count `high`.
+        let (mut low, mut high, mut found, mut successor) = (0, latest.number.count(), None, latest);
+        let mut middle = high.saturating_sub(1);
+        while low + 1 < high {
+            match self.kept_up_to(map, path, middle)? {
+                Some(kept) if self.precedes(&kept) => {
+                    (high, successor) = (kept.number.count().min(middle), kept)
+                }
+                kept => (low, found) = (middle, kept),
+            }
+            middle = low.midpoint(high);
+        }
+        let End::Time(time, timeline) = &self.end else { return Ok(Ok(found)) };
+        let has_gap = found.as_ref().map_or(0, |found| found.number.count()) + 1 != high;
+        let may_be_misdated = timeline.true_time(successor.time).start() <= time;
+        Ok(if has_gap || may_be_misdated { Err(NotKept) } else { Ok(found) })
+    }
+
+    /// Whether the version may have been made after this state.
+    fn precedes(&self, version: &Version) -> bool {
+        match &self.end {
+            End::Height(height) => *height < version.born,
+            End::Time(time, timeline) => time < timeline.true_time(version.time).end(),
+        }
+    }
+
+    /// The file's last old version that is kept, and has at most this count.
+    fn kept_up_to(
+        &mut self,
+        map: &mut Reader<impl Fetch>,
+        path: &str,
+        count: u64,
+    ) -> Lookup<Option<Version>> {
+        let (prefix, place) = (schema::history_prefix(path), schema::history_key(path, VersionNumber(count)));
+        let mut found = Vec::<Version>::new();
+        for cursor in &mut self.kept {
+            let item = cursor.seek(map, &place)?.filter(|item| item.key().starts_with(&prefix));
+            found.extend(item.map(|item| item.decode()).transpose()?);
+        }
+        Ok(found.into_iter().max_by_key(|version| version.number))
+    }
+}

@@ -1,0 +1,44 @@
+//! A project's snapshots, each a link to its files.
+
+use keel_client::ListedSnapshot;
+use maud::{Markup, html};
+
+use super::frame::{Tab, project_page};
+use super::parts::{Icon, People, icon, time};
+use crate::account::Target;
+use crate::failure::Result;
+
+pub async fn snapshots(target: Target) -> Result<Markup> {
+    let (user, project, links) = (target.user(), &target.project.name, target.account.links());
+    let all = user.snapshots(target.project.id, target.account.recency).await?;
+    let people = People::of(user, Vec::from_iter(all.iter().map(|it| it.snapshot.author))).await;
+    let main = html! {
+        @if all.is_empty() {
+            p.card.empty { "This project has no snapshots." }
+        } @else {
+            table #snapshots.card.list {
+                thead { tr { th { "Name" } th { "Taken" } th.wide { "By" } } }
+                tbody {
+                    @for ListedSnapshot { snapshot, is_whole } in all.iter().rev() {
+                        tr {
+                            td {
+                                a.entry.folder href=(links.project(&format!("{project}@{}", snapshot.id.name)).folder("")) {
+                                    (icon(Icon::Folder))
+                                    (snapshot.id.name)
+                                }
+                                @if !is_whole { span.warn { "Some of the project's rings lack it." } }
+                            }
+                            td { (time(snapshot.time)) }
+                            td.wide { (people.show(&snapshot.author)) }
+                        }
+                    }
+                }
+            }
+        }
+        p.faint {
+            "A snapshot keeps the project's files as they were, and never changes. An owner takes one with "
+            code { "keel snapshot create keel://" (project) " NAME" }
+        }
+    };
+    Ok(project_page(&target, Tab::Snapshots, main))
+}
