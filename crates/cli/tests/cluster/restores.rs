@@ -203,7 +203,7 @@ fn a_sync_saves_again_what_it_had_saved_itself_and_only_what_is_lost() {
         let verify = || cluster.keel(person, &["verify", "-r", &there, "--local", here, "--read"]);
         fails(&mut verify(), 7, "2 local files are not saved");
         let said = sync(&cluster, person);
-        assert!(said.contains("small") && said.contains("large") && !said.contains("safe"), "{said}");
+        assert_eq!(said.trim(), "copied 2 of 2 files");
         succeeds(&mut verify());
     }
 }
