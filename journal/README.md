@@ -99,6 +99,7 @@ Then come the problem, the options, the figures, and our wrong guesses. Those ar
 - [A review of the tools](review-of-the-tools.md): links that changed hands, markers, and old lines that failed for no gain
 - [What the storms of restores found](storms-of-restores.md): a forgotten certificate, and a runbook step that lost saves
 - [Versions without bytes](versions-without-bytes.md): what a listed version proves after a recovery
+- [A feed without a log](a-feed-without-a-log.md): following changes by the map's serial numbers, and two holes that a model found
 - [Earlier figures](earlier-figures.md): the benchmarks of older commits
 - [Bugs that the fault tests found](bugs-found.md): symptom, cause, fix and test
 - [One file for each bug](bugs/README.md) in recovery, in changes of members and rights, in the tools, and in missing bounds

@@ -160,6 +160,7 @@ fn to_reads(message: &ToReads) -> Row {
                 read.query,
                 Query::List { .. }
                     | Query::ListAt { .. }
+                    | Query::Feed(_)
                     | Query::ListEarlier { .. }
                     | Query::Snapshots { limit: 2.., .. }
                     | Query::History { .. }

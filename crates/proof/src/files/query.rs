@@ -132,6 +132,8 @@ pub enum Query {
         snapshot: String,
         folder: String,
     },
+    /// A page of the files that have changed since an earlier state (rule Y1).
+    Feed(Box<state::FeedQuery>),
 }
 
 /// The result of a [`Query`].
@@ -190,6 +192,7 @@ pub enum Found {
         next: Option<String>,
     },
     Cited(Option<Cited>),
+    Feed(state::FeedPage),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -249,6 +252,7 @@ impl Query {
             | Self::Keyring { project, .. }
             | Self::Cited { project, .. }
             | Self::NextChange { project, .. } => Some(Key::new(*project, "")),
+            Self::Feed(query) => Some(query.key()),
             Self::News { .. } => Some(Key::new(ProjectId::CATALOG, "")),
             Self::Outcome(_) => None,
         }
@@ -280,6 +284,7 @@ impl Query {
             | Self::Keyring { project, .. }
             | Self::Cited { project, .. }
             | Self::NextChange { project, .. } => Some(*project),
+            Self::Feed(query) => Some(query.prefix.project),
             Self::News { .. } => Some(ProjectId::CATALOG),
             Self::Outcome(_) | Self::Watermarks(_) | Self::Register { .. } => None,
         }
@@ -336,6 +341,7 @@ impl Query {
             Self::Cited { project, .. }
             | Self::Keyring { project, .. }
             | Self::NextChange { project, .. } => range.contains(&Key::new(*project, "")),
+            Self::Feed(query) => range.contains(&query.key()),
             Self::News { .. } => range.contains(&Key::new(ProjectId::CATALOG, "")),
         }
     }

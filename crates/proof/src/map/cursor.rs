@@ -70,6 +70,11 @@ impl<F: Fetch> Reader<F> {
         self.fetch.bytes
     }
 
+    /// The serial number of the map's root. Something must have been looked up.
+    pub(crate) fn serial(&self) -> u64 {
+        self.sections.path[0].0.serial()
+    }
+
     pub(crate) fn into_inner(self) -> F {
         self.fetch.inner
     }
@@ -120,6 +125,21 @@ impl Cursor {
         self.settle(fetch)
     }
 
+    /// The items from `key` on in its leaf, or none if the way there has a node that is no newer than `serial`. It also
+    /// returns the least key that can be past that leaf or node.
+    pub(crate) fn leaf_if_newer<F: Fetch>(
+        &mut self,
+        fetch: &mut F,
+        key: &[u8],
+        serial: Option<u64>,
+    ) -> Result<(impl Iterator<Item = Item<'_>> + use<'_, F>, Option<&[u8]>), MissingNode> {
+        self.descend_while(fetch, key, |node| Some(node.serial()) > serial)?;
+        let leaf = self.path.last().filter(|(node, _)| Some(node.serial()) > serial).into_iter();
+        let items = leaf.flat_map(|(leaf, first)| (*first..leaf.len()).map(|index| Item { leaf, index }));
+        let turn = self.path.iter().rev().skip(1).find(|(branch, index)| index + 1 < branch.len());
+        Ok((items, turn.map(|(branch, index)| branch.key(index + 1))))
+    }
+
     /// Moves to the item that is about `share` 65,536ths of the way through the tree. It also returns an estimate of
     /// the number of items, which assumes that all nodes are as full as those on the way.
     pub(crate) fn sample(
@@ -157,6 +177,15 @@ impl Cursor {
 
     /// Goes to where `key` belongs in its leaf. It reuses as much of the present path as also leads there.
     fn descend(&mut self, fetch: &mut impl Fetch, key: &[u8]) -> Result<(), MissingNode> {
+        self.descend_while(fetch, key, |_| true)
+    }
+
+    fn descend_while(
+        &mut self,
+        fetch: &mut impl Fetch,
+        key: &[u8],
+        enters: impl Fn(&Node) -> bool,
+    ) -> Result<(), MissingNode> {
         let Some(root) = &self.root else { return Ok(()) };
         if self.path.is_empty() {
             self.path.push((fetch.fetch(root)?, 0));
@@ -165,7 +194,7 @@ impl Cursor {
             let (node, index) = &mut self.path[depth];
             let (level, before) = (node.level(), *index);
             *index = place(level, node.len(), |at| node.key(at), key);
-            if level == 0 {
+            if level == 0 || !enters(node) {
                 break;
             }
             if *index != before || depth + 1 == self.path.len() {

@@ -34,6 +34,7 @@ pub(super) fn answer(map: &mut Reader<impl Fetch>, range: &KeyRange, query: &Que
         Query::Earlier(key, at) => earlier_version(map, key, at),
         Query::Snapshots { key, from, limit } => snapshots::page(map, key.project, from, *limit),
         Query::Cited { project, snapshot, folder } => snapshots::cited(map, *project, snapshot, folder),
+        Query::Feed(query) => query.answer(map, range).map(Found::Feed),
         Query::Outcome(request) => outcome(map, request).map(Found::Outcome),
         Query::Right(project, user) => rights::right(map, *project, user).map(Found::Right),
         Query::RightUnderFirstRules(project, user) => {

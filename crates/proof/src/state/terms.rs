@@ -64,7 +64,7 @@ impl Mark {
     }
 
     /// Whether this header descends from the other, if that is plain without the list.
-    fn descends_from(self, other: Self) -> Option<bool> {
+    pub(super) fn descends_from(self, other: Self) -> Option<bool> {
         (self.term == other.term || self.height < other.height || self.term == Term(0))
             .then_some(self.reaches(other))
     }
@@ -76,7 +76,7 @@ fn key_of(first: Height) -> [u8; 8] {
 }
 
 /// Whether the list has this mark, which is of an ended term if of any.
-fn lists(map: &mut Reader<impl Fetch>, mark: Mark) -> Result<bool, MissingNode> {
+pub(super) fn lists(map: &mut Reader<impl Fetch>, mark: Mark) -> Result<bool, MissingNode> {
     Ok(ended_at(map, mark.height)?.is_none_or(|ended| ended.last.reaches(mark)))
 }
 

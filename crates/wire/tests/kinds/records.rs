@@ -183,6 +183,12 @@ fn requests(pins: &mut Pins) {
         },
         Query::Snapshots { key: key(), from: "from".into(), limit: 2 },
         Query::Cited { project: PROJECT, snapshot: "name".into(), folder: "path/".into() },
+        Query::Feed(Box::new(keel_proof::state::FeedQuery {
+            prefix: key(),
+            from: "from".into(),
+            until: Some("until".into()),
+            since: Some(keel_proof::state::Position { height: HEIGHT, serial: 9, mark: Default::default() }),
+        })),
     ]);
     snapshots(pins);
 }

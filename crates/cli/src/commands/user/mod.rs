@@ -35,6 +35,7 @@ mod stat;
 mod sync;
 pub mod user_ctx;
 mod verify;
+mod watch;
 mod whoami;
 
 use std::process::ExitCode;
@@ -64,6 +65,7 @@ pub enum Command {
     Diff(diff::Args),
     #[command(subcommand)]
     Snapshot(snapshot::Command),
+    Watch(watch::Args),
     Verify(verify::Args),
     #[command(subcommand)]
     Certificate(certificate::Command),
@@ -118,6 +120,7 @@ async fn run_command(command: &Command, options: &Options) -> Result<()> {
         Command::Ls(args) => ls::run(&user_ctx, args).await,
         Command::Rm(args) => rm::run(&user_ctx, args).await,
         Command::Stat(args) => stat::run(&user_ctx, args).await,
+        Command::Watch(args) => watch::run(&user_ctx, args).await,
         Command::Log(args) => log::run(&user_ctx, args).await,
         Command::Project(command) => project::run(&user_ctx, command).await,
         Command::Share(args) => share::share(&user_ctx, args).await,

@@ -42,6 +42,12 @@ async fn learns_nothing(attacker: &Attacker, user: &SecretKey, floor: Height) {
         Query::Members { key: key.clone(), from: keel_proof::PublicKey([0; 32]) },
         Query::Keyring { project: attacker.project, from: 0 },
         Query::Takeovers(key.clone()),
+        Query::Feed(Box::new(keel_proof::state::FeedQuery {
+            prefix: attacker.key(""),
+            from: String::new(),
+            until: None,
+            since: None,
+        })),
         Query::Standing(key.clone(), attacker.owner.key()),
         Query::RightUnderFirstRules(attacker.project, attacker.owner.key()),
         Query::Parts { key: key.clone(), upload: Default::default(), from: 1, limit: 9 },

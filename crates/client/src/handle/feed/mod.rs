@@ -1,0 +1,236 @@
+//! Following the changes to the files under a prefix (rules Y1 and Y2).
+//!
+//! A *round* asks each ring that has some of those files what has changed since the cursor.
+
+mod cursor;
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use futures_util::{StreamExt, TryStreamExt, stream};
+use keel_proof::limits::PAGE_ITEMS;
+use keel_proof::state::{FeedPage, FeedQuery, Mark, Position};
+use keel_proof::{Found, Height, Invalid, Key, KeyRange, Query, Ruleset, Version};
+use tokio::time::{Instant, sleep};
+
+use super::User;
+use crate::{Certified, Error, Recency};
+use cursor::Cursor;
+
+/// The pause between two rounds. One that finds nothing costs a read at the user's own site.
+const PAUSE: Duration = Duration::from_millis(200);
+
+/// How often a round is fresh, which is the longest that a lying server can hold a change back.
+const FRESH_EVERY: Duration = Duration::from_secs(2);
+
+const HISTORIES_AT_ONCE: usize = 32;
+
+/// A call that fails or is dropped loses no change, and can be made again.
+pub struct Feed {
+    user: User,
+    prefix: Key,
+    cursor: Cursor,
+    /// Whether to give also the kept versions that were replaced before a round saw them.
+    pub gives_every_version: bool,
+    /// Where the round goes on. `None` once it has ended.
+    from: Option<String>,
+    recency: Recency,
+    last_fresh: Instant,
+    stretch: Option<Stretch>,
+    /// The heights of the versions that were given though they are past the cursor, since they came on a later page.
+    early: BTreeMap<String, Height>,
+}
+
+/// A stretch whose first page has been read.
+#[derive(Clone)]
+struct Stretch {
+    start: String,
+    since: Option<Position>,
+    position: Position,
+    range: KeyRange,
+}
+
+/// One page of a round.
+#[derive(Debug, Default)]
+pub struct Changed {
+    /// Saves and deletes, with their paths. The versions of one file are in their order.
+    pub versions: Vec<(String, Version)>,
+    /// If the ring's history no longer has the cursor's state: the paths from the first up to the second. Whatever is
+    /// known of those is void, and the latest version of each is given again, from this page on.
+    pub reset: Option<(String, Option<String>)>,
+}
+
+impl Feed {
+    /// A feed whose first round gives the latest version of every file.
+    pub fn from_start(user: &User, prefix: Key) -> Self {
+        Self {
+            user: user.clone(),
+            from: Some(String::new()),
+            prefix,
+            cursor: Cursor::default(),
+            gives_every_version: false,
+            recency: Recency::Fresh,
+            last_fresh: Instant::now(),
+            stretch: None,
+            early: BTreeMap::new(),
+        }
+    }
+
+    /// A feed of all the saves that begin after this call.
+    pub async fn from_now(user: &User, prefix: Key) -> Result<Self, Error> {
+        let (mut feed, mut from) = (Self::from_start(user, prefix), Some(String::new()));
+        // Nothing is newer than this, so each ring answers with only its position.
+        let never = Position { height: Height(u64::MAX), serial: u64::MAX, mark: Mark::default() };
+        while let Some(start) = from {
+            let page = feed.ask(&start, None, Some(never), Recency::Fresh).await?;
+            feed.cursor.advance(start, page.next.clone(), Some(page.position(&page.certificate.header)));
+            from = page.value.next;
+        }
+        Ok(feed)
+    }
+
+    /// A feed that goes on from an earlier one's [`Self::cursor`].
+    pub fn resume(user: &User, prefix: Key, cursor: &str) -> Result<Self, Error> {
+        Ok(Self { cursor: Cursor::from_text(cursor, &prefix)?, ..Self::from_start(user, prefix) })
+    }
+
+    /// A feed that resumes from this misses nothing that has not been given yet. It may give some versions again.
+    pub fn cursor(&self) -> String {
+        self.cursor.to_text(&self.prefix)
+    }
+
+    /// Pauses, and then begins the next round if the last has ended.
+    pub async fn pause(&mut self) {
+        sleep(PAUSE).await;
+        self.begin_round(self.last_fresh.elapsed() >= FRESH_EVERY);
+    }
+
+    /// Begins the next round if the last has ended. A fresh one gives all that was saved before now.
+    pub fn begin_round(&mut self, is_fresh: bool) {
+        if self.from.is_none() {
+            self.from = Some(String::new());
+            self.recency = if is_fresh { Recency::Fresh } else { Recency::NEVER_BACKWARD };
+            self.last_fresh = if is_fresh { Instant::now() } else { self.last_fresh };
+        }
+    }
+
+    /// The round's next page, which may be empty. `None` at the end of the round.
+    pub async fn next(&mut self) -> Result<Option<Changed>, Error> {
+        let Some(from) = self.from.clone() else { return Ok(None) };
+        let (known, until) = self.cursor.at(&from);
+        let (stretch, mut page) = match self.stretch.clone() {
+            Some(mut stretch) => {
+                let page = self.ask(&from, until.clone(), stretch.since, Recency::NEVER_BACKWARD).await?;
+                if page.certificate.header.range != stretch.range {
+                    // The ring has split, and a header of one half says nothing of the other.
+                    self.cursor.advance(stretch.start, Some(from), Some(stretch.position));
+                    self.stretch = None;
+                    return Ok(Some(Changed::default()));
+                }
+                stretch.position.mark = Mark::of(&page.certificate.header);
+                (stretch, page.value)
+            }
+            None => self.begin_stretch(from, until.clone(), known).await?,
+        };
+        let latest = page.files.iter_mut().map(|(path, version)| (&**path, version));
+        _ = self.user.open_each(self.prefix.project, latest.collect()).await?;
+        let news = page.files.into_iter().map(|(path, latest)| self.news_of(path, latest, stretch.since));
+        let mut versions: Vec<_> =
+            stream::iter(Vec::from_iter(news)).buffered(HISTORIES_AT_ONCE).try_concat().await?;
+        versions.sort_by_key(|(_, version)| version.born);
+        let is_reset = self.stretch.is_none() && stretch.since != known;
+        Ok(Some(self.go_past(stretch, until, is_reset, versions, page.next)))
+    }
+
+    /// Moves past a page that has been read whole.
+    fn go_past(
+        &mut self,
+        stretch: Stretch,
+        until: Option<String>,
+        is_reset: bool,
+        versions: Vec<(String, Version)>,
+        next: Option<String>,
+    ) -> Changed {
+        let KeyRange { end, .. } = &stretch.range;
+        let end =
+            until.into_iter().chain((end.project == self.prefix.project).then(|| end.path.clone())).min();
+        let reset = is_reset.then(|| (stretch.start.clone(), end.clone()));
+        let is_inside = |path: &String| *path >= stretch.start && end.as_ref().is_none_or(|end| path < end);
+        let height = stretch.position.height;
+        if is_reset {
+            self.early.retain(|path, _| !is_inside(path));
+            self.cursor.advance(stretch.start.clone(), end.clone(), None);
+        }
+        let early = versions.iter().filter(|(_, version)| version.born > height);
+        self.early.extend(early.map(|(path, version)| (path.clone(), version.born)));
+        self.stretch = next.as_ref().is_some_and(is_inside).then(|| stretch.clone());
+        if self.stretch.is_none() {
+            self.early.retain(|path, born| *born > height || !is_inside(path));
+            self.cursor.advance(stretch.start, next.clone(), Some(stretch.position));
+        }
+        self.from = next;
+        Changed { versions, reset }
+    }
+
+    /// Reads a stretch's first page. Only a fresh answer shows that the ring has dropped the state `known`.
+    async fn begin_stretch(
+        &self,
+        start: String,
+        until: Option<String>,
+        known: Option<Position>,
+    ) -> Result<(Stretch, FeedPage), Error> {
+        let (mut since, mut recency) = (known, self.recency);
+        loop {
+            let page = self.ask(&start, until.clone(), since, recency).await?;
+            let header = &page.certificate.header;
+            if since.is_none_or(|since| page.goes_on_from(header, since)) {
+                let (position, range) = (page.position(header), header.range.clone());
+                return Ok((Stretch { start, since, position, range }, page.value));
+            }
+            (since, recency) = (since.filter(|_| recency != Recency::Fresh), Recency::Fresh);
+        }
+    }
+
+    async fn ask(
+        &self,
+        from: &str,
+        until: Option<String>,
+        since: Option<Position>,
+        recency: Recency,
+    ) -> Result<Certified<FeedPage>, Error> {
+        let query = FeedQuery { prefix: self.prefix.clone(), from: from.to_owned(), until, since };
+        let (reading, provenance) =
+            self.user.ask(&query.key(), Query::Feed(query.into()), None, recency).await?;
+        // Versions that are made under those rules have no height.
+        if provenance.certificate.header.ruleset == Ruleset::FIRST {
+            return Err(Error::Invalid(Invalid::Malformed(
+                "the ring has no feed until its servers are upgraded",
+            )));
+        }
+        let Found::Feed(page) = reading.found else { unreachable!("changes were looked up") };
+        Ok(provenance.with(page))
+    }
+
+    /// The versions of a file up to `latest` that have not been given yet, oldest first.
+    async fn news_of(
+        &self,
+        path: String,
+        latest: Version,
+        since: Option<Position>,
+    ) -> Result<Vec<(String, Version)>, Error> {
+        let Some(since) = since else { return Ok(vec![(path, latest)]) };
+        let given = since.height.max(self.early.get(&path).copied().unwrap_or_default());
+        let (key, mut news) = (Key::new(self.prefix.project, &path), Vec::new());
+        let (mut page, mut limit) = (vec![latest], 1);
+        while let Some(oldest) = page.last() {
+            let may_have_more = self.gives_every_version && oldest.born > given && oldest.number.count() > 1;
+            let before = oldest.number;
+            news.extend(page.drain(..).filter(|version| version.born > given));
+            if may_have_more {
+                page = self.user.history(&key, Some(before), limit, Recency::NEVER_BACKWARD).await?.value;
+                limit = PAGE_ITEMS.min(8 * limit);
+            }
+        }
+        Ok(news.into_iter().rev().map(|version| (path.clone(), version)).collect())
+    }
+}
