@@ -29,6 +29,8 @@ enum Command {
     #[command(flatten)]
     User(commands::user::Command),
     #[command(flatten)]
+    Mounts(commands::mount::Command),
+    #[command(flatten)]
     Operator(commands::admin::Command),
     S3(commands::s3::Args),
     Web(commands::web::Args),
@@ -50,6 +52,7 @@ fn main() -> ExitCode {
     let Cli { command, options } = Cli::parse();
     let result = match command {
         Command::User(command) => commands::user::run(&command, &options),
+        Command::Mounts(command) => commands::mount::run(&command, &options),
         Command::Operator(command) => commands::admin::run(&command, &options),
         Command::S3(args) => commands::s3::run(&args, &options),
         Command::Web(args) => commands::web::run(&args, &options),

@@ -45,6 +45,6 @@ pub use handle::{Freshness, Keel, Options};
 pub use keel_client::{Attributes, Kind, Ticket, Timestamp};
 pub use keel_proof::{Certificate, Condition, Metadata, Version, VersionNumber};
 pub use listing::Listing;
-pub use project::Project;
+pub use project::{Project, exact};
 pub use reader::Reader;
 pub use writer::{Saved, Writer};

@@ -1,5 +1,7 @@
 //! The calls on one project's files.
 
+pub mod exact;
+
 use std::sync::Arc;
 
 use bytes::Bytes;

@@ -18,9 +18,9 @@ use super::{lint, promises, python, spec, system, tools};
 const NEXTEST: &str = "cargo-nextest@0.9.132";
 
 /// All that the steps need. They are installed first, since apt runs only once at a time.
-const PROGRAMS: [Program; 10] = {
+const PROGRAMS: [Program; 11] = {
     use system::*;
-    [BROWSER, CURL, FAKETIME, IP, MKFS, NFT, NPM, NTFS, SCRIPT, SHELLCHECK]
+    [BROWSER, CURL, FAKETIME, FUSE, IP, MKFS, NFT, NPM, NTFS, SCRIPT, SHELLCHECK]
 };
 
 type Step<'a> = (&'a str, &'a (dyn Fn() -> Result<()> + Sync));
@@ -99,8 +99,8 @@ fn run_tests() -> Result<()> {
         }
     }
     if !system::is_root() || !Path::new("/dev/fuse").exists() {
-        eprintln!("NOT RUN, since they need root and /dev/fuse: the tests of folders on mounted disks");
-        nextest.args(["--skip", "folders::mounts::"]);
+        eprintln!("NOT RUN, since they need root and /dev/fuse: the tests of mounts, and of mounted disks");
+        nextest.args(["--skip", "folders::mounts::", "--skip", "mounted::"]);
     }
     run(&mut nextest)
 }

@@ -16,10 +16,10 @@ use anyhow::{Context, Result, bail};
 use keel_client::HOME_VARIABLE;
 use keel_s3::Gateway;
 use keel_web::Site;
-use tokio::signal::unix::{Signal, SignalKind, signal};
 
 use self::founding::Demo;
 use self::processes::{Scratch, Servers};
+use crate::commands::stop::Stop;
 use crate::commands::user::exit::note;
 
 /// A shell reports this plus the signal's number for a process that a signal ended.
@@ -102,23 +102,4 @@ async fn run_command(
 /// The folder that holds this `keel` program.
 fn own_folder() -> io::Result<PathBuf> {
     Ok(env::current_exe()?.parent().map(Path::to_owned).unwrap_or_default())
-}
-
-/// The signals that ask a program to stop.
-struct Stop([Signal; 3]);
-
-impl Stop {
-    const KINDS: [SignalKind; 3] = [SignalKind::interrupt(), SignalKind::terminate(), SignalKind::hangup()];
-
-    fn listen() -> io::Result<Self> {
-        let [a, b, c] = Self::KINDS.map(signal);
-        Ok(Self([a?, b?, c?]))
-    }
-
-    /// Waits for a signal, and returns its number.
-    async fn signalled(&mut self) -> i32 {
-        let [a, b, c] = &mut self.0;
-        let which = tokio::select! { _ = a.recv() => 0, _ = b.recv() => 1, _ = c.recv() => 2 };
-        Self::KINDS[which].as_raw_value()
-    }
 }

@@ -96,6 +96,10 @@ pub fn what_next(demo: &Demo, gateway: &Gateway, web_address: &str, program_fold
          kill -9 $(cat {})   # the ring's leader\n  \
          keel cp /etc/hosts keel://{PROJECT}/{PATH}\n  \
          keel log keel://{PROJECT}/{PATH}\n\n\
+         Or as a folder:\n\n  \
+         keel mount --background keel://{PROJECT} keel-{PROJECT}\n  \
+         echo more >> keel-{PROJECT}/{PATH}\n  \
+         keel unmount keel-{PROJECT}\n\n\
          Or with any S3 tool:\n\n  \
          {exports}aws s3 ls s3://{PROJECT}\n\n\
          Ready. Press Ctrl-C to stop.",

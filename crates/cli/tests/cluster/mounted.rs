@@ -1,0 +1,96 @@
+//! `keel mount`, with the real kernel. These need root and `/dev/fuse`. The mount's logic has tests in its own crate.
+
+use crate::harness::Cluster;
+use crate::projects::Shell;
+
+/// `exits CODE TEXT COMMAND...` checks how a command fails. `start ADDRESS FOLDER` mounts, and sets `$pid`.
+const PRELUDE: &str = r#"
+exits() { code=$1 text=$2; shift 2; got=0; said=$("$@" 2>&1) || got=$?; test $got = $code -a "${said#*"$text"}" != "$said"; }
+soon() { for _ in $(seq 1200); do if "$@"; then return; fi; sleep 0.1; done; false; }
+start() { keel mount "$@" & pid=$!; soon mountpoint -q "$2"; }
+"#;
+
+/// Runs a script among mounts and processes of its own, which end with it.
+fn run(script: &str) {
+    let cluster = Cluster::start();
+    let shell = Shell::new(&cluster);
+    shell.write("script", format!("{PRELUDE}{script}"));
+    shell.script("unshare --mount --pid --fork --mount-proc bash -ex -o pipefail script");
+}
+
+#[test]
+fn a_mount_and_a_copy_agree_on_bytes_modes_times_links_and_folders() {
+    run(r#"
+        mkdir -p in/bin in/empty; printf '#!/bin/sh\necho ran\n' > in/bin/run; chmod 750 in/bin/run in/bin; ln -s bin/run in/link
+        head -c 3000000 /dev/urandom > 'in/é large'; : > in/nothing; touch -d 1960-01-01T00:00:00.25 in/nothing
+        show() { (cd $1; find . -printf '%p %y %m %T@ %l\n' | sort; find . -type f -exec md5sum {} + | sort); }
+        keel project create vault --private
+        for at in keel://demo keel://vault; do
+          keel cp -r in $at/copied; keel mount -b --read-only $at/copied ro
+          diff <(show in) <(show ro); test $(ro/link) = ran; exits 1 Read-only touch ro/new; keel unmount ro
+          keel mount -b $at 'r w'; cp -a in 'r w/written'; sync 'r w'; test -z "$(keel pending)"
+          mv 'r w/written' 'r w/moved'; rm -r 'r w/copied'; keel unmount 'r w'
+          keel cp -r $at/moved back; diff <(show in) <(show back); rm -r back
+          test "$(keel ls $at | grep -v hello)" = moved/
+        done
+        keel snapshot create keel://demo v1; keel rm -r --yes keel://demo/moved; keel mount -b keel://demo@v1/moved ro
+        diff <(show in) <(show ro); exits 1 Read-only touch ro/new; keel unmount ro
+        exits 3 'no project' keel mount -b keel://nope m; exits 3 'no file' keel mount keel://demo/nope m
+        exits 2 'is a file' keel mount keel://demo/hello.txt m; exits 2 'not empty' keel mount keel://demo in
+        exits 2 'not a mount' keel unmount in"#);
+}
+
+#[test]
+fn a_large_file_is_changed_in_place_and_fsync_saves_it() {
+    run(r#"
+        head -c 14000000 /dev/urandom > first; keel project create vault --private
+        cat > edit.py <<'END'
+import mmap, os, sys
+with open(sys.argv[1], "r+b", buffering=0) as file:
+    exec(sys.argv[2])
+    os.fsync(file.fileno())
+END
+        for at in keel://demo keel://vault; do
+          keel mount -b $at m; cp first f; cp first m/f
+          for edit in pass 'mmap.mmap(file.fileno(), 0)[5000000:5000004] = b"edit"' 'file.seek(0, 2); file.write(b"end")' \
+              'file.truncate(9000001)' 'file.seek(17000000); file.write(b"far")' 'os.fchmod(file.fileno(), 0o700)'; do
+            python3 edit.py f "$edit"; python3 edit.py m/f "$edit"; keel cat $at/f | cmp - f
+          done
+          keel unmount m; keel verify $at/f --local f; keel mount -b $at m; cmp f m/f; keel unmount m; rm f
+        done"#);
+}
+
+#[test]
+fn a_pending_save_outlives_a_refusal_and_a_kill_and_ending_waits_for_it() {
+    run(r#"
+        keel project set demo --quota 1B; start keel://demo m; echo kept > m/f; exits 1 quota sync m/f
+        kill -9 $pid; wait $pid || true; keel pending | grep 'save.*keel://demo/f.*quota'
+        keel mount -b keel://demo m; test $(cat m/f) = kept; exits 6 'not all is saved' keel unmount m
+        keel project set demo --quota unlimited; keel unmount m; test $(keel cat keel://demo/f) = kept
+        for end in 'kill $pid' 'umount m' 'kill -9 $pid; keel unmount m/'; do
+          start keel://demo m; mkdir m/$pid; echo "$end" > m/$pid/f; eval "$end"; wait $pid || test $? = 137
+          test "$(keel cat keel://demo/$pid/f)" = "$end"; test -z "$(ls m; keel pending)"
+        done"#);
+}
+
+#[test]
+fn two_sites_see_each_other_and_keep_both_sides_of_a_conflict() {
+    run(r#"
+        keel mount -b keel://demo a; keel mount -b --fresh --site tokyo keel://demo b
+        for n in 1 2 3; do echo $n | keel cp - keel://demo/f; test $(cat b/f) = $n; done; soon grep 3 a/f
+        (set -C; echo a > a/lock); exits 1 exist dd of=b/lock conv=excl
+        exec 3>> a/f; echo tokyo >> b/f; sync b/f; echo hamburg >&3; exec 3>&-
+        keel unmount b; exits 4 'yours is kept as f.conflict-' keel unmount a
+        test "$(keel cat keel://demo/f keel://demo/$(keel ls keel://demo | grep conflict) | xargs)" = '3 tokyo 3 hamburg'"#);
+}
+
+#[test]
+fn ordinary_programs_work_in_a_project_of_two_rings() {
+    run(r#"
+        keel mount -b keel://demo m; keel admin split --at demo/m --yes
+        git init -q source; seq 1000 > source/f; git -C source add f; git -C source -c user.name=x -c user.email=x@example.org commit -qm x
+        git clone -q source m/clone; python3 -m venv --without-pip m/venv; sync m; mv m/clone m/repository
+        echo late | keel cp - keel://demo/zebra; soon grep late m/zebra; keel unmount m
+        keel mount -b keel://demo m; git -C m/repository fsck --strict; m/venv/bin/python -c pass
+        test "$(ls m | xargs)" = 'hello.txt repository venv zebra'; keel unmount m"#);
+}

@@ -1,0 +1,276 @@
+//! Calls for a program that keeps its own record of the versions that it has seen, as a mount does.
+//!
+//! They name a version or its content, so they need no fresh read to find it.
+
+use std::collections::BTreeSet;
+use std::ops::Range;
+
+use futures_util::future::try_join_all;
+use futures_util::{StreamExt, TryStreamExt, stream};
+use keel_client::{
+    Attributes, Error as Cause, Kind, Lister, Md5, Pick, Recency, Staged, moves_that_fit, origin_of,
+};
+use keel_proof::content::CHUNK_BYTES;
+pub use keel_proof::content::Content;
+use keel_proof::{Condition, Hash, Key, Metadata, Move, Right, Version, VersionNumber};
+use parking_lot::Mutex;
+use tokio::io::AsyncRead;
+
+use crate::{Entry, Error, Project, Reader, Result};
+
+/// How many parts of a file are uploaded at a time, and how many requests of a move are sent at a time.
+const AT_ONCE: usize = 16;
+
+/// See the [module](self).
+pub struct Exact {
+    project: Project,
+    /// The first path of each ring in the last round, so that the next asks them all at once.
+    rings: Mutex<BTreeSet<String>>,
+}
+
+/// The result of [`Exact::round`].
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Round {
+    /// If two rounds have the same mark, no file in the folder changed between them.
+    pub mark: [u8; 32],
+    /// The bytes that count against the quota in the folder's rings.
+    pub used_bytes: u64,
+    /// The project's quota.
+    pub quota: Option<u64>,
+}
+
+/// Content that is ready for [`Exact::commit`].
+pub struct Upload {
+    staged: Staged,
+    labels: Metadata,
+}
+
+/// A part of a file for [`Exact::splice`].
+pub enum Part<Source> {
+    /// A range of the earlier content.
+    Kept(Range<u64>),
+    /// New bytes, of which there must be more than 1 MiB.
+    New(Source),
+}
+
+/// One file, link or folder's marker for [`Exact::rename`].
+#[derive(Clone, Debug)]
+pub struct Renaming {
+    /// The present path.
+    pub from: String,
+    /// The version that must be the latest there.
+    pub version: VersionNumber,
+    /// That version's content.
+    pub content: Content,
+    /// That version's kind.
+    pub kind: Kind,
+    /// The new path.
+    pub to: String,
+    /// The version that must be the latest there, or `None` if there must be no file.
+    pub replaces: Option<VersionNumber>,
+}
+
+impl Exact {
+    /// These calls, for one project.
+    pub fn new(project: Project) -> Self {
+        Self { project, rings: Mutex::default() }
+    }
+
+    /// Differs for any other cluster, project or user, even if the project has the same name.
+    pub fn identity(&self) -> [u8; 32] {
+        let user = self.project.keel.user();
+        Hash::of("keel/identity/1", &(user.client().directory().cluster, self.project.record.id, user.key()))
+            .0
+    }
+
+    /// What is directly in a folder, or `None` if that is more than `most` entries, of which no more are read. A folder
+    /// that does not exist is empty.
+    pub async fn list(&self, folder: &str, most: usize) -> Result<Option<Vec<Entry>>> {
+        let (keel, prefix) = (&self.project.keel, Key::new(self.project.record.id, folder));
+        let list = async {
+            let (mut lister, mut entries) =
+                (Lister::new(keel.reader().0, prefix, "", keel.reader().1), Vec::new());
+            lister.delimiter = Some("/");
+            while let Some(items) = lister.next_of((most - entries.len()).saturating_add(2)).await? {
+                entries.extend(items.into_iter().filter_map(Entry::of_listed).filter(|it| it.path != folder));
+                if entries.len() > most {
+                    return Ok(None);
+                }
+            }
+            Ok(Some(entries))
+        };
+        keel.remembering(list).await
+    }
+
+    /// Whether the user has the right to write.
+    pub async fn may_write(&self) -> Result<bool> {
+        let right = self.project.keel.user().right(self.project.record.id, Recency::NEVER_BACKWARD).await?;
+        Ok(right.ok_or(Cause::Denied)? >= Right::Write)
+    }
+
+    /// Whether this user chose the version's bytes, and did not just copy, move or restore them.
+    pub fn is_own(&self, version: &Version) -> bool {
+        origin_of(version) == Some(self.project.keel.user().key())
+    }
+
+    /// Makes a fresh read of each ring that holds a part of this folder. Every later read then has all the saves that
+    /// ended before this call. With [`Freshness::Within`](crate::Freshness::Within), it is only that fresh.
+    pub async fn round(&self, folder: &str) -> Result<Round> {
+        let (keel, id) = (&self.project.keel, self.project.record.id);
+        let ask = |path: String| async move {
+            let ledger = keel.user().ledger_at(&Key::new(id, &path), keel.reader().1).await?;
+            Ok::<_, Error>((path, ledger))
+        };
+        let round = async {
+            let mut known = self.rings.lock().clone();
+            known.insert(folder.into());
+            let mut answers = try_join_all(known.into_iter().map(ask)).await?;
+            let (mut next, mut rings, mut round) =
+                (Some(folder.to_owned()), BTreeSet::new(), Round::default());
+            while let Some(path) = next {
+                let (path, ledger) = match answers.iter().position(|(asked, _)| *asked == path) {
+                    Some(index) => answers.swap_remove(index),
+                    None => ask(path).await?,
+                };
+                let header = &ledger.certificate.header;
+                let state =
+                    (round.mark, header.ring, header.epoch, header.era, header.updates, &ledger.value);
+                round.mark = Hash::of("keel/round/1", &state).0;
+                round.used_bytes = round.used_bytes.saturating_add(ledger.bytes());
+                round.quota = ledger.limit();
+                let end = &header.range.end;
+                next = (end.project == id && end.path.starts_with(folder)).then(|| end.path.clone());
+                rings.insert(path);
+            }
+            *self.rings.lock() = rings;
+            Ok(round)
+        };
+        keel.remembering(round).await
+    }
+
+    /// The number of a path's latest version as the nearest server has it, and whether that is not a delete. It is 0 if
+    /// there never was such a file.
+    pub async fn latest(&self, path: &str) -> Result<(VersionNumber, bool)> {
+        let (user, key) = (self.project.keel.user(), self.project.key(path)?);
+        let latest = user.stat_stored(&key, Pick::Latest, Recency::NEVER_BACKWARD).await?.value;
+        Ok(latest.map_or((VersionNumber(0), false), |version| (version.number, version.content.is_some())))
+    }
+
+    /// A reader of content that this path has or had. Nothing is sent. Its entry has no version.
+    pub fn reader(&self, path: &str, content: Content) -> Reader {
+        let attributes = Attributes::bare(Kind::File);
+        let entry = Entry { path: path.into(), attributes, size: content.size, version: None };
+        Reader::new(self.project.keel.clone(), Key::new(self.project.record.id, path), content, entry, None)
+    }
+
+    /// Uploads all of `source` for this path.
+    pub async fn upload(&self, path: &str, source: impl AsyncRead + Unpin) -> Result<Upload> {
+        let (key, mut md5) = (self.project.key(path)?, Md5::default());
+        let staged = self.project.keel.user().stage(&key, md5.watch(source)).await?;
+        Ok(Upload { staged, labels: Metadata::from_iter(md5.into_label().await) })
+    }
+
+    /// Prepares the content of `from` to be saved at `to`. If it is the latest there, it keeps its labels.
+    pub async fn reuse(&self, from: &str, content: Content, to: &str) -> Result<Upload> {
+        let (user, from, to) = (self.project.keel.user(), self.project.key(from)?, self.project.key(to)?);
+        let (staged, latest) = tokio::try_join!(
+            user.stage_copy(&from, content, &to),
+            user.stat(&to, Pick::Latest, Recency::NEVER_BACKWARD)
+        )?;
+        let same = latest.value.filter(|version| version.content == Some(content));
+        let origin = same.as_ref().and_then(origin_of);
+        let mut labels = same.map(|version| version.metadata).unwrap_or_default();
+        user.label_copy(origin, content.size, &mut labels);
+        Ok(Upload { staged, labels })
+    }
+
+    /// Joins ranges of the content of `from` with new bytes, and uploads only those.
+    pub async fn splice(
+        &self,
+        from: &str,
+        content: Content,
+        parts: Vec<Part<impl AsyncRead + Unpin>>,
+        to: &str,
+    ) -> Result<Upload> {
+        let (user, from, to) = (self.project.keel.user(), &self.project.key(from)?, self.project.key(to)?);
+        let stage = |part| async move {
+            match part {
+                Part::Kept(range) => Ok((content, range)),
+                Part::New(source) => match user.stage(from, source).await?.content {
+                    // Smaller content is sent only with a save of its own.
+                    new if new.size > CHUNK_BYTES => Ok((new, 0..new.size)),
+                    _ => Err(Error::invalid("a new part must have more than 1 MiB")),
+                },
+            }
+        };
+        let staging = Vec::from_iter(parts.into_iter().map(stage));
+        let ranges: Vec<_> = stream::iter(staging).buffered(AT_ONCE).try_collect().await?;
+        Ok(Upload { staged: user.stage_joined(from, &ranges, &to).await?, labels: Metadata::new() })
+    }
+
+    /// Saves an upload with these further labels, if `replaces` is the path's latest version.
+    pub async fn commit(
+        &self,
+        path: &str,
+        Upload { staged, mut labels }: Upload,
+        replaces: VersionNumber,
+        more_labels: Metadata,
+    ) -> Result<(VersionNumber, Content)> {
+        let (user, key, content) = (self.project.keel.user(), self.project.key(path)?, staged.content);
+        labels.extend(more_labels);
+        let save = async {
+            let update = user.prepare_staged(&key, staged, Condition::Version(replaces), labels).await?;
+            Ok((user.submit(&update).await?.saved()?, content))
+        };
+        self.project.keel.remembering(save).await
+    }
+
+    /// Whether one ring holds both paths, as far as is known here.
+    pub fn share_a_ring(&self, one: &str, other: &str) -> bool {
+        let ring = |path| self.project.keel.user().client().ring_of(&Key::new(self.project.record.id, path));
+        ring(one).ok() == ring(other).ok()
+    }
+
+    /// Moves files, and returns each one's new version. Each request moves up to 256 of one ring, or none of them. So
+    /// after an error some may have moved, unless there was only one.
+    pub async fn rename(&self, mut files: &[Renaming]) -> Result<Vec<VersionNumber>> {
+        let mut requests = Vec::new();
+        while let Some(first) = files.first() {
+            let of_ring = files.iter().take_while(|file| self.share_a_ring(&first.from, &file.from));
+            let count = moves_that_fit(of_ring.map(|file| file.to_move(VersionNumber(0)))).max(1);
+            requests.push(self.project.keel.remembering(self.rename_together(&files[..count])));
+            files = &files[count..];
+        }
+        let results: Vec<_> = stream::iter(requests).buffered(AT_ONCE).collect().await;
+        Ok(results.into_iter().collect::<Result<Vec<_>>>()?.concat())
+    }
+
+    async fn rename_together(&self, files: &[Renaming]) -> Result<Vec<VersionNumber>> {
+        let moves = try_join_all(files.iter().map(|file| self.prepare_move(file))).await?;
+        let replaced = Vec::from_iter(moves.iter().map(|(next, _)| next.replaces));
+        let outcome = self.project.keel.user().move_files(self.project.record.id, moves).await?;
+        outcome.saved()?;
+        let era = outcome.certificate.header.era;
+        Ok(Vec::from_iter(
+            replaced.iter().map(|old| old.next_in(era).expect("the ring has made that version")),
+        ))
+    }
+
+    async fn prepare_move(&self, file: &Renaming) -> Result<(Move, Kind)> {
+        let replaces = match file.replaces {
+            Some(version) => version,
+            None => match self.latest(&file.to).await? {
+                (latest, false) => latest,
+                (latest, live) => return Err(Cause::Conflict { latest, live }.into()),
+            },
+        };
+        Ok((file.to_move(replaces), file.kind))
+    }
+}
+
+impl Renaming {
+    fn to_move(&self, replaces: VersionNumber) -> Move {
+        let Self { from, version, content, to, .. } = self.clone();
+        Move { from, version, content, to, replaces, path_tag: None }
+    }
+}

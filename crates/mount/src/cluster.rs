@@ -1,0 +1,225 @@
+//! A real cluster as a volume's [`Remote`].
+
+use std::io;
+use std::ops::Range;
+use std::sync::Arc;
+use std::time::Duration;
+
+use async_trait::async_trait;
+use bytes::Bytes;
+use futures_util::{StreamExt, TryStreamExt, stream};
+use keel::exact::{Content, Exact, Part, Renaming, Round, Upload};
+use keel::{Attributes, Condition, Entry, ErrorKind, Project, Version, VersionNumber};
+use rustix::io::Errno;
+use rustix::time::{ClockId, clock_gettime};
+use tokio::io::AsyncRead;
+use tokio_util::io::StreamReader;
+
+use crate::Result;
+use crate::journal::{Attempt, Contents, Source, Token};
+use crate::remote::{Item, Label, Reader, Remote, Save, Stored};
+
+const LABEL: &str = "keel.mount";
+
+/// A changed file of up to this size is uploaded whole, which takes fewer round trips. Of a larger one, only the blocks
+/// that were written to are.
+const WHOLE_BYTES: u64 = 8 << 20;
+const BLOCK_BYTES: u64 = 2 << 20;
+const PIECE_BYTES: u64 = 1 << 20;
+
+const MARKERS_AT_ONCE: usize = 128;
+
+pub struct Cluster {
+    pub project: Project,
+    pub exact: Exact,
+    pub top: String,
+}
+
+impl Cluster {
+    fn stored(&self, path: &str, version: &Version) -> Option<Stored> {
+        let (attributes, is_own) = (Attributes::of_version(path, version), self.exact.is_own(version));
+        Some(Stored {
+            number: version.number,
+            content: version.content?,
+            attributes,
+            time: version.time.into(),
+            is_own,
+        })
+    }
+
+    fn item(&self, Entry { path, version, .. }: Entry) -> Item {
+        Item { stored: version.and_then(|version| self.stored(&path, &version)), path }
+    }
+
+    async fn upload(&self, path: &str, contents: &Contents) -> keel::Result<Upload> {
+        let reader = contents.source().map(|source| self.open(source));
+        let bytes = |range| bytes_of(contents, reader.as_ref(), range);
+        let parts = parts_of(contents.written(), contents.size());
+        match contents.source() {
+            Some(source) if contents.unchanged().is_some() => {
+                self.exact.reuse(&source.path, source.content, path).await
+            }
+            Some(source) if contents.size() > WHOLE_BYTES && !matches!(parts[..], [Part::New(_)]) => {
+                let parts = Vec::from_iter(parts.into_iter().map(|part| match part {
+                    Part::Kept(range) => Part::Kept(range),
+                    Part::New(range) => Part::New(bytes(range)),
+                }));
+                self.exact.splice(&source.path, source.content, parts, path).await
+            }
+            _ => self.exact.upload(path, bytes(0..contents.size())).await,
+        }
+    }
+}
+
+#[async_trait]
+impl Remote for Cluster {
+    fn now(&self) -> Duration {
+        clock_gettime(ClockId::Boottime).try_into().unwrap_or_default()
+    }
+
+    async fn round(&self) -> Result<Round> {
+        Ok(if self.project.is_read_only() { Round::default() } else { self.exact.round(&self.top).await? })
+    }
+
+    async fn find(&self, path: &str) -> Result<Option<Item>> {
+        Ok(or_none(self.project.stat(path).await)?.map(|entry| self.item(entry)))
+    }
+
+    async fn list(&self, folder: &str, most: usize) -> Result<Option<Vec<Item>>> {
+        let Some(entries) = self.exact.list(folder, most).await? else { return Ok(None) };
+        let (files, folders): (Vec<_>, Vec<_>) =
+            entries.into_iter().partition(|entry| entry.version.is_some());
+        // A listing names a folder without its marker.
+        let folders = stream::iter(folders).map(|folder| async move { self.find(&folder.path).await });
+        let folders: Vec<_> = folders.buffer_unordered(MARKERS_AT_ONCE).try_collect().await?;
+        Ok(Some(files.into_iter().map(|file| self.item(file)).chain(folders.into_iter().flatten()).collect()))
+    }
+
+    async fn walk(&self, folder: &str) -> Result<Vec<(String, Stored)>> {
+        let entries = or_none(self.project.walk(folder).collect().await)?.unwrap_or_default();
+        let items =
+            self.find(folder).await?.into_iter().chain(entries.into_iter().map(|entry| self.item(entry)));
+        Ok(Vec::from_iter(items.filter_map(|item| Some((item.path, item.stored?)))))
+    }
+
+    async fn latest(&self, path: &str) -> Result<(VersionNumber, bool)> {
+        Ok(self.exact.latest(path).await?)
+    }
+
+    async fn labelled(&self, path: &str, token: Token) -> Result<Option<(Attempt, Stored)>> {
+        Ok(or_none(self.project.history(path).await)?.into_iter().flatten().find_map(|version| {
+            let label = parse_label(version.metadata.get(LABEL)?).filter(|label| label.token == token)?;
+            Some((label.attempt, self.stored(path, &version)?))
+        }))
+    }
+
+    fn open(&self, source: &Source) -> Arc<dyn Reader> {
+        Arc::new(self.exact.reader(&source.path, source.content))
+    }
+
+    async fn save(&self, save: Save<'_>) -> Result<(VersionNumber, Content)> {
+        let (upload, mut labels) =
+            (self.upload(save.path, save.contents).await?, save.attributes.to_labels());
+        labels.extend(save.label.map(|Label { token, attempt }| {
+            (
+                LABEL.into(),
+                format!("{:x}-{:x}-{:x}", token.0, attempt.run, attempt.revision).into_bytes().into(),
+            )
+        }));
+        Ok(self.exact.commit(save.path, upload, save.replaces, labels).await?)
+    }
+
+    async fn remove(&self, path: &str, version: VersionNumber) -> Result<()> {
+        Ok(self.project.remove(path, Condition::Version(version)).await.map(drop)?)
+    }
+
+    async fn rename(&self, files: &[Renaming]) -> Result<Vec<VersionNumber>> {
+        if !files.iter().all(|file| self.exact.share_a_ring(&file.from, &file.to)) {
+            return Err(Errno::XDEV.into());
+        }
+        Ok(self.exact.rename(files).await?)
+    }
+}
+
+#[async_trait]
+impl Reader for keel::Reader {
+    async fn read(&self, range: Range<u64>) -> Result<Bytes> {
+        Ok(self.read_at(range.start, (range.end - range.start) as usize).await?)
+    }
+}
+
+fn or_none<T>(result: keel::Result<T>) -> keel::Result<Option<T>> {
+    match result {
+        Err(error) if error.kind() == ErrorKind::NotFound => Ok(None),
+        result => result.map(Some),
+    }
+}
+
+fn parse_label(bytes: &[u8]) -> Option<Label> {
+    let mut numbers =
+        str::from_utf8(bytes).ok()?.split('-').map(|digits| u64::from_str_radix(digits, 16).ok());
+    let (token, run, revision) = (Token(numbers.next()??), numbers.next()??, numbers.next()??);
+    Some(Label { token, attempt: Attempt { revision, run } })
+}
+
+fn bytes_of<'a>(
+    contents: &'a Contents,
+    reader: Option<&'a Arc<dyn Reader>>,
+    range: Range<u64>,
+) -> Box<dyn AsyncRead + Unpin + Send + 'a> {
+    let end = range.end;
+    let pieces = stream::iter(range.step_by(PIECE_BYTES as usize));
+    let pieces = pieces.then(move |start| contents.plan(start..end.min(start + PIECE_BYTES)).read(reader));
+    Box::new(StreamReader::new(pieces.map_err(io::Error::other).boxed()))
+}
+
+/// Divides a file into ranges that are kept, and ranges of at least a block that cover all that was written.
+fn parts_of(written: impl Iterator<Item = Range<u64>>, size: u64) -> Vec<Part<Range<u64>>> {
+    // The last block takes in the rest.
+    let last = (size / BLOCK_BYTES).saturating_sub(1) * BLOCK_BYTES;
+    let (mut parts, mut covered) = (Vec::new(), 0);
+    for range in written {
+        let start = (range.start - range.start % BLOCK_BYTES).min(last);
+        let end = if range.end > last { size } else { range.end.next_multiple_of(BLOCK_BYTES) };
+        if covered < start {
+            parts.push(Part::Kept(covered..start));
+        }
+        match parts.last_mut() {
+            Some(Part::New(Range { end: earlier, .. })) => *earlier = end,
+            _ => parts.push(Part::New(start..end)),
+        }
+        covered = end;
+    }
+    parts.extend((covered < size).then_some(Part::Kept(covered..size)));
+    parts
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_parts_make_up_the_file_and_keep_nothing_that_was_written() {
+        let mut random = fastrand::Rng::with_seed(1);
+        for _ in 0..2000 {
+            let mut point = || random.u64(0..12) * BLOCK_BYTES / 2 + random.u64(0..3);
+            let size = WHOLE_BYTES + point();
+            let mut ends = [(); 6].map(|()| (2 * point()).min(size));
+            ends.sort();
+            let written =
+                Vec::from_iter(ends.chunks(2).map(|two| two[0]..two[1]).filter(|it| !it.is_empty()));
+            let mut next = 0;
+            for part in parts_of(written.iter().cloned(), size) {
+                let (Part::Kept(range) | Part::New(range)) = &part;
+                assert_eq!(std::mem::replace(&mut next, range.end), range.start);
+                match part {
+                    Part::Kept(kept) => {
+                        assert!(written.iter().all(|it| it.end <= kept.start || kept.end <= it.start))
+                    }
+                    Part::New(new) => assert!(new.end - new.start >= BLOCK_BYTES),
+                }
+            }
+            assert_eq!(next, size);
+        }
+    }
+}

@@ -1,0 +1,60 @@
+//! How an operation can fail.
+
+use std::io;
+
+use rustix::io::Errno;
+
+pub type Result<T> = std::result::Result<T, Error>;
+
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Error {
+    /// An ordinary answer of a file system, such as "no such file".
+    #[error(transparent)]
+    Posix(#[from] Errno),
+    #[error("someone else's change came first")]
+    Conflict,
+    /// The same call may succeed later. An update may have applied, or may yet.
+    #[error("{0}")]
+    Unavailable(String),
+    /// The same call will fail until a person acts, as with a quota or a full disk.
+    #[error("{1}")]
+    Refused(Errno, String),
+}
+
+impl Error {
+    /// Whether the user lacks a right, or the project has no room.
+    pub fn is_denial(&self) -> bool {
+        matches!(self.errno(), Errno::ACCESS | Errno::DQUOT)
+    }
+
+    pub(crate) fn errno(&self) -> Errno {
+        match self {
+            Self::Posix(errno) | Self::Refused(errno, _) => *errno,
+            Self::Conflict => Errno::STALE,
+            Self::Unavailable(_) => Errno::IO,
+        }
+    }
+}
+
+impl From<io::Error> for Error {
+    fn from(error: io::Error) -> Self {
+        let is_full = matches!(error.kind(), io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded);
+        let errno = if is_full { Errno::NOSPC } else { Errno::IO };
+        Self::Refused(errno, format!("cannot use the mount's journal: {error}"))
+    }
+}
+
+impl From<keel::Error> for Error {
+    fn from(error: keel::Error) -> Self {
+        use keel::ErrorKind::*;
+        let errno = match error.kind() {
+            Conflict => return Self::Conflict,
+            CrossesRings => return Errno::XDEV.into(),
+            Unavailable | OutcomeUnknown => return Self::Unavailable(error.to_string()),
+            Denied => Errno::ACCESS,
+            Quota => Errno::DQUOT,
+            _ => Errno::IO,
+        };
+        Self::Refused(errno, error.to_string())
+    }
+}

@@ -1,0 +1,139 @@
+//! How recent the mount's knowledge of Keel is, proved by rounds with nonces (rule Q6). No server's clock counts.
+//!
+//! This is the only part that learns of others' changes. A change feed would replace the *generation*, which now ends at
+//! any update in the folder's rings, with the paths that changed.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use keel::exact::Round;
+use tokio::sync::watch;
+
+use crate::remote::Remote;
+use crate::{Error, Result};
+
+/// How often a round begins while the mount is in use. A round may then take 650 ms before anything waits for it.
+const ROUND_EVERY: Duration = Duration::from_millis(250);
+/// A mount that has not been used for this long sends nothing.
+const IDLE_AFTER: Duration = Duration::from_secs(10);
+/// The most rounds that are begun in advance and not answered.
+const MOST_OPEN: usize = 4;
+
+/// Goes with something that was read. Times are those of [`Remote::now`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Stamp {
+    /// It has every save that ended before this time.
+    pub as_of: Duration,
+    /// Rounds of one generation saw the same files.
+    generation: u64,
+}
+
+pub struct Freshness {
+    remote: Arc<dyn Remote>,
+    rounds: watch::Sender<Rounds>,
+}
+
+struct Rounds {
+    /// The stamp of any read that begins now.
+    proved: Stamp,
+    last: Round,
+    open: usize,
+    last_begun: Duration,
+    last_used: Duration,
+    /// How many rounds have failed, and the start and the error of the last.
+    failures: u64,
+    failure: Option<(Duration, Error)>,
+}
+
+impl Stamp {
+    /// The time up to which this is known to hold, given the latest round's stamp.
+    pub fn holds_until(self, proved: Self) -> Duration {
+        if self.generation == proved.generation { self.as_of.max(proved.as_of) } else { self.as_of }
+    }
+}
+
+impl Freshness {
+    pub async fn start(remote: Arc<dyn Remote>) -> Result<Arc<Self>> {
+        let now = remote.now();
+        let (last, proved) = (remote.round().await?, Stamp { as_of: now, generation: 0 });
+        let rounds =
+            Rounds { proved, last, open: 0, last_begun: now, last_used: now, failures: 0, failure: None };
+        Ok(Arc::new(Self { remote, rounds: watch::Sender::new(rounds) }))
+    }
+
+    pub fn proved(&self) -> Stamp {
+        self.rounds.borrow().proved
+    }
+
+    /// The stamp for the outcome of an update that is sent after this call.
+    pub fn for_update(&self) -> Stamp {
+        Stamp { as_of: self.remote.now(), ..self.proved() }
+    }
+
+    pub fn last_round(&self) -> Round {
+        self.rounds.borrow().last
+    }
+
+    /// Keeps rounds going for a while.
+    pub fn note_use(&self, now: Duration) {
+        self.rounds.send_if_modified(|rounds| {
+            rounds.last_used = now;
+            false
+        });
+    }
+
+    /// Returns once a round that began no earlier than `need` has been answered.
+    pub async fn reach(self: &Arc<Self>, need: Duration) -> Result<()> {
+        let mut changes = self.rounds.subscribe();
+        let failures = changes.borrow().failures;
+        loop {
+            match &*changes.borrow_and_update() {
+                rounds if rounds.proved.as_of >= need => return Ok(()),
+                Rounds { failure: Some((began, error)), failures: now, .. }
+                    if *now > failures && *began >= need =>
+                {
+                    return Err(error.clone());
+                }
+                _ => {}
+            }
+            self.begin_if(|rounds| {
+                rounds.proved.as_of < need && (rounds.open == 0 || rounds.last_begun < need)
+            });
+            _ = changes.changed().await;
+        }
+    }
+
+    /// Begins rounds before they are needed. It never returns.
+    pub async fn keep_ahead(self: Arc<Self>) {
+        loop {
+            tokio::time::sleep(ROUND_EVERY).await;
+            let now = self.remote.now();
+            self.begin_if(|rounds| rounds.open < MOST_OPEN && now < rounds.last_used + IDLE_AFTER);
+        }
+    }
+
+    fn begin_if(self: &Arc<Self>, is_wanted: impl FnOnce(&Rounds) -> bool) {
+        self.rounds.send_if_modified(|rounds| {
+            if is_wanted(rounds) {
+                (rounds.open, rounds.last_begun) = (rounds.open + 1, self.remote.now());
+                tokio::spawn(self.clone().run(rounds.last_begun));
+            }
+            false
+        });
+    }
+
+    async fn run(self: Arc<Self>, began: Duration) {
+        let result = self.remote.round().await;
+        self.rounds.send_modify(|rounds| {
+            rounds.open -= 1;
+            match result {
+                Ok(round) if began >= rounds.proved.as_of => {
+                    let generation = rounds.proved.generation + u64::from(round.mark != rounds.last.mark);
+                    (rounds.proved, rounds.last) = (Stamp { as_of: began, generation }, round);
+                }
+                Ok(_) => {}
+                Err(error) => (rounds.failures, rounds.failure) = (rounds.failures + 1, Some((began, error))),
+            }
+        });
+    }
+}

@@ -1,0 +1,440 @@
+//! Passes the kernel's requests to a volume.
+//!
+//! The kernel checks permissions and keeps locks. It passes on each write at once, so that a kill loses none.
+
+use std::ffi::OsStr;
+use std::io;
+use std::os::unix::ffi::OsStrExt;
+use std::path::Path;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::task::{Context, Waker};
+use std::time::{Duration, SystemTime, UNIX_EPOCH};
+
+use fuser::*;
+use keel::{Kind, Timestamp};
+use parking_lot::Mutex;
+
+use crate::tree::{Inode, wall_time};
+use crate::volume::{Description, Listed, NAME_BYTES, New, Stat, Volume};
+use crate::{Error, Message};
+
+/// The size of the reads and writes that programs should make. Python takes it as the size of each file's buffer.
+const TRANSFER_BYTES: u32 = 128 * 1024;
+/// What `df` shows for a project without a quota.
+const UNLIMITED_BYTES: u64 = 1 << 50;
+
+/// An inode's bytes change only through this kernel, so its cached pages stay right.
+const OPENED: FopenFlags = FopenFlags::FOPEN_KEEP_CACHE;
+
+pub struct Fuse(pub Arc<Shared>);
+
+pub struct Shared {
+    pub volume: Arc<Volume>,
+    pub runtime: tokio::runtime::Handle,
+    pub tell: Arc<dyn Fn(Message) + Send + Sync>,
+    /// The user and the group that own every file.
+    pub owner: (u32, u32),
+    /// For each open folder, what it held when it was last read from its start.
+    pub listings: Mutex<std::collections::HashMap<u64, Arc<Vec<Listed>>>>,
+    pub next_handle: AtomicU64,
+}
+
+/// Gives the value, or replies with the error and returns. With a `Shared` and an inode, the error is a volume's.
+macro_rules! or_reply {
+    ($reply:ident, $result:expr) => {
+        match $result {
+            Ok(value) => value,
+            Err(errno) => return $reply.error(errno),
+        }
+    };
+    ($reply:ident, $shared:expr, $inode:expr, $result:expr) => {
+        or_reply!($reply, $result.map_err(|error| $shared.errno($inode.0, error)))
+    };
+}
+
+impl Fuse {
+    /// Runs a request on this thread as far as it can go without waiting, which for most is to the end.
+    fn run<F: Future<Output = ()> + Send + 'static>(&self, request: impl FnOnce(Arc<Shared>) -> F) {
+        let _runtime = self.0.runtime.enter();
+        let mut request = Box::pin(request(self.0.clone()));
+        if request.as_mut().poll(&mut Context::from_waker(Waker::noop())).is_pending() {
+            self.0.runtime.spawn(request);
+        }
+    }
+}
+
+impl Shared {
+    /// A program gets only a number, so the user is told the cause.
+    fn errno(&self, inode: Inode, error: Error) -> Errno {
+        let errno = Errno::from_i32(error.errno().raw_os_error());
+        if let Error::Unavailable(why) | Error::Refused(_, why) = error {
+            (self.tell)(Message::Failure { path: self.volume.path(inode).unwrap_or_default(), why });
+        }
+        errno
+    }
+
+    fn attributes(&self, Stat { inode, attributes, size, changed, is_unlinked }: Stat) -> FileAttr {
+        let modified = system_time(attributes.modified.unwrap_or(changed));
+        FileAttr {
+            ino: INodeNo(inode),
+            size: size.min(i64::MAX as u64),
+            blocks: size.div_ceil(512),
+            atime: modified,
+            mtime: modified,
+            ctime: system_time(changed),
+            crtime: modified,
+            kind: file_type(attributes.kind),
+            perm: attributes.mode.unwrap_or_default() as u16,
+            nlink: u32::from(!is_unlinked),
+            uid: self.owner.0,
+            gid: self.owner.1,
+            rdev: 0,
+            blksize: TRANSFER_BYTES,
+            flags: 0,
+        }
+    }
+
+    /// How long the kernel may keep an inode's attributes. A lookup of its name renews a folder's.
+    fn attributes_lifetime(&self, stat: &Stat) -> Duration {
+        Duration::from_secs(if stat.attributes.kind == Kind::Folder { 1 } else { 3600 })
+    }
+
+    /// Makes a name, and returns how long the kernel may keep it too.
+    async fn make(&self, parent: INodeNo, name: &str, new: New<'_>) -> Result<(Stat, Duration), Errno> {
+        let began = std::time::Instant::now();
+        let stat =
+            self.volume.make(parent.0, name, new).await.map_err(|error| self.errno(parent.0, error))?;
+        Ok((stat, self.volume.lifetime(stat.attributes.kind, began.elapsed())))
+    }
+
+    fn reply_entry(&self, reply: ReplyEntry, found: Result<(Stat, Duration), Errno>) {
+        let (stat, lifetime) = or_reply!(reply, found);
+        reply.entry_with_ttls(
+            &self.attributes_lifetime(&stat),
+            &lifetime,
+            &self.attributes(stat),
+            Generation(0),
+        );
+    }
+}
+
+impl Filesystem for Fuse {
+    fn init(&mut self, _: &Request, config: &mut KernelConfig) -> io::Result<()> {
+        // An older kernel goes without.
+        _ = config.add_capabilities(InitFlags::FUSE_PARALLEL_DIROPS);
+        _ = config.add_capabilities(InitFlags::FUSE_CACHE_SYMLINKS);
+        _ = config.set_max_write(1 << 20);
+        _ = config.set_max_background(128);
+        Ok(())
+    }
+
+    fn lookup(&self, _: &Request, parent: INodeNo, name: &OsStr, reply: ReplyEntry) {
+        let name = or_reply!(reply, text(name));
+        self.run(|shared| async move {
+            let found = or_reply!(reply, shared, parent, shared.volume.lookup(parent.0, &name).await);
+            let absent = if name.len() > NAME_BYTES { Errno::ENAMETOOLONG } else { Errno::ENOENT };
+            shared.reply_entry(reply, found.ok_or(absent));
+        });
+    }
+
+    fn forget(&self, _: &Request, inode: INodeNo, count: u64) {
+        self.0.volume.forget(inode.0, count);
+    }
+
+    fn getattr(&self, _: &Request, inode: INodeNo, _: Option<FileHandle>, reply: ReplyAttr) {
+        let stat = or_reply!(reply, self.0, inode, self.0.volume.stat(inode.0));
+        reply.attr(&self.0.attributes_lifetime(&stat), &self.0.attributes(stat));
+    }
+
+    /// Keel keeps no owner and no time of access, so changes to those do nothing.
+    fn setattr(
+        &self,
+        _: &Request,
+        inode: INodeNo,
+        set: SetAttr,
+        _: Option<FileHandle>,
+        _: bool,
+        reply: ReplyAttr,
+    ) {
+        let modified = set.mtime.map(|time| match time {
+            TimeOrNow::SpecificTime(time) => timestamp(time),
+            TimeOrNow::Now => wall_time(),
+        });
+        let description = Description { size: set.size, mode: set.mode.map(bits), modified };
+        let stat = or_reply!(reply, self.0, inode, self.0.volume.describe(inode.0, description));
+        reply.attr(&self.0.attributes_lifetime(&stat), &self.0.attributes(stat));
+    }
+
+    fn readlink(&self, _: &Request, inode: INodeNo, reply: ReplyData) {
+        self.run(|shared| async move {
+            let target = or_reply!(reply, shared, inode, shared.volume.read_link(inode.0).await);
+            reply.data(&target);
+        });
+    }
+
+    fn mknod(
+        &self,
+        _: &Request,
+        parent: INodeNo,
+        name: &OsStr,
+        kind: FileType,
+        mode: Mode,
+        _: Mode,
+        _: u32,
+        _: Owner,
+        _: &[SecurityContext<'_>],
+        reply: ReplyEntry,
+    ) {
+        let name =
+            or_reply!(reply, if kind == FileType::RegularFile { text(name) } else { Err(Errno::EPERM) });
+        self.run(|shared| async move {
+            let made = shared.make(parent, &name, New::File { mode: bits(mode), is_exclusive: true }).await;
+            shared.reply_entry(reply, made.inspect(|(stat, _)| shared.volume.close(stat.inode, true)));
+        });
+    }
+
+    fn mkdir(
+        &self,
+        _: &Request,
+        parent: INodeNo,
+        name: &OsStr,
+        mode: Mode,
+        _: Mode,
+        _: Owner,
+        _: &[SecurityContext<'_>],
+        reply: ReplyEntry,
+    ) {
+        let name = or_reply!(reply, text(name));
+        self.run(|shared| async move {
+            shared.reply_entry(reply, shared.make(parent, &name, New::Folder { mode: bits(mode) }).await);
+        });
+    }
+
+    fn symlink(
+        &self,
+        _: &Request,
+        parent: INodeNo,
+        name: &OsStr,
+        target: &Path,
+        _: Owner,
+        _: &[SecurityContext<'_>],
+        reply: ReplyEntry,
+    ) {
+        let (name, target) = (or_reply!(reply, text(name)), target.as_os_str().as_bytes().to_vec());
+        self.run(|shared| async move {
+            shared.reply_entry(reply, shared.make(parent, &name, New::Link { target: &target }).await);
+        });
+    }
+
+    fn create(
+        &self,
+        _: &Request,
+        parent: INodeNo,
+        name: &OsStr,
+        mode: Mode,
+        _: Mode,
+        flags: OpenFlags,
+        _: bool,
+        _: Owner,
+        _: &[SecurityContext<'_>],
+        reply: ReplyCreate,
+    ) {
+        let name = or_reply!(reply, text(name));
+        self.run(|shared| async move {
+            let new = New::File { mode: bits(mode), is_exclusive: flags.0 & libc::O_EXCL != 0 };
+            let (stat, lifetime) = or_reply!(reply, shared.make(parent, &name, new).await);
+            let (kept, attributes) = (shared.attributes_lifetime(&stat), shared.attributes(stat));
+            reply.created_with_ttls(&kept, &lifetime, &attributes, Generation(0), handle(true), OPENED);
+        });
+    }
+
+    fn unlink(&self, _: &Request, parent: INodeNo, name: &OsStr, reply: ReplyEmpty) {
+        let name = or_reply!(reply, text(name));
+        self.run(|shared| async move {
+            or_reply!(reply, shared, parent, shared.volume.remove(parent.0, &name, false).await);
+            reply.ok();
+        });
+    }
+
+    fn rmdir(&self, _: &Request, parent: INodeNo, name: &OsStr, reply: ReplyEmpty) {
+        let name = or_reply!(reply, text(name));
+        self.run(|shared| async move {
+            or_reply!(reply, shared, parent, shared.volume.remove(parent.0, &name, true).await);
+            reply.ok();
+        });
+    }
+
+    fn rename(
+        &self,
+        _: &Request,
+        parent: INodeNo,
+        name: &OsStr,
+        new_parent: INodeNo,
+        new_name: &OsStr,
+        flags: RenameFlags,
+        _: Option<Owner>,
+        reply: ReplyEmpty,
+    ) {
+        let (name, new_name) = (or_reply!(reply, text(name)), or_reply!(reply, text(new_name)));
+        if !RenameFlags::RENAME_NOREPLACE.contains(flags) {
+            return reply.error(Errno::EINVAL);
+        }
+        self.run(|shared| async move {
+            let rename = shared.volume.rename((parent.0, &name), (new_parent.0, &new_name), flags.is_empty());
+            or_reply!(reply, shared, parent, rename.await);
+            reply.ok();
+        });
+    }
+
+    fn open(&self, _: &Request, inode: INodeNo, flags: OpenFlags, _: bool, reply: ReplyOpen) {
+        let writes = flags.acc_mode() != OpenAccMode::O_RDONLY;
+        or_reply!(reply, self.0, inode, self.0.volume.open(inode.0, writes));
+        reply.opened(handle(writes), OPENED);
+    }
+
+    fn read(
+        &self,
+        _: &Request,
+        inode: INodeNo,
+        _: FileHandle,
+        offset: u64,
+        length: u32,
+        _: OpenFlags,
+        _: Option<LockOwner>,
+        reply: ReplyData,
+    ) {
+        self.run(|shared| async move {
+            let bytes =
+                or_reply!(reply, shared, inode, shared.volume.read(inode.0, offset, length.into()).await);
+            reply.data(&bytes);
+        });
+    }
+
+    fn write(
+        &self,
+        _: &Request,
+        inode: INodeNo,
+        _: FileHandle,
+        offset: u64,
+        bytes: &[u8],
+        _: WriteFlags,
+        _: OpenFlags,
+        _: Option<LockOwner>,
+        reply: ReplyWrite,
+    ) {
+        match self.0.volume.write(inode.0, offset, bytes) {
+            Ok(()) => reply.written(bytes.len() as u32),
+            Err(error) if error.errno() == rustix::io::Errno::NOSPC => {
+                let bytes = bytes.to_vec();
+                self.run(|shared| async move {
+                    shared.volume.make_room().await;
+                    or_reply!(reply, shared, inode, shared.volume.write(inode.0, offset, &bytes));
+                    reply.written(bytes.len() as u32);
+                });
+            }
+            Err(error) => reply.error(self.0.errno(inode.0, error)),
+        }
+    }
+
+    fn release(
+        &self,
+        _: &Request,
+        inode: INodeNo,
+        file: FileHandle,
+        _: OpenFlags,
+        _: Option<LockOwner>,
+        _: bool,
+        reply: ReplyEmpty,
+    ) {
+        self.0.volume.close(inode.0, file == handle(true));
+        reply.ok();
+    }
+
+    fn fsync(&self, _: &Request, inode: INodeNo, _: FileHandle, _: bool, reply: ReplyEmpty) {
+        self.run(|shared| async move {
+            or_reply!(reply, shared, inode, shared.volume.sync(inode.0).await);
+            reply.ok();
+        });
+    }
+
+    fn fsyncdir(&self, request: &Request, inode: INodeNo, folder: FileHandle, _: bool, reply: ReplyEmpty) {
+        self.fsync(request, inode, folder, false, reply);
+    }
+
+    fn opendir(&self, _: &Request, _: INodeNo, _: OpenFlags, reply: ReplyOpen) {
+        reply.opened(FileHandle(self.0.next_handle.fetch_add(1, Ordering::Relaxed)), FopenFlags::empty());
+    }
+
+    fn readdir(
+        &self,
+        _: &Request,
+        inode: INodeNo,
+        folder: FileHandle,
+        offset: u64,
+        mut reply: ReplyDirectory,
+    ) {
+        let earlier = self.0.listings.lock().get(&folder.0).filter(|_| offset > 0).cloned();
+        self.run(|shared| async move {
+            let listing = match earlier {
+                Some(listing) => listing,
+                None => Arc::new(or_reply!(reply, shared, inode, shared.volume.list(inode.0).await)),
+            };
+            for (index, Listed { name, inode, kind }) in listing.iter().enumerate().skip(offset as usize) {
+                if reply.add(INodeNo(*inode), index as u64 + 1, file_type(*kind), name) {
+                    break;
+                }
+            }
+            shared.listings.lock().insert(folder.0, listing);
+            reply.ok();
+        });
+    }
+
+    fn releasedir(&self, _: &Request, _: INodeNo, folder: FileHandle, _: OpenFlags, reply: ReplyEmpty) {
+        self.0.listings.lock().remove(&folder.0);
+        reply.ok();
+    }
+
+    fn statfs(&self, _: &Request, _: INodeNo, reply: ReplyStatfs) {
+        let usage = self.0.volume.usage();
+        let blocks = usage.quota.unwrap_or(UNLIMITED_BYTES.saturating_add(usage.used_bytes)) / 4096;
+        let free = blocks.saturating_sub(usage.used_bytes.div_ceil(4096));
+        reply.statfs(blocks, free, free, 0, 0, 4096, NAME_BYTES as u32, 4096);
+    }
+}
+
+/// An open file's handle says only whether it writes.
+fn handle(writes: bool) -> FileHandle {
+    FileHandle(writes.into())
+}
+
+fn text(name: &OsStr) -> Result<String, Errno> {
+    name.to_str().map(str::to_owned).ok_or(Errno::EILSEQ)
+}
+
+fn bits(mode: Mode) -> u32 {
+    mode.bits().into()
+}
+
+fn file_type(kind: Kind) -> FileType {
+    match kind {
+        Kind::File => FileType::RegularFile,
+        Kind::Link => FileType::Symlink,
+        Kind::Folder => FileType::Directory,
+    }
+}
+
+/// Any writer can save any time.
+fn system_time(Timestamp { seconds, nanos }: Timestamp) -> SystemTime {
+    let whole = Duration::from_secs(seconds.unsigned_abs().min(1 << 40));
+    (if seconds < 0 { UNIX_EPOCH - whole } else { UNIX_EPOCH + whole }) + Duration::from_nanos(nanos.into())
+}
+
+fn timestamp(time: SystemTime) -> Timestamp {
+    let Ok(before) = UNIX_EPOCH.duration_since(time) else { return time.into() };
+    let nanos = -(before.as_nanos() as i128);
+    Timestamp {
+        seconds: nanos.div_euclid(1_000_000_000) as i64,
+        nanos: nanos.rem_euclid(1_000_000_000) as u32,
+    }
+}

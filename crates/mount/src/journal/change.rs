@@ -1,0 +1,109 @@
+//! What is to become of one path in Keel, and the events that lead there. The log stores these types.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use keel::exact::Content;
+use keel::{Attributes, Timestamp, VersionNumber};
+
+use super::contents::{Contents, Source};
+use super::spool::Run;
+
+/// Names a change. It is random, so that no other mount's save can be taken for this one's.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, BorshDeserialize)]
+pub struct Token(pub u64);
+
+/// Names what one save held.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Attempt {
+    pub revision: u64,
+    /// Differs between runs of the mount, since a power cut can make a revision's number be used again.
+    pub run: u64,
+}
+
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub struct Change {
+    pub path: String,
+    /// The version that the user changed. `None` if there was no file.
+    pub replaces: Option<VersionNumber>,
+    pub attributes: Attributes,
+    pub contents: Contents,
+    pub is_removal: bool,
+    /// Counts the user's changes.
+    pub revision: u64,
+    /// The saves that may have applied, or may yet. All name one version to replace, so at most one does.
+    pub in_doubt: Vec<Attempt>,
+    /// Why the last attempt failed.
+    pub trouble: Option<String>,
+}
+
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub enum Event {
+    Begun(Change),
+    Written {
+        offset: u64,
+        run: Run,
+        time: Timestamp,
+    },
+    Resized {
+        size: u64,
+        time: Timestamp,
+    },
+    Described(Attributes),
+    Removed,
+    /// The change has a new path or a new version to replace. No earlier save can apply any more.
+    Redirected {
+        path: String,
+        replaces: Option<VersionNumber>,
+    },
+    Sent(Attempt),
+    Saved {
+        revision: u64,
+        number: VersionNumber,
+        content: Content,
+    },
+    Failed(String),
+    Ended,
+}
+
+impl Change {
+    pub fn new(path: String, attributes: Attributes, stored: Option<(VersionNumber, Content)>) -> Self {
+        let contents = Contents::of(stored.map(|(_, content)| Source { path: path.clone(), content }));
+        let (replaces, in_doubt) = (stored.map(|(number, _)| number), Vec::new());
+        Self { path, replaces, attributes, contents, is_removal: false, revision: 1, in_doubt, trouble: None }
+    }
+
+    pub fn apply(&mut self, event: Event) {
+        match event {
+            Event::Begun(change) => *self = change,
+            Event::Written { offset, run, time } => {
+                self.revision += 1;
+                let sent = self.in_doubt.last().map_or(0, |attempt| attempt.revision);
+                self.contents.write(offset, run, self.revision, sent);
+                self.attributes.modified = Some(time);
+            }
+            Event::Resized { size, time } => {
+                self.revision += 1;
+                self.contents.resize(size, self.revision);
+                self.attributes.modified = Some(time);
+            }
+            Event::Described(attributes) => {
+                (self.revision, self.attributes) = (self.revision + 1, attributes)
+            }
+            Event::Removed => {
+                self.revision += 1;
+                (self.is_removal, self.contents) = (true, Contents::default());
+            }
+            Event::Redirected { path, replaces } => {
+                (self.path, self.replaces) = (path, replaces);
+                self.in_doubt.clear();
+            }
+            Event::Sent(attempt) => self.in_doubt.push(attempt),
+            Event::Saved { revision, number, content } => {
+                self.contents.rebase(Source { path: self.path.clone(), content }, revision);
+                (self.replaces, self.trouble) = (Some(number), None);
+                self.in_doubt.clear();
+            }
+            Event::Failed(why) => self.trouble = Some(why),
+            Event::Ended => {}
+        }
+    }
+}

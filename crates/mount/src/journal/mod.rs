@@ -1,0 +1,199 @@
+//! A mount's *journal*: a local folder with the changes that Keel does not have yet.
+//!
+//! | file | |
+//! |---|---|
+//! | `about` | what is mounted where. The running mount holds a lock on it. |
+//! | `log` | the changes, without their bytes |
+//! | `bytes-*` | the bytes |
+//! | `notices` | what the user has yet to be told |
+
+mod change;
+mod contents;
+mod log;
+mod spool;
+
+use std::ffi::OsStr;
+use std::fs::{self, DirBuilder, File, TryLockError};
+use std::io::{self, Write};
+use std::os::unix::ffi::OsStrExt;
+use std::os::unix::fs::{DirBuilderExt, FileExt};
+use std::path::{Path, PathBuf};
+
+use borsh::{BorshDeserialize, BorshSerialize};
+pub(crate) use change::{Attempt, Change, Event, Token};
+pub(crate) use contents::{Contents, Plan, Source};
+pub(crate) use log::Log;
+pub(crate) use spool::Spool;
+
+const ABOUT: &str = "about";
+const NOTICES: &str = "notices";
+
+#[derive(Clone, Debug)]
+pub struct Journal {
+    pub folder: PathBuf,
+    pub about: About,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct About {
+    /// The cluster, the project and the user. A project's name may pass to another.
+    pub identity: [u8; 32],
+    /// The mounted folder's path in the project.
+    pub top: String,
+    pub project: String,
+    /// The machine's name. Several may share a profile.
+    pub(crate) machine: Vec<u8>,
+    pub(crate) mounted_at: Vec<u8>,
+}
+
+/// A change that Keel does not have yet.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Unsaved {
+    pub path: String,
+    /// `None` for a removal.
+    pub size: Option<u64>,
+    /// Why the last attempt failed.
+    pub trouble: Option<String>,
+}
+
+/// A change that did not end as its program meant.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, thiserror::Error)]
+pub enum Notice {
+    #[error("{path}: someone else saved it first, so yours is kept as {copy}")]
+    BothKept { path: String, copy: String },
+    #[error("{path}: someone else removed it while you changed it, so yours is saved there again")]
+    SavedAgain { path: String },
+    #[error("{path}: not removed: {why}")]
+    NotRemoved { path: String, why: String },
+    #[error("{path}: someone else changed it first, so its permissions and time were not set")]
+    NotDescribed { path: String },
+    #[error("{path}: the machine stopped before the last writes to it reached the disk, so they are lost")]
+    CutShort { path: String },
+}
+
+impl About {
+    pub(crate) fn this_machine() -> Vec<u8> {
+        rustix::system::uname().nodename().to_bytes().into()
+    }
+
+    pub fn mounted_at(&self) -> &Path {
+        OsStr::from_bytes(&self.mounted_at).as_ref()
+    }
+}
+
+impl Journal {
+    /// The journals in a folder.
+    pub fn all(place: &Path) -> io::Result<Vec<Self>> {
+        let mut journals = Vec::new();
+        for entry in or_none(fs::read_dir(place))?.into_iter().flatten() {
+            let folder = entry?.path();
+            let about = or_none(fs::read(folder.join(ABOUT)))?.unwrap_or_default();
+            // A journal that is being made or removed has none.
+            journals.extend(About::deserialize(&mut &about[..]).ok().map(|about| Self { folder, about }));
+        }
+        journals.sort_by(|one, other| one.about.mounted_at.cmp(&other.about.mounted_at));
+        Ok(journals)
+    }
+
+    /// Takes over a journal of the same folder of Keel that has changes and no mount, or else makes a new one. It is the
+    /// caller's until the returned file is closed.
+    pub(crate) fn claim(place: &Path, about: About) -> io::Result<(Self, File)> {
+        let mut journals = Self::all(place)?;
+        journals
+            .retain(|journal| (journal.about.identity, &journal.about.top) == (about.identity, &about.top));
+        journals.sort_by_key(|journal| journal.about.mounted_at != about.mounted_at);
+        for journal in journals {
+            if let Some(lock) = journal.lock_soon()?
+                && !journal.unsaved()?.is_empty()
+            {
+                return Self { about, ..journal }.describe(lock);
+            }
+        }
+        let folder = place.join(format!("{:016x}", fastrand::u64(..)));
+        DirBuilder::new().recursive(true).mode(0o700).create(&folder)?;
+        let lock = File::create_new(folder.join(ABOUT))?;
+        lock.lock()?;
+        Self { folder, about }.describe(lock)
+    }
+
+    /// Whether a process is working on this journal.
+    pub fn is_in_use(&self) -> io::Result<bool> {
+        Ok(self.try_lock()?.is_none() && fs::exists(self.folder.join(ABOUT))?)
+    }
+
+    /// Whether this is of a mount at this folder, which is not running on another machine.
+    pub fn is_at(&self, folder: &Path) -> bool {
+        self.about.mounted_at() == folder
+            && (self.about.machine == About::this_machine() || !self.is_in_use().unwrap_or(true))
+    }
+
+    pub fn unsaved(&self) -> io::Result<Vec<Unsaved>> {
+        let unsaved = |Change { path, contents, is_removal, trouble, .. }| Unsaved {
+            path,
+            size: (!is_removal).then_some(contents.size()),
+            trouble,
+        };
+        let mut all = Vec::from_iter(Log::peek(&self.folder)?.into_iter().map(unsaved));
+        all.sort();
+        Ok(all)
+    }
+
+    pub fn notices(&self) -> io::Result<Vec<Notice>> {
+        let bytes = or_none(fs::read(self.folder.join(NOTICES)))?.unwrap_or_default();
+        let mut rest = &bytes[..];
+        Ok(Vec::from_iter(std::iter::from_fn(|| Notice::deserialize(&mut rest).ok())))
+    }
+
+    pub(crate) fn add_notice(&self, notice: &Notice) -> io::Result<()> {
+        let mut file = File::options().create(true).append(true).open(self.folder.join(NOTICES))?;
+        file.write_all(&borsh::to_vec(notice)?)
+    }
+
+    /// Removes the journal with its notices, unless it is in use or has changes.
+    pub fn remove_if_finished(&self) -> io::Result<()> {
+        match self.try_lock()? {
+            Some(lock) if self.unsaved()?.is_empty() => {
+                // Nobody takes over a journal without changes, and NFS cannot remove a file that is open.
+                drop(lock);
+                or_none(fs::remove_dir_all(&self.folder)).map(drop)
+            }
+            _ => Ok(()),
+        }
+    }
+
+    fn describe(self, lock: File) -> io::Result<(Self, File)> {
+        lock.write_all_at(&borsh::to_vec(&self.about)?, 0)?;
+        lock.sync_data()?;
+        Ok((self, lock))
+    }
+
+    /// A command that only looks at the journal holds its lock for a moment.
+    fn lock_soon(&self) -> io::Result<Option<File>> {
+        for _ in 0..3 {
+            if let Some(lock) = self.try_lock()? {
+                return Ok(Some(lock));
+            }
+            std::thread::sleep(std::time::Duration::from_millis(10));
+        }
+        Ok(None)
+    }
+
+    fn try_lock(&self) -> io::Result<Option<File>> {
+        let opened = File::options().read(true).write(true).open(self.folder.join(ABOUT));
+        let Some(file) = or_none(opened)? else { return Ok(None) };
+        match file.try_lock() {
+            Ok(()) => Ok(Some(file)),
+            Err(TryLockError::WouldBlock) => Ok(None),
+            Err(TryLockError::Error(error)) => Err(error),
+        }
+    }
+}
+
+fn or_none<T>(result: io::Result<T>) -> io::Result<Option<T>> {
+    match result {
+        Err(error) if matches!(error.kind(), io::ErrorKind::NotFound | io::ErrorKind::NotADirectory) => {
+            Ok(None)
+        }
+        result => result.map(Some),
+    }
+}

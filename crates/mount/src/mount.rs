@@ -1,0 +1,164 @@
+//! A mount from its start to its end.
+
+use std::fs::{self, File};
+use std::io;
+use std::os::unix::ffi::OsStrExt;
+use std::path::{Path, PathBuf};
+use std::process::Command;
+use std::sync::Arc;
+
+use fuser::{Config, MountOption, Session};
+use keel::Project;
+use keel::exact::Exact;
+use tokio::task::JoinHandle;
+
+use crate::Result;
+use crate::cluster::Cluster;
+use crate::fuse::{Fuse, Shared};
+use crate::journal::{About, Journal, Notice};
+use crate::volume::{Recency, Settings, Tasks, Volume};
+
+/// The threads that read the kernel's requests. None of them waits for the network.
+const THREADS: usize = 4;
+
+pub struct Options {
+    /// The project's name, and the path of the folder to mount, which is empty or ends in a slash.
+    pub project: String,
+    pub top: String,
+    /// The local folder, as an absolute path without links.
+    pub folder: PathBuf,
+    /// The folder that holds the journals of this user's mounts.
+    pub journals: PathBuf,
+    pub is_read_only: bool,
+    pub is_fresh: bool,
+    pub trusts_links: bool,
+}
+
+/// Something for the user to read.
+pub enum Message {
+    Notice(Notice),
+    /// Why a program's call has failed.
+    Failure {
+        path: String,
+        why: String,
+    },
+}
+
+pub struct Mount {
+    volume: Arc<Volume>,
+    _tasks: Tasks,
+    journal: Journal,
+    _lock: File,
+    is_read_only: bool,
+    tell: Arc<dyn Fn(Message) + Send + Sync>,
+}
+
+impl Mount {
+    /// Prepares a mount, and begins to save what an earlier mount of the same folder of Keel has left. The project must
+    /// have been opened with a [`keel::Freshness`] other than `Always`, or every read crosses the wide area.
+    pub async fn start(
+        project: Project,
+        options: Options,
+        tell: impl Fn(Message) + Send + Sync + 'static,
+    ) -> Result<Self> {
+        let exact = Exact::new(project.clone());
+        let is_fixed = project.is_read_only();
+        let may_write = !is_fixed && exact.may_write().await?;
+        let only_reads = options.is_read_only || is_fixed;
+        let about = About {
+            // A mount that only reads takes over no journal.
+            identity: if only_reads { [0; 32] } else { exact.identity() },
+            top: options.top.clone(),
+            project: options.project,
+            machine: About::this_machine(),
+            mounted_at: options.folder.as_os_str().as_bytes().into(),
+        };
+        let (journal, _lock) = Journal::claim(&options.journals, about)?;
+        let (tell, notices) = (Arc::new(tell), journal.clone());
+        let say = tell.clone();
+        let settings = Settings {
+            top: options.top.clone(),
+            recency: match (is_fixed, options.is_fresh) {
+                (true, _) => Recency::Fixed,
+                (_, true) => Recency::Fresh,
+                _ => Recency::WithinASecond,
+            },
+            trusts_links: options.trusts_links,
+            tell: Box::new(move |notice| {
+                // If the disk is full, it is at least said.
+                _ = notices.add_notice(&notice);
+                say(Message::Notice(notice));
+            }),
+        };
+        let cluster = Arc::new(Cluster { project, exact, top: options.top });
+        let (volume, _tasks) = Volume::start(cluster, &journal.folder, settings).await?;
+        Ok(Self { volume, _tasks, journal, _lock, is_read_only: only_reads || !may_write, tell })
+    }
+
+    pub fn is_read_only(&self) -> bool {
+        self.is_read_only
+    }
+
+    pub fn journal(&self) -> &Journal {
+        &self.journal
+    }
+
+    /// Mounts the folder. The returned task ends once it is unmounted and nothing in it is open.
+    pub fn attach(&self) -> io::Result<JoinHandle<io::Result<()>>> {
+        let (about, mut config) = (&self.journal.about, Config::default());
+        config.n_threads = Some(THREADS);
+        config.mount_options = vec![
+            MountOption::FSName(format!("keel://{}", about.project)),
+            MountOption::Subtype("keel".into()),
+            MountOption::DefaultPermissions,
+            MountOption::NoAtime,
+            MountOption::NoDev,
+            MountOption::NoSuid,
+            if self.is_read_only { MountOption::RO } else { MountOption::RW },
+        ];
+        let shared = Shared {
+            volume: self.volume.clone(),
+            runtime: tokio::runtime::Handle::current(),
+            tell: self.tell.clone(),
+            owner: (rustix::process::getuid().as_raw(), rustix::process::getgid().as_raw()),
+            listings: Default::default(),
+            next_handle: Default::default(),
+        };
+        let session = Session::new(Fuse(Arc::new(shared)), about.mounted_at(), &config)?;
+        Ok(tokio::task::spawn_blocking(|| session.run()))
+    }
+
+    /// Whether a program has a file open for writing.
+    pub fn has_writers(&self) -> bool {
+        self.volume.has_writers()
+    }
+
+    /// Returns once Keel has every change, however long that takes. If Keel refuses one, it stays in the journal.
+    pub async fn drain(&self) -> Result<()> {
+        self.volume.drain().await
+    }
+}
+
+/// Whether a mount of Keel is at this absolute path, even one whose process has died.
+pub fn is_mounted(folder: &Path) -> io::Result<bool> {
+    let escape =
+        |byte: &u8| if b" \t\n\\".contains(byte) { format!("\\{byte:03o}").into() } else { vec![*byte] };
+    let wanted = Vec::from_iter(folder.as_os_str().as_bytes().iter().flat_map(escape));
+    Ok(fs::read("/proc/self/mounts")?.split(|byte| *byte == b'\n').any(|line| {
+        let fields = Vec::from_iter(line.split(|byte| *byte == b' '));
+        matches!(fields[..], [source, at, ..] if source.starts_with(b"keel://") && at == wanted)
+    }))
+}
+
+/// Unmounts a folder. If it is in use, that fails, unless it is `lazy`: then programs keep what they have open.
+pub fn unmount(folder: &Path, is_lazy: bool) -> io::Result<()> {
+    let output =
+        Command::new("fusermount3").args([if is_lazy { "-uz" } else { "-u" }, "--"]).arg(folder).output();
+    let output = output
+        .map_err(|why| io::Error::other(format!("cannot run fusermount3, of the package fuse3: {why}")))?;
+    if output.status.success() {
+        Ok(())
+    } else {
+        Err(io::Error::other(String::from_utf8_lossy(&output.stderr).trim()))
+    }
+}

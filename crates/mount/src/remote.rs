@@ -1,0 +1,88 @@
+//! What a volume needs of Keel. Paths are those of the project, and a folder's ends in a slash.
+//!
+//! Only [`Remote::round`] and updates cross the wide area. Every other read is answered nearby, and is at least as new as
+//! any answer that came before it began.
+
+use std::ops::Range;
+use std::sync::Arc;
+use std::time::Duration;
+
+use async_trait::async_trait;
+use bytes::Bytes;
+use keel::exact::{Content, Renaming, Round};
+use keel::{Attributes, Timestamp, VersionNumber};
+
+use crate::Result;
+use crate::journal::{Attempt, Contents, Source, Token};
+
+/// A version in Keel that is not a delete.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Stored {
+    pub number: VersionNumber,
+    pub content: Content,
+    pub attributes: Attributes,
+    pub time: Timestamp,
+    /// Whether this user chose its bytes.
+    pub is_own: bool,
+}
+
+/// A file, a link or a folder. A folder that exists only by its files has no version.
+#[derive(Clone, Debug)]
+pub struct Item {
+    pub path: String,
+    pub stored: Option<Stored>,
+}
+
+/// A save carries this, so that the mount knows the version for its own if the answer is lost.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Label {
+    pub token: Token,
+    pub attempt: Attempt,
+}
+
+pub struct Save<'a> {
+    pub path: &'a str,
+    /// The path's latest version, which may be a delete or 0.
+    pub replaces: VersionNumber,
+    pub attributes: Attributes,
+    pub contents: &'a Contents,
+    pub label: Option<Label>,
+}
+
+#[async_trait]
+pub trait Remote: Send + Sync + 'static {
+    /// A clock that goes on while the machine sleeps.
+    fn now(&self) -> Duration;
+
+    /// Makes every later read have all the saves that ended before this call.
+    async fn round(&self) -> Result<Round>;
+
+    /// The file or link at this path, or else the folder of that name. A final slash asks only for the folder.
+    async fn find(&self, path: &str) -> Result<Option<Item>>;
+
+    /// What is directly in a folder, or `None` if that is more than `most` items.
+    async fn list(&self, folder: &str, most: usize) -> Result<Option<Vec<Item>>>;
+
+    /// Every version in a folder and below it, with its own marker.
+    async fn walk(&self, folder: &str) -> Result<Vec<(String, Stored)>>;
+
+    /// The number of a path's latest version, and whether that is not a delete.
+    async fn latest(&self, path: &str) -> Result<(VersionNumber, bool)>;
+
+    /// The newest kept version of this path whose label has this token.
+    async fn labelled(&self, path: &str, token: Token) -> Result<Option<(Attempt, Stored)>>;
+
+    fn open(&self, source: &Source) -> Arc<dyn Reader>;
+
+    async fn save(&self, save: Save<'_>) -> Result<(VersionNumber, Content)>;
+
+    async fn remove(&self, path: &str, version: VersionNumber) -> Result<()>;
+
+    /// Returns each file's new version. It fails with `EXDEV`, and moves nothing, if a file would change rings.
+    async fn rename(&self, files: &[Renaming]) -> Result<Vec<VersionNumber>>;
+}
+
+#[async_trait]
+pub trait Reader: Send + Sync {
+    async fn read(&self, range: Range<u64>) -> Result<Bytes>;
+}

@@ -1,0 +1,81 @@
+//! Each way in which two sites' changes can meet.
+
+use super::*;
+use crate::Error;
+use crate::volume::Description;
+
+/// Two mounts of a file `f` that holds "0", which the first has open.
+async fn two_sites(store: &Shared<Store>) -> (Site, Site, Inode) {
+    let there = Site::new(store).await;
+    there.save("f", "0").await;
+    let here = Site::new(store).await;
+    let inode = here.open("f").await.unwrap();
+    (here, there, inode)
+}
+
+#[test]
+fn of_two_changes_both_are_kept_and_the_later_writer_is_told() {
+    with_seeds(10, async |store| {
+        let (here, there, inode) = two_sites(&store).await;
+        there.save("f", "T").await;
+        for _ in 0..2 {
+            here.add(inode, "H");
+            assert_eq!(here.volume.sync(inode).await, Err(Error::Conflict));
+        }
+        assert_eq!(listing(&store), "f=0T f.conflict=0HH");
+        assert_eq!(here.read("f").await.unwrap(), b"0T");
+        assert_eq!(here.names("").await.unwrap().len(), 2);
+        assert!(matches!(here.notices.lock()[..], [Notice::BothKept { .. }]));
+    });
+}
+
+#[test]
+fn an_open_file_stays_at_its_version_and_is_saved_on_that_condition() {
+    with_seeds(10, async |store| {
+        let (here, there, inode) = two_sites(&store).await;
+        there.save("f", "T").await;
+        pass(1000).await;
+        assert_eq!(here.read("f").await.unwrap(), b"0T");
+        assert_eq!(here.volume.read(inode, 0, 9).await.unwrap(), "0");
+        here.add(inode, "H");
+        here.settle().await;
+        assert_eq!(listing(&store), "f=0T f.conflict=0H");
+    });
+}
+
+#[test]
+fn a_removal_takes_only_the_version_that_was_seen() {
+    with_seeds(10, async |store| {
+        let (here, there, _) = two_sites(&store).await;
+        there.save("f", "T").await;
+        here.volume.remove(ROOT, "f", false).await.unwrap();
+        here.settle().await;
+        assert_eq!(here.read("f").await.unwrap(), b"0T");
+        assert!(matches!(here.notices.lock()[..], [Notice::NotRemoved { .. }]));
+    });
+}
+
+#[test]
+fn a_change_outlives_anothers_removal() {
+    with_seeds(10, async |store| {
+        let (here, there, inode) = two_sites(&store).await;
+        there.remove("f", false).await.unwrap();
+        there.settle().await;
+        here.add(inode, "H");
+        here.volume.sync(inode).await.unwrap();
+        assert_eq!(listing(&store), "f=0H");
+        assert!(matches!(here.notices.lock()[..], [Notice::SavedAgain { .. }]));
+    });
+}
+
+#[test]
+fn a_new_mode_makes_no_copy_and_undoes_no_save() {
+    with_seeds(10, async |store| {
+        let (here, there, inode) = two_sites(&store).await;
+        there.save("f", "T").await;
+        here.volume.describe(inode, Description { mode: Some(0o700), ..Default::default() }).unwrap();
+        here.settle().await;
+        assert_eq!(listing(&store), "f=0T");
+        assert!(matches!(here.notices.lock()[..], [Notice::NotDescribed { .. }]));
+    });
+}

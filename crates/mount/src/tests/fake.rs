@@ -1,0 +1,243 @@
+//! Keel in memory and in simulated time. Reads lag and overtake each other, and an update may apply long after its caller
+//! has given up or been killed.
+
+use std::collections::{BTreeMap, HashMap};
+use std::ops::Range;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
+use std::time::Duration;
+
+use async_trait::async_trait;
+use bytes::Bytes;
+use keel::exact::{Content, Renaming, Round};
+use keel::{Attributes, Timestamp, VersionNumber};
+use parking_lot::Mutex;
+use tokio::time::{Instant, sleep};
+
+use crate::journal::{Attempt, Source, Token};
+use crate::remote::{Item, Label, Reader, Remote, Save, Stored};
+use crate::{Error, Result};
+
+#[derive(Default)]
+pub struct Store {
+    pub files: BTreeMap<String, Vec<Version>>,
+    pub chunks: HashMap<Content, Bytes>,
+    height: u64,
+    /// Whether one in five of the updates that a mount makes in the background gets no answer.
+    pub loses_answers: bool,
+    /// What every update fails with.
+    pub failure: Option<Error>,
+    pub reads: usize,
+    pub updates: usize,
+}
+
+#[derive(Clone, Copy)]
+pub struct Version {
+    height: u64,
+    pub saved: Option<(Content, Attributes)>,
+    label: Option<Label>,
+}
+
+/// One mount's connection.
+pub struct Fake {
+    pub store: Arc<Mutex<Store>>,
+    pub is_killed: AtomicBool,
+    floor: AtomicU64,
+    began: Instant,
+}
+
+/// An update: each path with the version that must be its latest, and what its next is made from.
+type Update = Vec<(String, VersionNumber, Next)>;
+
+enum Next {
+    Save(Content, Attributes, Option<Label>),
+    CopyOf(String),
+    Delete,
+}
+
+impl Store {
+    /// The bytes of each file, link and marker.
+    pub fn live(&self) -> BTreeMap<String, Vec<u8>> {
+        let all = self.at(u64::MAX, "").into_iter();
+        all.map(|(path, stored)| (path, self.chunks[&stored.content].to_vec())).collect()
+    }
+
+    fn at(&self, height: u64, prefix: &str) -> BTreeMap<String, Stored> {
+        let paths = self
+            .files
+            .range(prefix.to_owned()..)
+            .map(|(path, _)| path)
+            .take_while(|it| it.starts_with(prefix));
+        paths.filter_map(|path| Some((path.clone(), stored(self.history(height, path))?))).collect()
+    }
+
+    fn history(&self, height: u64, path: &str) -> &[Version] {
+        let all = self.files.get(path).map_or(&[][..], |all| all);
+        &all[..all.partition_point(|version| version.height <= height)]
+    }
+
+    fn apply(&mut self, update: Update) -> Result<()> {
+        if update.iter().any(|(path, latest, _)| self.history(u64::MAX, path).len() as u64 != latest.0) {
+            return Err(Error::Conflict);
+        }
+        self.height += 1;
+        for (path, _, next) in update {
+            let (saved, label) = match next {
+                Next::Save(content, attributes, label) => (Some((content, attributes)), label),
+                Next::CopyOf(from) => self.files[&from].last().map(|it| (it.saved, it.label)).unwrap(),
+                Next::Delete => (None, None),
+            };
+            self.files.entry(path).or_default().push(Version { height: self.height, saved, label });
+        }
+        Ok(())
+    }
+}
+
+fn stored(history: &[Version]) -> Option<Stored> {
+    let ((content, attributes), number) = (history.last()?.saved?, VersionNumber(history.len() as u64));
+    Some(Stored { number, content, attributes, time: Timestamp { seconds: 1, nanos: 0 }, is_own: false })
+}
+
+impl Fake {
+    pub fn new(store: Arc<Mutex<Store>>) -> Self {
+        Self { store, is_killed: false.into(), floor: 0.into(), began: Instant::now() }
+    }
+
+    async fn pause(&self, millis: Range<u64>) {
+        sleep(Duration::from_millis(fastrand::u64(millis))).await;
+        if self.is_killed.load(Relaxed) {
+            std::future::pending::<()>().await;
+        }
+    }
+
+    async fn read<T>(&self, look: impl FnOnce(&Store, u64) -> T) -> Result<T> {
+        let floor = self.floor.load(Relaxed);
+        self.pause(1..if fastrand::u8(..8) == 0 { 300 } else { 3 }).await;
+        let mut store = self.store.lock();
+        store.reads += 1;
+        let height = if fastrand::u8(..4) == 0 { fastrand::u64(floor..=store.height) } else { floor };
+        self.floor.fetch_max(height, Relaxed);
+        Ok(look(&store, height))
+    }
+
+    async fn update(&self, update: Update, may_be_lost: bool) -> Result<()> {
+        self.pause(1..2).await;
+        self.store.lock().updates += 1;
+        self.store.lock().failure.clone().map_or(Ok(()), Err)?;
+        let is_lost = may_be_lost && self.store.lock().loses_answers && fastrand::u8(..5) == 0;
+        let (store, most) =
+            (self.store.clone(), if is_lost { [100, 1000, 60_000][fastrand::usize(..3)] } else { 100 });
+        let sent = tokio::spawn(async move {
+            sleep(Duration::from_millis(fastrand::u64(50..most))).await;
+            let mut store = store.lock();
+            (store.apply(update), store.height)
+        });
+        if is_lost {
+            self.pause(1..300).await;
+            return Err(Error::Unavailable("no answer".into()));
+        }
+        let (result, height) = sent.await.unwrap();
+        self.pause(50..100).await;
+        self.floor.fetch_max(height, Relaxed);
+        result
+    }
+}
+
+#[async_trait]
+impl Remote for Fake {
+    fn now(&self) -> Duration {
+        Duration::from_secs(1000) + self.began.elapsed()
+    }
+
+    async fn round(&self) -> Result<Round> {
+        self.pause(1..100).await;
+        let (height, mut round) = (self.store.lock().height, Round::default());
+        self.pause(50..300).await;
+        self.floor.fetch_max(height, Relaxed);
+        round.mark[..8].copy_from_slice(&height.to_le_bytes());
+        Ok(round)
+    }
+
+    async fn find(&self, path: &str) -> Result<Option<Item>> {
+        self.read(|store, height| {
+            let item = |path: String| Item { stored: stored(store.history(height, &path)), path };
+            let folder = Some(format!("{}/", path.trim_end_matches('/')))
+                .filter(|it| !store.at(height, it).is_empty());
+            Some(item(path.into())).filter(|file| file.stored.is_some()).or(folder.map(item))
+        })
+        .await
+    }
+
+    async fn list(&self, folder: &str, most: usize) -> Result<Option<Vec<Item>>> {
+        self.read(|store, height| {
+            let mut items = BTreeMap::new();
+            for (path, stored) in store.at(height, folder).into_iter().filter(|(path, _)| path != folder) {
+                let end = path[folder.len()..].find('/').map_or(path.len(), |slash| folder.len() + slash + 1);
+                items.entry(path[..end].to_owned()).or_insert((end == path.len()).then_some(stored));
+            }
+            (items.len() <= most)
+                .then(|| items.into_iter().map(|(path, stored)| Item { path, stored }).collect())
+        })
+        .await
+    }
+
+    async fn walk(&self, folder: &str) -> Result<Vec<(String, Stored)>> {
+        self.read(|store, height| Vec::from_iter(store.at(height, folder))).await
+    }
+
+    async fn latest(&self, path: &str) -> Result<(VersionNumber, bool)> {
+        self.read(|store, height| {
+            let history = store.history(height, path);
+            (VersionNumber(history.len() as u64), stored(history).is_some())
+        })
+        .await
+    }
+
+    async fn labelled(&self, path: &str, token: Token) -> Result<Option<(Attempt, Stored)>> {
+        self.read(|store, height| {
+            let history = store.history(height, path);
+            let index = history.iter().rposition(|it| it.label.is_some_and(|label| label.token == token))?;
+            Some((history[index].label?.attempt, stored(&history[..=index])?))
+        })
+        .await
+    }
+
+    fn open(&self, source: &Source) -> Arc<dyn Reader> {
+        Arc::new(self.store.lock().chunks[&source.content].clone())
+    }
+
+    async fn save(&self, save: Save<'_>) -> Result<(VersionNumber, Content)> {
+        self.pause(1..30).await;
+        let source = save.contents.source().map(|source| self.open(source));
+        let bytes = save.contents.plan(0..u64::MAX).read(source.as_ref()).await.unwrap();
+        let content = Content::of_chunk(&bytes);
+        self.store.lock().chunks.insert(content, bytes);
+        let next = Next::Save(content, save.attributes, save.label);
+        self.update(vec![(save.path.into(), save.replaces, next)], save.label.is_some()).await?;
+        Ok((VersionNumber(save.replaces.0 + 1), content))
+    }
+
+    async fn remove(&self, path: &str, version: VersionNumber) -> Result<()> {
+        self.update(vec![(path.into(), version, Next::Delete)], true).await
+    }
+
+    async fn rename(&self, files: &[Renaming]) -> Result<Vec<VersionNumber>> {
+        let (mut update, mut numbers) = (Update::new(), Vec::new());
+        for Renaming { from, version, to, replaces, .. } in files.iter().cloned() {
+            let replaces = match (replaces, self.latest(&to).await?) {
+                (Some(version), _) | (None, (version, false)) => version,
+                _ => return Err(Error::Conflict),
+            };
+            update.extend([(to, replaces, Next::CopyOf(from.clone())), (from, version, Next::Delete)]);
+            numbers.push(VersionNumber(replaces.0 + 1));
+        }
+        self.update(update, false).await.map(|()| numbers)
+    }
+}
+
+#[async_trait]
+impl Reader for Bytes {
+    async fn read(&self, range: Range<u64>) -> Result<Bytes> {
+        Ok(self.slice(range.start as usize..range.end as usize))
+    }
+}

@@ -1,0 +1,187 @@
+//! Reading and changing an inode.
+
+use std::path::{Component, Path};
+use std::sync::Arc;
+
+use bytes::Bytes;
+use keel::{Attributes, Kind, Timestamp};
+use rustix::io::Errno;
+
+use super::sending::SETTLE;
+use super::{Stat, State, Volume};
+use crate::journal::{Contents, Event, Plan, Source, Token};
+use crate::remote::Reader;
+use crate::tree::{Inode, Standing, wall_time};
+use crate::{Error, Result};
+
+/// S3's limit. A file's holes are hashed as zeros, so a far larger one would never be saved.
+const FILE_BYTES: u64 = 5 << 40;
+/// The longest target of a link that Linux allows.
+const LINK_BYTES: u64 = 4095;
+
+/// What to change of an inode.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Description {
+    pub size: Option<u64>,
+    pub mode: Option<u32>,
+    pub modified: Option<Timestamp>,
+}
+
+impl Volume {
+    /// Fails with `ESTALE` if the name has passed to another inode. The kernel then looks it up again.
+    pub fn open(&self, inode: Inode, writes: bool) -> Result<()> {
+        let mut state = self.state.lock();
+        let node = state.tree.node_mut(inode)?;
+        if matches!(node.standing, Standing::Displaced)
+            || (writes && matches!(node.standing, Standing::Superseded))
+        {
+            return Err(Errno::STALE.into());
+        }
+        (node.opens, node.writers) = (node.opens + 1, node.writers + u32::from(writes));
+        Ok(())
+    }
+
+    pub fn close(&self, inode: Inode, writes: bool) {
+        let State { tree, pending, .. } = &mut *self.state.lock();
+        let Ok(node) = tree.node_mut(inode) else { return };
+        (node.opens, node.writers) = (node.opens - 1, node.writers - u32::from(writes));
+        if node.opens == 0 {
+            node.reader = None;
+        }
+        if let Some(token) = node.token.filter(|_| writes && node.writers == 0) {
+            self.schedule(pending, token, self.remote.now() + SETTLE);
+        }
+        tree.drop_if_unused(inode);
+    }
+
+    pub async fn read(&self, inode: Inode, offset: u64, length: u64) -> Result<Bytes> {
+        let (plan, reader) = self.plan(inode, offset, length)?;
+        plan.read(reader.as_ref()).await
+    }
+
+    fn plan(&self, inode: Inode, offset: u64, length: u64) -> Result<(Plan, Option<Arc<dyn Reader>>)> {
+        let mut state = self.state.lock();
+        let node = state.tree.node(inode)?;
+        let saved =
+            Contents::of(node.stored.map(|it| Source { path: node.path.clone(), content: it.content }));
+        let contents = state.change_of(node).map_or(&saved, |change| &change.contents);
+        let plan = contents.plan(offset..offset.saturating_add(length));
+        let reader = contents.source().map(|source| match &node.reader {
+            Some((content, reader)) if *content == source.content => (*content, reader.clone()),
+            _ => (source.content, self.remote.open(source)),
+        });
+        if node.opens > 0 {
+            state.tree.node_mut(inode)?.reader = reader.clone();
+        }
+        Ok((plan, reader.map(|(_, reader)| reader)))
+    }
+
+    /// A link's target. As in a download, another's link may not lead out of the folder.
+    pub async fn read_link(&self, inode: Inode) -> Result<Bytes> {
+        let target = self.read(inode, 0, LINK_BYTES + 1).await?;
+        let state = self.state.lock();
+        let node = state.tree.node(inode)?;
+        let is_trusted = self.settings.trusts_links || node.stored.is_none_or(|stored| stored.is_own);
+        let depth = node.path[self.settings.top.len()..].matches('/').count();
+        if target.len() as u64 > LINK_BYTES || target.contains(&0) {
+            Err(Error::Refused(Errno::IO, "it is marked as a link, but does not hold a path".into()))
+        } else if !is_trusted && !stays_inside(&String::from_utf8_lossy(&target), depth) {
+            let why = "it is another user's link, and leads out of the mount; --trust-links allows that";
+            Err(Error::Refused(Errno::ACCESS, why.into()))
+        } else {
+            Ok(target)
+        }
+    }
+
+    /// Fails with `ENOSPC` if the journal's disk is nearly full. [`Self::make_room`] may then help.
+    pub fn write(&self, inode: Inode, offset: u64, bytes: &[u8]) -> Result<()> {
+        if offset.saturating_add(bytes.len() as u64) > FILE_BYTES {
+            return Err(Errno::FBIG.into());
+        } else if bytes.is_empty() {
+            return Ok(());
+        }
+        let run = self.spool.lock().append(bytes)?;
+        self.alter(&mut self.state.lock(), inode, vec![Event::Written { offset, run, time: wall_time() }])
+    }
+
+    pub fn describe(&self, inode: Inode, Description { size, mode, modified }: Description) -> Result<Stat> {
+        let (mut state, time) = (self.state.lock(), wall_time());
+        let (stat, node) = (state.stat(inode)?, state.tree.node_mut(inode)?);
+        if node.opens == 0 && matches!(node.standing, Standing::Superseded | Standing::Displaced) {
+            return Err(Errno::STALE.into());
+        } else if size > Some(FILE_BYTES) {
+            return Err(Errno::FBIG.into());
+        }
+        node.changed = time;
+        let old = stat.attributes;
+        let modified = modified.or(size.map(|_| time)).or(old.modified).unwrap_or(time);
+        let new = Attributes::new(old.kind, mode.or(old.mode).unwrap_or_default(), modified);
+        let resized = size.filter(|size| *size != stat.size).map(|size| Event::Resized { size, time });
+        if resized.is_some() || new != old {
+            self.alter(
+                &mut state,
+                inode,
+                Vec::from_iter(resized.into_iter().chain([Event::Described(new)])),
+            )?;
+        }
+        state.stat(inode)
+    }
+
+    /// Returns once Keel has certified all that has been done to a file, or to anything in or below a folder. It fails
+    /// with a conflict if that is not under the name that the caller knows.
+    pub async fn sync(&self, inode: Inode) -> Result<()> {
+        let tokens = {
+            let state = self.state.lock();
+            let node = state.tree.node(inode)?;
+            if node.attributes.kind == Kind::Folder {
+                state.changes_below(&node.path)
+            } else {
+                Vec::from_iter(node.token)
+            }
+        };
+        self.flush(tokens).await?;
+        let is_displaced = matches!(self.state.lock().tree.node(inode)?.standing, Standing::Displaced);
+        if is_displaced { Err(Error::Conflict) } else { Ok(()) }
+    }
+
+    /// Applies events to a node's change, which is begun if there is none.
+    pub(super) fn alter(&self, state: &mut State, inode: Inode, events: Vec<Event>) -> Result<()> {
+        let (State { tree, pending, .. }, now) = (state, self.remote.now());
+        let node = tree.node_mut(inode)?;
+        if let Standing::Unlinked(change) = &mut node.standing {
+            events.into_iter().for_each(|event| change.apply(event));
+            node.attributes = change.attributes;
+        } else if node.path.is_empty() || (node.folder.is_some() && !node.is_named()) {
+            // The top of a project has no marker.
+            let mut change = node.new_change();
+            events.into_iter().for_each(|event| change.apply(event));
+            node.attributes = change.attributes;
+        } else {
+            let token = node.token.unwrap_or_else(|| Token(fastrand::u64(..)));
+            let begun = node.token.is_none().then(|| Event::Begun(node.new_change()));
+            pending
+                .record(Vec::from_iter(begun.into_iter().chain(events).map(|event| (token, event))), now)?;
+            let entry = pending.entry(token);
+            (entry.inode, node.attributes) = (Some(inode), entry.change.attributes);
+            if node.token.replace(token).is_none() {
+                self.schedule(pending, token, now + SETTLE);
+            }
+        }
+        node.changed = wall_time();
+        Ok(())
+    }
+}
+
+impl State {
+    pub(super) fn changes_below(&self, folder: &str) -> Vec<Token> {
+        let all = self.pending.saves().below(folder).chain(self.pending.removals().below(folder));
+        Vec::from_iter(all.map(|(_, token)| token))
+    }
+}
+
+/// Whether a link that is this many folders deep leads to a place in the mount. A `..` after a name might follow a link.
+fn stays_inside(target: &str, depth: usize) -> bool {
+    let parts = Vec::from_iter(Path::new(target).components().filter(|part| *part != Component::CurDir));
+    let ups = parts.iter().take_while(|part| **part == Component::ParentDir).count();
+    ups <= depth && parts[ups..].iter().all(|part| matches!(part, Component::Normal(_)))
+}

@@ -1,0 +1,185 @@
+//! The file system: what Keel has, with the pending changes laid over it.
+//!
+//! Callers must do as the kernel does: change the names of one folder one at a time, pass only inodes that they hold, and
+//! run each call to its end.
+
+mod files;
+mod freeze;
+mod lookup;
+mod names;
+mod outcome;
+mod recovery;
+mod rename;
+mod sending;
+
+use std::path::Path;
+use std::sync::Arc;
+use std::time::Duration;
+
+pub use files::Description;
+use keel::exact::Round;
+use keel::{Attributes, Kind, Timestamp};
+pub use lookup::Listed;
+pub use names::{NAME_BYTES, New};
+use parking_lot::Mutex;
+use rustix::io::Errno;
+use tokio::sync::{Notify, RwLock};
+use tokio_util::task::AbortOnDropHandle;
+
+use crate::freshness::Freshness;
+use crate::journal::{Change, Log, Notice, Spool};
+use crate::pending::Pending;
+use crate::remote::Remote;
+use crate::tree::{Inode, Node, ROOT, Standing, Tree};
+use crate::{Error, Result};
+
+/// How long after another's save the mount may still show what was before. The promise is a second, and the kernel
+/// rounds its timers up.
+const WINDOW: Duration = Duration::from_millis(900);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Recency {
+    WithinASecond,
+    /// Each lookup of a file, and each listing, has all that was saved before it.
+    Fresh,
+    /// Nothing ever changes, as in a snapshot.
+    Fixed,
+}
+
+pub struct Settings {
+    /// The path of the mounted folder.
+    pub top: String,
+    pub recency: Recency,
+    pub trusts_links: bool,
+    pub tell: Box<dyn Fn(Notice) + Send + Sync>,
+}
+
+pub struct Volume {
+    remote: Arc<dyn Remote>,
+    freshness: Arc<Freshness>,
+    settings: Settings,
+    state: Mutex<State>,
+    spool: Mutex<Spool>,
+    /// See [`Attempt::run`](crate::journal::Attempt::run).
+    run: u64,
+    /// The rename of a folder excludes every other change of names.
+    naming: RwLock<()>,
+    /// Wakes the task that sends changes.
+    work: Notify,
+    thawed: Notify,
+}
+
+struct State {
+    tree: Tree,
+    pending: Pending,
+    /// The paths, with no final slash, whose fate Keel is deciding for a caller who waits. Nothing at or below one is
+    /// looked up or sent meanwhile.
+    frozen: Vec<String>,
+    /// The weight of the attempts that are under way.
+    load: u64,
+}
+
+#[derive(Clone, Copy, Debug)]
+pub struct Stat {
+    pub inode: Inode,
+    pub attributes: Attributes,
+    pub size: u64,
+    pub changed: Timestamp,
+    pub is_unlinked: bool,
+}
+
+/// A volume's own tasks, which end when this is dropped.
+pub type Tasks = Vec<AbortOnDropHandle<()>>;
+
+impl Volume {
+    /// Takes up the changes in this journal. The volume has all that was saved before the call.
+    pub async fn start(
+        remote: Arc<dyn Remote>,
+        journal: &Path,
+        settings: Settings,
+    ) -> Result<(Arc<Self>, Tasks)> {
+        let freshness = Freshness::start(remote.clone()).await?;
+        let marker = if settings.top.is_empty() { None } else { remote.find(&settings.top).await? };
+        let tree = Tree::new(Node::of_stored(settings.top.clone(), marker.and_then(|item| item.stored)));
+        let spool = Spool::open(journal)?;
+        let (log, recovered) = Log::open(journal, &spool)?;
+        recovered.cut_short.into_iter().for_each(|path| (settings.tell)(Notice::CutShort { path }));
+        let pending = Pending::new(log, recovered.changes, remote.now());
+        let state = Mutex::new(State { tree, pending, frozen: Vec::new(), load: 0 });
+        let (spool, run, (naming, work, thawed)) = (Mutex::new(spool), fastrand::u64(..), Default::default());
+        let volume = Arc::new(Self { remote, freshness, settings, state, spool, run, naming, work, thawed });
+        volume.recover().await?;
+        let mut tasks = vec![tokio::spawn(volume.clone().send_changes())];
+        if volume.settings.recency != Recency::Fixed {
+            tasks.push(tokio::spawn(volume.freshness.clone().keep_ahead()));
+        }
+        Ok((volume, Vec::from_iter(tasks.into_iter().map(AbortOnDropHandle::new))))
+    }
+
+    pub fn stat(&self, inode: Inode) -> Result<Stat> {
+        self.state.lock().stat(inode)
+    }
+
+    pub fn path(&self, inode: Inode) -> Result<String> {
+        Ok(self.state.lock().tree.node(inode)?.path.clone())
+    }
+
+    pub fn has_writers(&self) -> bool {
+        self.state.lock().tree.has_writers()
+    }
+
+    pub fn usage(&self) -> Round {
+        self.freshness.last_round()
+    }
+
+    /// Gives up references that lookups and new names have returned.
+    pub fn forget(&self, inode: Inode, count: u64) {
+        let tree = &mut self.state.lock().tree;
+        let Ok(node) = tree.node_mut(inode) else { return };
+        node.references = node.references.saturating_sub(count);
+        if inode != ROOT && node.references == 0 && node.is_named() && node.folder.is_some() {
+            tree.evict_below(inode);
+        }
+        tree.drop_if_unused(inode);
+    }
+}
+
+impl State {
+    /// The change that holds a node's bytes, unless they are just those of its version.
+    fn change_of<'a>(&'a self, node: &'a Node) -> Option<&'a Change> {
+        match &node.standing {
+            Standing::Unlinked(change) => Some(change),
+            _ => Some(&self.pending.get(node.token?)?.change),
+        }
+    }
+
+    fn stat(&self, inode: Inode) -> Result<Stat> {
+        let node = self.tree.node(inode)?;
+        let saved_size = node.stored.map_or(0, |stored| stored.content.size);
+        let size = self.change_of(node).map_or(saved_size, |change| change.contents.size());
+        let is_unlinked = matches!(node.standing, Standing::Unlinked(_));
+        Ok(Stat { inode, attributes: node.attributes, size, changed: node.changed, is_unlinked })
+    }
+
+    /// Returns a node to the caller, who holds it until [`Volume::forget`].
+    fn hand_out(&mut self, inode: Inode) -> Result<Stat> {
+        self.tree.node_mut(inode)?.references += 1;
+        self.stat(inode)
+    }
+
+    fn is_frozen(&self, path: &str) -> bool {
+        let is_below =
+            |top: &String| path.strip_prefix(top).is_some_and(|it| it.is_empty() || it.starts_with('/'));
+        self.frozen.iter().any(is_below)
+    }
+
+    /// A child that must exist, and be a folder or not.
+    fn child_of_kind(&self, parent: Inode, name: &str, is_folder: bool) -> Result<Inode> {
+        let inode = self.tree.child(parent, name)?.ok_or(Errno::NOENT)?;
+        match (self.tree.node(inode)?.attributes.kind == Kind::Folder, is_folder) {
+            (true, false) => Err(Error::Posix(Errno::ISDIR)),
+            (false, true) => Err(Error::Posix(Errno::NOTDIR)),
+            _ => Ok(inode),
+        }
+    }
+}

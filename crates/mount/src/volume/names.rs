@@ -1,0 +1,208 @@
+//! Making and removing names.
+
+use keel::{Attributes, Kind};
+use rustix::io::Errno;
+
+use super::sending::SETTLE;
+use super::{Stat, State, Volume};
+use crate::journal::{Change, Contents, Event, Token};
+use crate::remote::{Save, Stored};
+use crate::tree::{Inode, Node, Standing, name_of, wall_time};
+use crate::{Error, Result};
+
+pub const NAME_BYTES: usize = 255;
+/// Keel's limit on a path.
+pub const PATH_BYTES: usize = 1024;
+
+/// How often an update that a caller waits for is made anew, if others keep coming first.
+pub const RACES: usize = 16;
+
+#[derive(Clone, Copy, Debug)]
+pub enum New<'a> {
+    /// It is returned open for writing. If it is exclusive, no other site can make it too.
+    File {
+        mode: u32,
+        is_exclusive: bool,
+    },
+    Folder {
+        mode: u32,
+    },
+    Link {
+        target: &'a [u8],
+    },
+}
+
+impl Volume {
+    pub async fn make(&self, parent: Inode, name: &str, new: New<'_>) -> Result<Stat> {
+        let _naming = self.naming.read().await;
+        let (kind, mode) = match new {
+            New::File { mode, .. } => (Kind::File, mode),
+            New::Folder { mode } => (Kind::Folder, mode),
+            New::Link { .. } => (Kind::Link, 0),
+        };
+        let (path, time) = (self.state.lock().new_path(parent, name, kind)?, wall_time());
+        let node = Node::new(path, Attributes::new(kind, mode, time), time, None);
+        self.know(parent, name, self.usual_need()).await?;
+        let mut events = vec![Event::Begun(node.new_change())];
+        if let New::Link { target } = new {
+            events.push(Event::Written { offset: 0, run: self.spool.lock().append(target)?, time });
+        }
+        {
+            let mut state = self.state.lock();
+            let is_held = state.pending.is_held(state.tree.folder(parent)?.0);
+            match (state.tree.child(parent, name)?, new) {
+                // It has appeared since the caller looked. The kernel looks again, and opens it.
+                (Some(_), New::File { is_exclusive: false, .. }) => return Err(Errno::STALE.into()),
+                (Some(_), _) => return Err(Errno::EXIST.into()),
+                (None, New::File { is_exclusive: true, .. }) if !is_held => {}
+                (None, _) => return self.make_here(&mut state, parent, node, events),
+            }
+        }
+        self.make_in_keel(parent, node).await
+    }
+
+    fn make_here(
+        &self,
+        state: &mut State,
+        parent: Inode,
+        mut node: Node,
+        events: Vec<Event>,
+    ) -> Result<Stat> {
+        let (token, now) = (Token(fastrand::u64(..)), self.remote.now());
+        state.pending.record(Vec::from_iter(events.into_iter().map(|event| (token, event))), now)?;
+        state.pending.extend_holds(&node.path, now);
+        if node.folder.is_some() {
+            state.pending.hold(node.path.clone(), now);
+        }
+        node.token = Some(token);
+        let stat = state.add_new(parent, node)?;
+        state.pending.entry(token).inode = Some(stat.inode);
+        self.schedule(&mut state.pending, token, now + SETTLE);
+        Ok(stat)
+    }
+
+    /// Saves an empty file, unless Keel has one of that name.
+    async fn make_in_keel(&self, parent: Inode, mut node: Node) -> Result<Stat> {
+        let (path, attributes) = (node.path.clone(), node.attributes);
+        let _frozen = self.flush_and_freeze(&[&path]).await?;
+        let stamp = self.freshness.for_update();
+        let save = async {
+            for _ in 0..RACES {
+                let (replaces, false) = self.remote.latest(&path).await? else { break };
+                let save =
+                    Save { path: &path, replaces, attributes, contents: &Contents::default(), label: None };
+                match self.remote.save(save).await {
+                    Err(Error::Conflict) => {}
+                    result => return result,
+                }
+            }
+            Err(Errno::EXIST.into())
+        };
+        let saved = save.await;
+        let mut state = self.state.lock();
+        state.tree.note_update(&path, saved.is_ok().then_some(stamp));
+        let (number, content) = saved?;
+        node.stored = Some(Stored { number, content, attributes, time: node.changed, is_own: true });
+        state.add_new(parent, node)
+    }
+
+    /// Removes a file, a link, or an empty folder.
+    pub async fn remove(&self, parent: Inode, name: &str, is_folder: bool) -> Result<()> {
+        let _naming = self.naming.read().await;
+        // The caller has looked the name up, and means the version that it found.
+        let inode = self.state.lock().child_of_kind(parent, name, is_folder)?;
+        if is_folder {
+            self.know_all(inode, self.usual_need()).await?;
+        }
+        let mut state = self.state.lock();
+        let inode = state.child_of_kind(parent, name, is_folder)?;
+        self.remove_with(&mut state, inode, Vec::new())?;
+        self.note_departure(&mut state, parent)
+    }
+
+    /// Removes a named node, and records these other events in the same step.
+    pub(super) fn remove_with(
+        &self,
+        state: &mut State,
+        inode: Inode,
+        mut events: Vec<(Token, Event)>,
+    ) -> Result<()> {
+        let (node, now) = (state.tree.node(inode)?, self.remote.now());
+        if node.folder.as_ref().is_some_and(|folder| folder.children().next().is_some()) {
+            return Err(Errno::NOTEMPTY.into());
+        }
+        let change = state.copy_of_change(inode)?;
+        let token = node.token.unwrap_or_else(|| Token(fastrand::u64(..)));
+        if node.token.is_none() {
+            events.push((token, Event::Begun(change.clone())));
+        }
+        // A folder that is not held may be in Keel by its files alone, so its removal hides it until those are gone.
+        let may_be_in_keel = change.replaces.is_some()
+            || !change.in_doubt.is_empty()
+            || (node.folder.is_some() && !state.pending.is_held(&node.path));
+        events.push((token, if may_be_in_keel { Event::Removed } else { Event::Ended }));
+        state.pending.record(events, now)?;
+        state.pending.drop_hold(&change.path);
+        if may_be_in_keel {
+            let entry = state.pending.entry(token);
+            entry.inode = None;
+            entry.sending.iter().for_each(|attempt| attempt.cancel());
+            self.schedule(&mut state.pending, token, now);
+        }
+        state.unlink(inode, change)
+    }
+
+    /// Notes that a name has left a folder. If that may have been the last, and the folder has no marker, it gets one, or
+    /// it would vanish.
+    pub(super) fn note_departure(&self, state: &mut State, inode: Inode) -> Result<()> {
+        state.touch(inode)?;
+        let is_empty = state.tree.folder(inode)?.1.children().next_back().is_none();
+        let node = state.tree.node(inode)?;
+        if is_empty && node.stored.is_none() && node.token.is_none() {
+            // The name is gone whether or not this can be recorded.
+            _ = self.alter(state, inode, Vec::new());
+        }
+        Ok(())
+    }
+}
+
+impl State {
+    pub(super) fn new_path(&self, parent: Inode, name: &str, kind: Kind) -> Result<String> {
+        let path =
+            format!("{}{name}{}", self.tree.folder(parent)?.0, if kind == Kind::Folder { "/" } else { "" });
+        if name.len() > NAME_BYTES || path.len() > PATH_BYTES {
+            Err(Errno::NAMETOOLONG.into())
+        } else {
+            Ok(path)
+        }
+    }
+
+    pub(super) fn copy_of_change(&self, inode: Inode) -> Result<Change> {
+        let node = self.tree.node(inode)?;
+        Ok(self.change_of(node).cloned().unwrap_or_else(|| node.new_change()))
+    }
+
+    /// Takes a node's name. Programs that have it open go on with `change`, which is never saved.
+    pub(super) fn unlink(&mut self, inode: Inode, change: Change) -> Result<()> {
+        let node = self.tree.node_mut(inode)?;
+        node.token = None;
+        let (parent, name) = (node.parent, name_of(&node.path).to_owned());
+        self.tree.detach(parent, &name, Standing::Unlinked(Box::new(change)))
+    }
+
+    fn add_new(&mut self, parent: Inode, mut node: Node) -> Result<Stat> {
+        if node.attributes.kind == Kind::File {
+            (node.opens, node.writers) = (1, 1);
+        }
+        let inode = self.tree.add(parent, node)?;
+        self.touch(parent)?;
+        self.hand_out(inode)
+    }
+
+    /// Moves a folder's times because its names have changed. That is not saved.
+    pub(super) fn touch(&mut self, inode: Inode) -> Result<()> {
+        let (node, time) = (self.tree.node_mut(inode)?, wall_time());
+        (node.attributes.modified, node.changed) = (Some(time), time);
+        Ok(())
+    }
+}

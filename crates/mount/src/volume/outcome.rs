@@ -1,0 +1,193 @@
+//! What follows from the end of an attempt: the change is done, goes on, or meets a conflict.
+
+use std::time::Duration;
+
+use keel::{Kind, VersionNumber};
+
+use super::names::{NAME_BYTES, PATH_BYTES};
+use super::sending::Outcome;
+use super::{State, Volume};
+use crate::freshness::Stamp;
+use crate::journal::{Event, Notice, Token};
+use crate::remote::Stored;
+use crate::tree::{Standing, name_of};
+use crate::{Error, Result};
+
+/// The waits after failed attempts double from the first of these to the second.
+const RETRY: (Duration, Duration) = (Duration::from_millis(100), Duration::from_secs(5));
+/// The wait after a refusal, which only a person can end.
+const RETRY_REFUSED: Duration = Duration::from_secs(30);
+
+impl Volume {
+    pub(super) fn conclude(
+        &self,
+        state: &mut State,
+        token: Token,
+        outcome: Outcome,
+        stamp: Option<Stamp>,
+    ) -> Result<()> {
+        let (entry, now) = (state.pending.entry(token), self.remote.now());
+        let (path, inode) = (entry.change.path.clone(), entry.inode);
+        match outcome {
+            Outcome::Saved { revision, number, content } => {
+                let is_done = revision >= entry.change.revision && !entry.change.is_removal;
+                let has_new_bytes = entry.change.contents.unchanged().is_none();
+                state.pending.record(vec![(token, Event::Saved { revision, number, content })], now)?;
+                let mut is_named = false;
+                if let Some(inode) = inode {
+                    let node = state.tree.node_mut(inode)?;
+                    let is_own = has_new_bytes || node.stored.is_some_and(|stored| stored.is_own);
+                    node.stored = Some(Stored {
+                        number,
+                        content,
+                        attributes: node.attributes,
+                        time: node.changed,
+                        is_own,
+                    });
+                    is_named = node.is_named();
+                }
+                state.tree.note_update(&path, stamp.filter(|_| is_named));
+                let entry = state.pending.entry(token);
+                let result = if entry.is_displaced { Err(Error::Conflict) } else { Ok(()) };
+                if is_done {
+                    return self.end(state, token, &result);
+                }
+                entry.failures = 0;
+                entry.answer(&result, |waiter| waiter.revision <= revision);
+            }
+            Outcome::Removed => {
+                // A file may have hidden a folder of its name, and a folder may have got new files.
+                state.tree.note_update(&path, None);
+                return self.end(state, token, &Ok(()));
+            }
+            Outcome::Overtaken { latest, is_live } => {
+                self.resolve(state, token, is_live.then_some(latest))?;
+                state.tree.note_update(&path, None);
+            }
+            Outcome::Cancelled => {}
+        }
+        let is_awaited = state.pending.get(token).is_some_and(|entry| !entry.waiters.is_empty());
+        self.schedule(&mut state.pending, token, if is_awaited { Duration::ZERO } else { now });
+        Ok(())
+    }
+
+    /// Settles a conflict so that nobody's bytes are lost. `theirs` is the version that came first, unless it is a delete.
+    fn resolve(&self, state: &mut State, token: Token, theirs: Option<VersionNumber>) -> Result<()> {
+        let (change, now) = (&state.pending.entry(token).change, self.remote.now());
+        let (path, is_folder) = (change.path.clone(), change.attributes.kind == Kind::Folder);
+        let redirect =
+            |path: &str, replaces| vec![(token, Event::Redirected { path: path.into(), replaces })];
+        let notice = if change.is_removal {
+            if is_folder || theirs.is_none() || change.replaces.is_none() {
+                return self.end(state, token, &Ok(()));
+            }
+            self.end(state, token, &Err(Error::Conflict))?;
+            Notice::NotRemoved { path, why: "someone else has saved it since".into() }
+        } else if is_folder {
+            // Two sites that make one folder both get it. Of two changes to its mode or time, the later counts.
+            return match change.replaces.and(theirs) {
+                Some(theirs) => state.pending.record(redirect(&path, Some(theirs)), now),
+                None => self.end(state, token, &Ok(())),
+            };
+        } else if change.replaces.is_some() && change.contents.unchanged().is_some() {
+            state.displace(token, &path)?;
+            self.end(state, token, &Err(Error::Conflict))?;
+            Notice::NotDescribed { path }
+        } else if theirs.is_none() {
+            state.pending.record(redirect(&path, None), now)?;
+            state.pending.entry(token).since = Duration::ZERO;
+            Notice::SavedAgain { path }
+        } else {
+            let copy = copy_of(&path, &self.settings.top, fastrand::u32(..));
+            state.pending.record(redirect(&copy, None), now)?;
+            state.displace(token, &copy)?;
+            Notice::BothKept { path, copy }
+        };
+        (self.settings.tell)(notice);
+        Ok(())
+    }
+
+    pub(super) fn note_failure(&self, state: &mut State, token: Token, error: Error) {
+        let Some(entry) = state.pending.get(token) else { return };
+        let (now, why, path) = (self.remote.now(), error.to_string(), entry.change.path.clone());
+        let (is_news, is_refused) =
+            (entry.change.trouble.as_ref() != Some(&why), !matches!(error, Error::Unavailable(_)));
+        // A removal holds nobody's bytes, so it need not wait for a right that may never come.
+        if entry.change.is_removal
+            && error.errno() == rustix::io::Errno::ACCESS
+            && let was_saved = entry.change.replaces.is_some()
+            && self.end(state, token, &if was_saved { Err(Error::Conflict) } else { Ok(()) }).is_ok()
+        {
+            state.tree.note_update(&path, None);
+            if was_saved {
+                (self.settings.tell)(Notice::NotRemoved { path, why });
+            }
+            return;
+        }
+        if is_news {
+            // Only `keel pending` needs this.
+            _ = state.pending.record(vec![(token, Event::Failed(why))], now);
+        }
+        let entry = state.pending.entry(token);
+        entry.answer(&Err(error), |waiter| is_refused || now >= waiter.patient_until);
+        let wait =
+            if is_refused { RETRY_REFUSED } else { RETRY.1.min(RETRY.0 * (1 << entry.failures.min(16))) };
+        entry.failures += 1;
+        self.schedule(&mut state.pending, token, now + wait);
+    }
+
+    /// Ends a change, and gives this answer to all who wait for it.
+    fn end(&self, state: &mut State, token: Token, answer: &Result<()>) -> Result<()> {
+        let entry = state.pending.entry(token);
+        let (inode, waiters) = (entry.inode, std::mem::take(&mut entry.waiters));
+        let recorded = state.pending.record(vec![(token, Event::Ended)], self.remote.now());
+        waiters.into_iter().for_each(|waiter| _ = waiter.answer.send(recorded.clone().and(answer.clone())));
+        recorded?;
+        if let Some(inode) = inode {
+            state.tree.node_mut(inode)?.token = None;
+            state.tree.drop_if_unused(inode);
+        }
+        Ok(())
+    }
+}
+
+impl State {
+    /// Takes the name from a change's node. Programs that have it open go on with it, at this path.
+    fn displace(&mut self, token: Token, path: &str) -> Result<()> {
+        let entry = self.pending.entry(token);
+        (entry.is_displaced, entry.since) = (true, Duration::ZERO);
+        let Some(inode) = entry.inode else { return Ok(()) };
+        let node = self.tree.node_mut(inode)?;
+        let (parent, old_path) = (node.parent, std::mem::replace(&mut node.path, path.into()));
+        if node.is_named() {
+            self.tree.detach(parent, name_of(&old_path), Standing::Displaced)
+        } else {
+            node.standing = Standing::Displaced;
+            Ok(())
+        }
+    }
+}
+
+/// The path for the losing side of a conflict: `notes.conflict-1a2b3c4d.txt`, in the same folder if there is room.
+fn copy_of(path: &str, top: &str, number: u32) -> String {
+    let name = name_of(path);
+    let (stem, ending) =
+        name.split_at(name.rfind('.').filter(|dot| *dot > 0 && name.len() - dot <= 16).unwrap_or(name.len()));
+    let (folder, tail) = (&path[..path.len() - name.len()], format!(".conflict-{number:08x}{ending}"));
+    let folder = if folder.len() + tail.len() < PATH_BYTES { folder } else { top };
+    let room = NAME_BYTES.min(PATH_BYTES - folder.len()).saturating_sub(tail.len());
+    format!("{folder}{}{tail}", &stem[..stem.floor_char_boundary(room)])
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_conflicts_copy_keeps_its_ending_and_fits_every_limit() {
+        assert_eq!(copy_of("a/notes.txt", "", 1), "a/notes.conflict-00000001.txt");
+        assert_eq!(copy_of("a.b/.profile", "", 1), "a.b/.profile.conflict-00000001");
+        assert!(copy_of(&"é".repeat(127), "", 1).len() <= NAME_BYTES);
+        assert_eq!(copy_of(&format!("top/{}f", "d/".repeat(509)), "top/", 1), "top/f.conflict-00000001");
+    }
+}

@@ -1,0 +1,98 @@
+//! Taking up the changes that an earlier mount left.
+
+use futures_util::{StreamExt, TryStreamExt, stream};
+
+use super::sending::Outcome;
+use super::{State, Volume};
+use crate::Result;
+use crate::journal::{Change, Token};
+use crate::remote::Stored;
+use crate::tree::{Inode, Node, ROOT, folders_of, name_of, wall_time};
+
+const READS_AT_ONCE: usize = 64;
+
+impl Volume {
+    pub(super) async fn recover(&self) -> Result<()> {
+        let tokens = self.state.lock().pending.tokens();
+        let checks = stream::iter(tokens).map(|token| self.catch_up(token));
+        checks.buffer_unordered(READS_AT_ONCE).try_collect::<()>().await?;
+        let folders = {
+            let mut state = self.state.lock();
+            let mut tokens = state.pending.tokens();
+            // Of two changes at one path, the one to a newer version is shown.
+            tokens.sort_by_key(|token| {
+                let replaces = state.pending.get(*token).and_then(|entry| entry.change.replaces);
+                replaces.map(std::cmp::Reverse)
+            });
+            tokens.into_iter().try_for_each(|token| state.show(token))?;
+            let is_implied = |inode: &Inode| state.tree.node(*inode).is_ok_and(|node| node.token.is_none());
+            Vec::from_iter(state.tree.subtree(ROOT).into_iter().skip(1).filter(is_implied))
+        };
+        stream::iter(folders)
+            .map(|inode| self.read_marker(inode))
+            .buffer_unordered(READS_AT_ONCE)
+            .try_collect()
+            .await
+    }
+
+    /// Learns of a save of this change that the log does not have. After a power cut it may be newer than all that the
+    /// log has, and the change is then done.
+    async fn catch_up(&self, token: Token) -> Result<()> {
+        let (path, replaces) = {
+            let mut state = self.state.lock();
+            let change = &state.pending.entry(token).change;
+            (change.path.clone(), change.replaces)
+        };
+        match self.remote.labelled(&path, token).await? {
+            Some((attempt, Stored { number, content, .. })) if Some(number) > replaces => {
+                let saved = Outcome::Saved { revision: attempt.revision, number, content };
+                self.conclude(&mut self.state.lock(), token, saved, None)
+            }
+            _ => Ok(()),
+        }
+    }
+
+    async fn read_marker(&self, inode: Inode) -> Result<()> {
+        let marker = self.remote.find(&self.path(inode)?).await?.and_then(|item| item.stored);
+        self.state.lock().tree.node_mut(inode).map(|node| node.take_marker(marker))
+    }
+}
+
+impl State {
+    /// Gives a change a node, unless another has its name. It is sent either way.
+    fn show(&mut self, token: Token) -> Result<()> {
+        let Change { path, replaces, attributes, contents, is_removal, .. } =
+            self.pending.entry(token).change.clone();
+        if is_removal {
+            return Ok(());
+        }
+        let (top, time, mut parent) = (self.tree.node(ROOT)?.path.len(), wall_time(), ROOT);
+        for folder in folders_of(&path).filter(|folder| folder.len() > top && *folder != path) {
+            parent = match self.tree.child(parent, name_of(folder)) {
+                Ok(Some(inode)) => inode,
+                Ok(None) => self.tree.add(parent, Node::of_stored(folder.into(), None))?,
+                Err(_) => return Ok(()),
+            };
+        }
+        let stored = replaces.zip(contents.source());
+        let stored = stored.map(|(number, it)| Stored {
+            number,
+            content: it.content,
+            attributes,
+            time,
+            is_own: false,
+        });
+        let inode =
+            match if path.len() == top { Ok(Some(ROOT)) } else { self.tree.child(parent, name_of(&path)) } {
+                Ok(None) => self.tree.add(parent, Node::new(path.clone(), attributes, time, stored))?,
+                Ok(Some(inode)) => inode,
+                Err(_) => return Ok(()),
+            };
+        let node = self.tree.node_mut(inode)?;
+        if node.path == path && node.token.is_none() {
+            (node.token, node.attributes, node.stored) = (Some(token), attributes, stored);
+            self.pending.entry(token).inode = Some(inode);
+        }
+        Ok(())
+    }
+}

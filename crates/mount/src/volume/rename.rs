@@ -1,0 +1,223 @@
+//! Renaming. Keel decides, unless no other site can know of what is renamed.
+
+use std::collections::BTreeMap;
+
+use keel::VersionNumber;
+use keel::exact::Renaming;
+use rustix::io::Errno;
+
+use super::names::{PATH_BYTES, RACES};
+use super::{State, Volume};
+use crate::journal::Event;
+use crate::remote::Stored;
+use crate::tree::{Inode, Standing, name_of, wall_time};
+use crate::{Error, Result};
+
+/// A folder, and a name in it.
+type Name<'a> = (Inode, &'a str);
+
+struct Rename<'a> {
+    inode: Inode,
+    from: Name<'a>,
+    to: Name<'a>,
+    old_path: String,
+    new_path: String,
+    may_replace: bool,
+}
+
+/// For each path that Keel has moved, the version that it had, and the one that it has under its new name.
+type Moved = BTreeMap<String, (VersionNumber, VersionNumber)>;
+
+impl Volume {
+    /// Fails with `ESTALE` if someone else has changed the source. The kernel then looks it up again.
+    pub async fn rename(&self, from: Name<'_>, to: Name<'_>, may_replace: bool) -> Result<()> {
+        let is_folder = self.state.lock().child_of_kind(from.0, from.1, true).is_ok();
+        let _alone = if is_folder { Some(self.naming.write().await) } else { None };
+        let _naming = if is_folder { None } else { Some(self.naming.read().await) };
+        self.know(to.0, to.1, self.usual_need()).await?;
+        let folder_in_the_way = self.state.lock().child_of_kind(to.0, to.1, true);
+        if let Ok(folder) = folder_in_the_way {
+            self.know_all(folder, self.usual_need()).await?;
+        }
+        let rename = {
+            let mut state = self.state.lock();
+            let inode = state.child_of_kind(from.0, from.1, is_folder)?;
+            let node = state.tree.node(inode)?;
+            let (old_path, new_path) = (node.path.clone(), state.new_path(to.0, to.1, node.attributes.kind)?);
+            let rename = Rename { inode, from, to, old_path, new_path, may_replace };
+            if from == to || self.rename_here(&mut state, &rename, is_folder)? {
+                return Ok(());
+            }
+            rename
+        };
+        let _frozen =
+            self.flush_and_freeze(&[&rename.old_path, &rename.new_path]).await.map_err(|error| {
+                // The name now means another's file, which a second try must not take for the caller's.
+                if error == Error::Conflict { Errno::BUSY.into() } else { error }
+            })?;
+        let stamp = self.freshness.for_update();
+        let moved = if is_folder { self.move_folder(&rename).await } else { self.move_file(&rename).await };
+        let mut state = self.state.lock();
+        let result = moved.and_then(|moved| self.follow(&mut state, &rename, &moved));
+        // A file may have hidden a folder of its name, and a folder may have got new files.
+        state.tree.note_update(&rename.old_path, None);
+        state.tree.note_update(&rename.new_path, (result.is_ok() && !is_folder).then_some(stamp));
+        state.tree.doubt_below(rename.inode);
+        result
+    }
+
+    /// Checks a rename, and makes it if that needs no word with Keel. Returns whether it did.
+    fn rename_here(&self, state: &mut State, rename: &Rename, is_folder: bool) -> Result<bool> {
+        let Rename { inode, from, to, old_path, new_path, may_replace } = rename;
+        let target = match state.tree.child(to.0, to.1)? {
+            Some(_) if !may_replace => return Err(Errno::EXIST.into()),
+            Some(_) => Some(state.child_of_kind(to.0, to.1, is_folder)?),
+            None => None,
+        };
+        if is_folder && new_path.starts_with(old_path) {
+            return Err(Errno::INVAL.into());
+        }
+        let is_held = |folder| state.tree.folder(folder).is_ok_and(|(path, _)| state.pending.is_held(path));
+        if !(is_held(*inode) || (is_held(from.0) && is_held(to.0))) {
+            if let Some(folder) = target.filter(|_| is_folder) {
+                self.remove_with(state, folder, Vec::new())?;
+            }
+            return Ok(false);
+        }
+        let (inodes, now, mut events) = (state.tree.subtree(*inode), self.remote.now(), Vec::new());
+        for inode in &inodes {
+            let node = state.tree.node(*inode)?;
+            let redirected = Event::Redirected { path: rename.path_for(&node.path)?, replaces: None };
+            events.extend(node.token.map(|token| (token, redirected)));
+        }
+        match target {
+            Some(target) => self.remove_with(state, target, events)?,
+            None => state.pending.record(events, now)?,
+        }
+        for inode in inodes {
+            let node = state.tree.node_mut(inode)?;
+            let path = rename.path_for(&node.path)?;
+            state.pending.move_hold(&node.path, &path);
+            node.path = path;
+        }
+        state.pending.extend_holds(new_path, now);
+        self.move_name(state, rename).map(|()| true)
+    }
+
+    async fn move_file(&self, rename: &Rename<'_>) -> Result<Moved> {
+        let stored = {
+            let state = self.state.lock();
+            let node = state.tree.node(rename.inode)?;
+            node.stored.filter(|_| node.is_named()).ok_or(Errno::STALE)?
+        };
+        for _ in 0..RACES {
+            let (latest, is_live) = self.remote.latest(&rename.new_path).await?;
+            if is_live && !rename.may_replace {
+                return Err(Errno::EXIST.into());
+            }
+            let file = Renaming { replaces: Some(latest), ..rename.of(rename.old_path.clone(), stored)? };
+            match self.move_all(vec![file]).await {
+                Err(Error::Conflict) => match self.remote.latest(&rename.old_path).await? {
+                    (_, false) => return Err(Errno::NOENT.into()),
+                    (latest, _) if latest != stored.number => return Err(Errno::STALE.into()),
+                    _ => {}
+                },
+                result => return result,
+            }
+        }
+        Err(Errno::BUSY.into())
+    }
+
+    async fn move_folder(&self, rename: &Rename<'_>) -> Result<Moved> {
+        self.freshness.reach(self.remote.now()).await?;
+        let files =
+            self.remote.walk(&rename.old_path).await?.into_iter().map(|(path, it)| rename.of(path, it));
+        let files = files.collect::<Result<Vec<_>>>()?;
+        if files.is_empty() {
+            return Err(Errno::NOENT.into());
+        }
+        self.move_all(files).await.map_err(|error| match error {
+            Error::Conflict => {
+                let why = "someone changed a file while its folder was renamed, so some files may have the old name";
+                Error::Refused(Errno::BUSY, why.into())
+            }
+            error => error,
+        })
+    }
+
+    async fn move_all(&self, files: Vec<Renaming>) -> Result<Moved> {
+        let numbers = self.remote.rename(&files).await?;
+        Ok(Moved::from_iter(
+            files.into_iter().zip(numbers).map(|(file, new)| (file.from, (file.version, new))),
+        ))
+    }
+
+    /// Makes the tree, and the changes that began meanwhile, follow what Keel has moved.
+    fn follow(&self, state: &mut State, rename: &Rename, moved: &Moved) -> Result<()> {
+        let (mut nodes, mut outdated, mut events) = (Vec::new(), Vec::new(), Vec::new());
+        for inode in state.tree.subtree(rename.inode) {
+            let node = state.tree.node(inode)?;
+            let numbers =
+                moved.get(&node.path).zip(node.stored).filter(|((old, _), stored)| *old == stored.number);
+            let stored = numbers.map(|(&(_, number), stored)| Stored { number, ..stored });
+            if stored.is_none() && node.folder.is_none() {
+                outdated.push((node.parent, name_of(&node.path).to_owned()));
+                continue;
+            }
+            let (path, replaces) = (rename.path_for(&node.path)?, stored.map(|stored| stored.number));
+            events
+                .extend(node.token.map(|token| (token, Event::Redirected { path: path.clone(), replaces })));
+            nodes.push((inode, path, stored));
+        }
+        if state.tree.folder(rename.from.0).is_err() || state.tree.folder(rename.to.0).is_err() {
+            // A folder has vanished meanwhile. Both names are read again.
+            return Ok(());
+        }
+        // What a program writes to the file that was replaced goes nowhere.
+        let replaced = state.child_of_kind(rename.to.0, rename.to.1, false).ok();
+        let replaced =
+            replaced.map(|inode| Ok::<_, Error>((inode, state.copy_of_change(inode)?))).transpose()?;
+        if let Some((inode, _)) = replaced {
+            events.extend(state.tree.node(inode)?.token.map(|token| (token, Event::Ended)));
+        }
+        state.pending.record(events, self.remote.now())?;
+        if let Some((inode, change)) = replaced {
+            state.unlink(inode, change)?;
+        }
+        for (parent, name) in outdated {
+            state.tree.detach(parent, &name, Standing::Superseded)?;
+        }
+        for (inode, path, stored) in nodes {
+            let node = state.tree.node_mut(inode)?;
+            (node.path, node.stored) = (path, stored);
+        }
+        self.move_name(state, rename)
+    }
+
+    fn move_name(&self, state: &mut State, Rename { inode, from, to, .. }: &Rename) -> Result<()> {
+        state.tree.take(from.0, from.1)?;
+        state.tree.attach(to.0, *inode)?;
+        state.tree.node_mut(*inode)?.changed = wall_time();
+        state.touch(to.0)?;
+        self.note_departure(state, from.0)
+    }
+}
+
+impl Rename<'_> {
+    /// The new path of the renamed node, or of something below it.
+    fn path_for(&self, path: &str) -> Result<String> {
+        let path = format!("{}{}", self.new_path, &path[self.old_path.len()..]);
+        if path.len() > PATH_BYTES { Err(Errno::NAMETOOLONG.into()) } else { Ok(path) }
+    }
+
+    fn of(&self, from: String, Stored { number, content, attributes, .. }: Stored) -> Result<Renaming> {
+        Ok(Renaming {
+            to: self.path_for(&from)?,
+            from,
+            version: number,
+            content,
+            kind: attributes.kind,
+            replaces: None,
+        })
+    }
+}
