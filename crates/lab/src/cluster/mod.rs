@@ -8,6 +8,7 @@ mod pipe;
 mod process;
 pub mod serve;
 mod tally;
+mod tracer;
 mod usage;
 mod wiretap;
 

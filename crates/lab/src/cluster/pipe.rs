@@ -26,6 +26,8 @@ pub(super) struct ServerSetup {
     pub start_unix_us: Option<i64>,
     pub drop_page_cache_ms: Option<u64>,
     pub record_messages: bool,
+    /// The file for a primary's trace, in a run with `--stages`.
+    pub trace: Option<PathBuf>,
 }
 
 /// A line from a server to the lab. Times are from the start of the measured run.

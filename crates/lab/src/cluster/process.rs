@@ -24,6 +24,7 @@ use super::tally::Tally;
 use crate::clock::Clock;
 use crate::cores::CpuAccount;
 use crate::folder::RunFolder;
+use crate::formats::trace;
 use crate::formats::workload::FaultKind;
 use crate::plan::{Plan, PlannedFault, PlannedServer};
 use crate::wan::{self, ServerLinks};
@@ -129,6 +130,8 @@ impl Process {
             start_unix_us: self.start_unix_us,
             drop_page_cache_ms: self.plan.setup.workload.cluster.drop_page_cache_ms,
             record_messages: self.plan.setup.workload.cluster.record_messages,
+            trace: (self.plan.setup.stages && self.server.role == Role::Primary)
+                .then(|| self.log.with_extension(trace::EXTENSION)),
         }
     }
 

@@ -19,7 +19,7 @@ use parking_lot::Mutex;
 use rustix::process::{Signal, set_parent_process_death_signal};
 
 use super::pipe::{Sample, ServerReport, ServerSetup};
-use super::{Usage, disk, wiretap};
+use super::{Usage, disk, tracer, wiretap};
 use crate::clock::{Clock, SECOND, duration, unix_us};
 use crate::formats::workload::FaultKind;
 use crate::plan::PlannedFault;
@@ -58,6 +58,7 @@ pub fn command() -> Result<()> {
         start_unix_us,
         drop_page_cache_ms,
         record_messages,
+        trace,
     } = read_line()?;
     namespace.as_deref().map_or(Ok(()), wan::enter)?;
 
@@ -79,6 +80,10 @@ pub fn command() -> Result<()> {
     if record_messages {
         let log = File::options().create(true).append(true).open(folder.join("received"))?;
         hooks.wrap = Some(wiretap::wrap(log, hooks.wrap.take()));
+    }
+    if let Some(trace) = trace {
+        hooks.wrap =
+            Some(tracer::wrap(File::options().create(true).append(true).open(trace)?, hooks.wrap.take()));
     }
     let folder = Folder::new(folder);
     if let Some(spacing) = drop_page_cache_ms.map(Duration::from_millis) {

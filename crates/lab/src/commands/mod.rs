@@ -56,6 +56,7 @@ impl ClusterArgs {
             start_unix_us: None,
             demo_site: None,
             data: None,
+            stages: false,
         })
     }
 

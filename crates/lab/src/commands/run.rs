@@ -50,6 +50,10 @@ pub struct Args {
     /// After the preload, hold the servers to this many cores, and the load to the others.
     #[arg(long, value_name = "COUNT", conflicts_with = "any_core")]
     server_cores: Option<usize>,
+    /// Trace the primaries, and report where the time of saves goes.
+    #[arg(long)]
+    // Off by default, since a figure should not include the tracing: see journal/mending-the-measure.md.
+    stages: bool,
     #[command(flatten)]
     machines: MachineArgs,
     /// When the measured run begins. Leave time for the preload and the warm-up.
@@ -109,7 +113,7 @@ impl Args {
             self.server_cores.is_none_or(|count| (1..cores).contains(&count)),
             "--server-cores must be at least 1, and leave the load one of the {cores} cores"
         );
-        setup.sharing = self.sharing;
+        (setup.sharing, setup.stages) = (self.sharing, self.stages);
         setup.data = self.data.as_deref().map(std::path::absolute).transpose()?;
         self.machines.spread(&mut setup)?;
         setup.start_unix_us = self.start_at.map(micros);

@@ -5,6 +5,7 @@ pub mod hosts;
 pub mod probe;
 pub mod run_info;
 pub mod topology;
+pub mod trace;
 pub mod workload;
 
 mod document;

@@ -29,6 +29,9 @@ pub struct Setup {
     pub demo_site: Option<usize>,
     /// Where the servers' folders are, if not in the run's folder.
     pub data: Option<PathBuf>,
+    /// Whether the primaries write traces, from which the report tells where the time of saves goes.
+    #[serde(default)]
+    pub stages: bool,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, clap::ValueEnum)]

@@ -21,6 +21,7 @@ fn setup(more: &str, hosts: &str, me: usize) -> Setup {
         start_unix_us: None,
         demo_site: None,
         data: None,
+        stages: false,
     }
 }
 

@@ -16,6 +16,7 @@ const WORDS: &[(&str, &str)] = &[
     ("small saves", "updates of at most 64 KiB"),
     ("path", "what the network alone makes a save wait: to the leader, and then three rounds of messages"),
     ("excess", "a wait less what the network alone costs, and so the part that Keel adds"),
+    ("hop", "a message's way from one server's logic to another's, less the network's delay"),
     ("plain read", "a read that a nearby cache may answer with data that lags by a set time"),
     ("fresh read", "a read that is sure to see every save that ended before it began"),
     ("limit", "one round trip to the nearest quorum of the file's servers, which no fresh read can beat"),

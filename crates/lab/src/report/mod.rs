@@ -12,6 +12,7 @@ mod percentiles;
 mod plot;
 mod progress;
 mod recovery;
+mod stages;
 mod tables;
 #[cfg(test)]
 mod tests;
@@ -34,6 +35,7 @@ use content::{Copies, Goodput};
 use measured::Measured;
 use progress::{Carried, Second, Stall, Throughput};
 use recovery::Recovery;
+use stages::Stages;
 use waits::Waits;
 
 #[derive(Clone, Debug, Default, clap::Args)]
@@ -75,6 +77,7 @@ struct Report {
     conditions: Conditions,
     #[serde(flatten)]
     waits: Waits,
+    stages: Option<Stages>,
     seconds: Vec<Second>,
 }
 
@@ -126,6 +129,7 @@ impl Report {
             throughput: progress::throughput(&measured),
             errors: progress::errors(&measured),
             seconds: progress::seconds_of(&measured),
+            stages: Stages::of(&measured, &topology, info.start_unix_us, &args.folders)?,
             conditions,
             waits,
         })

@@ -7,6 +7,7 @@ use super::Report;
 use super::conditions::Network;
 use super::content::{Rate, Sent};
 use super::percentiles::Percentiles;
+use super::stages::{Share, Stages};
 use super::waits::{Figure, Summary, Worst};
 use crate::clock::seconds;
 use crate::formats::history::Outcome;
@@ -25,9 +26,20 @@ macro_rules! row {
 }
 
 pub(super) fn of(report: &Report) -> Vec<Table> {
-    let shown =
-        [throughput, waits, streams_of_saves, periods, content, faults, errors, costs, shaped_links, summary]
-            .map(|table| table(report));
+    let shown = [
+        throughput,
+        waits,
+        stages,
+        streams_of_saves,
+        periods,
+        content,
+        faults,
+        errors,
+        costs,
+        shaped_links,
+        summary,
+    ]
+    .map(|table| table(report));
     let details =
         [promises, places, streams, leaders, links].map(|table| Table { is_detail: true, ..table(report) });
     shown.into_iter().chain(details).filter(|table| !table.rows.is_empty()).collect()
@@ -200,6 +212,20 @@ fn waits(report: &Report) -> Table {
         ("large reads", &waits.large_read_wait),
     ];
     table("Waits, in ms", &FIGURE, rows.into_iter().filter_map(|(name, waits)| figure(name, waits)))
+}
+
+fn stages(report: &Report) -> Table {
+    let mut rows = Vec::new();
+    if let Some(Stages { saves, followed, stages }) = &report.stages {
+        let line = |words: String, middle: f64, slowest: f64| {
+            row![words, format!("{middle:.2}"), format!("{slowest:.2}")]
+        };
+        let sum = |of: fn(&Share) -> f64| stages.iter().map(of).sum();
+        rows.extend(stages.iter().map(|share| line(share.words.to_owned(), share.middle, share.slowest)));
+        let all = format!("all, in {followed} saves followed of {saves}");
+        rows.push(line(all, sum(|share| share.middle), sum(|share| share.slowest)));
+    }
+    table("Where small saves' excess goes, in mean ms", &["", "the middle half", "the slowest 1%"], rows)
 }
 
 fn streams(report: &Report) -> Table {

@@ -104,6 +104,19 @@ fn a_lab_with_several_threads_saves_once_for_each_job_of_each_user() {
 }
 
 #[test]
+fn the_stages_show_a_slow_disk_and_a_slow_signer() {
+    let bench = Bench::new(&format!("cluster.sync_ms = 10\ncluster.sign_ms = 30\n{SAVES_AND_READS}"));
+    succeed(bench.run("run").arg("--stages"));
+    let stages = &bench.report("run")["stages"];
+    assert!(stages["followed"].as_u64() > stages["saves"].as_u64().map(|saves| saves / 2), "{stages}");
+    for (stage, least) in [("syncs", 10.0), ("signing", 15.0)] {
+        let share =
+            stages["stages"].as_array().unwrap().iter().find(|share| share["stage"] == stage).unwrap();
+        assert!(share["middle"].as_f64().unwrap() >= least, "{stages}");
+    }
+}
+
+#[test]
 fn servers_and_load_are_pinned_apart() {
     let bench = Bench::new(SAVES_AND_READS);
     let list = "for server in $(cat /proc/$PPID/task/*/children); do
