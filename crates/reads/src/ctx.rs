@@ -42,6 +42,13 @@ impl Ctx<'_> {
         self.now.instant >= moment
     }
 
+    /// The next of this server's beats with this period. Timers that fall on beats share a waking, whatever their ring.
+    /// Each server's beats have a phase of their own.
+    pub fn next_beat(&self, period: Duration) -> Instant {
+        let past = (self.now.instant.0 + self.topology.phase).as_nanos() % period.as_nanos();
+        self.after(period - Duration::from_nanos(past as u64))
+    }
+
     /// A pseudo-random duration up to `most`, which differs between servers.
     pub fn jitter(&self, most: Duration) -> Duration {
         let drawn = Hash::of("keel/tree/jitter", &(self.topology.context.entropy, self.ring, self.now.time));

@@ -222,7 +222,10 @@ impl Mirror {
     }
 
     fn count_read(&mut self, ctx: &mut Ctx, link: Link, tag: Tag, user: PublicKey, bytes: u64) {
-        if self.demand.count_read(ctx.now.instant, user, bytes) && ctx.topology.shares_reads_of(ctx.ring) {
+        let now = ctx.now.instant;
+        let is_crowded =
+            self.demand.count_read(now, user, bytes) || ctx.shared.answers.has_standing_queue(now);
+        if is_crowded && ctx.topology.shares_reads_of(ctx.ring) {
             ctx.reply(link, tag, Reply::Crowded(ctx.ring));
         }
     }
@@ -539,7 +542,7 @@ impl Mirror {
         }
         let Some(following) = &mut self.following else { return };
         following.parent.poll(ctx, &mut self.epoch_chain, self.chain.as_ref().map(Chain::header));
-        if let Some(height) = self.reads.wanted.take() {
+        if let Some(height) = self.reads.take_wanted() {
             following.parent.hurry(ctx, height);
         }
         let Some(chain) = self.chain.as_ref().filter(|_| !self.damaged) else { return };

@@ -8,7 +8,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use keel_machine::Context;
-use keel_proof::{Committee, Directory, EpochChain, Placement, RingId, Role, ServerId, SiteId};
+use keel_proof::{Committee, Directory, EpochChain, Hash, Placement, RingId, Role, ServerId, SiteId};
 
 const FAN_OUT: usize = 4;
 
@@ -16,13 +16,16 @@ pub struct Topology {
     pub context: Context,
     pub site: SiteId,
     pub role: Role,
+    /// See [`Ctx::next_beat`](crate::ctx::Ctx::next_beat).
+    pub phase: Duration,
 }
 
 impl Topology {
     pub fn new(context: Context) -> Self {
         let me = context.directory.servers.get(&context.me).expect("a server is in its own directory");
         let (site, role) = (me.site, me.role);
-        Self { context, site, role }
+        let Hash([low, high, ..]) = Hash::of("keel/tree/phase", &context.entropy);
+        Self { context, site, role, phase: Duration::from_millis(u16::from_le_bytes([low, high]).into()) }
     }
 
     fn placement(&self) -> &Placement {
@@ -42,10 +45,17 @@ impl Topology {
         ring == RingId::CATALOG || self.placement().followers(ring).contains(&self.context.me)
     }
 
-    /// Whether another secondary at this site could take some of the ring's reads. The catalog's reads are always
-    /// spread.
+    /// Whether another server at this site, a secondary, could take some of the ring's reads. The catalog's reads are
+    /// always spread over the secondaries.
     pub fn shares_reads_of(&self, ring: RingId) -> bool {
-        self.role == Role::Secondary && ring != RingId::CATALOG && self.placement().ranked(ring).len() > 1
+        let secondaries = self.placement().ranked(ring).len();
+        if self.role == Role::Primary { secondaries > 0 } else { ring != RingId::CATALOG && secondaries > 1 }
+    }
+
+    /// Whether this is the secondary that takes the ring's fresh reads, because its site has no member.
+    pub fn stands_in_for_member(&self, committee: &Committee) -> bool {
+        committee.members.iter().all(|member| member.site != self.site)
+            && self.placement().ranked(committee.ring).first() == Some(&self.context.me)
     }
 
     pub fn site_of(&self, server: ServerId) -> Option<SiteId> {

@@ -3,6 +3,9 @@
 //! No promise may break, every call must be answered, and saves must stay within their limits. The time is
 //! simulated, so the figures are exact; `--nocapture` shows them.
 
+#[path = "attacks/own_member.rs"]
+mod own_member;
+
 use std::time::Duration;
 
 use keel_adversary::{Attack, Tally};

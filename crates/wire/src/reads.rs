@@ -1,6 +1,7 @@
 //! Messages to the reads part of a server, primary or secondary, which holds certified state and serves it.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use keel_proof::content::ChunkId;
@@ -14,6 +15,10 @@ use crate::{Lane, Tag};
 
 /// The most nodes that a read may name as held. That is enough for two paths from the root, in a map of any size.
 pub const MOST_HELD_NODES: usize = 32;
+
+/// A member pushes a ring's blocks to its own site once in this time, unless a reader waits for them. Each certificate that
+/// it sends out costs every follower, and every reader, 2f+1 signature checks.
+pub const PUSH_PACE: Duration = Duration::from_millis(50);
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum ToReads {

@@ -50,8 +50,8 @@ pub enum Reply {
         proof: Proof,
         slice: Option<Slice>,
     },
-    /// Advice from a secondary, ahead of its reply to a read: the client should spread its reads of this ring over
-    /// the site's secondaries.
+    /// Advice, ahead of a reply to a read: the client should spread its reads of this ring over the site's secondaries.
+    /// From a member: the client should take its fresh reads to them too.
     Crowded(RingId),
     /// The answers to several updates, each with its own tag. The reply's tag is ignored.
     Outcomes(Outcomes),

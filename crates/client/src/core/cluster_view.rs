@@ -14,6 +14,7 @@ use super::lateness::Slack;
 use super::read::overtaken::Overtaken;
 use super::read::proof_cache::ProofCache;
 use super::read::route::Route;
+use super::read::unpushed::Unpushed;
 use super::save::window::UpdateWindow;
 use super::save::witnesses::Witnesses;
 use super::servers::Servers;
@@ -21,6 +22,9 @@ use crate::{Error, ServerError};
 
 /// After a server is caught lying, it is asked only as a last resort for this long.
 const SHUN: Duration = Duration::from_secs(60);
+
+/// After a member says that it is crowded, it is spared for this long the reads that a secondary can answer.
+const SPARE_CROWDED: Duration = Duration::from_secs(30);
 
 /// One client's knowledge of the cluster. All the client's users and tasks share it.
 pub struct ClusterView {
@@ -70,6 +74,7 @@ pub(crate) struct Ring {
     /// The members that recently confirmed that the leader is busy.
     pub say_leader_is_busy: BanList,
     pub witnesses: Witnesses,
+    pub unpushed: Unpushed,
     /// The last certificate verified, with its committee. The next answer often carries the same certificate.
     checked: Option<(Arc<Committee>, Verified<Certificate>)>,
 }
@@ -250,10 +255,14 @@ impl ClusterView {
         &self.verifier
     }
 
-    /// A secondary says that it has too many of this ring's reads. Fresh reads are not spread in response, since
-    /// they are cheapest when they share one secondary's rounds of attestations.
+    /// A server says that it has too many of this ring's reads. Fresh reads leave a member then, but are not spread,
+    /// since they are cheapest when they share one secondary's rounds of attestations.
     pub(crate) fn on_crowded(&mut self, now: Instant, ring: RingId, server: ServerId) {
-        self.routes.entry((ring, false)).and_modify(|route| route.on_crowded(now, server));
+        if self.knows(ring) && self.committee(ring).member(server).is_ok() {
+            self.servers.crowded.ban(now, server, SPARE_CROWDED);
+        } else {
+            self.routes.entry((ring, false)).and_modify(|route| route.on_crowded(now, server));
+        }
     }
 
     /// The route for reads of this kind, which is planned on first use.
@@ -361,6 +370,7 @@ impl Ring {
             busy: BanList::default(),
             say_leader_is_busy: BanList::default(),
             witnesses: Witnesses::default(),
+            unpushed: Unpushed::default(),
             checked: None,
         }
     }

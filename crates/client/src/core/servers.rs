@@ -20,6 +20,8 @@ pub(crate) struct Servers {
     pub shunned: BanList,
     /// The servers that have lately said that they are overloaded.
     pub overloaded: BanList,
+    /// The members that have lately said that they have too many reads.
+    pub crowded: BanList,
 }
 
 impl Servers {

@@ -556,3 +556,31 @@ fn one_liar_more_than_the_ring_tolerates_fails_verification() {
     }
     assert_eq!(stage.wait_for_the_end().class(), Class::Unverified);
 }
+
+#[test]
+fn fresh_reads_go_to_the_sites_member_unless_it_is_crowded() {
+    let (ring, _, two, mut stage) = two_versions();
+    let fresh_read = |stage: &mut Stage| {
+        let (server, read) = stage.read(&ring, Recency::Fresh);
+        stage.reply(server, honest(&two, &read, b"two"));
+        server
+    };
+    assert_eq!(fresh_read(&mut stage), ServerId(0));
+    stage.reply(ServerId(0), Reply::Crowded(ring.epoch_chain.ring()));
+    assert_eq!(fresh_read(&mut stage), ring.directory.placement(HOME).ranked(ring.epoch_chain.ring())[0]);
+    stage.pass_time(Duration::from_secs(30));
+    assert_eq!(fresh_read(&mut stage), ServerId(0));
+}
+
+#[test]
+fn a_user_whose_floor_is_not_pushed_yet_reads_at_the_member_but_does_not_stay() {
+    let (mut ring, _, two, mut stage) = two_versions();
+    let (member, read) = stage.read(&ring, Recency::Fresh);
+    stage.reply(member, honest(&two, &read, b"two"));
+    let at_member = [(); 4].map(|()| {
+        stage.pass_time(Duration::from_millis(25));
+        let newer = ring.save("a", b"newer");
+        stage.read_from(&newer, &ring, b"newer") == member
+    });
+    assert_eq!(at_member, [true, false, false, false]);
+}

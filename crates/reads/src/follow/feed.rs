@@ -4,15 +4,15 @@
 //! slot is a *guest*. It gets one push for each request, out of the [budget](crate::budget), so faulty servers
 //! cannot starve it by taking every slot.
 //!
-//! Pushes are paced. A user who reads right after saving would have to wait for the next push, so a child may ask
-//! for its push to be hurried.
+//! A member paces its pushes, and a child whose reader waits for one may ask for it to be hurried. A secondary passes
+//! on at once what it is pushed.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
 use keel_machine::Instant;
 use keel_proof::{Height, Position, Role, ServerId};
-use keel_wire::reads::ToMirror;
+use keel_wire::reads::{PUSH_PACE, ToMirror};
 
 use super::parent::IDLE_TICK;
 use crate::budget::TO_SECONDARIES;
@@ -25,11 +25,12 @@ const MEMBER_SLOTS_A_SITE: usize = 3;
 const GUESTS: usize = 16;
 const LEASE: Duration = Duration::from_secs(2);
 
-/// The least time between pushes. A member's is longer, since each certificate that it sends out costs every
-/// follower, and every reader, 2f+1 signature checks.
-const MEMBER_PACE: Duration = Duration::from_millis(20);
-const SECONDARY_PACE: Duration = Duration::from_millis(2);
-const HURRIED_PACE: Duration = Duration::from_millis(6);
+/// A member's [`PUSH_PACE`] toward other sites. A save is readable last at a site with no member, and fresh reads there
+/// wait for these pushes. A request to hurry would come too late.
+const FAR_PACE: Duration = Duration::from_millis(20);
+
+/// How often a secondary sends a child the blocks that it has asked for again, or looks whether the budget allows that.
+const RESEND_PACE: Duration = Duration::from_millis(2);
 
 /// How far a push may overdraw the budget. That puts resent blocks ahead of state transfers, which keep the budget
 /// exhausted.
@@ -38,8 +39,6 @@ const OVERDRAFT: Duration = Duration::from_millis(50);
 #[derive(Default)]
 pub struct Feed {
     children: BTreeMap<ServerId, Child>,
-    rests_until: Instant,
-    hurry_rests_until: Instant,
 }
 
 struct Child {
@@ -56,6 +55,8 @@ struct Child {
     wanted: Option<Height>,
     /// When the child's slot expires. `None` for a guest.
     slot_until: Option<Instant>,
+    /// The earliest time for the next push that is not hurried.
+    rests_until: Instant,
 }
 
 impl Feed {
@@ -66,6 +67,7 @@ impl Feed {
         let has_slot =
             known.as_ref().is_some_and(|child| child.slot_until.is_some()) || self.has_free_slot(ctx, from);
         let slot_until = has_slot.then(|| ctx.after(if idle { IDLE_TICK + LEASE } else { LEASE }));
+        let rests_until = known.as_ref().map_or(ctx.now.instant, |child| child.rests_until);
         let child = match known {
             Some(child) if !resync && held >= child.expected => {
                 Child { sent: child.sent.max(held), expected: child.sent, slot_until, ..child }
@@ -77,6 +79,7 @@ impl Feed {
                 owed: true,
                 wanted: None,
                 slot_until,
+                rests_until,
             },
         };
         if has_slot || self.children.len() < SLOTS + GUESTS {
@@ -110,40 +113,24 @@ impl Feed {
     }
 
     pub fn deadline(&self, chain: &Chain) -> Option<Instant> {
-        let hurried = self.children.values().any(|child| child.is_hurried(chain));
-        self.next_for_all(chain).into_iter().chain(hurried.then_some(self.hurry_rests_until)).min()
-    }
-
-    fn next_for_all(&self, chain: &Chain) -> Option<Instant> {
-        self.children.values().any(|child| child.lacks(chain)).then_some(self.rests_until)
+        self.children.values().filter_map(|child| child.due(chain)).min()
     }
 
     pub fn poll(&mut self, ctx: &mut Ctx, chain: &Chain) {
-        if self.next_for_all(chain).is_some_and(|due| ctx.passed(due)) {
-            self.push_to_all(ctx, chain);
-        } else if ctx.passed(self.hurry_rests_until) {
-            let hurried = self.children.iter().filter(|(_, child)| child.is_hurried(chain));
-            for (server, sent) in Vec::from_iter(hurried.map(|(server, child)| (*server, child.sent))) {
-                self.push(ctx, chain, sent, vec![server], false);
-                self.hurry_rests_until = ctx.after(HURRIED_PACE);
-            }
-        }
-    }
-
-    fn push_to_all(&mut self, ctx: &mut Ctx, chain: &Chain) {
         self.expire(ctx);
         // Children that are up to date come first. Children at the same height share one encoded push.
         let mut groups = BTreeMap::<_, Vec<_>>::new();
-        for (server, child) in self.children.iter().filter(|(_, child)| child.lacks(chain)) {
-            groups.entry((child.owed, child.sent)).or_default().push(*server);
+        for (server, child) in &mut self.children {
+            if child.due(chain).is_some_and(|due| ctx.passed(due)) {
+                groups.entry((child.owed, child.sent)).or_default().push(*server);
+                child.rests_until = end_of_rest(ctx, *server, child.owed);
+            }
         }
         for ((owed, sent), servers) in groups {
             if !owed || ctx.shared.budget.is_open(ctx.after(OVERDRAFT)) {
                 self.push(ctx, chain, sent, servers, owed);
             }
         }
-        let pace = if ctx.topology.role == Role::Primary { MEMBER_PACE } else { SECONDARY_PACE };
-        self.rests_until = ctx.after(pace);
     }
 
     fn push(&mut self, ctx: &mut Ctx, chain: &Chain, sent: Option<Height>, to: Vec<ServerId>, owed: bool) {
@@ -167,11 +154,22 @@ impl Feed {
 }
 
 impl Child {
-    fn lacks(&self, chain: &Chain) -> bool {
-        self.owed || self.pushed != chain.snapshot.certificate.position()
+    /// When to push to this child, if it lacks anything.
+    fn due(&self, chain: &Chain) -> Option<Instant> {
+        if !self.owed && self.wanted.is_some_and(|wanted| wanted <= chain.header().height) {
+            return Some(Instant::default());
+        }
+        (self.owed || self.pushed != chain.snapshot.certificate.position()).then_some(self.rests_until)
     }
+}
 
-    fn is_hurried(&self, chain: &Chain) -> bool {
-        !self.owed && self.wanted.is_some_and(|wanted| wanted <= chain.header().height)
+/// When a child that is pushed to now may next be. All rings' rests end together, so that their pushes share a write.
+fn end_of_rest(ctx: &Ctx, child: ServerId, is_owed: bool) -> Instant {
+    let is_near = ctx.topology.site_of(child) == Some(ctx.topology.site);
+    match ctx.topology.role {
+        Role::Primary if is_near && !is_owed => ctx.next_beat(PUSH_PACE),
+        Role::Primary => ctx.next_beat(FAR_PACE),
+        Role::Secondary if is_owed => ctx.after(RESEND_PACE),
+        Role::Secondary => ctx.now.instant,
     }
 }

@@ -33,6 +33,9 @@ const SECONDARYS_SHARES: u64 = 16;
 /// How long a pulled chunk is worth keeping. The secondary has asked another member by then.
 const PULL_PATIENCE: Duration = Duration::from_secs(1);
 
+/// A queue that has stood for this long is no passing burst: the primary has more reads than its link has room for.
+const STANDING: Duration = Duration::from_millis(300);
+
 /// Whom an answer is for.
 #[derive(Clone, Copy)]
 pub struct Recipient {
@@ -53,6 +56,8 @@ pub struct Answers {
     /// The bytes that wait, for each [group](Account::group) that has any.
     group_bytes: BTreeMap<Account, GroupBytes>,
     total_bytes: u64,
+    /// Since when some answer has been waiting, without a break.
+    queued_since: Instant,
 }
 
 /// The answers that wait in one backlog.
@@ -148,6 +153,9 @@ impl Answers {
     }
 
     fn push(&mut self, now: Instant, flow: Flow, answer: Answer, patience: Option<Duration>) {
+        if self.turns.is_empty() {
+            self.queued_since = now;
+        }
         let bytes = self.group_bytes.entry(flow.account.group()).or_default();
         bytes.all += answer.bytes;
         bytes.in_reserve += answer.bytes_in_reserve();
@@ -155,6 +163,10 @@ impl Answers {
         let shares = if matches!(flow.account, Account::Server(_)) { SECONDARYS_SHARES } else { 1 };
         self.turns.push_costing(flow.account.group(), flow, (), answer.bytes.div_ceil(shares) as usize);
         self.backlogs.entry(flow).or_default().push(now, answer, patience);
+    }
+
+    pub fn has_standing_queue(&self, now: Instant) -> bool {
+        !self.turns.is_empty() && now.since(self.queued_since) >= STANDING
     }
 
     pub fn deadline(&self) -> Option<Instant> {

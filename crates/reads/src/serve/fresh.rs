@@ -4,12 +4,15 @@
 //! reader shares only a round that began after its read did. The round ends when any 2f+1 attestations are at or
 //! below the certificate that we hold. A member that attests to a higher position is left out, like a silent
 //! member. Rules Q3 and Q4 say why the answer is then fresh.
+//!
+//! A site's member runs its rounds, over the links that carry its votes. A secondary runs them at a site with no
+//! member, or while that member is faulty or crowded.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
 use keel_machine::{Action, Instant, Snapshot};
-use keel_proof::{Attestation, Epoch, Freshness, Hash, MerklePath, ServerId, merkle_paths};
+use keel_proof::{Attestation, Epoch, Freshness, Hash, Height, MerklePath, RingId, ServerId, merkle_paths};
 use keel_wire::Message;
 use keel_wire::consensus::ToConsensus;
 use keel_wire::reply::Declined;
@@ -17,7 +20,7 @@ use keel_wire::reply::Declined;
 use super::reader::Reader;
 use crate::ctx::Ctx;
 
-/// A new round starts at most this often.
+/// A new round starts at most this often. That bounds what any number of readers can make the members sign.
 const PACE: Duration = Duration::from_millis(16);
 /// While a round has been open for longer than this, the members or their links are overloaded, and more rounds would
 /// add to that. The next round then waits for as long again as the oldest is late, up to [`ASK_AGAIN`].
@@ -26,6 +29,9 @@ const LATE: Duration = Duration::from_millis(300);
 const ASK_AGAIN: Duration = Duration::from_millis(500);
 /// A round that has not ended after this long declines its readers.
 const GIVE_UP: Duration = Duration::from_secs(3);
+/// A secondary that stands in for a member asks for attestations this often, even with no reader, to keep its links to
+/// the members open. Opening them takes up to four round trips, and an unused link is closed after a minute.
+const KEEP_LINKS: Duration = Duration::from_secs(40);
 
 #[derive(Default)]
 pub struct Rounds {
@@ -34,6 +40,10 @@ pub struct Rounds {
     rests_until: Instant,
     open: Vec<Round>,
     readers: usize,
+    /// The epoch whose members were last asked, and when to ask them again for the links' sake.
+    links_kept: (Epoch, Instant),
+    /// The lowest height that a round has come to lack, and lacks nothing else.
+    pub wanted: Option<Height>,
 }
 
 struct Round {
@@ -84,8 +94,10 @@ impl Rounds {
             self.rests_until = ctx.after(PACE - past_tick + late_by.unwrap_or_default().min(ASK_AGAIN));
             self.open.push(Round::new(ctx, std::mem::take(&mut self.gathered)));
         }
+        self.keep_links(ctx, snapshot);
         let mut fresh = Vec::new();
         self.open.retain_mut(|round| {
+            self.wanted = self.wanted.into_iter().chain(round.lacking(snapshot)).min();
             if let Some(attestations) = round.settle(ctx, snapshot) {
                 self.readers -= round.readers.len();
                 let freshness = |path| Freshness { path, attestations: attestations.clone() };
@@ -99,6 +111,19 @@ impl Rounds {
             !round.readers.is_empty()
         });
         fresh
+    }
+
+    /// It needs no timer, since a follower is polled for each push. A ring that has never had a file has no readers yet.
+    fn keep_links(&mut self, ctx: &mut Ctx, snapshot: &Snapshot) {
+        let committee = snapshot.epoch_chain.committee();
+        let has_files = snapshot.certificate.header.updates > 0 || ctx.ring == RingId::CATALOG;
+        if has_files && self.links_kept <= (committee.epoch, ctx.now.instant) {
+            self.links_kept = (committee.epoch, ctx.after(KEEP_LINKS));
+            if ctx.topology.stands_in_for_member(committee) {
+                let attest = ToConsensus::Attest { ring: ctx.ring, nonce: Hash::default() };
+                ctx.out.push(Action::Broadcast(committee.servers().collect(), Message::Consensus(attest)));
+            }
+        }
     }
 
     /// Declines every reader.
@@ -125,6 +150,15 @@ impl Round {
         let attest = Message::Consensus(ToConsensus::Attest { ring: ctx.ring, nonce: self.root });
         ctx.out.push(Action::Broadcast(committee.servers().filter(silent).collect(), attest));
         self.asks_again = ctx.after(ASK_AGAIN);
+    }
+
+    /// The height that would end the round, if there is news, 2f+1 members have attested, and the snapshot is lower.
+    fn lacking(&self, snapshot: &Snapshot) -> Option<Height> {
+        let quorum = snapshot.epoch_chain.committee().quorum();
+        let heights = || self.heard.values().map(|(_, attestation)| attestation.position.height);
+        let is_enough = |height: &Height| heights().filter(|other| other <= height).count() >= quorum;
+        let least = self.news.then(|| heights().filter(is_enough).min())?;
+        least.filter(|height| *height > snapshot.certificate.header.height)
     }
 
     /// 2f+1 valid attestations at or below the snapshot's position, sorted by server. `None` until there are

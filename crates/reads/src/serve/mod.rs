@@ -50,8 +50,8 @@ pub struct Reads {
     advanced: bool,
     recent: RecentHeaders,
     reserve: Reserve,
-    /// The lowest height that a newly held read waits for. The mirror takes it, and asks the parent to hurry.
-    pub wanted: Option<Height>,
+    /// The lowest height that a newly held read waits for.
+    wanted: Option<Height>,
     pub rounds: Rounds,
     pub contents: Contents,
     /// Whether a lookup met a node that our disk has lost.
@@ -160,6 +160,11 @@ impl Reads {
             Ok(Some(answer)) => ctx.answer(to, Reply::Denied { answer, freshness: None }),
             Err(MissingNode(_)) => self.fail(ctx, link, tag),
         }
+    }
+
+    /// The lowest height that a read or a round has begun to wait for. The mirror asks the parent to hurry with it.
+    pub fn take_wanted(&mut self) -> Option<Height> {
+        self.wanted.take().into_iter().chain(self.rounds.wanted.take()).min()
     }
 
     pub fn on_advance(&mut self) {

@@ -467,3 +467,51 @@ fn an_idle_server_finds_the_last_revocation_of_a_long_log_soon_after_a_restart()
     let found = Vec::from_iter(found.flatten());
     assert!(found == keys, "it has found {} of them", found.len());
 }
+
+/// A link is closed after a minute without use, and a fresh read that has to open the links takes five round trips.
+#[test]
+fn only_a_secondary_that_stands_in_for_a_member_keeps_its_links_to_the_members_open() {
+    let mut world = with_file(4);
+    for time in [1000, 50_000, 50_000] {
+        world.run(ms(time));
+        let is_attest =
+            |sent: &_| matches!(sent, &Message::Consensus(ToConsensus::Attest { ring: RING, .. }));
+        let attests = std::mem::take(&mut world.sent).into_iter().filter(|sent| is_attest(&sent.2));
+        let expected = world.ring.members().into_iter().map(|member| (world.ranked(MEMBERLESS)[0], member));
+        assert_eq!(Vec::from_iter(attests.map(|(from, to, _)| (from, to))), Vec::from_iter(expected));
+    }
+}
+
+#[test]
+fn a_fresh_read_at_a_secondary_does_not_wait_out_the_members_pace() {
+    let mut world = with_file(1);
+    for round in 0..10u8 {
+        // The members attest a save that is certified only as their attestations arrive, just after a push.
+        let position = Position { view: View(0), height: world.ring.height().next().next() };
+        world.attesting.extend(world.ring.members().into_iter().map(|member| (member, position)));
+        let (read, began) = (world.fresh_reading("a"), world.now().instant);
+        world.start(world.ranked(HOME)[0], &read);
+        world.run(ms(58));
+        world.save("b", &[round]);
+        world.run(ms(1));
+        world.save("a", &[round]);
+        world.bytes(&read);
+        assert!(world.now().instant.since(began) < ms(70), "one simulated round trip");
+        world.run(ms(40));
+    }
+}
+
+#[test]
+fn a_member_whose_answers_keep_queueing_sends_its_readers_to_the_secondaries() {
+    let mut world = with_file(1);
+    world.save("large", &[7; 64_000]);
+    let mut read_for = |each_ms, time_ms| {
+        for _ in 0..time_ms / each_ms {
+            let read = world.fresh_reading("large");
+            world.start(ServerId(0), &read);
+            world.run(ms(each_ms));
+        }
+        world.crowded.contains(&ServerId(0))
+    };
+    assert_eq!([read_for(20, 1000), read_for(1, 1000)], [false, true]);
+}

@@ -47,6 +47,8 @@ pub struct World {
     pub told: Vec<(ServerId, Event)>,
     pub notices: Vec<(ServerId, Notice)>,
     pub replies: BTreeMap<Tag, Reply>,
+    /// The servers that have told a reader that they are crowded.
+    pub crowded: BTreeSet<ServerId>,
     queue: BTreeMap<(Instant, u64), (ServerId, Input)>,
     instant: Instant,
     heartbeat: Instant,
@@ -107,6 +109,7 @@ impl World {
             told: Vec::new(),
             notices: Vec::new(),
             replies: BTreeMap::new(),
+            crowded: BTreeSet::new(),
             queue: BTreeMap::new(),
             instant: Instant::default(),
             heartbeat: Instant::default(),
@@ -300,6 +303,7 @@ impl World {
         assert_no_search_before_begin_copy(&out);
         for action in out {
             match action {
+                Action::Send(_, Message::Reply(_, Reply::Crowded(_))) => _ = self.crowded.insert(me),
                 Action::Send(Peer::Client(_), Message::Reply(tag, reply)) => {
                     assert!(self.replies.insert(tag, reply).is_none(), "a read is answered once");
                 }

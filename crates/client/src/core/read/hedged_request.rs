@@ -51,6 +51,11 @@ const LONGEST_RETRY_PAUSE: Duration = Duration::from_secs(2);
 pub(crate) trait Question: Send {
     fn user(&self) -> PublicKey;
 
+    /// Whether the answer needs a newer state than the site's secondaries are likely to have.
+    fn is_for_member(&self) -> bool {
+        false
+    }
+
     /// The request. A server should drop it after `patience` in its queue.
     fn message(&mut self, ctx: &Ctx, patience: Duration) -> Message;
 
@@ -219,6 +224,7 @@ impl<Q: Question> HedgedRequest<Q> {
         let urgency = Urgency {
             late: self.late.len(),
             is_bulk: self.chunk_bytes.is_some(),
+            is_for_member: self.question.is_for_member(),
             user: self.question.user(),
         };
         let Some(choice) = route.choose(now, servers, urgency, |server| self.asked_at(server).is_some())

@@ -6,3 +6,4 @@ pub(crate) mod proof_cache;
 pub(crate) mod query;
 pub(crate) mod route;
 pub(crate) mod spread;
+pub(crate) mod unpushed;

@@ -49,6 +49,10 @@ impl ProofCache {
         CachedParts { certificate: self.certificates.get(&ring).cloned(), nodes }
     }
 
+    pub fn has_certificate(&self, ring: RingId) -> bool {
+        self.certificates.contains_key(&ring)
+    }
+
     /// Keeps the certificate of a verified answer, and the nodes that its lookup visited.
     pub fn keep(&mut self, query: &Query, certificate: &Certificate, visited: Vec<Arc<Node>>) {
         let Some(project) = query.project().filter(|_| query.is_of_one_version()) else { return };

@@ -57,6 +57,8 @@ pub(crate) struct Read {
     nonce: Option<Hash>,
     /// The certificate and the nodes that the client holds, and that the answer may leave out.
     cached: CachedParts,
+    /// Whether the read is fresh, or its floor is [unpushed](super::unpushed).
+    is_for_member: bool,
 }
 
 impl Read {
@@ -85,6 +87,11 @@ impl Read {
         } else {
             CachedParts::default()
         };
+        let unpushed = &mut ctx.cluster_view.ring(ring).unpushed;
+        let is_for_member = nonce.is_some()
+            || highest
+                .as_ref()
+                .is_some_and(|it| unpushed.contains(ctx.now.instant, (it.era, it.mark.height)));
         let read = Self {
             session,
             ring,
@@ -103,6 +110,7 @@ impl Read {
             not_after,
             nonce,
             cached,
+            is_for_member,
         };
         Ok(HedgedRequest::new(read, ring, nonce.is_some()))
     }
@@ -154,7 +162,17 @@ impl Read {
             return Err(ServerError::Retired);
         }
         let proof = proof_of(&visited, &past);
-        ctx.cluster_view.proofs.keep(query, &certificate, visited);
+        let ring = ctx.cluster_view.ring(self.ring);
+        let is_from_member = ring.committee().member(server).is_ok();
+        if !is_from_member {
+            ring.unpushed.note_pushed(header);
+        } else if nonce.is_some() {
+            ring.unpushed.note(ctx.now.instant, header);
+        }
+        // The secondary that serves the plain reads may never be pushed this very header.
+        if !(self.is_for_member && is_from_member && ctx.cluster_view.proofs.has_certificate(self.ring)) {
+            ctx.cluster_view.proofs.keep(query, &certificate, visited);
+        }
         Ok((Certified { value: value.into_inner(), certificate, proof, age, server }, past, nonce.is_some()))
     }
 
@@ -266,6 +284,10 @@ impl Read {
 impl Question for Read {
     fn user(&self) -> PublicKey {
         self.session.user()
+    }
+
+    fn is_for_member(&self) -> bool {
+        self.is_for_member
     }
 
     fn message(&mut self, ctx: &Ctx, patience: Duration) -> Message {

@@ -4,6 +4,9 @@
 //! [`PeerHealth`] is skipped. If the first secondary has too many of a ring's reads, they are [`Spread`] over
 //! several.
 //!
+//! A read that needs the newest state begins at the site's member, unless that has said that it is crowded. If such a
+//! read is late, it goes to another member, since the site's secondaries get their blocks from the member that was late.
+//!
 //! When the secondaries that follow the ring fail, the site's member serves the reads, but only briefly. Then the
 //! reads go to a spare secondary, which makes that secondary start to follow the ring.
 //!
@@ -67,6 +70,8 @@ pub(crate) struct Urgency {
     pub late: usize,
     /// Whether the read is of a large chunk. Such a read takes seconds to show that a server is failing.
     pub is_bulk: bool,
+    /// Whether the read needs a newer state than the site's secondaries are likely to have.
+    pub is_for_member: bool,
     pub user: PublicKey,
 }
 
@@ -86,8 +91,8 @@ impl Route {
         fresh: bool,
         entropy: Hash,
     ) -> Self {
-        // Every secondary holds the catalog, so each client starts at a random secondary. Fresh reads all go to the
-        // same secondary, so that they share its rounds of attestations.
+        // Every secondary holds the catalog, so each client starts at a random secondary. Fresh reads that no
+        // member takes all go to the same secondary, so that they share its rounds of attestations.
         let spreads = committee.ring == RingId::CATALOG && !fresh;
         let skip = if spreads { Hash::of("keel/client/route", &entropy).0[0].into() } else { 0 };
         let mut sites: Vec<SiteId> = directory.sites.keys().copied().collect();
@@ -164,7 +169,10 @@ impl Route {
         let (rank, best) = open.clone().min()?;
         let is = |kind, index: usize| index < self.local && self.candidates[index].kind == kind;
         let as_good = open.filter(|(its_rank, _)| *its_rank <= rank).map(|(_, index)| index);
-        // Of servers that are equally good, the user's own secondary comes first, and then a spare that is needed.
+        // Of servers that are equally good, a member that is wanted comes first, then the user's own secondary, and then
+        // a spare that is needed.
+        let member =
+            self.wanted_member(now, servers, urgency).filter(|it| as_good.clone().any(|index| index == *it));
         let users_own = self.spread.choice_of(now, &urgency.user);
         let own = as_good.clone().find(|index| Some(self.candidates[*index].server) == users_own);
         let spare = if needs_spare && is(Kind::Member, best) {
@@ -172,7 +180,7 @@ impl Route {
         } else {
             None
         };
-        let chosen = own.or(spare).unwrap_or(best);
+        let chosen = member.or(own).or(spare).unwrap_or(best);
         let candidate = &mut self.candidates[chosen];
         candidate.peer_health.asked(now);
         Some(Choice {
@@ -181,6 +189,12 @@ impl Route {
             network: candidate.least + candidate.fetch,
             slack: self.slack.allowed(),
         })
+    }
+
+    /// The index of the site's member, if the read should begin there.
+    fn wanted_member(&self, now: Instant, servers: &Servers, urgency: Urgency) -> Option<usize> {
+        let is_wanted = |it: &Candidate| it.kind == Kind::Member && !servers.crowded.contains(now, it.server);
+        urgency.is_for_member.then(|| self.candidates[..self.local].iter().position(is_wanted))?
     }
 
     /// Takes one more local secondary into use, if [`Spread`] says so.
@@ -200,13 +214,13 @@ impl Route {
     }
 
     /// Whether this candidate is of the kind that the read should go to next. The module's comment gives the rules.
-    fn suits(&self, index: usize, Urgency { late, is_bulk, .. }: Urgency) -> bool {
+    fn suits(&self, index: usize, Urgency { late, is_bulk, is_for_member, .. }: Urgency) -> bool {
         let (candidate, is_local) = (&self.candidates[index], index < self.local);
         candidate.kind == Kind::Member
             || match late {
                 0 => is_local || !is_bulk || self.local == 0,
                 LATE_BEFORE_MEMBERS.. => false,
-                _ => is_local && candidate.fetch.is_zero(),
+                _ => is_local && candidate.fetch.is_zero() && !is_for_member,
             }
     }
 
@@ -219,14 +233,15 @@ impl Route {
         urgency: Urgency,
         chosen: ServerId,
     ) -> Option<ServerId> {
-        let candidate = self.candidates.iter_mut().take_while(|candidate| candidate.server != chosen).find(
-            |candidate| {
-                let is_usable =
-                    !servers.is_down(candidate.server) && !servers.is_shunned(now, candidate.server);
-                let is_due = candidate.peer_health.is_doubted() && !candidate.peer_health.is_avoided(now);
-                is_usable && is_due && candidate.is_suspect(now, servers, urgency)
-            },
-        )?;
+        let before = self.candidates.iter().take_while(|candidate| candidate.server != chosen).count();
+        let index = self.wanted_member(now, servers, urgency).into_iter().chain(0..before).find(|index| {
+            let candidate @ Candidate { server, peer_health, .. } = &self.candidates[*index];
+            let is_usable =
+                *server != chosen && !servers.is_down(*server) && !servers.is_shunned(now, *server);
+            let is_due = peer_health.is_doubted() && !peer_health.is_avoided(now);
+            is_usable && is_due && candidate.is_suspect(now, servers, urgency)
+        })?;
+        let candidate = &mut self.candidates[index];
         candidate.peer_health.asked(now);
         Some(candidate.server)
     }

@@ -451,6 +451,7 @@ impl Update {
         if !was_held_up {
             ring.update_window.answered();
         }
+        ring.unpushed.note(now, &outcome.certificate.header);
         // A floor that is lost stays beside the new one, so the user's next read still reports it.
         self.session.saw(&outcome.certificate.header, &past);
         Some(Ok(Done::Updated(outcome)))
