@@ -56,8 +56,9 @@ pub trait Disk: Send + Sync {
         false
     }
 
-    /// Runs a lookup as far as it gets without waiting for the device, and tells whether it got to its end.
-    fn try_in_memory(&self, _: &Lookup) -> bool {
+    /// Runs `reads`, in which any read fails that would wait for the device. Returns whether none failed in that way.
+    fn without_waiting(&self, reads: &mut dyn FnMut()) -> bool {
+        reads();
         true
     }
 
@@ -87,6 +88,20 @@ pub struct Kept {
 impl Kept {
     /// Reported for a chunk whose lease is unknown, because the disk lost the record of it.
     pub const LOST_LEASE: Time = Time(0);
+}
+
+impl dyn Disk {
+    /// The result of `reads`, unless that would take a wait for the device.
+    pub fn if_in_memory<T>(&self, mut reads: impl FnMut() -> T) -> Option<T> {
+        let mut result = None;
+        let is_whole = self.without_waiting(&mut || result = Some(reads()));
+        result.filter(|_| is_whole)
+    }
+
+    /// Runs a lookup as far as it gets without waiting for the device, and tells whether it got to its end.
+    pub fn try_in_memory(&self, lookup: &Lookup) -> bool {
+        self.without_waiting(&mut || lookup.run(self))
+    }
 }
 
 /// Some reads of the disk, for another thread to run. Most are dry runs, which only fill the caches.

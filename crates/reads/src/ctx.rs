@@ -12,6 +12,7 @@ use keel_wire::reply::{Declined, Reply};
 use keel_wire::{Message, Tag};
 
 use crate::budget::Budget;
+use crate::prefetch::Prefetches;
 use crate::serve::{Answers, Recipient};
 use crate::topology::Topology;
 
@@ -30,6 +31,9 @@ pub struct Shared {
     pub answers: Answers,
     /// The servers that were recently caught lying, in any ring.
     pub liars: BanList,
+    /// Whether one of them is new since the last poll.
+    pub has_new_liar: bool,
+    pub prefetches: Prefetches,
     last_ticket: Ticket,
 }
 
@@ -91,6 +95,7 @@ impl Ctx<'_> {
 
     /// Records and reports that a server lied.
     pub fn blame(&mut self, server: ServerId, why: Invalid) {
+        self.shared.has_new_liar |= !self.is_liar(server);
         self.shared.liars.ban(self.now.instant, server, LIAR_BAN);
         self.out.push(Action::Notice(Notice::Misbehaved { peer: Peer::Server(server), why }));
     }

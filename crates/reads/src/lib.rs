@@ -11,6 +11,7 @@
 //! - Nothing from another server is stored, served or passed on until it is verified.
 //! - A server answers reads of a ring only once it has caught up since it started.
 //! - Everything that a peer or a client can make a server hold is bounded, and times out.
+//! - A read or a push that would wait for the device, and a heavy push, run on other threads.
 
 #![warn(clippy::disallowed_methods, clippy::iter_over_hash_type)]
 
@@ -20,6 +21,7 @@ mod ctx;
 mod follow;
 mod layout;
 mod mirror;
+mod mirrors;
 mod prefetch;
 mod pulls;
 mod read_server;

@@ -6,25 +6,28 @@
 //! The mirror is *current* only once that source has brought it up to date since the server started. Until then it
 //! answers no read and pushes to no child, and only a primary offers a state transfer, to another (rule M6).
 
+mod pushes;
+
 use std::sync::Arc;
 use std::time::Duration;
 
-use keel_execution::{ENTRY_WEIGHT, Error, weight};
-use keel_machine::{Action, Dropped, Event, Instant, Link, Part, Peer, RareEvent, Snapshot, Ticket, Write};
+use keel_machine::{Action, Dropped, Event, Instant, Link, Part, RareEvent, Snapshot, Ticket, Write};
 use keel_proof::content::CHUNK_BYTES;
 use keel_proof::content::ChunkId;
 use keel_proof::{Attestation, Block, Epoch, EpochChain, Hash, PublicKey, RingId, Role, ServerId};
 use keel_wire::Tag;
 use keel_wire::admin::HeldRing;
-use keel_wire::reads::{Purpose, Push, Read, Tip, ToMirror};
+use keel_wire::reads::{Purpose, Read, Tip, ToMirror};
 use keel_wire::reply::{Declined, Reply};
 
-use crate::chain::{Chain, Pushed, progress};
+use crate::chain::{Chain, progress};
 use crate::ctx::Ctx;
 use crate::follow::{Demand, Feed, Offence, Parent};
-use crate::serve::{ChunkRead, Reads};
+use crate::serve::{ChunkRead, ColdRead, Reads};
 use crate::state_transfer::{Supply, Transfer};
 use crate::topology::Topology;
+pub use pushes::Checked;
+use pushes::Pushes;
 
 /// A follower that hears nothing newer for this long may be cut off. It then counts as current, and serves what it
 /// holds.
@@ -73,6 +76,7 @@ pub struct Mirror {
 /// The state of a mirror that follows a parent.
 struct Following {
     parent: Parent,
+    pushes: Pushes,
     cut_off_at: Instant,
     checkpoint_at: Instant,
     /// The updates since the last checkpoint, counted in small saves.
@@ -122,17 +126,13 @@ impl Mirror {
         self.chain.as_ref().map(|chain| chain.tip(known))
     }
 
-    /// The state that a push from this peer would build on. `None` unless the peer is our parent.
-    pub fn followed_from(&self, peer: Peer) -> Option<&Snapshot> {
-        if Peer::Server(self.following.as_ref()?.parent.server()) != peer {
-            return None;
-        }
-        self.chain.as_ref().map(|chain| &chain.snapshot)
-    }
-
     /// The few large chunks that are served without the disk.
     pub fn hot_chunks(&self) -> impl Iterator<Item = ChunkId> + '_ {
         self.reads.contents.hot_chunks()
+    }
+
+    pub fn awaits_a_checkpoint(&self) -> bool {
+        self.is_copying() || self.following.as_ref().is_some_and(|following| following.storing.is_some())
     }
 
     pub fn is_copying(&self) -> bool {
@@ -209,6 +209,13 @@ impl Mirror {
         match (self.admit(ctx, read.epoch), &self.chain) {
             (None, Some(chain)) => self.reads.on_read(ctx, &chain.snapshot, link, read),
             (why, _) => ctx.decline(link, read.tag, why.unwrap_or(Declined::Behind(None))),
+        }
+    }
+
+    pub fn on_cold_read(&mut self, ctx: &mut Ctx, read: ColdRead) {
+        match self.chain.as_ref().filter(|_| self.current) {
+            Some(chain) => self.reads.on_cold_read(ctx, &chain.snapshot, read),
+            None => read.reader.decline(ctx, Declined::Behind(None)),
         }
     }
 
@@ -420,38 +427,6 @@ impl Mirror {
         }
     }
 
-    fn on_push(&mut self, ctx: &mut Ctx, from: ServerId, push: Push) {
-        let Some(following) = &mut self.following else { return };
-        if from != following.parent.server() || self.transfer.is_some() {
-            return;
-        }
-        let more = push.more;
-        let chain = self.chain.as_ref().filter(|_| !self.damaged);
-        match chain.map(|chain| chain.check(&ctx.topology.context, push)) {
-            Some(Ok(Pushed::Stale)) => {}
-            Some(Ok(Pushed::Level)) => self.current |= !more,
-            Some(Ok(Pushed::Advance(snapshot, blocks, child_rings))) => {
-                self.child_snapshots.extend(child_rings);
-                let entries = blocks.iter().flat_map(|block| &block.batch.entries);
-                following.updates += entries.map(|entry| weight(entry) / ENTRY_WEIGHT).sum::<usize>();
-                following.parent.on_blocks(ctx, &blocks);
-                following.cut_off_at = ctx.after(CUT_OFF);
-                self.current |= !more;
-                self.advance(ctx, snapshot, blocks);
-            }
-            Some(Ok(Pushed::Gap)) => following.parent.on_gap(ctx),
-            Some(Ok(Pushed::OutOfReach)) if !following.parent.may_copy(ctx, chain.map(Chain::header)) => {
-                following.parent.refuse_copy(ctx)
-            }
-            Some(Ok(Pushed::OutOfReach)) | None => self.transfer = Some(self.copy_from(ctx, vec![from])),
-            Some(Err(Error::Invalid(why))) => {
-                ctx.blame(from, why);
-                following.parent.leave(ctx, Offence::Lied);
-            }
-            Some(Err(Error::Missing(_))) => self.on_damage(ctx),
-        }
-    }
-
     /// Our disk has lost a node of the state. A follower copies the state again at its parent's next push. A member
     /// starts a transfer at once, since consensus may never touch the lost node, and goes on serving the rest.
     fn on_damage(&mut self, ctx: &mut Ctx) {
@@ -470,6 +445,9 @@ impl Mirror {
 impl Mirror {
     /// `budget_opens` is when the budget next allows serving a state transfer.
     pub fn deadline(&self, budget_opens: Instant) -> Option<Instant> {
+        if self.following.as_ref().is_some_and(|following| following.pushes.is_ready()) {
+            return Some(Instant::default());
+        }
         let parent = self.following.as_ref().filter(|_| self.transfer.is_none()).map(|f| f.parent.deadline());
         let feed = self.chain.as_ref().filter(|_| self.current).and_then(|chain| self.feed.deadline(chain));
         let transfer = self.transfer.as_ref().and_then(Transfer::deadline);
@@ -481,6 +459,7 @@ impl Mirror {
 
     pub fn poll(&mut self, ctx: &mut Ctx) {
         self.start_or_stop_following(ctx);
+        self.take_a_push(ctx);
         if let Some(transfer) = &mut self.transfer {
             transfer.poll(ctx);
             if let Some(offence) = transfer.failure() {
@@ -519,6 +498,7 @@ impl Mirror {
         if wanted && self.following.is_none() && self.transfer.is_none() {
             self.following = Some(Following {
                 parent: Parent::new(ctx, &self.epoch_chain),
+                pushes: Pushes::default(),
                 cut_off_at: ctx.after(CUT_OFF),
                 checkpoint_at: ctx.after(CHECKPOINT_EVERY + ctx.jitter(CHECKPOINT_EVERY)),
                 updates: 0,

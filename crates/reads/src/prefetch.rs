@@ -1,25 +1,20 @@
-//! While the disk is cold, each message waits until other threads have [prefetched](Prefetcher) what it will read.
-//!
-//! A message whose lookups find everything in memory does not wait. Pushes keep their order, since each builds on
-//! the one before.
+//! The work that waits for other threads to read the disk: cold reads, pushes, and the messages that are
+//! [prefetched](Prefetcher) for. A message whose lookups find everything in memory does not wait.
 
-use std::collections::BTreeMap;
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use keel_execution::{Rules, has_upkeep};
-use keel_machine::{Action, Context, Disk, Lookup, Peer, PrefetchClass, Prefetcher, Snapshot, Ticket};
+use keel_machine::{Action, Context, Lookup, Peer, PrefetchClass, Prefetcher, Snapshot, Ticket};
 use keel_proof::content::ChunkId;
-use keel_proof::map::{MissingNode, Node};
-use keel_proof::state::State;
-use keel_proof::{Block, Found, KeyRange, RingId};
-use keel_wire::reads::{Purpose, Read, ToMirror, ToReads};
+use keel_proof::map::Node;
+use keel_proof::{Block, RingId};
+use keel_wire::reads::{Purpose, ToMirror, ToReads};
 
 use crate::mirror::Mirror;
 use crate::pulls::chunks_a_fetch;
+use crate::serve::ColdRead;
 use crate::state_transfer::NODES_A_FETCH;
-
-/// If more bytes of pushes than this are waiting, the oldest is executed at once. That slows the parents down.
-const MOST_PUSH_BYTES: usize = 4 << 20;
 
 /// What each large chunk is charged against the prefetcher's memory. About 250 chunks of downloads and state
 /// transfers can then wait. The rest are read on the machine's own thread.
@@ -28,31 +23,42 @@ const BULK_CHUNK_BYTES: usize = 128 << 10;
 #[derive(Default)]
 pub struct Prefetches {
     prefetcher: Prefetcher<Waiting>,
-    /// Keyed by their order of arrival.
-    pushes: BTreeMap<u64, WaitingPush>,
-    last_push: u64,
-    push_bytes: usize,
+    cold_reads: BTreeSet<Ticket>,
 }
 
-enum Waiting {
-    Message(Peer, ToReads),
-    Push(u64),
-}
-
-struct WaitingPush {
-    from: Peer,
-    message: ToReads,
-    bytes: usize,
-    is_prefetched: bool,
+pub enum Waiting {
+    Message(Peer, Box<ToReads>),
+    Read(Box<ColdRead>),
+    Pushes(RingId),
 }
 
 impl Prefetches {
-    pub fn any_push(&self) -> bool {
-        !self.pushes.is_empty()
+    /// How many cold reads are under way.
+    pub fn cold_reads(&self) -> usize {
+        self.cold_reads.len()
     }
 
-    /// Starts prefetching for a message, or returns it if it can be handled now. A push from the parent is always
-    /// queued, and comes back from [`Self::next_push`].
+    /// Starts a cold read's lookup. Returns whether there was room.
+    pub fn read(&mut self, read: ColdRead, lookup: Lookup, out: &mut Vec<Action>) -> bool {
+        let has_room = self.prefetcher.start(Waiting::Read(Box::new(read)), 0, vec![lookup], out).is_none();
+        if has_room && let Some(Action::Prefetch(ticket, ..)) = out.last() {
+            self.cold_reads.insert(*ticket);
+        }
+        has_room
+    }
+
+    /// Starts dry runs of these blocks. Returns false if they need none, or there is no room.
+    pub fn dry_run(
+        &mut self,
+        context: &Context,
+        base: &Snapshot,
+        blocks: &[Arc<Block>],
+        out: &mut Vec<Action>,
+    ) -> bool {
+        self.prefetcher.start(Waiting::Pushes(base.ring()), 0, dry_runs(context, base, blocks), out).is_none()
+    }
+
+    /// Starts prefetching for a message, or returns it if it can be handled now.
     pub fn hold(
         &mut self,
         context: &Context,
@@ -60,13 +66,6 @@ impl Prefetches {
         (from, message): (Peer, ToReads),
         out: &mut Vec<Action>,
     ) -> Option<(Peer, ToReads)> {
-        if let ToReads::Mirror { message: ToMirror::Push(push), .. } = &message
-            && let Some(base) = mirror.followed_from(from)
-        {
-            let lookups = dry_runs(context, base, &push.blocks);
-            self.queue_push(from, message, lookups, out);
-            return None;
-        }
         let mut lookups = lookups_for(context, mirror, &message);
         lookups.retain(|lookup| !context.disk.try_in_memory(lookup));
         if lookups.is_empty() {
@@ -74,60 +73,32 @@ impl Prefetches {
         }
         let (class, bytes_each) = class_of(&message);
         let bytes = size_of(&message) + lookups.len() * bytes_each;
-        match self.prefetcher.start_in(class, Waiting::Message(from, message), bytes, lookups, out)? {
-            Waiting::Message(from, message) => Some((from, message)),
-            Waiting::Push(_) => None,
+        let waiting = Waiting::Message(from, Box::new(message));
+        match self.prefetcher.start_in(class, waiting, bytes, lookups, out)? {
+            Waiting::Message(from, message) => Some((from, *message)),
+            Waiting::Read(_) | Waiting::Pushes(_) => None,
         }
     }
 
-    /// Returns the message that waited for this prefetch, unless it is a push.
-    pub fn finish(&mut self, ticket: Ticket) -> Option<(Peer, ToReads)> {
-        match self.prefetcher.finish(ticket)? {
-            Waiting::Message(from, message) => Some((from, message)),
-            Waiting::Push(number) => {
-                self.pushes.entry(number).and_modify(|push| push.is_prefetched = true);
-                None
-            }
-        }
+    /// Returns what waited for this prefetch.
+    pub fn finish(&mut self, ticket: Ticket) -> Option<Waiting> {
+        self.cold_reads.remove(&ticket);
+        self.prefetcher.finish(ticket)
     }
 
     pub fn cancel(&mut self, peer: Peer) {
-        self.prefetcher.cancel(|work| matches!(work, Waiting::Message(from, _) if *from == peer));
+        self.prefetcher.cancel(|work| match work {
+            Waiting::Message(from, _) => *from == peer,
+            Waiting::Read(read) => Peer::Client(read.reader.link) == peer,
+            Waiting::Pushes(_) => false,
+        });
     }
-
-    /// The oldest push, if it is to be handled now.
-    pub fn next_push(&mut self) -> Option<(Peer, ToReads)> {
-        let oldest = self.pushes.first_entry()?;
-        let push =
-            (oldest.get().is_prefetched || self.push_bytes > MOST_PUSH_BYTES).then(|| oldest.remove())?;
-        self.push_bytes -= push.bytes;
-        Some((push.from, push.message))
-    }
-
-    fn queue_push(&mut self, from: Peer, message: ToReads, lookups: Vec<Lookup>, out: &mut Vec<Action>) {
-        let bytes = size_of(&message);
-        self.last_push += 1;
-        self.push_bytes += bytes;
-        let is_prefetched = self.prefetcher.start(Waiting::Push(self.last_push), 0, lookups, out).is_some();
-        self.pushes.insert(self.last_push, WaitingPush { from, message, bytes, is_prefetched });
-    }
-}
-
-/// Whether the message is prefetched even from a warm disk, so that several threads share the copying and checking.
-pub fn reads_large_chunks(message: &ToReads) -> bool {
-    matches!(
-        message,
-        ToReads::ReadChunk { .. }
-            | ToReads::Mirror { message: ToMirror::FetchChunks(Purpose::Stream, _), .. }
-    )
 }
 
 /// A message's class, and the bytes that each of its lookups is charged for what it may bring into memory.
 fn class_of(message: &ToReads) -> (PrefetchClass, usize) {
     match message {
-        ToReads::Read(_) | ToReads::Mirror { message: ToMirror::FetchChunks(Purpose::Read, _), .. } => {
-            (PrefetchClass::Small, 0)
-        }
+        ToReads::Mirror { message: ToMirror::FetchChunks(Purpose::Read, _), .. } => (PrefetchClass::Small, 0),
         ToReads::ReadChunk { .. } | ToReads::Mirror { message: ToMirror::FetchChunks(..), .. } => {
             (PrefetchClass::Bulk, BULK_CHUNK_BYTES)
         }
@@ -139,15 +110,10 @@ fn size_of(message: &ToReads) -> usize {
     borsh::object_length(message).unwrap_or(0)
 }
 
-/// The lookups that handling this message will make. Not for pushes.
+/// The lookups that handling this message will make. Not for reads or pushes.
 fn lookups_for(context: &Context, mirror: &Mirror, message: &ToReads) -> Vec<Lookup> {
     let read_chunk = |&chunk: &ChunkId| Lookup::new(move |disk| drop(disk.chunk(&chunk)));
     match (message, mirror.served()) {
-        (ToReads::Read(read), Some(snapshot)) => {
-            let (state, range) = (snapshot.state.clone(), snapshot.certificate.header.range.clone());
-            let (read, hot) = (read.clone(), Vec::from_iter(mirror.hot_chunks()));
-            vec![Lookup::new(move |disk| _ = answer(disk, &state, &range, &read, &hot))]
-        }
         (ToReads::ReadChunk { delegation, chunk, .. }, Some(snapshot))
             if mirror.hot_chunks().all(|hot| hot != *chunk) =>
         {
@@ -175,32 +141,6 @@ fn lookups_for(context: &Context, mirror: &Mirror, message: &ToReads) -> Vec<Loo
         }
         _ => Vec::new(),
     }
-}
-
-/// Makes the lookups that answering this read will make. `hot` are the chunks that are already in memory.
-fn answer(
-    disk: &dyn Disk,
-    state: &State,
-    range: &KeyRange,
-    read: &Read,
-    hot: &[ChunkId],
-) -> Result<(), MissingNode> {
-    let project = read.query.project();
-    if let Some(project) = project
-        && state.right(project, &read.delegation.user)?.is_none()
-    {
-        return Ok(());
-    }
-    if read.query.within(range)
-        && let (Found::Version(Some(version)), _) = state.prove(range, &read.query)?
-        && let (Some(project), Some(content), Some(_)) = (project, version.content, read.span)
-        && let chunk = (ChunkId { project, hash: content.root })
-        && content.depth == 0
-        && !hot.contains(&chunk)
-    {
-        disk.chunk(&chunk);
-    }
-    Ok(())
 }
 
 fn read_children(ring: RingId, node: Node) -> Lookup {

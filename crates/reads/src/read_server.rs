@@ -1,12 +1,11 @@
 //! The reads part's [`Machine`]. It routes each input to the [`Mirror`] of its ring, and holds what the rings
 //! share.
 
-use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use keel_machine::admission::KnownUser;
 use keel_machine::{
-    Action, Context, Event, Input, Instant, Link, Machine, Notice, Now, Part, Peer, Recovered,
+    Action, Context, Event, Input, Instant, Link, Machine, Notice, Now, Part, Peer, Recovered, Ticket,
 };
 use keel_proof::{Delegation, Directory, EpochChain, Query, RingId};
 use keel_wire::Message;
@@ -17,8 +16,9 @@ use keel_wire::reply::{Declined, Reply};
 
 use crate::ctx::{Ctx, Shared};
 use crate::layout::Layout;
-use crate::mirror::Mirror;
-use crate::prefetch::{Prefetches, reads_large_chunks};
+use crate::mirror::{Checked, Mirror};
+use crate::mirrors::Mirrors;
+use crate::prefetch::Waiting;
 use crate::reservations::Reservations;
 use crate::serve::{ChunkRead, is_enrolled};
 use crate::topology::Topology;
@@ -26,11 +26,10 @@ use crate::topology::Topology;
 /// The reads part of a primary or a secondary.
 pub struct ReadServer {
     topology: Topology,
-    mirrors: BTreeMap<RingId, Mirror>,
+    mirrors: Mirrors,
     layout: Layout,
     reservations: Reservations,
     shared: Shared,
-    prefetches: Prefetches,
     /// The most memory that the recent blocks of all rings may take together.
     block_bytes: usize,
     /// The most updates, counted in small saves, that all followed rings together may hold before one is
@@ -39,8 +38,6 @@ pub struct ReadServer {
     /// The ring that last used the server's budget for serving state transfers. The rings after it are polled first, so
     /// that no ring starves.
     spent_last: RingId,
-    /// Whether there are new mirrors, whose timers are not set yet.
-    unpolled: bool,
     /// Whether the last poll left pages of the catalog's log unread. An idle server would otherwise take minutes over a
     /// long log.
     has_more_news: bool,
@@ -52,21 +49,19 @@ impl ReadServer {
     pub fn new(context: Context, recovered: &Recovered, _now: Now) -> Self {
         let mut read_server = Self {
             topology: Topology::new(context),
-            mirrors: BTreeMap::new(),
+            mirrors: Mirrors::default(),
             layout: Layout::default(),
             reservations: Reservations::default(),
             shared: Shared::default(),
-            prefetches: Prefetches::default(),
             block_bytes: usize::MAX,
             unstored_updates: usize::MAX,
             spent_last: RingId::CATALOG,
-            unpolled: false,
             has_more_news: false,
             stopping: false,
         };
         for snapshot in &recovered.snapshots {
             let mirror = Mirror::new(snapshot.epoch_chain.clone(), Some(snapshot));
-            read_server.mirrors.insert(snapshot.ring(), mirror);
+            read_server.mirrors.add(snapshot.ring(), || mirror);
         }
         read_server.add_permanent_mirrors();
         read_server
@@ -87,23 +82,29 @@ impl ReadServer {
         let directory = &self.topology.context.directory;
         for &ring in directory.rings.keys().filter(|ring| self.topology.always_follows(**ring)) {
             let founded = directory.epoch_chain(ring).expect("the ring is in the directory");
-            self.mirrors.entry(ring).or_insert_with(|| Mirror::new(founded, None));
+            self.mirrors.add(ring, || Mirror::new(founded, None));
         }
-        self.unpolled = true;
     }
 
     /// Makes a mirror for this ring, if there is none. The directory lacks a child ring's history, so a child ring
     /// gets its mirror only once its epoch chain is known.
-    fn add_mirror(&mut self, epoch_chain: &EpochChain) {
-        self.mirrors.entry(epoch_chain.ring()).or_insert_with(|| Mirror::new(epoch_chain.clone(), None));
+    fn add_mirror(&mut self, epoch_chain: &EpochChain) -> &mut Mirror {
+        self.mirrors.add(epoch_chain.ring(), || Mirror::new(epoch_chain.clone(), None))
     }
 
-    fn add_child_ring_mirrors(&mut self, now: Now, out: &mut Vec<Action>) {
-        for (epoch_chain, first) in
-            Vec::from_iter(self.mirrors.values_mut().flat_map(Mirror::take_child_rings))
-        {
+    /// Polls one ring's mirror, and makes mirrors for the rings that have split off from it.
+    fn poll_mirror(&mut self, now: Now, ring: RingId, out: &mut Vec<Action>) {
+        let (opened, mut child_rings) = (self.shared.budget.opens(), Vec::new());
+        self.mirrors.poll(ring, |mirror| {
+            mirror.poll(&mut Ctx { now, ring, topology: &self.topology, shared: &mut self.shared, out });
+            child_rings = mirror.take_child_rings();
+            mirror.deadline(self.shared.budget.opens())
+        });
+        if self.shared.budget.opens() != opened {
+            self.spent_last = ring;
+        }
+        for (epoch_chain, first) in child_rings {
             self.add_mirror(&epoch_chain);
-            self.unpolled = true;
             if let Some(first) = first
                 && let Some((mirror, mut ctx)) = self.mirror_and_ctx(now, epoch_chain.ring(), out)
             {
@@ -119,8 +120,8 @@ impl ReadServer {
         ring: RingId,
         out: &'a mut Vec<Action>,
     ) -> Option<(&'a mut Mirror, Ctx<'a>)> {
-        if !self.mirrors.contains_key(&ring) {
-            self.mirrors.insert(ring, Mirror::new(self.topology.context.directory.epoch_chain(ring)?, None));
+        if self.mirrors.get(&ring).is_none() {
+            self.add_mirror(&self.topology.context.directory.epoch_chain(ring)?);
         }
         let ctx = Ctx { now, ring, topology: &self.topology, shared: &mut self.shared, out };
         Some((self.mirrors.get_mut(&ring)?, ctx))
@@ -130,25 +131,34 @@ impl ReadServer {
     fn prefetch_message(&mut self, now: Now, from: Peer, message: ToReads, out: &mut Vec<Action>) {
         let context = &self.topology.context;
         let ring = match &message {
-            ToReads::Read(read) => Some(&read.ring),
             ToReads::ReadChunk { ring, .. } | ToReads::Mirror { ring, .. } => Some(ring),
-            ToReads::Attested { .. }
+            ToReads::Read(_)
+            | ToReads::Attested { .. }
             | ToReads::GetStatus(_)
             | ToReads::GetSyncInfo { .. }
             | ToReads::Reserve(..) => None,
         };
-        let may_wait = context.disk.is_cold() || self.prefetches.any_push() || reads_large_chunks(&message);
-        let ready = match ring.filter(|_| may_wait).and_then(|ring| self.mirrors.get(ring)) {
-            Some(mirror) => self.prefetches.hold(context, mirror, (from, message), out),
+        let ready = match ring.and_then(|ring| self.mirrors.get(ring)) {
+            Some(mirror) => self.shared.prefetches.hold(context, mirror, (from, message), out),
             None => Some((from, message)),
         };
-        self.resume(now, ready, out);
+        if let Some((from, message)) = ready {
+            self.on_message(now, from, message, out);
+        }
     }
 
-    /// Handles this message, and the pushes that have become ready.
-    fn resume(&mut self, now: Now, mut ready: Option<(Peer, ToReads)>, out: &mut Vec<Action>) {
-        while let Some((from, message)) = ready.take().or_else(|| self.prefetches.next_push()) {
-            self.on_message(now, from, message, out);
+    fn on_prefetched(&mut self, now: Now, ticket: Ticket, out: &mut Vec<Action>) {
+        match self.shared.prefetches.finish(ticket) {
+            Some(Waiting::Message(from, message)) => self.on_message(now, from, *message, out),
+            Some(Waiting::Read(read)) => {
+                if let Some((mirror, mut ctx)) = self.mirror_and_ctx(now, read.reader.read.ring, out) {
+                    mirror.on_cold_read(&mut ctx, *read);
+                }
+            }
+            Some(Waiting::Pushes(ring)) => {
+                self.mirrors.get_mut(&ring).into_iter().for_each(Mirror::resume_pushes)
+            }
+            None => {}
         }
     }
 
@@ -182,9 +192,9 @@ impl ReadServer {
             ToReads::Read(read) => (read.ring, Some(read.tag)),
             ToReads::ReadChunk { ring, tag, .. } => (*ring, Some(*tag)),
             // Followers that have lost track of a ring probe every primary, and a recovery may ask every server for
-            // a state. Make no mirror for that, since it would be polled for ever.
+            // a state. Make no mirror for that, since it would be kept for ever.
             ToReads::Mirror { ring, message: ToMirror::Compare(_) | ToMirror::Pin(_) }
-                if !self.mirrors.contains_key(ring) =>
+                if self.mirrors.get(ring).is_none() =>
             {
                 return;
             }
@@ -227,7 +237,7 @@ impl ReadServer {
     }
 
     fn report(&self, now: Now) -> Reply {
-        let rings = self.mirrors.values().filter_map(|mirror| mirror.report(now.instant)).collect();
+        let rings = self.mirrors.iter().filter_map(|(_, mirror)| mirror.report(now.instant)).collect();
         Reply::Holdings(Holdings {
             clock: now.time,
             space: self.topology.context.disk.space(),
@@ -245,10 +255,7 @@ impl ReadServer {
                     mirror.on_certified(&mut ctx, snapshot, blocks);
                 }
             }
-            Event::Held(snapshot) => {
-                self.add_mirror(&snapshot.epoch_chain);
-                self.mirrors.entry(snapshot.ring()).and_modify(|mirror| mirror.on_held(snapshot));
-            }
+            Event::Held(snapshot) => self.add_mirror(&snapshot.epoch_chain).on_held(snapshot),
             Event::Behind { epoch_chain, damaged, from_anyone } => {
                 self.add_mirror(&epoch_chain);
                 if let Some((mirror, mut ctx)) = self.mirror_and_ctx(now, epoch_chain.ring(), out) {
@@ -261,10 +268,10 @@ impl ReadServer {
                 }
             }
             Event::Left(epoch_chain) => {
-                let ring = epoch_chain.committee().ring;
-                match self.mirrors.get_mut(&ring).filter(|_| ring == RingId::CATALOG) {
-                    Some(catalog) => catalog.on_left(&epoch_chain),
-                    None => drop(self.mirrors.insert(ring, Mirror::new(epoch_chain, None))),
+                let mirror = self.add_mirror(&epoch_chain);
+                match epoch_chain.ring() {
+                    RingId::CATALOG => mirror.on_left(&epoch_chain),
+                    _ => *mirror = Mirror::new(epoch_chain, None),
                 }
             }
             Event::Introduced(proven_order) => {
@@ -276,40 +283,24 @@ impl ReadServer {
             }
             Event::Stop => {
                 self.stopping = true;
-                self.for_each_mirror(now, out, Mirror::on_stop);
+                self.for_each_mirror(now, out, |_| true, Mirror::on_stop);
             }
             _ => {}
         }
     }
 
-    fn for_each_mirror(&mut self, now: Now, out: &mut Vec<Action>, act: impl Fn(&mut Mirror, &mut Ctx)) {
-        let first = RingId(self.spent_last.0.saturating_add(1));
-        for rings in [first..RingId(u64::MAX), RingId::CATALOG..first] {
-            for (&ring, mirror) in self.mirrors.range_mut(rings) {
-                let opened = self.shared.budget.opens();
-                act(mirror, &mut Ctx { now, ring, topology: &self.topology, shared: &mut self.shared, out });
-                if self.shared.budget.opens() != opened {
-                    self.spent_last = ring;
-                }
+    fn for_each_mirror(
+        &mut self,
+        now: Now,
+        out: &mut Vec<Action>,
+        is_concerned: impl Fn(&Mirror) -> bool,
+        act: impl Fn(&mut Mirror, &mut Ctx),
+    ) {
+        let concerned = self.mirrors.iter().filter(|(_, mirror)| is_concerned(mirror));
+        for ring in Vec::from_iter(concerned.map(|(ring, _)| ring)) {
+            if let Some((mirror, mut ctx)) = self.mirror_and_ctx(now, ring, out) {
+                act(mirror, &mut ctx);
             }
-        }
-    }
-
-    /// While recent blocks take too much memory, drops the oldest blocks of the ring that has the most.
-    fn trim_blocks(&mut self) {
-        while self.mirrors.values().map(Mirror::block_bytes).sum::<usize>() > self.block_bytes
-            && let Some(largest) = self.mirrors.values_mut().max_by_key(|mirror| mirror.block_bytes())
-        {
-            largest.forget_oldest_blocks();
-        }
-    }
-
-    /// If too many updates are only in memory, brings forward the checkpoint of the ring that has the most.
-    fn hasten_a_checkpoint(&mut self) {
-        if self.mirrors.values().map(Mirror::unstored_updates).sum::<usize>() > self.unstored_updates
-            && let Some(busiest) = self.mirrors.values_mut().max_by_key(|mirror| mirror.unstored_updates())
-        {
-            busiest.checkpoint_soon();
         }
     }
 
@@ -349,35 +340,43 @@ impl Machine for ReadServer {
         match input {
             Input::Message(from, Message::Reads(message)) => self.prefetch_message(now, from, message, out),
             Input::Event(event) => self.on_event(now, event, out),
-            Input::Prefetched(ticket) => {
-                let ready = self.prefetches.finish(ticket);
-                self.resume(now, ready, out);
-            }
+            Input::Prefetched(ticket) => self.on_prefetched(now, ticket, out),
             Input::Checkpointed(ticket) => {
-                self.for_each_mirror(now, out, |mirror, ctx| mirror.on_checkpointed(ctx, ticket));
+                self.for_each_mirror(now, out, Mirror::awaits_a_checkpoint, |mirror, ctx| {
+                    mirror.on_checkpointed(ctx, ticket)
+                });
             }
             // Anything else that the client was waiting for times out within seconds.
-            Input::Gone(link) => self.prefetches.cancel(Peer::Client(link)),
+            Input::Gone(link) => self.shared.prefetches.cancel(Peer::Client(link)),
             Input::Message(..) | Input::Synced(_) | Input::Signed(_) => {}
-            Input::Computed(_) => {}
+            Input::Computed(output) => {
+                if let Some(checked) = output.take::<Checked>()
+                    && let Some((mirror, mut ctx)) = self.mirror_and_ctx(now, checked.ring, out)
+                {
+                    mirror.on_checked(&mut ctx, checked);
+                }
+            }
         }
     }
 
     fn poll(&mut self, now: Now, out: &mut Vec<Action>) {
         self.follow_layout(out);
-        self.hasten_a_checkpoint();
-        self.for_each_mirror(now, out, Mirror::poll);
+        self.mirrors.hasten_a_checkpoint(self.unstored_updates);
+        // The liar may be any ring's parent.
+        if std::mem::take(&mut self.shared.has_new_liar) {
+            self.for_each_mirror(now, out, |_| true, |_, _| ());
+        }
+        for ring in self.mirrors.take_due(now.instant, self.spent_last) {
+            self.poll_mirror(now, ring, out);
+        }
         self.shared.answers.poll(now.instant, &self.topology.context.tcp_feedback, out);
-        self.trim_blocks();
-        self.unpolled = false;
-        self.add_child_ring_mirrors(now, out);
+        self.mirrors.trim_blocks(self.block_bytes);
     }
 
     fn deadline(&self) -> Option<Instant> {
-        if self.unpolled || self.has_more_news {
+        if self.shared.has_new_liar || self.has_more_news {
             return Some(Instant::default());
         }
-        let mirrors = self.mirrors.values().filter_map(|mirror| mirror.deadline(self.shared.budget.opens()));
-        mirrors.chain(self.shared.answers.deadline()).min()
+        self.mirrors.deadline().into_iter().chain(self.shared.answers.deadline()).min()
     }
 }

@@ -129,8 +129,8 @@ impl Disk for Shared {
         self.page_cache.is_cold()
     }
 
-    fn try_in_memory(&self, lookup: &Lookup) -> bool {
-        page_cache::without_waiting(|| lookup.run(self))
+    fn without_waiting(&self, reads: &mut dyn FnMut()) -> bool {
+        page_cache::without_waiting(reads)
     }
 
     fn prefetch_and_wait(&self, lookups: Vec<Lookup>) {

@@ -86,11 +86,16 @@ impl Contents {
         if purpose == Purpose::Stream { &mut self.streams } else { &mut self.reads }
     }
 
-    pub fn deliver(&mut self, ctx: &mut Ctx, chunk: ChunkId, delivery: Delivery) {
+    /// Sends the chunk if it is hot or `stored` gives it, and otherwise pulls it.
+    pub fn deliver(
+        &mut self,
+        ctx: &mut Ctx,
+        chunk: ChunkId,
+        stored: impl FnOnce() -> Option<Blob>,
+        delivery: Delivery,
+    ) {
         let hot = self.hot.iter().position(|(id, _)| *id == chunk).and_then(|at| self.hot.remove(at));
-        let found = hot
-            .map(|(_, slicer)| slicer)
-            .or_else(|| ctx.topology.context.disk.chunk(&chunk).map(Slicer::new));
+        let found = hot.map(|(_, slicer)| slicer).or_else(|| stored().map(Slicer::new));
         let purpose = if delivery.answer.is_some() { Purpose::Read } else { Purpose::Stream };
         match found {
             Some(slicer) => {
@@ -105,7 +110,8 @@ impl Contents {
     }
 
     pub fn prefetch(&mut self, ctx: &Ctx, chunk: ChunkId) {
-        if self.reads.waiting() < WAITERS / 2 && ctx.topology.context.disk.chunk(&chunk).is_none() {
+        let disk = &ctx.topology.context.disk;
+        if self.reads.waiting() < WAITERS / 2 && disk.if_in_memory(|| disk.chunk(&chunk)) == Some(None) {
             self.reads.want(ctx.now.instant, chunk, Waiter::Nobody);
         }
     }

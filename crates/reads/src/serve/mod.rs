@@ -4,8 +4,10 @@
 //! an older, [`recent`] header proves the answer. A denial is proved like any other answer.
 
 mod answers;
+mod cold;
 mod content;
 mod fresh;
+mod lookup;
 mod pacer;
 mod reader;
 mod recent;
@@ -15,23 +17,23 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use keel_machine::admission::{Account, KnownUser};
-use keel_machine::{Action, Instant, Link, Notice, Peer, Snapshot};
-use keel_proof::catalog::{Record, user_key};
+use keel_machine::{Action, Instant, Link, Notice, Peer, RareEvent, Snapshot};
 use keel_proof::content::ChunkId;
 use keel_proof::limits::QUERY_BYTES;
 use keel_proof::map::MissingNode;
-use keel_proof::state::{MOST_MARKS, Mark};
-use keel_proof::{
-    Answer, Delegation, Epoch, Found, Freshness, Header, Height, Invalid, ProjectId, PublicKey, Query,
-};
+use keel_proof::state::MOST_MARKS;
+use keel_proof::{Delegation, Epoch, Freshness, Header, Height, Invalid, ProjectId, Query};
 use keel_wire::Tag;
 use keel_wire::reads::{MOST_HELD_NODES, Read, Span};
 use keel_wire::reply::{Declined, Reply};
 
 use crate::ctx::Ctx;
 pub use answers::{Answers, Recipient};
+pub use cold::ColdRead;
 use content::{Contents, Delivery, Proved};
 use fresh::Rounds;
+pub use lookup::is_enrolled;
+use lookup::{Bytes, LookedUp, denial, look_up};
 use reader::Reader;
 use recent::{RecentHeaders, name_of};
 use reserve::Reserve;
@@ -42,6 +44,9 @@ const HOLD: Duration = Duration::from_millis(500);
 const WAITING: usize = 16_384;
 /// If our header is older than this, we are far behind, and a read that needs a newer header is declined at once.
 const HOLD_AGE: Duration = Duration::from_secs(2);
+/// How many reads of all rings may wait for the device, besides those in a [`Reserve`].
+const COLD_READS: usize = 1024;
+
 /// The reads of one ring that are under way.
 pub struct Reads {
     /// The reads that wait for a newer header, each with its deadline, oldest first.
@@ -97,10 +102,10 @@ impl Reads {
         {
             reader.decline(ctx, Declined::Busy);
         } else if fresh {
-            self.damaged |= self.prefetch(ctx, snapshot, &reader.read).is_err();
+            self.prefetch(ctx, snapshot, &reader.read);
             self.rounds.join(reader);
         } else if ctx.now.time.since(header.time) < HOLD_AGE {
-            self.damaged |= self.prefetch(ctx, snapshot, &reader.read).is_err();
+            self.prefetch(ctx, snapshot, &reader.read);
             let floor = Some(reader.read.floor.height).filter(|floor| *floor > header.height);
             self.wanted = self.wanted.into_iter().chain(floor).min();
             self.held.push_back((ctx.after(HOLD), reader));
@@ -123,18 +128,19 @@ impl Reads {
 
     /// Starts pulling a waiting read's content. At a site with no member that pull costs a round trip, which can
     /// overlap with the wait for a round or a header. Most such reads end in the version that we already know.
-    fn prefetch(&mut self, ctx: &Ctx, snapshot: &Snapshot, read: &Read) -> Result<(), MissingNode> {
+    fn prefetch(&mut self, ctx: &Ctx, snapshot: &Snapshot, read: &Read) {
         let far =
             snapshot.epoch_chain.committee().members.iter().all(|member| member.site != ctx.topology.site);
         if let (true, Query::Latest(key), Some(_)) = (far, &read.query, read.span)
-            && snapshot.state.right(key.project, &read.delegation.user)?.is_some()
-            && let Some(content) = snapshot.state.latest(key)?.and_then(|version| version.content)
+            && let look_up =
+                (|| (snapshot.state.right(key.project, &read.delegation.user), snapshot.state.latest(key)))
+            && let Some((Ok(Some(_)), Ok(Some(version)))) = ctx.topology.context.disk.if_in_memory(look_up)
+            && let Some(content) = version.content
             && content.depth == 0
             && content.size > 0
         {
             self.contents.prefetch(ctx, ChunkId { project: key.project, hash: content.root });
         }
-        Ok(())
     }
 
     pub fn on_chunk_read(&mut self, ctx: &mut Ctx, snapshot: &Snapshot, link: Link, read: ChunkRead) {
@@ -155,7 +161,8 @@ impl Reads {
                     ctx.recognise(link, user);
                     to.account = Account::User(user);
                 }
-                self.contents.deliver(ctx, chunk, Delivery { to, span, answer: None });
+                let disk = &ctx.topology.context.disk;
+                self.contents.deliver(ctx, chunk, || disk.chunk(&chunk), Delivery { to, span, answer: None });
             }
             Ok(Some(answer)) => ctx.answer(to, Reply::Denied { answer, freshness: None }),
             Err(MissingNode(_)) => self.fail(ctx, link, tag),
@@ -208,103 +215,82 @@ impl Reads {
         }
     }
 
-    fn answer(&mut self, ctx: &mut Ctx, snapshot: &Snapshot, reader: Reader, freshness: Option<Freshness>) {
-        let Reader { link, read, .. } = reader;
-        if let Err(MissingNode(_)) = self.try_answer(ctx, snapshot, link, &read, freshness) {
-            self.fail(ctx, link, read.tag);
-        }
-    }
-
-    /// Checks the reader's right, proves the result, and sends it, with the content if that is one chunk.
-    fn try_answer(
+    /// Answers at once if all that the answer needs is in memory, and otherwise once another thread has looked it up.
+    fn answer(
         &mut self,
         ctx: &mut Ctx,
         snapshot: &Snapshot,
-        link: Link,
-        read: &Read,
+        mut reader: Reader,
         freshness: Option<Freshness>,
-    ) -> Result<(), MissingNode> {
-        let Read { tag, epoch, ref query, .. } = *read;
-        if !query.within(&snapshot.certificate.header.range) {
-            ctx.decline(link, tag, Declined::NotHere(snapshot.epoch_chain.since(epoch).to_vec()));
-            return Ok(());
+    ) {
+        let (context, read) = (&ctx.topology.context, &reader.read);
+        if !read.query.within(&snapshot.certificate.header.range) {
+            let epoch_changes = snapshot.epoch_chain.since(read.epoch).to_vec();
+            return reader.decline(ctx, Declined::NotHere(epoch_changes));
         }
-        let patience = Some(Duration::from_millis(read.patience_ms.into()));
-        let mut to = Recipient { link, tag, account: Account::Strangers, patience };
-        let directory = &ctx.topology.context.directory;
-        let is_administrator = directory.administrators.keys.contains(&read.delegation.user);
-        let project = query.guarded_project(&read.delegation.user, directory);
-        if let Some(project) = project
-            && let Some(answer) = denial(snapshot, epoch, &read.floor.marks, project, &read.delegation.user)?
-        {
-            ctx.answer(to, Reply::Denied { answer, freshness });
-            return Ok(());
-        }
-        let (found, proved) = if freshness.is_none() && may_abridge(read, snapshot) {
-            self.prove_abridged(ctx, snapshot, read)?
-        } else {
-            let (found, answer) = prove(snapshot, epoch, &read.floor.marks, query)?;
-            (found, Proved::Whole(answer, freshness))
-        };
+        self.recent.expire(ctx.now.instant);
         self.recent.note(ctx.now.instant, snapshot);
-        let user = match query.project() {
-            // Only a primary reads a project's log without a right. A flood of strangers must not hold that up.
-            Some(_) if project.is_none() && matches!(query, Query::NextChange { .. }) => {
-                Some(KnownUser::alone(read.delegation.user))
+        let snapshots = (snapshot, self.held_snapshot(snapshot, read));
+        let is_hot = |id: &ChunkId| self.contents.hot_chunks().any(|hot| hot == *id);
+        let chunk = |id: &ChunkId| if is_hot(id) { None } else { context.disk.chunk(id) };
+        match context.disk.if_in_memory(|| look_up(&context.directory, snapshots, read, chunk)) {
+            Some(Ok(looked_up)) => self.send(ctx, &reader, freshness, looked_up),
+            Some(Err(MissingNode(_))) => self.fail(ctx, reader.link, read.tag),
+            None => {
+                let has_place = ctx.shared.prefetches.cold_reads() < COLD_READS
+                    || reader.place.is_some()
+                    || self.find_place(snapshot, &mut reader);
+                let cold = has_place.then(|| ColdRead::new(&context.directory, snapshot, reader, freshness));
+                // A refusal would send the whole overload on to the site's member at once. Hedges are rationed.
+                if !cold.is_some_and(|(read, lookup)| ctx.shared.prefetches.read(read, lookup, ctx.out)) {
+                    ctx.rare(RareEvent::DroppedStaleRead);
+                }
             }
-            _ if is_administrator => Some(KnownUser::alone(read.delegation.user)),
-            Some(project) if is_known(snapshot, read, &found)? => {
-                Some(KnownUser::in_project(&snapshot.state, project, read.delegation.user)?)
-            }
-            _ => None,
+        }
+    }
+
+    /// The recent snapshot whose header the client holds, if the read may be answered under that header. Clients refuse
+    /// the header that split a ring, once they know of the halves. So it must be from the newest epoch.
+    fn held_snapshot(&self, newest: &Snapshot, read: &Read) -> Option<&Snapshot> {
+        let held = read.held.header.filter(|held| *held < name_of(newest) && held.0 == read.epoch)?;
+        self.recent.get(held).filter(|older| accepts(read, &older.certificate.header))
+    }
+
+    /// Another thread has ended this read's lookup. `newest` may be later than the state that it searched.
+    pub fn on_cold_read(&mut self, ctx: &mut Ctx, newest: &Snapshot, cold: ColdRead) {
+        if let Some(looked_up) = cold.take() {
+            return self.send(ctx, &cold.reader, cold.freshness, looked_up);
+        }
+        // Only the newest state shows whether a node is lost, or was merely freed.
+        let Reader { link, read, .. } = cold.reader;
+        match look_up(&ctx.topology.context.directory, (newest, None), &read, |_| None) {
+            Ok(_) => self.on_read(ctx, newest, link, read),
+            Err(MissingNode(_)) => self.fail(ctx, link, read.tag),
+        }
+    }
+
+    fn send(&mut self, ctx: &mut Ctx, reader: &Reader, freshness: Option<Freshness>, looked_up: LookedUp) {
+        let Reader { link, ref read, .. } = *reader;
+        let patience = Some(Duration::from_millis(read.patience_ms.into()));
+        let mut to = Recipient { link, tag: read.tag, account: Account::Strangers, patience };
+        let (mut proved, user, bytes) = match looked_up {
+            LookedUp::Denied(answer) => return ctx.answer(to, Reply::Denied { answer, freshness }),
+            LookedUp::Found { proved, user, bytes } => (proved, user, bytes),
         };
+        if let Proved::Whole(_, attested) = &mut proved {
+            *attested = freshness;
+        }
         if let Some(user) = user {
             ctx.recognise(link, user);
             to.account = Account::User(user);
         }
-        let content = if let Found::Version(Some(version)) = found { version.content } else { None };
-        match (project, content.filter(|content| content.depth == 0), read.span) {
-            (Some(project), Some(content), Some(span)) => {
-                let delivery = Delivery { to, span, answer: Some(proved) };
-                if span.start < span.end.min(content.size) {
-                    self.contents.deliver(ctx, ChunkId { project, hash: content.root }, delivery);
-                } else {
-                    delivery.send_nothing(ctx);
-                }
+        match (bytes, read.span) {
+            (Bytes::Of(chunk, stored), Some(span)) => {
+                self.contents.deliver(ctx, chunk, || stored, Delivery { to, span, answer: Some(proved) });
             }
+            (Bytes::EmptySpan, Some(span)) => Delivery { to, span, answer: Some(proved) }.send_nothing(ctx),
             _ => ctx.answer(to, proved.into_reply(None)),
         }
-        Ok(())
-    }
-
-    /// Proves an answer without the parts that the client holds. It uses the client's header if that gives the same
-    /// answer as the newest, and otherwise the newest.
-    fn prove_abridged(
-        &mut self,
-        ctx: &Ctx,
-        newest: &Snapshot,
-        read: &Read,
-    ) -> Result<(Found, Proved), MissingNode> {
-        self.recent.expire(ctx.now.instant);
-        let prove = |snapshot: &Snapshot| {
-            let (header, state) = (&snapshot.certificate.header, &snapshot.state);
-            let (found, mut proof) = state.prove_without(&header.range, &read.query, &read.held.nodes)?;
-            state.prove_past(header, &read.floor.marks, &mut proof).map(|()| (found, proof))
-        };
-        // Clients refuse the header that split a ring, once they know of the halves. So the older header must be
-        // from the newest epoch.
-        let older = read.held.header.filter(|held| *held < name_of(newest) && held.0 == read.epoch);
-        if let Query::Latest(key) = &read.query
-            && let Some(older) = older.and_then(|held| self.recent.get(held))
-            && accepts(read, &older.certificate.header)
-            && let Ok((found, proof)) = prove(older)
-            && found == Found::Version(newest.state.latest(key)?)
-        {
-            return Ok((found, Proved::Abridged(None, proof)));
-        }
-        let (found, proof) = prove(newest)?;
-        let certificate = (read.held.header != Some(name_of(newest))).then(|| (*newest.certificate).clone());
-        Ok((found, Proved::Abridged(certificate, proof)))
     }
 
     fn fail(&mut self, ctx: &mut Ctx, link: Link, tag: Tag) {
@@ -318,13 +304,6 @@ fn accepts(read: &Read, header: &Header) -> bool {
     (read.nonce.is_some() || read.floor.is_reached_by(header)) && header.time >= read.not_before
 }
 
-/// An abridged answer has no room for epoch changes, so the client must know the newest epoch.
-fn may_abridge(read: &Read, newest: &Snapshot) -> bool {
-    read.held.header.is_some()
-        && read.query.is_of_one_version()
-        && read.epoch == newest.epoch_chain.committee().epoch
-}
-
 fn check_delegation(ctx: &mut Ctx, link: Link, delegation: &Delegation) -> Result<(), Invalid> {
     let context = &ctx.topology.context;
     let checked = context.verifier.delegation(context.directory.cluster, &link.key, delegation).map(drop);
@@ -333,51 +312,9 @@ fn check_delegation(ctx: &mut Ctx, link: Link, delegation: &Delegation) -> Resul
     })
 }
 
-/// Whether a read that was not denied shows that its user is enrolled or has a right. Not every read does: anyone
-/// may read the catalog, their own right, and an outcome.
-fn is_known(snapshot: &Snapshot, read: &Read, found: &Found) -> Result<bool, MissingNode> {
-    Ok(match (read.query.project(), found) {
-        (Some(ProjectId::CATALOG), _) => is_enrolled(snapshot, &read.delegation.user)?,
-        (None, _) | (_, Found::Right(None)) => false,
-        (Some(_), _) => true,
-    })
-}
-
-pub fn is_enrolled(catalog: &Snapshot, user: &PublicKey) -> Result<bool, MissingNode> {
-    let enrolment = catalog.state.latest(&user_key(user))?;
-    let record = enrolment.and_then(|version| Record::from_metadata(&version.metadata));
-    Ok(matches!(record, Some(Record::User(user)) if !user.revoked))
-}
-
 fn check_size(read: &Read) -> Result<(), Invalid> {
     let fits = borsh::object_length(&read.query).is_ok_and(|bytes| bytes <= QUERY_BYTES)
         && read.held.nodes.len() <= MOST_HELD_NODES
         && read.floor.marks.len() <= MOST_MARKS;
     fits.then_some(()).ok_or(Invalid::Malformed("a query is too long"))
-}
-
-/// The proof that `user` may not read the project, if that is so.
-fn denial(
-    snapshot: &Snapshot,
-    epoch: Epoch,
-    marks: &[Mark],
-    project: ProjectId,
-    user: &PublicKey,
-) -> Result<Option<Answer>, MissingNode> {
-    if snapshot.state.right(project, user)?.is_some() {
-        return Ok(None);
-    }
-    Ok(Some(prove(snapshot, epoch, marks, &Query::Right(project, *user))?.1))
-}
-
-fn prove(
-    snapshot: &Snapshot,
-    epoch: Epoch,
-    marks: &[Mark],
-    query: &Query,
-) -> Result<(Found, Answer), MissingNode> {
-    let (found, mut proof) = snapshot.state.prove(&snapshot.certificate.header.range, query)?;
-    snapshot.state.prove_past(&snapshot.certificate.header, marks, &mut proof)?;
-    let epoch_changes = snapshot.epoch_chain.since(epoch).to_vec();
-    Ok((found, Answer { epoch_changes, certificate: (*snapshot.certificate).clone(), proof }))
 }

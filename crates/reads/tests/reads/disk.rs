@@ -19,10 +19,20 @@ pub struct MemoryDisk {
     pub chunks: Mutex<BTreeMap<ChunkId, (Blob, bool)>>,
     /// How many times a chunk was read or looked up.
     pub lookups: AtomicUsize,
+    /// The chunks that are never in memory.
+    pub cold: Mutex<BTreeSet<ChunkId>>,
+    /// `Some` while no read may wait, where it says whether one was refused.
+    refused: Mutex<Option<bool>>,
+    waits: AtomicUsize,
     pub checkpoints: Mutex<BTreeMap<RingId, Snapshot>>,
 }
 
 impl MemoryDisk {
+    /// How many times a cold chunk was read.
+    pub fn waits(&self) -> usize {
+        self.waits.load(Ordering::Relaxed)
+    }
+
     pub fn map(&self, ring: RingId) -> Arc<MemoryNodes> {
         Arc::clone(self.nodes.lock().unwrap().entry(ring).or_default())
     }
@@ -63,7 +73,20 @@ impl Disk for MemoryDisk {
         self.map(ring)
     }
 
+    fn without_waiting(&self, reads: &mut dyn FnMut()) -> bool {
+        *self.refused.lock().unwrap() = Some(false);
+        reads();
+        self.refused.lock().unwrap().take() == Some(false)
+    }
+
     fn chunk(&self, id: &ChunkId) -> Option<Blob> {
+        if self.cold.lock().unwrap().contains(id) {
+            if let Some(refused) = &mut *self.refused.lock().unwrap() {
+                *refused = true;
+                return None;
+            }
+            self.waits.fetch_add(1, Ordering::Relaxed);
+        }
         self.lookups.fetch_add(1, Ordering::Relaxed);
         self.chunks.lock().unwrap().get(id).map(|(bytes, _)| bytes.clone())
     }

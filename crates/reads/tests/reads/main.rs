@@ -6,4 +6,5 @@ mod disk;
 mod following;
 mod ring;
 mod serving;
+mod slow_work;
 mod world;

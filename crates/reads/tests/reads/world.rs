@@ -49,6 +49,11 @@ pub struct World {
     pub replies: BTreeMap<Tag, Reply>,
     /// The servers that have told a reader that they are crowded.
     pub crowded: BTreeSet<ServerId>,
+    /// How many jobs have run, and how long a job or a prefetch takes.
+    pub jobs: usize,
+    pub job_time: Duration,
+    /// How often a server's own thread has waited for its device.
+    pub stalls: usize,
     queue: BTreeMap<(Instant, u64), (ServerId, Input)>,
     instant: Instant,
     heartbeat: Instant,
@@ -110,6 +115,9 @@ impl World {
             notices: Vec::new(),
             replies: BTreeMap::new(),
             crowded: BTreeSet::new(),
+            jobs: 0,
+            job_time: ms(2),
+            stalls: 0,
             queue: BTreeMap::new(),
             instant: Instant::default(),
             heartbeat: Instant::default(),
@@ -224,6 +232,12 @@ impl World {
         self.certify(vec![entry]);
     }
 
+    pub fn share_with(&mut self, reader: PublicKey) {
+        let op = Op::Share { grants: [(reader, Some(Right::Read))].into() };
+        let entry = self.entry(&key("owner", 0), self.file(""), op);
+        self.certify(vec![entry]);
+    }
+
     /// Ends the epoch.
     pub fn rekey(&mut self, member: ServerId) {
         let (epoch, identity) = (self.ring.epoch_chain.committee().epoch, key("identity", member.0.into()));
@@ -298,8 +312,10 @@ impl World {
     fn step(&mut self, me: ServerId, input: Option<Input>) {
         let (now, mut out) = (self.now(), Vec::new());
         let read_server = self.read_servers.get_mut(&me).unwrap();
+        let waits = self.disks[&me].waits();
         input.into_iter().for_each(|input| read_server.handle(now, input, &mut out));
         read_server.poll(now, &mut out);
+        self.stalls += self.disks[&me].waits() - waits;
         assert_no_search_before_begin_copy(&out);
         for action in out {
             match action {
@@ -316,6 +332,14 @@ impl World {
                 Action::Checkpoint(ticket, snapshots) => {
                     snapshots.into_iter().for_each(|snapshot| self.disks[&me].checkpoint(snapshot));
                     self.post(ms(2), me, Input::Checkpointed(ticket));
+                }
+                Action::Compute(job) => {
+                    self.jobs += 1;
+                    self.post(self.job_time, me, Input::Computed(job.run()));
+                }
+                Action::Prefetch(ticket, _, lookups) => {
+                    lookups.iter().for_each(|lookup| lookup.run(&*self.disks[&me]));
+                    self.post(self.job_time, me, Input::Prefetched(ticket));
                 }
                 Action::Notice(notice) => self.notices.push((me, notice)),
                 _ => panic!("the tree has no business with this action"),

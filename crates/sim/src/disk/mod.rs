@@ -418,9 +418,10 @@ impl Disk for SimulatedDisk {
         self.contents.lock().page_cache.is_some()
     }
 
-    fn try_in_memory(&self, lookup: &Lookup) -> bool {
-        let reader = self.read_as(Reader::Trial { was_refused: false }, std::slice::from_ref(lookup));
-        reader != Reader::Trial { was_refused: true }
+    fn without_waiting(&self, reads: &mut dyn FnMut()) -> bool {
+        self.swap_reader(Reader::Trial { was_refused: false });
+        reads();
+        self.swap_reader(Reader::Machine) != Reader::Trial { was_refused: true }
     }
 
     fn prefetch_and_wait(&self, lookups: Vec<Lookup>) {

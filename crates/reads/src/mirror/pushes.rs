@@ -1,0 +1,162 @@
+//! Takes in a parent's pushes, in order, without holding up the server's reads.
+//!
+//! A light push whose nodes are in memory is executed at once. Any other runs as a job, and later pushes wait for it.
+//! While the disk is cold, dry runs on other threads first fetch the nodes for all the pushes that wait.
+
+use std::collections::VecDeque;
+
+use keel_execution::{ENTRY_WEIGHT, Error, weight};
+use keel_machine::{Action, Job};
+use keel_proof::{Block, Certificate, RingId, ServerId};
+use keel_wire::reads::Push;
+
+use super::{CUT_OFF, Mirror};
+use crate::chain::{Chain, Pushed};
+use crate::ctx::Ctx;
+use crate::follow::Offence;
+
+/// A push of more small saves than this, which take about 2 ms, runs as a job.
+const HEAVY_UPDATES: usize = 128;
+
+/// Once the pushes that wait take this much memory, later ones are dropped, and asked for again when there is room.
+const WAITING_BYTES: usize = 8 << 20;
+
+#[derive(Default)]
+pub struct Pushes {
+    waiting: VecDeque<(ServerId, Push)>,
+    bytes: usize,
+    /// How many of the first pushes have had their dry runs.
+    prefetched: usize,
+    /// Whether a job or a prefetch is under way.
+    is_busy: bool,
+    has_dropped: bool,
+}
+
+/// The output of a push's job.
+pub struct Checked {
+    pub ring: RingId,
+    from: ServerId,
+    more: bool,
+    /// The certificate that the mirror held when the job began.
+    base: Certificate,
+    pushed: Result<Pushed, Error>,
+}
+
+impl Pushes {
+    pub fn is_ready(&self) -> bool {
+        !self.is_busy && (!self.waiting.is_empty() || self.has_dropped)
+    }
+
+    fn pop(&mut self) -> Option<(ServerId, Push)> {
+        let (from, push) = self.waiting.pop_front()?;
+        (self.bytes, self.prefetched) = (self.bytes - held_bytes(&push), self.prefetched.saturating_sub(1));
+        Some((from, push))
+    }
+}
+
+impl Mirror {
+    pub(super) fn on_push(&mut self, ctx: &mut Ctx, from: ServerId, push: Push) {
+        let Some(following) = self.following.as_mut().filter(|it| it.parent.server() == from) else { return };
+        let pushes = &mut following.pushes;
+        pushes.has_dropped |= pushes.bytes >= WAITING_BYTES;
+        if !pushes.has_dropped {
+            pushes.bytes += held_bytes(&push);
+            pushes.waiting.push_back((from, push));
+        }
+        self.take_a_push(ctx);
+    }
+
+    /// Begins on the oldest push, if nothing is under way.
+    pub(super) fn take_a_push(&mut self, ctx: &mut Ctx) {
+        let Some(following) = self.following.as_mut().filter(|it| it.pushes.is_ready()) else { return };
+        let (context, pushes) = (&ctx.topology.context, &mut following.pushes);
+        let chain = self.chain.as_ref().filter(|_| !self.damaged);
+        if let Some(chain) = chain.filter(|_| pushes.prefetched == 0 && self.transfer.is_none())
+            && context.disk.is_cold()
+        {
+            pushes.prefetched = pushes.waiting.len();
+            let blocks = Vec::from_iter(pushes.waiting.iter().flat_map(|(_, push)| push.blocks.clone()));
+            pushes.is_busy = ctx.shared.prefetches.dry_run(context, &chain.snapshot, &blocks, ctx.out);
+            if pushes.is_busy {
+                return;
+            }
+        }
+        let Some((from, push)) = pushes.pop() else {
+            pushes.has_dropped = false;
+            return following.parent.resync();
+        };
+        if from != following.parent.server() || self.transfer.is_some() {
+            return;
+        }
+        let Some(chain) = chain else {
+            self.transfer = Some(self.copy_from(ctx, vec![from]));
+            return;
+        };
+        let new = push.blocks.iter().filter(|block| block.header.height > chain.header().height);
+        let (is_light, more) =
+            (new.map(|block| updates_in(block).max(1)).sum::<usize>() <= HEAVY_UPDATES, push.more);
+        if is_light && let Some(pushed) = context.disk.if_in_memory(|| chain.check(context, push.clone())) {
+            return self.on_pushed(ctx, from, more, pushed);
+        }
+        pushes.is_busy = true;
+        let (ring, context, chain) = (ctx.ring, context.clone(), Chain::new(chain.snapshot.clone()));
+        ctx.out.push(Action::Compute(Job::new(ring.0, move || {
+            let pushed = chain.check(&context, push);
+            Checked { ring, from, more, base: chain.snapshot.certificate.into_inner(), pushed }
+        })));
+    }
+
+    /// The dry runs or the job that the pushes waited for have ended.
+    pub fn resume_pushes(&mut self) {
+        self.following.iter_mut().for_each(|following| following.pushes.is_busy = false);
+    }
+
+    /// A job's result counts only if the state that it built on is still ours.
+    pub fn on_checked(&mut self, ctx: &mut Ctx, Checked { from, more, base, pushed, .. }: Checked) {
+        self.resume_pushes();
+        let is_ours = self.chain.as_ref().is_some_and(|chain| *chain.snapshot.certificate == base);
+        if is_ours && !self.damaged && self.transfer.is_none() {
+            self.on_pushed(ctx, from, more, pushed);
+        }
+    }
+
+    fn on_pushed(&mut self, ctx: &mut Ctx, from: ServerId, more: bool, pushed: Result<Pushed, Error>) {
+        let Some(following) = &mut self.following else { return };
+        let (is_parent, header) = (following.parent.server() == from, self.chain.as_ref().map(Chain::header));
+        match pushed {
+            Ok(Pushed::Advance(snapshot, blocks, child_rings)) => {
+                self.child_snapshots.extend(child_rings);
+                following.updates += blocks.iter().map(|block| updates_in(block)).sum::<usize>();
+                following.parent.on_blocks(ctx, &blocks);
+                following.cut_off_at = ctx.after(CUT_OFF);
+                self.current |= is_parent && !more;
+                self.advance(ctx, snapshot, blocks);
+            }
+            Err(Error::Invalid(why)) => {
+                ctx.blame(from, why);
+                if is_parent {
+                    following.parent.leave(ctx, Offence::Lied);
+                }
+            }
+            Err(Error::Missing(_)) => self.on_damage(ctx),
+            Ok(_) if !is_parent => {}
+            Ok(Pushed::Stale) => {}
+            Ok(Pushed::Level) => self.current |= !more,
+            Ok(Pushed::Gap) => following.parent.on_gap(ctx),
+            Ok(Pushed::OutOfReach) if !following.parent.may_copy(ctx, header) => {
+                following.parent.refuse_copy(ctx)
+            }
+            Ok(Pushed::OutOfReach) => self.transfer = Some(self.copy_from(ctx, vec![from])),
+        }
+    }
+}
+
+/// A block's work, counted in small saves.
+fn updates_in(block: &Block) -> usize {
+    block.batch.entries.iter().map(|entry| weight(entry) / ENTRY_WEIGHT).sum()
+}
+
+fn held_bytes(push: &Push) -> usize {
+    let blocks = push.blocks.iter().map(|block| block.held_bytes()).sum::<usize>();
+    size_of::<Push>() + borsh::object_length(&push.tip).unwrap_or(0) + blocks
+}

@@ -1,0 +1,148 @@
+//! All that answering a read takes from the state and the disk. It changes nothing, so it may run on any thread.
+
+use keel_machine::Snapshot;
+use keel_machine::admission::KnownUser;
+use keel_proof::catalog::{Record, user_key};
+use keel_proof::content::ChunkId;
+use keel_proof::map::MissingNode;
+use keel_proof::state::Mark;
+use keel_proof::{Answer, Blob, Directory, Epoch, Found, ProjectId, PublicKey, Query};
+use keel_wire::reads::Read;
+
+use super::content::Proved;
+use super::recent::name_of;
+
+pub enum LookedUp {
+    /// The proof that the reader has no right.
+    Denied(Answer),
+    Found {
+        proved: Proved,
+        user: Option<KnownUser>,
+        bytes: Bytes,
+    },
+}
+
+/// The content that goes with an answer.
+pub enum Bytes {
+    Unasked,
+    EmptySpan,
+    /// The chunk, and its bytes if they were found.
+    Of(ChunkId, Option<Blob>),
+}
+
+/// Checks the reader's right, proves the result, and finds the content if that is one chunk. `older` is the state whose
+/// header the client holds, if the answer may be proved under that.
+pub fn look_up(
+    directory: &Directory,
+    (newest, older): (&Snapshot, Option<&Snapshot>),
+    read: &Read,
+    chunk: impl FnOnce(&ChunkId) -> Option<Blob>,
+) -> Result<LookedUp, MissingNode> {
+    let (Read { epoch, query, floor, .. }, key) = (read, read.delegation.user);
+    let project = query.guarded_project(&key, directory);
+    if let Some(project) = project
+        && let Some(answer) = denial(newest, *epoch, &floor.marks, project, &key)?
+    {
+        return Ok(LookedUp::Denied(answer));
+    }
+    let (found, proved) = if may_abridge(read, newest) {
+        prove_abridged(newest, older, read)?
+    } else {
+        let (found, answer) = prove(newest, *epoch, &floor.marks, query)?;
+        (found, Proved::Whole(answer, None))
+    };
+    let user = match query.project() {
+        // Only a primary reads a project's log without a right. A flood of strangers must not hold that up.
+        Some(_) if project.is_none() && matches!(query, Query::NextChange { .. }) => {
+            Some(KnownUser::alone(key))
+        }
+        _ if directory.administrators.keys.contains(&key) => Some(KnownUser::alone(key)),
+        Some(project) if is_known(newest, read, &found)? => {
+            Some(KnownUser::in_project(&newest.state, project, key)?)
+        }
+        _ => None,
+    };
+    let content = if let Found::Version(Some(version)) = found { version.content } else { None };
+    let bytes = match (project, content.filter(|content| content.depth == 0), read.span) {
+        (Some(project), Some(content), Some(span)) if span.start < span.end.min(content.size) => {
+            let id = ChunkId { project, hash: content.root };
+            Bytes::Of(id, chunk(&id))
+        }
+        (Some(_), Some(_), Some(_)) => Bytes::EmptySpan,
+        _ => Bytes::Unasked,
+    };
+    Ok(LookedUp::Found { proved, user, bytes })
+}
+
+/// Proves an answer without the parts that the client holds. It uses the client's header if that gives the same answer as
+/// the newest, and otherwise the newest.
+fn prove_abridged(
+    newest: &Snapshot,
+    older: Option<&Snapshot>,
+    read: &Read,
+) -> Result<(Found, Proved), MissingNode> {
+    let prove = |snapshot: &Snapshot| {
+        let (header, state) = (&snapshot.certificate.header, &snapshot.state);
+        let (found, mut proof) = state.prove_without(&header.range, &read.query, &read.held.nodes)?;
+        state.prove_past(header, &read.floor.marks, &mut proof).map(|()| (found, proof))
+    };
+    if let Query::Latest(key) = &read.query
+        && let Some(Ok((found, proof))) = older.map(prove)
+        && found == Found::Version(newest.state.latest(key)?)
+    {
+        return Ok((found, Proved::Abridged(None, proof)));
+    }
+    let (found, proof) = prove(newest)?;
+    let certificate = (read.held.header != Some(name_of(newest))).then(|| (*newest.certificate).clone());
+    Ok((found, Proved::Abridged(certificate, proof)))
+}
+
+/// An abridged answer has no room for attestations or epoch changes, so the client must know the newest epoch.
+fn may_abridge(read: &Read, newest: &Snapshot) -> bool {
+    read.held.header.is_some()
+        && read.nonce.is_none()
+        && read.query.is_of_one_version()
+        && read.epoch == newest.epoch_chain.committee().epoch
+}
+
+/// Whether a read that was not denied shows that its user is enrolled or has a right. Not every read does: anyone
+/// may read the catalog, their own right, and an outcome.
+fn is_known(snapshot: &Snapshot, read: &Read, found: &Found) -> Result<bool, MissingNode> {
+    Ok(match (read.query.project(), found) {
+        (Some(ProjectId::CATALOG), _) => is_enrolled(snapshot, &read.delegation.user)?,
+        (None, _) | (_, Found::Right(None)) => false,
+        (Some(_), _) => true,
+    })
+}
+
+pub fn is_enrolled(catalog: &Snapshot, user: &PublicKey) -> Result<bool, MissingNode> {
+    let enrolment = catalog.state.latest(&user_key(user))?;
+    let record = enrolment.and_then(|version| Record::from_metadata(&version.metadata));
+    Ok(matches!(record, Some(Record::User(user)) if !user.revoked))
+}
+
+/// The proof that `user` may not read the project, if that is so.
+pub fn denial(
+    snapshot: &Snapshot,
+    epoch: Epoch,
+    marks: &[Mark],
+    project: ProjectId,
+    user: &PublicKey,
+) -> Result<Option<Answer>, MissingNode> {
+    if snapshot.state.right(project, user)?.is_some() {
+        return Ok(None);
+    }
+    Ok(Some(prove(snapshot, epoch, marks, &Query::Right(project, *user))?.1))
+}
+
+fn prove(
+    snapshot: &Snapshot,
+    epoch: Epoch,
+    marks: &[Mark],
+    query: &Query,
+) -> Result<(Found, Answer), MissingNode> {
+    let (found, mut proof) = snapshot.state.prove(&snapshot.certificate.header.range, query)?;
+    snapshot.state.prove_past(&snapshot.certificate.header, marks, &mut proof)?;
+    let epoch_changes = snapshot.epoch_chain.since(epoch).to_vec();
+    Ok((found, Answer { epoch_changes, certificate: (*snapshot.certificate).clone(), proof }))
+}
