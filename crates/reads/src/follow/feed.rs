@@ -27,7 +27,7 @@ const LEASE: Duration = Duration::from_secs(2);
 
 /// A member's [`PUSH_PACE`] toward other sites. A save is readable last at a site with no member, and fresh reads there
 /// wait for these pushes. A request to hurry would come too late.
-const FAR_PACE: Duration = Duration::from_millis(20);
+const FAR_PACE: Duration = Duration::from_micros(12_500);
 
 /// How often a secondary sends a child the blocks that it has asked for again, or looks whether the budget allows that.
 const RESEND_PACE: Duration = Duration::from_millis(2);

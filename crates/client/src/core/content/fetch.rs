@@ -8,6 +8,7 @@ use keel_wire::Message;
 use keel_wire::reads::{Span, ToReads};
 use keel_wire::reply::{Declined, Reply};
 
+use crate::core::introduction;
 use crate::core::operation::Done;
 use crate::core::read::hedged_request::{HedgedRequest, Question};
 use crate::core::session::Session;
@@ -86,6 +87,11 @@ impl Question for Fetch {
         let (tag, delegation, chunk) =
             (ctx.tag, self.session.delegation(), ChunkId { project: self.project, hash });
         Message::Reads(ToReads::ReadChunk { tag, delegation, ring: self.ring, chunk, span })
+    }
+
+    fn ping(&self, ctx: &Ctx) -> Option<Message> {
+        let epoch = ctx.cluster_view.committee(self.ring).epoch;
+        Some(introduction(self.session.delegation(), self.ring, epoch, self.project))
     }
 
     fn judge(

@@ -14,6 +14,8 @@
 //! | 4 | at once, past a refusal, a lie or a broken link |
 //! | the rest | past further refusals, after pauses that double from 100 ms to 2 s, less up to half at random |
 //!
+//! A chunk's first hedge also pings the other servers of the route at the reader's site.
+//!
 //! Liars can lengthen the waits. So until f+1 members have been asked, no server gets more than its share of the time
 //! that is left.
 
@@ -58,6 +60,11 @@ pub(crate) trait Question: Send {
 
     /// The request. A server should drop it after `patience` in its queue.
     fn message(&mut self, ctx: &Ctx, patience: Duration) -> Message;
+
+    /// A small request that shows whether a server answers at all, if this one would take seconds to show that.
+    fn ping(&self, _: &Ctx) -> Option<Message> {
+        None
+    }
 
     /// The result that a reply proves, or else what is wrong with the reply.
     fn judge(
@@ -114,7 +121,11 @@ impl<Q: Question> Task for HedgedRequest<Q> {
             }
             self.late.push(server);
         }
+        let is_first_hedge = self.awaited.is_some() && self.late.len() == 1;
         self.ask_next(ctx);
+        if is_first_hedge && let Some(ping) = self.question.ping(ctx) {
+            self.ping_the_site(ctx, &ping);
+        }
         None
     }
 
@@ -253,6 +264,21 @@ impl<Q: Question> HedgedRequest<Q> {
         }
         (self.awaited, self.wake) =
             (Some(choice.server), hedges.asked(timer, choice.server, expected, slack).min(self.share_ends));
+    }
+
+    /// Where one server is silent, others may be. Finds those at the reader's site, so that no later chunk waits for them.
+    fn ping_the_site(&self, ctx: &mut Ctx, ping: &Message) {
+        let (now, (route, servers)) = (ctx.now.instant, ctx.cluster_view.route(self.ring, self.fresh));
+        let is_untried = |server: &ServerId| {
+            self.asked_at(*server).is_none()
+                && !servers.is_down(*server)
+                && !servers.hedges.is_silent(now, *server)
+        };
+        for server in Vec::from_iter(route.nearest().filter(is_untried)) {
+            let hedges = &mut ctx.cluster_view.servers.hedges;
+            hedges.asked(&mut hedges.begin(), server, now + self.allowance, Duration::ZERO);
+            ctx.send(server, ping.clone());
+        }
     }
 
     /// Updates the servers' records after `server` gave a valid answer.
