@@ -261,6 +261,9 @@ fn secondaries_go_on_with_both_halves_without_a_copy() {
     let mut sim = cluster(1, []);
     let copies = sim.rare[&RareEvent::CopiedState];
     let child_ring = split(&mut sim, RING, "m");
+    // The member would otherwise take the reads that follow a save.
+    let crowded = keel_wire::reply::Reply::Crowded(RING);
+    sim.forge(ServerId(0), keel_sim::Node::User(0), keel_wire::Message::Reply(keel_wire::Tag(0), crowded));
     for (path, ring) in [("a", RING), ("t", child_ring)] {
         let number = save(&mut sim, 0, path, 100);
         let (found, from, server) = read(&mut sim, 0, path, Recency::NEVER_BACKWARD).unwrap();
