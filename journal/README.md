@@ -11,6 +11,7 @@ Then come the problem, the options, the figures, and our wrong guesses. Those ar
 - [A leader on a full link](a-leader-on-a-full-link.md): witnesses, retries by id, and a window sized by delay
 - [Pacing by what TCP delivers](pacing-by-what-tcp-delivers.md): why real links deposed leaders, and each mechanism switched off in turn
 - [A long overload](a-long-overload.md): why each new leader failed in turn, and what padding shows of a link
+- [One tick](one-tick.md): how far apart blocks, syncs, signatures and timers are
 - [Tests that a change of format flipped](tests-that-a-format-flipped.md): a third complaint that waited, and rounds that gained nothing
 - [Safety apart from liveness](safety-apart-from-liveness.md): what is in `pbft/`, and what is not
 

@@ -2,7 +2,7 @@
 
 **Decided:** the window for heavy users allows for half of the server's lag. A new leader's windows start from what the ring has lately carried. A client
 may have 4,096 saves open. A server that lags spaces its blocks further.
-**Status:** holds. The bars for a burst and for a ring that moves are missed. **Code:** `consensus/src/batch_interval.rs`, `consensus/src/pool/window.rs`,
+**Status:** holds, but for the spacing of blocks, which [one tick](one-tick.md) replaced. The bars for a burst and for a ring that moves are missed. **Code:** `consensus/src/pool/window.rs`,
 `consensus/src/pacemaker/mod.rs`, `client/src/core/save/window.rs`.
 
 Unless it speaks of processes or machines, a figure is from the simulator, at f = 2 with the home in Tokyo and saves of 4 KiB, and is of one seed. Times are the p99 excess in ms.

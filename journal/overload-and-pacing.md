@@ -1,7 +1,7 @@
 # Overload, pacing and TCP
 
 **Decided:** under overload, requests queue where users can take turns, and a server spaces its blocks by how many of its rings are busy.
-**Status:** mostly superseded: the policy by [a leader on a full link](a-leader-on-a-full-link.md), and the choice of Reno by [TCP or QUIC](tcp-or-quic.md). **Code:** `consensus/src/pool/`, `consensus/src/batch_interval.rs`.
+**Status:** mostly superseded: the policy by [a leader on a full link](a-leader-on-a-full-link.md), and the choice of Reno by [TCP or QUIC](tcp-or-quic.md). **Code:** `consensus/src/pool/`, `consensus/src/replica/proposer.rs`.
 
 All the figures on separate machines here are single runs of `peak.toml`, 20 to 30 s long, on 24 virtual machines
 whose hosts took 3 to 36% of their time. They were good enough to find causes. [Earlier figures](earlier-figures.md) has the results.

@@ -18,7 +18,7 @@ Not traced. It looks like [G4b](G4b.md): the members depose leader after leader 
 
 ## Fix
 
-None beyond that of [G4](G4.md).
+Late blocks get larger and fewer: see [one tick](../one-tick.md). That ends the collapse in the simulator. With real processes it stays open, as [G4b](G4b.md).
 
 ## Cost
 
@@ -26,4 +26,4 @@ None.
 
 ## Tests
 
-`a_crowd_that_doubles_its_load_gets_as_many_saves_answered_as_before` in `sim/tests/trials.rs` is expected to fail. No test has 1,000 processes, and the simulator's processes do not compete for cores.
+`a_crowd_that_doubles_its_load_gets_as_many_saves_answered_as_before` in `sim/tests/trials.rs` failed before that, and passes. No test has 1,000 processes, and the simulator's processes do not compete for cores.

@@ -120,6 +120,7 @@ impl ChunkServer {
             | Event::Stored { .. }
             | Event::Counted(..)
             | Event::Introduced(_)
+            | Event::Tick(_)
             | Event::Stop => {}
             Event::Doubts(_) | Event::Damaged(_) | Event::Held(_) => {}
         }

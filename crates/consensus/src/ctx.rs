@@ -7,14 +7,13 @@ use std::time::Duration;
 use keel_execution::ENTRY_WEIGHT;
 use keel_machine::flow::{BanList, LIAR_BAN};
 use keel_machine::{
-    Action, Context, Instant, Link, Notice, Now, Peer, Prefetcher, Provenance, RareEvent, Write,
+    Action, Context, Instant, Link, Notice, Now, Peer, Prefetcher, Provenance, RareEvent, Tick, Write,
 };
 use keel_proof::{Hash, Invalid, OfferedKey, RingId, ServerId, encode};
 use keel_wire::consensus::{Echo, ToConsensus};
 use keel_wire::reply::Reply;
 use keel_wire::{Message, Tag};
 
-use crate::batch_interval::BatchInterval;
 use crate::blocks::orphans::ORPHAN_BYTES;
 use crate::fences::Fences;
 use crate::pacemaker::{MeasuredDelay, Throughput};
@@ -48,7 +47,7 @@ pub(crate) struct Ctx<'a> {
     pub throughput: &'a mut Throughput,
     pub liars: &'a mut BanList,
     pub suspects: &'a mut BanList,
-    pub batch_interval: &'a mut BatchInterval,
+    pub tick: Tick,
     pub prefetcher: &'a mut Prefetcher<Prefetching>,
     pub offload_weight: usize,
     pub orphan_bytes: usize,
@@ -71,12 +70,13 @@ pub(crate) struct Shared {
     liars: BanList,
     /// The servers that we have lately complained of as leaders, in any ring.
     suspects: BanList,
-    pub batch_interval: BatchInterval,
+    /// As the driver last told us.
+    pub tick: Tick,
     pub prefetcher: Prefetcher<Prefetching>,
     pub offload_weight: usize,
     pub orphan_bytes: usize,
     /// For each leader, the weight of the candidates that we executed on its word alone. It rises with each such
-    /// block, and is counted afresh at each tick.
+    /// block, and is counted afresh whenever the timers run.
     unvouched: BTreeMap<ServerId, usize>,
     /// Whether no update may be executed until the checkpoint that is being stored is done (rule X5).
     waits_for_checkpoint: bool,
@@ -97,7 +97,7 @@ impl Shared {
             throughput: Throughput::default(),
             liars: BanList::default(),
             suspects: BanList::default(),
-            batch_interval: BatchInterval::default(),
+            tick: Tick::default(),
             prefetcher: Prefetcher::default(),
             offload_weight: OFFLOAD_WEIGHT,
             orphan_bytes: ORPHAN_BYTES,
@@ -119,7 +119,7 @@ impl Shared {
             throughput: &mut self.throughput,
             liars: &mut self.liars,
             suspects: &mut self.suspects,
-            batch_interval: &mut self.batch_interval,
+            tick: self.tick,
             prefetcher: &mut self.prefetcher,
             offload_weight: self.offload_weight,
             orphan_bytes: self.orphan_bytes,
@@ -144,7 +144,6 @@ impl Shared {
     pub fn time_signature(&mut self, now: Instant, requested: Instant) {
         let lateness = now.since(requested + (self.context.sign_time + self.context.sync_time) * 2);
         self.delay.lag(now, lateness);
-        self.batch_interval.note_lag(lateness);
     }
 }
 

@@ -1,5 +1,8 @@
 //! The [`Machine`] of the consensus part. It routes each input to one ring's replica, and runs what the rings
 //! share: timers, heartbeats, checkpoints and the signer.
+//!
+//! A poll is the server's *tick*. Inputs only queue their work. The poll then checks all the rings' votes as one batch,
+//! executes and proposes their blocks, and starts one sync, which one signature follows.
 
 use std::time::Duration;
 
@@ -20,14 +23,12 @@ use crate::replicas::Replicas;
 use crate::signer::batch_signer::{Audience, BatchSigner, PendingSignature};
 use crate::signer::keyring::{Keyring, Seeds};
 use crate::steady_clock::SteadyClock;
+use crate::timers::Timers;
 use crate::wal::checkpoint::Checkpoints;
 use crate::wal::record::Log;
 use crate::{heartbeat, report};
 
-/// How often timers are checked.
-const TICK: Duration = Duration::from_millis(50);
-
-/// If a tick or a sync is this late, this server has stalled, and restarts its timers for the leaders (rule L7). A
+/// If a timer or a sync is this late, this server has stalled, and restarts its timers for the leaders (rule L7). A
 /// shorter lag only adds to the measured delay.
 const OWN_STALL: Duration = Duration::from_millis(200);
 
@@ -48,10 +49,7 @@ pub struct Consensus {
     clock: SteadyClock,
     /// When [`LOG_CHECK`] ends.
     checked_by: Instant,
-    next_tick: Instant,
-    next_heartbeat: Instant,
-    /// How many of our rings had a backlog at the last poll.
-    busy_rings: usize,
+    timers: Timers,
     /// Whether the voting key was made at this start, because the vote log had none.
     key_is_new: bool,
     /// Set once the server has been asked to stop: when it may do so. The time is put off while some ring still
@@ -92,9 +90,7 @@ impl Consensus {
             replicas,
             checkpoints,
             clock: SteadyClock::new(now),
-            next_tick: now.instant,
-            next_heartbeat: now.instant,
-            busy_rings: 0,
+            timers: Timers::new(now.instant),
             key_is_new,
             stop_at: None,
             started: false,
@@ -234,6 +230,7 @@ impl Consensus {
                 self.replicas.visit(ring, |replica| replica.on_counted(counted));
             }
             Event::Doubts(doubts) => self.doubts = doubts,
+            Event::Tick(tick) => self.shared.tick = tick,
             Event::Stop => {
                 self.replicas.iter_mut().for_each(Replica::step_down);
                 self.stop_at = Some(now.instant + LINGER);
@@ -280,13 +277,13 @@ impl Consensus {
         }
     }
 
-    fn tick(&mut self, now: Now, out: &mut Vec<Action>) {
+    /// Runs the periodic work of every ring. Returns whether heartbeats are due too.
+    fn run_timers(&mut self, now: Now, out: &mut Vec<Action>) -> bool {
         let Shared { context, batch_signer, delay, .. } = &mut self.shared;
         let sync_due = batch_signer.unsynced_since().map(|since| since + context.sync_time * 2);
-        let lag = now.instant.since(sync_due.map_or(self.next_tick, |due| due.min(self.next_tick)));
+        let lag = now.instant.since(sync_due.unwrap_or(now.instant).min(self.timers.due()));
         delay.lag(now.instant, lag);
         let ctx = &mut self.shared.ctx(now, out);
-        self.next_tick = now.instant + TICK;
         if self.checked_by <= now.instant {
             ctx.unchecked.clear();
         }
@@ -310,18 +307,7 @@ impl Consensus {
         } else if self.stop_at.take_if(|at| *at <= now.instant).is_some() {
             ctx.out.push(Action::Notice(Notice::SteppedDown));
         }
-    }
-
-    /// Sends heartbeats if they are due, or if another ring has become busy. A new backlog is announced at once,
-    /// before the witnesses of the waiting requests forward them all.
-    fn send_heartbeats(&mut self, now: Now, out: &mut Vec<Action>) {
-        let busy_rings = self.replicas.iter().filter(|replica| replica.is_busy(now.instant)).count();
-        if std::mem::replace(&mut self.busy_rings, busy_rings) < busy_rings
-            || self.next_heartbeat <= now.instant
-        {
-            self.next_heartbeat = now.instant + heartbeat::SPACING;
-            heartbeat::send(&mut self.shared.ctx(now, out), &self.replicas);
-        }
+        self.timers.run(now)
     }
 
     fn start_child_rings(&mut self, now: Now, out: &mut Vec<Action>) {
@@ -385,9 +371,8 @@ impl Machine for Consensus {
             Input::Synced(ticket) => {
                 self.shared.batch_signer.synced(ticket);
                 self.cast_presigned_commits(now, out);
-                // The poll comes only after other inputs, and after it has executed the blocks that wait.
-                let spacing = self.shared.batch_interval.sync_spacing();
-                self.shared.batch_signer.sign_if_due(now.instant, spacing, out);
+                // A sync ends between two ticks, and its votes do not wait for the next.
+                self.shared.batch_signer.sign(out);
             }
             Input::Checkpointed(ticket) => self.checkpoints.stored(&mut self.shared.ctx(now, out), ticket),
             Input::Prefetched(ticket) => {
@@ -405,6 +390,7 @@ impl Machine for Consensus {
                     self.on_signed(now, pending_signature, batch_signature, out);
                 }
                 self.cast_presigned_commits(now, out);
+                self.shared.batch_signer.sign(out);
             }
             Input::Computed(output) => {
                 if let Some((ring, output)) = output.take::<(RingId, Output)>() {
@@ -419,26 +405,32 @@ impl Machine for Consensus {
     fn poll(&mut self, now: Now, out: &mut Vec<Action>) {
         let now = self.read_clock(now, out);
         self.start(now, out);
-        if self.next_tick <= now.instant {
-            self.tick(now, out);
-        }
+        self.replicas.count_votes(&mut self.shared.ctx(now, out));
+        self.start_child_rings(now, out);
+        let mut sends_heartbeats = self.timers.due() <= now.instant && self.run_timers(now, out);
         for (pending_signature, batch_signature) in
             self.shared.batch_signer.sign_for_catalog(&self.shared.context.verifier)
         {
             self.on_signed(now, pending_signature, batch_signature, out);
         }
         let ctx = &mut self.shared.ctx(now, out);
-        for replica in self.replicas.iter_mut() {
+        self.replicas.poll(now.instant, |replica| {
+            let was_busy = replica.is_busy(now.instant);
             replica.poll(ctx);
+            // A new backlog is announced at once, before the witnesses of the waiting requests forward them all.
+            sends_heartbeats |= !was_busy && replica.is_busy(now.instant);
+            self.timers.is_unsettled = self.timers.is_unsettled || !replica.is_settled();
+        });
+        if sends_heartbeats {
+            heartbeat::send(ctx, &self.replicas);
         }
-        self.send_heartbeats(now, out);
         self.start_child_rings(now, out);
-        self.shared.batch_signer.poll(now.instant, self.shared.batch_interval.sync_spacing(), out);
+        self.shared.batch_signer.poll(now.instant, self.shared.tick.length(), out);
     }
 
     fn deadline(&self) -> Option<Instant> {
-        let replicas = self.replicas.iter().filter_map(Replica::deadline);
-        replicas.chain(self.shared.batch_signer.deadline()).chain([self.next_tick, self.next_heartbeat]).min()
+        let signer = self.shared.batch_signer.deadline(self.shared.tick.length());
+        signer.into_iter().chain([self.replicas.deadline(), self.timers.due()]).min()
     }
 }
 

@@ -27,7 +27,6 @@
 
 #![warn(clippy::disallowed_methods, clippy::iter_over_hash_type)]
 
-mod batch_interval;
 mod blocks;
 mod ctx;
 mod fences;
@@ -42,6 +41,7 @@ mod replicas;
 mod report;
 mod signer;
 mod steady_clock;
+mod timers;
 mod turnout;
 mod wal;
 

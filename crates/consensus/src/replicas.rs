@@ -3,11 +3,11 @@
 //!
 //! A replica is never closed. If its ring has gone on without this server, it keeps little but the epoch chain.
 
-use std::collections::BTreeMap;
 use std::collections::btree_map::Entry;
+use std::collections::{BTreeMap, BTreeSet};
 
-use keel_machine::{Context, Snapshot};
-use keel_proof::{EpochChain, EpochChange, RingId, ServerId};
+use keel_machine::{Context, Instant, Snapshot};
+use keel_proof::{Claimed, EpochChain, EpochChange, RingId, ServerId};
 
 use crate::blocks::block_tree::trim_recent;
 use crate::blocks::orphans::trim_orphans;
@@ -15,7 +15,16 @@ use crate::ctx::Ctx;
 use crate::replica::{ChildStart, Replica};
 use crate::wal::record::ReplicaRecord;
 
-pub(crate) struct Replicas(BTreeMap<RingId, Replica>);
+const NEVER: Instant = Instant(std::time::Duration::MAX);
+
+pub(crate) struct Replicas {
+    all: BTreeMap<RingId, Box<Replica>>,
+    /// The rings whose replicas may have changed since they were last polled. Every way to a `&mut Replica` adds to it.
+    touched: BTreeSet<RingId>,
+    /// Each replica's deadline, as of its last poll.
+    deadlines: BTreeMap<RingId, Instant>,
+    soonest_first: BTreeSet<(Instant, RingId)>,
+}
 
 impl Replicas {
     /// Replays each ring's log on top of its checkpoint. The first states of any new child rings are added to
@@ -29,7 +38,9 @@ impl Replicas {
         let checkpointed = |snapshot: &Snapshot| {
             (snapshot.ring(), Replica::new(ctx, snapshot.epoch_chain.clone(), Some(snapshot)))
         };
-        let mut replicas = Self(snapshots.iter().map(checkpointed).collect());
+        let (touched, deadlines, soonest_first) = Default::default();
+        let all = snapshots.iter().map(checkpointed).collect();
+        let mut replicas = Self { all, touched, deadlines, soonest_first };
         replicas.open_founded(ctx);
         // Replay parents before their children, since a child ring's log may build on a state that its parent's log
         // leads to.
@@ -39,8 +50,9 @@ impl Replicas {
             epoch_chain.as_ref().map(|epoch_chain| epoch_chain.ancestors().len())
         });
         for epoch_chain in logs.iter().filter_map(|(epoch_chain, ..)| epoch_chain.clone()) {
-            replicas.0.entry(epoch_chain.ring()).or_insert_with(|| Replica::new(ctx, epoch_chain, None));
+            replicas.all.entry(epoch_chain.ring()).or_insert_with(|| Replica::new(ctx, epoch_chain, None));
         }
+        replicas.touched.extend(replicas.all.keys());
         for (_, ring, log) in logs {
             if let Some(replica) = replicas.open(ctx, ring) {
                 replica.recover(ctx, log);
@@ -51,30 +63,65 @@ impl Replicas {
     }
 
     pub fn iter(&self) -> impl Iterator<Item = &Replica> {
-        self.0.values()
+        self.all.values().map(Box::as_ref)
     }
 
     pub fn iter_mut(&mut self) -> impl Iterator<Item = &mut Replica> {
-        self.0.values_mut()
+        self.touched.extend(self.all.keys());
+        self.all.values_mut().map(Box::as_mut)
     }
 
     pub fn get_mut(&mut self, ring: RingId) -> Option<&mut Replica> {
-        self.0.get_mut(&ring)
+        let replica = self.all.get_mut(&ring)?;
+        self.touched.insert(ring);
+        Some(replica)
     }
 
     /// Calls `visit` with our replica of this ring, if we have one.
     pub fn visit(&mut self, ring: RingId, visit: impl FnOnce(&mut Replica)) {
-        self.0.entry(ring).and_modify(visit);
+        if let Some(replica) = self.get_mut(ring) {
+            visit(replica);
+        }
+    }
+
+    /// Checks the votes that have arrived for all the rings as one batch, and counts them.
+    pub fn count_votes(&mut self, ctx: &mut Ctx) {
+        let mut claimed = Claimed::default();
+        self.touched.iter().for_each(|ring| self.all[ring].claim_signatures(&mut claimed));
+        ctx.context.verifier.preverify_statements(claimed);
+        for ring in &self.touched {
+            self.all.entry(*ring).and_modify(|replica| replica.count_votes(ctx));
+        }
+    }
+
+    /// Calls `poll` with each replica that has been touched, or is due.
+    pub fn poll(&mut self, now: Instant, mut poll: impl FnMut(&mut Replica)) {
+        let due = self.soonest_first.iter().take_while(|(deadline, _)| *deadline <= now);
+        self.touched.extend(due.map(|(_, ring)| ring));
+        self.touched.retain(|ring| {
+            let replica = self.all.get_mut(ring).expect("a replica is never closed");
+            poll(replica);
+            let deadline = replica.deadline().unwrap_or(NEVER);
+            let before = self.deadlines.insert(*ring, deadline);
+            if before != Some(deadline) {
+                before.inspect(|before| _ = self.soonest_first.remove(&(*before, *ring)));
+                self.soonest_first.insert((deadline, *ring));
+            }
+            replica.has_child_starts()
+        });
+    }
+
+    pub fn deadline(&self) -> Instant {
+        let touched = self.touched.iter().filter_map(|ring| self.all[ring].deadline());
+        touched.chain(self.soonest_first.first().map(|(deadline, _)| *deadline)).min().unwrap_or(NEVER)
     }
 
     /// Our replica of this ring. If we have none and the directory knows the ring, one is opened now.
     pub fn open(&mut self, ctx: &mut Ctx, ring: RingId) -> Option<&mut Replica> {
-        Some(match self.0.entry(ring) {
-            Entry::Occupied(replica) => replica.into_mut(),
-            Entry::Vacant(vacant) => {
-                vacant.insert(Replica::new(ctx, ctx.context.directory.epoch_chain(ring)?, None))
-            }
-        })
+        if let Entry::Vacant(vacant) = self.all.entry(ring) {
+            vacant.insert(Replica::new(ctx, ctx.context.directory.epoch_chain(ring)?, None));
+        }
+        self.get_mut(ring)
     }
 
     /// Opens a replica of each ring whose founding committee includes this server.
@@ -89,11 +136,12 @@ impl Replicas {
 
     /// Opens a replica of a child ring that we have not heard of, if these epoch changes prove that it exists.
     pub fn open_child_ring(&mut self, ctx: &mut Ctx, ring: RingId, epoch_changes: &[EpochChange]) {
-        if let Entry::Vacant(vacant) = self.0.entry(ring)
+        if let Entry::Vacant(vacant) = self.all.entry(ring)
             && ring != ring.founded()
             && let Ok(epoch_chain) = ctx.context.directory.trace(&ctx.context.verifier, ring, epoch_changes)
         {
             vacant.insert(Replica::new(ctx, epoch_chain, None)).log_and_pin(ctx);
+            self.touched.insert(ring);
         }
     }
 
@@ -105,7 +153,8 @@ impl Replicas {
             let mut committees = epoch_chain.committees().iter();
             committees.any(|committee| committee.ring == ring && committee.member(*me).is_ok())
         };
-        if !self.0.contains_key(&ring) && directory.trace(verifier, ring, epoch_changes).is_ok_and(is_ours) {
+        if !self.all.contains_key(&ring) && directory.trace(verifier, ring, epoch_changes).is_ok_and(is_ours)
+        {
             self.open_child_ring(ctx, ring, epoch_changes);
         }
     }
@@ -113,18 +162,16 @@ impl Replicas {
     /// Rules S1 and S2: opens the child rings that replicas have learnt of, and gives them their first states.
     /// Those states are also added to `child_states`, to be checkpointed.
     pub fn pass_on_child_starts(&mut self, ctx: &mut Ctx, child_states: &mut Vec<Snapshot>) {
-        let left = |(ring, replica): (&RingId, &mut Replica)| {
-            Some((*ring, replica.take_child_starts())).filter(|(_, it)| !it.is_empty())
-        };
-        while let Some((parent, child_starts)) = self.0.iter_mut().find_map(left) {
-            for child_start in child_starts {
+        while let Some(&parent) = self.touched.iter().find(|ring| self.all[ring].has_child_starts()) {
+            for child_start in self.get_mut(parent).map(Replica::take_child_starts).unwrap_or_default() {
                 match child_start {
                     ChildStart::EpochChain { epoch_chain, in_touch }
-                        if !self.0.contains_key(&epoch_chain.ring()) =>
+                        if !self.all.contains_key(&epoch_chain.ring()) =>
                     {
                         let mut replica = Replica::new(ctx, epoch_chain, None);
-                        replica.begin_child_ring(ctx, &self.0[&parent], in_touch);
-                        self.0.insert(replica.ring(), replica);
+                        replica.begin_child_ring(ctx, &self.all[&parent], in_touch);
+                        self.touched.insert(replica.ring());
+                        self.all.insert(replica.ring(), replica);
                     }
                     ChildStart::EpochChain { .. } => {}
                     ChildStart::Blocks(ring, blocks) => {
@@ -150,7 +197,8 @@ impl Replicas {
 
     /// Bounds the memory of all the replicas' orphans together.
     pub fn trim_orphans(&mut self) {
-        trim_orphans(self.iter_mut().map(Replica::orphans_mut));
+        // A replica that loses orphans has no more to do for that, so it is not touched.
+        trim_orphans(self.all.values_mut().map(|replica| replica.orphans_mut()));
     }
 
     /// For each leader, the weight of the candidates in all our rings that we executed on its word alone.

@@ -12,7 +12,7 @@ use keel_wire::Tag;
 use keel_wire::admin::{Doubt, Inventory};
 
 use crate::peer::KnownUser;
-use crate::{Context, Link, Peer, RareEvent};
+use crate::{Context, Link, Peer, RareEvent, Tick};
 
 /// A ring's state at a certified header.
 #[derive(Clone)]
@@ -97,6 +97,8 @@ pub enum Event {
     /// The driver to consensus: the server is about to stop. Resign as leader in every ring, and then report
     /// [`Notice::SteppedDown`].
     Stop,
+    /// The driver to a part: the server's tick has changed. It is zero at first.
+    Tick(Tick),
 }
 
 /// Something that a machine reports for [admission](crate::admission), logs, metrics and the simulator's

@@ -28,6 +28,7 @@ mod peer;
 mod prefetch;
 mod rare_event;
 mod tcp_feedback;
+mod tick;
 
 use keel_proof::{Blob, Signature};
 use keel_wire::Message;
@@ -50,6 +51,7 @@ pub use peer::{Link, Peer};
 pub use prefetch::Prefetcher;
 pub use rare_event::RareEvent;
 pub use tcp_feedback::{LinkProbe, TcpFeedback};
+pub use tick::{Tick, TickMeter};
 
 /// Protocol logic without IO. A driver feeds it inputs, and carries out the actions that it appends to `out`.
 pub trait Machine: Send {

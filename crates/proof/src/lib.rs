@@ -44,7 +44,7 @@ pub use consensus::quorum_cert::{Certificate, QuorumCert};
 pub use consensus::receipt::Receipt;
 pub use consensus::statement::{Claim, Phase, Position, Statement, VoteTarget};
 pub use consensus::testimony::{SignedTestimony, Testimony};
-pub use crypto::batch_signature::{BatchSignature, MerklePath, merkle_paths};
+pub use crypto::batch_signature::{BatchSignature, Claimed, MerklePath, merkle_paths};
 pub use crypto::hash::{Hash, encode};
 pub use crypto::keys::{PublicKey, SecretKey, Signature};
 pub use crypto::possession::OfferedKey;

@@ -153,9 +153,7 @@ fn a_burst_leaves_no_lasting_overload_on_slow_processors() {
     assert!(figures.unanswered == 0 && figures.leaders_replaced == 0, "{figures:?}");
 }
 
-// Known issue G4b.
 #[test]
-#[should_panic(expected = "an honest leader was replaced")]
 fn a_long_overload_of_slow_processors_replaces_no_leader() {
     let (processors, burst) = (Processors { slowdown: 200 }, Disruption::Burst(Duration::from_secs(40)));
     let trial = Congestion { processors, clients_a_site: 100, ..a_crowd(30, burst, 55) };
@@ -561,9 +559,7 @@ fn median(waits: &[Duration]) -> Duration {
 }
 
 /// The doubled load goes on until the saves that are counted have all but ended.
-// Known issue K24.
 #[test]
-#[should_panic(expected = "the cluster has collapsed")]
 fn a_crowd_that_doubles_its_load_gets_as_many_saves_answered_as_before() {
     let mut load = SteadyLoad::on_slow_processors(1, 250, 30, 30);
     let before = load.run(6);
@@ -605,9 +601,7 @@ fn calls_are_answered_once_power_cuts_on_fast_processors_are_over() {
     assert!(all.saves.iter().all(|wait| *wait < 16 * SECOND));
 }
 
-// Known issue K67.
 #[test]
-#[should_panic(expected = "saves got no answer")]
 fn saves_are_answered_once_power_cuts_on_starved_processors_are_over() {
     let count = unanswered(&STARVED_POWER_CUTS[1].saves);
     assert!(count == 0, "{count} saves got no answer");
@@ -621,9 +615,7 @@ fn power_cuts_on_starved_processors_delay_no_answer_by_16_s() {
     assert!(*longest < 16 * SECOND, "a save waited for {longest:?}");
 }
 
-// Known issue K71.
 #[test]
-#[should_panic(expected = "reads failed")]
 fn reads_are_answered_once_power_cuts_on_starved_processors_are_over() {
     let count = unanswered(&STARVED_POWER_CUTS[1].reads);
     assert!(count == 0, "{count} reads failed");

@@ -478,6 +478,10 @@ impl Pacemaker {
     /// the f nearest members are silent. Each of the two votes may wait for a sync that is under way and then needs
     /// its own. The same goes for the one signature that covers both votes.
     pub fn save_time(&self, ctx: &Ctx) -> Duration {
+        *self.save_time.get_or_init(|| self.compute_save_time(ctx))
+    }
+
+    fn compute_save_time(&self, ctx: &Ctx) -> Duration {
         let (context, committee) = (ctx.context, &self.committee);
         let leader = committee.leader(self.view).site;
         let here = committee.member(self.me).map_or(leader, |member| member.site);

@@ -20,6 +20,7 @@ mod strain;
 mod throughput;
 mod view_sync;
 
+use std::cell::OnceCell;
 use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
@@ -55,6 +56,8 @@ pub(crate) struct Pacemaker {
     view: View,
     /// Whether the view has yet to begin.
     is_changing_view: bool,
+    /// [`Self::save_time`], for as long as the view, the committee and the directory stay the same.
+    save_time: OnceCell<Duration>,
     peers: Peers,
     clocks: Clocks,
     strain: Strain,
@@ -121,6 +124,7 @@ impl Pacemaker {
             view: committee.first_view,
             committee,
             is_changing_view: false,
+            save_time: OnceCell::new(),
             peers: Peers::default(),
             clocks: Clocks::new(now),
             strain: Strain::default(),
@@ -147,7 +151,7 @@ impl Pacemaker {
         for server in self.committee.servers().filter(|server| *server != self.me) {
             self.peers.welcome(now, server);
         }
-        self.view = committee.first_view;
+        self.set_view(committee.first_view);
         self.committee = committee;
         self.carried_view = None;
         self.leader_resigned = false;
@@ -157,9 +161,17 @@ impl Pacemaker {
         self.clocks.forget_failures();
     }
 
+    fn set_view(&mut self, view: View) {
+        (self.view, self.save_time) = (view, OnceCell::new());
+    }
+
+    pub fn on_directory(&mut self) {
+        self.save_time = OnceCell::new();
+    }
+
     /// Sets the view that the vote log held at a restart.
     pub fn on_restored(&mut self, view: View, is_changing_view: bool) {
-        self.view = view;
+        self.set_view(view);
         self.carried_view = None;
         self.is_changing_view = is_changing_view;
     }
@@ -179,7 +191,7 @@ impl Pacemaker {
     /// last leader.
     pub fn on_entered_view(&mut self, ctx: &Ctx, view: View) -> bool {
         let was_deposed = self.judge_outgoing_leader(ctx, view);
-        self.view = view;
+        self.set_view(view);
         self.carried_view = None;
         self.is_changing_view = true;
         // The new leader's link may be narrower, so the guaranteed shares start small.
@@ -231,11 +243,6 @@ impl Pacemaker {
     /// Rule L10: whether we ourselves are overloaded, whatever the leader says.
     pub fn is_overloaded(&self) -> bool {
         self.strain.is_overloaded()
-    }
-
-    /// The least spacing of our blocks if we lead, which is zero unless we are overloaded.
-    pub fn block_spacing(&self) -> Duration {
-        self.strain.block_spacing()
     }
 
     pub fn leader_is_busy(&self) -> bool {

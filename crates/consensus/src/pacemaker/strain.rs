@@ -43,12 +43,6 @@ impl Strain {
         !self.level.is_zero()
     }
 
-    /// How far apart to keep the blocks that empty the queue, which is at most 125 ms. A block costs the members much the
-    /// same whatever it holds, and its saves have waited far longer than this.
-    pub fn block_spacing(self) -> Duration {
-        self.level / 32
-    }
-
     /// What to add to the deadlines of blocks and requests.
     pub fn allowance(self) -> Duration {
         self.level

@@ -27,7 +27,7 @@ use keel_machine::RareEvent;
 use keel_proof::{
     Certificate, Claim, Committee, Epoch, Evidence, Hash, Height, Position, QuorumCert, ServerId,
 };
-use keel_proof::{Statement, Time, Verified, Verifier, View};
+use keel_proof::{Phase, Statement, Time, Verified, Verifier, View, VoteTarget};
 use keel_wire::consensus::{ToMember, Vote};
 
 use self::tally::Tally;
@@ -56,6 +56,8 @@ pub(crate) struct Pbft {
     /// The leader's first proposal for each height in this view.
     proposals: BTreeMap<Height, Hash>,
     tally: Tally,
+    /// The quorums that have become complete since the last poll, and are not verified yet.
+    complete: Vec<(Phase, VoteTarget)>,
     view_changes: ViewChanges,
 }
 
@@ -141,6 +143,7 @@ impl Pbft {
             held_lock: None,
             proposals: BTreeMap::new(),
             tally: Tally::default(),
+            complete: Vec::new(),
             view_changes: ViewChanges::default(),
         }
     }
@@ -191,6 +194,10 @@ impl Pbft {
                 let vote = Vote { phase, vote_target, batch_signature };
                 ctx.effects.messages.push((Recipient::AllMembers, ToMember::Vote(vote.clone())));
                 self.on_vote(ctx, self.me, vote);
+                // A sync ends between two polls, and clients may be waiting for this vote alone.
+                if self.complete.last() == Some(&(Phase::Commit, vote_target)) {
+                    self.count_complete(ctx);
+                }
             }
             Claim::ViewChange { view, lock } => self.on_view_change_signed(ctx, view, lock, batch_signature),
             claim => unreachable!("{claim:?} is no statement of PBFT's"),

@@ -43,6 +43,12 @@ struct Slot {
     decided: bool,
 }
 
+impl Slot {
+    fn agreeing(&self, header: Hash) -> impl Iterator<Item = &(ServerId, Hash, BatchSignature)> {
+        self.votes.iter().filter(move |(_, of, _)| *of == header)
+    }
+}
+
 impl Tally {
     /// Remembers the vote if it is the member's highest, whether or not the vote will be counted.
     pub fn note_highest(&mut self, from: ServerId, vote: &Vote) {
@@ -103,6 +109,18 @@ impl Tally {
         slots.take_while(|((at, ..), _)| *at == height).map(|((_, view, phase), _)| (*view, *phase)).collect()
     }
 
+    /// The votes that [`Self::quorum`] would verify now, if it would verify any.
+    pub fn unverified_quorum(
+        &self,
+        size: usize,
+        phase: Phase,
+        vote_target: VoteTarget,
+    ) -> Option<impl Iterator<Item = &(ServerId, Hash, BatchSignature)>> {
+        let slot = self.slots.get(&round(phase, vote_target.position)).filter(|slot| !slot.decided)?;
+        let agreeing = || slot.agreeing(vote_target.header);
+        (agreeing().count() >= size).then(|| agreeing().take(size))
+    }
+
     /// Returns a verified quorum certificate for `header`, the first time that 2f+1 valid votes agree on it.
     /// `vote_target` must name that header. A vote with a bad signature is dropped, and the remaining votes are
     /// tried again.
@@ -117,7 +135,7 @@ impl Tally {
         let view = vote_target.position.view;
         let slot = self.slots.get_mut(&(header.height, view, phase)).filter(|slot| !slot.decided)?;
         loop {
-            let agreeing = || slot.votes.iter().filter(|(_, header, _)| *header == vote_target.header);
+            let agreeing = || slot.agreeing(vote_target.header);
             if agreeing().count() < committee.quorum() {
                 return None;
             }

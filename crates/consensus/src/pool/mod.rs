@@ -108,7 +108,7 @@ pub(crate) struct Pending {
 
 #[derive(Default)]
 pub(crate) struct Pool {
-    requests: BTreeMap<RequestKey, Pending>,
+    requests: BTreeMap<RequestKey, Box<Pending>>,
     bytes: usize,
     /// Each author's requests, by their arrival.
     by_author: BTreeMap<PublicKey, BTreeSet<(Instant, RequestKey)>>,
@@ -174,7 +174,11 @@ impl Pending {
 
 impl Pool {
     pub fn get(&self, request: &RequestKey) -> Option<&Pending> {
-        self.requests.get(request)
+        self.requests.get(request).map(Box::as_ref)
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.requests.is_empty()
     }
 
     pub fn keys(&self) -> Vec<RequestKey> {
@@ -260,7 +264,7 @@ impl Pool {
         self.bytes += pending.bytes();
         *self.weights.entry(account.group()).or_default() += weight;
         self.by_author.entry(pending.author()).or_default().insert((now, request));
-        self.requests.insert(request, pending);
+        self.requests.insert(request, Box::new(pending));
     }
 
     pub fn remove(&mut self, request: &RequestKey) {
@@ -394,7 +398,7 @@ impl Pool {
 
     /// Counts the request against this member's share until it is certified, and puts it first if it is queued.
     pub fn guarantee(&mut self, request: RequestKey, member: ServerId) {
-        let is_open = |pending: &&mut Pending| {
+        let is_open = |pending: &&mut Box<Pending>| {
             pending.guarantor.is_none() && pending.account.can_be_guaranteed(pending.weight)
         };
         let Some(pending) = self.requests.get_mut(&request).filter(is_open) else {
@@ -427,6 +431,10 @@ impl Pool {
                 return Some(request);
             }
         }
+    }
+
+    pub fn queued(&self) -> usize {
+        self.queue.len()
     }
 
     pub fn any_queued(&self) -> bool {

@@ -33,6 +33,7 @@ pub(crate) struct Window {
     /// How long a block takes when none of our own work is queued ahead of it. If that is more than the members
     /// allow, a smaller window would not help.
     quickest: Option<Duration>,
+    last_took: Duration,
 }
 
 struct InFlight {
@@ -51,7 +52,7 @@ impl Window {
     pub fn for_load(weight_per_second: f64, expected: Duration) -> Self {
         let in_flight = weight_per_second * (expected + QUEUEING).as_secs_f64();
         let size = ((in_flight * GROWTH) as usize).clamp(FIRST, MOST);
-        Self { size, blocks: VecDeque::new(), weight: 0, quickest: None }
+        Self { size, blocks: VecDeque::new(), weight: 0, quickest: None, last_took: Duration::ZERO }
     }
 
     pub fn on_proposed(&mut self, now: Instant, height: Height, weight: usize) {
@@ -71,6 +72,7 @@ impl Window {
         while let Some(block) = self.blocks.pop_front_if(|block| block.height <= height) {
             self.weight -= block.weight;
             let took = now.since(block.proposed);
+            self.last_took = took;
             self.learn_quickest(took, expected);
             // Each block moves the size by its share of the load, so the blocks of one round trip move it all the
             // way.
@@ -106,6 +108,11 @@ impl Window {
     /// The weight that the next block may have. Small blocks free the window evenly, so a light user waits little.
     pub fn room(&self) -> usize {
         self.size.saturating_sub(self.weight).min(self.size / 8)
+    }
+
+    /// How long the newest certified block took.
+    pub fn last_took(&self) -> Duration {
+        self.last_took
     }
 
     pub fn blocks(&self) -> usize {

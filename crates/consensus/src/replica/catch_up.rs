@@ -373,6 +373,10 @@ impl Replica {
         all.find_map(|(tip, origin)| Some(Wanted { hash: self.first_missing(tip.height, tip.hash)?, origin }))
     }
 
+    pub(super) fn lacks_a_block(&self) -> bool {
+        self.wanted().is_some()
+    }
+
     /// Fetches the base of a view that has just begun, without the usual wait. The new leader is being timed, and
     /// must not fail because other members withhold its base.
     pub(super) fn fetch_base(&mut self, ctx: &mut Ctx) {

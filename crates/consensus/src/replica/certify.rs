@@ -121,7 +121,6 @@ impl Replica {
         for held in &finals {
             self.pass_state_to_child_ring(ctx, held);
             self.membership.count(held);
-            ctx.batch_interval.count(ctx.now.instant, self.ring(), held.executed.outcomes.len());
             if let Some(committee) = self.epoch_chain.committee_at(held.block.header.epoch) {
                 let leader = committee.leader(held.block.batch.view).server;
                 ctx.throughput.count(

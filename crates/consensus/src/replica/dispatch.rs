@@ -1,11 +1,11 @@
-//! The replica's entry points. A member's message, a job's output, a poll or a tick comes in here, and goes to the
+//! The replica's entry points. A member's message, a job's output, a poll or a run of the timers comes in here, and goes to the
 //! file that handles it.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use keel_machine::{Action, Instant, Notice, Peer, Snapshot, Ticket};
-use keel_proof::{BatchSignature, Claim, Epoch, EpochChain, Invalid, Phase, ServerId};
+use keel_proof::{BatchSignature, Claim, Claimed, Epoch, EpochChain, Invalid, Phase, ServerId};
 use keel_wire::consensus::{ToMember, Vote};
 
 use super::catch_up::CatchUp;
@@ -30,7 +30,7 @@ const EARLY_MESSAGES: usize = 16;
 const EARLY_MESSAGE_BYTES: usize = 256 * 1024;
 
 impl Replica {
-    pub fn new(ctx: &mut Ctx, epoch_chain: EpochChain, snapshot: Option<&Snapshot>) -> Self {
+    pub fn new(ctx: &mut Ctx, epoch_chain: EpochChain, snapshot: Option<&Snapshot>) -> Box<Self> {
         let committee = Arc::clone(epoch_chain.committee());
         let genesis = genesis(ctx, &epoch_chain);
         let last_header = epoch_chain
@@ -69,10 +69,11 @@ impl Replica {
         replica.on_directory(ctx);
         replica.renew_key(ctx);
         replica.announce_child_rings(Epoch(0));
-        replica
+        Box::new(replica)
     }
 
     pub fn on_directory(&mut self, ctx: &Ctx) {
+        self.pacemaker.on_directory();
         self.is_displaced = ctx.context.directory.has_displaced(self.pbft.committee());
     }
 
@@ -168,6 +169,17 @@ impl Replica {
         }
     }
 
+    /// Adds the signatures of the votes that [`Self::count_votes`] would check.
+    pub fn claim_signatures(&self, claimed: &mut Claimed) {
+        self.pbft.claim_signatures(claimed);
+    }
+
+    pub fn count_votes(&mut self, ctx: &mut Ctx) {
+        if self.pbft.has_votes_to_count() {
+            self.agree(ctx, |pbft, ctx| pbft.count_complete(ctx));
+        }
+    }
+
     pub fn poll(&mut self, ctx: &mut Ctx) {
         self.dispatch_early_messages(ctx);
         self.execute_ready(ctx);
@@ -180,8 +192,9 @@ impl Replica {
     }
 
     pub fn deadline(&self) -> Option<Instant> {
-        let at_once = (self.has_blocks_to_execute() || self.has_early_messages_due()).then(Instant::default);
-        at_once.or_else(|| {
+        let has_work =
+            self.has_blocks_to_execute() || self.has_early_messages_due() || self.pbft.has_votes_to_count();
+        has_work.then(Instant::default).or_else(|| {
             self.next_proposal()
                 .into_iter()
                 .chain(self.pacemaker.next_check())
@@ -192,6 +205,13 @@ impl Replica {
 
     fn has_blocks_to_execute(&self) -> bool {
         self.job.is_none() && self.orphans.any_ready()
+    }
+
+    /// Whether the timers have only the leader to watch: no request waits, and no block or answer is missing.
+    pub fn is_settled(&self) -> bool {
+        self.pool.is_empty()
+            && (!self.wants_a_seat()
+                || self.restart.is_done() && !self.pbft.is_changing_view() && !self.lacks_a_block())
     }
 
     /// Runs the periodic work. `stalled` says that this server itself has just been unable to run.
@@ -219,6 +239,9 @@ impl Replica {
             Output::Drafted(drafted) if job.is_on_replaced_state => self.discard_draft(&drafted),
             Output::Drafted(drafted) => self.on_drafted(ctx, *drafted),
         }
+        // A job ends between two ticks. A ring's blocks execute one after another, so the next must not wait for a poll.
+        self.execute_ready(ctx);
+        self.draft_if_due(ctx);
     }
 
     /// Sends and counts one of our own votes or VIEW-CHANGEs, which is now synced and signed.

@@ -6,15 +6,14 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use keel_execution::{Draft, Error, Executed};
+use keel_execution::{Draft, ENTRY_WEIGHT, Error, Executed};
 use keel_machine::Instant;
-use keel_proof::limits::BATCH_BYTES;
+use keel_proof::limits::{BATCH_BYTES, INLINE_BYTES};
 use keel_proof::map::MissingNode;
 use keel_proof::{Blob, Epoch, RequestKey, Time, View};
 use keel_wire::consensus::{FullBlock, ToMember, Update};
 
 use super::{Output, Replica};
-use crate::batch_interval::LEAST_BLOCK_SPACING;
 use crate::blocks::BlockId;
 use crate::ctx::Ctx;
 use crate::pacemaker::IDLE_BLOCK_INTERVAL;
@@ -32,6 +31,14 @@ const MOST_UNCERTIFIED: u64 = 4 * PIPELINE_DEPTH;
 
 /// The most weight that a block takes from the queue. Saves of this weight never reach a batch's limits.
 const BLOCK_WEIGHT: usize = BATCH_BYTES / 8 * 7;
+
+/// This many requests cost far more than their block does, so waiting for more would save nothing.
+const LARGE_BLOCK: usize = 128;
+
+/// However little room a window has, a block may take this much. So a window that closes makes blocks fewer, and not
+/// smaller, which is what busy processors need. A link or a disk must bear as many bytes from one save anyway.
+const LEAST_ROOM: usize = 48 * ENTRY_WEIGHT;
+const LEAST_ROOM_BYTES: usize = INLINE_BYTES as usize;
 
 /// A queue that has not drained for this long is more than a burst.
 const STANDING_BACKLOG: Duration = Duration::from_millis(50);
@@ -88,7 +95,12 @@ impl Replica {
         let any_ready =
             self.pool.any_queued() && proposer.heavy_window.room() > 0 || self.pool.any_light_queued();
         if any_ready && proposer.window.room() > 0 || self.pool.any_urgent() {
-            return Some(proposer.next_block);
+            let is_large = self.pool.queued() >= LARGE_BLOCK;
+            return Some(if is_large {
+                proposer.next_block
+            } else {
+                proposer.next_block.max(proposer.next_small_block)
+            });
         }
         let late = proposer
             .window
@@ -99,17 +111,21 @@ impl Replica {
 
     /// Starts the next block if it is due, and notes whether we are overloaded.
     pub(super) fn propose(&mut self, ctx: &mut Ctx) {
+        self.draft_if_due(ctx);
+        if self.is_overloaded(ctx)
+            && let Some(proposer) = &mut self.proposer
+        {
+            proposer.busy_until = ctx.instant() + BUSY_FOR;
+        }
+    }
+
+    pub(super) fn draft_if_due(&mut self, ctx: &mut Ctx) {
         if self.next_proposal().is_some_and(|due| due <= ctx.instant()) {
             if !self.may_vote(ctx) {
                 self.proposer = None;
             } else {
                 self.draft_block(ctx);
             }
-        }
-        if self.is_overloaded(ctx)
-            && let Some(proposer) = &mut self.proposer
-        {
-            proposer.busy_until = ctx.instant() + BUSY_FOR;
         }
     }
 
@@ -128,26 +144,23 @@ impl Replica {
         let (rules, view, time) = (self.rules(ctx), self.pbft.view(), ctx.now.time);
         let proposer = self.proposer.as_ref().expect("only a leader proposes");
         let (parent, followers) = (proposer.tip, self.others().count().max(1));
-        let bytes = ctx.pacer.block_bytes(ctx.batch_interval.block_spacing()) / followers;
+        let spacing = proposer.spacing(ctx);
+        let bytes = ctx.pacer.block_bytes(spacing) / followers;
         let (updates, weight) = self.take_updates(Weights {
             all: proposer.window.room(),
             heavy: proposer.heavy_window.room(),
             bytes: if *ctx.waits_for_checkpoint { 0 } else { bytes },
         });
-        let now = ctx.instant();
-        let spacing = if self.pool.any_queued() {
-            LEAST_BLOCK_SPACING
-        } else {
-            ctx.batch_interval.block_spacing().max(self.pacemaker.block_spacing())
-        };
+        let (now, is_full) = (ctx.instant(), self.pool.any_queued());
         if let Some(proposer) = &mut self.proposer {
             if !updates.is_empty() || proposer.next_idle_block <= now {
                 proposer.last_needed = parent.height.next();
             }
             proposer.last_proposal = Some(now);
-            proposer.next_block = now + spacing;
+            proposer.next_block = now + proposer.least_spacing();
+            proposer.next_small_block = if is_full { now } else { now + spacing };
             proposer.next_idle_block = now + until_idle_block(time);
-            proposer.backlog_since = self.pool.any_queued().then(|| proposer.backlog_since.unwrap_or(now));
+            proposer.backlog_since = is_full.then(|| proposer.backlog_since.unwrap_or(now));
         }
         let base = self.blocks.executed(&parent.hash).expect("a leader holds its tip");
         let (draft, epoch) = (rules.draft(&base.header, &base.state, view, time), rules.committee.epoch);
@@ -165,10 +178,13 @@ impl Replica {
     /// of them.
     fn take_updates(&mut self, room: Weights) -> (Vec<(RequestKey, Update)>, Weights) {
         let (mut updates, mut weight) = (Vec::new(), Weights::default());
+        let fits = |taken, room, so_far: Weights| {
+            taken < room || room > 0 && so_far.all < LEAST_ROOM && so_far.bytes < LEAST_ROOM_BYTES
+        };
         while weight.all < BLOCK_WEIGHT
             && weight.bytes < room.bytes
-            && (weight.all < room.all || self.pool.any_urgent())
-            && let Some(request) = self.pool.dequeue(weight.heavy < room.heavy)
+            && (fits(weight.all, room.all, weight) || self.pool.any_urgent())
+            && let Some(request) = self.pool.dequeue(fits(weight.heavy, room.heavy, weight))
         {
             let pending = self.pool.get(&request).expect("only a pooled request is dequeued");
             weight.all += pending.weight;

@@ -10,13 +10,22 @@ use crate::blocks::BlockId;
 use crate::ctx::Ctx;
 use crate::pool::window::Window;
 
+/// A ring has at most about this many blocks in flight on the configured network, however fast its processors are.
+const BLOCKS_IN_FLIGHT: u32 = 64;
+
+/// Late blocks are spaced by this part of their lateness, so the spacing adds little to a wait that is long already.
+const PART_OF_LATENESS: u32 = 4;
+const MOST_SPACING: Duration = Duration::from_millis(125);
+
 /// The leader's state in one view.
 pub(super) struct Proposer {
     /// The last block that we proposed, or the view's base.
     pub tip: BlockId,
     pub last_proposal: Option<Instant>,
-    /// No request is proposed before this time, because of the block spacing and the pacer.
+    /// No request is proposed before this time, because of the pacer and the least spacing.
     pub next_block: Instant,
+    /// Nor before this time, unless many are waiting.
+    pub next_small_block: Instant,
     /// When the next empty block is due, if the ring stays idle.
     pub next_idle_block: Instant,
     /// The height of the last block that had requests, or was an idle ring's periodic block. Only the lateness of
@@ -28,9 +37,27 @@ pub(super) struct Proposer {
     pub heavy_window: Window,
     /// The time that the members allow a block, before any slack.
     pub expected: Duration,
+    /// What a block takes on the configured network.
+    pub configured: Duration,
     /// Since when every block has left requests in the queue.
     pub backlog_since: Option<Instant>,
     pub busy_until: Instant,
+}
+
+impl Proposer {
+    /// The least time between any two blocks.
+    pub fn least_spacing(&self) -> Duration {
+        self.configured / BLOCKS_IN_FLIGHT
+    }
+
+    /// The time from a block that empties the queue to the next small one (rule L3). A block costs the members much the same
+    /// whatever it holds. So blocks get larger and fewer as our own loop fills, and as the members fall behind. If our
+    /// link makes the blocks late, larger ones would only overflow it.
+    pub fn spacing(&self, ctx: &Ctx) -> Duration {
+        let link_is_free = ctx.pacer.limit(ctx.instant()).is_none();
+        let lateness = self.window.last_took().saturating_sub(self.configured) * u32::from(link_is_free);
+        self.least_spacing().max(ctx.tick.block_spacing()).max(lateness / PART_OF_LATENESS).min(MOST_SPACING)
+    }
 }
 
 impl Replica {
@@ -41,11 +68,13 @@ impl Replica {
             tip: base,
             last_proposal: None,
             next_block: ctx.instant(),
+            next_small_block: ctx.instant(),
             next_idle_block: ctx.instant(),
             last_needed: base.height.next(),
             window: window(),
             heavy_window: window(),
             expected,
+            configured: self.pacemaker.save_time(&self.pacemaker_ctx(ctx)),
             backlog_since: None,
             busy_until: Instant::default(),
         });
@@ -55,6 +84,7 @@ impl Replica {
         if let Some(mut proposer) = self.proposer.take() {
             let (now, pacemaker_ctx) = (ctx.instant(), self.pacemaker_ctx(ctx));
             proposer.expected = self.pacemaker.expected_block_time(&pacemaker_ctx);
+            proposer.configured = self.pacemaker.save_time(&pacemaker_ctx);
             proposer.window.on_certified(now, height, proposer.expected);
             proposer.heavy_window.on_certified(
                 now,

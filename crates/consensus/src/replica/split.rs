@@ -30,6 +30,10 @@ pub(crate) enum ChildStart {
 }
 
 impl Replica {
+    pub fn has_child_starts(&self) -> bool {
+        !self.child_starts.is_empty()
+    }
+
     pub fn take_child_starts(&mut self) -> Vec<ChildStart> {
         std::mem::take(&mut self.child_starts)
     }

@@ -8,8 +8,8 @@
 //! One signature is made at a time, for all the rings that share a key, so a slow signer costs latency but not
 //! throughput. Most commit votes need no signature of their own: see [`super::presigned_commit`].
 //!
-//! Syncs are spaced out, and votes are signed as soon as they are synced. Receipts and attestations wait a little,
-//! so that they may share the next votes' signature.
+//! Each poll starts one sync, for all the rings, and its votes are signed as soon as it ends. Receipts and attestations
+//! wait for such a sync for up to a tick, so that they share its signature.
 //!
 //! The catalog has a new key in each epoch. That key signs directly on this thread, so it never delays the other
 //! rings' signature.
@@ -67,10 +67,6 @@ pub(crate) struct BatchSigner {
     /// The batch whose root is being signed, with each statement's Merkle path.
     signing: Option<Vec<(PendingSignature, MerklePath)>>,
     presigned: PresignedCommits,
-    /// The earliest time for the next sync.
-    next_sync: Instant,
-    /// The earliest time for the next signature. A newly synced vote cancels this wait.
-    next_signature: Instant,
 }
 
 impl BatchSigner {
@@ -86,8 +82,6 @@ impl BatchSigner {
             ready_in_catalog: Vec::new(),
             signing: None,
             presigned: PresignedCommits::default(),
-            next_sync: Instant::default(),
-            next_signature: Instant::default(),
         }
     }
 
@@ -167,9 +161,6 @@ impl BatchSigner {
     pub fn synced(&mut self, synced: Ticket) {
         self.done = self.done.max(synced);
         while let Some((_, pending)) = self.unsynced.pop_front_if(|(ticket, _)| *ticket <= synced) {
-            if !self.has_own_key(pending.statement.ring) {
-                self.next_signature = Instant::default();
-            }
             self.queue_for(pending.statement.ring).push(pending);
         }
     }
@@ -213,18 +204,20 @@ impl BatchSigner {
         batch.into_iter().zip(batch_signatures).collect()
     }
 
-    /// Starts a sync and a signature, if they are due. `spacing` is the least time between two syncs.
-    pub fn poll(&mut self, now: Instant, spacing: Duration, out: &mut Vec<Action>) {
-        if self.sync_due().is_some_and(|due| due <= now) {
-            (self.asked, self.next_sync) = (self.needed, now + spacing);
+    /// Starts the sync that anything waits for, and a signature if one is due.
+    pub fn poll(&mut self, now: Instant, tick: Duration, out: &mut Vec<Action>) {
+        if self.needed > self.asked {
+            self.asked = self.needed;
             out.push(Action::Sync(self.asked));
         }
-        self.sign_if_due(now, spacing, out);
+        if self.signature_due(tick).is_some_and(|due| due <= now) {
+            self.sign(out);
+        }
     }
 
-    /// Asks for one signature on all the statements that are ready, if the signer is free and its rest is over.
-    pub fn sign_if_due(&mut self, now: Instant, spacing: Duration, out: &mut Vec<Action>) {
-        if self.signature_due().is_some_and(|due| due <= now) {
+    /// Asks for one signature on all the statements that are ready, if the signer is free.
+    pub fn sign(&mut self, out: &mut Vec<Action>) {
+        if self.signing.is_none() && !self.ready.is_empty() {
             // A batch has one key. If some rings still use an older key, the oldest waiting statement decides which
             // key is next.
             let key = self.ready[0].key.clone();
@@ -233,9 +226,6 @@ impl BatchSigner {
             let statements: Vec<_> = batch.iter().map(|pending| &pending.statement).collect();
             let (root, paths) = self.presigned.cover(&key, &statements);
             self.signing = Some(batch.into_iter().zip(paths).collect());
-            if self.ready.is_empty() {
-                self.next_signature = now + spacing * 2;
-            }
             out.push(Action::Sign(key, root));
         }
     }
@@ -245,17 +235,14 @@ impl BatchSigner {
         self.unsynced.front().map(|(_, pending)| pending.since)
     }
 
-    pub fn deadline(&self) -> Option<Instant> {
-        let in_catalog = self.ready_in_catalog.first().map(|pending| pending.since);
-        self.sync_due().into_iter().chain(self.signature_due()).chain(in_catalog).min()
+    pub fn deadline(&self, tick: Duration) -> Option<Instant> {
+        let has_work = self.needed > self.asked || !self.ready_in_catalog.is_empty();
+        has_work.then(Instant::default).or_else(|| self.signature_due(tick))
     }
 
-    fn sync_due(&self) -> Option<Instant> {
-        (self.needed > self.asked).then_some(self.next_sync)
-    }
-
-    fn signature_due(&self) -> Option<Instant> {
-        (self.signing.is_none() && !self.ready.is_empty()).then_some(self.next_signature)
+    fn signature_due(&self, tick: Duration) -> Option<Instant> {
+        let oldest = self.ready.first().filter(|_| self.signing.is_none())?;
+        Some(if self.unsynced.is_empty() { oldest.since } else { oldest.since + tick })
     }
 }
 

@@ -3,6 +3,7 @@
 //! Leaves and inner nodes are hashed under different domains, and an odd node is carried up unchanged,
 //! so no two lists share a root.
 
+use std::collections::BTreeMap;
 use std::io;
 
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -94,7 +95,24 @@ impl BatchSignature {
     }
 }
 
+/// Signatures on statements, gathered to be checked together.
+#[derive(Default)]
+pub struct Claimed(BTreeMap<[u8; 64], Signed>);
+
+impl Claimed {
+    pub fn add(&mut self, key: PublicKey, statement: &Hash, batch_signature: &BatchSignature) {
+        // One signature covers many statements, and is taken once.
+        self.0.entry(batch_signature.signature.0).or_insert_with(|| batch_signature.claim(key, statement));
+    }
+}
+
 impl Verifier {
+    /// Checks these signatures as a batch, so that later checks find them in the cache. If one is bad, none is
+    /// remembered.
+    pub fn preverify_statements(&self, claimed: Claimed) {
+        _ = self.signatures(claimed.0.into_values().collect());
+    }
+
     pub fn batch_signature(
         &self,
         key: &PublicKey,

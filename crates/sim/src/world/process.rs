@@ -77,7 +77,9 @@ impl Process {
         let (log, unflushed, recovered) = disk.recover(&context.directory, &context.verifier);
         let mut machines: Vec<(Part, Box<dyn Machine>)> =
             vec![(Part::Reads, Box::new(ReadServer::new(context.clone(), &recovered, now)))];
-        if context.directory.servers[&context.me].role == Role::Primary {
+        let is_primary = context.directory.servers[&context.me].role == Role::Primary;
+        let on_the_loop = if is_primary { Part::Consensus } else { Part::Reads };
+        if is_primary {
             let consensus = Consensus::new(context.clone(), &recovered, now)
                 .offloading_from(shape.offload_weight)
                 .keeping_orphans(shape.orphan_bytes)
@@ -90,7 +92,7 @@ impl Process {
             part,
             machine: adversary.wrap(part, &context, honest),
             next_poll: Some(now.instant),
-            timed: PartThread::default(),
+            timed: PartThread::new(part == on_the_loop),
         };
         Self {
             storage: Storage::new(disk, log, unflushed, context.sync_time, shape.disk_mib_s, rng.fork()),
@@ -192,6 +194,10 @@ impl Process {
         let Thread { part, machine, timed, .. } = &mut self.threads[at];
         match timed.step(now, processors, machine.as_mut(), &mut self.admission) {
             Some(time) => out.push(Effect::Later(time, Task::FinishStep(*part))),
+            None if timed.awaits_tick() => {
+                let next_tick = timed.next_tick;
+                self.poll_by(now, at, next_tick, out);
+            }
             None => self.poll_at_deadline(now, at, out),
         }
     }

@@ -73,7 +73,16 @@ impl Mailbox {
         for (queues, most) in [(&mut self.servers, SERVER_RUN), (&mut self.clients, CLIENT_RUN)] {
             queues.budget = Budget { messages: queues.messages.min(most.messages), ..most };
         }
-        self.own_in_run + self.servers.messages + self.clients.messages > 0
+        self.own_in_run > 0 || self.has_messages()
+    }
+
+    pub fn has_messages(&self) -> bool {
+        self.servers.messages + self.clients.messages > 0
+    }
+
+    /// The next of the server's own inputs, between two runs.
+    pub fn next_own(&mut self) -> Option<Input> {
+        self.own.pop_front()
     }
 
     /// The run's next input. A peer's message comes with its queue, which is not served again until

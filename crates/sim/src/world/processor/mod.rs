@@ -2,8 +2,8 @@
 //! server.
 //!
 //! The network threads alternate between reading for other servers and reading for clients, and check users'
-//! signatures in advance. Each part's thread takes a run of inputs from its mailbox, and is then polled. An
-//! offloaded job gets a worker thread. Every thread has a core to itself. A mailbox has no bound, so a backlog
+//! signatures in advance. Each part's thread takes a run of inputs from its mailbox, and is then polled. The
+//! runs of the part on the server's loop are a tick apart. An offloaded job gets a worker thread. Every thread has a core to itself. A mailbox has no bound, so a backlog
 //! builds up here that would really build up in the sender's outbox.
 
 mod costs;
@@ -12,7 +12,7 @@ mod mailbox;
 use std::time::Duration;
 
 use keel_machine::admission::{Account, Admission};
-use keel_machine::{Action, FairQueue, Input, Instant, Machine, Now, Part, Peer};
+use keel_machine::{Action, Event, FairQueue, Input, Instant, Machine, Now, Part, Peer, TickMeter};
 use keel_proof::{Verifier, Work};
 use keel_wire::Message;
 
@@ -55,6 +55,11 @@ pub struct PartThread {
     /// The actions of the step that is under way. They are carried out when the step ends.
     pub actions: Vec<Action>,
     pub time_spent: Duration,
+    /// Set for the part that runs on the server's loop.
+    meter: Option<TickMeter>,
+    /// No run begins before this time. Until then the part gets only the server's own inputs, and no poll.
+    pub next_tick: Instant,
+    is_in_a_run: bool,
 }
 
 impl NetworkThreads {
@@ -118,6 +123,10 @@ impl NetworkThreads {
 }
 
 impl PartThread {
+    pub fn new(is_on_the_loop: bool) -> Self {
+        Self { meter: is_on_the_loop.then(TickMeter::default), ..Self::default() }
+    }
+
     /// Handles one input, or polls. Returns how long that takes, or `None` if there is nothing to do.
     pub fn step(
         &mut self,
@@ -126,13 +135,22 @@ impl PartThread {
         machine: &mut dyn Machine,
         admission: &mut Admission,
     ) -> Option<Duration> {
-        self.must_poll = self.must_poll || self.mailbox.begin_run();
-        self.is_busy = self.must_poll;
+        if !self.is_in_a_run && self.next_tick <= now.instant && (self.mailbox.begin_run() || self.must_poll)
+        {
+            self.is_in_a_run = true;
+            self.next_tick =
+                now.instant + self.meter.as_ref().map_or(Duration::ZERO, |it| it.tick().length());
+        }
+        let next = match self.is_in_a_run {
+            true => self.mailbox.next_of_run(now.instant),
+            false => self.mailbox.next_own().map(|input| (input, None)),
+        };
+        self.is_busy = self.is_in_a_run || next.is_some();
         if !self.is_busy {
             return None;
         }
-        let next = self.mailbox.next_of_run(now.instant);
         self.must_poll = next.is_some();
+        self.is_in_a_run &= next.is_some();
         let (input, queue) = next.unzip();
         let sender = if let Some(Input::Message(from, _)) = input { Some(from) } else { None };
         let work = Work::of(|| match input {
@@ -145,7 +163,15 @@ impl PartThread {
             admission.charge(now.instant, (from, queue.0), time);
         }
         self.time_spent += time;
+        if let Some(tick) = self.meter.as_mut().and_then(|meter| meter.on_busy(now.instant + time, time)) {
+            self.mailbox.tell(Input::Event(Event::Tick(tick)));
+        }
         Some(time)
+    }
+
+    /// Whether work waits for the next tick.
+    pub fn awaits_tick(&self) -> bool {
+        self.must_poll || self.mailbox.has_messages()
     }
 }
 

@@ -1,0 +1,48 @@
+//! When a server runs its rings' timers, and sends its heartbeats.
+//!
+//! Heartbeats fall on the wall clock's tenths of a second, as empty blocks fall on its seconds, and the timers run with
+//! them. So an idle server wakes once for all three. While any ring is not settled, the timers also run in between.
+
+use std::time::Duration;
+
+use keel_machine::{Instant, Now};
+
+use crate::heartbeat;
+
+/// How often the timers run while a ring is not settled.
+const UNSETTLED: Duration = Duration::from_millis(50);
+
+pub(crate) struct Timers {
+    last_run: Instant,
+    next_heartbeat: Instant,
+    /// Whether any ring has been found unsettled since the last run.
+    pub is_unsettled: bool,
+}
+
+impl Timers {
+    pub fn new(now: Instant) -> Self {
+        Self { last_run: now, next_heartbeat: now, is_unsettled: false }
+    }
+
+    pub fn due(&self) -> Instant {
+        let between = self.last_run + UNSETTLED;
+        if self.is_unsettled && between + UNSETTLED / 5 < self.next_heartbeat {
+            between
+        } else {
+            self.next_heartbeat
+        }
+    }
+
+    /// Notes that the timers run now. Returns whether heartbeats are due too.
+    pub fn run(&mut self, now: Now) -> bool {
+        (self.last_run, self.is_unsettled) = (now.instant, false);
+        let is_beat = self.next_heartbeat <= now.instant;
+        if is_beat {
+            // The two clocks drift, so this run may be a little before its tenth.
+            let early = heartbeat::SPACING / 20;
+            let past = Duration::from_micros((now.time + early).0 % heartbeat::SPACING.as_micros() as u64);
+            self.next_heartbeat = now.instant + (heartbeat::SPACING + early - past);
+        }
+        is_beat
+    }
+}

@@ -1,0 +1,104 @@
+//! The *tick*: how long a server lets work gather before it does it.
+//!
+//! A pass of the server's loop, a sync, a signature and a block each cost much the same however little they hold. An idle
+//! server pays that for every message, and makes none wait. As its loop fills, it does them less often. The wait grows as a
+//! queue's would, and since longer ticks free the loop, it settles by itself.
+
+use std::time::Duration;
+
+use crate::Instant;
+
+/// A loop that is busy for less of its time has no tick.
+const IDLE_PERCENT: u32 = 10;
+
+/// The longest tick, which a loop reaches when it is a little over half full.
+const LONGEST: Duration = Duration::from_millis(4);
+
+/// A block costs every member far more than a pass does, so blocks are rarer, and go on getting rarer for longer.
+const TICKS_A_BLOCK: u32 = 3;
+const LONGEST_FOR_A_BLOCK: Duration = Duration::from_millis(40);
+
+/// The load is measured over this long, and each measurement moves the average by a quarter.
+const PERIOD: Duration = Duration::from_millis(25);
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Tick {
+    /// The share of its time for which the loop is busy.
+    pub busy_percent: u32,
+}
+
+impl Tick {
+    /// The least time from the start of one pass to the start of the next.
+    pub fn length(self) -> Duration {
+        self.unbounded().min(LONGEST)
+    }
+
+    /// The least time between two small blocks of one ring.
+    pub fn block_spacing(self) -> Duration {
+        (self.unbounded() * TICKS_A_BLOCK).min(LONGEST_FOR_A_BLOCK)
+    }
+
+    fn unbounded(self) -> Duration {
+        LONGEST * self.busy_percent.saturating_sub(IDLE_PERCENT)
+            / 100_u32.saturating_sub(self.busy_percent).max(1)
+    }
+}
+
+/// Sets the tick by how busy the loop has lately been.
+#[derive(Default)]
+pub struct TickMeter {
+    began: Instant,
+    busy: Duration,
+    average: f64,
+}
+
+impl TickMeter {
+    pub fn tick(&self) -> Tick {
+        Tick { busy_percent: ((self.average * 100.0) as u32).max(IDLE_PERCENT) }
+    }
+
+    /// Counts some work that has just ended. Returns the tick if it has changed.
+    pub fn on_busy(&mut self, now: Instant, time: Duration) -> Option<Tick> {
+        self.busy += time;
+        let (before, passed) = (self.tick(), now.since(self.began));
+        if passed >= PERIOD {
+            let share = std::mem::take(&mut self.busy).div_duration_f64(passed).min(1.0);
+            // A long rest counts in full. A long spell of work may have been a pause, and counts as one period.
+            let periods = if share < self.average { passed.div_duration_f64(PERIOD) } else { 1.0 };
+            self.average += (share - self.average) * (periods / 4.0).min(1.0);
+            self.began = now;
+        }
+        Some(self.tick()).filter(|tick| *tick != before)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Runs a loop for 2 s. Messages come `apart`, and a pass takes 200 µs however many it handles.
+    fn settle(meter: &mut TickMeter, now: &mut Instant, apart: Duration) -> Duration {
+        let (pass, end) = (Duration::from_micros(200), *now + Duration::from_secs(2));
+        while *now < end {
+            *now = *now + apart.max(pass).max(meter.tick().length());
+            meter.on_busy(*now, pass);
+        }
+        meter.tick().length()
+    }
+
+    #[test]
+    fn the_tick_is_zero_when_idle_grows_until_the_loop_has_room_and_goes_when_the_load_does() {
+        let (mut meter, mut now) = Default::default();
+        assert_eq!(settle(&mut meter, &mut now, Duration::from_millis(5)), Duration::ZERO);
+        let loaded = settle(&mut meter, &mut now, Duration::ZERO);
+        assert!((600..1000).contains(&loaded.as_micros()), "{loaded:?}");
+        assert_eq!(settle(&mut meter, &mut now, Duration::from_millis(100)), Duration::ZERO);
+    }
+
+    #[test]
+    fn a_pause_is_not_taken_for_a_full_loop() {
+        let (mut meter, pause) = (TickMeter::default(), Duration::from_secs(10));
+        meter.on_busy(Instant(pause), pause);
+        assert!(meter.tick().length() < Duration::from_millis(1));
+    }
+}

@@ -1,0 +1,39 @@
+# One tick
+
+**Decided:** a poll of the consensus part is the server's tick. It checks all rings' votes as one batch, executes, proposes, and starts one sync, which one signature follows. Only the loop rests, and blocks are spaced by the tick and by their own lateness.
+**Status:** holds. **Code:** `machine/src/tick.rs`, `consensus/src/host.rs`, `consensus/src/timers.rs`, `consensus/src/replica/proposer.rs`.
+
+## The problem
+
+Consensus had five rests of its own, and its thread a sixth.
+
+| rest | how long |
+|---|---|
+| between blocks | 3 to 40 ms: for each busy ring, 1.4 ms or the usual lateness of a vote |
+| between blocks that left a queue | 3 ms, however late they were |
+| between blocks in an overload | up to 125 ms |
+| between syncs | 1 to 5 ms |
+| between signatures without a vote | twice that |
+
+With eight busy rings, each millisecond by which a vote was late put 8 ms between blocks. And in a real overload the rule went the other way: the window closed to 13 saves, a block took an eighth of it, and blocks came every 3 ms.
+Every input also walked all of the server's rings twice, and every poll five times.
+
+## What replaced them
+
+- **Syncs and signatures have no spacing.** A poll starts the sync, and its end signs at once, between two ticks. An attestation waits for that signature for one tick at most.
+- **Votes are only tallied as they come.** The poll gathers the signatures of every quorum that has become complete, in any ring, and checks them as one batch. One signature covers a peer's votes in all rings, so it is taken once.
+  Our own commit vote is counted at once, since clients may wait for it alone.
+- **A poll visits the rings that were touched or are due.** Every way to change a replica marks it, so no caller can forget to.
+- **Blocks wait for three ticks, or a quarter of their lateness.** The tick knows only of the leader's own loop, and lateness tells of the members'.
+- **A closed window no longer shrinks a block** below 64 KiB of small saves. One save may be that large, so no link or disk sees a new burst.
+- **Timers run with the heartbeats,** on the clock's tenths of a second, and in between only while a ring has something open. The leader's deadline already had an exact timer, so a lost leader is found no later.
+
+## Tried, and wrong guesses
+
+- **Lateness alone,** with no tick: six rings on processors 20 times slower had a p99 excess of 308 ms, against a bar of 150. A loop must be full before blocks are late, and by then it queues. With the tick they meet the bar.
+- **No least spacing** was the first idea. Fast processors would then make a block for each save, and stop at the 256 blocks that may be in flight. So blocks are at least 1/64 of their time on the network apart. An idle ring never feels that.
+- **Lateness over the quickest block seen** would have been more sensitive than lateness over the configured time. But an 80 ms signer varies by 80 ms, and a lost site lengthens the route for good. Neither is helped by larger blocks. Not built.
+
+## What it gained
+
+Four tests of the simulator that were expected to fail now pass, with their loads, seeds and limits unchanged: those of G4b, K24, K67 and K71. The first two passed with the spacing by lateness alone.
