@@ -53,6 +53,7 @@ fn append(reader: &mut impl io::Read, length: usize, buffer: &mut Vec<u8>) -> io
 impl Deref for Blob {
     type Target = [u8];
 
+    #[inline]
     fn deref(&self) -> &[u8] {
         &self.0
     }

@@ -11,6 +11,7 @@ pub mod extension;
 mod files;
 pub mod limits;
 pub mod map;
+pub mod side_by_side;
 pub mod state;
 
 mod blob;

@@ -86,15 +86,26 @@ impl Verifier {
     }
 
     pub fn signature(&self, key: &PublicKey, digest: &Hash, signature: &Signature) -> Result<(), Invalid> {
-        self.signatures(vec![(*key, *digest, *signature)])
+        self.once(subject(&(*key, *digest, *signature)), || self.check(&[(*key, *digest, *signature)]))
     }
 
     /// Checks all these signatures as a batch, which is cheaper than checking each. An error does not say which
     /// signature is bad.
     pub(crate) fn signatures(&self, mut claims: Vec<Signed>) -> Result<(), Invalid> {
-        claims.retain(|claim| !self.remembers(claim));
+        let mut subjects = Vec::new();
+        claims.retain(|claim| {
+            let unknown = Some(subject(claim)).filter(|subject| self.good.get(subject).is_none());
+            subjects.extend(unknown);
+            unknown.is_some()
+        });
+        self.check(&claims)?;
+        subjects.into_iter().for_each(|subject| self.good.insert(subject, ()));
+        Ok(())
+    }
+
+    fn check(&self, claims: &[Signed]) -> Result<(), Invalid> {
         Work::count(|work| work.signatures_checked += claims.len() as u64);
-        let are_good = match &claims[..] {
+        let are_good = match claims {
             [] => true,
             [(key, digest, signature)] => {
                 let key = self.keys.get_or_insert_with(key, || key.parse().ok_or(Invalid::Signature))?;
@@ -102,21 +113,13 @@ impl Verifier {
             }
             several => all_signed(several),
         };
-        are_good.then(|| claims.iter().for_each(|claim| self.remember(claim))).ok_or(Invalid::Signature)
-    }
-
-    fn remembers(&self, (key, digest, signature): &Signed) -> bool {
-        self.good.get(&subject(key, digest, signature)).is_some()
-    }
-
-    fn remember(&self, (key, digest, signature): &Signed) {
-        self.good.insert(subject(key, digest, signature), ());
+        are_good.then_some(()).ok_or(Invalid::Signature)
     }
 
     /// Signs, and remembers the signature as good: a member's own vote is in most quorums that it checks.
     pub fn sign(&self, key: &SecretKey, digest: &Hash) -> Signature {
         let signature = key.sign(digest);
-        self.remember(&(key.public(), *digest, signature));
+        self.good.insert(subject(&(key.public(), *digest, signature)), ());
         signature
     }
 
@@ -134,6 +137,6 @@ impl Verifier {
     }
 }
 
-fn subject(key: &PublicKey, digest: &Hash, signature: &Signature) -> Hash {
-    Hash::of("keel/memo/signature", &(key, digest, signature))
+fn subject(claim: &Signed) -> Hash {
+    Hash::of("keel/memo/signature", claim)
 }

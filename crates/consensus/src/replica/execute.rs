@@ -8,7 +8,7 @@ use std::sync::Arc;
 use keel_execution::{ENTRY_WEIGHT, Error, Executed, Rules, weight};
 use keel_machine::{Action, Peer, Pinned, RareEvent, Write};
 use keel_proof::content::{ChunkId, Content};
-use keel_proof::{Block, Hash, Header, Height, Invalid, RingId, ServerId};
+use keel_proof::{Block, Hash, Header, Height, Invalid, RingId, ServerId, side_by_side};
 use keel_wire::consensus::FullBlock;
 
 use super::serve_blocks::FETCH_BYTES;
@@ -33,6 +33,9 @@ const LEAST_UNVOUCHED_WEIGHT: usize = 1024 * 1024;
 
 /// A job takes no more blocks once it has this weight, since the vote on its first block waits for its last.
 const JOB_WEIGHT: usize = 256 * ENTRY_WEIGHT;
+
+/// A heavy block's content is hashed beside its execution, in pieces of this many saves.
+const CONTENTS_A_THREAD: usize = 256;
 
 /// The result of executing one orphan.
 pub(crate) struct Checked {
@@ -299,18 +302,16 @@ fn check(
     Executed { header, state, .. }: &Executed,
     orphan: &Orphan,
 ) -> Result<Executed, Error> {
-    let executed = match orphan.origin {
-        Origin::Vouched => rules.replay(header, state, &orphan.full_block.block)?,
-        Origin::Proposed | Origin::Fetched => rules.check(header, state, &orphan.full_block.block)?,
-    };
-    check_contents(orphan, &executed)?;
-    Ok(executed)
-}
-
-fn check_contents(orphan: &Orphan, executed: &Executed) -> Result<(), Invalid> {
     let FullBlock { block, contents } = &orphan.full_block;
-    let whole = saved_inline(block, executed).all(|(index, _, content)| {
-        contents.get(index).is_some_and(|bytes| Content::of_chunk(bytes) == content)
-    });
-    if whole { Ok(()) } else { Err(Invalid::Content) }
+    let execute = || match orphan.origin {
+        Origin::Vouched => rules.replay(header, state, block),
+        Origin::Proposed | Origin::Fetched => rules.check(header, state, block),
+    };
+    let contents = &contents[..contents.len().min(block.batch.entries.len())];
+    let hash_contents = || side_by_side::map(contents, CONTENTS_A_THREAD, &|bytes| Content::of_chunk(bytes));
+    let (executed, contents) = side_by_side::join(execute, hash_contents);
+    let executed = executed?;
+    let whole =
+        saved_inline(block, &executed).all(|(index, _, content)| contents.get(index) == Some(&content));
+    if whole { Ok(executed) } else { Err(Invalid::Content.into()) }
 }

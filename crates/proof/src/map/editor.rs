@@ -4,8 +4,11 @@ use borsh::{BorshDeserialize, BorshSerialize};
 
 use super::node::key_and_value;
 use super::open::{Cut, Open, Reached, Tree, Value};
-use super::{Cursor, Link, Map, MissingNode, NodeSource};
-use crate::{Work, encode};
+use super::{Link, Map, MissingNode, NodeSource};
+use crate::Work;
+
+/// From this many insertions, hashing takes longer than waking other threads does.
+const LARGE_CHANGE: usize = 256;
 
 /// A map with changes that are not hashed yet. The final root depends on the changes and their order, and never on
 /// what was read.
@@ -14,11 +17,20 @@ pub(crate) struct Editor {
     sections: Tree,
     /// The serial number that was given out last, if any has been.
     serial: Option<u64>,
+    insertions: usize,
+    /// The buffer in which each value is encoded.
+    value: Vec<u8>,
 }
 
 impl Editor {
     pub(crate) fn new(base: &Map) -> Self {
-        Self { base: base.clone(), sections: Tree::Sealed(base.root.clone()), serial: None }
+        Self {
+            base: base.clone(),
+            sections: Tree::Sealed(base.root.clone()),
+            serial: None,
+            insertions: 0,
+            value: Vec::new(),
+        }
     }
 
     pub(crate) fn get<T: BorshDeserialize>(
@@ -27,20 +39,19 @@ impl Editor {
         key: &[u8],
     ) -> Result<Option<T>, MissingNode> {
         let mut nodes = &*self.base.nodes;
-        let rest: Option<Link> = match self.sections.reach(section) {
-            Reached::Sealed(link) => {
-                Cursor::new(Some(link.clone())).find(&mut nodes, section)?.and_then(|item| item.link())
+        match self.sections.reach(section) {
+            Reached::Sealed(table) => {
+                root_of(table, nodes, section)?.map_or(Ok(None), |root| root.get(&mut nodes, key))
             }
             Reached::Child(tree) => match tree.reach(key) {
-                Reached::Sealed(link) => Some(link.clone()),
+                Reached::Sealed(link) => link.get(&mut nodes, key),
                 Reached::Value(value) => {
-                    return borsh::from_slice(value).map_err(|_| MissingNode(self.base.root())).map(Some);
+                    borsh::from_slice(value).map(Some).map_err(|_| MissingNode(self.base.root()))
                 }
-                Reached::Absent | Reached::Child(_) => None,
+                Reached::Absent | Reached::Child(_) => Ok(None),
             },
-            Reached::Absent | Reached::Value(_) => None,
-        };
-        Cursor::new(rest).find(&mut nodes, key)?.map(|item| item.decode()).transpose()
+            Reached::Absent | Reached::Value(_) => Ok(None),
+        }
     }
 
     /// The value of the last key that is at least `first` and less than `past`.
@@ -50,11 +61,10 @@ impl Editor {
         first: &[u8],
         past: &[u8],
     ) -> Result<Option<T>, MissingNode> {
-        let mut nodes = &*self.base.nodes;
+        let nodes = &*self.base.nodes;
         let last = match self.sections.reach(section) {
             Reached::Sealed(link) => {
-                let root =
-                    Cursor::new(Some(link.clone())).find(&mut nodes, section)?.and_then(|item| item.link());
+                let root = root_of(link, nodes, section)?;
                 root.map_or(Ok(None), |root| Tree::Sealed(root).last_before(nodes, past))?
             }
             Reached::Child(tree) => tree.last_before(nodes, past)?,
@@ -77,7 +87,10 @@ impl Editor {
         Work::count(|work| work.map_edits += 1);
         let nodes = &*self.base.nodes;
         if let Some(tree) = self.sections.nested(nodes, section)? {
-            return tree.insert(nodes, key, Value::Bytes(&encode(value)));
+            self.insertions += 1;
+            self.value.clear();
+            value.serialize(&mut self.value).expect("writing to memory cannot fail");
+            return tree.insert(nodes, key, Value::Bytes(&self.value));
         }
         self.sections.insert(nodes, section, Value::Child(Open::default()))?;
         self.insert(section, key, value)
@@ -121,7 +134,10 @@ impl Editor {
             return Ok(self.base);
         }
         self.number()?;
-        Ok(Map { root: self.sections.seal(&[]), nodes: self.base.nodes })
+        Ok(Map {
+            root: self.sections.seal(&[], self.insertions >= LARGE_CHANGE).clone(),
+            nodes: self.base.nodes,
+        })
     }
 
     fn cut(&mut self, section: &[u8], key: &[u8], cut: Cut) -> Result<(), MissingNode> {
@@ -129,4 +145,9 @@ impl Editor {
         let nodes: &dyn NodeSource = &*self.base.nodes;
         self.sections.nested(nodes, section)?.map_or(Ok(()), |tree| tree.remove(nodes, key, cut))
     }
+}
+
+/// The root of a section, from a sealed part of the table of sections.
+fn root_of(table: &Link, mut nodes: &dyn NodeSource, section: &[u8]) -> Result<Option<Link>, MissingNode> {
+    Ok(table.find(&mut nodes, section)?.and_then(|(leaf, index)| leaf.link(index)))
 }

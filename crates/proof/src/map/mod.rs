@@ -20,6 +20,8 @@ mod tests;
 
 use std::sync::Arc;
 
+use borsh::BorshDeserialize;
+
 use crate::Hash;
 
 pub(crate) use cursor::{Cursor, Reader};
@@ -49,7 +51,7 @@ pub(crate) struct Link {
 
 impl Map {
     pub(crate) fn empty(nodes: Arc<dyn NodeSource>) -> Self {
-        Self { root: Link::to(Node::new(0, 0, &[], [].into_iter(), Vec::new())), nodes }
+        Self { root: Link::to(node::Builder::new(0, 0, &[], (0, 0)).finish()), nodes }
     }
 
     pub(crate) fn stored(root: Hash, nodes: Arc<dyn NodeSource>) -> Self {
@@ -86,6 +88,24 @@ impl Link {
 
     pub(crate) fn hash(&self) -> Hash {
         self.hash
+    }
+
+    /// The leaf below this link that has exactly this key, with the key's index.
+    fn find(&self, fetch: &mut impl Fetch, key: &[u8]) -> Result<Option<(Arc<Node>, usize)>, MissingNode> {
+        let mut node = fetch.fetch(self)?;
+        loop {
+            let index = node::place(node.level(), node.len(), |at| node.key(at), key);
+            if node.level() == 0 {
+                return Ok((index < node.len() && node.key(index) == key).then_some((node, index)));
+            }
+            node = fetch.fetch(&node.link(index).expect("a branch holds hashes"))?;
+        }
+    }
+
+    /// The value of a key in the section whose root this is. It fetches what a cursor would, and keeps no path.
+    fn get<T: BorshDeserialize>(&self, fetch: &mut impl Fetch, key: &[u8]) -> Result<Option<T>, MissingNode> {
+        let Some((leaf, index)) = self.find(fetch, key)? else { return Ok(None) };
+        borsh::from_slice(leaf.value(index)).map(Some).map_err(|_| MissingNode(leaf.hash()))
     }
 
     fn load(&self, nodes: &dyn NodeSource) -> Result<Arc<Node>, MissingNode> {

@@ -62,29 +62,11 @@ impl Node {
         Self { hash, bytes, offsets, held: RwLock::default(), flushed: true.into() }
     }
 
-    /// A node that exists only in memory.
-    pub(super) fn new<'a>(
-        level: u8,
-        serial: u64,
-        section: &[u8],
-        entries: impl Iterator<Item = &'a [u8]> + Clone,
-        held: Vec<Option<Arc<Node>>>,
-    ) -> Self {
-        let size = HEADER_BYTES + section.len() + entries.clone().map(<[u8]>::len).sum::<usize>();
-        let mut bytes = Vec::with_capacity(size);
-        bytes.push(level);
-        bytes.extend(serial.to_le_bytes());
-        bytes.push(section.len().try_into().expect("a section's name is short"));
-        bytes.extend(section);
-        entries.for_each(|entry| bytes.extend_from_slice(entry));
-        let node = Self::decode(bytes.into()).expect("our own entries are well formed");
-        Self { held: held.into(), flushed: false.into(), ..node }
-    }
-
     pub fn hash(&self) -> Hash {
         self.hash
     }
 
+    #[inline]
     pub fn bytes(&self) -> &Blob {
         &self.bytes
     }
@@ -115,6 +97,7 @@ impl Node {
     }
 
     /// 0 for a leaf, whether of a section or of the table of sections.
+    #[inline]
     pub(super) fn level(&self) -> u8 {
         self.bytes[0]
     }
@@ -126,6 +109,7 @@ impl Node {
     }
 
     /// The name of the node's section. Empty unless the node is a section's leaf.
+    #[inline]
     pub(crate) fn section(&self) -> &[u8] {
         &self.bytes[HEADER_BYTES..self.offsets.at[0] as usize]
     }
@@ -134,15 +118,18 @@ impl Node {
         self.offsets.entries.into()
     }
 
+    #[inline]
     pub(super) fn key(&self, index: usize) -> &[u8] {
-        key_and_value(&self.bytes[self.span(index)]).0
+        key_and_value(self.entry(index)).0
     }
 
+    #[inline]
     pub(crate) fn value(&self, index: usize) -> &[u8] {
-        key_and_value(&self.bytes[self.span(index)]).1
+        key_and_value(self.entry(index)).1
     }
 
     /// `None` in a node that holds values.
+    #[inline]
     pub(super) fn link(&self, index: usize) -> Option<Link> {
         let hash = self.child_hash(index)?;
         if self.is_flushed() {
@@ -155,13 +142,72 @@ impl Node {
         self.held.read().unwrap_or_else(PoisonError::into_inner)
     }
 
-    fn child_hash(&self, index: usize) -> Option<Hash> {
-        self.value(index).try_into().ok().filter(|_| self.section().is_empty()).map(Hash)
+    #[inline]
+    pub(super) fn child_hash(&self, index: usize) -> Option<Hash> {
+        self.section().is_empty().then(|| self.entry(index).last_chunk().copied().map(Hash))?
     }
 
-    pub(super) fn span(&self, index: usize) -> Range<usize> {
-        self.offsets.at[index] as usize..self.offsets.at[index + 1] as usize
+    #[inline]
+    fn entry(&self, index: usize) -> &[u8] {
+        let Range { start, end } = self.span(index);
+        &self.bytes[start as usize..end as usize]
     }
+
+    #[inline]
+    pub(super) fn span(&self, index: usize) -> Range<u32> {
+        self.offsets.at[index]..self.offsets.at[index + 1]
+    }
+}
+
+/// Makes a node that exists only in memory.
+pub(super) struct Builder {
+    bytes: Vec<u8>,
+    offsets: Offsets,
+    held: Vec<Option<Arc<Node>>>,
+}
+
+impl Builder {
+    /// It makes room for this many entries, of this many bytes in all.
+    pub(super) fn new(
+        level: u8,
+        serial: u64,
+        section: &[u8],
+        (entries, entry_bytes): (usize, usize),
+    ) -> Self {
+        let mut bytes = Vec::with_capacity(HEADER_BYTES + section.len() + entry_bytes);
+        bytes.push(level);
+        bytes.extend(serial.to_le_bytes());
+        bytes.push(section.len().try_into().expect("a section's name is short"));
+        bytes.extend_from_slice(section);
+        let mut offsets = Offsets::default();
+        offsets.at[0] = offset(&bytes);
+        Self { bytes, offsets, held: Vec::with_capacity(if section.is_empty() { entries } else { 0 }) }
+    }
+
+    #[inline]
+    pub(super) fn push(&mut self, entry: &[u8]) {
+        self.bytes.extend_from_slice(entry);
+        self.offsets.entries += 1;
+        self.offsets.at[usize::from(self.offsets.entries)] = offset(&self.bytes);
+    }
+
+    /// Adds an entry, with this child's hash in place of its value.
+    #[inline]
+    pub(super) fn push_child(&mut self, entry: &[u8], child: Link) {
+        self.push(entry);
+        *self.bytes.last_chunk_mut().expect("the entry ends in a hash") = child.hash.0;
+        self.held.push(child.held);
+    }
+
+    pub(super) fn finish(self) -> Node {
+        let Self { bytes, offsets, held } = self;
+        Node { hash: hash(&bytes), bytes: bytes.into(), offsets, held: held.into(), flushed: false.into() }
+    }
+}
+
+#[inline]
+fn offset(bytes: &[u8]) -> u32 {
+    bytes.len().try_into().expect("the rules bound sizes")
 }
 
 fn hash(bytes: &[u8]) -> Hash {
@@ -192,17 +238,19 @@ fn lengths(&[a, b, c, d]: &[u8; LENGTHS_BYTES]) -> (usize, usize) {
     (u16::from_le_bytes([a, b]).into(), u16::from_le_bytes([c, d]).into())
 }
 
+#[inline]
 pub(super) fn key_and_value(entry: &[u8]) -> (&[u8], &[u8]) {
     let (header, rest) = entry.split_first_chunk().expect("an entry starts with its lengths");
     rest.split_at(lengths(header).0)
 }
 
 /// Appends an entry, and returns its range in `bytes`.
-pub(super) fn append_entry(bytes: &mut Vec<u8>, key: &[u8], value: &[u8]) -> Range<usize> {
+pub(super) fn append_entry(bytes: &mut Vec<u8>, key: &[u8], value: &[u8]) -> Range<u32> {
     let length = |part: &[u8]| u16::try_from(part.len()).expect("the rules bound sizes").to_le_bytes();
-    let start = bytes.len();
+    let start = offset(bytes);
+    bytes.reserve(LENGTHS_BYTES + key.len() + value.len());
     [&length(key), &length(value), key, value].iter().for_each(|part| bytes.extend_from_slice(part));
-    start..bytes.len()
+    start..offset(bytes)
 }
 
 /// Where `key` belongs among `len` sorted keys. In a leaf, that is the first key that is not less. In a branch, it is

@@ -5,16 +5,14 @@
 //! than its insertions made it, and a removal touches one path.
 
 use std::ops::Range;
+use std::sync::Arc;
 
-use super::node::{append_entry, key_and_value, place};
+use super::node::{Builder, append_entry, key_and_value, place};
 use super::{FANOUT, Link, MissingNode, Node, NodeSource};
-use crate::Hash;
+use crate::{Hash, side_by_side};
 
 /// A leaf splits past this size, since every proof carries a whole leaf.
 const LEAF_BYTES: usize = 2048;
-
-/// Spare room in an open node for an entry or two, so that most open nodes are never reallocated.
-const SPARE_BYTES: usize = 256;
 
 /// The right half of a node that split, and the least key that it may hold.
 type Sibling = (Vec<u8>, Open);
@@ -22,7 +20,7 @@ type Sibling = (Vec<u8>, Open);
 /// A tree or subtree under change.
 pub(super) enum Tree {
     Sealed(Link),
-    Open(Open),
+    Open(Box<Open>),
 }
 
 #[derive(Default)]
@@ -30,14 +28,17 @@ pub(super) struct Open {
     level: u8,
     /// `None` if the node has been opened since it was last numbered. Its parent's serial is then `None` too.
     serial: Option<u64>,
-    /// The node's bytes as they were copied, followed by each entry that was added.
-    bytes: Vec<u8>,
+    /// The node that this was opened from. The entries that have not changed are read from it, and copied only once.
+    base: Option<Arc<Node>>,
+    /// The entries that were added.
+    added: Vec<u8>,
     slots: Vec<Slot>,
 }
 
 struct Slot {
-    /// The entry's range in the node's bytes. A child's hash in it is out of date while that child is open.
-    entry: Range<usize>,
+    /// The entry's range in the base's bytes, or in the added bytes. A child's hash in it may be out of date.
+    entry: Range<u32>,
+    is_added: bool,
     /// `None` for a value.
     child: Option<Tree>,
 }
@@ -57,6 +58,11 @@ pub(super) enum Reached<'a> {
 }
 
 impl Slot {
+    #[inline]
+    fn bytes<'a>(&self, base: &'a [u8], added: &'a [u8]) -> &'a [u8] {
+        &(if self.is_added { added } else { base })[self.entry.start as usize..self.entry.end as usize]
+    }
+
     fn below(&mut self) -> &mut Tree {
         self.child.as_mut().expect("a branch holds children")
     }
@@ -84,8 +90,8 @@ impl Tree {
         key: &[u8],
     ) -> Result<Option<Vec<u8>>, MissingNode> {
         let node = match self {
-            Self::Sealed(link) => &Open::copy_of(&*link.load(nodes)?),
-            Self::Open(node) => node,
+            Self::Sealed(link) => &Open::of(link.load(nodes)?),
+            Self::Open(node) => &**node,
         };
         let index = node.place(key);
         if node.level == 0 {
@@ -131,51 +137,40 @@ impl Tree {
         self.open(nodes)?.remove(nodes, key, cut)?;
         // Replace a root that has one child with that child. A numbered node counts as sealed here, or the root would
         // depend on which batches were hashed.
-        while let Self::Open(root @ Open { serial: None, .. }) = self
+        while let Self::Open(root) = self
+            && root.serial.is_none()
             && root.level > 0
             && root.slots.len() < 2
         {
-            *self = root.slots.pop().and_then(|only| only.child).unwrap_or(Self::Open(Open::default()));
+            *self = root.slots.pop().and_then(|only| only.child).unwrap_or(Self::Open(Box::default()));
         }
         Ok(())
     }
 
     /// Gives serial numbers after `last` to the nodes that were opened since the last call, children first.
     pub(super) fn number(&mut self, last: &mut u64) {
-        if let Self::Open(Open { serial: serial @ None, slots, .. }) = self {
+        if let Self::Open(node) = self
+            && let Open { serial: serial @ None, slots, .. } = &mut **node
+        {
             slots.iter_mut().filter_map(|slot| slot.child.as_mut()).for_each(|child| child.number(last));
             *last += 1;
             *serial = Some(*last);
         }
     }
 
-    /// Hashes the open nodes, once they are numbered. `section` is empty for the table of sections.
-    pub(super) fn seal(self, section: &[u8]) -> Link {
-        let Open { level, serial, mut bytes, mut slots } = match self {
-            Self::Sealed(link) => return link,
-            Self::Open(node) => node,
-        };
-        let mut held = Vec::with_capacity(if level == 0 && !section.is_empty() { 0 } else { slots.len() });
-        for slot in &mut slots {
-            let Some(child) = slot.child.take() else { continue };
-            let entry = &mut bytes[slot.entry.clone()];
-            let link = child.seal(if level == 0 { key_and_value(entry).0 } else { section });
-            *entry.last_chunk_mut().expect("the entry ends in a hash") = link.hash.0;
-            held.push(link.held);
+    /// Hashes the open nodes, once they are numbered. `section` is empty for the table of sections. If the change
+    /// `is_large`, its sections are hashed [side by side](side_by_side).
+    pub(super) fn seal(&mut self, section: &[u8], is_large: bool) -> &Link {
+        if let Self::Open(node) = self {
+            *self = Self::Sealed(Link::to(node.seal(section, is_large)));
         }
-        let section = if level == 0 { section } else { &[] };
-        Link::to(Node::new(
-            level,
-            serial.expect("the nodes are numbered"),
-            section,
-            slots.iter().map(|slot| &bytes[slot.entry.clone()]),
-            held,
-        ))
+        let Self::Sealed(link) = self else { unreachable!("it was just sealed") };
+        link
     }
 
     fn open(&mut self, nodes: &dyn NodeSource) -> Result<&mut Open, MissingNode> {
         if let Self::Sealed(link) = self {
-            *self = Self::Open(Open::copy_of(&*link.load(nodes)?));
+            *self = Self::Open(Box::new(Open::of(link.load(nodes)?)));
         }
         let Self::Open(node) = self else { unreachable!("it was just opened") };
         node.serial = None;
@@ -191,33 +186,67 @@ pub(super) enum Cut<'a> {
 }
 
 impl Open {
-    fn copy_of(node: &Node) -> Self {
-        let held = node.held();
-        let (mut hashes, mut held) = (node.children(), held.iter());
+    fn of(node: Arc<Node>) -> Self {
         let mut slots = Vec::with_capacity(node.len() + 1);
-        slots.extend((0..node.len()).map(|index| Slot {
-            entry: node.span(index),
-            child:
-                hashes.next().map(|hash| Tree::Sealed(Link { hash, held: held.next().cloned().flatten() })),
+        let held = node.held();
+        slots.extend((0..node.len()).map(|index| {
+            Slot {
+                entry: node.span(index),
+                is_added: false,
+                child: node
+                    .child_hash(index)
+                    .map(|hash| Tree::Sealed(Link { hash, held: held.get(index).cloned().flatten() })),
+            }
         }));
-        let mut bytes = Vec::with_capacity(node.bytes().len() + SPARE_BYTES);
-        bytes.extend_from_slice(node.bytes());
-        Self { level: node.level(), serial: None, bytes, slots }
+        drop(held);
+        Self { level: node.level(), serial: None, base: Some(node), added: Vec::new(), slots }
+    }
+
+    fn seal(&mut self, section: &[u8], is_large: bool) -> Node {
+        let Self { level, serial, ref base, ref added, ref mut slots } = *self;
+        let base = base.as_ref().map_or(&[][..], |base| base.bytes());
+        let seal_child = |slot: &mut Slot| {
+            if matches!(slot.child, Some(Tree::Open(_))) {
+                let section = if level == 0 { key_and_value(slot.bytes(base, added)).0 } else { section };
+                slot.below().seal(section, is_large);
+            }
+        };
+        // A section's lowest branches are too little work for another thread.
+        if is_large && (section.is_empty() || level > 1) {
+            side_by_side::for_each(slots, &seal_child);
+        } else {
+            slots.iter_mut().for_each(seal_child);
+        }
+        let section = if level == 0 { section } else { &[] };
+        let entry_bytes = slots.iter().map(|slot| slot.entry.len()).sum();
+        let serial = serial.expect("the nodes are numbered");
+        let mut node = Builder::new(level, serial, section, (slots.len(), entry_bytes));
+        for slot in slots.drain(..) {
+            let entry = slot.bytes(base, added);
+            match slot.child {
+                None => node.push(entry),
+                Some(Tree::Sealed(link)) => node.push_child(entry, link),
+                Some(Tree::Open(_)) => unreachable!("the children were just sealed"),
+            }
+        }
+        node.finish()
     }
 
     /// Appends an entry's bytes, and returns a slot for the caller to insert.
     fn slot(&mut self, key: &[u8], value: Value) -> Slot {
         let (value, child) = match value {
             Value::Bytes(value) => (value, None),
-            Value::Child(child) => (&[0; size_of::<Hash>()][..], Some(Tree::Open(child))),
+            Value::Child(child) => (&[0; size_of::<Hash>()][..], Some(Tree::Open(Box::new(child)))),
         };
-        Slot { entry: append_entry(&mut self.bytes, key, value), child }
+        Slot { entry: append_entry(&mut self.added, key, value), is_added: true, child }
     }
 
+    #[inline]
     fn entry(&self, index: usize) -> &[u8] {
-        &self.bytes[self.slots[index].entry.clone()]
+        self.slots[index].bytes(self.base.as_ref().map_or(&[], |base| base.bytes()), &self.added)
     }
 
+    #[inline]
     fn key(&self, index: usize) -> &[u8] {
         key_and_value(self.entry(index)).0
     }
@@ -265,11 +294,12 @@ impl Open {
         // Between leaves, the separator is the shortest key that tells them apart.
         let shared = last.iter().zip(first).take_while(|(a, b)| a == b).count();
         let separator = if self.level == 0 { &first[..=shared] } else { first }.to_vec();
-        let mut right = Self { level: self.level, slots: self.slots.split_off(middle), ..Self::default() };
-        for slot in &mut right.slots {
-            let start = right.bytes.len();
-            right.bytes.extend_from_slice(&self.bytes[slot.entry.clone()]);
-            slot.entry = start..right.bytes.len();
+        let mut right = Self { level: self.level, base: self.base.clone(), ..Self::default() };
+        right.slots.reserve(FANOUT + 1);
+        right.slots.extend(self.slots.drain(middle..));
+        for slot in right.slots.iter_mut().filter(|slot| slot.is_added) {
+            let (key, value) = key_and_value(slot.bytes(&[], &self.added));
+            slot.entry = append_entry(&mut right.added, key, value);
         }
         (separator, right)
     }
