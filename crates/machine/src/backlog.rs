@@ -78,6 +78,10 @@ impl<Item> Backlog<Item> {
         self.0.is_empty()
     }
 
+    pub fn oldest(&self) -> Option<&Item> {
+        self.0.front().map(|waiting| &waiting.item)
+    }
+
     pub fn pop(&mut self, now: Instant) -> Option<Next<Item>> {
         let (oldest, newest) = self.0.front().zip(self.0.back())?;
         let are_reads = matches!((oldest.patience, newest.patience), (Patience::Read(_), Patience::Read(_)));

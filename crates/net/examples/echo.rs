@@ -1,13 +1,12 @@
 //! Times echoes over eight links on loopback, through the delay line that the lab uses.
 //!
-//! `cargo run --release -p keel-net --example echo -- ECHOES_PER_S ONE_WAY_MS SECONDS [CYCLE_MICROS]`
+//! `cargo run --release -p keel-net --example echo -- ECHOES_PER_S ONE_WAY_MS SECONDS`
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use keel_machine::{Link, Peer};
-use keel_net::{Dialer, Endpoint, Inbox, LinkEvent, Network, Wan, random_key};
+use keel_net::{Arrival, Deferred, Dialer, Endpoint, Inbox, LinkEvent, Network, Wan, random_key};
 use keel_proof::{Administrators, Directory, Layout, Role, SecretKey, Server, ServerId, Site, SiteId, Time};
 use keel_wire::reply::{Declined, Reply};
 use keel_wire::{Lane, Message, Tag};
@@ -19,11 +18,10 @@ const WARM_UP: Duration = Duration::from_secs(1);
 struct Echo(Arc<Network>);
 
 impl Inbox for Echo {
-    async fn deliver(&self, from: Peer, message: Message, _: usize) {
+    fn deliver(&self, Arrival { from, message, .. }: Arrival) -> Option<Deferred> {
         self.0.send(from, &message);
+        None
     }
-
-    fn gone(&self, _: Link) {}
 }
 
 struct Fixed(Duration);
@@ -36,14 +34,12 @@ impl Wan for Fixed {
 
 fn main() -> Result<(), Box<dyn std::error::Error>> {
     let numbers: Vec<u64> = std::env::args().skip(1).map(|word| word.parse()).collect::<Result<_, _>>()?;
-    let [rate, one_way_ms, seconds, ref cycle @ ..] = numbers[..] else {
-        Err("usage: echo ECHOES_PER_S ONE_WAY_MS SECONDS [CYCLE_MICROS]")?
+    let [rate, one_way_ms, seconds] = numbers[..] else {
+        Err("usage: echo ECHOES_PER_S ONE_WAY_MS SECONDS")?
     };
     let one_way = Duration::from_millis(one_way_ms);
-    let cycle = Duration::from_micros(cycle.first().copied().unwrap_or(0));
     let mut runtime = tokio::runtime::Builder::new_multi_thread();
-    let runtime =
-        runtime.worker_threads(2).on_thread_park(move || keel_net::rest(cycle)).enable_all().build()?;
+    let runtime = runtime.worker_threads(2).enable_all().build()?;
     let _entered = runtime.enter();
 
     let (listener, identity) = (keel_net::listen("127.0.0.1:0")?, random_key());

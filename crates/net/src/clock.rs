@@ -1,6 +1,5 @@
-//! Time: the wall clock, a precise sleep (tokio's ends up to 2 ms late), and short rests for busy threads.
+//! Time: the wall clock, and a precise sleep (tokio's ends up to 2 ms late).
 
-use std::cell::Cell;
 use std::collections::BTreeMap;
 use std::sync::{Arc, LazyLock};
 use std::time::{Duration, Instant, UNIX_EPOCH};
@@ -29,27 +28,6 @@ pub async fn sleep_until(due: Instant) {
     if due > Instant::now() {
         let _ = ALARMS.set(due).await;
     }
-}
-
-/// A hook for a runtime's `on_thread_park`, which batches the work of a busy thread.
-///
-/// Waking a thread costs more than handling a small frame. So a thread that runs out of work twice within one
-/// `cycle` sleeps until the cycle's end, when it wakes by itself and takes all the work that has gathered. A quiet
-/// thread never rests.
-pub fn rest(cycle: Duration) {
-    thread_local! {
-        /// When the thread last ran out of work, and whether it rested then.
-        static LAST: Cell<Option<(Instant, bool)>> = const { Cell::new(None) };
-    }
-    let now = Instant::now();
-    // Never rest twice in a row. Work from other threads keeps tokio from polling the sockets, so it must get to
-    // park between rests.
-    let rests = LAST.get().is_some_and(|(last, rested)| !rested && now - last < cycle);
-    if rests {
-        std::thread::sleep(ALARMS.tick_after(now, cycle) - now);
-        ALARMS.ring_due();
-    }
-    LAST.set(Some((now, rests)));
 }
 
 struct Alarms {

@@ -1,4 +1,7 @@
 //! The dialling side of a link. It connects on first use, and reconnects for as long as it is in use.
+//!
+//! A client's task also reads and writes the connection. A server's only dials it, and hands it to the server's
+//! [`Threads`].
 
 use std::convert::Infallible;
 use std::sync::Arc;
@@ -6,22 +9,27 @@ use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 use std::time::{Duration, Instant};
 
 use keel_machine::TcpFeedback;
-use keel_proof::{Role, Server};
+use keel_machine::admission::Account;
+use keel_proof::{Role, Server, ServerId};
 use keel_wire::{FRAME_BYTES, Lane, Message};
-use tokio::io::AsyncRead;
-use tokio::sync::Notify;
+use rustls::ClientConfig;
+use tokio::sync::{Notify, oneshot};
 use tokio::task::AbortHandle;
 use tokio::task::coop::consume_budget;
 use tokio::time::{sleep, timeout};
-use tokio_rustls::{TlsConnector, client::TlsStream};
 
-use crate::hello::{GREETING_BYTES, Hello, Welcome};
+use crate::deframer::Front;
+use crate::hello::{Hello, take_welcome};
 use crate::names::Names;
 use crate::outbox::{Outbox, Pool};
 use crate::probe_rtt::BbrRestarts;
+use crate::session::STEP_BYTES;
+use crate::socket::Tuning;
+use crate::sockets::{Connection, Side, Terms, Threads};
+use crate::stream::Stream;
 use crate::tcp_info::{Payload, TcpSampler};
 use crate::traffic::Traffic;
-use crate::wan::{Departures, Line, Stamp};
+use crate::wan::Line;
 use crate::{
     Endpoint, Frame, LinkError, Meter, Refusal, bulk_runtime, entropy, frame, padding, sleep_until, socket,
     tls,
@@ -59,7 +67,7 @@ pub(crate) struct Stripe {
 
 #[derive(Default)]
 struct Shared {
-    outbox: Outbox,
+    outbox: Arc<Outbox>,
     /// Set by any use, and cleared by the task when it dials or checks for idleness.
     used: AtomicBool,
     wake: Notify,
@@ -74,7 +82,9 @@ struct Task {
     shared: Arc<Shared>,
     address: String,
     names: Arc<Names>,
-    connector: TlsConnector,
+    to: ServerId,
+    threads: Option<Arc<Threads>>,
+    connector: Arc<ClientConfig>,
     hello: Frame,
     lane: Lane,
     is_extra_stripe: bool,
@@ -91,9 +101,6 @@ struct Task {
     on_event: OnEvent,
 }
 
-/// The replies on a stamped connection, each of which bears its time of arrival.
-struct StampedReplies<R>(R);
-
 impl Stripe {
     pub fn spawn(
         from: &Endpoint,
@@ -103,7 +110,7 @@ impl Stripe {
         pool: &Arc<Pool>,
         on_event: OnEvent,
     ) -> Self {
-        let shared = Arc::new(Shared { outbox: Outbox::sharing(pool), ..Shared::default() });
+        let shared = Arc::new(Shared { outbox: Outbox::sharing(pool).into(), ..Shared::default() });
         let is_between_primaries = from.is_primary && to.role == Role::Primary;
         let payload = match hello.lane {
             Lane::Votes => Some(Payload::Votes(to.id)),
@@ -114,6 +121,8 @@ impl Stripe {
             shared: Arc::clone(&shared),
             address: to.address.clone(),
             names: Arc::clone(&from.names),
+            to: to.id,
+            threads: from.threads.clone(),
             connector: from.credentials.connector(to.identity),
             is_bulk_within_site: hello.lane == Lane::Bulk && hello.dialer.site == to.site,
             is_padded: is_between_primaries && hello.lane == Lane::Batches && hello.dialer.site != to.site,
@@ -188,93 +197,148 @@ impl Task {
 
             // Jitter keeps a site's servers from all dialling a restarted peer in the same instant.
             sleep(pause.mul_f64(0.5 + f64::from(entropy().0[0]) / 512.0)).await;
-            shared.outbox.discard_older_than(KEEP_UNSENT);
+            Instant::now().checked_sub(KEEP_UNSENT).inspect(|moment| shared.outbox.discard_due_by(*moment));
         }
     }
 
     async fn connect(self: &Arc<Self>) -> Result<Infallible, LinkError> {
-        let (mut stream, took) = self.names.connect(&self.address).await?;
-        stream.bbr_restarts = BbrRestarts::for_lane(self.lane);
-        stream.tcp_feedback =
-            self.tcp_feedback.clone().map(|(payload, feedback)| TcpSampler::new(payload, feedback));
+        let (socket, took) = self.names.connect(&self.address).await?;
+        let mut tuning = Tuning {
+            bbr_restarts: BbrRestarts::for_lane(self.lane),
+            tcp_feedback: self
+                .tcp_feedback
+                .clone()
+                .map(|(payload, feedback)| TcpSampler::new(payload, feedback)),
+        };
         if self.is_bulk_within_site && self.traffic.quickest_dial(took) < socket::NEARBY {
-            socket::keep_queue_short(&stream)?;
+            socket::keep_queue_short(&socket)?;
         }
         if self.is_stamped && !self.is_within_site {
-            socket::ignore_late_acknowledgements(&mut stream)?;
+            socket::ignore_late_acknowledgements(&socket, &mut tuning)?;
         }
         let _counted = self.meter.count_connection();
-        let mut stream = timeout(HANDSHAKE, self.connector.connect(tls::any_name(), stream)).await??;
-        self.hello.write_to(&mut stream).await?;
-        if !self.is_extra_stripe {
-            return self.converse(stream).await;
-        }
-        let task = Arc::clone(self);
-        bulk_runtime::run(&bulk_runtime::BULK_RUNTIME, async move {
-            bulk_runtime::adopt(stream.get_mut().0)?;
-            task.converse(stream).await
-        })
-        .await
-    }
-
-    async fn converse(&self, stream: TlsStream<socket::Stream>) -> Result<Infallible, LinkError> {
-        let (reader, writer) = tokio::io::split(stream);
-        let stamp_ahead = self.is_stamped.then_some(Duration::ZERO);
-        tokio::select! {
-            ended = self.receive(reader) => ended,
-            ended = self.shared.outbox.pump(writer, &self.meter, stamp_ahead) => ended,
+        let mut stream = timeout(HANDSHAKE, Stream::handshake(socket, tls::dial(&self.connector)?)).await??;
+        stream.greet(&self.hello).await?;
+        stream.session.get_mut().stamp_ahead = self.is_stamped.then_some(Duration::ZERO);
+        stream.tuning = tuning.into();
+        let (task, (end, mut ended)) = (Arc::clone(self), oneshot::channel());
+        let conversation = async {
+            match &self.threads {
+                Some(threads) => {
+                    let _lease = self.hand_over(stream, threads, end).await?;
+                    Err((&mut ended).await.unwrap_or(LinkError::Closed))
+                }
+                None if self.is_extra_stripe => {
+                    let converse = async move |stream| (task.converse(&stream).await, end).0;
+                    bulk_runtime::run(stream, converse).await
+                }
+                None => self.converse(&stream).await,
+            }
+        };
+        let failure = tokio::select! {
+            failure = conversation => failure,
             never = padding::send(&self.shared.outbox), if self.is_padded => match never {},
             () = unused_for(IDLE, &self.shared.used) => Err(LinkError::Idle),
+        };
+        // Another thread may still have the connection, and two must never write from one outbox.
+        if !ended.is_terminated() {
+            _ = ended.await;
         }
+        failure
     }
 
-    async fn receive(&self, mut reader: impl AsyncRead + Unpin) -> Result<Infallible, LinkError> {
-        let welcome = timeout(HANDSHAKE, frame::read(&mut reader, GREETING_BYTES)).await??;
-        frame::decode::<Welcome>(&welcome)??;
-        if self.is_stamped {
-            sleep_until(timeout(HANDSHAKE, Stamp::read(&mut reader)).await??.instant()).await;
+    /// Gives a server's connection to one of its threads, and waits for the welcome. The connection lasts until the result
+    /// is dropped, or `end` is told why it failed.
+    async fn hand_over(
+        &self,
+        stream: Stream,
+        threads: &Threads,
+        end: oneshot::Sender<LinkError>,
+    ) -> Result<oneshot::Sender<Infallible>, LinkError> {
+        let (leased, lease) = oneshot::channel();
+        let (welcomed, welcome) = oneshot::channel();
+        let terms = Terms {
+            side: Side::Dialled(Some(welcomed)),
+            account: Account::Server(self.to),
+            lane: self.lane,
+            outbox: Arc::clone(&self.shared.outbox),
+            lease,
+            on_end: Box::new(|why| _ = end.send(why)),
+        };
+        Connection::new(stream, terms).into_iter().for_each(|new| threads.adopt(new, self.is_extra_stripe));
+        if let Ok(arrival) = timeout(HANDSHAKE, welcome).await? {
+            tokio::time::sleep_until(arrival.into()).await;
+            self.go_up();
         }
+        Ok(leased)
+    }
+
+    fn go_up(&self) {
         self.shared.down.store(false, SeqCst);
         self.shared.up.store(true, SeqCst);
         (self.on_event)(LinkEvent::Up);
-        if self.is_stamped {
-            let line = Line::default();
-            return Err(
-                Box::pin(line.run(StampedReplies(reader), sleep_until, |body| self.deliver(body))).await
-            );
+    }
+
+    async fn converse(&self, stream: &Stream) -> Result<Infallible, LinkError> {
+        tokio::select! {
+            ended = self.receive(stream) => ended,
+            ended = stream.pump(&self.shared.outbox, &self.meter) => ended,
         }
+    }
+
+    async fn receive(&self, stream: &Stream) -> Result<Infallible, LinkError> {
+        let welcome = stream.receive_until(|frames| take_welcome(Instant::now(), frames, self.is_stamped));
+        sleep_until(timeout(HANDSHAKE, welcome).await??).await;
+        self.go_up();
+        let (mut line, mut ended) = (Line::default(), None);
         loop {
-            self.deliver(frame::read(&mut reader, FRAME_BYTES).await?).await?;
+            while let Some((message, bytes)) = self.next_reply(stream, &mut line)? {
+                self.traffic.count(bytes);
+                self.shared.used.store(true, SeqCst);
+                (self.on_event)(LinkEvent::Message(message));
+                // Thousands of small frames may be waiting, and the timers and the other links must run too.
+                consume_budget().await;
+            }
+            let Some(due) = line.due() else {
+                ended.take().map_or(Ok(()), Err)?;
+                stream.receive(STEP_BYTES).await?;
+                continue;
+            };
+            // In the lab, the frames that are in flight still arrive after reading has failed.
+            tokio::select! {
+                read = stream.receive(STEP_BYTES), if ended.is_none() && line.has_room() => ended = read.err(),
+                () = sleep_until(due) => {}
+            }
         }
     }
 
-    async fn deliver(&self, body: Vec<u8>) -> Result<(), LinkError> {
-        self.meter.count_received(&body);
-        self.traffic.count(body.len());
-        self.shared.used.store(true, SeqCst);
-        (self.on_event)(LinkEvent::Message(frame::decode(&body)?));
-        // Thousands of small frames may be waiting, and the timers and the other links must run too.
-        consume_budget().await;
-        Ok(())
-    }
-}
-
-impl<R: AsyncRead + Unpin> Departures for StampedReplies<R> {
-    type Frame = Vec<u8>;
-
-    async fn next(&mut self) -> Result<(Vec<u8>, usize, Instant), LinkError> {
-        let body = frame::read(&mut self.0, FRAME_BYTES).await?;
-        let bytes = body.len();
-        Ok((body, bytes, Stamp::read(&mut self.0).await?.instant()))
-    }
-
-    async fn arrival(&mut self, _: usize, stamped: Instant) -> Option<Instant> {
-        Some(stamped)
+    /// The next message that has arrived, with its size. In the lab, a stamped frame first goes through the line.
+    fn next_reply(&self, stream: &Stream, line: &mut Line) -> Result<Option<(Message, usize)>, LinkError> {
+        let frames = &mut stream.session.lock().frames;
+        while line.has_room()
+            && let Front::Whole { body, stamp, size } = frames.front(FRAME_BYTES, self.is_stamped)?
+        {
+            self.meter.count_received(body);
+            let delay = stamp.map(|stamp| (Instant::now(), stamp.instant()));
+            let Some((now, arrival)) = delay.filter(|(now, arrival)| now < arrival || !line.is_empty())
+            else {
+                let reply = (frame::decode(body)?, body.len());
+                frames.pop(size);
+                return Ok(Some(reply));
+            };
+            line.enter(now, body.to_vec(), arrival);
+            frames.pop(size);
+        }
+        let now = Instant::now();
+        let Some(body) = line.arrived(now) else { return Ok(None) };
+        let reply = (frame::decode(body)?, body.len());
+        line.pop(now);
+        Ok(Some(reply))
     }
 }
 
 /// Returns once nobody has set `used` for one whole period.
-pub(crate) async fn unused_for(period: Duration, used: &AtomicBool) {
+async fn unused_for(period: Duration, used: &AtomicBool) {
     loop {
         sleep(period).await;
         if !used.swap(false, SeqCst) {

@@ -10,6 +10,7 @@ use keel_wire::{Lane, VERSION};
 use crate::frame::HEADER_BYTES;
 use crate::hello::Hello;
 use crate::names::Names;
+use crate::sockets::Threads;
 use crate::tls::Credentials;
 use crate::{Dialer, Dialled, Frame, LinkEvent, wan};
 
@@ -25,6 +26,8 @@ pub struct Endpoint {
     pub(crate) tcp_feedback: TcpFeedback,
     /// The most bytes that may wait to be written to one link. `None` means the default.
     pub(crate) unsent_bytes: Option<usize>,
+    /// The threads that take over a server's connections once they are dialled. `None` on a client.
+    pub(crate) threads: Option<Arc<Threads>>,
     /// See [`stamp_frames`](crate::stamp_frames).
     pub(crate) is_stamping: bool,
 }
@@ -39,7 +42,7 @@ pub struct Meter {
 }
 
 /// A connection is counted for as long as this lives.
-pub(crate) struct Counted<'a>(&'a Meter);
+pub(crate) struct Counted(Arc<Meter>);
 
 impl Endpoint {
     /// A client's endpoint. Any key will do, since servers recognise a user by a delegation. Only an administrator or
@@ -65,6 +68,7 @@ impl Endpoint {
             meter: Arc::default(),
             tcp_feedback: TcpFeedback::default(),
             unsent_bytes: None,
+            threads: None,
             is_stamping: wan::is_stamping(),
         }
     }
@@ -118,9 +122,9 @@ impl Meter {
         self.connections.load(Relaxed)
     }
 
-    pub(crate) fn count_connection(&self) -> Counted<'_> {
+    pub(crate) fn count_connection(self: &Arc<Self>) -> Counted {
         self.connections.fetch_add(1, Relaxed);
-        Counted(self)
+        Counted(Arc::clone(self))
     }
 
     pub(crate) fn count_sent(&self, frames: &[Frame]) {
@@ -134,7 +138,7 @@ impl Meter {
     }
 }
 
-impl Drop for Counted<'_> {
+impl Drop for Counted {
     fn drop(&mut self) {
         self.0.connections.fetch_sub(1, Relaxed);
     }

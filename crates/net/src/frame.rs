@@ -1,11 +1,11 @@
 //! A frame is a little-endian `u32` length, then that many bytes of borsh.
 
 use std::io;
+use std::ops::Range;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use bytes::{Buf, BufMut, Bytes};
+use bytes::Bytes;
 use keel_wire::{FRAME_BYTES, Message, Tag};
-use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 
 use crate::LinkError;
 
@@ -63,12 +63,15 @@ impl Frame {
     }
 
     pub(crate) fn parts(&self) -> impl Iterator<Item = &[u8]> {
-        [&self.head[..], &self.tail[..]].into_iter().filter(|part| !part.is_empty())
+        self.slice(0..self.size())
     }
 
-    pub(crate) async fn write_to(&self, writer: &mut (impl AsyncWrite + Unpin)) -> io::Result<()> {
-        writer.write_all_buf(&mut Buf::chain(&self.head[..], &self.tail[..])).await?;
-        writer.flush().await
+    /// The parts of this range of the frame's bytes.
+    pub(crate) fn slice(&self, Range { start, end }: Range<usize>) -> impl Iterator<Item = &[u8]> {
+        let split = self.head.len();
+        let head = &self.head[start.min(split)..end.min(split)];
+        let tail = &self.tail[start.saturating_sub(split)..end.saturating_sub(split)];
+        [head, tail].into_iter().filter(|part| !part.is_empty())
     }
 }
 
@@ -80,49 +83,14 @@ impl io::Write for Head {
         Ok(bytes.len())
     }
 
+    #[inline]
+    fn write_all(&mut self, bytes: &[u8]) -> io::Result<()> {
+        self.write(bytes).map(drop)
+    }
+
     fn flush(&mut self) -> io::Result<()> {
         Ok(())
     }
-}
-
-pub(crate) async fn read(reader: &mut (impl AsyncRead + Unpin), limit: usize) -> Result<Vec<u8>, LinkError> {
-    let (length, mut body) = (read_length(reader, limit).await?, Vec::new());
-    read_up_to(reader, &mut body, length).await?;
-    Ok(body)
-}
-
-pub(crate) async fn read_length(
-    reader: &mut (impl AsyncRead + Unpin),
-    limit: usize,
-) -> Result<usize, LinkError> {
-    let length = reader.read_u32_le().await? as usize;
-    if length > limit { Err(LinkError::Oversized(length)) } else { Ok(length) }
-}
-
-/// Reads until `body` has this length.
-pub(crate) async fn read_up_to(
-    reader: &mut (impl AsyncRead + Unpin),
-    body: &mut Vec<u8>,
-    length: usize,
-) -> Result<(), LinkError> {
-    body.reserve_exact(length - body.len());
-    while body.len() < length {
-        let missing = length - body.len();
-        if reader.read_buf(&mut (&mut *body).limit(missing)).await? == 0 {
-            return Err(LinkError::Closed);
-        }
-    }
-    Ok(())
-}
-
-/// The bodies of the complete frames at the start of these bytes.
-pub(crate) fn bodies(mut bytes: &[u8]) -> impl Iterator<Item = &[u8]> {
-    std::iter::from_fn(move || {
-        let (length, rest) = bytes.split_first_chunk::<HEADER_BYTES>()?;
-        let body;
-        (body, bytes) = rest.split_at_checked(u32::from_le_bytes(*length) as usize)?;
-        Some(body)
-    })
 }
 
 pub(crate) fn decode<T: BorshDeserialize>(body: &[u8]) -> Result<T, LinkError> {
@@ -159,31 +127,5 @@ mod tests {
             assert_eq!(frame.tail.as_ptr(), bytes.as_ptr());
             assert!(frame.parts().collect::<Vec<_>>().concat() == Frame::of(&message).unwrap().head);
         }
-    }
-
-    #[tokio::test]
-    async fn frames_are_read_one_at_a_time_whatever_their_size() {
-        let values = [vec![], vec![1u8; 3], vec![2; 5 * COPIED_BYTES], vec![3; 7]];
-        let stream: Vec<u8> = values.iter().flat_map(|value| Frame::of(value).unwrap().head).collect();
-        let mut reader = stream.as_slice();
-        for value in values {
-            assert_eq!(decode(&read(&mut reader, FRAME_BYTES).await.unwrap()), Ok(value));
-        }
-        assert_eq!(read(&mut reader, FRAME_BYTES).await, Err(LinkError::Closed));
-    }
-
-    #[test]
-    fn a_frame_that_is_cut_short_is_left_for_later() {
-        let stream = [1, 0, 0, 0, 7, 0, 0, 0, 0, 2, 0, 0, 0, 8, 9];
-        let counts = Vec::from_iter((0..=stream.len()).map(|length| bodies(&stream[..length]).count()));
-        assert_eq!(counts, [0, 0, 0, 0, 0, 1, 1, 1, 1, 2, 2, 2, 2, 2, 2, 3]);
-        assert_eq!(Vec::from_iter(bodies(&stream)), [&[7][..], &[], &[8, 9]]);
-    }
-
-    #[tokio::test]
-    async fn a_frame_over_the_limit_is_neither_made_nor_read() {
-        assert!(Frame::of(&vec![0u8; FRAME_BYTES]).is_none());
-        let refused = read(&mut [0xff; 8].as_slice(), FRAME_BYTES).await;
-        assert_eq!(refused, Err(LinkError::Oversized(u32::MAX as usize)));
     }
 }

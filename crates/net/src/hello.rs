@@ -4,14 +4,17 @@
 //! place of `version` and the encoding of [`Refusal::Version`] never change, so that any two versions
 //! can tell each other what is wrong.
 
+use std::time::Instant;
+
 use borsh::{BorshDeserialize, BorshSerialize};
 use keel_proof::{ClusterId, Directory, PublicKey, ServerId, SiteId};
 use keel_wire::{Lane, VERSION};
 
-use crate::Frame;
+use crate::deframer::{Deframer, Front};
+use crate::{Frame, LinkError, frame};
 
 /// The size limit of both frames.
-pub(crate) const GREETING_BYTES: usize = 1024;
+const GREETING_BYTES: usize = 1024;
 
 /// Follows the greeting of a dialer that stamps its frames for the lab.
 const STAMPED: &[u8; 7] = b"stamped";
@@ -86,6 +89,29 @@ impl Hello {
             _ => Ok(hello),
         }
     }
+}
+
+/// Takes the dialer's first frame, if it is whole.
+pub(crate) fn take_hello(frames: &mut Deframer) -> Result<Option<Vec<u8>>, LinkError> {
+    let Front::Whole { body, size, .. } = frames.front(GREETING_BYTES, false)? else { return Ok(None) };
+    let body = body.to_vec();
+    frames.pop(size);
+    Ok(Some(body))
+}
+
+/// Takes the server's first frame, if it is whole, and returns when it arrives. That is later than now only in the
+/// lab. A refusal is an error, and never has a stamp.
+pub(crate) fn take_welcome(
+    now: Instant,
+    frames: &mut Deframer,
+    is_stamped: bool,
+) -> Result<Option<Instant>, LinkError> {
+    if let Front::Whole { body, .. } = frames.front(GREETING_BYTES, false)? {
+        frame::decode::<Welcome>(body)??;
+    }
+    let Front::Whole { stamp, size, .. } = frames.front(GREETING_BYTES, is_stamped)? else { return Ok(None) };
+    frames.pop(size);
+    Ok(Some(stamp.map_or(now, |stamp| stamp.instant())))
 }
 
 #[cfg(test)]

@@ -1,30 +1,37 @@
 //! What a server gives the network to receive its messages.
 
+use std::time::Duration;
+
 use keel_machine::admission::Account;
 use keel_machine::{Link, Peer};
 use keel_wire::Message;
 
-/// Where a server's incoming messages go.
+/// A message that has arrived.
+pub struct Arrival {
+    pub from: Peer,
+    /// Boxed, since it is large and is moved often on its way.
+    pub message: Box<Message>,
+    pub wire_bytes: usize,
+    /// See [`Message::memory_bytes`].
+    pub memory_bytes: usize,
+}
+
+/// A message that the inbox cannot take yet. Its connection is not read until the inbox has taken it, and the
+/// account's other messages of that lane wait behind it.
+pub struct Deferred {
+    pub arrival: Arrival,
+    pub payer: Account,
+    /// When to offer it again. `None` if it waits for room, which may come at any time.
+    pub wait: Option<Duration>,
+}
+
+/// Where a server's incoming messages go. It is called on the threads that own the sockets, and must not block.
 pub trait Inbox: Send + Sync + 'static {
-    /// Delivers one message. Nothing more is read from the connection until this returns. `bytes` is the size on
-    /// the wire.
-    fn deliver(&self, from: Peer, message: Message, bytes: usize) -> impl Future<Output = ()> + Send;
+    /// Takes one message, or gives it back.
+    fn deliver(&self, arrival: Arrival) -> Option<Deferred>;
 
-    /// As [`Self::deliver`] for each of these messages, which a server sent in one write.
-    fn deliver_together(
-        &self,
-        from: Peer,
-        messages: Vec<(Message, usize)>,
-    ) -> impl Future<Output = ()> + Send {
-        async move {
-            for (message, bytes) in messages {
-                self.deliver(from, message, bytes).await;
-            }
-        }
-    }
-
-    /// A client's connection has paused, for whatever reason. An inbox that batches messages must now pass them on.
-    fn flush(&self, _: Link) {}
+    /// The calling thread has delivered all that it will in this pass.
+    fn flush(&self) {}
 
     /// The account that is charged for this peer's connection and frames.
     fn account(&self, peer: Peer) -> Account {
@@ -34,9 +41,22 @@ pub trait Inbox: Send + Sync + 'static {
         }
     }
 
+    /// The account that is charged for this message.
+    fn payer(&self, arrival: &Arrival) -> Account {
+        self.account(arrival.from)
+    }
+
     /// A client has connected. Nothing has been read from it yet.
     fn opened(&self, _: Link) {}
 
     /// A client's connection closed, after its last message was delivered.
-    fn gone(&self, link: Link);
+    fn gone(&self, _: Link) {}
+}
+
+/// The simplest inbox, which takes every message at once.
+impl<F: Fn(Peer, Message) + Send + Sync + 'static> Inbox for F {
+    fn deliver(&self, Arrival { from, message, .. }: Arrival) -> Option<Deferred> {
+        self(from, *message);
+        None
+    }
 }

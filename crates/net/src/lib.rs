@@ -7,6 +7,7 @@
 //!   sockets and threads are shared among [accounts](keel_machine::admission::Account) and not among connections.
 //!
 //! An [`Endpoint`] dials; that is all a client needs. A server's [`Network`] also accepts.
+//! A client's connections are tasks of tokio's, and a server's belong to the [`Sockets`] of a few threads.
 
 mod accept;
 mod address;
@@ -14,6 +15,7 @@ mod buffers;
 mod bulk_runtime;
 mod clock;
 mod congestion;
+mod deframer;
 mod dial;
 mod endpoint;
 mod error;
@@ -29,8 +31,10 @@ mod per_key;
 mod places;
 pub mod probe;
 mod probe_rtt;
-mod read_ahead;
+mod session;
 mod socket;
+mod sockets;
+mod stream;
 mod stripes;
 mod tcp_info;
 #[cfg(test)]
@@ -41,18 +45,18 @@ mod wan;
 
 pub use address::{Address, Host};
 pub use buffers::Buffers;
-pub use bulk_runtime::{BULK_THREAD, HANDSHAKE_THREAD};
-pub use clock::{now, rest, sleep_until};
+pub use bulk_runtime::BULK_THREAD;
+pub use clock::{now, sleep_until};
 pub use congestion::congestion_control;
 pub use dial::LinkEvent;
 pub use endpoint::{Endpoint, Meter, entropy, random_key};
 pub use error::LinkError;
 pub use frame::Frame;
 pub use hello::{Dialer, Refusal};
-pub use inbox::Inbox;
+pub use inbox::{Arrival, Deferred, Inbox};
 pub use listener::{Listener, listen, listen_as};
 pub use network::Network;
-pub use per_key::PerKey;
 pub use places::{Claim, Place, Places};
+pub use sockets::{Bell, Sockets};
 pub use stripes::Dialled;
 pub use wan::{Direction, Queueing, Wan, monotonic_now, stamp_frames};

@@ -11,10 +11,11 @@ use std::time::{Duration, Instant};
 use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
 use parking_lot::Mutex;
+use tokio::net::TcpStream;
 use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
 
-use crate::socket::{self, Stream};
+use crate::socket;
 
 /// How long the better choice has before the next is tried as well: a fresh look-up before the last one's
 /// addresses, and each address before the one after it. The figure is RFC 8305's.
@@ -65,7 +66,7 @@ impl Names {
     }
 
     /// Also gives how long the TCP handshake took.
-    pub async fn connect(&self, address: &str) -> io::Result<(Stream, Duration)> {
+    pub async fn connect(&self, address: &str) -> io::Result<(TcpStream, Duration)> {
         let (winner, stream, took) = race(self.resolve(address).await?).await?;
         if let Some(name) = self.0.lock().get(address) {
             quietly(name, |name| name.best = Some(winner));
@@ -118,7 +119,7 @@ fn alternate_families(addresses: Vec<SocketAddr>) -> Vec<SocketAddr> {
 }
 
 /// Tries each address once the one before has failed or had its head start, and keeps the first connection.
-async fn race(addresses: Vec<SocketAddr>) -> io::Result<(SocketAddr, Stream, Duration)> {
+async fn race(addresses: Vec<SocketAddr>) -> io::Result<(SocketAddr, TcpStream, Duration)> {
     let attempt = |address| async move {
         let began = Instant::now();
         let stream = timeout(CONNECT, socket::connect(address)).await??;

@@ -1,6 +1,7 @@
 //! All the links of one server, by peer.
 
 use std::collections::HashMap;
+use std::io;
 use std::sync::Arc;
 
 use keel_machine::{Peer, TcpFeedback};
@@ -10,7 +11,8 @@ use parking_lot::RwLock;
 use tokio::runtime::Handle;
 
 use crate::accept::{Acceptor, Clients, Servers};
-use crate::{Buffers, Dialled, Endpoint, Frame, Inbox, LinkError, LinkEvent, Meter, Wan};
+use crate::sockets::Threads;
+use crate::{Buffers, Dialled, Endpoint, Frame, Inbox, LinkError, LinkEvent, Meter, Sockets, Wan};
 
 pub struct Network {
     endpoint: Endpoint,
@@ -19,16 +21,25 @@ pub struct Network {
     dialled: RwLock<HashMap<(ServerId, Lane), Dialled>>,
     accepted: Arc<Servers>,
     clients: Arc<Clients>,
+    threads: Arc<Threads>,
     buffers: Buffers,
     wan: Option<Arc<dyn Wan>>,
 }
 
 impl Network {
-    /// Must be called within a tokio runtime, on which all links then run.
-    pub fn new(endpoint: Endpoint, directory: Arc<Directory>, wan: Option<Arc<dyn Wan>>) -> Self {
-        let directory = Arc::new(RwLock::new(directory));
+    /// Must be called within a tokio runtime, which then dials and makes the handshakes.
+    pub fn new(mut endpoint: Endpoint, directory: Arc<Directory>, wan: Option<Arc<dyn Wan>>) -> Self {
+        let (directory, runtime) = (Arc::new(RwLock::new(directory)), Handle::current());
         let (dialled, accepted, clients, buffers) = Default::default();
-        Self { endpoint, runtime: Handle::current(), directory, dialled, accepted, clients, buffers, wan }
+        let threads = Arc::new(Threads::new(Arc::clone(endpoint.meter())));
+        endpoint.threads = Some(Arc::clone(&threads));
+        Self { endpoint, runtime, directory, dialled, accepted, clients, threads, buffers, wan }
+    }
+
+    /// The connections for votes and batches, for the caller's own loop to read and write. Call it once, before the
+    /// network is used. Otherwise they get a thread of their own.
+    pub fn take_sockets(&self) -> io::Result<Sockets> {
+        self.threads.take_loop()
     }
 
     pub fn with_buffers(mut self, buffers: Buffers) -> Self {
@@ -38,8 +49,10 @@ impl Network {
 
     /// Accepts connections in the background, for as long as the runtime lives.
     pub fn serve(&self, listener: crate::Listener, inbox: Arc<impl Inbox>) {
-        let (directory, peers) =
-            (Arc::clone(&self.directory), (Arc::clone(&self.accepted), Arc::clone(&self.clients)));
+        let (directory, peers) = (
+            Arc::clone(&self.directory),
+            (Arc::clone(&self.accepted), Arc::clone(&self.clients), Arc::clone(&self.threads)),
+        );
         let _entered = self.runtime.enter();
         let acceptor = Acceptor::new(&self.endpoint, directory, peers, self.buffers, self.wan.clone(), inbox);
         self.runtime.spawn(Arc::new(acceptor).run(listener));

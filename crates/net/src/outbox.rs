@@ -1,28 +1,25 @@
 //! The frames that wait to be written to one connection, bounded in bytes.
 //!
-//! Frames that were queued during one write all go out in the next. So a busy link makes few system calls, and a
-//! quiet link adds no delay.
+//! Any thread may queue a frame. All that have been queued by the connection's next write go out together.
 //!
 //! A frame that finds no room is dropped. That would cost a download seconds, so room for a chunk is reserved
 //! before its request is admitted, and downloads wait for each other instead.
 
 use std::collections::{BTreeMap, VecDeque};
-use std::convert::Infallible;
-use std::io::IoSlice;
+use std::future::poll_fn;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::SeqCst};
-use std::time::{Duration, Instant};
+use std::task::{Poll, Waker};
+use std::time::Instant;
 
 use keel_machine::admission::Account;
 use keel_wire::Tag;
 use parking_lot::Mutex;
-use tokio::io::{AsyncWrite, AsyncWriteExt};
 use tokio::sync::Notify;
-use tokio::task::coop::consume_budget;
-use tokio::time::timeout;
 
-use crate::wan::{STAMP_BYTES, Stamp};
-use crate::{Frame, LinkError, Meter, PerKey, sleep_until};
+use crate::Frame;
+use crate::per_key::PerKey;
+use crate::session::STALL;
 
 /// The most bytes that may wait for one connection.
 const LIMIT_BYTES: usize = 64 * 1024 * 1024;
@@ -43,22 +40,9 @@ const ONE_ANSWER_BYTES: usize = 1280 * 1024;
 /// The most that a chunk's slice adds to its content.
 const PROOF_BYTES: usize = 48 * 1024;
 
-/// How often a waiting reservation checks whether other connections have made room.
-const LOOK_AGAIN: Duration = Duration::from_millis(5);
-
-/// The most frames in one write.
-const RUN_FRAMES: usize = 256;
-
-/// Writing this much counts as one of the 128 operations that tokio allows a task before it must yield. A task then
-/// writes 256 KiB at a time and not megabytes, so a vote does not wait long for the thread.
-const BYTES_PER_OPERATION: usize = 2 * 1024;
-
 /// A group of accounts is *light* if it holds less than one part in this many of the pool. It may queue a whole
 /// answer even when the pool is exhausted.
 const LIGHT_GROUP_ONE_IN: usize = 32;
-
-/// A peer that accepts no byte for this long is disconnected.
-const STALL: Duration = Duration::from_secs(10);
 
 /// The memory that a set of outboxes share. Three quarters are first come, first served. The rest is given in small
 /// shares, so that connections which never read leave room for other connections' large answers.
@@ -80,23 +64,42 @@ struct Charge {
 
 #[derive(Default)]
 pub(crate) struct Outbox {
-    /// The queued frames, each with the time from which it may be written.
-    frames: Mutex<VecDeque<(Instant, Frame)>>,
+    queue: Mutex<Queue>,
     /// The queued bytes, including the frames that are being written.
     bytes: AtomicUsize,
-    /// The room reserved for replies, by tag: its size, and when it was reserved. It is charged to the pool until
-    /// the reply is queued.
-    reservations: Mutex<BTreeMap<Tag, (usize, Instant)>>,
     pool: Arc<Pool>,
-    charge: Mutex<Charge>,
-    filled: Notify,
     drained: Notify,
 }
 
-/// The frames of one write. They have left the queue, but are still charged to it.
-struct Run<'a> {
-    outbox: &'a Outbox,
-    frames: Vec<Frame>,
+#[derive(Default)]
+struct Queue {
+    /// The queued frames, each with the time from which it may be written.
+    frames: VecDeque<(Instant, Frame)>,
+    /// The room reserved for replies, by tag: its size, and when it was reserved. It is charged to the pool until
+    /// the reply is queued.
+    reservations: BTreeMap<Tag, (usize, Instant)>,
+    charge: Charge,
+    /// Woken when a frame finds the queue empty.
+    writer: Option<Waker>,
+}
+
+impl Charge {
+    fn take(&mut self, pool: &Pool, size: usize) {
+        self.bytes += size;
+        pool.bytes.fetch_add(size, SeqCst);
+        self.group.iter().for_each(|(_, bytes)| _ = bytes.fetch_add(size, SeqCst));
+    }
+
+    fn give_back(&mut self, pool: &Pool, size: usize) {
+        self.bytes -= size;
+        pool.bytes.fetch_sub(size, SeqCst);
+        self.group.iter().for_each(|(_, bytes)| _ = bytes.fetch_sub(size, SeqCst));
+    }
+
+    fn is_of_a_light_group(&self, pool: &Pool) -> bool {
+        let light = pool.most.load(SeqCst) / LIGHT_GROUP_ONE_IN;
+        self.group.as_ref().is_some_and(|(_, bytes)| bytes.load(SeqCst) < light)
+    }
 }
 
 impl Default for Pool {
@@ -138,7 +141,7 @@ impl Outbox {
 
     /// Counts this outbox against the group of this account from now on.
     pub fn charge_to(&self, account: Account) {
-        let (mut charge, group) = (self.charge.lock(), account.group());
+        let (charge, group) = (&mut self.queue.lock().charge, account.group());
         if charge.group.as_ref().is_none_or(|(charged, _)| *charged != group) {
             let bytes = self.pool.groups.get(group, AtomicUsize::default);
             bytes.fetch_add(charge.bytes, SeqCst);
@@ -148,207 +151,109 @@ impl Outbox {
         }
     }
 
-    fn take_from_pool(&self, size: usize) {
-        let mut charge = self.charge.lock();
-        charge.bytes += size;
-        self.pool.bytes.fetch_add(size, SeqCst);
-        charge.group.iter().for_each(|(_, bytes)| _ = bytes.fetch_add(size, SeqCst));
-    }
-
-    fn return_to_pool(&self, size: usize) {
-        let mut charge = self.charge.lock();
-        charge.bytes -= size;
-        self.pool.bytes.fetch_sub(size, SeqCst);
-        charge.group.iter().for_each(|(_, bytes)| _ = bytes.fetch_sub(size, SeqCst));
-    }
-
-    fn is_of_a_light_group(&self) -> bool {
-        let light = self.pool.most.load(SeqCst) / LIGHT_GROUP_ONE_IN;
-        self.charge.lock().group.as_ref().is_some_and(|(_, bytes)| bytes.load(SeqCst) < light)
-    }
-
     /// Queues a frame. False if it was dropped for lack of room.
     pub fn push(&self, frame: Frame, due: Instant) -> bool {
-        let size = frame.size();
-        let reserved = frame.tag.map_or(0, |tag| self.release(tag));
-        let mut frames = self.frames.lock();
-        let backlog = self.bytes.load(SeqCst) + size;
-        let fits = backlog <= self.pool.share() || backlog <= ONE_ANSWER_BYTES && self.is_of_a_light_group();
-        if size > reserved && !fits {
+        let (size, pool) = (frame.size(), &self.pool);
+        let Queue { frames, reservations, charge, writer } = &mut *self.queue.lock();
+        let reserved = frame.tag.and_then(|tag| reservations.remove(&tag)).map(|(reserved, _)| reserved);
+        reserved.inspect(|reserved| charge.give_back(pool, *reserved));
+        let backlog = self.backlog() + size;
+        let fits = backlog <= pool.share() || backlog <= ONE_ANSWER_BYTES && charge.is_of_a_light_group(pool);
+        if size > reserved.unwrap_or(0) && !fits {
             return false;
         }
         self.bytes.fetch_add(size, SeqCst);
-        self.take_from_pool(size);
+        charge.take(pool, size);
         frames.push_back((due, frame));
-        let first = frames.len() == 1;
-        drop(frames);
-        if first {
-            self.filled.notify_one();
-        }
+        writer.iter().filter(|_| frames.len() == 1).for_each(Waker::wake_by_ref);
         true
     }
 
-    /// Waits until there is room for a reply with this much content, and reserves it. That reply will then not be
-    /// dropped.
-    pub async fn reserve(&self, tag: Tag, content_bytes: usize) {
-        self.release(tag);
-        loop {
-            let drained = self.drained.notified();
-            if self.try_reserve(tag, content_bytes + PROOF_BYTES) {
-                return;
-            }
-            timeout(LOOK_AGAIN, drained).await.ok();
-        }
-    }
-
-    fn try_reserve(&self, tag: Tag, size: usize) -> bool {
-        let (mut reservations, now) = (self.reservations.lock(), Instant::now());
-        for (_, (unanswered, _)) in reservations.extract_if(.., |_, (_, since)| now > *since + STALL) {
-            self.return_to_pool(unanswered);
-        }
+    /// Reserves room for a reply with this much content, if there is any. That reply will then not be dropped.
+    pub fn try_reserve(&self, now: Instant, tag: Tag, content_bytes: usize) -> bool {
+        let (size, pool) = (content_bytes + PROOF_BYTES, &self.pool);
+        let Queue { reservations, charge, .. } = &mut *self.queue.lock();
+        let is_over = |of: &Tag, (_, since): &mut (usize, Instant)| *of == tag || now > *since + STALL;
+        reservations
+            .extract_if(.., is_over)
+            .for_each(|(_, (unanswered, _))| charge.give_back(pool, unanswered));
         let is_first = reservations.is_empty() && self.backlog() == 0;
-        let granted = self.pool.may_reserve(is_first) || is_first && self.is_of_a_light_group();
+        let granted = pool.may_reserve(is_first) || is_first && charge.is_of_a_light_group(pool);
         if granted {
-            self.take_from_pool(size);
+            charge.take(pool, size);
             reservations.insert(tag, (size, now));
         }
         granted
     }
 
-    /// Ends a reservation, and returns its size.
-    fn release(&self, tag: Tag) -> usize {
-        let Some((size, _)) = self.reservations.lock().remove(&tag) else { return 0 };
-        self.return_to_pool(size);
-        size
-    }
-
     pub fn is_empty(&self) -> bool {
-        self.frames.lock().is_empty()
+        self.queue.lock().frames.is_empty()
     }
 
     pub fn backlog(&self) -> usize {
         self.bytes.load(SeqCst)
     }
 
+    pub fn is_roomy(&self) -> bool {
+        self.backlog() < ROOMY_BYTES
+    }
+
     pub async fn room(&self) {
         loop {
             let drained = self.drained.notified();
-            if self.bytes.load(SeqCst) < ROOMY_BYTES {
+            if self.is_roomy() {
                 return;
             }
             drained.await;
         }
     }
 
-    pub fn discard_older_than(&self, age: Duration) {
-        if let Some(moment) = Instant::now().checked_sub(age) {
-            self.take(moment, usize::MAX);
+    pub fn wake_when_filled(&self, writer: &Waker) {
+        self.queue.lock().writer.get_or_insert_with(|| writer.clone()).clone_from(writer);
+    }
+
+    pub async fn filled(&self) {
+        let poll = |context: &mut std::task::Context| {
+            self.wake_when_filled(context.waker());
+            if self.is_empty() { Poll::Pending } else { Poll::Ready(()) }
+        };
+        poll_fn(poll).await;
+    }
+
+    pub fn discard_due_by(&self, moment: Instant) {
+        self.finish(&self.take(moment, usize::MAX).unwrap_or_default(), None);
+    }
+
+    /// Takes the first frames that are due, until they have `enough` bytes. They are charged to the outbox until they
+    /// are [finished](Self::finish). If none is due, the error says when the first will be.
+    pub fn take(&self, now: Instant, enough: usize) -> Result<Vec<Frame>, Option<Instant>> {
+        let (frames, mut bytes) = (&mut self.queue.lock().frames, 0);
+        let is_taken = |(due, frame): &&(Instant, Frame)| {
+            let is_wanted = bytes < enough && *due <= now;
+            bytes += frame.size();
+            is_wanted
+        };
+        match frames.iter().take_while(is_taken).count() {
+            0 => Err(frames.front().map(|(due, _)| *due)),
+            count => Ok(frames.drain(..count).map(|(_, frame)| frame).collect()),
         }
     }
 
-    /// Writes frames as they fall due, until the connection fails. On a stamped connection, each is followed by the
-    /// time at which its end is written, plus `stamp_ahead`.
-    pub async fn pump(
-        &self,
-        mut writer: impl AsyncWrite + Unpin,
-        meter: &Meter,
-        stamp_ahead: Option<Duration>,
-    ) -> Result<Infallible, LinkError> {
-        loop {
-            let next = self.frames.lock().front().map(|(due, _)| *due);
-            let Some(due) = next else {
-                self.filled.notified().await;
-                continue;
-            };
-            sleep_until(due).await;
-            let run = self.take(Instant::now(), RUN_FRAMES);
-            match stamp_ahead {
-                None => write(&mut writer, &run.frames).await?,
-                Some(ahead) => write_stamped(&mut writer, &run.frames, ahead).await?,
-            }
-            timeout(STALL, writer.flush()).await??;
-            meter.count_sent(&run.frames);
-        }
-    }
-
-    fn take(&self, due_by: Instant, most: usize) -> Run<'_> {
-        let mut frames = self.frames.lock();
-        let count = frames.iter().take(most).take_while(|(due, _)| *due <= due_by).count();
-        Run { outbox: self, frames: frames.drain(..count).map(|(_, frame)| frame).collect() }
-    }
-}
-
-async fn write(writer: &mut (impl AsyncWrite + Unpin), frames: &[Frame]) -> Result<(), LinkError> {
-    let mut slices: Vec<_> = frames.iter().flat_map(Frame::parts).map(IoSlice::new).collect();
-    let mut unwritten = slices.as_mut_slice();
-    while !unwritten.is_empty() {
-        let written = write_some(writer, unwritten).await?;
-        IoSlice::advance_slices(&mut unwritten, written);
-    }
-    Ok(())
-}
-
-/// Takes a new stamp for each write, so that the time which a slow sender takes is not hidden in the delay.
-async fn write_stamped(
-    writer: &mut (impl AsyncWrite + Unpin),
-    mut frames: &[Frame],
-    ahead: Duration,
-) -> Result<(), LinkError> {
-    // `written` counts from the start of the first of `frames`.
-    let (mut written, mut stamp) = (0, Stamp::default());
-    while let Some(first) = frames.first() {
-        let is_within_stamp = written > first.size();
-        if !is_within_stamp {
-            stamp = Stamp::after(ahead);
-        }
-        let parts = frames.iter().flat_map(|frame| frame.parts().chain([&stamp.0[..]]));
-        let mut slices = Vec::from_iter(parts.map(IoSlice::new));
-        let mut unwritten = slices.as_mut_slice();
-        IoSlice::advance_slices(&mut unwritten, written);
-        written += write_some(writer, unwritten).await?;
-        while let Some(beyond) =
-            frames.first().and_then(|first| written.checked_sub(first.size() + STAMP_BYTES))
-        {
-            (written, frames) = (beyond, &frames[1..]);
-        }
-    }
-    Ok(())
-}
-
-async fn write_some(
-    writer: &mut (impl AsyncWrite + Unpin),
-    slices: &[IoSlice<'_>],
-) -> Result<usize, LinkError> {
-    let written = timeout(STALL, writer.write_vectored(slices)).await??;
-    if written == 0 {
-        return Err(LinkError::Closed);
-    }
-    for _ in 0..written / BYTES_PER_OPERATION {
-        consume_budget().await;
-    }
-    Ok(written)
-}
-
-impl Run<'_> {
-    fn bytes(&self) -> usize {
-        self.frames.iter().map(Frame::size).sum()
-    }
-}
-
-impl Drop for Run<'_> {
-    fn drop(&mut self) {
-        let bytes = self.bytes();
-        self.outbox.return_to_pool(bytes);
-        if self.outbox.bytes.fetch_sub(bytes, SeqCst) >= ALLOWANCE_BYTES {
-            self.outbox.drained.notify_waiters();
+    /// Frees the room of the frames that have been written, and puts back one that is only partly so.
+    pub fn finish(&self, written: &[Frame], unfinished: Option<(Instant, Frame)>) {
+        let (bytes, mut queue) = (written.iter().map(Frame::size).sum(), self.queue.lock());
+        unfinished.into_iter().for_each(|unfinished| queue.frames.push_front(unfinished));
+        queue.charge.give_back(&self.pool, bytes);
+        if self.bytes.fetch_sub(bytes, SeqCst) >= ROOMY_BYTES {
+            self.drained.notify_waiters();
         }
     }
 }
 
 impl Drop for Outbox {
     fn drop(&mut self) {
-        let bytes = self.charge.get_mut().bytes;
-        self.return_to_pool(bytes);
+        let charge = &mut self.queue.get_mut().charge;
+        charge.give_back(&self.pool, charge.bytes);
     }
 }
 
@@ -391,7 +296,7 @@ mod tests {
         hoarders.iter().for_each(|hoarder| _ = fill(hoarder));
         let chunk = Frame::of(&vec![0u8; 1 << 20]).unwrap();
         for (account, is_served) in [(Account::Strangers, false), (Account::Newcomers, true)] {
-            assert_eq!(outbox_of(account).try_reserve(Tag(0), 1 << 20), is_served);
+            assert_eq!(outbox_of(account).try_reserve(Instant::now(), Tag(0), 1 << 20), is_served);
             assert_eq!(outbox_of(account).push(chunk.clone(), Instant::now()), is_served);
         }
     }
@@ -404,22 +309,16 @@ mod tests {
         let [greedy, modest, hoarder] = [(); 3].map(|()| Outbox::sharing(&pool));
         pool.limit(16 * size);
         let tags: Vec<_> =
-            (0..).map(Tag).take_while(|tag| greedy.try_reserve(*tag, size + PROOF_BYTES)).collect();
+            (0..).map(Tag).take_while(|tag| greedy.try_reserve(Instant::now(), *tag, size)).collect();
         assert_eq!(tags.len(), 12);
-        assert!(modest.try_reserve(Tag(0), size) && !modest.try_reserve(Tag(1), size));
+        assert!(
+            modest.try_reserve(Instant::now(), Tag(0), size)
+                && !modest.try_reserve(Instant::now(), Tag(1), size)
+        );
         fill(&hoarder);
         assert!(tags.into_iter().all(|tag| greedy.push(reply(tag), Instant::now())));
         assert!(!greedy.push(reply(Tag(0)), Instant::now()));
         drop((greedy, modest, hoarder));
         assert_eq!(pool.bytes.load(SeqCst), 0);
-    }
-
-    #[tokio::test(start_paused = true)]
-    async fn a_peer_that_never_reads_is_dropped() {
-        let (outbox, (writer, _unread)) = (Outbox::default(), tokio::io::duplex(1024));
-        fill(&outbox);
-        assert_eq!(outbox.pump(writer, &Meter::default(), None).await, Err(LinkError::TimedOut));
-        outbox.discard_older_than(Duration::ZERO);
-        assert_eq!(outbox.bytes.load(SeqCst), 0);
     }
 }

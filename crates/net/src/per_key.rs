@@ -7,7 +7,7 @@ use std::sync::Arc;
 use parking_lot::Mutex;
 
 /// Values that nobody holds are dropped whenever the map would have to grow.
-pub struct PerKey<Key, Value>(Mutex<HashMap<Key, Arc<Value>>>);
+pub(crate) struct PerKey<Key, Value>(Mutex<HashMap<Key, Arc<Value>>>);
 
 impl<Key, Value> Default for PerKey<Key, Value> {
     fn default() -> Self {

@@ -10,8 +10,7 @@ use std::io;
 use std::time::{Duration, Instant};
 
 use keel_wire::Lane;
-use socket2::SockRef;
-use tokio::net::TcpStream;
+use socket2::Socket;
 
 use crate::congestion::{congestion_control, use_congestion_control};
 
@@ -31,13 +30,13 @@ impl BbrRestarts {
     }
 
     /// Writes drive the restarts, so an idle connection needs no timer.
-    pub fn before_write(&mut self, socket: &TcpStream) -> io::Result<()> {
+    pub fn before_write(&mut self, socket: &Socket) -> io::Result<()> {
         let now = Instant::now();
         if now >= self.due {
             self.due = now + BETWEEN_RESTARTS;
             // Linux lets every process choose Reno.
-            use_congestion_control(&SockRef::from(socket), "reno")?;
-            use_congestion_control(&SockRef::from(socket), "bbr")?;
+            use_congestion_control(socket, "reno")?;
+            use_congestion_control(socket, "bbr")?;
         }
         Ok(())
     }
@@ -45,11 +44,13 @@ impl BbrRestarts {
 
 #[cfg(all(test, target_os = "linux"))]
 mod tests {
-    use tokio::io::AsyncWriteExt;
+    use std::io::Write;
+
+    use socket2::SockRef;
 
     use super::*;
     use crate::listen;
-    use crate::socket::connect;
+    use crate::socket::{Tuning, connect};
 
     /// A restart leaves no trace that a process can read, so the socket is first set to Reno.
     #[tokio::test]
@@ -58,13 +59,14 @@ mod tests {
         let restarts = BbrRestarts::for_lane(Lane::Votes);
         assert_eq!(restarts.is_some(), congestion_control() == Some("bbr"));
         let listener = listen("127.0.0.1:0").unwrap();
-        let mut stream = connect(listener.local_addr().unwrap()).await.unwrap();
-        stream.bbr_restarts = restarts.map(|_| BbrRestarts { due: Instant::now() });
+        let stream = connect(listener.local_addr().unwrap()).await.unwrap();
+        let bbr_restarts = restarts.map(|_| BbrRestarts { due: Instant::now() });
+        let mut tuning = Tuning { bbr_restarts, tcp_feedback: None };
         let began = Instant::now();
-        for is_due in [stream.bbr_restarts.is_some(), false] {
-            use_congestion_control(&SockRef::from(&stream.socket), "reno").unwrap();
-            stream.write_all(b"vote").await.unwrap();
-            let is_restarted = SockRef::from(&stream.socket).tcp_congestion().unwrap().starts_with(b"bbr");
+        for is_due in [tuning.bbr_restarts.is_some(), false] {
+            use_congestion_control(&SockRef::from(&stream), "reno").unwrap();
+            tuning.writer(&stream).write_all(b"vote").unwrap();
+            let is_restarted = SockRef::from(&stream).tcp_congestion().unwrap().starts_with(b"bbr");
             assert!(is_restarted == is_due || began.elapsed() >= BETWEEN_RESTARTS);
         }
     }

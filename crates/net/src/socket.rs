@@ -1,7 +1,8 @@
 //! Socket options, so that Keel needs no tuned kernel.
 
-use std::io;
+use std::io::{self, IoSlice, Write};
 use std::net::SocketAddr;
+use std::os::fd::AsFd;
 use std::sync::LazyLock;
 use std::time::Duration;
 
@@ -9,7 +10,8 @@ use socket2::{Domain, SockRef, Socket, TcpKeepalive, Type};
 use tokio::net::{TcpSocket, TcpStream};
 
 use crate::congestion::{congestion_control, use_congestion_control};
-use crate::read_ahead::ReadAhead;
+use crate::probe_rtt::BbrRestarts;
+use crate::tcp_info::TcpSampler;
 
 /// A peer with a shorter round trip than this is at our site. A user may name a site and be far from it.
 pub(crate) const NEARBY: Duration = Duration::from_millis(4);
@@ -40,34 +42,65 @@ static LARGE_BUFFERS_ALLOWED: LazyLock<bool> = LazyLock::new(|| {
     granted().is_ok_and(|bytes| bytes >= BUFFER_BYTES)
 });
 
-pub(crate) type Stream = ReadAhead;
+/// What is done to a connection's socket before each write.
+#[derive(Default)]
+pub(crate) struct Tuning {
+    pub bbr_restarts: Option<BbrRestarts>,
+    /// Set on the connections of a primary that its pacers learn from.
+    pub tcp_feedback: Option<TcpSampler>,
+}
 
-pub(crate) async fn connect(address: SocketAddr) -> io::Result<Stream> {
+struct Writer<'a>(SockRef<'a>, &'a mut Tuning);
+
+impl Tuning {
+    pub fn writer<'a>(&'a mut self, socket: &'a impl AsFd) -> impl Write {
+        Writer(socket.into(), self)
+    }
+}
+
+impl Write for Writer<'_> {
+    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        self.write_vectored(&[IoSlice::new(bytes)])
+    }
+
+    fn write_vectored(&mut self, slices: &[IoSlice<'_>]) -> io::Result<usize> {
+        let Self(socket, tuning) = self;
+        tuning.bbr_restarts.iter_mut().try_for_each(|restarts| restarts.before_write(socket))?;
+        tuning.tcp_feedback.iter_mut().for_each(|sampler| sampler.before_write(&**socket));
+        socket.send_vectored(slices)
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        Ok(())
+    }
+}
+
+pub(crate) async fn connect(address: SocketAddr) -> io::Result<TcpStream> {
     prepare(open(address)?.connect(address).await?)
 }
 
-pub(crate) fn prepare(stream: TcpStream) -> io::Result<Stream> {
+pub(crate) fn prepare(stream: TcpStream) -> io::Result<TcpStream> {
     stream.set_nodelay(true)?;
     let socket = SockRef::from(&stream);
     socket.set_tcp_keepalive(&TcpKeepalive::new().with_time(QUIET).with_interval(UNANSWERED / 4))?;
     #[cfg(target_os = "linux")]
     socket.set_tcp_user_timeout(Some(UNANSWERED))?;
-    Ok(ReadAhead::new(stream))
+    Ok(stream)
 }
 
 /// Shrinks the send buffer, for bulk content to another machine at the same site. Otherwise a link's stripes would
 /// put megabytes into the queue in front of that machine, and its votes would wait behind them. Such a short path
 /// needs no large window.
-pub(crate) fn keep_queue_short(stream: &Stream) -> io::Result<()> {
-    SockRef::from(&stream.socket).set_send_buffer_size(NEARBY_BUFFER_BYTES)
+pub(crate) fn keep_queue_short(stream: &TcpStream) -> io::Result<()> {
+    SockRef::from(stream).set_send_buffer_size(NEARBY_BUFFER_BYTES)
 }
 
 /// For a stamped connection to another site, in the lab. The server may leave bytes unread until they are due, and its
 /// kernel then acknowledges them late. Neither BBR nor the pacers may take that for a queue in the network.
-pub(crate) fn ignore_late_acknowledgements(stream: &mut Stream) -> io::Result<()> {
-    (stream.bbr_restarts, stream.tcp_feedback) = (None, None);
+pub(crate) fn ignore_late_acknowledgements(stream: &TcpStream, tuning: &mut Tuning) -> io::Result<()> {
+    *tuning = Tuning::default();
     // Linux lets every process choose Reno.
-    congestion_control().map_or(Ok(()), |_| use_congestion_control(&SockRef::from(&stream.socket), "reno"))
+    congestion_control().map_or(Ok(()), |_| use_congestion_control(&SockRef::from(stream), "reno"))
 }
 
 /// Opens a socket. Buffers are sized before the TCP handshake, which fixes the window's scale. An accepted
@@ -100,7 +133,7 @@ mod tests {
         let dialled = connect(listener.local_addr().unwrap()).await.unwrap();
         let accepted = prepare(listener.accept().await.unwrap().0).unwrap();
         for stream in [dialled, accepted] {
-            let in_use = SockRef::from(&stream.socket).tcp_congestion().unwrap();
+            let in_use = SockRef::from(&stream).tcp_congestion().unwrap();
             assert_eq!(in_use, probe.tcp_congestion().unwrap());
         }
     }

@@ -3,11 +3,11 @@
 //! The kernel times every acknowledgement. So the figures cost no message, and neither a busy thread nor a lost packet
 //! distorts them. Other systems than Linux report nothing, and a leader there is held back by its window alone.
 
+use std::os::fd::AsRawFd;
 use std::time::{Duration, Instant};
 
 use keel_machine::{LinkProbe, TcpFeedback};
 use keel_proof::ServerId;
-use tokio::net::TcpStream;
 
 use crate::socket::NEARBY;
 
@@ -60,7 +60,7 @@ impl TcpSampler {
     }
 
     /// Writes drive the samples, so an idle connection needs no timer.
-    pub fn before_write(&mut self, socket: &TcpStream) {
+    pub fn before_write(&mut self, socket: &impl AsRawFd) {
         let now = Instant::now();
         if now >= self.due
             && let Some(sample) = sample(socket)
@@ -121,9 +121,7 @@ impl Drop for TcpSampler {
 
 #[cfg(target_os = "linux")]
 #[expect(unsafe_code, reason = "neither socket2 nor rustix reads TCP_INFO")]
-fn sample(socket: &TcpStream) -> Option<Sample> {
-    use std::os::fd::AsRawFd;
-
+fn sample(socket: &impl AsRawFd) -> Option<Sample> {
     // SAFETY: `tcp_info` holds only integers, so all zeros is a value of the type.
     let mut info: libc::tcp_info = unsafe { std::mem::zeroed() };
     let (buffer, mut length) = ((&raw mut info).cast(), size_of::<libc::tcp_info>() as libc::socklen_t);
@@ -142,7 +140,7 @@ fn sample(socket: &TcpStream) -> Option<Sample> {
 }
 
 #[cfg(not(target_os = "linux"))]
-fn sample(_: &TcpStream) -> Option<Sample> {
+fn sample(_: &impl AsRawFd) -> Option<Sample> {
     None
 }
 
@@ -182,7 +180,7 @@ mod tests {
     #[tokio::test]
     async fn each_delivered_byte_is_reported_once_unless_it_is_old() {
         let (listener, feedback) = (listen("127.0.0.1:0").unwrap(), TcpFeedback::default());
-        let mut sender = connect(listener.local_addr().unwrap()).await.unwrap().socket;
+        let mut sender = connect(listener.local_addr().unwrap()).await.unwrap();
         let mut receiver = listener.accept().await.unwrap().0;
         let mut sampler = TcpSampler::new(Payload::Proposals(ServerId(1)), feedback.clone());
         for _ in 0..3 {

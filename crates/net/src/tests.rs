@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::SeqCst};
 use std::time::{Duration, Instant};
 
-use keel_machine::{Link, Peer};
+use keel_machine::Peer;
 use keel_proof::{Administrators, ClusterId, Directory, Epoch, Hash, Layout, Role, SecretKey};
 use keel_proof::{Server, ServerId, Site, SiteId, Time};
 use keel_wire::reply::{Declined, Reply};
@@ -13,9 +13,11 @@ use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender, unbounded_channel};
 
+use crate::accept::ACCEPTS_IN_A_ROW;
 use crate::hello::Hello;
 use crate::{
-    Dialer, Dialled, Endpoint, Frame, Inbox, LinkError, LinkEvent, Network, Refusal, Wan, random_key,
+    Arrival, Deferred, Dialer, Dialled, Endpoint, Frame, Inbox, LinkError, LinkEvent, Network, Refusal, Wan,
+    random_key,
 };
 
 /// Four servers that are all listed at one address, where the first listens.
@@ -31,14 +33,13 @@ struct Echo {
 }
 
 impl Inbox for Echo {
-    async fn deliver(&self, from: Peer, message: Message, _: usize) {
+    fn deliver(&self, Arrival { from, message, .. }: Arrival) -> Option<Deferred> {
         match from {
             Peer::Client(_) => drop(self.network.send(from, &message)),
-            Peer::Server(_) => drop(self.from_servers.send((from, message))),
+            Peer::Server(_) => drop(self.from_servers.send((from, *message))),
         }
+        None
     }
-
-    fn gone(&self, _: Link) {}
 }
 
 impl Cluster {
@@ -212,20 +213,19 @@ async fn garbage_and_silent_connections_keep_nobody_out() {
 #[tokio::test]
 async fn a_crowd_is_accepted_no_faster_than_handshakes_are_made() {
     let (cluster, listener) = Cluster::new();
-    let (release, held) = std::sync::mpsc::channel::<()>();
-    let (began, is_busy) = tokio::sync::oneshot::channel();
-    crate::bulk_runtime::HANDSHAKE_RUNTIME
-        .as_ref()
-        .unwrap()
-        .spawn(async move { (began.send(()), held.recv()) });
-    is_busy.await.unwrap();
-    let ((server, _), mut crowd) = (cluster.serve(listener, None), Vec::new());
-    for _ in 0..3 * crate::accept::ACCEPTS_IN_A_ROW {
-        crowd.push(TcpStream::connect(&cluster.server(0).address).await.unwrap());
-    }
-    tokio::time::sleep(Duration::from_millis(20)).await;
-    assert!(server.meter().connections() <= crate::accept::ACCEPTS_IN_A_ROW);
-    drop(release);
+    let connect = |_| std::net::TcpStream::connect(&cluster.server(0).address).unwrap();
+    let crowd = Vec::from_iter((0..3 * ACCEPTS_IN_A_ROW).map(connect));
+    let (server, _) = cluster.serve(listener, None);
+    // This stands for a handshake that is always ready to go on.
+    let watch = async move {
+        let mut accepted = 0;
+        while accepted < crowd.len() as u64 {
+            tokio::spawn(async {}).await.unwrap();
+            let before = std::mem::replace(&mut accepted, server.meter().connections());
+            assert!(accepted - before <= ACCEPTS_IN_A_ROW);
+        }
+    };
+    tokio::spawn(watch).await.unwrap();
     assert_eq!(cluster.client().ask(1).await, Ok(message(1, 0)));
 }
 

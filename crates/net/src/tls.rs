@@ -3,6 +3,7 @@
 //! A dialer accepts only the key that the directory lists. An acceptor lets any key finish the
 //! handshake, and then decides by that key whether it is talking to a server or to a client.
 
+use std::io;
 use std::sync::{Arc, LazyLock};
 
 use keel_proof::{PublicKey, SecretKey};
@@ -15,7 +16,8 @@ use rustls::server::danger::{ClientCertVerified, ClientCertVerifier};
 use rustls::sign::CertifiedKey;
 use rustls::{CertificateError, ClientConfig, CommonState, DigitallySignedStruct, DistinguishedName};
 use rustls::{Error, PeerIncompatible, ServerConfig, SignatureScheme, version::TLS13};
-use tokio_rustls::{TlsAcceptor, TlsConnector};
+
+use crate::session::Session;
 
 /// The DER that precedes an Ed25519 key's 32 bytes (RFC 8410).
 const PUBLIC_PREFIX: &[u8] = b"\x30\x2a\x30\x05\x06\x03\x2b\x65\x70\x03\x21\x00";
@@ -34,7 +36,7 @@ impl Credentials {
         Self(Arc::new(CertifiedKey::new(vec![public.into()], signer)))
     }
 
-    pub fn connector(&self, pinned: PublicKey) -> TlsConnector {
+    pub fn connector(&self, pinned: PublicKey) -> Arc<ClientConfig> {
         let mut config = ClientConfig::builder_with_provider(PROVIDER.clone())
             .with_protocol_versions(&[&TLS13])
             .expect("the provider has TLS 1.3")
@@ -43,23 +45,28 @@ impl Credentials {
             .with_client_cert_resolver(Arc::new(AlwaysResolvesClientRawPublicKeys::new(self.0.clone())));
         config.resumption = Resumption::disabled();
         config.enable_sni = false;
-        Arc::new(config).into()
+        Arc::new(config)
     }
 
-    pub fn acceptor(&self) -> TlsAcceptor {
+    pub fn acceptor(&self) -> Arc<ServerConfig> {
         let mut config = ServerConfig::builder_with_provider(PROVIDER.clone())
             .with_protocol_versions(&[&TLS13])
             .expect("the provider has TLS 1.3")
             .with_client_cert_verifier(Arc::new(AnyKey))
             .with_cert_resolver(Arc::new(AlwaysResolvesServerRawPublicKeys::new(self.0.clone())));
         config.send_tls13_tickets = 0;
-        Arc::new(config).into()
+        Arc::new(config)
     }
 }
 
-/// A placeholder for the server's name, which rustls requires. It is neither sent nor checked.
-pub(crate) fn any_name() -> ServerName<'static> {
-    std::net::Ipv4Addr::UNSPECIFIED.into()
+pub(crate) fn dial(connector: &Arc<ClientConfig>) -> io::Result<Box<Session>> {
+    // rustls requires a name for the server. It is neither sent nor checked.
+    let name = std::net::Ipv4Addr::UNSPECIFIED.into();
+    rustls::ClientConnection::new(Arc::clone(connector), name).map(Session::new).map_err(io::Error::other)
+}
+
+pub(crate) fn accept(acceptor: &Arc<ServerConfig>) -> io::Result<Box<Session>> {
+    rustls::ServerConnection::new(Arc::clone(acceptor)).map(Session::new).map_err(io::Error::other)
 }
 
 /// The key that the other end of a finished handshake holds.

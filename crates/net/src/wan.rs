@@ -7,21 +7,15 @@
 mod hush;
 mod line;
 mod stamp;
-#[cfg_attr(not(target_os = "linux"), path = "wan/portable_timer.rs")]
-mod timer;
 
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-pub(crate) use self::hush::{Hush, Reading};
-pub(crate) use self::line::{Departures, Line};
+pub(crate) use self::hush::Hush;
+pub(crate) use self::line::Line;
 pub(crate) use self::stamp::{STAMP_BYTES, Stamp, is_stamping};
 pub use self::stamp::{monotonic_now, stamp_frames};
-pub(crate) use self::timer::Timer;
-use crate::{Dialer, sleep_until};
-
-/// A large frame joins a link's queue in pieces of this size, so that other connections' frames can get in between.
-const PIECE_BYTES: usize = 64 * 1024;
+use crate::Dialer;
 
 pub trait Wan: Send + Sync {
     /// The one-way delay between this server and a dialer, or `None` while they are cut off. It is called for every
@@ -60,7 +54,6 @@ pub struct Queueing {
 pub(crate) struct Path {
     pub wan: Arc<dyn Wan>,
     pub dialer: Dialer,
-    pub timer: Arc<Timer>,
 }
 
 impl Path {
@@ -82,22 +75,9 @@ impl Path {
         )
     }
 
-    /// Waits until the links have accepted a frame from the dialer. Returns when the frame arrives, or `None` if it
-    /// is lost.
-    pub async fn carry(&self, bytes: usize, sent: Instant) -> Option<Instant> {
-        let mut arrival = sent + self.wan.delay(self.dialer)?;
-        for queued in (0..bytes).step_by(PIECE_BYTES) {
-            let queueing =
-                self.wan.queue(self.dialer, Direction::FromDialer, PIECE_BYTES.min(bytes - queued), sent);
-            arrival = sent + self.wan.delay(self.dialer)? + queueing.sent_in;
-            sleep_until(sent + queueing.room_in).await;
-        }
-        Some(arrival)
-    }
-
     /// Waits for the two round trips that the TCP and TLS handshakes would have taken. `None` if cut off.
     pub async fn handshake(&self) -> Option<()> {
-        sleep_until(Instant::now() + 4 * self.wan.delay(self.dialer)?).await;
+        tokio::time::sleep(4 * self.wan.delay(self.dialer)?).await;
         Some(())
     }
 }

@@ -38,8 +38,7 @@ pub struct Config {
     /// caches. 0 means 1 GiB.
     #[serde(deserialize_with = "size")]
     pub memory_bytes: u64,
-    /// The threads for the network and for checking signatures. With 0, the number depends on the role and the
-    /// cores.
+    /// The most threads that help a busy server's loop with signatures. With 0, the number depends on the cores.
     pub threads: usize,
     /// How long uploaded content is kept if no save names it. An upload must finish, or be resumed, within this
     /// time. At least 10.
@@ -130,16 +129,10 @@ impl Config {
         Duration::from_millis(self.sync_ms)
     }
 
-    /// The default is few threads, since waking an idle thread costs as much as handling a small message. Two
-    /// network threads and the rest of a busy primary fill four cores.
-    pub(crate) fn network_threads(&self, role: Role) -> usize {
+    /// These threads start only when the loop is full. One ring cannot keep more than four busy.
+    pub(crate) fn helping_threads(&self) -> usize {
         let cores = std::thread::available_parallelism().map_or(1, NonZero::get);
-        match (self.threads, role) {
-            (0, Role::Primary) if cores >= 8 => 3,
-            (0, Role::Primary) => cores.min(2),
-            (0, Role::Secondary) => 1,
-            (chosen, _) => chosen,
-        }
+        if self.threads == 0 { cores.div_ceil(2).min(4) } else { self.threads }
     }
 
     pub(crate) fn memory(&self, role: Role) -> Shares {

@@ -1,113 +1,118 @@
-//! Runs one part of a server. The loop takes a run of inputs from the part's mailbox, hands them to its machine,
-//! polls the machine, and waits for the machine's deadline or for more input.
-//!
-//! A primary's parts have a thread each, so that no vote waits for a disk read. A secondary has only the reads
-//! part, which nearly every frame is from or for. That part runs as a task on the network's thread, so no frame has
-//! to wake another thread.
+//! Runs one part of a server: hands its machine a run of inputs, polls it, and has its actions carried out.
 
-use std::convert::Infallible;
+use std::collections::VecDeque;
 use std::sync::Arc;
+use std::thread;
 use std::time::{Duration, Instant};
 
 use keel_machine::admission::LONGEST_HANDLING;
-use keel_machine::{Action, Machine, Part, RareEvent};
+use keel_machine::{Action, Input, Machine, Part, RareEvent};
+use parking_lot::MutexGuard;
 
-use crate::mailbox::Mailbox;
+use crate::queue::{Queue, Run};
 use crate::world::World;
 
 pub(crate) struct Driver {
-    part: Part,
+    pub part: Part,
     machine: Box<dyn Machine>,
     world: Arc<World>,
     actions: Vec<Action>,
-    /// The messages that wait for the next input, which is a signature. See [`Self::perform`].
-    held_sends: Vec<Action>,
+    /// The answers to actions that were done at once.
+    answers: VecDeque<Input>,
+    /// Whether the machine has had an input since its last poll.
+    is_unpolled: bool,
+    deadline: Option<Instant>,
 }
 
 impl Driver {
     pub fn new(part: Part, machine: Box<dyn Machine>, world: Arc<World>) -> Self {
-        Self { part, machine, world, actions: Vec::new(), held_sends: Vec::new() }
+        let (actions, answers) = Default::default();
+        Self { part, machine, world, actions, answers, is_unpolled: true, deadline: None }
     }
 
+    /// For a part that may wait for the disk, and so has a thread to itself.
     pub fn run_on_this_thread(mut self) -> ! {
-        let mut rest_until = None;
+        self.world.parts.get(self.part).map(|inputs| inputs.thread.set(thread::current()));
         loop {
-            let deadline = self.poll();
-            if let Some(until) = rest_until.filter(|_| !self.mailbox().is_pressing()) {
-                std::thread::sleep(
-                    deadline.unwrap_or(until).min(until).saturating_duration_since(Instant::now()),
-                );
+            self.run();
+            match self.next_run() {
+                Some(due) => thread::park_timeout(due.saturating_duration_since(Instant::now())),
+                None => thread::park(),
             }
-            self.mailbox().wait(deadline);
-            let woke = Instant::now();
-            rest_until = (self.handle_a_run() > 1).then(|| woke + least_cycle(self.part));
         }
     }
 
-    pub async fn run_beside_the_network(mut self) -> Infallible {
-        let world = Arc::clone(&self.world);
-        let mailbox = world.mailboxes.get(self.part).expect("every part has a mailbox");
-        loop {
-            match self.poll() {
-                Some(deadline) => drop(tokio::time::timeout_at(deadline.into(), mailbox.filled()).await),
-                None => mailbox.filled().await,
-            }
-            // Yield, so that other ready connections add to this run, and the last run's replies are written.
-            tokio::task::yield_now().await;
-            self.handle_a_run();
+    /// When the part must run again if nothing more comes.
+    pub fn next_run(&self) -> Option<Instant> {
+        if self.is_unpolled || self.queue().has_work() {
+            Some(self.world.clock.origin)
+        } else {
+            self.deadline
         }
     }
 
-    /// Polls the machine, and returns its next deadline.
-    fn poll(&mut self) -> Option<Instant> {
-        self.machine.poll(self.world.clock.now(), &mut self.actions);
-        self.perform();
-        self.machine.deadline().and_then(|deadline| self.world.clock.origin.checked_add(deadline.0))
-    }
-
-    /// Handles one run of inputs, and returns how many there were.
-    fn handle_a_run(&mut self) -> usize {
-        let world = Arc::clone(&self.world);
-        let mailbox = world.mailboxes.get(self.part).expect("every part has a mailbox");
-        let inputs = mailbox.run(|input, payer| {
-            let now = world.clock.now();
-            world.metrics.on_input(self.part, &input);
-            self.machine.handle(now, input, &mut self.actions);
+    /// Handles one run of inputs, and polls the machine if that is due. Returns whether the run was too short for the
+    /// messages that waited.
+    pub fn run(&mut self) -> bool {
+        self.handle_own();
+        let is_behind = self.handle_messages();
+        if self.is_unpolled || self.deadline.is_some_and(|deadline| deadline <= Instant::now()) {
+            self.is_unpolled = false;
+            self.machine.poll(self.world.clock.now(), &mut self.actions);
             self.perform();
-            let took = world.clock.instant().since(now.instant).min(LONGEST_HANDLING);
-            payer.into_iter().for_each(|payer| world.charge(payer, took));
-            took
-        });
-        if let dropped @ 1.. = mailbox.take_dropped_reads() {
-            world.metrics.event(RareEvent::DroppedStaleRead).inc_by(dropped);
+            self.deadline =
+                self.machine.deadline().and_then(|due| self.world.clock.origin.checked_add(due.0));
+            self.world.parts.wake();
         }
-        inputs
+        is_behind
     }
 
-    /// Carries out the machine's actions.
-    ///
-    /// A sync releases commit votes at once, and prepare votes after one signature. If that signature is made inline,
-    /// the commit votes wait the 20 µs for it. Each peer then gets one write and is woken once, and not twice.
+    /// Handles the server's own completions and events. Returns whether there were any.
+    pub fn handle_own(&mut self) -> bool {
+        let own = self.queue().take_own();
+        let has_any = !own.is_empty();
+        own.into_iter().for_each(|input| _ = self.handle(input));
+        has_any
+    }
+
+    fn handle_messages(&mut self) -> bool {
+        let mut run = Run::default();
+        loop {
+            let Some((payer, message)) = self.queue().next(self.world.clock.instant(), &mut run) else {
+                break;
+            };
+            let took = self.handle(Input::Message(payer.peer, message));
+            self.world.charge(payer, took);
+            run.took(took);
+        }
+        if run.dropped_reads > 0 {
+            self.world.metrics.event(RareEvent::DroppedStaleRead).inc_by(run.dropped_reads);
+        }
+        run.is_cut_short
+    }
+
+    /// Returns the time that the input took.
+    fn handle(&mut self, input: Input) -> Duration {
+        let began = self.world.clock.instant();
+        self.answers.push_back(input);
+        self.perform();
+        self.world.clock.instant().since(began).min(LONGEST_HANDLING)
+    }
+
+    /// Carries out the machine's actions, and hands it the answers that come at once. So the commit votes that a sync
+    /// releases, and the prepare votes that are then signed, go to each peer in one write.
     fn perform(&mut self) {
-        let Self { part, world, actions, held_sends, .. } = self;
-        held_sends.drain(..).for_each(|send| world.perform(*part, send));
-        if world.signer.is_inline() && matches!(actions.last(), Some(Action::Sign(..))) {
-            let is_send = |action: &mut Action| matches!(action, Action::Send(..) | Action::Broadcast(..));
-            held_sends.extend(actions.extract_if(.., is_send));
+        let Self { part, machine, world, actions, answers, is_unpolled, .. } = self;
+        loop {
+            answers.extend(actions.drain(..).filter_map(|action| world.perform(*part, action)));
+            let Some(input) = answers.pop_front() else { return };
+            world.metrics.on_input(*part, &input);
+            machine.handle(world.clock.now(), input, actions);
+            *is_unpolled = true;
         }
-        actions.drain(..).for_each(|action| world.perform(*part, action));
     }
 
-    fn mailbox(&self) -> &Mailbox {
-        self.world.mailboxes.get(self.part).expect("every part has a mailbox")
-    }
-}
-
-/// The least time between two runs while inputs keep arriving. Waking a thread costs more than most inputs do, so a
-/// busy part sleeps for this long and then takes all that has arrived.
-fn least_cycle(part: Part) -> Duration {
-    match part {
-        Part::Consensus => Duration::from_micros(400),
-        Part::Reads | Part::Chunks => Duration::from_millis(1),
+    fn queue(&self) -> MutexGuard<'_, Queue> {
+        self.world.parts.get(self.part).expect("a driver's part is the server's").queue.lock()
     }
 }

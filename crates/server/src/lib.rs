@@ -1,10 +1,10 @@
-//! Runs a primary or a secondary. It gives each of the server's machines a thread or a task, a disk, links and a
-//! clock.
+//! Runs a primary or a secondary. It gives the server's machines a loop, a disk, links and a clock.
 //!
-//! A message's path: a network thread admits it and checks its signatures (`intake`), and queues it (`mailbox`).
-//! The part's thread hands it to the machine (`driver`), and carries out the machine's actions (`world`).
+//! A message's path, in one pass of the loop (`main_loop`): it is read, admitted (`intake`) and queued (`queue`), and its
+//! signatures are checked (`checks`). It is then handed to the machine (`driver`), whose actions are carried out (`world`).
 
 mod balancing;
+mod checks;
 mod claims;
 mod clock;
 mod config;
@@ -12,12 +12,14 @@ mod driver;
 mod error;
 mod folder;
 mod intake;
-mod mailbox;
+mod main_loop;
 mod memory;
 mod metrics;
 mod monitor;
+mod parts;
 mod process;
 mod propagation;
+mod queue;
 mod server;
 mod signer;
 mod workers;

@@ -9,9 +9,11 @@ use tokio::signal::unix::{SignalKind, signal};
 use tracing_subscriber::EnvFilter;
 
 use crate::Error;
+use crate::main_loop::LOOP_THREAD;
 
-/// The name of the network's threads. A panic there ends one connection, and nothing else.
-pub(crate) const NETWORK_THREAD: &str = "net";
+/// The name of the thread that dials, makes handshakes and serves the monitor. A panic there ends one connection, and
+/// nothing else.
+pub(crate) const HANDSHAKE_THREAD: &str = "net-handshake";
 
 /// Logs to standard error. `KEEL_LOG` chooses what is logged, as in `KEEL_LOG=debug`. `KEEL_LOG_FORMAT=json` makes
 /// each line a JSON object.
@@ -43,7 +45,7 @@ pub(crate) fn report_panics(fatal: Sender<Error>) {
     panic::set_hook(Box::new(move |panic| {
         print(panic);
         let name = thread::current().name().unwrap_or("unnamed").to_owned();
-        if ![NETWORK_THREAD, keel_net::BULK_THREAD, keel_net::HANDSHAKE_THREAD].contains(&name.as_str()) {
+        if ![LOOP_THREAD, keel_net::BULK_THREAD, HANDSHAKE_THREAD].contains(&name.as_str()) {
             let _ = fatal.send(Error::Panicked(name));
         }
     }));

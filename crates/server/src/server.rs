@@ -14,20 +14,21 @@ use tokio::signal::unix::{SignalKind, signal};
 use tokio::time::{sleep, timeout};
 
 use crate::balancing::Balancing;
+use crate::checks::Checks;
 use crate::clock::Clock;
 use crate::driver::Driver;
 use crate::intake::Intake;
-use crate::mailbox::Mailboxes;
 use crate::memory::Shares;
 use crate::monitor::Monitor;
+use crate::parts::Parts;
 use crate::process::{
-    NETWORK_THREAD, raise_file_limit, refuse_huge_pages, report_panics, survive_file_size_limit,
+    HANDSHAKE_THREAD, raise_file_limit, refuse_huge_pages, report_panics, survive_file_size_limit,
 };
 use crate::propagation::Propagation;
 use crate::signer::Signer;
 use crate::workers::Workers;
 use crate::world::{Observe, World};
-use crate::{Config, Error, Folder, Metrics};
+use crate::{Config, Error, Folder, Metrics, main_loop};
 
 pub type Wrap = Box<dyn Fn(Part, &Context, &Recovered, Box<dyn Machine>) -> Box<dyn Machine>>;
 
@@ -69,13 +70,19 @@ impl Server {
         let (stop, fatal) = mpsc::channel();
         report_panics(stop.clone());
 
-        let runtime = network_runtime(config.network_threads(me.role), me.role)?;
+        let runtime = handshake_runtime()?;
         let entered = runtime.enter();
         survive_file_size_limit();
 
+        let endpoint = Endpoint::server(directory.cluster, &identity, &me);
+        let network =
+            Arc::new(Network::new(endpoint, Arc::clone(&directory), hooks.wan).with_buffers(memory.buffers));
+        network.limit_clients(most_clients, memory.replies);
+        let sockets = network.take_sockets().map_err(Error::Thread)?;
+
         let verifier = Verifier::default();
-        let mailboxes = Arc::new(Mailboxes::new(parts(me.role), memory.queue));
-        let report = completions(Arc::clone(&mailboxes), stop.clone());
+        let parts = Arc::new(Parts::new(parts(me.role), memory.queue, Arc::clone(sockets.bell())));
+        let report = completions(Arc::clone(&parts), stop.clone());
         let (store, recovered) =
             Store::open(&folder.data(), me.identity, &config.store(me.role), &directory, &verifier, report)?;
         // Each record passed its checksum, so a record that does not decode is another version's, and not damage. If
@@ -94,10 +101,6 @@ impl Server {
         let scrapes =
             config.metrics.as_ref().map(|at| keel_net::listen(at).map_err(cannot_listen(at))).transpose()?;
         let address = listener.to_string();
-        let endpoint = Endpoint::server(directory.cluster, &identity, &me);
-        let network =
-            Arc::new(Network::new(endpoint, Arc::clone(&directory), hooks.wan).with_buffers(memory.buffers));
-        network.limit_clients(most_clients, memory.replies);
         drop(entered);
 
         let metrics = Arc::new(Metrics::new(Arc::clone(&network), scrapes.is_some()));
@@ -115,7 +118,7 @@ impl Server {
         let (monitor, replies) = tokio::sync::mpsc::unbounded_channel();
         if let Some(listener) = scrapes {
             runtime.spawn(
-                Monitor::new(me.id, Arc::clone(&mailboxes), Arc::clone(&metrics), replies).serve(listener),
+                Monitor::new(me.id, Arc::clone(&parts), Arc::clone(&metrics), replies).serve(listener),
             );
         }
         let world = Arc::new(World {
@@ -123,9 +126,10 @@ impl Server {
             folder: folder.clone(),
             clock: Clock::start(),
             admission: Admission::new(Arc::clone(&context.directory)).into(),
-            signer: Signer::new(config.sign_time(), context.verifier.clone(), Arc::clone(&mailboxes))?,
-            workers: Workers::new(Arc::clone(&mailboxes)),
-            mailboxes,
+            checks: Checks::new(context.verifier.clone(), config.helping_threads()),
+            signer: Signer::new(config.sign_time(), context.verifier.clone(), Arc::clone(&parts))?,
+            workers: Workers::new(Arc::clone(&parts)),
+            parts,
             network: Arc::clone(&network),
             store,
             metrics,
@@ -138,13 +142,10 @@ impl Server {
         if me.role == Role::Primary {
             world.propagation.start()?;
         }
-        for (part, driver) in drivers(&world, &config, &context, &recovered, hooks.wrap.as_ref()) {
-            match me.role {
-                Role::Primary => start_thread(part, driver)?,
-                Role::Secondary => start_task(&runtime, part, driver, stop.clone()),
-            }
-        }
-        network.serve(listener, Arc::new(Intake::new(context.verifier, Arc::clone(&world))));
+        let mut drivers = drivers(&world, &config, &context, &recovered, hooks.wrap.as_ref());
+        main_loop::start(sockets, drivers.remove(0), stop)?;
+        drivers.into_iter().try_for_each(start_thread)?;
+        network.serve(listener, Arc::new(Intake(Arc::clone(&world))));
         tracing::info!(role = ?me.role, "{} is listening on {address}", me.name);
         if keel_net::congestion_control() != Some("bbr") {
             tracing::warn!(
@@ -166,11 +167,11 @@ impl Server {
         let mut terminated = signal(SignalKind::terminate()).expect("SIGTERM can be caught");
         self.runtime.spawn(async move {
             terminated.recv().await;
-            world.mailboxes.tell(Part::Reads, Input::Event(Event::Stop));
-            if world.mailboxes.get(Part::Consensus).is_none() {
+            world.parts.tell(Part::Reads, Input::Event(Event::Stop));
+            if world.parts.get(Part::Consensus).is_none() {
                 sleep(FAREWELL).await;
             } else {
-                world.mailboxes.tell(Part::Consensus, Input::Event(Event::Stop));
+                world.parts.tell(Part::Consensus, Input::Event(Event::Stop));
                 if timeout(STEP_DOWN, world.stepped_down.notified()).await.is_err() {
                     tracing::warn!("could not hand over every ring; `keel status` says why");
                 }
@@ -201,6 +202,7 @@ fn cannot_listen(address: &str) -> impl FnOnce(std::io::Error) -> Error {
     move |error| Error::Listen { address: address.to_owned(), error }
 }
 
+/// The first runs on the loop. A primary's other two read content from the disk, and no vote may wait for that.
 fn parts(role: Role) -> &'static [Part] {
     match role {
         Role::Primary => &[Part::Consensus, Part::Reads, Part::Chunks],
@@ -232,50 +234,33 @@ fn drivers(
     context: &Context,
     recovered: &Recovered,
     wrap: Option<&Wrap>,
-) -> Vec<(Part, Driver)> {
-    let driver = |&(part, _): &_| {
+) -> Vec<Driver> {
+    let driver = |part| {
         let context = Context { entropy: keel_net::entropy(), ..context.clone() };
         let mut machine = machine(part, config, context.clone(), recovered, world.clock.now());
         if let Some(wrap) = wrap {
             machine = wrap(part, &context, recovered, machine);
         }
-        (part, Driver::new(part, machine, Arc::clone(world)))
+        Driver::new(part, machine, Arc::clone(world))
     };
-    world.mailboxes.iter().map(driver).collect()
+    world.parts.iter().map(|inputs| inputs.part).map(driver).collect()
 }
 
-fn start_thread(part: Part, driver: Driver) -> Result<(), Error> {
-    let thread = thread::Builder::new().name(format!("{part:?}").to_lowercase());
+fn start_thread(driver: Driver) -> Result<(), Error> {
+    let thread = thread::Builder::new().name(format!("{:?}", driver.part).to_lowercase());
     thread.spawn(move || driver.run_on_this_thread()).map(drop).map_err(Error::Thread)
 }
 
-/// Runs a part as a task, and makes its panic fatal. A panic on a network thread would otherwise count as that of
-/// one connection.
-fn start_task(runtime: &Runtime, part: Part, driver: Driver, stop: mpsc::Sender<Error>) {
-    let task = runtime.spawn(driver.run_beside_the_network());
-    runtime.spawn(async move {
-        if task.await.is_err_and(|error| error.is_panic()) {
-            let _ = stop.send(Error::Panicked(format!("{part:?}").to_lowercase()));
-        }
-    });
-}
-
-fn completions(mailboxes: Arc<Mailboxes>, stop: mpsc::Sender<Error>) -> impl Fn(Completion) + Send + Sync {
+fn completions(parts: Arc<Parts>, stop: mpsc::Sender<Error>) -> impl Fn(Completion) + Send + Sync {
     move |completion| match completion {
-        Completion::Synced(part, ticket) => mailboxes.tell(part, Input::Synced(ticket)),
-        Completion::Checkpointed(part, ticket) => mailboxes.tell(part, Input::Checkpointed(ticket)),
-        Completion::Prefetched(part, ticket) => mailboxes.tell(part, Input::Prefetched(ticket)),
+        Completion::Synced(part, ticket) => parts.tell(part, Input::Synced(ticket)),
+        Completion::Checkpointed(part, ticket) => parts.tell(part, Input::Checkpointed(ticket)),
+        Completion::Prefetched(part, ticket) => parts.tell(part, Input::Prefetched(ticket)),
         Completion::Failed(error) => drop(stop.send(error.into())),
     }
 }
 
-fn network_runtime(threads: usize, role: Role) -> Result<Runtime, Error> {
+fn handshake_runtime() -> Result<Runtime, Error> {
     let mut builder = runtime::Builder::new_multi_thread();
-    // Poll the sockets after every few tasks, since one task can run for half a millisecond.
-    builder.worker_threads(threads).thread_name(NETWORK_THREAD).event_interval(7).global_queue_interval(3);
-    // A primary rests for less time, since a save passes through its network threads about eight times, and a read
-    // passes through a secondary's only twice.
-    let cycle = Duration::from_micros(if role == Role::Primary { 250 } else { 1000 });
-    builder.on_thread_park(move || keel_net::rest(cycle));
-    builder.enable_all().build().map_err(Error::Thread)
+    builder.worker_threads(1).thread_name(HANDSHAKE_THREAD).enable_all().build().map_err(Error::Thread)
 }

@@ -8,42 +8,38 @@ use keel_machine::{Input, Part};
 use keel_proof::{Hash, SecretKey, Verifier};
 
 use crate::Error;
-use crate::mailbox::Mailboxes;
+use crate::parts::Parts;
 
 pub(crate) enum Signer {
     /// Signs on the caller's thread, since a signature takes less time than waking another thread would.
-    Inline(Verifier, Arc<Mailboxes>),
+    Inline(Verifier),
     Slow(mpsc::Sender<(Part, SecretKey, Hash)>),
 }
 
 impl Signer {
-    pub fn new(delay: Duration, verifier: Verifier, mailboxes: Arc<Mailboxes>) -> Result<Self, Error> {
-        let inline = Self::Inline(verifier, mailboxes);
+    pub fn new(delay: Duration, verifier: Verifier, parts: Arc<Parts>) -> Result<Self, Error> {
         if delay.is_zero() {
-            return Ok(inline);
+            return Ok(Self::Inline(verifier));
         }
         let (sender, asked) = mpsc::channel();
         let sign_all = move || {
             for (part, key, digest) in asked {
                 thread::sleep(delay);
-                inline.sign(part, key, digest);
+                parts.tell(part, Input::Signed(verifier.sign(&key, &digest)));
             }
         };
         thread::Builder::new().name("signer".into()).spawn(sign_all).map_err(Error::Thread)?;
         Ok(Self::Slow(sender))
     }
 
-    /// Whether [`Self::sign`] has posted its signature by the time that it returns.
-    pub fn is_inline(&self) -> bool {
-        matches!(self, Self::Inline(..))
-    }
-
-    pub fn sign(&self, part: Part, key: SecretKey, digest: Hash) {
+    /// Returns the signature if it is made at once. Otherwise the part is told of it later.
+    pub fn sign(&self, part: Part, key: SecretKey, digest: Hash) -> Option<Input> {
         match self {
-            Self::Inline(verifier, mailboxes) => {
-                mailboxes.tell(part, Input::Signed(verifier.sign(&key, &digest)))
+            Self::Inline(verifier) => Some(Input::Signed(verifier.sign(&key, &digest))),
+            Self::Slow(sender) => {
+                sender.send((part, key, digest)).expect("the signer outlives the parts");
+                None
             }
-            Self::Slow(sender) => sender.send((part, key, digest)).expect("the signer outlives the parts"),
         }
     }
 }

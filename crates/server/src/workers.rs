@@ -7,7 +7,7 @@ use std::thread;
 
 use keel_machine::{Input, Job, Part};
 
-use crate::mailbox::Mailboxes;
+use crate::parts::Parts;
 
 /// The consensus part's own thread is saturated before it can keep more workers than this busy.
 const MOST_THREADS: usize = 8;
@@ -15,13 +15,13 @@ const MOST_THREADS: usize = 8;
 pub(crate) struct Workers {
     /// One queue for each thread. No queue grows long, since a ring has one job at a time.
     queues: Vec<OnceLock<mpsc::Sender<(Part, Job)>>>,
-    mailboxes: Arc<Mailboxes>,
+    parts: Arc<Parts>,
 }
 
 impl Workers {
-    pub fn new(mailboxes: Arc<Mailboxes>) -> Self {
+    pub fn new(parts: Arc<Parts>) -> Self {
         let threads = thread::available_parallelism().map_or(1, NonZero::get).min(MOST_THREADS);
-        Self { queues: (0..threads).map(|_| OnceLock::new()).collect(), mailboxes }
+        Self { queues: (0..threads).map(|_| OnceLock::new()).collect(), parts }
     }
 
     pub fn run(&self, part: Part, job: Job) {
@@ -31,10 +31,10 @@ impl Workers {
     }
 
     fn start_thread(&self) -> mpsc::Sender<(Part, Job)> {
-        let ((queue, jobs), mailboxes) = (mpsc::channel::<(Part, Job)>(), Arc::clone(&self.mailboxes));
+        let ((queue, jobs), parts) = (mpsc::channel::<(Part, Job)>(), Arc::clone(&self.parts));
         let run_all = move || {
             for (part, job) in jobs {
-                mailboxes.tell(part, Input::Computed(job.run()));
+                parts.tell(part, Input::Computed(job.run()));
             }
         };
         thread::Builder::new().name("worker".into()).spawn(run_all).expect("a thread starts");

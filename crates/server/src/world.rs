@@ -6,7 +6,7 @@ use std::time::Duration;
 use keel_machine::admission::Admission;
 use keel_machine::{Action, Event, Input, Notice, Part, Peer, RareEvent};
 use keel_net::{Frame, Network};
-use keel_proof::{RingId, ServerId};
+use keel_proof::{Invalid, RingId, ServerId};
 use keel_store::Store;
 use keel_wire::consensus::ToConsensus;
 use keel_wire::{Lane, Message};
@@ -14,25 +14,28 @@ use parking_lot::Mutex;
 use tokio::sync::{Notify, mpsc};
 
 use crate::balancing::Balancing;
+use crate::checks::Checks;
 use crate::clock::Clock;
-use crate::mailbox::{Mailboxes, Payer};
 use crate::monitor::MONITOR;
+use crate::parts::Parts;
 use crate::propagation::Propagation;
+use crate::queue::Payer;
 use crate::signer::Signer;
 use crate::workers::Workers;
 use crate::{Folder, Metrics};
 
 pub type Observe = Arc<dyn Fn(&Notice) + Send + Sync>;
 
-/// Everything outside the machines: the network, the disk, the signer, the clock and the mailboxes.
+/// Everything outside the machines: the network, the disk, the signer, the clock and the parts' queues.
 pub(crate) struct World {
     pub me: ServerId,
     pub folder: Folder,
     pub clock: Clock,
     pub admission: Mutex<Admission>,
-    pub mailboxes: Arc<Mailboxes>,
+    pub parts: Arc<Parts>,
     pub network: Arc<Network>,
     pub store: Arc<Store>,
+    pub checks: Checks,
     pub signer: Signer,
     pub workers: Workers,
     pub metrics: Arc<Metrics>,
@@ -44,8 +47,9 @@ pub(crate) struct World {
 }
 
 impl World {
-    pub fn perform(&self, part: Part, action: Action) {
-        // Avoid this lock where possible: the network's threads take it for each message, and most actions do not
+    /// Returns the action's answer, if that comes at once. The caller must then [wake](Parts::wake) the other parts.
+    pub fn perform(&self, part: Part, action: Action) -> Option<Input> {
+        // Avoid this lock where possible: it is taken for each message, and most actions do not
         // concern admission.
         if Admission::is_concerned_by(&action) {
             self.admission.lock().observe(self.clock.instant(), &action);
@@ -66,13 +70,13 @@ impl World {
                 if to == Part::Chunks {
                     self.propagation.observe(&event);
                 }
-                self.mailboxes.tell(to, Input::Event(event));
+                self.parts.post(to, Input::Event(event));
             }
             Action::Write(write) => self.store.write(part, write),
             Action::Sync(ticket) => self.store.sync(part, ticket),
             Action::Checkpoint(ticket, snapshots) => self.store.checkpoint(part, ticket, snapshots),
             Action::Prefetch(ticket, class, lookups) => self.store.prefetch(part, ticket, class, lookups),
-            Action::Sign(key, digest) => self.signer.sign(part, key, digest),
+            Action::Sign(key, digest) => return self.signer.sign(part, key, digest),
             Action::Compute(job) => self.workers.run(part, job),
             Action::Notice(Notice::SteppedDown) => self.stepped_down.notify_one(),
             Action::Notice(Notice::Catalog { epoch_chain, end_of_news }) => {
@@ -86,6 +90,11 @@ impl World {
                 self.observe.iter().for_each(|observe| observe(&notice));
             }
         }
+        None
+    }
+
+    pub fn blame(&self, part: Part, peer: Peer, why: Invalid) {
+        self.perform(part, Action::Notice(Notice::Misbehaved { peer, why }));
     }
 
     /// Charges the processor time that a message took, if its account has a limit.
@@ -100,7 +109,7 @@ impl World {
         for to in peers {
             if to == Peer::Server(self.me) {
                 if let Some(part) = Part::of(message) {
-                    self.mailboxes.tell(part, Input::Message(to, message.clone()));
+                    self.parts.post(part, Input::Message(to, message.clone()));
                 }
                 continue;
             }

@@ -4,8 +4,7 @@ use std::fs;
 use std::sync::Arc;
 
 use keel_client::{HOME_VARIABLE, Pick, Profile, Recency};
-use keel_machine::{Link, Peer};
-use keel_net::{Endpoint, Inbox, Network, random_key};
+use keel_net::{Arrival, Deferred, Endpoint, Inbox, Network, random_key};
 use keel_proof::{Answer, Certificate, Hash, Key};
 use keel_server::Folder;
 use keel_wire::reply::Reply;
@@ -75,14 +74,13 @@ fn without_a_quorum_nothing_is_saved_or_fresh() {
 struct Forger(Arc<Network>, Answer);
 
 impl Inbox for Forger {
-    async fn deliver(&self, from: Peer, message: Message, _: usize) {
-        if let Message::Reads(ToReads::Read(read)) = message {
+    fn deliver(&self, Arrival { from, message, .. }: Arrival) -> Option<Deferred> {
+        if let Message::Reads(ToReads::Read(read)) = *message {
             let reply = Reply::Answer { answer: self.1.clone(), freshness: None, slice: None };
             self.0.send(from, &Message::Reply(read.tag, reply));
         }
+        None
     }
-
-    fn gone(&self, _: Link) {}
 }
 
 #[test]

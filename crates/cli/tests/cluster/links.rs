@@ -4,11 +4,9 @@ use std::io::{BufRead, BufReader};
 use std::process::Stdio;
 use std::sync::Arc;
 
-use keel_machine::{Link, Peer};
-use keel_net::{Endpoint, Inbox, Network, random_key};
+use keel_net::{Endpoint, Network, random_key};
 use keel_proof::{ClusterId, Hash};
 use keel_server::Folder;
-use keel_wire::Message;
 use serde_json::Value;
 
 use crate::harness::{Cluster, RING, fails, keel, succeeds};
@@ -29,15 +27,6 @@ fn doctor_measures_a_link_and_says_what_to_do_when_nobody_listens() {
     assert!(String::from_utf8_lossy(&measure().stderr).contains("run `keel doctor --listen` there"));
 }
 
-struct Deaf;
-
-impl Inbox for Deaf {
-    async fn deliver(&self, _: Peer, _: Message, _: usize) {}
-
-    fn gone(&self, _: Link) {}
-}
-
-/// A server of another wire version refuses in the same way as one of another cluster, but no build can play it.
 #[tokio::test(flavor = "multi_thread")]
 async fn a_command_says_why_the_servers_refuse_its_links() {
     let cluster = Cluster::start();
@@ -51,7 +40,7 @@ async fn a_command_says_why_the_servers_refuse_its_links() {
         let server = foreign.servers.values().find(|server| server.name == name).unwrap();
         let network =
             Arc::new(Network::new(Endpoint::server(foreign.cluster, &key, server), foreign.clone(), None));
-        network.serve(keel_net::listen(&server.address).unwrap(), Arc::new(Deaf));
+        network.serve(keel_net::listen(&server.address).unwrap(), Arc::new(|_, _| ()));
         network
     });
     let mut list = cluster.keel(&["--timeout", "3", "ls", "keel://demo"]);

@@ -7,8 +7,7 @@ use std::time::Duration;
 
 use keel_client::Profile;
 use keel_execution::{Executed, Rules};
-use keel_machine::{Link, Peer};
-use keel_net::{Endpoint, Inbox, Network};
+use keel_net::{Arrival, Deferred, Endpoint, Inbox, Network};
 use keel_proof::catalog::{Record, User};
 use keel_proof::content::Slice;
 use keel_proof::map::MemoryNodes;
@@ -272,10 +271,9 @@ impl World {
 }
 
 impl Inbox for Mouthpiece {
-    async fn deliver(&self, from: Peer, message: Message, _: usize) {
-        let reply = self.world.lock().answer(self.id, message);
+    fn deliver(&self, Arrival { from, message, .. }: Arrival) -> Option<Deferred> {
+        let reply = self.world.lock().answer(self.id, *message);
         reply.inspect(|reply| _ = self.network.send(from, reply));
+        None
     }
-
-    fn gone(&self, _: Link) {}
 }

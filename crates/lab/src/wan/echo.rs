@@ -5,8 +5,7 @@ use std::sync::{Arc, mpsc};
 use std::time::Duration;
 
 use anyhow::{Context, Result};
-use keel_machine::{Link, Peer};
-use keel_net::{Dialled, Endpoint, Inbox, LinkEvent, Network};
+use keel_net::{Arrival, Deferred, Dialled, Endpoint, Inbox, LinkEvent, Network};
 use keel_proof::SiteId;
 use keel_wire::reply::{Declined, Reply};
 use keel_wire::{Lane, Message, Tag};
@@ -74,9 +73,8 @@ fn dial(plan: &'static Plan, from: usize, to: usize, clock: Clock, heard: mpsc::
 }
 
 impl Inbox for Responder {
-    async fn deliver(&self, from: Peer, message: Message, _bytes: usize) {
+    fn deliver(&self, Arrival { from, message, .. }: Arrival) -> Option<Deferred> {
         self.0.send(from, &message);
+        None
     }
-
-    fn gone(&self, _link: Link) {}
 }

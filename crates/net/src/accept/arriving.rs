@@ -1,4 +1,4 @@
-//! Limits the memory of frames that are still arriving, or that the inbox has not yet taken.
+//! Limits the memory of frames that are still arriving, or that the inbox has not yet taken. It does no IO.
 //!
 //! A frame's buffer grows as its bytes arrive, so its length prefix alone reserves nothing. Each account has its
 //! own budget, so a sender that never finishes its frames holds up only itself. The users of one sponsor also share
@@ -9,20 +9,17 @@
 //!
 //! A frame that takes more memory once it is decoded draws that too, and waits for it undecoded.
 
-use std::future::ready;
+use std::collections::HashMap;
+use std::collections::hash_map::Entry;
 use std::ops::Range;
-use std::pin::pin;
 use std::sync::Arc;
-use std::time::Duration;
 
 use keel_machine::admission::Account;
 use keel_proof::content::CHUNK_BYTES;
 use keel_wire::{Lane, Message};
-use tokio::io::AsyncRead;
-use tokio::sync::{Mutex, OwnedMutexGuard, OwnedSemaphorePermit, Semaphore};
-use tokio::time::timeout;
+use parking_lot::Mutex;
 
-use crate::{LinkError, PerKey, frame};
+use crate::{LinkError, frame};
 
 /// What any connection may buffer without a reservation. It counts as part of the connection's fixed cost.
 pub(super) const FREE_BYTES: usize = 8 * 1024;
@@ -30,10 +27,6 @@ pub(super) const FREE_BYTES: usize = 8 * 1024;
 /// A buffer is at most this many times as large as the bytes that have arrived in it. A smaller factor would mean
 /// more copying.
 const GROWTH: usize = 8;
-
-/// The first wait before a frame that lacks memory checks whether its sender has been recognised, and so has
-/// another budget.
-const LOOK_AGAIN: Duration = Duration::from_millis(10);
 
 /// How much of a secondary's frame is left out of the budget of all secondaries. So liars who use up that budget do
 /// not hold up the others' requests.
@@ -54,194 +47,183 @@ pub(super) struct Source {
 
 pub(super) struct Arriving {
     bytes: usize,
-    /// The budget of all users together. Primaries and the shared accounts need no such budget, since few primaries
-    /// may lie, and there are three such accounts.
-    all_users: Arc<Budget>,
-    all_secondaries: Arc<Budget>,
-    groups: PerKey<Account, Budget>,
-    /// Keyed by account, and by whether the frames are a server's bulk content. That has its own budget, so that a
-    /// slow disk does not hold up the server's proposals.
-    budgets: PerKey<(Account, bool), Budget>,
-    user_passes: PerKey<Account, Semaphore>,
-    group_passes: PerKey<Account, Semaphore>,
-    /// All passes together cover half as much as the budget of all users.
-    all_passes: Arc<Semaphore>,
+    /// How much of each budget is in use. None is zero.
+    used: Mutex<HashMap<Draft, usize>>,
 }
 
-struct Budget {
-    bytes: Arc<Semaphore>,
-    /// One frame at a time may exceed the budget. Otherwise half-read frames could all wait for each other.
-    overdraft: Arc<Mutex<()>>,
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+enum Budget {
+    /// An account's. A server's bulk content has one apart, so that a slow disk does not hold up its proposals.
+    Own {
+        account: Account,
+        is_apart: bool,
+    },
+    Group(Account),
+    /// Primaries and the shared accounts need no such budget, since few primaries may lie, and there are three such
+    /// accounts.
+    AllUsers,
+    AllSecondaries,
+}
+
+/// What a frame can take from a budget.
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+enum Draft {
+    Bytes(Budget),
+    /// One frame at a time may exceed a budget. Otherwise half-read frames could all wait for each other.
+    Overdraft(Budget),
+    Pass(Budget),
 }
 
 /// The memory that one frame has taken from budgets. Dropping it returns the memory.
-#[derive(Default)]
 pub(super) struct Reservation {
-    drafts: Vec<Draft>,
-    pass: Option<Pass>,
-}
-
-/// A permit each from the user, the user's group and the server.
-type Pass = [Option<OwnedSemaphorePermit>; 3];
-
-/// What a frame has drawn from one budget: bytes, or the overdraft.
-struct Draft {
-    budget: Arc<Budget>,
-    _bytes: Option<OwnedSemaphorePermit>,
-    overdraft: Option<OwnedMutexGuard<()>>,
+    arriving: Arc<Arriving>,
+    source: Source,
+    /// The size to which the frame's buffer may grow.
+    granted: usize,
+    /// The memory of the decoded message, if that has been found to lack room.
+    decoded_bytes: Option<usize>,
+    drafts: Vec<(Draft, usize)>,
 }
 
 impl Arriving {
     pub fn new(bytes: usize) -> Self {
-        let (groups, budgets, user_passes, group_passes) = Default::default();
-        let [all_users, all_secondaries] = [bytes; 2].map(|bytes| Arc::new(Budget::new(bytes)));
-        let all_passes = Arc::new(Semaphore::new(bytes / 2 / PASS_BYTES));
-        Self { bytes, all_users, all_secondaries, groups, budgets, user_passes, group_passes, all_passes }
+        Self { bytes, used: Mutex::default() }
     }
 
-    pub async fn read_body(
-        &self,
-        stream: &mut (impl AsyncRead + Unpin),
-        length: usize,
-        source: Source,
-        account: impl Fn() -> Account,
-    ) -> Result<(Vec<u8>, Reservation), LinkError> {
-        let (mut body, mut reservation) = (Vec::new(), Reservation::default());
-        frame::read_up_to(stream, &mut body, length.min(FREE_BYTES)).await?;
-        while body.len() < length {
-            let next = length.min(GROWTH * body.len());
-            self.grow(&mut reservation, body.len()..next, source, &account).await;
-            frame::read_up_to(stream, &mut body, next).await?;
-        }
-        Ok((body, reservation))
-    }
-
-    /// Decodes a frame, and adds to its reservation what the message takes beyond the frame's own size.
-    pub async fn decode(
-        &self,
-        body: &[u8],
-        reservation: &mut Reservation,
-        source: Source,
-        account: impl Fn() -> Account,
-    ) -> Result<Message, LinkError> {
-        let message = frame::decode::<Message>(body)?;
-        let growth = body.len().max(FREE_BYTES)..message.memory_bytes();
-        if growth.len() <= FREE_BYTES {
-            return Ok(message);
-        }
-        let mut growing = pin!(self.grow(reservation, growth, source, &account));
-        tokio::select! {
-            biased;
-            () = &mut growing => return Ok(message),
-            () = ready(()) => drop(message),
-        }
-        growing.await;
-        frame::decode(body)
-    }
-
-    /// Waits until the frame may grow from one size to another.
-    async fn grow(
-        &self,
-        reservation: &mut Reservation,
-        size: Range<usize>,
-        source: Source,
-        account: &impl Fn() -> Account,
-    ) {
-        let mut patience = LOOK_AGAIN;
-        loop {
-            if timeout(patience, self.draw(reservation, &size, source, account())).await.is_ok() {
-                return;
-            }
-            patience *= 2;
-        }
-    }
-
-    /// Draws on the account's budgets, or takes a pass if that comes sooner. If it is cancelled, it does neither.
-    async fn draw(
-        &self,
-        reservation: &mut Reservation,
-        size: &Range<usize>,
-        source: Source,
-        account: Account,
-    ) {
-        let may_pass = matches!(account, Account::User(_)) && size.end <= PASS_BYTES;
-        if may_pass && reservation.pass.is_some() {
-            return;
-        }
-        let budgets = self.budgets_of(account, source, size.end);
-        tokio::select! {
-            biased;
-            () = reservation.draw(&budgets, size.len()) => {}
-            pass = self.pass(account, &budgets[0], size.len()), if may_pass => reservation.pass = Some(pass),
-        }
-    }
-
-    /// Waits for a pass. A user whose own budget is used up gets none.
-    async fn pass(&self, account: Account, own: &Arc<Budget>, bytes: usize) -> Pass {
-        drop(Draft::on(own, bytes).await);
-        [
-            self.user_passes.get(account, || Semaphore::new(1)).acquire_owned().await.ok(),
-            self.group_passes
-                .get(account.group(), || Semaphore::new(GROUP_PASSES))
-                .acquire_owned()
-                .await
-                .ok(),
-            Arc::clone(&self.all_passes).acquire_owned().await.ok(),
-        ]
-    }
-
-    /// The budgets that a frame of this size draws on, narrowest first.
-    fn budgets_of(&self, account: Account, source: Source, size: usize) -> Vec<Arc<Budget>> {
+    /// The budgets that a frame of this size draws on, narrowest first, with their sizes.
+    fn budgets_of(&self, account: Account, source: Source, size: usize) -> Vec<(Budget, usize)> {
         let share = match account {
             Account::Server(_) if source.is_secondary => self.bytes / 8,
             Account::Server(_) | Account::User(_) => self.bytes / 4,
             Account::Newcomers | Account::Strangers | Account::Offenders => self.bytes / 16,
         };
         let is_apart = matches!(account, Account::Server(_)) && source.lane == Lane::Bulk;
-        let mut budgets = vec![self.budgets.get((account, is_apart), || Budget::new(share))];
+        let mut budgets = vec![(Budget::Own { account, is_apart }, share)];
         if matches!(account, Account::User(_)) {
-            budgets.push(self.groups.get(account.group(), || Budget::new(self.bytes / 2)));
-            budgets.push(Arc::clone(&self.all_users));
+            budgets
+                .extend([(Budget::Group(account.group()), self.bytes / 2), (Budget::AllUsers, self.bytes)]);
         } else if source.is_secondary && size > UNSHARED_BYTES {
-            budgets.push(Arc::clone(&self.all_secondaries));
+            budgets.push((Budget::AllSecondaries, self.bytes));
         }
         budgets
     }
 }
 
-impl Budget {
-    fn new(bytes: usize) -> Self {
-        Self { bytes: Arc::new(Semaphore::new(bytes.min(Semaphore::MAX_PERMITS))), overdraft: Arc::default() }
-    }
-}
-
 impl Reservation {
-    /// Draws on all of these budgets, narrowest first. If it is cancelled, it draws on none.
+    pub fn new(arriving: &Arc<Arriving>, source: Source) -> Self {
+        let arriving = Arc::clone(arriving);
+        Self { arriving, source, granted: FREE_BYTES, decoded_bytes: None, drafts: Vec::new() }
+    }
+
+    /// How many more bytes of a frame of this length there is room for. `None` if it must wait for memory.
+    pub fn room(&mut self, length: usize, arrived: usize, account: impl Fn() -> Account) -> Option<usize> {
+        if arrived >= self.granted && length > self.granted {
+            let next = length.min(GROWTH * arrived);
+            self.grow(self.granted..next, account()).then(|| self.granted = next)?;
+        }
+        Some(self.granted.min(length) - arrived)
+    }
+
+    /// Decodes a frame, and reserves what the message takes beyond the frame's own size. Returns the message and its
+    /// memory, or `None` if it must wait for that.
+    pub fn decode(
+        &mut self,
+        body: &[u8],
+        account: impl Fn() -> Account,
+    ) -> Result<Option<(Box<Message>, usize)>, LinkError> {
+        let (message, memory_bytes) = match self.decoded_bytes {
+            Some(bytes) => (None, bytes),
+            None => {
+                let message = frame::decode::<Box<Message>>(body)?;
+                let bytes = message.memory_bytes();
+                (Some(message), bytes)
+            }
+        };
+        let growth = body.len().max(FREE_BYTES)..memory_bytes;
+        if growth.len() > FREE_BYTES && !self.grow(growth, account()) {
+            self.decoded_bytes = Some(memory_bytes);
+            return Ok(None);
+        }
+        self.decoded_bytes = None;
+        Ok(Some((message.map_or_else(|| frame::decode(body), Ok)?, memory_bytes)))
+    }
+
+    /// Lets the frame grow from one size to another, on the account's budgets or else on a pass.
+    fn grow(&mut self, size: Range<usize>, account: Account) -> bool {
+        let may_pass = matches!(account, Account::User(_)) && size.end <= PASS_BYTES;
+        let budgets = self.arriving.budgets_of(account, self.source, size.end);
+        may_pass && self.holds(Draft::Pass(Budget::AllUsers))
+            || self.draw(&budgets, size.len())
+            || may_pass && self.pass(&budgets, size.len())
+    }
+
+    fn holds(&self, draft: Draft) -> bool {
+        self.drafts.iter().any(|(held, _)| *held == draft)
+    }
+
+    /// Draws on all of these budgets, or on none.
     ///
     /// A frame that holds a budget's overdraft skips the narrower budgets. Otherwise it could deadlock with a frame
     /// that holds a narrower overdraft and waits for the wider one.
-    async fn draw(&mut self, budgets: &[Arc<Budget>], bytes: usize) {
-        let is_overdrawn = |budget| {
-            self.drafts.iter().any(|draft| draft.overdraft.is_some() && Arc::ptr_eq(&draft.budget, budget))
-        };
-        let first = budgets.iter().rposition(is_overdrawn).map_or(0, |widest| widest + 1);
-        let mut drafts = Vec::new();
-        for budget in &budgets[first..] {
-            drafts.push(Draft::on(budget, bytes).await);
-        }
+    fn draw(&mut self, budgets: &[(Budget, usize)], bytes: usize) -> bool {
+        let overdrawn = budgets.iter().rposition(|(budget, _)| self.holds(Draft::Overdraft(*budget)));
+        let first = overdrawn.map_or(0, |widest| widest + 1);
+        self.take(|used| budgets[first..].iter().map(|budget| draft_on(used, *budget, bytes)).collect())
+    }
+
+    /// Takes a pass. A user whose own budget is used up gets none. All passes together cover half as much as the budget
+    /// of all users.
+    fn pass(&mut self, budgets: &[(Budget, usize)], bytes: usize) -> bool {
+        let passes = [1, GROUP_PASSES, self.arriving.bytes / 2 / PASS_BYTES];
+        self.take(|used| {
+            draft_on(used, budgets[0], bytes)?;
+            budgets
+                .iter()
+                .zip(passes)
+                .map(|((of, _), most)| within(used, Draft::Pass(*of), 1, most))
+                .collect()
+        })
+    }
+
+    fn take(&mut self, choose: impl FnOnce(&HashMap<Draft, usize>) -> Option<Vec<(Draft, usize)>>) -> bool {
+        let mut used = self.arriving.used.lock();
+        let Some(drafts) = choose(&used) else { return false };
+        drafts.iter().for_each(|(draft, amount)| *used.entry(*draft).or_default() += amount);
         self.drafts.extend(drafts);
+        true
+    }
+
+    /// Returns the memory, and is then ready for another frame.
+    pub fn release(&mut self) {
+        self.granted = FREE_BYTES;
+        for (draft, amount) in std::mem::take(&mut self.drafts) {
+            if let Entry::Occupied(mut used) = self.arriving.used.lock().entry(draft) {
+                *used.get_mut() -= amount;
+                if *used.get() == 0 {
+                    used.remove();
+                }
+            }
+        }
     }
 }
 
-impl Draft {
-    async fn on(budget: &Arc<Budget>, bytes: usize) -> Self {
-        let (_bytes, overdraft) = tokio::select! {
-            biased;
-            permit = Arc::clone(&budget.bytes).acquire_many_owned(bytes as u32) => (permit.ok(), None),
-            overdraft = Arc::clone(&budget.overdraft).lock_owned() => (None, Some(overdraft)),
-        };
-        Self { budget: Arc::clone(budget), _bytes, overdraft }
+impl Drop for Reservation {
+    fn drop(&mut self) {
+        self.release();
     }
+}
+
+/// These bytes of the budget, or else its overdraft.
+fn draft_on(
+    used: &HashMap<Draft, usize>,
+    (budget, size): (Budget, usize),
+    bytes: usize,
+) -> Option<(Draft, usize)> {
+    within(used, Draft::Bytes(budget), bytes, size).or_else(|| within(used, Draft::Overdraft(budget), 1, 1))
+}
+
+fn within(used: &HashMap<Draft, usize>, draft: Draft, amount: usize, most: usize) -> Option<(Draft, usize)> {
+    (used.get(&draft).unwrap_or(&0) + amount <= most).then_some((draft, amount))
 }
 
 #[cfg(test)]
@@ -256,8 +238,6 @@ mod tests {
     use keel_wire::consensus::ToConsensus;
     use keel_wire::reads::{ToMirror, ToReads};
     use keel_wire::{FRAME_BYTES, Tag};
-    use tokio::io::{AsyncReadExt, duplex, repeat};
-    use tokio::task::JoinSet;
 
     use super::*;
 
@@ -273,105 +253,123 @@ mod tests {
         Source { lane: Lane::Bulk, is_secondary: matches!(account, Account::Server(_)) }
     }
 
+    /// A frame that is arriving, and how much of it has.
+    struct Frame(Reservation, usize);
+
+    impl Frame {
+        fn new(arriving: &Arc<Arriving>, source: Source) -> Self {
+            Self(Reservation::new(arriving, source), 0)
+        }
+
+        /// Reads as much as there is room for. False if there is none.
+        fn step(&mut self, length: usize, sent: usize, account: Account) -> bool {
+            self.0.room(length, self.1, || account).inspect(|room| self.1 = sent.min(self.1 + room)).is_some()
+        }
+
+        /// Whether all that was sent can be read.
+        fn read(&mut self, length: usize, sent: usize, account: Account) -> bool {
+            while self.1 < sent && self.step(length, sent, account) {}
+            self.step(length, sent, account) && self.1 == sent
+        }
+    }
+
+    fn with_memory(bytes: usize) -> Arc<Arriving> {
+        Arc::new(Arriving::new(bytes))
+    }
+
     /// Begins 48 frames of the largest size, and sends only so many bytes of each.
-    async fn stall(arriving: &Arc<Arriving>, account: Account, sent: usize) {
+    fn stall(arriving: &Arc<Arriving>, account: Account, sent: usize) {
         for _ in 0..48 {
-            let arriving = Arc::clone(arriving);
-            tokio::spawn(async move {
-                let (_open, silent) = duplex(1);
-                let mut stream = repeat(0).take(sent as u64).chain(silent);
-                arriving.read_body(&mut stream, FRAME_BYTES, source(account), || account).await.map(drop)
-            });
+            let mut frame = Frame::new(arriving, source(account));
+            frame.read(FRAME_BYTES, sent, account);
+            std::mem::forget(frame);
         }
-        tokio::time::sleep(Duration::from_secs(1)).await;
     }
 
-    async fn gets_through(arriving: &Arriving, account: impl Fn() -> Account) -> bool {
-        let read =
-            async { arriving.read_body(&mut repeat(7), MIB, source(account()), &account).await.unwrap().0 };
-        timeout(Duration::from_secs(10), read).await.is_ok_and(|body| body == vec![7; MIB])
+    fn gets_through(arriving: &Arc<Arriving>, account: Account) -> bool {
+        Frame::new(arriving, source(account)).read(MIB, MIB, account)
     }
 
-    #[tokio::test(start_paused = true)]
-    async fn a_header_reserves_nothing() {
-        let arriving = Arc::new(Arriving::new(128 * MIB));
-        stall(&arriving, Account::Newcomers, 100).await;
-        assert!(gets_through(&arriving, || Account::Newcomers).await);
+    /// Reads and decodes a frame, if there is room.
+    fn take(arriving: &Arc<Arriving>, body: &[u8], account: Account) -> Option<(Box<Message>, Frame)> {
+        let mut frame = Frame::new(arriving, source(account));
+        frame.read(body.len(), body.len(), account).then_some(())?;
+        Some((frame.0.decode(body, || account).unwrap()?.0, frame))
     }
 
-    #[tokio::test(start_paused = true)]
-    async fn unfinished_frames_hold_up_only_their_own_account() {
-        let arriving = Arc::new(Arriving::new(128 * MIB));
+    #[test]
+    fn a_header_reserves_nothing() {
+        let arriving = with_memory(128 * MIB);
+        stall(&arriving, Account::Newcomers, 100);
+        assert!(gets_through(&arriving, Account::Newcomers));
+    }
+
+    #[test]
+    fn unfinished_frames_hold_up_only_their_own_account() {
+        let arriving = with_memory(128 * MIB);
         for hoarder in [Account::Newcomers, Account::Strangers, user(2, 1)] {
-            stall(&arriving, hoarder, FRAME_BYTES - 1).await;
-            assert!(!gets_through(&arriving, || hoarder).await);
-            assert!(gets_through(&arriving, || USER).await);
+            stall(&arriving, hoarder, FRAME_BYTES - 1);
+            assert!(!gets_through(&arriving, hoarder));
+            assert!(gets_through(&arriving, USER));
         }
-        let recognised = tokio::time::Instant::now() + Duration::from_secs(1);
-        let account = || if tokio::time::Instant::now() < recognised { Account::Newcomers } else { USER };
-        assert!(gets_through(&arriving, account).await);
+        let mut frame = Frame::new(&arriving, source(USER));
+        assert!(!frame.read(MIB, MIB, Account::Newcomers));
+        assert!(frame.read(MIB, MIB, USER), "its sender has been recognised");
     }
 
-    #[tokio::test(start_paused = true)]
-    async fn frames_that_together_exceed_the_budgets_all_arrive() {
-        let (arriving, mut readers) = (Arc::new(Arriving::new(MIB)), JoinSet::new());
-        for number in 0..64 {
-            let (arriving, account) = (Arc::clone(&arriving), user(number % 8, number % 4));
-            readers.spawn(async move { gets_through(&arriving, || account).await });
+    #[test]
+    fn frames_that_together_exceed_the_budgets_all_arrive() {
+        let arriving = with_memory(MIB);
+        let begin = |number: u8| (user(number % 8, number % 4), Frame::new(&arriving, source(USER)));
+        let mut frames = Vec::from_iter((0..64).map(begin));
+        while !frames.is_empty() {
+            let moved = frames.iter_mut().map(|(account, frame)| frame.step(MIB, MIB, *account));
+            assert!(moved.filter(|has_moved| *has_moved).count() > 0, "all wait for each other");
+            frames.retain(|(_, frame)| frame.1 < MIB);
         }
-        assert!(readers.join_all().await.into_iter().all(|arrived| arrived));
+        assert!(arriving.used.lock().is_empty());
     }
 
-    #[tokio::test(start_paused = true)]
-    async fn unfinished_frames_under_many_keys_hold_up_only_their_sponsors_users() {
-        let arriving = Arc::new(Arriving::new(128 * MIB));
+    #[test]
+    fn unfinished_frames_under_many_keys_hold_up_only_their_sponsors_users() {
+        let arriving = with_memory(128 * MIB);
         for key in 2..8 {
-            stall(&arriving, user(key, 2), FRAME_BYTES - 1).await;
+            stall(&arriving, user(key, 2), FRAME_BYTES - 1);
         }
-        assert!(gets_through(&arriving, || USER).await);
-        let largest =
-            async { arriving.read_body(&mut repeat(7), FRAME_BYTES, source(USER), || USER).await.is_ok() };
-        assert_eq!(timeout(Duration::from_secs(10), largest).await, Ok(true), "no pass covers this frame");
+        assert!(gets_through(&arriving, USER));
+        let mut largest = Frame::new(&arriving, source(USER));
+        assert!(largest.read(FRAME_BYTES, FRAME_BYTES, USER), "no pass covers this frame");
     }
 
-    #[tokio::test(start_paused = true)]
-    async fn sponsors_who_use_up_the_budget_of_all_users_stop_no_other_users_save() {
-        let arriving = Arc::new(Arriving::new(128 * MIB));
+    #[test]
+    fn sponsors_who_use_up_the_budget_of_all_users_stop_no_other_users_save() {
+        let arriving = with_memory(128 * MIB);
         for key in 2..60 {
-            stall(&arriving, user(key, 2 + key % 10), FRAME_BYTES - 1).await;
+            stall(&arriving, user(key, 2 + key % 10), FRAME_BYTES - 1);
         }
-        stall(&arriving, user(60, 1), FRAME_BYTES - 1).await;
+        stall(&arriving, user(60, 1), FRAME_BYTES - 1);
         for _ in 0..100 {
-            assert!(gets_through(&arriving, || USER).await);
+            assert!(gets_through(&arriving, USER));
         }
     }
 
-    #[tokio::test(start_paused = true)]
-    async fn a_frame_is_counted_at_its_decoded_size() {
-        let arriving = Arriving::new(128 * MIB);
+    #[test]
+    fn a_frame_is_counted_at_its_decoded_size() {
+        let arriving = with_memory(128 * MIB);
         let nodes = vec![(Hash::default(), Blob::default()); 150_000];
         let message = ToMirror::Nodes { root: Hash::default(), nodes };
         let body = encode(&Message::Reads(ToReads::Mirror { ring: RingId(1), message }));
-        let take = async || {
-            let (_, mut reservation) =
-                arriving.read_body(&mut &body[..], body.len(), source(USER), || USER).await?;
-            let message = arriving.decode(&body, &mut reservation, source(USER), || USER).await?;
-            Ok::<_, LinkError>((message, reservation))
-        };
-        let mut held = Vec::new();
-        while let Ok(taken) = timeout(Duration::from_secs(10), take()).await {
-            held.push(taken.unwrap());
-        }
+        let mut held = Vec::from_iter(std::iter::from_fn(|| take(&arriving, &body, USER)));
         let memory: usize = held.iter().skip(1).map(|(message, _)| message.memory_bytes()).sum();
         assert!(memory <= 32 * MIB, "besides the overdraft, {memory} bytes are held");
         held.clear();
-        assert!(timeout(Duration::from_secs(10), take()).await.is_ok());
+        assert!(take(&arriving, &body, USER).is_some());
     }
 
     // Known issue G2.
-    #[tokio::test(start_paused = true)]
+    #[test]
     #[should_panic(expected = "one frame holds")]
-    async fn no_frame_takes_more_than_a_small_secondary_has_for_all_frames() {
+    fn no_frame_takes_more_than_a_small_secondary_has_for_all_frames() {
         // This is the budget of a secondary that is set to 256 MiB.
         let (budget, liar) = (24 * MIB, Account::Server(ServerId(1)));
         let records = vec![(VersionNumber(0), Record::PolicyOrder(Blob::default())); 600_000];
@@ -385,38 +383,30 @@ mod tests {
         let body = encode(&Message::Consensus(ToConsensus::AdminOrder(Tag(0), instruction.into())));
         assert!(body.len() <= FRAME_BYTES);
 
-        let arriving = Arriving::new(budget);
-        let take = async {
-            let (_, mut reservation) =
-                arriving.read_body(&mut &body[..], body.len(), source(liar), || liar).await?;
-            arriving.decode(&body, &mut reservation, source(liar), || liar).await
-        };
-        let is_taken = matches!(timeout(Duration::from_secs(10), take).await, Ok(Ok(_)));
+        let is_taken = take(&with_memory(budget), &body, liar).is_some();
         assert!(!is_taken || held <= budget, "one frame holds {} MiB", held / MIB);
     }
 
-    #[tokio::test(start_paused = true)]
-    async fn all_secondaries_share_a_budget_for_large_frames_and_hold_up_nobody_else() {
-        let arriving = Arc::new(Arriving::new(128 * MIB));
+    #[test]
+    fn all_secondaries_share_a_budget_for_large_frames_and_hold_up_nobody_else() {
+        let arriving = with_memory(128 * MIB);
         for liar in 1..=16 {
-            stall(&arriving, Account::Server(ServerId(liar)), FRAME_BYTES - 1).await;
+            stall(&arriving, Account::Server(ServerId(liar)), FRAME_BYTES - 1);
         }
-        let (honest, patience) = (Account::Server(ServerId(0)), Duration::from_secs(10));
-        let arrives = async |length, is_secondary| {
-            let source = Source { lane: Lane::Bulk, is_secondary };
-            timeout(patience, arriving.read_body(&mut repeat(7), length, source, || honest)).await.is_ok()
+        let arrives = |length, is_secondary| {
+            let mut frame = Frame::new(&arriving, Source { lane: Lane::Bulk, is_secondary });
+            frame.read(length, length, Account::Server(ServerId(0)))
         };
-        assert!(!arrives(MIB, true).await);
-        assert!(arrives(UNSHARED_BYTES, true).await && arrives(MIB, false).await);
-        assert!(gets_through(&arriving, || USER).await);
+        assert!(!arrives(MIB, true));
+        assert!(arrives(UNSHARED_BYTES, true) && arrives(MIB, false));
+        assert!(gets_through(&arriving, USER));
     }
 
-    #[tokio::test(start_paused = true)]
-    async fn two_frames_never_wait_for_each_others_overdraft() {
-        let budgets = [1, 1].map(|bytes| Arc::new(Budget::new(bytes)));
-        let (mut narrow, mut wide) = (Reservation::default(), Reservation::default());
-        narrow.draw(&budgets[..1], 2).await;
-        wide.draw(&budgets[1..], 2).await;
-        assert!(timeout(Duration::from_secs(1), wide.draw(&budgets, 2)).await.is_ok());
+    #[test]
+    fn two_frames_never_wait_for_each_others_overdraft() {
+        let (arriving, budgets) = (with_memory(0), [(Budget::Group(USER), 1), (Budget::AllUsers, 1)]);
+        let [mut narrow, mut wide] = [(); 2].map(|()| Reservation::new(&arriving, source(USER)));
+        assert!(narrow.draw(&budgets[..1], 2) && wide.draw(&budgets[1..], 2));
+        assert!(wide.draw(&budgets, 2));
     }
 }

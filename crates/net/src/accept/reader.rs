@@ -1,158 +1,192 @@
-//! Reads one accepted connection into the inbox. Reading pauses while the inbox is busy, or while the peer is not
-//! reading our replies.
+//! Turns the frames of one accepted connection into messages, and says when it may be read. It does no IO.
 //!
-//! After each sync, a server sends the votes of all its rings in one write. Those votes are delivered together.
+//! Reading pauses while a frame lacks memory, or while the peer is not reading our replies.
 
-use std::convert::Infallible;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use keel_machine::Peer;
-use keel_wire::Lane;
-use tokio::io::{AsyncBufReadExt, AsyncRead, BufReader};
-use tokio::time::timeout;
+use keel_machine::admission::Account;
 
 use super::arriving::{Arriving, FREE_BYTES, Reservation, Source};
+use crate::deframer::{Deframer, Front};
+use crate::dial::IDLE;
 use crate::outbox::Outbox;
-use crate::wan::{Departures, Path, Reading, Stamp};
-use crate::{Inbox, LinkError, Meter, frame, padding};
+use crate::session::{AHEAD_BYTES, STEP_BYTES};
+use crate::sockets::next_try;
+use crate::wan::Line;
+use crate::{Arrival, Inbox, LinkError, Meter, padding};
 
 /// How long a large frame of a client or a secondary may take to arrive, since it holds memory that others share.
 const LARGE_FRAME: Duration = Duration::from_secs(60);
 
-/// Large enough for the votes of about a dozen rings.
-const VOTES_BUFFER_BYTES: usize = 8 * 1024;
+/// A client that sends nothing for this long is disconnected. A server may be keeping a silent link warm.
+const SILENT_CLIENT: Duration = IDLE.saturating_mul(5);
 
-pub(super) struct Reader<'a, S, I> {
-    /// See [`buffered`].
-    pub stream: BufReader<S>,
-    pub from: Peer,
-    pub source: Source,
-    pub most_frame_bytes: usize,
-    pub padding: padding::Allowance,
-    pub inbox: &'a I,
-    /// The connection's replies. While too many of them are queued, the peer is not read.
-    pub outbox: &'a Outbox,
-    pub arriving: &'a Arriving,
-    pub meter: &'a Meter,
-    pub used: &'a AtomicBool,
-    pub is_stamped: bool,
-    /// In the lab: the way from the dialer, and its line.
-    pub delayed: Option<(&'a Path, &'a Reading)>,
+/// What all the readers of a server share.
+pub(crate) struct Reception {
+    pub inbox: Arc<dyn Inbox>,
+    pub(super) arriving: Arc<Arriving>,
+    pub meter: Arc<Meter>,
+    pub client_frame_bytes: usize,
 }
 
-/// A frame, which keeps its memory reserved until the inbox has taken it.
-pub(super) struct Received {
-    body: Vec<u8>,
-    /// The whole frames that were buffered behind this one, with their length prefixes.
-    following: Vec<u8>,
-    reservation: Reservation,
-    stamp: Option<Stamp>,
+pub(crate) struct Reader {
+    reception: Arc<Reception>,
+    from: Peer,
+    source: Source,
+    padding: padding::Allowance,
+    /// The memory of the frame that is arriving.
+    arriving: Reservation,
+    /// The memory of the last message, which is kept until the inbox has taken it.
+    delivering: Reservation,
+    /// A request for a chunk that waits for room for its reply.
+    download: Option<Box<Arrival>>,
+    /// When the last frame was complete, or the large one that is arriving began.
+    heard: Instant,
+    is_within_large_frame: bool,
+    lacks_room_since: Option<Instant>,
+    /// In the lab: whether frames bear stamps, and the line that delays them.
+    is_stamped: bool,
+    line: Option<Line>,
 }
 
-/// Gives a buffer only to a server's connection for votes. The others get one byte, which every read bypasses.
-pub(super) fn buffered<S: AsyncRead>(stream: S, from: Peer, lane: Lane) -> BufReader<S> {
-    let carries_votes = matches!(from, Peer::Server(_)) && lane == Lane::Votes;
-    BufReader::with_capacity(if carries_votes { VOTES_BUFFER_BYTES } else { 1 }, stream)
+/// What a [`Reader`] has, or needs.
+pub(crate) enum Next {
+    Message(Arrival),
+    /// At most this many more bytes from the socket.
+    Bytes(usize),
+    /// Nothing may be read before this time.
+    Wait(Instant),
 }
 
-impl<S: AsyncRead + Unpin, I: Inbox> Reader<'_, S, I> {
-    pub async fn deliver_all(mut self) -> Result<Infallible, LinkError> {
-        let Self { from, source, inbox, arriving, .. } = self;
-        let outbox = matches!(from, Peer::Client(_)).then_some(self.outbox);
-        let deliver = |received| deliver((from, source), received, arriving, outbox, inbox);
-        let Some((path, reading)) = self.delayed else {
-            loop {
-                deliver(self.next_message().await?).await?;
+impl Reader {
+    pub(super) fn new(now: Instant, reception: Arc<Reception>, from: Peer, source: Source) -> Self {
+        Self {
+            from,
+            source,
+            padding: padding::Allowance::new(from, source.lane),
+            arriving: Reservation::new(&reception.arriving, source),
+            delivering: Reservation::new(&reception.arriving, source),
+            reception,
+            download: None,
+            heard: now,
+            is_within_large_frame: false,
+            lacks_room_since: None,
+            is_stamped: false,
+            line: None,
+        }
+    }
+
+    pub(super) fn in_the_lab(self, is_stamped: bool, line: Option<Line>) -> Self {
+        Self { is_stamped, line, ..self }
+    }
+
+    pub fn inbox(&self) -> Arc<dyn Inbox> {
+        Arc::clone(&self.reception.inbox)
+    }
+
+    pub fn account(&self) -> Account {
+        self.reception.inbox.account(self.from)
+    }
+
+    pub fn has_frames_in_flight(&self) -> bool {
+        self.line.as_ref().is_some_and(|line| !line.is_empty())
+    }
+
+    /// When to call [`Self::next`] even if no bytes come.
+    pub fn deadline(&self) -> Option<Instant> {
+        self.line.as_ref().and_then(Line::due).or(self.time_limit().map(|(limit, _)| limit))
+    }
+
+    fn time_limit(&self) -> Option<(Instant, LinkError)> {
+        let is_client = matches!(self.from, Peer::Client(_));
+        if self.is_within_large_frame && (is_client || self.source.is_secondary) {
+            return Some((self.heard + LARGE_FRAME, LinkError::TimedOut));
+        }
+        is_client.then(|| (self.heard + SILENT_CLIENT, LinkError::Idle))
+    }
+
+    /// Call this only once the inbox has taken the last message. `replies` is the connection's outbox.
+    pub fn next(&mut self, now: Instant, frames: &mut Deframer, replies: &Outbox) -> Result<Next, LinkError> {
+        let next = match self.download.take() {
+            Some(download) => Some(Next::Message(*download)),
+            None if replies.is_roomy() => self.next_message(now, frames)?,
+            None => None,
+        };
+        let reserve = |(tag, content_bytes)| replies.try_reserve(now, tag, content_bytes);
+        match next {
+            Some(Next::Message(arrival))
+                if matches!(self.from, Peer::Client(_))
+                    && !arrival.message.chunk_asked_for().is_none_or(reserve) =>
+            {
+                self.download = Some(Box::new(arrival));
+            }
+            Some(next) => {
+                self.lacks_room_since = None;
+                return Ok(next);
+            }
+            None => {}
+        }
+        Ok(Next::Wait(next_try(*self.lacks_room_since.get_or_insert(now), now)))
+    }
+
+    /// `None` if memory is lacking.
+    fn next_message(&mut self, now: Instant, frames: &mut Deframer) -> Result<Option<Next>, LinkError> {
+        self.delivering.release();
+        let (from, Reception { inbox, meter, client_frame_bytes, .. }) = (self.from, &*self.reception);
+        let is_client = matches!(from, Peer::Client(_));
+        let limit = if is_client { *client_frame_bytes } else { keel_wire::FRAME_BYTES };
+        let account = || inbox.account(from);
+        let arrival =
+            |(message, memory_bytes), wire_bytes| Arrival { from, message, wire_bytes, memory_bytes };
+        let part = loop {
+            if let Some(line) = &mut self.line {
+                if let Some(body) = line.arrived(now) {
+                    let Some(decoded) = self.delivering.decode(body, account)? else { return Ok(None) };
+                    let arrival = arrival(decoded, body.len());
+                    line.pop(now);
+                    return Ok(Some(Next::Message(arrival)));
+                }
+                if !line.has_room() {
+                    return Ok(line.due().map(Next::Wait));
+                }
+            }
+            let (body, stamp, size) = match frames.front(limit, self.is_stamped)? {
+                Front::Whole { body, stamp, size } => (body, stamp, size),
+                Front::Part { length, arrived } => break Some((length, arrived)),
+                Front::Nothing => break None,
+            };
+            let mut next = None;
+            if self.padding.covers(body) {
+                // It has done its work by arriving.
+            } else if let Some(line) = &mut self.line {
+                // A frame in the lab's simulated wide area counts as being on the wire, and not in our memory.
+                line.enter(now, body.to_vec(), stamp.map_or(now, |stamp| stamp.instant()));
+            } else {
+                let Some(decoded) = self.arriving.decode(body, account)? else { return Ok(None) };
+                std::mem::swap(&mut self.arriving, &mut self.delivering);
+                next = Some(Next::Message(arrival(decoded, body.len())));
+            }
+            meter.count_received(body);
+            frames.pop(size);
+            self.arriving.release();
+            (self.heard, self.is_within_large_frame) = (now, false);
+            if next.is_some() {
+                return Ok(next);
             }
         };
-        Err(reading.line.run(self, |due| path.timer.sleep_until(due), deliver).await)
-    }
-
-    async fn next_message(&mut self) -> Result<Received, LinkError> {
-        loop {
-            let received = self.next_frame().await?;
-            if !self.padding.covers(&received.body) {
-                return Ok(received);
-            }
+        let (length, arrived) = part.unwrap_or_default();
+        if length > FREE_BYTES && !self.is_within_large_frame {
+            (self.heard, self.is_within_large_frame) = (now, true);
         }
-    }
-
-    async fn next_frame(&mut self) -> Result<Received, LinkError> {
-        let Self { from, inbox, .. } = *self;
-        self.outbox.room().await;
-        let length = frame::read_length(&mut self.stream, self.most_frame_bytes).await?;
-        self.set_within_frame(true);
-        let read = self.arriving.read_body(&mut self.stream, length, self.source, || inbox.account(from));
-        let is_timed = length > FREE_BYTES && (matches!(from, Peer::Client(_)) || self.source.is_secondary);
-        let (body, reservation) = if is_timed { timeout(LARGE_FRAME, read).await?? } else { read.await? };
-        let stamp = if self.is_stamped { Some(Stamp::read(&mut self.stream).await?) } else { None };
-        self.set_within_frame(false);
-        self.meter.count_received(&body);
-        self.used.store(true, Relaxed);
-        Ok(Received { body, following: self.take_buffered_frames(stamp), reservation, stamp })
-    }
-
-    fn set_within_frame(&self, is_within: bool) {
-        if let Some((_, reading)) = self.delayed {
-            reading.is_within_frame.store(is_within, Relaxed);
+        if let Some((_, why)) = self.time_limit().filter(|(limit, _)| *limit <= now) {
+            return Err(why);
         }
+        let Some(room) = self.arriving.room(length, arrived, account) else { return Ok(None) };
+        frames.make_room(if room > AHEAD_BYTES { room + AHEAD_BYTES } else { 0 });
+        // Few primaries may lie, so theirs can be a larger fixed cost.
+        let least = if is_client || self.source.is_secondary { AHEAD_BYTES } else { STEP_BYTES / 2 };
+        Ok(Some(Next::Bytes(room.clamp(least, STEP_BYTES))))
     }
-
-    /// On a stamped connection, takes only the frames that have this stamp too. The others arrive later.
-    fn take_buffered_frames(&mut self, stamp: Option<Stamp>) -> Vec<u8> {
-        let (stamp, mut frames) = (stamp.as_ref().map_or(&[][..], |stamp| &stamp.0), Vec::new());
-        loop {
-            let Some(body) = frame::bodies(self.stream.buffer()).next() else { return frames };
-            let (frame, rest) = self.stream.buffer().split_at(frame::HEADER_BYTES + body.len());
-            if !rest.starts_with(stamp) {
-                return frames;
-            }
-            self.meter.count_received(body);
-            frames.extend_from_slice(frame);
-            self.stream.consume(frame.len() + stamp.len());
-        }
-    }
-}
-
-impl<S: AsyncRead + Unpin, I: Inbox> Departures for Reader<'_, S, I> {
-    type Frame = Received;
-
-    async fn next(&mut self) -> Result<(Received, usize, Instant), LinkError> {
-        // A frame in the lab's simulated wide area counts as being on the wire, and not in our memory.
-        let received = Received { reservation: Reservation::default(), ..self.next_message().await? };
-        let bytes = received.body.len() + received.following.len();
-        let sent = received.stamp.map_or_else(Instant::now, Stamp::instant);
-        Ok((received, bytes, sent))
-    }
-
-    async fn arrival(&mut self, bytes: usize, sent: Instant) -> Option<Instant> {
-        self.delayed?.0.carry(bytes, sent).await
-    }
-}
-
-async fn deliver(
-    (from, source): (Peer, Source),
-    received: Received,
-    arriving: &Arriving,
-    replies: Option<&Outbox>,
-    inbox: &impl Inbox,
-) -> Result<(), LinkError> {
-    let Received { body, following, mut reservation, .. } = received;
-    let message = arriving.decode(&body, &mut reservation, source, || inbox.account(from)).await?;
-    let bytes = body.len();
-    drop(body);
-    if let Some((outbox, (tag, content_bytes))) = replies.zip(message.chunk_asked_for()) {
-        outbox.reserve(tag, content_bytes).await;
-    }
-    if following.is_empty() {
-        inbox.deliver(from, message, bytes).await;
-    } else {
-        let following = frame::bodies(&following).map(|body| Ok((frame::decode(body)?, body.len())));
-        let messages = std::iter::once(Ok((message, bytes))).chain(following);
-        inbox.deliver_together(from, messages.collect::<Result<_, LinkError>>()?).await;
-    }
-    // Reading frames that are already decrypted never yields, so a flood of them would keep other links waiting.
-    tokio::task::coop::consume_budget().await;
-    Ok(())
 }

@@ -5,52 +5,24 @@
 //! is read when the last one has arrived. Only a frame that finds the line empty wakes the server twice.
 
 use std::io;
-use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
-
-use rustix::buffer::spare_capacity;
-use rustix::io::Errno;
-use tokio::net::TcpStream;
-
-use super::Line;
+use std::net::TcpStream;
 
 /// A hushed socket still wakes its reader for this many bytes, so that no sender waits for room.
 const LOUD_BYTES: i32 = 64 * 1024;
 
-/// What a connection's reader shares with its socket.
 #[derive(Default)]
-pub(crate) struct Reading {
-    pub line: Line,
-    /// Set while a frame is partly read. It holds memory that others share, so its rest is read at once.
-    pub is_within_frame: AtomicBool,
-}
-
 pub(crate) struct Hush {
-    reading: Arc<Reading>,
-    is_hushed: bool,
+    is_on: bool,
 }
 
 impl Hush {
-    pub fn new(reading: Arc<Reading>) -> Self {
-        Self { reading, is_hushed: false }
+    pub fn is_on(&self) -> bool {
+        self.is_on
     }
 
-    /// Call this whenever the runtime has found the socket not ready. Returns the size of a read, if there was one of
-    /// bytes that came while the socket was hushed.
-    pub fn before_waiting(&mut self, socket: &TcpStream, buffer: &mut Vec<u8>) -> io::Result<Option<usize>> {
-        let may_hush = !self.reading.line.is_empty() && !self.reading.is_within_frame.load(Relaxed);
-        if may_hush == self.is_hushed {
-            return Ok(None);
-        }
-        if self.is_hushed {
-            buffer.reserve_exact(LOUD_BYTES as usize);
-            match rustix::io::read(socket, spare_capacity(buffer)) {
-                Err(Errno::WOULDBLOCK) => {}
-                read => return Ok(Some(read?)),
-            }
-        }
-        self.is_hushed = may_hush;
-        wake_for(socket, if may_hush { LOUD_BYTES } else { 1 }).map(|()| None)
+    pub fn set(&mut self, socket: &TcpStream, is_on: bool) -> io::Result<()> {
+        let has_changed = std::mem::replace(&mut self.is_on, is_on) != is_on;
+        if has_changed { wake_for(socket, if is_on { LOUD_BYTES } else { 1 }) } else { Ok(()) }
     }
 }
 

@@ -9,9 +9,6 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
 use rustix::time::{ClockId, clock_gettime};
-use tokio::io::{AsyncRead, AsyncReadExt};
-
-use crate::LinkError;
 
 pub(crate) const STAMP_BYTES: usize = 8;
 
@@ -41,10 +38,6 @@ pub(crate) struct Stamp(pub [u8; STAMP_BYTES]);
 impl Stamp {
     pub fn after(wait: Duration) -> Self {
         Self(((monotonic_now() + wait).as_nanos() as u64).to_le_bytes())
-    }
-
-    pub async fn read(reader: &mut (impl AsyncRead + Unpin)) -> Result<Self, LinkError> {
-        Ok(Self(reader.read_u64_le().await?.to_le_bytes()))
     }
 
     pub fn instant(self) -> Instant {

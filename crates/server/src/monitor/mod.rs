@@ -1,6 +1,6 @@
 //! `/metrics` and `/health`, over plain HTTP.
 //!
-//! Each HTTP request sends the parts a status request through their mailboxes, as `keel status` would. So a stuck
+//! Each HTTP request sends the parts a status request through their queues, as `keel status` would. So a stuck
 //! part shows up as a part that does not answer.
 
 mod pages;
@@ -28,7 +28,7 @@ use tokio::time::{sleep, timeout};
 
 use self::pages::Findings;
 use crate::Metrics;
-use crate::mailbox::Mailboxes;
+use crate::parts::Parts;
 
 /// The client that the monitor appears as to the machines. Real links are numbered from zero, so none has this
 /// number.
@@ -42,7 +42,7 @@ const CONNECTION_LIFE: Duration = Duration::from_secs(10);
 
 pub(crate) struct Monitor {
     me: ServerId,
-    mailboxes: Arc<Mailboxes>,
+    parts: Arc<Parts>,
     metrics: Arc<Metrics>,
     /// The last tag used, and the machines' replies. The lock lets one request ask at a time.
     replies: Mutex<(Tag, mpsc::UnboundedReceiver<Message>)>,
@@ -52,11 +52,11 @@ impl Monitor {
     /// What the machines send to [`MONITOR`] must arrive in `replies`.
     pub fn new(
         me: ServerId,
-        mailboxes: Arc<Mailboxes>,
+        parts: Arc<Parts>,
         metrics: Arc<Metrics>,
         replies: mpsc::UnboundedReceiver<Message>,
     ) -> Self {
-        Self { me, mailboxes, metrics, replies: Mutex::new((Tag(0), replies)) }
+        Self { me, parts, metrics, replies: Mutex::new((Tag(0), replies)) }
     }
 
     pub async fn serve(self, listener: keel_net::Listener) {
@@ -90,7 +90,7 @@ impl Monitor {
     }
 
     async fn look(&self) -> Findings {
-        let seats = match self.mailboxes.get(Part::Consensus) {
+        let seats = match self.parts.get(Part::Consensus) {
             None => Some(Vec::new()),
             Some(_) => self.seats().await,
         };
@@ -115,7 +115,7 @@ impl Monitor {
     async fn ask(&self, part: Part, question: impl FnOnce(Tag) -> Message) -> Option<Reply> {
         let (last, replies) = &mut *self.replies.lock().await;
         last.0 += 1;
-        self.mailboxes.tell(part, Input::Message(MONITOR, question(*last)));
+        self.parts.tell(part, Input::Message(MONITOR, question(*last)));
         loop {
             match timeout(PATIENCE, replies.recv()).await.ok()?? {
                 Message::Reply(tag, reply) if tag == *last => return Some(reply),

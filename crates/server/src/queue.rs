@@ -1,0 +1,342 @@
+//! The inputs that wait for one part, and the order in which the part gets them. It does no IO and reads no clock.
+//!
+//! - The server's own completions and events come first, and are never dropped.
+//! - Other servers come next, and clients last, each for a bounded time. So a vote never waits behind a flood.
+//! - Among servers and among clients, accounts share the part's thread fairly, by the time that their messages
+//!   take. An account that sends too much is not read until its own backlog has shrunk, and slows nobody else.
+//! - The accounts of one [group](Account::group) together get one share of the thread, and a limited part of the
+//!   memory.
+//! - An account's [`Backlog`] picks its next message, and drops reads and updates that have waited too long.
+
+use std::collections::BTreeMap;
+use std::collections::btree_map::Entry;
+use std::sync::Arc;
+use std::time::Duration;
+
+use keel_machine::admission::Account;
+use keel_machine::{Backlog, GroupFairQueue, Input, Instant, Link, Next, Patience, Peer};
+use keel_wire::{FRAME_BYTES, Lane, Message};
+
+/// The most messages and time that servers, and then clients, get in one run of inputs.
+const RUNS: [(usize, Duration); 2] =
+    [(512, Duration::from_millis(4)), (CLIENT_MESSAGES, Duration::from_millis(2))];
+const CLIENT_MESSAGES: usize = 128;
+
+/// An account's connections on one lane are not read while this much is queued for that lane.
+const BACKLOG_BYTES: usize = 2 * 1024 * 1024;
+/// The same for an account with a limit on processor time. That time is charged only when a message is handled, so
+/// only a few may be queued.
+const LIMITED_BACKLOG_BYTES: usize = 16 * MESSAGE_OVERHEAD_BYTES;
+
+/// Charged for each message besides its size on the wire, unless [`Message::memory_bytes`] is more.
+const MESSAGE_OVERHEAD_BYTES: usize = 1024;
+
+/// The assumed cost of a new queue's first turn. If it were free, a group could get ahead by opening a thousand
+/// queues.
+const FIRST_TURN: Duration = Duration::from_micros(10);
+
+/// A group that has less than this queued may go over a full pool, by an eighth in all. So a few groups that keep the
+/// pool full keep nobody else out.
+const LIGHT_GROUP_BYTES: usize = 256 * 1024;
+
+pub(crate) struct Queue {
+    own: Vec<Input>,
+    /// The messages of servers, and those of clients.
+    classes: [Class; 2],
+    unhandled: BTreeMap<Link, Unhandled>,
+}
+
+/// The sender of a message, and the account that is charged for it.
+#[derive(Clone, Copy)]
+pub(crate) struct Payer {
+    pub peer: Peer,
+    pub account: Account,
+    pub is_limited: bool,
+}
+
+/// What a message counts as while it waits.
+#[derive(Clone, Copy)]
+pub(crate) struct Size {
+    lane: Lane,
+    bytes: usize,
+}
+
+pub(crate) enum Content {
+    Ready(Box<Message>),
+    /// Others hold shares of the message while they check its signatures. Until they are done, it holds up its line.
+    Checking(Arc<Message>),
+}
+
+/// One run of messages, as far as it has got.
+#[derive(Default)]
+pub(crate) struct Run {
+    class: usize,
+    /// What the class has had so far.
+    messages: usize,
+    time: Duration,
+    /// The line and the sender of the message that is being handled, and the time that it took.
+    last: Option<(Key, Peer, Duration)>,
+    pub dropped_reads: u64,
+    /// Whether messages are left that could have been handled.
+    pub is_cut_short: bool,
+}
+
+type Key = (Account, Lane);
+
+type Queued = (Payer, Size, Content);
+
+/// The messages of all servers, or of all clients, in one *line* for each account and lane.
+struct Class {
+    lines: BTreeMap<Key, Line>,
+    /// Holds each line once, unless it is being handled or is held up. A turn costs what the line's last message took.
+    turns: GroupFairQueue<Key, Key, ()>,
+    held_up: Vec<Key>,
+    messages: usize,
+    /// Bulk content has its own pool, so that content which waits for a slow disk cannot stop the reading of a
+    /// connection that also carries saves.
+    pools: [Pool; 2],
+}
+
+#[derive(Default)]
+struct Line {
+    backlog: Backlog<Queued>,
+    bytes: usize,
+}
+
+/// A budget of bytes, of which each group of accounts may take only a part.
+struct Pool {
+    size: usize,
+    for_each_group: usize,
+    used: usize,
+    groups: BTreeMap<Account, usize>,
+    /// One message at a time may be larger than a group's part. It takes all of that part.
+    is_overdrawn: bool,
+}
+
+/// How many of a connection's messages are still queued. They may be in several lines, and [`Input::Gone`] must
+/// come after them all.
+#[derive(Default)]
+struct Unhandled {
+    messages: usize,
+    is_gone: bool,
+}
+
+impl Queue {
+    pub fn new(bytes: usize) -> Self {
+        Self { own: Vec::new(), classes: [bytes; 2].map(Class::new), unhandled: BTreeMap::new() }
+    }
+
+    /// Queues an input from this server itself.
+    pub fn tell(&mut self, input: Input) {
+        self.own.push(input);
+    }
+
+    /// Whether the account's backlog is short, and the message fits in memory.
+    pub fn has_room(&self, payer: Payer, size: Size) -> bool {
+        let class = &self.classes[payer.class()];
+        class.lines.get(&(payer.account, size.lane)).is_none_or(|line| line.bytes < payer.most_backlog())
+            && class.pools[size.pool()].has_room(payer.account, size.bytes)
+    }
+
+    /// Queues a message for which there [is room](Self::has_room).
+    pub fn push(&mut self, now: Instant, payer: Payer, size: Size, content: Content) {
+        if let Peer::Client(link) = payer.peer {
+            self.unhandled.entry(link).or_default().messages += 1;
+        }
+        self.classes[payer.class()].push(now, payer, size, content);
+    }
+
+    /// Queues the end of a connection, behind its last message.
+    pub fn push_gone(&mut self, link: Link) {
+        match self.unhandled.get_mut(&link) {
+            Some(unhandled) => unhandled.is_gone = true,
+            None => self.own.push(Input::Gone(link)),
+        }
+    }
+
+    pub fn has_work(&self) -> bool {
+        !self.own.is_empty() || self.classes.iter().any(Class::has_work)
+    }
+
+    pub fn take_own(&mut self) -> Vec<Input> {
+        std::mem::take(&mut self.own)
+    }
+
+    /// The run's next message. Call this until it returns `None`.
+    pub fn next(&mut self, now: Instant, run: &mut Run) -> Option<(Payer, Message)> {
+        loop {
+            if let Some((key, from, took)) = run.last.take() {
+                self.classes[run.class].give_turn(key, took);
+                self.handled(from);
+                (run.messages, run.time) = (run.messages + 1, run.time + took);
+            }
+            let (class, (most_messages, most_time)) = (self.classes.get_mut(run.class)?, RUNS[run.class]);
+            if run.messages == 0 {
+                class.resume_lines();
+            }
+            let is_spent = run.messages >= most_messages || run.time >= most_time;
+            run.is_cut_short |= is_spent && class.has_work();
+            let Some((key, next)) = (!is_spent).then(|| class.pop(now)).flatten() else {
+                (run.class, run.messages, run.time) = (run.class + 1, 0, Duration::ZERO);
+                continue;
+            };
+            let (Next::Handle((payer, ..)) | Next::Drop((payer, ..))) = next;
+            run.last = Some((key, payer.peer, Duration::ZERO));
+            match next {
+                Next::Handle((.., Content::Ready(message))) => return Some((payer, *message)),
+                Next::Handle((.., Content::Checking(message))) => {
+                    return Some((payer, Arc::unwrap_or_clone(message)));
+                }
+                Next::Drop(_) => run.dropped_reads += 1,
+            }
+        }
+    }
+
+    fn handled(&mut self, from: Peer) {
+        if let Peer::Client(link) = from
+            && let Entry::Occupied(mut unhandled) = self.unhandled.entry(link)
+        {
+            unhandled.get_mut().messages -= 1;
+            if unhandled.get().messages == 0 && unhandled.remove().is_gone {
+                self.own.push(Input::Gone(link));
+            }
+        }
+    }
+}
+
+impl Run {
+    /// Says how long the last message took to handle.
+    pub fn took(&mut self, time: Duration) {
+        self.last.iter_mut().for_each(|(.., took)| *took = time);
+    }
+}
+
+impl Class {
+    fn new(bytes: usize) -> Self {
+        let (lines, turns, held_up) = Default::default();
+        Self { lines, turns, held_up, messages: 0, pools: [bytes, bytes / 2].map(Pool::new) }
+    }
+
+    fn has_work(&self) -> bool {
+        self.messages > 0
+            && (!self.turns.is_empty() || self.held_up.iter().any(|key| !self.lines[key].is_held_up()))
+    }
+
+    fn push(&mut self, now: Instant, payer: Payer, size: Size, content: Content) {
+        let key = (payer.account, size.lane);
+        if !self.lines.contains_key(&key) {
+            self.give_turn(key, FIRST_TURN);
+        }
+        let (line, patience) = (self.lines.entry(key).or_default(), Patience::of(content.message()));
+        self.pools[size.pool()].take(payer.account, size.bytes);
+        self.messages += 1;
+        line.bytes += size.bytes;
+        line.backlog.push(now, (payer, size, content), patience);
+    }
+
+    fn give_turn(&mut self, (account, lane): Key, took: Duration) {
+        self.turns.push_costing((account.group(), lane), (account, lane), (), took.as_nanos() as usize);
+    }
+
+    /// Gives their turns back to the lines whose first message has been checked.
+    fn resume_lines(&mut self) {
+        for key in Vec::from_iter(self.held_up.extract_if(.., |key| !self.lines[key].is_held_up())) {
+            self.give_turn(key, Duration::ZERO);
+        }
+    }
+
+    /// Takes the next message. The caller then gives the line its next turn, so even an empty line pays for its last
+    /// message before it is removed.
+    fn pop(&mut self, now: Instant) -> Option<(Key, Next<Queued>)> {
+        while self.messages > 0 {
+            let (key, ()) = self.turns.pop()?;
+            let line = self.lines.get_mut(&key).expect("only a line has a turn");
+            if line.is_held_up() {
+                self.held_up.push(key);
+            } else if let Some(next) = line.backlog.pop(now) {
+                let (Next::Handle((_, size, _)) | Next::Drop((_, size, _))) = next;
+                self.pools[size.pool()].give_back(key.0, size.bytes);
+                self.messages -= 1;
+                line.bytes -= size.bytes;
+                return Some((key, next));
+            } else {
+                self.lines.remove(&key);
+            }
+        }
+        None
+    }
+}
+
+impl Line {
+    fn is_held_up(&self) -> bool {
+        matches!(self.backlog.oldest(), Some((.., Content::Checking(message))) if Arc::strong_count(message) > 1)
+    }
+}
+
+impl Pool {
+    fn new(bytes: usize) -> Self {
+        let size = bytes.max(2 * FRAME_BYTES);
+        let for_each_group = (size / 4).max(FRAME_BYTES + MESSAGE_OVERHEAD_BYTES);
+        Self { size, for_each_group, used: 0, groups: BTreeMap::new(), is_overdrawn: false }
+    }
+
+    fn has_room(&self, account: Account, bytes: usize) -> bool {
+        let counted = bytes.min(self.for_each_group);
+        let of_group = self.groups.get(&account.group()).unwrap_or(&0) + counted;
+        let slack = if of_group <= LIGHT_GROUP_BYTES { self.size / 8 } else { 0 };
+        of_group <= self.for_each_group
+            && self.used + counted <= self.size.saturating_add(slack)
+            && !(counted < bytes && self.is_overdrawn)
+    }
+
+    fn take(&mut self, account: Account, bytes: usize) {
+        let counted = bytes.min(self.for_each_group);
+        *self.groups.entry(account.group()).or_default() += counted;
+        self.used += counted;
+        self.is_overdrawn |= counted < bytes;
+    }
+
+    fn give_back(&mut self, account: Account, bytes: usize) {
+        let counted = bytes.min(self.for_each_group);
+        if let Entry::Occupied(mut of_group) = self.groups.entry(account.group()) {
+            *of_group.get_mut() -= counted;
+            if *of_group.get() == 0 {
+                of_group.remove();
+            }
+        }
+        self.used -= counted;
+        self.is_overdrawn &= counted == bytes;
+    }
+}
+
+impl Size {
+    pub fn new(lane: Lane, wire_bytes: usize, memory_bytes: usize) -> Self {
+        Self { lane, bytes: memory_bytes.max(wire_bytes + MESSAGE_OVERHEAD_BYTES) }
+    }
+
+    fn pool(self) -> usize {
+        usize::from(self.lane == Lane::Bulk)
+    }
+}
+
+impl Content {
+    fn message(&self) -> &Message {
+        match self {
+            Self::Ready(message) => message,
+            Self::Checking(message) => message,
+        }
+    }
+}
+
+impl Payer {
+    fn class(self) -> usize {
+        usize::from(matches!(self.peer, Peer::Client(_)))
+    }
+
+    fn most_backlog(self) -> usize {
+        if self.is_limited { LIMITED_BACKLOG_BYTES } else { BACKLOG_BYTES }
+    }
+}
+
+#[cfg(test)]
+pub(crate) mod tests;
