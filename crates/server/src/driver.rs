@@ -92,7 +92,7 @@ impl Driver {
     }
 
     /// Returns the time that the input took.
-    fn handle(&mut self, input: Input) -> Duration {
+    pub fn handle(&mut self, input: Input) -> Duration {
         let began = self.world.clock.instant();
         self.answers.push_back(input);
         self.perform();

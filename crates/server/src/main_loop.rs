@@ -1,17 +1,25 @@
 //! The server's loop. One thread owns the connections for votes and batches, and runs the part that most of their frames
 //! are for: consensus on a primary, and reads on a secondary. So those frames pass no other thread.
+//!
+//! Passes begin at least one [tick](keel_machine::Tick) apart. Between them, only a finished sync or job wakes the loop.
 
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::mpsc;
 use std::thread;
+use std::time::{Duration, Instant};
 
+use keel_machine::{Event, Input, TickMeter};
 use keel_net::Sockets;
 
 use crate::Error;
+use crate::clock::Clock;
 use crate::driver::Driver;
 
 /// The name of the loop's thread. A panic there may be one connection's, so the loop itself says which are fatal.
 pub(crate) const LOOP_THREAD: &str = "loop";
+
+/// How late a sleep may end on an idle machine.
+const TIMER_SLACK: Duration = Duration::from_micros(150);
 
 pub(crate) fn start(sockets: Sockets, driver: Driver, stop: mpsc::Sender<Error>) -> Result<(), Error> {
     let part = format!("{:?}", driver.part).to_lowercase();
@@ -23,14 +31,36 @@ pub(crate) fn start(sockets: Sockets, driver: Driver, stop: mpsc::Sender<Error>)
 }
 
 fn run(mut sockets: Sockets, mut driver: Driver) {
+    let (mut meter, clock) = (TickMeter::default(), Clock::start());
+    let (mut next_pass, mut busy) = (Instant::now(), Duration::ZERO);
     loop {
-        sockets.wait(driver.next_run());
-        // The votes that a sync has released wait for nothing else.
-        if driver.handle_own() {
-            sockets.write();
+        while sockets.rest(next_pass) {
+            let woke = Instant::now();
+            finish(&mut sockets, &mut driver);
+            busy += woke.elapsed();
         }
+        // A wait for a core counts as work, so that a shortage of cores lengthens the tick.
+        busy += next_pass.elapsed().saturating_sub(TIMER_SLACK);
+        sockets.wait(driver.next_run());
+
+        let began = Instant::now();
+        finish(&mut sockets, &mut driver);
         sockets.read();
-        driver.run();
+        let is_behind = driver.run();
+        sockets.write();
+
+        let ended = Instant::now();
+        if let Some(tick) = meter.on_busy(clock.instant(), std::mem::take(&mut busy) + (ended - began)) {
+            driver.handle(Input::Event(Event::Tick(tick)));
+        }
+        next_pass =
+            if is_behind || sockets.is_behind() { ended } else { ended.max(began + meter.tick().length()) };
+    }
+}
+
+/// Handles what has finished on other threads. The votes that a sync has released wait for nothing else.
+fn finish(sockets: &mut Sockets, driver: &mut Driver) {
+    if driver.handle_own() {
         sockets.write();
     }
 }
