@@ -52,7 +52,8 @@ pub struct Args {
     server_cores: Option<usize>,
     /// Trace the primaries, and report where the time of saves goes.
     #[arg(long)]
-    // Off by default, since a figure should not include the tracing: see journal/mending-the-measure.md.
+    // Off by default, since a figure should not include the tracing. Turn it on to find what to make faster: see
+    // journal/mending-the-measure.md.
     stages: bool,
     #[command(flatten)]
     machines: MachineArgs,
