@@ -199,7 +199,7 @@ mod tests {
             sign_time: Duration::ZERO,
             sync_time: Duration::ZERO,
         };
-        Ctx::new(context, Duration::from_secs(3600))
+        Ctx::new(context, crate::Periods::default())
     }
 
     /// The file has two indexes of data. Every walk opens the last index of a level, so only the first is shared.
@@ -219,6 +219,10 @@ mod tests {
         backfill.queued.extend([(RingId::CATALOG, ProjectId(1), content); 2 * AT_ONCE]);
         while let Some(now) = backfill.deadline() {
             assert!(backfill.poll(now, &mut ctx, &mut out).is_empty());
+            for action in out.extract_if(.., |action| matches!(action, Action::Prefetch(..))) {
+                let Action::Prefetch(_, _, lookups) = action else { unreachable!() };
+                lookups.iter().for_each(|lookup| lookup.run(&*ctx.local_chunks.disk));
+            }
         }
         let is_visit =
             |action: &&Action| matches!(action, Action::Write(Write::Lease(id, _)) if id.hash == first);

@@ -13,14 +13,15 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use keel_machine::{Action, Event, Instant, Notice, Part, Peer, Snapshot};
+use keel_machine::{Action, Disk, Event, Instant, Notice, Part, Peer, PrefetchClass, Snapshot};
 use keel_proof::content::{ChunkId, Need, Piece, Slice, Walk};
-use keel_proof::state::SampleVersion;
+use keel_proof::state::{Bookmark, SampleVersion};
 use keel_proof::{Hash, Height, RingId, ServerId};
 use keel_wire::admin::Doubt;
 use keel_wire::chunks::{Challenge, Response, ToChunks};
 use keel_wire::{Message, Tag};
 
+use crate::aside::Aside;
 use crate::by_size::{BySize, PIECE_VERSIONS};
 use crate::ctx::Ctx;
 use crate::periods::Periods;
@@ -30,6 +31,11 @@ const PATIENCE: Duration = Duration::from_secs(10);
 
 /// How many times to try for a random version. Most sections of a map hold no versions, so it takes many tries.
 const DRAWS: usize = 128;
+/// The tries are spread over this many random rings.
+const RINGS_DRAWN: usize = 8;
+
+/// The most challenges of one member that wait for our disk. Any more are ignored.
+const UNANSWERED: usize = 16;
 
 /// A member's failures are forgotten once it has passed this many challenges in a row.
 const FORGIVEN_AFTER: u64 = 100;
@@ -43,6 +49,7 @@ pub struct Challenger {
     /// The list that was last sent to the consensus part, which puts it in status reports.
     doubts: Vec<Doubt>,
     rng: HashChainRng,
+    choosing: Option<Aside<Option<OpenChallenge>>>,
     /// Whether the last challenge was to pick its version by size.
     went_by_size: bool,
     next_tick: Instant,
@@ -87,6 +94,7 @@ impl Challenger {
             records,
             doubts,
             rng: HashChainRng(seed),
+            choosing: None,
             went_by_size: false,
             next_tick: now + periods.challenge,
             periods,
@@ -112,6 +120,14 @@ impl Challenger {
         ctx: &Ctx,
         out: &mut Vec<Action>,
     ) {
+        if let Some(open) = Aside::finish(&mut self.choosing).flatten() {
+            let tag = Tag(self.rng.below(u64::MAX));
+            let SampleVersion { project, saved, .. } = open.sample_version;
+            let (chunk, offset) = (ChunkId { project, hash: open.piece.hash }, open.piece.range.start);
+            let challenge = Challenge { ring: open.ring, chunk, offset, saved };
+            out.push(send(open.member, ToChunks::Challenge(tag, challenge)));
+            self.open.insert(tag, OpenChallenge { until: now + PATIENCE, ..open });
+        }
         if now < self.next_tick {
             return;
         }
@@ -120,15 +136,8 @@ impl Challenger {
         for (tag, verdict) in judged.collect::<Vec<_>>() {
             self.close(tag, verdict, out);
         }
-        self.went_by_size = !self.went_by_size;
-        let sized = if self.went_by_size { self.choose(now, Some(by_size), ctx) } else { None };
-        if let Some(open) = sized.or_else(|| (0..DRAWS).find_map(|_| self.choose(now, None, ctx))) {
-            let tag = Tag(self.rng.below(u64::MAX));
-            let SampleVersion { project, saved, .. } = open.sample_version;
-            let (chunk, offset) = (ChunkId { project, hash: open.piece.hash }, open.piece.range.start);
-            let challenge = Challenge { ring: open.ring, chunk, offset, saved };
-            out.push(send(open.member, ToChunks::Challenge(tag, challenge)));
-            self.open.insert(tag, open);
+        if self.choosing.is_none() {
+            self.choose(by_size, ctx, out);
         }
     }
 
@@ -136,30 +145,24 @@ impl Challenger {
         self.next_tick
     }
 
-    /// Picks a random ring, version, member and byte. `None` if the pick is not fit for a challenge.
-    fn choose(
-        &mut self,
-        now: Instant,
-        by_size: Option<&BTreeMap<RingId, BySize>>,
-        ctx: &Ctx,
-    ) -> Option<OpenChallenge> {
-        let ring = self.rng.pick(ctx.seats.rings().collect())?;
-        let Snapshot { epoch_chain, certificate, state } = ctx.seats.get(ring)?;
-        let range = &epoch_chain.committee().range;
-        let mut below = |choices| self.rng.below(choices);
-        let sampled = match by_size {
-            Some(by_size) => {
-                state.sample_by_size(range, by_size.get(&ring)?.pick(&mut below)?, PIECE_VERSIONS, below)
-            }
-            None => state.sample_version(range, |choices| below(choices as u64) as usize),
+    /// Picks some rings, and has the background thread find a challenge in one of them.
+    fn choose(&mut self, by_size: &BTreeMap<RingId, BySize>, ctx: &Ctx, out: &mut Vec<Action>) {
+        self.went_by_size = !self.went_by_size;
+        let (rng, spread, goes_by_size) = (&mut self.rng, self.periods.spread, self.went_by_size);
+        let draw = |_| {
+            let ring = rng.pick(ctx.seats.rings().collect())?;
+            let (member, _) = rng.pick(ctx.seats.others(ring, None))?;
+            let piece = by_size.get(&ring).and_then(|pieces| pieces.pick(|choices| rng.below(choices)));
+            Some((ctx.seats.get(ring)?.clone(), member, piece.filter(|_| goes_by_size).cloned()))
         };
-        let sample_version = sampled.ok()??;
-        if certificate.header.time.since(sample_version.saved) < self.periods.spread {
-            return None;
-        }
-        let (member, _) = self.rng.pick(ctx.seats.others(ring, None))?;
-        let piece = piece_at(&sample_version, self.rng.below(sample_version.content.size), ctx)?;
-        Some(OpenChallenge { ring, member, sample_version, piece, lacked_at: None, until: now + PATIENCE })
+        let drawn = Vec::from_iter((0..RINGS_DRAWN).filter_map(draw));
+        let mut rng = HashChainRng(Hash::of("keel/challenge/draws/1", &rng.0));
+        self.choosing = Some(Aside::start(PrefetchClass::Background, out, move |disk| {
+            let sized = drawn.first().map(|(snapshot, member, piece)| (snapshot, *member, piece.as_ref()));
+            let others =
+                drawn.iter().cycle().take(DRAWS).map(|(snapshot, member, _)| (snapshot, *member, None));
+            sized.into_iter().chain(others).find_map(|draw| choose_in(draw, spread, &mut rng, disk))
+        }));
     }
 
     fn close(&mut self, tag: Tag, verdict: Verdict, out: &mut Vec<Action>) {
@@ -188,33 +191,84 @@ impl Challenger {
     }
 }
 
-/// Answers another member's challenge. Returns true if we answered that we lack the chunk. A reconciliation must
-/// then decide whether we need it: fetching it on the challenger's word could bring back chunks that have expired.
-///
-/// `has_all_content` tells whether we believe that we have all the ring's content, as of our latest header.
-pub fn respond(
-    now: Instant,
-    (from, tag): (ServerId, Tag),
-    Challenge { ring, chunk, offset, saved }: Challenge,
-    has_all_content: impl FnOnce() -> bool,
-    ctx: &mut Ctx,
-    out: &mut Vec<Action>,
-) -> bool {
-    let snapshot = ctx.seats.get(ring).filter(|_| ctx.seats.shares(from, ring, chunk.project));
-    let Some(header) = snapshot.map(|snapshot| &snapshot.certificate.header) else { return false };
-    // A copy in the cache does not count.
-    let listed = ctx.local_chunks.kept(&chunk);
-    let response = match listed.and_then(|_| ctx.local_chunks.read(&chunk)) {
-        Some(bytes) => Response::Slice(Slice::cut(&bytes, offset..offset.saturating_add(1))),
-        None if saved < header.time && has_all_content() => Response::Lack(header.height),
-        None => Response::NotYet,
+/// Picks a random version and byte, by size if a piece of the versions is given. `None` if the pick is not fit for a
+/// challenge.
+fn choose_in(
+    (snapshot, member, piece): (&Snapshot, ServerId, Option<&Bookmark>),
+    spread: Duration,
+    rng: &mut HashChainRng,
+    disk: &dyn Disk,
+) -> Option<OpenChallenge> {
+    let (range, state) = (&snapshot.epoch_chain.committee().range, &snapshot.state);
+    let sampled = match piece {
+        Some(piece) => state.sample_by_size(range, piece, PIECE_VERSIONS, |choices| rng.below(choices)),
+        None => state.sample_version(range, |choices| rng.below(choices as u64) as usize),
     };
-    let lost = matches!(response, Response::Lack(_));
-    if listed.is_some() && !matches!(response, Response::Slice(_)) {
-        ctx.mend(now, ring, chunk);
+    let sample_version =
+        sampled.ok()?.filter(|it| snapshot.certificate.header.time.since(it.saved) >= spread)?;
+    let piece = piece_at(&sample_version, rng.below(sample_version.content.size), disk)?;
+    let (ring, until) = (snapshot.ring(), Instant::default());
+    Some(OpenChallenge { ring, member, sample_version, piece, lacked_at: None, until })
+}
+
+/// Answers other members' challenges.
+#[derive(Default)]
+pub struct Responder(Vec<Unanswered>);
+
+struct Unanswered {
+    from: (ServerId, Tag),
+    challenge: Challenge,
+    /// Whether we should have had the chunk by the time that the challenge came.
+    is_due: bool,
+    /// `None` if the disk does not list the chunk, and `Some(None)` if it is damaged.
+    read: Option<Aside<Option<Option<Slice>>>>,
+}
+
+impl Responder {
+    /// `has_all_content` tells whether we believe that we have all the ring's content, as of our latest header.
+    pub fn on_challenge(
+        &mut self,
+        from: (ServerId, Tag),
+        challenge @ Challenge { ring, chunk, offset, saved }: Challenge,
+        has_all_content: impl FnOnce() -> bool,
+        ctx: &Ctx,
+        out: &mut Vec<Action>,
+    ) {
+        let waiting = self.0.iter().filter(|other| other.from.0 == from.0).count();
+        if waiting < UNANSWERED && ctx.seats.shares(from.0, ring, chunk.project) {
+            let cut = move |bytes| Slice::cut(&bytes, offset..offset.saturating_add(1));
+            // A copy in the cache does not count.
+            let read = move |disk: &dyn Disk| disk.keeps(&chunk).then(|| disk.chunk(&chunk).map(cut));
+            let read = Some(Aside::start(PrefetchClass::Bulk, out, read));
+            let is_due = Some(saved) < ctx.seats.time(ring) && has_all_content();
+            self.0.push(Unanswered { from, challenge, is_due, read });
+        }
     }
-    out.push(send(from, ToChunks::Response(tag, response)));
-    lost
+
+    /// Returns the rings in which we have answered that we lack a chunk. A reconciliation must then decide whether we
+    /// need it: fetching it on the challenger's word could bring back chunks that have expired.
+    pub fn poll(&mut self, now: Instant, ctx: &mut Ctx, out: &mut Vec<Action>) -> Vec<RingId> {
+        let mut lacking = Vec::new();
+        self.0.retain_mut(|Unanswered { from: (from, tag), challenge, is_due, read }| {
+            let Some(found) = Aside::finish(read) else { return true };
+            // The height is taken only now, since the chunk may have been collected after the challenge came.
+            let Some(height) = ctx.seats.get(challenge.ring).map(|it| it.certificate.header.height) else {
+                return false;
+            };
+            if matches!(found, Some(None)) {
+                ctx.mend(now, challenge.ring, challenge.chunk);
+            }
+            let response = match found.flatten() {
+                Some(slice) => Response::Slice(slice),
+                None if *is_due => Response::Lack(height),
+                None => Response::NotYet,
+            };
+            lacking.extend(matches!(response, Response::Lack(_)).then_some(challenge.ring));
+            out.push(send(*from, ToChunks::Response(*tag, response)));
+            false
+        });
+        lacking
+    }
 }
 
 impl OpenChallenge {
@@ -257,14 +311,18 @@ impl HashChainRng {
 
 /// The chunk that holds this byte of the version. `None` unless we have the chunk ourselves, since a member cannot
 /// be blamed for a chunk that may not exist.
-fn piece_at(SampleVersion { project, content, .. }: &SampleVersion, offset: u64, ctx: &Ctx) -> Option<Piece> {
+fn piece_at(
+    SampleVersion { project, content, .. }: &SampleVersion,
+    offset: u64,
+    disk: &dyn Disk,
+) -> Option<Piece> {
     let id = |hash| ChunkId { project: *project, hash };
     let mut walk = Walk::range(*content, offset..offset + 1).ok()?;
     loop {
         match walk.need()? {
-            Need::Index(hash) => walk.open(&ctx.local_chunks.read(&id(hash))?).ok()?,
+            Need::Index(hash) => walk.open(&disk.chunk(&id(hash))?).ok()?,
             Need::Data(piece) => {
-                return (ctx.local_chunks.kept(&id(piece.hash))?.size == piece.size).then_some(piece);
+                return (disk.size(&id(piece.hash))? == piece.size).then_some(piece);
             }
         }
     }

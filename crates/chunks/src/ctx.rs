@@ -12,9 +12,11 @@ use keel_proof::limits::RING_MEMBERS;
 use keel_proof::{Blob, Hash, Invalid, ProjectId, RingId, ServerId, Time};
 use keel_wire::chunks::{Relay, Transfer};
 
-use crate::fetch::{Fetcher, transfer};
+use crate::fetch::{Fetched, Fetcher, transfer};
 use crate::local_chunks::LocalChunks;
+use crate::periods::Periods;
 use crate::seats::Seats;
+use crate::supply::{Found, Request, Supply};
 use crate::unsaved::{self, Unsaved};
 use crate::unstored::Unstored;
 
@@ -38,6 +40,9 @@ pub struct Ctx {
     pub seats: Seats,
     pub local_chunks: LocalChunks,
     pub fetcher: Fetcher,
+    /// The refills' fetches that ended before this poll.
+    pub fetched: Vec<(ChunkId, Fetched)>,
+    pub supply: Supply,
     pub unstored: Unstored,
     pub unsaved: Unsaved,
     /// For each leaver, the most that the chunks which we fetched at its request may take, and when they expire.
@@ -50,12 +55,14 @@ pub struct Ctx {
 }
 
 impl Ctx {
-    pub fn new(context: Context, lease: Duration) -> Self {
+    pub fn new(context: Context, Periods { lease, refill_bytes_per_second, .. }: Periods) -> Self {
         let local_chunks = LocalChunks::new(context.disk.clone());
         Self {
             seats: Seats::new(context),
             local_chunks,
-            fetcher: Fetcher::default(),
+            fetcher: Fetcher::new(refill_bytes_per_second),
+            fetched: Vec::new(),
+            supply: Supply::new(refill_bytes_per_second),
             unstored: Unstored::default(),
             unsaved: Unsaved::default(),
             handed_over: BTreeMap::new(),
@@ -85,7 +92,7 @@ impl Ctx {
 
     /// Goes on counting unsaved uploads. Returns the ring that should collect, if some were abandoned.
     pub fn count_unsaved(&mut self, now: Instant, out: &mut Vec<Action>) -> Option<RingId> {
-        self.seats.collector(self.unsaved.poll(now, self.lease, &self.seats, &self.local_chunks, out)?)
+        self.seats.collector(self.unsaved.poll(now, self.lease, &self.seats, out)?)
     }
 
     /// Starts fetching a chunk at `at`, unless it has arrived by then. `source` is asked first, if given. Returns
@@ -174,8 +181,9 @@ impl Ctx {
         match message {
             // ⚠ Answer from the disk, whatever we know of the ring. A leaver may have the only honest copy, and knows
             // nothing of the ring after a restart, nor of the rings that split off from it (rule M3).
-            Transfer::Want { wait } => self.serve(now, from, ring, chunk, wait, out),
-            _ if !self.seats.keeps(ring, chunk.project) => {}
+            Transfer::Want { wait } => self.serve(Request { from, ring, chunk, wait }, false, out),
+            Transfer::Refill => self.serve(Request { from, ring, chunk, wait: false }, true, out),
+            _ if !self.seats.keeps(ring, chunk.project) && !self.fetcher.is_for_refill(&chunk) => {}
             Transfer::Push { .. } if !self.seats.shares(from, ring, chunk.project) => {}
             Transfer::Lack => self.fetcher.refused(now, from, chunk, out),
             Transfer::Coming => self.fetcher.on_coming(now, from, chunk),
@@ -183,10 +191,15 @@ impl Ctx {
                 let (peer, why) = (Peer::Server(from), Invalid::Content);
                 out.push(Action::Notice(Notice::Misbehaved { peer, why }));
                 self.fetcher.shun(now, from, out);
+                self.fetcher.refused(now, from, chunk, out);
             }
             Transfer::Here(bytes) if self.fetcher.wants(&chunk) => {
                 self.fetcher.delivered(now, from, chunk);
                 self.receive(now, ring, chunk, bytes, out);
+            }
+            Transfer::Here(bytes) if self.fetcher.is_for_refill(&chunk) => {
+                self.fetcher.delivered(now, from, chunk);
+                self.fetcher.arrived(chunk, &bytes, out);
             }
             Transfer::Here(_) | Transfer::Taken => {}
             Transfer::Take => self.take_over(now, from, ring, chunk, out),
@@ -252,24 +265,38 @@ impl Ctx {
         true
     }
 
-    /// Answers a request for a chunk. With `wait`, a chunk that we are still fetching is sent on when it arrives.
-    fn serve(
+    /// Acknowledges a request for a chunk, and answers it from memory or has the chunk read.
+    fn serve(&mut self, request: Request, is_refill: bool, out: &mut Vec<Action>) {
+        out.push(transfer(request.from, request.ring, request.chunk, Transfer::Coming));
+        if is_refill || !self.serve_from_memory(request, out) {
+            self.supply.queue(request, is_refill);
+        }
+    }
+
+    /// Returns whether the request is dealt with. With `wait`, a chunk that we are still fetching is sent on when it
+    /// arrives.
+    fn serve_from_memory(
         &mut self,
-        now: Instant,
-        to: ServerId,
-        ring: RingId,
-        chunk: ChunkId,
-        wait: bool,
+        Request { from, ring, chunk, wait }: Request,
         out: &mut Vec<Action>,
-    ) {
-        let listed = self.local_chunks.kept(&chunk).is_some();
-        let bytes = self.local_chunks.read(&chunk).or_else(|| self.unstored.get(&chunk).filter(|_| !listed));
-        if bytes.is_some() || wait && self.fetcher.promise(chunk, to) {
-            out.push(transfer(to, ring, chunk, Transfer::Coming));
-            out.extend(bytes.map(|bytes| transfer(to, ring, chunk, Transfer::Here(bytes))));
-        } else {
-            out.push(transfer(to, ring, chunk, Transfer::Lack));
-            if listed && self.seats.keeps(ring, chunk.project) {
+    ) -> bool {
+        let bytes = self.local_chunks.recent(&chunk).or_else(|| self.unstored.get(&chunk));
+        let sent = bytes.map(|bytes| out.push(transfer(from, ring, chunk, Transfer::Here(bytes))));
+        sent.is_some() || wait && self.fetcher.promise(chunk, from)
+    }
+
+    /// Answers the requests whose chunks have been read.
+    pub fn serve_from_disk(&mut self, now: Instant, out: &mut Vec<Action>) {
+        for (request, Found { was_listed, bytes }) in self.supply.poll(now, out) {
+            let Request { from, ring, chunk, .. } = request;
+            if let Some(bytes) = bytes {
+                out.push(transfer(from, ring, chunk, Transfer::Here(bytes)));
+                continue;
+            }
+            if !self.serve_from_memory(request, out) {
+                out.push(transfer(from, ring, chunk, Transfer::Lack));
+            }
+            if was_listed && self.seats.keeps(ring, chunk.project) {
                 self.replace_damaged(now, ring, chunk);
             }
         }

@@ -2,23 +2,27 @@
 //!
 //! - A chunk is requested from one member at a time. The next member is asked if that one lacks the chunk, sends
 //!   wrong bytes or is silent.
-//! - Each member is asked for at most a [`Window`] of chunks at once. There is no other flow control.
+//! - Each member is asked for at most a [`Window`] of chunks at once. A refill gets the room that is left in it, within
+//!   the rate that the operator has set.
 //! - Once every member has failed twice, the chunk is given up. Callers see that it is neither wanted nor stored.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::num::NonZero;
 use std::time::Duration;
 
-use keel_machine::flow::BanList;
+use keel_machine::flow::{BanList, RateLimit};
 use keel_machine::{Action, Instant, Notice, Peer, RareEvent};
 use keel_proof::content::ChunkId;
 use keel_proof::{Blob, RingId, ServerId};
 use keel_wire::Message;
 use keel_wire::chunks::{ToChunks, Transfer};
 
-use crate::window::Window;
+use crate::seats::Holders;
+use crate::window::{PARTS, Window, parts_of};
 
-/// The most chunks that may be wanted at once.
+/// The most chunks that may be wanted at once, and how many more for refills.
 const MAX_WANTS: usize = 32 * 1024;
+const MAX_REFILLS: usize = 16 * 1024;
 const ROUNDS: usize = 2;
 const BETWEEN_ROUNDS: Duration = Duration::from_millis(300);
 
@@ -29,7 +33,6 @@ const DROPPED: Duration = Duration::from_secs(10);
 /// How long a member that was silent or lied is asked last.
 const SHUNNED_FOR: Duration = Duration::from_secs(20);
 
-#[derive(Default)]
 pub struct Fetcher {
     wants: BTreeMap<ChunkId, Want>,
     sources: BTreeMap<ServerId, Source>,
@@ -39,6 +42,24 @@ pub struct Fetcher {
     scheduled: BTreeSet<(Instant, ChunkId)>,
     /// The chunks that have arrived or been given up on. The intake empties this list.
     pub settled: Vec<ChunkId>,
+    /// The same for the refills.
+    pub fetched: Vec<(ChunkId, Fetched)>,
+    /// How many of the wants are for refills.
+    refills: usize,
+    /// The source of the refill's last chunk, and how many more parts it is to get before another is chosen.
+    run: (ServerId, usize),
+    runs: usize,
+    rate: RateLimit<20>,
+    refill_bytes_per_second: NonZero<u64>,
+    waits_for_rate: bool,
+}
+
+/// How the fetch of a chunk ended.
+#[derive(Clone)]
+pub enum Fetched {
+    From(ServerId, Blob),
+    /// These sources never answered. The others lack the chunk.
+    Unanswered(Vec<ServerId>),
 }
 
 /// A chunk that is being fetched.
@@ -53,16 +74,26 @@ struct Want {
     promised: BTreeSet<ServerId>,
     /// The chunk's time in [`Fetcher::scheduled`], if it is there.
     scheduled_at: Option<Instant>,
+    /// What it takes of a window.
+    parts: usize,
+    /// The sources that have said that they lack it.
+    deniers: Vec<ServerId>,
+    for_refill: bool,
+    for_others: bool,
 }
 
 /// A server that chunks are fetched from.
 struct Source {
     round_trip: Duration,
     window: Window,
-    /// The chunks that wait for room in the window.
-    queued: VecDeque<ChunkId>,
-    /// The outstanding requests, with the time at which each was sent.
-    asked: BTreeMap<ChunkId, Instant>,
+    /// The chunks that wait for room in the window. Those that only a refill wants are in the second queue.
+    queued: [VecDeque<ChunkId>; 2],
+    /// The outstanding requests, with the time at which each was sent and its parts of the window.
+    asked: BTreeMap<ChunkId, (Instant, usize)>,
+    asked_by_age: BTreeSet<(Instant, ChunkId)>,
+    asked_parts: usize,
+    /// The parts that a refill has queued since the window was last filled, or all of them if some chunk found no room.
+    booked_parts: usize,
     /// When the source last delivered a chunk, or when it was first asked after being idle.
     heard: Instant,
     /// A delivery lifts the source's ban, since the source may only have been delayed. That can happen again only
@@ -71,6 +102,22 @@ struct Source {
 }
 
 impl Want {
+    fn new(ring: RingId, sources: Vec<ServerId>, parts: usize) -> Self {
+        let (failures, relayed, promised, scheduled_at, deniers, for_refill, for_others) = Default::default();
+        Self {
+            ring,
+            sources,
+            failures,
+            relayed,
+            promised,
+            scheduled_at,
+            parts,
+            deniers,
+            for_refill,
+            for_others,
+        }
+    }
+
     fn source(&self) -> ServerId {
         self.sources[self.failures % self.sources.len()]
     }
@@ -78,8 +125,32 @@ impl Want {
 
 impl Source {
     fn new(round_trip: Duration) -> Self {
-        let (never, queued, asked) = (Instant::default(), VecDeque::new(), BTreeMap::new());
-        Self { round_trip, window: Window::default(), queued, asked, heard: never, forgivable_from: never }
+        let (window, queued, asked, asked_by_age, asked_parts, booked_parts, heard, forgivable_from) =
+            Default::default();
+        Self {
+            round_trip,
+            window,
+            queued,
+            asked,
+            asked_by_age,
+            asked_parts,
+            booked_parts,
+            heard,
+            forgivable_from,
+        }
+    }
+
+    fn spare_parts(&self) -> usize {
+        self.window
+            .parts()
+            .saturating_sub(self.asked_parts + self.booked_parts + self.queued[0].len() * PARTS)
+    }
+
+    /// Ends the request for a chunk. Returns whether there was one.
+    fn close(&mut self, chunk: ChunkId) -> bool {
+        let Some((at, parts)) = self.asked.remove(&chunk) else { return false };
+        self.asked_parts -= parts;
+        self.asked_by_age.remove(&(at, chunk))
     }
 
     fn silent_at(&self) -> Instant {
@@ -87,18 +158,42 @@ impl Source {
     }
 
     fn deadline(&self) -> Option<Instant> {
-        self.asked.values().min().map(|oldest| self.silent_at().min(*oldest + DROPPED))
+        self.asked_by_age.first().map(|(oldest, _)| self.silent_at().min(*oldest + DROPPED))
     }
 }
 
 impl Fetcher {
+    pub fn new(refill_bytes_per_second: NonZero<u64>) -> Self {
+        let (wants, sources, shunned, scheduled, settled, fetched) = Default::default();
+        let (refills, run, runs, rate, waits_for_rate) = Default::default();
+        Self {
+            wants,
+            sources,
+            shunned,
+            scheduled,
+            settled,
+            fetched,
+            refills,
+            run,
+            runs,
+            rate,
+            refill_bytes_per_second,
+            waits_for_rate,
+        }
+    }
+
+    pub fn is_for_refill(&self, chunk: &ChunkId) -> bool {
+        self.wants.get(chunk).is_some_and(|want| want.for_refill)
+    }
+
+    /// Whether the chunk is wanted by anything but a refill, which stores its own chunks.
     pub fn wants(&self, chunk: &ChunkId) -> bool {
-        self.wants.contains_key(chunk)
+        self.wants.get(chunk).is_some_and(|want| want.for_others)
     }
 
     /// Whether we can fetch more chunks at another server's request without crowding out uploads and repairs.
     pub fn has_room_to_spare(&self) -> bool {
-        self.wants.len() < MAX_WANTS / 8
+        self.wants.len() - self.refills < MAX_WANTS / 8
     }
 
     /// Starts fetching a chunk at `at`. `sources` are the servers to ask in turn, with the round trip to each.
@@ -111,23 +206,83 @@ impl Fetcher {
         sources: Vec<(ServerId, Duration)>,
         relayed: bool,
     ) -> bool {
-        if self.wants(&chunk) || self.wants.len() >= MAX_WANTS || sources.is_empty() {
-            return self.wants(&chunk);
+        if let Some(want) = self.wants.get_mut(&chunk) {
+            want.for_others = true;
+            return true;
         }
-        for (server, round_trip) in &sources {
-            self.sources.entry(*server).or_insert_with(|| Source::new(*round_trip));
+        if self.wants.len() - self.refills >= MAX_WANTS || sources.is_empty() {
+            return false;
         }
-        let mut sources: Vec<_> = sources.into_iter().map(|(server, _)| server).collect();
+        let mut sources = self.enlist(&sources);
         let is_shunned = |server: &ServerId| self.shunned.contains(at, *server);
         // Wait only for the source that the client planned. Waiting for another could form a cycle of members that
         // wait for each other.
         let relayed = relayed && !is_shunned(&sources[0]);
         sources.sort_by_key(is_shunned);
-        let promised = BTreeSet::new();
-        self.wants
-            .insert(chunk, Want { ring, sources, failures: 0, relayed, promised, scheduled_at: Some(at) });
+        let want =
+            Want { relayed, scheduled_at: Some(at), for_others: true, ..Want::new(ring, sources, PARTS) };
+        self.wants.insert(chunk, want);
         self.scheduled.insert((at, chunk));
         true
+    }
+
+    /// Starts fetching a chunk for a refill, unless no member has room for it now, or the rate does not allow it.
+    pub fn refill(
+        &mut self,
+        now: Instant,
+        ring: RingId,
+        chunk: ChunkId,
+        size: u64,
+        holders: &Holders,
+    ) -> bool {
+        if let Some(want) = self.wants.get_mut(&chunk) {
+            self.refills += usize::from(!std::mem::replace(&mut want.for_refill, true));
+            return true;
+        }
+        self.waits_for_rate = !self.rate.is_open(now);
+        if self.waits_for_rate || self.refills >= MAX_REFILLS {
+            return false;
+        }
+        let (mut sources, parts) = (self.enlist(&holders.members), parts_of(size));
+        if (self.run.1 == 0 || !sources.contains(&self.run.0)) && !self.begin_run(now, &sources) {
+            return false;
+        }
+        // If the first source lacks the run, the others take turns to be next.
+        let turn = self.runs % sources.len();
+        sources.rotate_left(turn);
+        sources.extend(self.enlist(&holders.former));
+        sources.sort_by_key(|server| (*server != self.run.0, self.shunned.contains(now, *server)));
+        let source = self.source(sources[0]);
+        source.queued[1].push_back(chunk);
+        source.booked_parts += parts;
+        self.wants.insert(chunk, Want { for_refill: true, ..Want::new(ring, sources, parts) });
+        (self.refills, self.run.1) = (self.refills + 1, self.run.1.saturating_sub(parts));
+        self.rate.spend(now, size, self.refill_bytes_per_second.get());
+        true
+    }
+
+    /// Gives the refill's next chunks to the member with the most room, if any has room for a whole chunk.
+    fn begin_run(&mut self, now: Instant, members: &[ServerId]) -> bool {
+        let rank =
+            |server: &ServerId| (!self.shunned.contains(now, *server), self.sources[server].spare_parts());
+        let best = members.iter().copied().rev().max_by_key(rank).filter(|server| rank(server).1 >= PARTS);
+        best.map(|server| (self.run, self.runs) = ((server, PARTS), self.runs + 1)).is_some()
+    }
+
+    fn enlist(&mut self, sources: &[(ServerId, Duration)]) -> Vec<ServerId> {
+        for (server, round_trip) in sources {
+            self.sources.entry(*server).or_insert_with(|| Source::new(*round_trip));
+        }
+        sources.iter().map(|(server, _)| *server).collect()
+    }
+
+    /// Stops wanting a chunk, and tells those who wanted it how that ended.
+    fn end(&mut self, chunk: ChunkId, fetched: impl FnOnce(&Want) -> Fetched) -> Option<Want> {
+        let want = self.wants.remove(&chunk)?;
+        self.refills -= usize::from(want.for_refill);
+        self.fetched.extend(want.for_refill.then(|| (chunk, fetched(&want))));
+        self.settled.extend(want.for_others.then_some(chunk));
+        Some(want)
     }
 
     /// Promises to send a chunk to `to` when it arrives. Returns false unless the first request for the chunk is
@@ -140,8 +295,8 @@ impl Fetcher {
     /// Handles a source's acknowledgement of a request, which measures the round trip.
     pub fn on_coming(&mut self, now: Instant, from: ServerId, chunk: ChunkId) {
         let Some(source) = self.sources.get_mut(&from) else { return };
-        let Some(asked) = source.asked.get(&chunk) else { return };
-        source.window.on_echo(now, now.since(*asked));
+        let Some((asked, parts)) = source.asked.get(&chunk) else { return };
+        source.window.on_echo(now, now.since(*asked), *parts);
     }
 
     /// Records that a source delivered a chunk, and adjusts the source's window.
@@ -151,26 +306,31 @@ impl Fetcher {
             self.shunned.lift(from);
             source.forgivable_from = now + SHUNNED_FOR;
         }
-        let Some(asked) = source.asked.get(&chunk) else { return };
-        source.window.on_chunk(now.since(*asked), source.asked.len());
+        let Some((asked, parts)) = source.asked.get(&chunk) else { return };
+        source.window.on_chunk(now.since(*asked), *parts, source.asked_parts);
         source.heard = now;
     }
 
     /// Stops fetching a chunk that has arrived by any route, and sends it to the members that it was promised to.
     pub fn arrived(&mut self, chunk: ChunkId, bytes: &Blob, out: &mut Vec<Action>) {
-        let Some(want) = self.wants.remove(&chunk) else { return };
+        let Some(want) = self.end(chunk, |want| Fetched::From(want.source(), bytes.clone())) else { return };
         if let Some(at) = want.scheduled_at {
             self.scheduled.remove(&(at, chunk));
-        } else if self.source(want.source()).asked.remove(&chunk).is_none() {
-            self.source(want.source()).queued.retain(|queued| *queued != chunk);
+        } else if !self.source(want.source()).close(chunk) {
+            self.source(want.source())
+                .queued
+                .iter_mut()
+                .for_each(|queue| queue.retain(|queued| *queued != chunk));
         }
         let here = |to| transfer(to, want.ring, chunk, Transfer::Here(bytes.clone()));
         out.extend(want.promised.iter().copied().map(here));
-        self.settled.push(chunk);
     }
 
     pub fn refused(&mut self, now: Instant, from: ServerId, chunk: ChunkId, out: &mut Vec<Action>) {
-        if self.sources.get_mut(&from).is_some_and(|source| source.asked.remove(&chunk).is_some()) {
+        if let Some(want) = self.wants.get_mut(&chunk).filter(|want| !want.deniers.contains(&from)) {
+            want.deniers.push(from);
+        }
+        if self.sources.get_mut(&from).is_some_and(|source| source.close(chunk)) {
             self.try_next(now, chunk, out);
         }
     }
@@ -180,7 +340,9 @@ impl Fetcher {
         let Some(source) = self.sources.get_mut(&server) else { return };
         self.shunned.ban(now, server, SHUNNED_FOR);
         source.window.close();
-        let owed = std::mem::take(&mut source.asked).into_keys().chain(std::mem::take(&mut source.queued));
+        (source.asked_by_age, source.asked_parts, self.run) = Default::default();
+        let queued = std::mem::take(&mut source.queued).into_iter().flatten();
+        let owed = std::mem::take(&mut source.asked).into_keys().chain(queued);
         owed.for_each(|chunk| self.try_next(now, chunk, out));
     }
 
@@ -202,27 +364,41 @@ impl Fetcher {
             self.scheduled.pop_first();
             let want = self.wants.get_mut(&chunk).expect("what rests is wanted");
             want.scheduled_at = None;
-            let server = want.source();
-            self.source(server).queued.push_back(chunk);
+            let (server, queue) = (want.source(), usize::from(!want.for_others));
+            self.source(server).queued[queue].push_back(chunk);
         }
+        self.waits_for_rate &= !self.rate.is_open(now);
         for (server, source) in &mut self.sources {
             if source.asked.is_empty() {
                 source.heard = now;
             }
-            while source.asked.len() < source.window.chunks()
-                && let Some(chunk) = source.queued.pop_front()
-            {
-                let want = &self.wants[&chunk];
-                let wait = want.relayed && want.failures == 0;
-                out.push(transfer(*server, want.ring, chunk, Transfer::Want { wait }));
-                source.asked.insert(chunk, now);
+            source.booked_parts = 0;
+            for queue in &mut source.queued {
+                let fits = |parts, chunk: &ChunkId| parts + self.wants[chunk].parts <= source.window.parts();
+                while let Some(chunk) = queue.pop_front_if(|chunk| fits(source.asked_parts, chunk)) {
+                    let want = &self.wants[&chunk];
+                    let wait = want.relayed && want.failures == 0;
+                    let request = if want.for_others { Transfer::Want { wait } } else { Transfer::Refill };
+                    out.push(transfer(*server, want.ring, chunk, request));
+                    source.asked.insert(chunk, (now, want.parts));
+                    source.asked_by_age.insert((now, chunk));
+                    source.asked_parts += want.parts;
+                }
+                if !queue.is_empty() {
+                    source.booked_parts = source.window.parts();
+                    break;
+                }
             }
         }
     }
 
     pub fn deadline(&self) -> Option<Instant> {
         let scheduled = self.scheduled.first().map(|(at, _)| *at);
-        self.sources.values().filter_map(Source::deadline).chain(scheduled).min()
+        let refills = [
+            self.waits_for_rate.then(|| self.rate.opens()),
+            self.fetched.first().map(|_| Instant::default()),
+        ];
+        self.sources.values().map(Source::deadline).chain(refills).flatten().chain(scheduled).min()
     }
 
     /// Moves a chunk on to its next source, or gives it up. The chunk must not be in any source's queue or window.
@@ -232,8 +408,9 @@ impl Fetcher {
         out.extend(broken.into_iter().map(|to| transfer(to, want.ring, chunk, Transfer::Lack)));
         want.failures += 1;
         if want.failures == ROUNDS * want.sources.len() {
-            self.wants.remove(&chunk);
-            self.settled.push(chunk);
+            let unanswered =
+                want.sources.iter().copied().filter(|server| !want.deniers.contains(server)).collect();
+            self.end(chunk, |_| Fetched::Unanswered(unanswered));
         } else {
             let at =
                 if want.failures.is_multiple_of(want.sources.len()) { now + BETWEEN_ROUNDS } else { now };

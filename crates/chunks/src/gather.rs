@@ -1,15 +1,16 @@
 //! Gathering: walking the chunk tree of some content, and fetching every chunk that this server lacks. The walk
-//! advances a bounded number of steps at a time. Receipts, backfill and reconciliation all use it.
+//! advances a bounded number of steps at a time. Receipts and backfill use it, since they lease each chunk.
 //!
 //! The walk over a saved version goes on past a chunk that it cannot get, since the chunks that we do have must still
-//! be marked or leased. It then fetches only index chunks, which a nearly full server holds in memory.
+//! be leased. It then fetches only index chunks, which a nearly full server holds in memory.
 
 use std::time::Duration;
 
-use keel_machine::{Action, Instant, Lease};
+use keel_machine::{Action, Instant, Lease, PrefetchClass};
 use keel_proof::content::{ChunkId, Content, DistinctWalk, Visited};
-use keel_proof::{Hash, Invalid, ProjectId, RingId, ServerId, Time};
+use keel_proof::{Blob, Hash, Invalid, ProjectId, RingId, ServerId, Time};
 
+use crate::aside::Aside;
 use crate::ctx::{Ctx, LEASE_MARGIN};
 use crate::read_back::{Asker, Reading};
 
@@ -28,6 +29,8 @@ pub struct Gathering {
     missing: Vec<(Hash, Option<u64>)>,
     /// The chunks being read back, with their sizes likewise.
     readings: Vec<(Hash, Option<u64>, Reading)>,
+    /// The index chunk that is being read.
+    index: Option<Aside<Option<Blob>>>,
     /// Why the first chunk that the walk went past is missing.
     passed_over: Option<Failure>,
     is_cut_short: bool,
@@ -86,15 +89,14 @@ pub struct Gap {
     pub unwalked: Option<ProjectId>,
 }
 
-/// The steps that gatherings may still take in this poll, and the chunks that they have come across.
+/// The steps that gatherings may still take in this poll.
 pub struct Budget {
     pub steps: usize,
-    pub seen: Vec<ChunkId>,
 }
 
 impl Budget {
     pub fn of(steps: usize) -> Self {
-        Self { steps, seen: Vec::new() }
+        Self { steps }
     }
 }
 
@@ -111,6 +113,7 @@ impl Gathering {
             options,
             missing: Vec::new(),
             readings: Vec::new(),
+            index: None,
             passed_over: None,
             is_cut_short: false,
         })
@@ -172,14 +175,17 @@ impl Gathering {
             }
             budget.steps -= 1;
             let Some((ChunkId { hash, .. }, size)) = self.walk.need(visited) else { break };
-            budget.seen.push(self.id(hash));
+            if size.is_none() && self.is_reading_index(hash, ctx, out) {
+                return Ok(Progress::Waiting);
+            }
+            let index = Aside::finish(&mut self.index).flatten();
             if !is_admitted && ctx.local_chunks.size(&self.id(hash)).is_none() {
                 return Err(Failure::OverQuota);
             }
             let lease =
                 if ctx.claim(now, self.ring, self.id(hash), out) { fetched } else { self.options.lease };
             if !(self.find_and_lease(hash, size, lease, ctx, out)?
-                && (size.is_some() || self.open(hash, ctx)?))
+                && (size.is_some() || self.open(hash, index, ctx)?))
             {
                 match ctx
                     .unstored
@@ -264,9 +270,27 @@ impl Gathering {
         Ok(found.is_some())
     }
 
-    /// Descends into an index chunk. Returns false if the chunk turns out to be damaged.
-    fn open(&mut self, hash: Hash, ctx: &Ctx) -> Result<bool, Failure> {
-        let Some(index) = ctx.local_chunks.read(&self.id(hash)) else { return Ok(false) };
+    /// Has another thread read an index chunk, unless it is in memory. That thread also looks up the chunks that the
+    /// index lists, so that our own lookups of them do not wait for the device.
+    fn is_reading_index(&mut self, hash: Hash, ctx: &Ctx, out: &mut Vec<Action>) -> bool {
+        let id = self.id(hash);
+        if self.index.is_none() && !ctx.local_chunks.is_recent(&id) {
+            let mut walk = self.walk.clone();
+            self.index = Some(Aside::start(PrefetchClass::Small, out, move |disk| {
+                let (index, visited) = (disk.chunk(&id)?, &mut Visited::default());
+                _ = walk.open(&index);
+                while let Some((chunk, Some(_))) = walk.need(visited) {
+                    disk.kept(&chunk);
+                }
+                Some(index)
+            }));
+        }
+        self.index.as_ref().is_some_and(|index| !index.is_ready())
+    }
+
+    /// Descends into an index chunk, which is new or has been `read`. Returns false if it turned out to be damaged.
+    fn open(&mut self, hash: Hash, read: Option<Blob>, ctx: &Ctx) -> Result<bool, Failure> {
+        let Some(index) = read.or_else(|| ctx.local_chunks.recent(&self.id(hash))) else { return Ok(false) };
         self.walk.open(&index).map(|()| true).map_err(Failure::Malformed)
     }
 

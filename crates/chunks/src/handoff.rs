@@ -16,6 +16,7 @@ use keel_proof::content::ChunkId;
 use keel_proof::{Committee, Hash, RingId, ServerId};
 use keel_wire::chunks::Transfer;
 
+use crate::aside::Pager;
 use crate::ctx::{Ctx, LEASE_MARGIN};
 use crate::fetch::transfer;
 
@@ -23,8 +24,8 @@ const AT_ONCE: usize = 512;
 const ASK_EVERY: Duration = Duration::from_millis(500);
 const PATIENCE: Duration = Duration::from_secs(60);
 
-/// The search for uploads to hand to newcomers looks at [`STEPS`] chunks in each tick.
-const TICK: Duration = Duration::from_millis(50);
+/// The search for uploads to hand to newcomers looks at [`STEPS`] chunks in two ticks.
+const TICK: Duration = Duration::from_millis(25);
 const STEPS: usize = 256;
 
 #[derive(Default)]
@@ -95,7 +96,7 @@ impl Handoff {
 #[derive(Default)]
 pub struct Newcomers {
     /// For each newcomer: the last chunk that the search looked at, or `None` once that has finished.
-    searches: BTreeMap<(RingId, ServerId), (Option<ChunkId>, Handoff)>,
+    searches: BTreeMap<(RingId, ServerId), (Option<ChunkId>, Pager, Handoff)>,
     /// The search that was polled last, so that they take turns.
     polled_last: Option<(RingId, ServerId)>,
     next_tick: Instant,
@@ -111,22 +112,25 @@ impl Newcomers {
         for member in
             now.members.iter().filter(|member| member.server != me && !before.members.contains(member))
         {
-            self.searches.insert((now.ring, member.server), (Some(start), Handoff::default()));
+            self.searches
+                .insert((now.ring, member.server), (Some(start), Pager::default(), Handoff::default()));
         }
     }
 
     pub fn on_taken(&mut self, member: ServerId, ring: RingId, chunk: ChunkId) {
-        self.searches.entry((ring, member)).and_modify(|(_, handoff)| handoff.on_taken(member, chunk));
+        self.searches.entry((ring, member)).and_modify(|(.., handoff)| handoff.on_taken(member, chunk));
     }
 
     pub fn poll(&mut self, now: Instant, ctx: &Ctx, out: &mut Vec<Action>) {
         let next = self.searches.iter_mut().min_by_key(|(key, _)| Some(**key) <= self.polled_last);
-        let Some((&(ring, newcomer), (after, handoff))) = next.filter(|_| self.next_tick <= now) else {
+        let Some((&(ring, newcomer), (after, pager, handoff))) = next.filter(|_| self.next_tick <= now)
+        else {
             return;
         };
         (self.polled_last, self.next_tick) = (Some((ring, newcomer)), now + TICK);
-        if after.is_some() && handoff.has_room() {
-            let mut page = ctx.local_chunks.disk.kept_after(*after, STEPS);
+        if let Some(mut page) =
+            after.filter(|_| handoff.has_room()).and_then(|after| pager.page(after, STEPS, out))
+        {
             page.retain(|(chunk, _)| ctx.seats.shares(newcomer, ring, chunk.project));
             *after = page.last().map(|(last, _)| *last);
             let uploads =

@@ -13,14 +13,18 @@
 //!
 //! - fetches content that was saved on other members' receipts (`backfill`);
 //! - checks that it has every chunk of every version, and collects the chunks that no version needs (`reconcile`);
+//! - fetches what that check or a state transfer finds missing (`refill`), and gives others what they ask for (`supply`);
 //! - counts what each project with a quota has uploaded and not saved (`unsaved`);
 //! - reads its chunks back to find damage (`scrub`);
 //! - checks that the other members still have their chunks (`challenge`);
 //! - passes unfinished uploads to a member that is new, or has lost its disk (`handoff`);
 //! - deletes the chunks of a ring that it has left (`purge`), after passing unfinished uploads on (`handoff`).
+//!
+//! The store's threads do the reading (`aside`), and give all the background work one bounded share of the disk.
 
 #![warn(clippy::disallowed_methods, clippy::iter_over_hash_type)]
 
+mod aside;
 mod backfill;
 mod by_size;
 mod challenge;
@@ -29,13 +33,16 @@ mod fetch;
 mod gather;
 mod handoff;
 mod intake;
+mod listing;
 mod local_chunks;
 mod periods;
 mod purge;
 mod read_back;
 mod reconcile;
+mod refill;
 mod scrub;
 mod seats;
+mod supply;
 mod unsaved;
 mod unstored;
 mod window;
@@ -46,7 +53,7 @@ use keel_wire::Message;
 use keel_wire::chunks::{ToChunks, Transfer};
 
 use backfill::Backfill;
-use challenge::Challenger;
+use challenge::{Challenger, Responder};
 use ctx::Ctx;
 use gather::Gap;
 use handoff::Newcomers;
@@ -54,6 +61,7 @@ use intake::Intake;
 pub use periods::Periods;
 use purge::Purge;
 use reconcile::Reconciler;
+use refill::Transfers;
 use scrub::Scrub;
 
 /// The [`Machine`] of the chunks part.
@@ -64,6 +72,8 @@ pub struct ChunkServer {
     reconciler: Reconciler,
     scrub: Scrub,
     challenger: Challenger,
+    responder: Responder,
+    transfers: Transfers,
     purge: Purge,
     newcomers: Newcomers,
 }
@@ -80,9 +90,11 @@ impl ChunkServer {
                 Hash::of("keel/challenger/1", &context.entropy),
                 periods,
             ),
+            responder: Responder::default(),
+            transfers: Transfers::default(),
             purge: Purge::default(),
             newcomers: Newcomers::default(),
-            ctx: Ctx::new(context, periods.lease),
+            ctx: Ctx::new(context, periods),
         }
     }
 
@@ -110,7 +122,10 @@ impl ChunkServer {
             Event::Lacking(ring, chunk) => self.ctx.mend(now, ring, chunk),
             Event::Directory(directory) => self.ctx.seats.directory = directory,
             Event::Behind { epoch_chain, .. } => self.purge.cancel(epoch_chain.committee().ring),
+            Event::Refill(order) => self.transfers.on_order(*order),
             Event::Left(epoch_chain) => {
+                self.transfers.leave(epoch_chain.committee().ring);
+                self.scrub.leave(epoch_chain.committee().ring);
                 self.ctx.seats.leave(epoch_chain.committee().ring);
                 self.intake.leave(epoch_chain.committee().ring);
                 self.purge.begin(epoch_chain.committee());
@@ -122,7 +137,11 @@ impl ChunkServer {
             | Event::Introduced(_)
             | Event::Tick(_)
             | Event::Stop => {}
-            Event::Doubts(_) | Event::Damaged(_) | Event::Held(_) => {}
+            Event::Doubts(_)
+            | Event::Damaged(_)
+            | Event::Held(_)
+            | Event::Refilled(..)
+            | Event::Repairing(..) => {}
         }
     }
 }
@@ -147,21 +166,22 @@ impl Machine for ChunkServer {
             Input::Message(Peer::Server(from), Message::Chunks(ToChunks::Challenge(tag, asked))) => {
                 let has_all_content =
                     || self.reconciler.has_counted(asked.ring) && !self.backfill.is_filling(asked.ring);
-                if challenge::respond(now, (from, tag), asked, has_all_content, &mut self.ctx, out) {
-                    self.reconciler.expedite(now, asked.ring);
-                    self.scrub.expedite(now);
-                }
+                self.responder.on_challenge((from, tag), asked, has_all_content, &self.ctx, out);
             }
             Input::Message(Peer::Server(from), Message::Chunks(ToChunks::Response(tag, response))) => {
                 self.challenger.on_response(from, tag, response, out);
             }
             Input::Event(event) => self.on_event(now, event, out),
             Input::Synced(ticket) => {
+                self.ctx.local_chunks.on_synced(ticket);
+                self.transfers.on_synced(ticket, out);
                 self.intake.on_synced(ticket, out);
                 self.reconciler.on_synced(ticket, out);
             }
-            Input::Prefetched(_) => {
-                self.ctx.local_chunks.readings.on_prefetched();
+            Input::Prefetched(ticket) => {
+                if ticket != aside::TICKET {
+                    self.ctx.local_chunks.readings.on_prefetched();
+                }
                 self.intake.on_read_back(now, &mut self.ctx, out);
             }
             Input::Computed(_) => {}
@@ -185,7 +205,16 @@ impl Machine for ChunkServer {
         if let Some(ring) = ctx.count_unsaved(now, out) {
             self.reconciler.collect(now, ring);
         }
-        self.scrub.poll(now, ctx, out);
+        ctx.serve_from_disk(now, out);
+        for ring in self.responder.poll(now, ctx, out) {
+            self.reconciler.expedite(now, ring);
+            self.scrub.expedite(now);
+        }
+        for ring in self.scrub.poll(now, ctx, out) {
+            self.reconciler.schedule(ring, now);
+        }
+        ctx.fetched = std::mem::take(&mut ctx.fetcher.fetched);
+        self.transfers.poll(now, ctx, out);
         self.challenger.poll(now, &self.reconciler.by_size, ctx, out);
         self.newcomers.poll(now, ctx, out);
         // These two discard chunks, so they come after everything that looks chunks up: a discarded chunk still
@@ -199,15 +228,19 @@ impl Machine for ChunkServer {
     }
 
     fn deadline(&self) -> Option<Instant> {
-        let checks = self.scrub.deadline().min(self.challenger.deadline());
-        let background =
-            [self.backfill.deadline(), self.reconciler.deadline(), self.ctx.unsaved.deadline(), Some(checks)];
+        let challenge = Some(self.challenger.deadline());
+        let background = [
+            self.backfill.deadline(),
+            self.reconciler.deadline(),
+            self.ctx.unsaved.deadline(),
+            self.scrub.deadline(),
+        ];
         let foreground =
             [self.intake.deadline(), self.ctx.fetcher.deadline(), self.ctx.local_chunks.deadline()];
         foreground
             .into_iter()
             .chain(background)
-            .chain([self.purge.deadline(), self.newcomers.deadline()])
+            .chain([self.purge.deadline(), self.newcomers.deadline(), self.ctx.supply.deadline(), challenge])
             .flatten()
             .min()
     }

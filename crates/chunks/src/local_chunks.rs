@@ -19,6 +19,9 @@ const RECENT_BYTES: usize = 32 * 1024 * 1024;
 /// repair.
 const SYNC_WITHIN: Duration = Duration::from_secs(1);
 
+/// A refill's chunks are synced in pieces of this size.
+const PIECE_BYTES: usize = 4 << 20;
+
 pub struct LocalChunks {
     pub disk: Arc<dyn Disk>,
     pub readings: ReadBack,
@@ -28,6 +31,8 @@ pub struct LocalChunks {
     recent_bytes: usize,
     ticket: Ticket,
     sync_by: Option<Instant>,
+    /// The bytes that refills have written and that are not durable yet, by the sync that will cover them.
+    unsynced: BTreeMap<Ticket, usize>,
     /// The chunks that the last poll asked the disk to discard. The disk keeps those that are pinned.
     discarded: Vec<(RingId, ChunkId)>,
 }
@@ -43,6 +48,7 @@ impl LocalChunks {
             recent_bytes: 0,
             ticket,
             sync_by: None,
+            unsynced: BTreeMap::new(),
             discarded: Vec::new(),
         }
     }
@@ -58,8 +64,9 @@ impl LocalChunks {
         self.recent.get(id).map(|(bytes, _)| bytes.len() as u64).or_else(|| self.disk.size(id))
     }
 
-    pub fn read(&self, id: &ChunkId) -> Option<Blob> {
-        self.recent.get(id).map(|(bytes, _)| bytes.clone()).or_else(|| self.disk.chunk(id))
+    /// The bytes of a chunk that has only just been written.
+    pub fn recent(&self, id: &ChunkId) -> Option<Blob> {
+        self.recent.get(id).map(|(bytes, _)| bytes.clone())
     }
 
     /// Leases a chunk and returns its size, or returns `None` if the chunk is not kept.
@@ -76,9 +83,10 @@ impl LocalChunks {
         self.recent.contains_key(id)
     }
 
-    /// Finds out whether we have the chunk's true bytes.
+    /// Finds out whether we have the chunk's true bytes. The index denies a new chunk from memory, but may need the device
+    /// to find an old one. So once an asker has named an old chunk, other threads look for the rest.
     pub fn read_back(&mut self, asker: Asker, id: ChunkId) -> Reading {
-        if self.is_recent(&id) || !self.disk.keeps(&id) {
+        if self.is_recent(&id) || !self.readings.is_waiting(asker) && !self.disk.keeps(&id) {
             Reading::known(self.is_recent(&id))
         } else {
             self.readings.begin(asker, id)
@@ -98,6 +106,25 @@ impl LocalChunks {
             self.arrivals.push_back((now, id));
             self.sync_by.get_or_insert(now + SYNC_WITHIN);
         }
+    }
+
+    /// Stores a chunk of a saved version, for a refill. It needs no lease, since it is pinned or marked.
+    pub fn put_saved(&mut self, now: Instant, id: ChunkId, bytes: Blob, out: &mut Vec<Action>) {
+        let piece = self.unsynced.entry(Ticket(self.ticket.0 + 1)).or_default();
+        *piece += weight(&bytes);
+        out.push(Action::Write(Write::Chunk(id, bytes)));
+        self.sync_by.get_or_insert(now + SYNC_WITHIN);
+        if *piece >= PIECE_BYTES {
+            self.sync(out);
+        }
+    }
+
+    pub fn unsynced_bytes(&self) -> usize {
+        self.unsynced.values().sum()
+    }
+
+    pub fn on_synced(&mut self, synced: Ticket) {
+        self.unsynced.retain(|ticket, _| synced < *ticket);
     }
 
     pub fn discard(&mut self, ring: RingId, id: ChunkId, time: Time, out: &mut Vec<Action>) {

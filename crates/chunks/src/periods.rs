@@ -14,10 +14,13 @@ pub struct Periods {
     /// How long a block's content stays pinned after its checkpoint, by the ring's time. Members that are catching
     /// up may still fetch the block.
     pub grace: Duration,
-    /// The pause between two steps of reconciling an idle ring. The default comes to 8,000 versions a second.
+    /// The pause between two steps of reconciling an idle ring. The default comes to 12,000 versions a second.
     pub tick: Duration,
     /// The default goes through 40 TB of large files in a month.
     pub scrub_bytes_per_second: NonZero<u64>,
+    /// The most that this server's refills fetch, the most that it gives to others' refills, and the most that it reads
+    /// back for a leaver.
+    pub refill_bytes_per_second: NonZero<u64>,
     /// The pause between two challenges. Each challenge goes to one other member.
     pub challenge: Duration,
     /// How old a version must be, by the ring's time, before members are challenged for it. Its content needs time
@@ -33,6 +36,7 @@ impl Default for Periods {
             grace: Duration::from_secs(20),
             tick: Duration::from_millis(10),
             scrub_bytes_per_second: NonZero::new(16 << 20).expect("it is not zero"),
+            refill_bytes_per_second: NonZero::new(512_000_000).expect("it is not zero"),
             challenge: Duration::from_secs(1),
             spread: Duration::from_secs(600),
         }

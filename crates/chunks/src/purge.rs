@@ -9,11 +9,12 @@ use keel_machine::{Action, Instant, Notice, Now, RareEvent, Write};
 use keel_proof::content::ChunkId;
 use keel_proof::{Committee, Hash, RingId, ServerId, Time};
 
+use crate::aside::Pager;
 use crate::ctx::{Ctx, RECEIPT_LIFETIME};
 use crate::handoff::Handoff;
 
-/// [`STEPS`] chunks are looked at in each tick, which is about 5,000 chunks a second.
-const TICK: Duration = Duration::from_millis(50);
+/// [`STEPS`] chunks are looked at in two ticks, which is about 5,000 chunks a second.
+const TICK: Duration = Duration::from_millis(25);
 const STEPS: usize = 256;
 
 /// The disk refuses to discard its newest chunks until it has indexed them, which it starts to do when the ring is
@@ -37,6 +38,7 @@ struct LeftRing {
     committee: Arc<Committee>,
     /// The last chunk that the scan looked at. `None` once the scan has finished.
     after: Option<ChunkId>,
+    pager: Pager,
     handoff: Handoff,
     /// The chunks that the last poll asked the disk to discard.
     discarded: Vec<ChunkId>,
@@ -75,7 +77,7 @@ impl Purge {
         (self.polled_last, self.next_tick) = (ring, now.instant + TICK);
         left.has_leftovers |= left.discarded.drain(..).any(|chunk| ctx.local_chunks.disk.keeps(&chunk));
         let may_scan = left.handoff.has_room() && left.scans_from <= now.instant;
-        let mut spent = if may_scan { left.scan(now, ctx) } else { Vec::new() };
+        let mut spent = if may_scan { left.scan(now, out) } else { Vec::new() };
         let announced =
             ctx.seats.directory.announcements.get(&ring).map(|announcement| &announcement.committee);
         let newest =
@@ -113,14 +115,16 @@ impl Purge {
 impl LeftRing {
     fn new(committee: Arc<Committee>, rescans: u32, scans_from: Instant) -> Self {
         let after = Some(ChunkId { project: committee.range.start.project, hash: Hash::default() });
-        let (handoff, discarded, has_leftovers) = Default::default();
-        Self { committee, after, handoff, discarded, has_leftovers, rescans, scans_from }
+        let (pager, handoff, discarded, has_leftovers) = Default::default();
+        Self { committee, after, pager, handoff, discarded, has_leftovers, rescans, scans_from }
     }
 
     /// Looks at the next chunks on the disk. Hands off the chunks of unfinished uploads, and returns the others.
-    fn scan(&mut self, now: Now, ctx: &Ctx) -> Vec<ChunkId> {
-        let Some(after) = self.after else { return Vec::new() };
-        let (range, page) = (&self.committee.range, ctx.local_chunks.disk.kept_after(Some(after), STEPS));
+    fn scan(&mut self, now: Now, out: &mut Vec<Action>) -> Vec<ChunkId> {
+        let Some(page) = self.after.and_then(|after| self.pager.page(after, STEPS, out)) else {
+            return Vec::new();
+        };
+        let range = &self.committee.range;
         self.after = page.last().map(|(last, _)| *last).filter(|last| range.meets(last.project));
         let mut rest = Vec::new();
         for (chunk, kept) in page.into_iter().filter(|(chunk, _)| range.meets(chunk.project)) {

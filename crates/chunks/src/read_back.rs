@@ -25,7 +25,7 @@ type Queue = VecDeque<(ChunkId, Weak<OnceLock<bool>>)>;
 pub struct ReadBack {
     /// The asker whose turn it is comes first. No queue is empty.
     queues: VecDeque<(Asker, Queue)>,
-    under_way: Vec<Reading>,
+    is_reading: bool,
     ticket: Ticket,
 }
 
@@ -51,9 +51,13 @@ impl ReadBack {
         reading
     }
 
+    pub fn is_waiting(&self, asker: Asker) -> bool {
+        self.queues.iter().any(|(of, _)| *of == asker)
+    }
+
     /// Starts the next reads, unless some are under way.
     pub fn poll(&mut self, out: &mut Vec<Action>) {
-        if !self.under_way.is_empty() {
+        if self.is_reading {
             return;
         }
         let mut lookups = Vec::new();
@@ -63,19 +67,17 @@ impl ReadBack {
             if let Some((chunk, result)) =
                 queue.pop_front().and_then(|(chunk, it)| Some((chunk, it.upgrade()?)))
             {
-                self.under_way.push(Reading(Arc::clone(&result)));
                 lookups.push(Lookup::new(move |disk| _ = result.set(disk.is_sound(&chunk))));
             }
             self.queues.extend((!queue.is_empty()).then_some((asker, queue)));
         }
         if !lookups.is_empty() {
-            self.ticket.0 += 1;
+            (self.ticket.0, self.is_reading) = (self.ticket.0 + 1, true);
             out.push(Action::Prefetch(self.ticket, PrefetchClass::Bulk, lookups));
         }
     }
 
-    /// Ends the reads that were under way. A store that is short of threads may have skipped some, which then fail.
     pub fn on_prefetched(&mut self) {
-        self.under_way.drain(..).for_each(|reading| _ = reading.0.set(false));
+        self.is_reading = false;
     }
 }

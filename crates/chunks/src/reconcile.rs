@@ -1,14 +1,15 @@
 //! Reconciling a ring's chunks with its versions: fetching the chunks that are missing, and then collecting the
 //! garbage.
 //!
-//! A *pass* is a mark and sweep. It walks all the ring's versions and marks their chunks as needed. It then sweeps
+//! A *pass* is a mark and sweep. It lists the kept chunks in the index's order, walks all the ring's versions, marks
+//! their chunks as needed, and [refills](crate::refill) those that are missing. It then sweeps
 //! the disk and discards the unmarked chunks, even if some chunks are missing, or a full disk could never be emptied.
 //! Only a project with a missing index chunk is left out, since that index may list any of its chunks.
+//! The store's background thread makes all its reads.
 //!
-//! A ring that drops many versions gets extra
-//! passes that only collect. These do not look up files of one chunk on the disk, which is most of the cost of a
-//! full pass. After a member has left, one more pass reads every chunk back, since the leaver deletes its copy on
-//! our word (rule M3). It follows an ordinary pass, whose result is wanted sooner.
+//! A ring that drops many versions gets extra passes that only collect, and take every data chunk for present. After a
+//! member has left, a pass that lacks nothing has the ring [read back](crate::scrub), which drops the damaged chunks.
+//! Only a pass that begins after that vouches for the content (rule M3).
 //!
 //! ⚠ A chunk is discarded only if nothing can need it. None of these arguments depends on our own clock:
 //!
@@ -31,20 +32,27 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
-use keel_machine::{Action, Event, Instant, Kept, Lease, Part, Snapshot, Ticket, Write};
-use keel_proof::content::{ChunkId, Content, Visited};
+use keel_machine::{Action, Event, Instant, Kept, Lease, Part, PrefetchClass, Snapshot, Ticket, Write};
+use keel_proof::content::{ChunkId, Content};
 use keel_proof::state::Bookmark;
-use keel_proof::{Block, Committee, Hash, Height, KeyRange, Move, Op, ProjectId, Request, RingId, Time};
-use keel_wire::admin::Inventory;
+use keel_proof::{Block, Committee, Hash, Height, Key, KeyRange, Move, Op, ProjectId, Request, RingId, Time};
+use keel_wire::admin::{Copying, Inventory};
 
+use crate::aside::{Aside, Page};
 use crate::by_size::{BySize, PIECE_VERSIONS};
 use crate::ctx::Ctx;
-use crate::gather::{Budget, Failure, Gap, Gathering, Options, Progress, Trust};
+use crate::gather::Gap;
+use crate::listing::Listing;
 use crate::periods::Periods;
+use crate::refill::{Refill, Report};
 use crate::scrub::Scrub;
 
-/// The work of one poll, in chunks looked up or swept.
+/// The work of one tick, in chunks swept, and in chunks listed.
 const STEPS: usize = 256;
+const LISTED: usize = 2048;
+
+/// How often a pass that has found chunks missing reports how far it has come.
+const REPORT_EVERY: Duration = Duration::from_secs(1);
 
 /// How many passes may be under way at once, so that a long pass holds up no other ring. Each takes up to 16 MiB.
 const PASSES: usize = 4;
@@ -71,8 +79,6 @@ pub struct Reconciler {
     due: BTreeMap<RingId, Instant>,
     /// The rings that are due for a pass that only collects, and since when.
     collection_due: BTreeMap<RingId, Instant>,
-    /// The rings whose next full pass is to read back.
-    read_back_due: BTreeSet<RingId>,
     /// The passes under way. There is at most one among the rings that descend from the same founded ring, since
     /// those may share chunks.
     passes: VecDeque<Pass>,
@@ -90,8 +96,6 @@ pub struct Reconciler {
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Purpose {
     CheckAndCollect,
-    /// The same, and the ring's chunks are read back.
-    ReadBack,
     /// A cheaper pass, which cannot tell whether a chunk is missing.
     Collect,
 }
@@ -117,14 +121,31 @@ struct Pass {
     bookmark: Option<Bookmark>,
     /// The content that has moved since the present walk began.
     moved: BTreeSet<(ProjectId, Content)>,
-    gatherings: VecDeque<Gathering>,
-    visited: Visited,
+    /// The last chunk that was listed. `None` once all have been.
+    listed_to: Option<ChunkId>,
+    read: Option<Aside<Read>>,
+    /// The files that were saved while a piece of the walk was being read, with their sizes.
+    saved_meanwhile: Vec<(Key, u64)>,
+    refill: Refill,
+    /// When the pass began, the size of the chunks that it has found or fetched, and when it next reports that.
+    progress: (Instant, u64, Option<Instant>),
     needed: Needed,
     /// The bytes counted, and the number of contents that are missing.
     found: Inventory,
     by_size: BySize,
+    /// The last chunk that was swept. `None` once all have been.
     swept_to: Option<ChunkId>,
 }
+
+/// What the background thread has read for a pass.
+enum Read {
+    Listed(Page),
+    /// Some versions' contents, and where the next piece begins. `None` if the map is damaged.
+    Piece(Option<(Contents, Option<Bookmark>)>),
+    Swept(Page),
+}
+
+type Contents = Vec<(ProjectId, Content)>;
 
 /// The marked chunks, as a Bloom filter of 2^27 bits with one hash function. A false positive only spares a chunk
 /// until a later pass, which uses another salt.
@@ -135,12 +156,11 @@ struct Needed {
 
 impl Reconciler {
     pub fn new(salt: Hash, periods: Periods) -> Self {
-        let (last, due, collection_due, read_back_due, unsynced, counted) = Default::default();
+        let (last, due, collection_due, unsynced, counted) = Default::default();
         Self {
             last,
             due,
             collection_due,
-            read_back_due,
             passes: VecDeque::new(),
             unsynced,
             counted,
@@ -250,14 +270,29 @@ impl Reconciler {
     }
 
     pub fn poll(&mut self, now: Instant, ctx: &mut Ctx, scrub: &mut Scrub, out: &mut Vec<Action>) {
-        let Some(mut pass) = self.next_pass(now, ctx) else { return };
+        if let Some((_, ring)) = self.next_due().filter(|(due, _)| *due <= now) {
+            let pass = self.begin(now, ring, ctx, scrub);
+            self.passes.extend(pass);
+        }
+        for pass in std::mem::take(&mut self.passes) {
+            self.advance(now, pass, ctx, scrub, out);
+        }
+    }
+
+    fn advance(
+        &mut self,
+        now: Instant,
+        mut pass: Pass,
+        ctx: &mut Ctx,
+        scrub: &mut Scrub,
+        out: &mut Vec<Action>,
+    ) {
         let Some(snapshot) = ctx.seats.get(pass.ring).cloned() else { return };
-        (pass.next_tick, pass.earned) = (now + self.periods.tick, pass.earned.saturating_sub(STEPS));
         let was_counting = pass.is_counting();
-        pass.walk(now, ctx, out);
+        pass.poll(now, &snapshot, ctx, out);
         if was_counting && !pass.is_counting() {
             if pass.purpose != Purpose::Collect {
-                self.settle_read_back(now, &mut pass, &snapshot, ctx, scrub, out);
+                pass.ask_to_read_back(&snapshot, ctx, scrub);
                 let height = snapshot.certificate.header.height;
                 self.unsynced.insert(pass.ring, (ctx.local_chunks.sync(out), (pass.found, height)));
             }
@@ -266,37 +301,16 @@ impl Reconciler {
         }
         let may_sweep = !pass.in_doubt;
         let whole = may_sweep && pass.found.lacking == 0 && pass.unwalked.is_empty();
-        if pass.is_counting() || (may_sweep && (!pass.walks.is_empty() || pass.sweep(&snapshot, ctx, out))) {
+        if pass.is_counting() || may_sweep && pass.swept_to.is_some() {
+            if pass.deadline().is_some_and(|at| at <= now) {
+                (pass.next_tick, pass.earned) = (now + self.periods.tick, pass.earned.saturating_sub(STEPS));
+                pass.read = Some(pass.read_on(ctx, out));
+            }
             self.passes.push_back(pass);
         } else if !whole {
             self.expedite(now, pass.ring);
         } else if pass.purpose != Purpose::Collect {
             self.schedule(pass.ring, now + self.periods.rest);
-        }
-    }
-
-    /// Adds to a pass's result how far the ring has been read back, and schedules a pass for that if a member has
-    /// left since.
-    fn settle_read_back(
-        &mut self,
-        now: Instant,
-        Pass { ring, purpose, found, .. }: &mut Pass,
-        Snapshot { epoch_chain, .. }: &Snapshot,
-        ctx: &Ctx,
-        scrub: &mut Scrub,
-        out: &mut Vec<Action>,
-    ) {
-        if *purpose == Purpose::ReadBack && found.lacking == 0 {
-            scrub.on_read_back(*ring, found.epoch, out);
-        }
-        found.read_back = scrub.read_back(epoch_chain);
-        // A child ring's state may still be that of its parent.
-        let can_vouch = epoch_chain
-            .committee_at(found.epoch)
-            .is_some_and(|it| it.ring == *ring && it.member(ctx.seats.me).is_ok());
-        if can_vouch && found.lacking == 0 && epoch_chain.has_departure(found.read_back, found.epoch) {
-            self.read_back_due.insert(*ring);
-            self.schedule(*ring, now);
         }
     }
 
@@ -308,18 +322,18 @@ impl Reconciler {
     }
 
     pub fn deadline(&self) -> Option<Instant> {
-        self.passes.iter().map(Pass::deadline).chain(self.next_due().map(|(due, _)| due)).min()
+        self.passes.iter().filter_map(Pass::deadline).chain(self.next_due().map(|(due, _)| due)).min()
     }
 
     /// Withdraws the result of the ring's last pass.
     fn retract(&mut self, ring: RingId, out: &mut Vec<Action>) {
         self.unsynced.remove(&ring);
         self.counted.remove(&ring);
-        self.read_back_due.remove(&ring);
         out.push(Action::Tell(Part::Consensus, Event::Counted(ring, None)));
     }
 
-    fn schedule(&mut self, ring: RingId, at: Instant) {
+    /// Has a full pass begin by this time.
+    pub fn schedule(&mut self, ring: RingId, at: Instant) {
         self.due.entry(ring).and_modify(|due| *due = at.min(*due)).or_insert(at);
     }
 
@@ -336,21 +350,9 @@ impl Reconciler {
             .min()
     }
 
-    /// The pass to advance now: a new pass if one is due, and otherwise the ready pass that has waited longest.
-    fn next_pass(&mut self, now: Instant, ctx: &Ctx) -> Option<Pass> {
-        match self.next_due().filter(|(due, _)| *due <= now) {
-            Some((_, ring)) => self.begin(now, ring, ctx),
-            None => self.passes.remove(self.passes.iter().position(|pass| pass.deadline() <= now)?),
-        }
-    }
-
-    fn begin(&mut self, now: Instant, ring: RingId, ctx: &Ctx) -> Option<Pass> {
+    fn begin(&mut self, now: Instant, ring: RingId, ctx: &Ctx, scrub: &Scrub) -> Option<Pass> {
         let is_due = self.due.extract_if(ring..=ring, |_, due| *due <= now).next().is_some();
-        let purpose = match is_due {
-            true if self.read_back_due.remove(&ring) => Purpose::ReadBack,
-            true => Purpose::CheckAndCollect,
-            false => Purpose::Collect,
-        };
+        let purpose = if is_due { Purpose::CheckAndCollect } else { Purpose::Collect };
         self.collection_due.remove(&ring);
         self.last.remove(&ring);
         self.salt = Hash::of("keel/census/1", &self.salt);
@@ -363,6 +365,12 @@ impl Reconciler {
         {
             walks.extend(ctx.seats.neighbours(committee));
         }
+        let (start, mut refill) =
+            (ChunkId { project: first, hash: Hash::default() }, Refill::new(PrefetchClass::Background));
+        if let Some(survey) = &mut refill.survey {
+            (survey.listing, survey.assumes_data) = (Listing::new(self.salt), !is_due);
+        }
+        let read_back = scrub.read_back(&ctx.seats.get(ring)?.epoch_chain);
         Some(Pass {
             ring,
             purpose,
@@ -375,19 +383,36 @@ impl Reconciler {
             earned: 0,
             bookmark: Some(Bookmark::default()),
             moved: BTreeSet::new(),
-            gatherings: VecDeque::new(),
-            visited: Visited::default(),
+            listed_to: is_due.then_some(start),
+            read: None,
+            saved_meanwhile: Vec::new(),
+            refill,
+            progress: (now, 0, None),
             needed: Needed { salt: self.salt, pages: BTreeMap::new() },
-            found: Inventory { epoch: ctx.seats.get(ring)?.epoch(), ..Inventory::default() },
+            found: Inventory { epoch: ctx.seats.get(ring)?.epoch(), read_back, ..Inventory::default() },
             by_size: BySize::default(),
-            swept_to: None,
+            swept_to: Some(start),
         })
     }
 }
 
 impl Pass {
-    fn deadline(&self) -> Instant {
-        if self.earned >= STEPS { Instant::default() } else { self.next_tick }
+    /// When the next read may begin. `None` while the pass waits for the last, or for its refill.
+    fn deadline(&self) -> Option<Instant> {
+        let can_go_on = self.read.is_none() && self.bookmark.is_some() && self.refill.has_room();
+        can_go_on.then_some(if self.earned >= STEPS { Instant::default() } else { self.next_tick })
+    }
+
+    /// Has the ring read back, if a member has left since the last time.
+    fn ask_to_read_back(&self, Snapshot { epoch_chain, .. }: &Snapshot, ctx: &Ctx, scrub: &mut Scrub) {
+        let Inventory { epoch, read_back, lacking, .. } = self.found;
+        // A child ring's state may still be that of its parent.
+        let can_vouch = epoch_chain
+            .committee_at(epoch)
+            .is_some_and(|it| it.ring == self.ring && it.member(ctx.seats.me).is_ok());
+        if can_vouch && lacking == 0 && epoch_chain.has_departure(read_back, epoch) {
+            scrub.ask_to_read_back(self.ring, epoch, &epoch_chain.committee().range);
+        }
     }
 
     /// Whether the pass is still walking the ring's own versions.
@@ -398,13 +423,19 @@ impl Pass {
     /// Counts the size of a save that lies behind the walk. An overwritten version may be counted a second time in
     /// its file's history, so the sum can be too high by what was overwritten during the pass.
     fn count_if_behind(&mut self, snapshot: &Snapshot, request: &Request) {
-        let is_behind = self.ring == snapshot.ring()
-            && self.is_counting()
-            && self.bookmark.as_ref().is_none_or(|bookmark| bookmark.is_past(&request.key));
-        if let Some(content) = request.content().filter(|_| is_behind)
+        if let Some(content) =
+            request.content().filter(|_| self.ring == snapshot.ring() && self.is_counting())
             && matches!(snapshot.state.outcome(&request.request_key()), Ok(Some(outcome)) if outcome.is_applied())
         {
-            self.found.bytes = self.found.bytes.saturating_add(content.size);
+            self.count_save(request.key.clone(), content.size);
+        }
+    }
+
+    fn count_save(&mut self, file: Key, size: u64) {
+        if self.bookmark.as_ref().is_none_or(|bookmark| bookmark.is_past(&file)) {
+            self.found.bytes = self.found.bytes.saturating_add(size);
+        } else if self.read.is_some() && self.listed_to.is_none() {
+            self.saved_meanwhile.push((file, size));
         }
     }
 
@@ -426,85 +457,104 @@ impl Pass {
     }
 
     /// Notes that some content of this ring, or of a neighbour, is missing.
-    fn note(&mut self, ring: RingId, Gap { lacks_room, unwalked }: Gap) {
-        self.unwalked.extend(unwalked);
+    fn note(&mut self, ring: RingId, gap: Gap) {
+        self.unwalked.extend(gap.unwalked);
         if ring == self.ring {
             self.found.lacking += 1;
-            self.found.lacks_room |= lacks_room;
+            self.found.lacks_room |= gap.lacks_room;
         }
     }
 
-    /// Gathers and marks the next versions, if any remain.
-    fn walk(&mut self, now: Instant, ctx: &mut Ctx, out: &mut Vec<Action>) {
-        let Some((ring, range)) = self.walks.front().cloned() else { return };
-        let (mut bytes, mut gaps) = (0, Vec::new());
-        let reads_back = self.purpose == Purpose::ReadBack && ring == self.ring;
-        let options =
-            Options { trust: if reads_back { Trust::Nothing } else { Trust::Listed }, ..Options::default() };
-        let gather = |(project, content)| Gathering::new(ring, project, content, options).ok();
-        if self.gatherings.is_empty() {
-            if let Some(bookmark) = self.bookmark.take() {
-                match ctx
-                    .seats
-                    .get(ring)
-                    .and_then(|snapshot| snapshot.state.contents(&range, &bookmark, PIECE_VERSIONS).ok())
-                {
-                    Some((contents, next)) => {
-                        self.bookmark = next;
-                        bytes = contents.iter().map(|(_, content)| content.size).fold(0, u64::saturating_add);
-                        if ring == self.ring {
-                            self.by_size.add(self.needed.salt, bookmark, bytes);
-                        }
-                        for (project, content) in contents {
-                            if self.purpose == Purpose::Collect && content.depth == 0 {
-                                self.needed.insert(&ChunkId { project, hash: content.root });
-                            } else {
-                                self.gatherings.extend(gather((project, content)));
-                            }
-                        }
-                    }
-                    None => {
-                        self.in_doubt = true;
-                        gaps.push(Gap::default());
-                    }
-                }
-            } else if !self.moved.is_empty() {
-                let moved = std::iter::from_fn(|| self.moved.pop_first()).take(STEPS / 2);
-                self.gatherings.extend(moved.filter_map(gather));
-            } else {
-                self.walks.pop_front();
-                self.bookmark = Some(Bookmark::default());
-                return;
+    /// Starts the next read: of the listing, of the walk, or of the sweep.
+    fn read_on(&self, ctx: &Ctx, out: &mut Vec<Action>) -> Aside<Read> {
+        let (class, listed_to, swept_to) = (PrefetchClass::Background, self.listed_to, self.swept_to);
+        match self.walks.front().cloned() {
+            _ if listed_to.is_some() => {
+                Aside::start(class, out, move |disk| Read::Listed(disk.kept_after(listed_to, LISTED)))
             }
+            Some((ring, range)) => {
+                let from =
+                    ctx.seats.get(ring).map(|snapshot| snapshot.state.clone()).zip(self.bookmark.clone());
+                Aside::start(class, out, move |_| {
+                    Read::Piece(
+                        from.and_then(|(state, from)| state.contents(&range, &from, PIECE_VERSIONS).ok()),
+                    )
+                })
+            }
+            None => Aside::start(class, out, move |disk| Read::Swept(disk.kept_after(swept_to, STEPS))),
         }
-        let (mut budget, visited) = (Budget::of(STEPS), &mut self.visited);
-        self.gatherings.retain_mut(|gathering| {
-            match gathering.advance(now, &mut budget, visited, ctx, out) {
-                Ok(progress) => progress != Progress::Complete,
-                // Other versions may have skipped subtrees that this walk was expected to mark.
-                Err(Failure::Malformed(_)) => {
-                    self.in_doubt = true;
-                    false
-                }
-                Err(failure) => {
-                    gaps.push(gathering.gap(&failure));
-                    false
-                }
+    }
+
+    /// Takes in what has been read, or fetched.
+    fn poll(&mut self, now: Instant, snapshot: &Snapshot, ctx: &mut Ctx, out: &mut Vec<Action>) {
+        match Aside::finish(&mut self.read) {
+            Some(Read::Listed(page)) => {
+                self.refill.survey.iter_mut().for_each(|survey| survey.listing.add(&page));
+                let range = &snapshot.epoch_chain.committee().range;
+                self.listed_to =
+                    page.get(LISTED - 1).map(|(last, _)| *last).filter(|last| range.meets(last.project));
             }
-        });
-        budget.seen.iter().for_each(|chunk| self.needed.insert(chunk));
-        if ring == self.ring {
+            Some(Read::Piece(piece)) => self.on_piece(piece),
+            Some(Read::Swept(page)) if !self.in_doubt => self.sweep(&page, snapshot, ctx, out),
+            Some(Read::Swept(_)) | None => {}
+        }
+        let Some(&(ring, _)) = self.walks.front() else { return };
+        let Some(epoch_chain) = ctx.seats.get(ring).map(|snapshot| snapshot.epoch_chain.clone()) else {
+            return self.in_doubt = true;
+        };
+        if self.bookmark.is_none() {
+            self.refill.add(std::mem::take(&mut self.moved));
+        }
+        self.refill.poll(now, &epoch_chain, ctx, out);
+        self.mark(now, out);
+        if self.bookmark.is_none() && self.refill.is_idle() {
+            self.walks.pop_front();
+            self.bookmark = Some(Bookmark::default());
+        }
+    }
+
+    fn on_piece(&mut self, piece: Option<(Contents, Option<Bookmark>)>) {
+        let Some((from, (contents, next))) = self.bookmark.take().zip(piece) else {
+            self.found.lacking += u64::from(self.is_counting());
+            return self.in_doubt = true;
+        };
+        self.bookmark = next;
+        if self.is_counting() {
+            let bytes = contents.iter().map(|(_, content)| content.size).fold(0, u64::saturating_add);
+            self.by_size.add(self.needed.salt, from, bytes);
             self.found.bytes = self.found.bytes.saturating_add(bytes);
         }
-        gaps.into_iter().for_each(|gap| self.note(ring, gap));
+        std::mem::take(&mut self.saved_meanwhile)
+            .into_iter()
+            .for_each(|(file, size)| self.count_save(file, size));
+        self.refill.add(contents);
     }
 
-    /// Looks at the next chunks on the disk, and discards those that are unmarked and no longer leased. Returns
-    /// false once the sweep has finished.
-    fn sweep(&mut self, snapshot: &Snapshot, ctx: &mut Ctx, out: &mut Vec<Action>) -> bool {
+    /// Marks the chunks that the refill has come across, and notes what it has left undone.
+    fn mark(&mut self, now: Instant, out: &mut Vec<Action>) {
+        let Report { present, missed, bytes, lacking, lacks_room, unwalked, has_malformed } =
+            std::mem::take(&mut self.refill.report);
+        present.iter().chain(&missed).for_each(|chunk| self.needed.insert(chunk));
+        self.unwalked.extend(unwalked);
+        // Other versions may have skipped subtrees that the malformed one was expected to mark.
+        self.in_doubt |= has_malformed;
+        if !self.is_counting() {
+            return;
+        }
+        self.found.lacking += lacking;
+        self.found.lacks_room |= lacks_room;
+        let (began, done, next_report) = &mut self.progress;
+        *done = done.saturating_add(bytes);
+        if next_report.map_or(!missed.is_empty(), |at| at <= now) {
+            *next_report = Some(now + REPORT_EVERY);
+            let copying = Copying { bytes: *done, millis: now.since(*began).as_millis() as u64 };
+            out.push(Action::Tell(Part::Reads, Event::Repairing(self.ring, copying)));
+        }
+    }
+
+    /// Discards those of the next chunks on the disk that are unmarked and no longer leased.
+    fn sweep(&mut self, page: &Page, snapshot: &Snapshot, ctx: &mut Ctx, out: &mut Vec<Action>) {
         let range = &snapshot.epoch_chain.committee().range;
-        let start = ChunkId { project: range.start.project, hash: Hash::default() };
-        let page = ctx.local_chunks.disk.kept_after(self.swept_to.or(Some(start)), STEPS);
         // A ring's time may have fallen since the pass began.
         self.time = self.time.min(ctx.seats.settled_time(snapshot.epoch_chain.committee()));
         // Spare the empty chunk. Versions refer to it, but a walk of empty content never marks it.
@@ -521,8 +571,7 @@ impl Pass {
                 ctx.local_chunks.discard(self.ring, *chunk, self.time, out);
             }
         }
-        self.swept_to = page.last().map(|(chunk, _)| *chunk);
-        self.swept_to.is_some_and(|last| range.meets(last.project))
+        self.swept_to = page.last().map(|(chunk, _)| *chunk).filter(|last| range.meets(last.project));
     }
 }
 

@@ -7,7 +7,7 @@ use std::time::Duration;
 use keel_machine::admission::KnownUser;
 use keel_machine::{Context, Link, Snapshot};
 use keel_proof::{Block, Directory, Invalid, ProjectId, Right, RingId, ServerId};
-use keel_proof::{Committee, KeyRange};
+use keel_proof::{Committee, EpochChain, KeyRange, Role};
 use keel_proof::{Time, Verifier};
 use keel_wire::chunks::Uploader;
 use keel_wire::reply::Declined;
@@ -17,6 +17,13 @@ pub struct Seats {
     pub directory: Arc<Directory>,
     verifier: Verifier,
     snapshots: BTreeMap<RingId, Snapshot>,
+}
+
+/// The other servers that may have a ring's content, each with the round trip to it (rule M6).
+pub struct Holders {
+    /// Nearest first.
+    pub members: Vec<(ServerId, Duration)>,
+    pub former: Vec<(ServerId, Duration)>,
 }
 
 impl Seats {
@@ -117,6 +124,21 @@ impl Seats {
             others.map(|member| (member.server, self.directory.delay(here, member.site) * 2)).collect();
         others.sort_by_key(|(server, round_trip)| (Some(*server) != first, *round_trip));
         others
+    }
+
+    /// This needs no seat in the ring, which a server lacks until it has copied a state.
+    pub fn holders(&self, epoch_chain: &EpochChain) -> Holders {
+        let (servers, committee) = (&self.directory.servers, epoch_chain.committee());
+        let here = servers.get(&self.me).map(|me| me.site);
+        let round_trip = |site| self.directory.delay(here.unwrap_or(site), site) * 2;
+        let others = committee.members.iter().filter(|member| member.server != self.me);
+        let mut members = Vec::from_iter(others.map(|member| (member.server, round_trip(member.site))));
+        members.sort_by_key(|(_, round_trip)| *round_trip);
+        let mut listed = BTreeSet::from_iter(committee.servers().chain([self.me]));
+        let past = epoch_chain.committees().iter().rev().flat_map(|past| past.servers());
+        let former = past.filter(|server| listed.insert(*server)).filter_map(|server| servers.get(&server));
+        let former = former.filter(|server| server.role == Role::Primary);
+        Holders { members, former: former.map(|server| (server.id, round_trip(server.site))).collect() }
     }
 
     /// The former members that are still in the cluster, the latest to leave first. However long ago one left, it may

@@ -15,8 +15,8 @@ use keel_machine::{Action, Instant, Lease, Write};
 use keel_proof::content::ChunkId;
 use keel_proof::{Hash, ProjectId, RingId, Time};
 
+use crate::aside::Pager;
 use crate::ctx::{LEASE_MARGIN, RECEIPT_LIFETIME};
-use crate::local_chunks::LocalChunks;
 use crate::seats::Seats;
 
 /// A project may have this much unsaved beyond its quota, and an eighth of the quota, for index chunks and for
@@ -28,9 +28,9 @@ const LEAST_BYTES: u64 = 256;
 /// Once a project has stored no chunk for this long, its uploads count as abandoned. A client gives up sooner.
 const IDLE: Duration = Duration::from_secs(120);
 
-/// One project's scan looks at [`STEPS`] chunks in each tick.
+/// One project's scan looks at [`STEPS`] chunks in two ticks.
 const TICK: Duration = Duration::from_millis(5);
-const STEPS: usize = 256;
+const STEPS: usize = 512;
 const BETWEEN_SCANS: Duration = Duration::from_secs(1);
 
 #[derive(Default)]
@@ -56,6 +56,9 @@ struct Account {
 
 struct Scan {
     after: ChunkId,
+    pager: Pager,
+    /// The chunks beyond `after` that were stored while the next page was being read, which may have missed them.
+    meanwhile: BTreeMap<ChunkId, u64>,
     bytes: u64,
     /// Set if the last scan has just found the project at its limit. The uploads' leases that were given before this
     /// time are then ended.
@@ -91,7 +94,11 @@ impl Unsaved {
         (account.busy_since, account.last_stored) = (account.begun_by(time), time);
         account.bytes += size;
         account.added_since_scan = account.added_since_scan.saturating_add(size);
-        account.scan.iter_mut().filter(|scan| chunk <= scan.after).for_each(|scan| scan.bytes += size);
+        match &mut account.scan {
+            Some(scan) if chunk <= scan.after => scan.bytes += size,
+            Some(scan) => _ = scan.meanwhile.insert(chunk, size),
+            None => {}
+        }
     }
 
     /// Advances one scan. Returns the project, if the scan has finished and has left garbage. `lease` is the length of
@@ -101,7 +108,6 @@ impl Unsaved {
         now: Instant,
         lease: Duration,
         seats: &Seats,
-        chunks: &LocalChunks,
         out: &mut Vec<Action>,
     ) -> Option<ProjectId> {
         let scanning =
@@ -112,8 +118,16 @@ impl Unsaved {
             self.accounts.remove(&project);
             return None;
         };
+        let page = account.scan.as_mut().and_then(|scan| scan.pager.page(scan.after, STEPS, out))?;
         let mut scan = account.scan.take()?;
-        let page = chunks.disk.kept_after(Some(scan.after), STEPS);
+        let last = page.last().map(|(last, _)| *last).filter(|last| last.project == project);
+        for (chunk, size) in std::mem::take(&mut scan.meanwhile) {
+            if last.is_none_or(|last| chunk <= last)
+                && page.binary_search_by_key(&chunk, |(id, _)| *id).is_err()
+            {
+                scan.bytes += size;
+            }
+        }
         for (chunk, kept) in page.iter().filter(|(chunk, _)| chunk.project == project) {
             let Some(end) = kept.lease.filter(|end| *end > time + RECEIPT_LIFETIME + LEASE_MARGIN) else {
                 continue;
@@ -125,8 +139,8 @@ impl Unsaved {
                 scan.bytes += kept.size.max(LEAST_BYTES);
             }
         }
-        if let Some((last, _)) = page.last().filter(|(last, _)| last.project == project) {
-            account.scan = Some(Scan { after: *last, ..scan });
+        if let Some(after) = last {
+            account.scan = Some(Scan { after, ..scan });
             return None;
         }
         (account.bytes, account.next_scan) = (scan.bytes, now + BETWEEN_SCANS);
@@ -150,7 +164,9 @@ pub fn limit(ring: RingId, project: ProjectId, seats: &Seats) -> Option<u64> {
 impl Account {
     fn begin_scan(&mut self, project: ProjectId, abandoned_before: Option<Time>) {
         let after = ChunkId { project, hash: Hash::default() };
-        self.scan = Some(Scan { after, bytes: 0, abandoned_before, has_ended_leases: false });
+        let (pager, meanwhile) = Default::default();
+        self.scan =
+            Some(Scan { after, pager, meanwhile, bytes: 0, abandoned_before, has_ended_leases: false });
         self.added_since_scan = 0;
     }
 

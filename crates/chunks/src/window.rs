@@ -15,7 +15,13 @@ const FIRST: usize = 12;
 const WIDEST: usize = 128;
 
 /// The width is counted in parts of a chunk.
-const PARTS: usize = 16;
+pub const PARTS: usize = 512;
+
+/// A chunk of this size or more counts as a whole one, and so does one of unknown size. The smallest counts as a 64th.
+const WHOLE_BYTES: u64 = 512 << 10;
+const LEAST_PARTS: usize = PARTS / 64;
+
+pub const MOST_REQUESTS: usize = WIDEST * PARTS / LEAST_PARTS;
 
 /// The queueing delay that a transfer may cause for votes.
 const TOLERATED: Duration = Duration::from_millis(15);
@@ -51,12 +57,16 @@ impl Default for Window {
     }
 }
 
+pub fn parts_of(size: u64) -> usize {
+    ((size.min(WHOLE_BYTES) * PARTS as u64 / WHOLE_BYTES) as usize).max(LEAST_PARTS)
+}
+
 impl Window {
-    pub fn chunks(&self) -> usize {
-        self.parts / PARTS
+    pub fn parts(&self) -> usize {
+        self.parts
     }
 
-    pub fn on_echo(&mut self, now: Instant, took: Duration) {
+    pub fn on_echo(&mut self, now: Instant, took: Duration, parts: usize) {
         if now >= self.period_ends {
             (self.quickest, self.period_ends) = ([Duration::MAX, self.quickest[0]], now + PERIOD);
         }
@@ -64,18 +74,18 @@ impl Window {
         let queued = took - self.quickest[0].min(self.quickest[1]);
         self.late_echoes = if queued > TOLERATED { self.late_echoes.saturating_add(1) } else { 0 };
         if self.late_echoes >= LATE_IN_A_ROW {
-            self.resize(self.parts - PARTS / 4);
+            self.resize(self.parts - parts / 4);
             self.slow_start_until = self.parts;
         }
     }
 
     /// Adjusts the width for a delivered chunk. The window grows only while at least half of it is in use, since
     /// otherwise nothing shows that the path can take more.
-    pub fn on_chunk(&mut self, took: Duration, under_way: usize) {
+    pub fn on_chunk(&mut self, took: Duration, parts: usize, under_way: usize) {
         if took >= PROMPT {
-            self.resize(self.parts - PARTS);
-        } else if self.late_echoes < LATE_IN_A_ROW && 2 * under_way > self.chunks() {
-            self.resize(self.parts + if self.parts < self.slow_start_until { PARTS } else { PARTS / 8 });
+            self.resize(self.parts - parts);
+        } else if self.late_echoes < LATE_IN_A_ROW && 2 * under_way > self.parts {
+            self.resize(self.parts + if self.parts < self.slow_start_until { parts } else { parts / 8 });
         }
     }
 
@@ -97,7 +107,7 @@ mod tests {
         for (round_trip_ms, chunk_ms) in [(36, 3), (92, 2), (150, 6)] {
             let (mut window, mut now) = (Window::default(), Instant::default());
             for round in 0..100 {
-                let chunks = window.chunks();
+                let chunks = window.parts() / PARTS;
                 let took = Duration::from_millis(round_trip_ms.max(chunks as u64 * chunk_ms));
                 if round > 10 {
                     assert!(took <= Duration::from_millis(round_trip_ms) * 8 / 7 + 2 * TOLERATED);
@@ -105,8 +115,8 @@ mod tests {
                 }
                 now = now + took;
                 for _ in 0..chunks {
-                    window.on_echo(now, took);
-                    window.on_chunk(took, window.chunks());
+                    window.on_echo(now, took, PARTS);
+                    window.on_chunk(took, PARTS, window.parts());
                 }
             }
         }

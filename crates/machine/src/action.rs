@@ -22,7 +22,7 @@ pub enum Action {
     /// part's earlier writes are durable. A ring's checkpoint never moves to a lower epoch, or to a lower height
     /// within an epoch.
     Checkpoint(Ticket, Vec<Snapshot>),
-    /// Runs these lookups in parallel, on other threads. Answered by `Prefetched`, which covers only this ticket.
+    /// Runs all these lookups, in parallel, on other threads. Answered by `Prefetched`, which covers only this ticket.
     Prefetch(Ticket, PrefetchClass, Vec<Lookup>),
     /// Answered by `Signed`. A server makes one signature at a time.
     Sign(SecretKey, Hash),
@@ -118,4 +118,6 @@ impl Part {
 pub enum PrefetchClass {
     Small,
     Bulk,
+    /// For the scrub and other scans that nobody waits for. They run one at a time, in a bounded share of the disk's time.
+    Background,
 }

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use keel_proof::content::ChunkId;
 use keel_proof::map::NodeSource;
-use keel_proof::{Blob, RingId, Time};
+use keel_proof::{Blob, KeyRange, RingId, Time};
 use keel_wire::admin::Space;
 
 /// Read access to the server's storage. Every part can read a [`Write`](crate::Write) here once the action has
@@ -18,6 +18,30 @@ pub trait Disk: Send + Sync {
     /// Reads a kept or cached chunk, and checks its hash. A damaged chunk is dropped from the store, and gives
     /// `None`.
     fn chunk(&self, id: &ChunkId) -> Option<Blob>;
+
+    /// [`Self::chunk`] for each of these. Chunks that lie together on the device are read together.
+    fn chunks(&self, ids: &[ChunkId]) -> Vec<Option<Blob>> {
+        ids.iter().map(|id| self.chunk(id)).collect()
+    }
+
+    /// Brings these nodes into the cache. Nodes that lie together on the device are read together.
+    fn load_nodes(&self, ring: RingId, hashes: &[keel_proof::Hash]) {
+        let nodes = self.nodes(ring);
+        hashes.iter().for_each(|hash| drop(nodes.node(hash)));
+    }
+
+    /// Checks the next kept chunks of the projects in `ranges`, as [`Self::is_sound`] does, in the order that suits the
+    /// device. A round begins with no `place`, and covers every chunk that was kept then.
+    fn scrub(&self, place: Option<Blob>, ranges: &[KeyRange]) -> Scrubbed {
+        let page = self.kept_after(place.and_then(|place| borsh::from_slice(&place).ok()), 16);
+        let ours = page.iter().filter(|(id, _)| ranges.iter().any(|range| range.meets(id.project)));
+        Scrubbed {
+            next: page.last().map(|(id, _)| keel_proof::encode(id).into()),
+            bytes: ours.clone().map(|(_, kept)| kept.size).sum(),
+            damaged: ours.map(|(id, _)| *id).filter(|id| !self.is_sound(id)).collect(),
+            has_unread: false,
+        }
+    }
 
     /// Whether a kept chunk is intact on the device. Unlike [`Self::chunk`], this bypasses every cache.
     fn is_sound(&self, id: &ChunkId) -> bool {
@@ -75,6 +99,18 @@ pub trait Disk: Send + Sync {
     fn space(&self) -> Option<Space> {
         None
     }
+}
+
+/// The result of [`Disk::scrub`].
+#[derive(Debug, Default)]
+pub struct Scrubbed {
+    /// Where the next step begins. `None` at the end of a round.
+    pub next: Option<Blob>,
+    pub bytes: u64,
+    /// The chunks that were damaged, and are no longer kept.
+    pub damaged: Vec<ChunkId>,
+    /// Whether some chunk could not be read for a reason that may pass, and so is still kept.
+    pub has_unread: bool,
 }
 
 /// What the disk knows about a kept chunk.

@@ -9,10 +9,10 @@ use keel_proof::{
 };
 use keel_proof::{EpochChange, Header, Height, PublicKey, Verified, View};
 use keel_wire::Tag;
-use keel_wire::admin::{Doubt, Inventory};
+use keel_wire::admin::{Copying, Doubt, Inventory};
 
 use crate::peer::KnownUser;
-use crate::{Context, Link, Peer, RareEvent, Tick};
+use crate::{Context, Instant, Link, Peer, RareEvent, Tick};
 
 /// A ring's state at a certified header.
 #[derive(Clone)]
@@ -74,6 +74,13 @@ pub enum Event {
     Behind { epoch_chain: EpochChain, damaged: bool, from_anyone: bool },
     /// Reads to consensus, in answer to `Behind`: this state is checkpointed, and all its content is synced.
     Copied(Snapshot),
+    /// Reads to chunks: fetch these contents of a state that is being copied.
+    Refill(Box<RefillOrder>),
+    /// Chunks to reads, in answer to `Refill`.
+    Refilled(RingId, Refilled),
+    /// Chunks to reads, for status reports: how far a reconciliation has come that has found chunks missing. It is
+    /// repeated each second.
+    Repairing(RingId, Copying),
     /// Chunks to consensus: every chunk of this content is synced and leased. Sign a receipt, and send it to this
     /// peer.
     Stored { to: Peer, tag: Tag, ring: RingId, project: ProjectId, content: Content, expires: Time },
@@ -99,6 +106,29 @@ pub enum Event {
     Stop,
     /// The driver to a part: the server's tick has changed. It is zero at first.
     Tick(Tick),
+}
+
+#[derive(Clone)]
+pub struct RefillOrder {
+    /// When the state transfer began, which tells it from the ring's others.
+    pub began: Instant,
+    /// How many contents the transfer has ordered, with these.
+    pub number: u64,
+    pub epoch_chain: EpochChain,
+    /// Whether the ring is being recovered, so that any number of its members may be gone.
+    pub is_recovering: bool,
+    pub contents: Vec<(ProjectId, Content)>,
+}
+
+#[derive(Clone, Copy)]
+pub struct Refilled {
+    pub began: Instant,
+    /// The number of the last order that has been taken up, so that more may follow.
+    pub taken: u64,
+    /// Whether all that can be had of the orders up to that one is synced.
+    pub is_synced: bool,
+    /// The size of the chunks that have been found or fetched since the last such event.
+    pub bytes: u64,
 }
 
 /// Something that a machine reports for [admission](crate::admission), logs, metrics and the simulator's

@@ -21,7 +21,7 @@ pub struct Prefetcher<T> {
     last: Ticket,
     waiting: BTreeMap<Ticket, Waiting<T>>,
     /// The total load of the waiting work, indexed by [`PrefetchClass`].
-    loads: [usize; 2],
+    loads: [usize; 3],
 }
 
 struct Waiting<T> {
@@ -34,7 +34,7 @@ struct Waiting<T> {
 
 impl<T> Default for Prefetcher<T> {
     fn default() -> Self {
-        Self { last: Ticket(0), waiting: BTreeMap::new(), loads: [0; 2] }
+        Self { last: Ticket(0), waiting: BTreeMap::new(), loads: [0; 3] }
     }
 }
 

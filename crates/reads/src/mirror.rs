@@ -11,13 +11,13 @@ mod pushes;
 use std::sync::Arc;
 use std::time::Duration;
 
-use keel_machine::{Action, Dropped, Event, Instant, Link, Part, RareEvent, Snapshot, Ticket, Write};
+use keel_machine::{Action, Dropped, Event, Instant, Link, Part, RareEvent, Refilled, Snapshot, Ticket, Write};
 use keel_proof::content::CHUNK_BYTES;
 use keel_proof::content::ChunkId;
 use keel_proof::{Attestation, Block, Epoch, EpochChain, Hash, PublicKey, RingId, Role, ServerId};
 use keel_wire::Tag;
-use keel_wire::admin::HeldRing;
-use keel_wire::reads::{Purpose, Read, Tip, ToMirror};
+use keel_wire::admin::{Copying, HeldRing};
+use keel_wire::reads::{Read, Tip, ToMirror};
 use keel_wire::reply::{Declined, Reply};
 
 use crate::chain::{Chain, progress};
@@ -46,6 +46,9 @@ const CROSSING: Duration = Duration::from_millis(200);
 /// While the consensus part hosts a ring, it sends an event about that ring more often than this.
 const HOSTED_FOR: Duration = Duration::from_secs(10);
 
+/// The same for the chunks part, while it repairs a ring.
+const REPAIRED_FOR: Duration = Duration::from_secs(3);
+
 pub struct Mirror {
     /// The newest epochs known, which may be ahead of `chain`.
     epoch_chain: EpochChain,
@@ -60,6 +63,8 @@ pub struct Mirror {
     damaged: bool,
     following: Option<Following>,
     transfer: Option<Transfer>,
+    /// The chunks part's last word of a repair, and until when that stands.
+    repair: Option<(Copying, Instant)>,
     crossing_until: Instant,
     /// Set while our consensus part hosts the ring. A joining server does so before it has a seat in the committee.
     hosted_until: Option<Instant>,
@@ -99,6 +104,7 @@ impl Mirror {
             damaged: false,
             following: None,
             transfer: None,
+            repair: None,
             crossing_until: Instant::default(),
             hosted_until: None,
             demand: Demand::default(),
@@ -144,7 +150,8 @@ impl Mirror {
         let served = self
             .served()
             .map(|snapshot| (snapshot.certificate.header.height, snapshot.certificate.header.time));
-        let copy = self.transfer.as_ref().map(|transfer| transfer.progress(now));
+        let repair = self.repair.filter(|(_, until)| now < *until).map(|(repair, _)| repair);
+        let copy = self.transfer.as_ref().map(|transfer| transfer.progress(now)).or(repair);
         let held = served.is_some() || copy.is_some() || self.following.is_some();
         let certificate = self.served().map(|snapshot| snapshot.certificate.clone().into_inner());
         held.then_some(HeldRing { ring: self.epoch_chain.committee().ring, served, certificate, copy })
@@ -279,6 +286,14 @@ impl Mirror {
         self.copy_as_member(ctx, damaged, from_anyone);
     }
 
+    pub fn on_refilled(&mut self, refilled: Refilled) {
+        self.transfer.iter_mut().for_each(|transfer| transfer.on_refilled(refilled));
+    }
+
+    pub fn on_repairing(&mut self, ctx: &Ctx, repair: Copying) {
+        self.repair = Some((repair, ctx.after(REPAIRED_FOR)));
+    }
+
     /// The scrub found a damaged node. That is ignored if we have left the ring since, or are already replacing the
     /// state.
     pub fn on_scrubbed_damage(&mut self, ctx: &mut Ctx) {
@@ -384,11 +399,11 @@ impl Mirror {
                     following.parent.on_compared(ctx, from, tip, self.chain.as_ref().map(Chain::header));
                 }
             }
-            ToMirror::FetchChunks(purpose @ (Purpose::Read | Purpose::Stream), chunks) => {
+            ToMirror::FetchChunks(purpose, chunks) => {
                 // A member asks its peers directly, so a member's request is not relayed.
                 self.reads.contents.on_fetch(ctx, from, purpose, &chunks, !ctx.topology.is_primary(from));
             }
-            ToMirror::Chunks(purpose @ (Purpose::Read | Purpose::Stream), chunks) => {
+            ToMirror::Chunks(purpose, chunks) => {
                 for (chunk, bytes) in chunks {
                     self.reads.contents.on_chunk(ctx, from, purpose, chunk, bytes);
                 }
@@ -417,12 +432,8 @@ impl Mirror {
                 }
             }
             (ToMirror::FetchNodes { root, hashes }, _) => self.supply.on_fetch_nodes(ctx, from, root, hashes),
-            (ToMirror::FetchChunks(_, chunks), _) => self.supply.on_fetch_chunks(ctx, from, &chunks),
             (ToMirror::Pinned(tip), Some(transfer)) => transfer.on_pinned(ctx, from, tip),
             (ToMirror::Nodes { root, nodes }, Some(transfer)) => transfer.on_nodes(ctx, from, root, nodes),
-            (ToMirror::Chunks(_, chunks), Some(transfer)) => {
-                chunks.into_iter().for_each(|(chunk, bytes)| transfer.on_chunk(ctx, from, chunk, bytes));
-            }
             _ => {}
         }
     }

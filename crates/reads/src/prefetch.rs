@@ -12,12 +12,12 @@ use keel_proof::{Block, RingId};
 use keel_wire::reads::{Purpose, ToMirror, ToReads};
 
 use crate::mirror::Mirror;
-use crate::pulls::chunks_a_fetch;
+use crate::pulls::CHUNKS_A_FETCH;
 use crate::serve::ColdRead;
 use crate::state_transfer::NODES_A_FETCH;
 
-/// What each large chunk is charged against the prefetcher's memory. About 250 chunks of downloads and state
-/// transfers can then wait. The rest are read on the machine's own thread.
+/// What each large chunk is charged against the prefetcher's memory. About 250 chunks of downloads can then wait.
+/// The rest are read on the machine's own thread.
 const BULK_CHUNK_BYTES: usize = 128 << 10;
 
 #[derive(Default)]
@@ -66,7 +66,7 @@ impl Prefetches {
         (from, message): (Peer, ToReads),
         out: &mut Vec<Action>,
     ) -> Option<(Peer, ToReads)> {
-        let mut lookups = lookups_for(context, mirror, &message);
+        let mut lookups = lookups_for(mirror, &message);
         lookups.retain(|lookup| !context.disk.try_in_memory(lookup));
         if lookups.is_empty() {
             return Some((from, message));
@@ -111,7 +111,7 @@ fn size_of(message: &ToReads) -> usize {
 }
 
 /// The lookups that handling this message will make. Not for reads or pushes.
-fn lookups_for(context: &Context, mirror: &Mirror, message: &ToReads) -> Vec<Lookup> {
+fn lookups_for(mirror: &Mirror, message: &ToReads) -> Vec<Lookup> {
     let read_chunk = |&chunk: &ChunkId| Lookup::new(move |disk| drop(disk.chunk(&chunk)));
     match (message, mirror.served()) {
         (ToReads::ReadChunk { delegation, chunk, .. }, Some(snapshot))
@@ -124,15 +124,12 @@ fn lookups_for(context: &Context, mirror: &Mirror, message: &ToReads) -> Vec<Loo
                 }
             })]
         }
-        (ToReads::Mirror { message: ToMirror::FetchChunks(purpose, chunks), .. }, _) => {
-            chunks.iter().take(chunks_a_fetch(*purpose)).map(read_chunk).collect()
+        (ToReads::Mirror { message: ToMirror::FetchChunks(_, chunks), .. }, _) => {
+            chunks.iter().take(CHUNKS_A_FETCH).map(read_chunk).collect()
         }
         (ToReads::Mirror { ring, message: ToMirror::FetchNodes { hashes, .. } }, _) => {
-            let read_node = |&hash| {
-                let nodes = context.disk.nodes(*ring);
-                Lookup::new(move |_| drop(nodes.node(&hash)))
-            };
-            hashes.iter().take(NODES_A_FETCH).map(read_node).collect()
+            let (ring, hashes) = (*ring, hashes[..hashes.len().min(NODES_A_FETCH)].to_vec());
+            vec![Lookup::new(move |disk| disk.load_nodes(ring, &hashes))]
         }
         // A state transfer looks on its own disk for each child of each node that it receives.
         (ToReads::Mirror { ring, message: ToMirror::Nodes { nodes, .. } }, _) if mirror.is_copying() => {

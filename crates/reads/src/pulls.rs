@@ -14,24 +14,17 @@ use keel_wire::reads::{Purpose, ToMirror};
 
 use crate::ctx::Ctx;
 
-/// The most chunks that one message may ask for. A state transfer's chunks are queued, and sent within a budget.
-/// Other chunks, of up to 1 MiB each, are read at once while the source does nothing else.
-pub fn chunks_a_fetch(purpose: Purpose) -> usize {
-    if purpose == Purpose::Copy { 64 } else { 8 }
-}
+/// The most chunks that one message may ask for. They are up to 1 MiB each, and the source reads them at once.
+pub const CHUNKS_A_FETCH: usize = 8;
 
 /// How long a source may take beyond its round trip, while there are other sources to ask.
 const READ_PATIENCE: Duration = Duration::from_millis(80);
-const COPY_PATIENCE: Duration = Duration::from_millis(1500);
+const STREAM_PATIENCE: Duration = Duration::from_millis(1500);
 /// The extra time for each large chunk in flight. Such chunks queue behind each other, and a hedge would move them
 /// twice.
 const LARGE_CHUNK_TIME: Duration = Duration::from_millis(60);
 /// How long the last source may take.
 const LAST_PATIENCE: Duration = Duration::from_secs(3);
-
-/// A state transfer uses this many sources at once. Each chunk is requested from the source with the fewest open
-/// requests, so a slow source holds up only its share of the window.
-const COPY_STRIPES: usize = 3;
 
 /// The chunks that are being fetched for one purpose. `W` identifies a waiter.
 pub struct Pulls<W> {
@@ -40,8 +33,6 @@ pub struct Pulls<W> {
     timers: BTreeSet<(Instant, ChunkId)>,
     hedges: Hedges,
     peer_healths: BTreeMap<ServerId, PeerHealth>,
-    /// How many open requests each source has.
-    unanswered: BTreeMap<ServerId, usize>,
     waiting: usize,
 }
 
@@ -63,22 +54,16 @@ struct Ask {
 pub struct Failure<W> {
     pub chunk: ChunkId,
     pub waiters: Vec<W>,
-    /// The sources that did not answer. The others said that they lack the chunk, or lied.
-    pub unanswered: Vec<ServerId>,
 }
 
 impl<W> Pulls<W> {
     pub fn new(purpose: Purpose) -> Self {
-        let (pulls, timers, peer_healths, unanswered) = Default::default();
-        Self { purpose, pulls, timers, hedges: Hedges::for_server(), peer_healths, unanswered, waiting: 0 }
+        let (pulls, timers, peer_healths) = Default::default();
+        Self { purpose, pulls, timers, hedges: Hedges::for_server(), peer_healths, waiting: 0 }
     }
 
     pub fn waiting(&self) -> usize {
         self.waiting
-    }
-
-    pub fn wants(&self, chunk: &ChunkId) -> bool {
-        self.pulls.contains_key(chunk)
     }
 
     pub fn deadline(&self) -> Option<Instant> {
@@ -108,7 +93,6 @@ impl<W> Pulls<W> {
         let Pull { asks, timer, .. } = self.pulls.get_mut(&chunk)?;
         let nth = asks.iter().position(|ask| ask.source == from && !ask.answered)?;
         asks[nth].answered = true;
-        self.unanswered.entry(from).and_modify(|count| *count = count.saturating_sub(1));
         match bytes {
             Some(bytes) if Hash::of_bytes(&bytes) == chunk.hash => {
                 for overtaken in asks[..nth].iter().filter(|ask| !ask.answered) {
@@ -137,9 +121,6 @@ impl<W> Pulls<W> {
         let pull = self.pulls.remove(&chunk).expect("only a pull that runs is ended");
         self.timers.remove(&(pull.wake, chunk));
         self.waiting -= pull.waiters.len();
-        for ask in pull.asks.iter().filter(|ask| !ask.answered) {
-            self.unanswered.entry(ask.source).and_modify(|count| *count = count.saturating_sub(1));
-        }
         pull
     }
 
@@ -157,13 +138,11 @@ impl<W> Pulls<W> {
             } else if let Some(source) = self.ask_next(ctx, chunk, &sources) {
                 fetches.entry(source).or_default().push(chunk);
             } else {
-                let Pull { waiters, asks, .. } = self.end(chunk);
-                let unanswered = asks.iter().filter(|ask| !ask.answered).map(|ask| ask.source).collect();
-                failures.push(Failure { chunk, waiters, unanswered });
+                failures.push(Failure { chunk, waiters: self.end(chunk).waiters });
             }
         }
         for (source, chunks) in fetches {
-            for chunks in chunks.chunks(chunks_a_fetch(self.purpose)) {
+            for chunks in chunks.chunks(CHUNKS_A_FETCH) {
                 ctx.send(source, ToMirror::FetchChunks(self.purpose, chunks.to_vec()));
             }
         }
@@ -179,29 +158,24 @@ impl<W> Pulls<W> {
     }
 
     fn ask_next(&mut self, ctx: &Ctx, chunk: ChunkId, sources: &[ServerId]) -> Option<ServerId> {
-        let (stripes, patience) = match self.purpose {
-            Purpose::Read => (1, READ_PATIENCE),
+        let patience = match self.purpose {
+            Purpose::Read => READ_PATIENCE,
             Purpose::Stream => {
-                (1, (READ_PATIENCE + LARGE_CHUNK_TIME * self.pulls.len() as u32).min(COPY_PATIENCE))
+                (READ_PATIENCE + LARGE_CHUNK_TIME * self.pulls.len() as u32).min(STREAM_PATIENCE)
             }
-            Purpose::Copy => (COPY_STRIPES, COPY_PATIENCE),
         };
         let (now, Pull { asks, timer, .. }) = (ctx.now.instant, self.pulls.get_mut(&chunk)?);
         for source in sources.iter().filter(|source| self.hedges.is_silent(now, **source)) {
             self.peer_healths.entry(*source).or_default().doubt(now);
         }
-        let unasked =
-            sources.iter().enumerate().filter(|(_, source)| asks.iter().all(|ask| ask.source != **source));
-        let (_, &source) = unasked.min_by_key(|&(at, source)| {
+        let unasked = sources.iter().filter(|source| asks.iter().all(|ask| ask.source != **source));
+        let &source = unasked.min_by_key(|&source| {
             // A doubted source is tried only if there is a hedge token, with which the pull can move on promptly.
             let avoided = (self.peer_healths.get(source)).is_some_and(|health| {
                 health.is_avoided(now) || health.is_doubted() && !self.hedges.has_token()
             });
-            let load =
-                if at < stripes { self.unanswered.get(source).copied().unwrap_or(0) } else { usize::MAX };
-            (ctx.is_liar(*source), avoided, load)
+            (ctx.is_liar(*source), avoided)
         })?;
-        *self.unanswered.entry(source).or_default() += 1;
         self.peer_healths.entry(source).or_default().asked(now);
         let patience = if asks.len() + 1 < sources.len() { patience } else { LAST_PATIENCE };
         let wake = self.hedges.asked(timer, source, now + ctx.topology.round_trip(source), patience);

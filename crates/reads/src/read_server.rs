@@ -262,6 +262,16 @@ impl ReadServer {
                     mirror.on_behind(&mut ctx, &epoch_chain, damaged, from_anyone);
                 }
             }
+            Event::Refilled(ring, refilled) => {
+                if let Some((mirror, _)) = self.mirror_and_ctx(now, ring, out) {
+                    mirror.on_refilled(refilled);
+                }
+            }
+            Event::Repairing(ring, repair) => {
+                if let Some((mirror, ctx)) = self.mirror_and_ctx(now, ring, out) {
+                    mirror.on_repairing(&ctx, repair);
+                }
+            }
             Event::Damaged(ring) => {
                 if let Some((mirror, mut ctx)) = self.mirror_and_ctx(now, ring, out) {
                     mirror.on_scrubbed_damage(&mut ctx);

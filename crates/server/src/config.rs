@@ -18,6 +18,9 @@ const GIB: u64 = 1 << 30;
 /// A size below this was meant in MB or GB.
 const LEAST_BYTES: u64 = 100_000;
 
+/// A source that is slower than this would be taken for silent.
+const LEAST_REFILL_RATE: u64 = 2_000_000;
+
 const LEAST_SECONDARY_MEMORY: u64 = 100_000_000;
 
 #[derive(Clone, Debug, PartialEq, Eq, Deserialize, Serialize)]
@@ -46,6 +49,10 @@ pub struct Config {
     /// How fast a primary reads back what it stores, to find damage.
     #[serde(deserialize_with = "size")]
     pub scrub_bytes_per_second: NonZero<u64>,
+    /// How fast a primary refills its own disk, gives content to those that refill theirs, and reads back a ring that a
+    /// member has left. Each has this much.
+    #[serde(deserialize_with = "size")]
+    pub refill_bytes_per_second: NonZero<u64>,
 }
 
 impl Default for Config {
@@ -60,6 +67,7 @@ impl Default for Config {
             threads: 0,
             upload_minutes: Periods::default().lease.as_secs() / 60,
             scrub_bytes_per_second: Periods::default().scrub_bytes_per_second,
+            refill_bytes_per_second: Periods::default().refill_bytes_per_second,
         }
     }
 }
@@ -92,6 +100,9 @@ impl Config {
         }
         if role == Role::Secondary && (1..LEAST_SECONDARY_MEMORY).contains(&self.memory_bytes) {
             return Err("a secondary needs a memory_bytes of at least \"100MB\"".into());
+        }
+        if self.refill_bytes_per_second.get() < LEAST_REFILL_RATE {
+            return Err("refill_bytes_per_second must be at least \"2MB\"".into());
         }
         let (own, metrics) = self.addresses(address)?;
         let overlaps = |it: &Address| it.host == own.host || it.host.is_wildcard() || own.host.is_wildcard();
@@ -143,6 +154,7 @@ impl Config {
         Periods {
             lease: Duration::from_secs(self.upload_minutes.max(10).saturating_mul(60)),
             scrub_bytes_per_second: self.scrub_bytes_per_second,
+            refill_bytes_per_second: self.refill_bytes_per_second,
             ..Periods::default()
         }
     }

@@ -10,8 +10,8 @@ use keel_proof::{
 };
 use keel_sim::{Ask, CallId, Detail, Node, START_TIME, SeededRng, Shape, Sim, Told};
 use keel_wire::Message;
+use keel_wire::chunks::{ToChunks, Transfer};
 use keel_wire::consensus::{ToConsensus, ToMember};
-use keel_wire::reads::{Purpose, ToMirror, ToReads};
 
 const NO_HISTORY: Setting = Setting::KeepVersions(Some(0));
 
@@ -175,9 +175,7 @@ fn what_a_slow_copy_has_fetched_is_spared_by_a_reconciliation_of_the_old_state()
     sim.reconnect();
     let last = Hash::of_bytes(&contents[99]);
     sim.lose(move |_, _, message| match message {
-        Message::Reads(ToReads::Mirror { message: ToMirror::Chunks(_, chunks), .. }) => {
-            chunks.iter().any(|(chunk, _)| chunk.hash == last)
-        }
+        Message::Chunks(ToChunks::Member { chunk, message: Transfer::Here(_), .. }) => chunk.hash == last,
         _ => false,
     });
     sim.run_for(secs(25));
@@ -237,7 +235,7 @@ fn a_copy_ends_though_a_version_expires_meanwhile_and_one_member_is_silent() {
 
     // A real state transfer takes hours to reach its last chunk. This one takes a minute.
     sim.lose(|_, _, message| {
-        matches!(message, Message::Reads(ToReads::Mirror { message: ToMirror::Chunks(Purpose::Copy, _), .. }))
+        matches!(message, Message::Chunks(ToChunks::Member { message: Transfer::Here(_), .. }))
     });
     sim.start(copier);
     sim.run_for(secs(5));
@@ -414,7 +412,7 @@ fn a_copy_during_which_the_time_falls_back_misses_no_content() {
 
     // The copy's first round lasts until the clocks are right again.
     sim.lose(|_, _, message| {
-        matches!(message, Message::Reads(ToReads::Mirror { message: ToMirror::Chunks(Purpose::Copy, _), .. }))
+        matches!(message, Message::Chunks(ToChunks::Member { message: Transfer::Here(_), .. }))
     });
     sim.start(copier);
     sim.run_for(secs(5));

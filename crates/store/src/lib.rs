@@ -67,7 +67,7 @@ use owner::Owner;
 use pack_writer::PackWriter;
 use provenance::Tally;
 use queue::Queue;
-use readers::{BULK_THREADS, Readers, SMALL_THREADS};
+use readers::{BULK_THREADS, REST_PER_WORK, Readers, SMALL_THREADS};
 use shared::Shared;
 use wal_writer::thread::WalThread;
 
@@ -85,6 +85,7 @@ pub struct Store {
     consensus_readers: Readers,
     other_readers: Readers,
     bulk_readers: Readers,
+    background_reader: Readers,
     /// Each part's queue of writes.
     queues: Vec<(Part, Arc<Queue<Job>>)>,
     /// Dropping this sender stops the compactor.
@@ -134,12 +135,14 @@ impl Store {
         let (provenance, tally) = log.as_ref().map(examine).transpose().map_err(at)?.unzip();
         let [consensus_readers, other_readers, bulk_readers] =
             [("prefetch-ring", SMALL_THREADS), ("prefetch", SMALL_THREADS), ("prefetch-bulk", BULK_THREADS)]
-                .map(|(name, threads)| Readers::new(name, threads, shared.clone()));
+                .map(|(name, threads)| Readers::new(name, threads, 0, shared.clone()));
+        let background_reader = Readers::new("store-scan", 1, REST_PER_WORK, shared.clone());
         let mut store = Self {
             shared,
             consensus_readers,
             other_readers,
             bulk_readers,
+            background_reader,
             queues: Vec::new(),
             compacting: None,
             threads: Vec::new(),
@@ -216,6 +219,7 @@ impl Store {
             PrefetchClass::Small if part == Part::Consensus => &self.consensus_readers,
             PrefetchClass::Small => &self.other_readers,
             PrefetchClass::Bulk => &self.bulk_readers,
+            PrefetchClass::Background => &self.background_reader,
         };
         let shared = Arc::clone(&self.shared);
         readers.start(lookups, move || (shared.report)(Completion::Prefetched(part, ticket)));

@@ -6,6 +6,7 @@
 use std::collections::VecDeque;
 use std::sync::Arc;
 use std::thread::{self, JoinHandle};
+use std::time::Instant;
 
 use keel_machine::{Disk, Lookup};
 use parking_lot::{Condvar, Mutex, MutexGuard};
@@ -13,6 +14,10 @@ use parking_lot::{Condvar, Mutex, MutexGuard};
 pub const SMALL_THREADS: usize = 16;
 /// Fewer threads, because reading large chunks keeps a processor busy. Each thread reads over a gigabyte a second.
 pub const BULK_THREADS: usize = 4;
+
+/// After each lookup, the one background thread rests this many times as long as that took. So all background work
+/// together takes at most a third of a disk's time, and another read waits behind at most one of its reads.
+pub const REST_PER_WORK: u32 = 2;
 
 pub struct Readers {
     name: &'static str,
@@ -22,6 +27,7 @@ pub struct Readers {
 
 struct Pool {
     disk: Arc<dyn Disk>,
+    rest_per_work: u32,
     state: Mutex<State>,
     queued: Condvar,
 }
@@ -45,11 +51,11 @@ impl Drop for OnFinish {
 }
 
 impl Readers {
-    pub fn new(name: &'static str, most_threads: usize, disk: Arc<dyn Disk>) -> Self {
+    pub fn new(name: &'static str, most_threads: usize, rest_per_work: u32, disk: Arc<dyn Disk>) -> Self {
         Self {
             name,
             most_threads,
-            pool: Arc::new(Pool { disk, state: Mutex::default(), queued: Condvar::new() }),
+            pool: Arc::new(Pool { disk, rest_per_work, state: Mutex::default(), queued: Condvar::new() }),
         }
     }
 
@@ -64,10 +70,9 @@ impl Readers {
                 state.threads.extend(thread::Builder::new().name(self.name.into()).spawn(move || pool.run()));
             }
         }
-        // If no thread could be started, drop the lookups. The prefetch then finishes at once, and the machine does
-        // its own reads.
+        // A machine may be waiting for the lookups' results, so they run even if no thread could be started.
         if state.threads.is_empty() {
-            state.lookups.clear();
+            state.lookups.drain(..).for_each(|(lookup, _)| lookup.run(&*self.pool.disk));
         }
     }
 }
@@ -100,10 +105,20 @@ impl Pool {
         let mut state = self.state.lock();
         while !state.is_closed {
             match state.lookups.pop_front() {
-                Some((lookup, finished)) => MutexGuard::unlocked(&mut state, move || {
-                    lookup.run(&*self.disk);
-                    drop(finished);
-                }),
+                Some((lookup, finished)) => {
+                    let took = MutexGuard::unlocked(&mut state, move || {
+                        let (began, _finished) = (Instant::now(), finished);
+                        lookup.run(&*self.disk);
+                        began.elapsed()
+                    });
+                    if self.rest_per_work > 0 {
+                        self.queued.wait_while_for(
+                            &mut state,
+                            |state| !state.is_closed,
+                            took * self.rest_per_work,
+                        );
+                    }
+                }
                 None => self.queued.wait(&mut state),
             }
         }

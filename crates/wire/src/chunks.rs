@@ -67,7 +67,7 @@ pub enum Transfer {
     },
     Here(Blob),
     Lack,
-    /// Says that the chunk will follow. This is sent at once on the lane for small messages, so its delay shows the
+    /// Says that an answer will follow. This is sent at once on the lane for small messages, so its delay shows the
     /// requester how long small messages queue.
     Coming,
     /// From a server that has left the ring: asks the receiver to fetch this chunk of an unfinished upload, before the
@@ -75,6 +75,8 @@ pub enum Transfer {
     Take,
     /// The answer to `Take`, if the member has the chunk by then.
     Taken,
+    /// Like `Want`, for a server that is refilling its disk. Such requests may be made to wait.
+    Refill,
 }
 
 /// Names one byte of a chunk of a kept version, which the challenged member must prove that it has.

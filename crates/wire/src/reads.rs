@@ -174,8 +174,6 @@ pub struct Tip {
 pub enum Purpose {
     /// A reader is waiting.
     Read,
-    /// A member is refilling its disk. Such requests may be made to wait.
-    Copy,
     /// A reader is waiting for part of a large file, and may have many more chunks on their way.
     Stream,
 }

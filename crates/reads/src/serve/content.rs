@@ -14,7 +14,7 @@ use keel_wire::reply::{Declined, Reply};
 
 use super::Recipient;
 use crate::ctx::Ctx;
-use crate::pulls::{Pulls, chunks_a_fetch};
+use crate::pulls::{CHUNKS_A_FETCH, Pulls};
 
 const WAITERS: usize = 8192;
 /// Cutting the first slice of a large chunk means hashing the whole chunk. So the inner hashes of this many recent
@@ -137,7 +137,7 @@ impl Contents {
         relay: bool,
     ) {
         let mut answers = Vec::new();
-        for &chunk in chunks.iter().take(chunks_a_fetch(purpose)) {
+        for &chunk in chunks.iter().take(CHUNKS_A_FETCH) {
             match ctx.topology.context.disk.chunk(&chunk) {
                 None if relay && self.pulls(purpose).waiting() < WAITERS => {
                     self.pulls(purpose).want(ctx.now.instant, chunk, Waiter::Server(from));

@@ -23,6 +23,11 @@ use crate::ctx::Ctx;
 /// The most nodes that one message may ask for.
 pub const NODES_A_FETCH: usize = 256;
 pub const WINDOW: usize = 32 * NODES_A_FETCH;
+/// The window starts at what a disk that seeks can read in time. It widens while answers take at most `QUEUED` longer than
+/// the quickest did, and narrows otherwise.
+const NARROWEST: usize = 64;
+const FIRST_WINDOW: usize = 192;
+const QUEUED: Duration = Duration::from_millis(250);
 /// How long a source may take for each message, beyond its round trip.
 const PATIENCE: Duration = Duration::from_secs(2);
 /// A source is timed by this many answers at least, and for at least this long.
@@ -44,6 +49,9 @@ pub struct Descent {
     /// The nodes to visit, as a stack.
     wanted: Vec<(Hash, Visit)>,
     asked: BTreeMap<Hash, Visit>,
+    /// The most nodes that may be in `asked`.
+    window: usize,
+    quickest: Duration,
     /// The requests that may be unanswered, each with its deadline, oldest first.
     fetches: VecDeque<(Instant, Vec<Hash>)>,
     open: BTreeMap<Hash, Open>,
@@ -98,6 +106,8 @@ impl Descent {
             base,
             wanted: vec![(root, Visit::default())],
             asked,
+            window: FIRST_WINDOW,
+            quickest: Duration::MAX,
             fetches,
             open,
             unwritten,
@@ -128,10 +138,14 @@ impl Descent {
         self.is_leaving && self.fetches.is_empty() && !self.wanted.is_empty()
     }
 
+    fn nodes_a_fetch(&self) -> usize {
+        NODES_A_FETCH.min(self.window / 2)
+    }
+
     fn can_go_on(&self, refill: Option<&Refill>) -> bool {
         !self.is_leaving
             && !self.wanted.is_empty()
-            && self.asked.len() + NODES_A_FETCH <= WINDOW
+            && self.asked.len() + self.nodes_a_fetch() <= self.window
             && refill.is_none_or(Refill::has_room)
     }
 
@@ -163,7 +177,8 @@ impl Descent {
         if self.can_go_on(refill.as_deref()) {
             let (disk, mut hashes) = (ctx.topology.context.disk.nodes(ctx.ring), Vec::new());
             for _ in 0..NODES_A_FETCH {
-                let Some((hash, visit)) = self.wanted.pop() else { break };
+                let has_room = hashes.len() < self.nodes_a_fetch();
+                let Some((hash, visit)) = self.wanted.pop_if(|_| has_room) else { break };
                 if self.asked.contains_key(&hash) || self.open.contains_key(&hash) {
                     return Err(TWO_PARENTS);
                 }
@@ -182,11 +197,20 @@ impl Descent {
         }
         let answered =
             |(_, hashes): &mut (_, Vec<Hash>)| !hashes.iter().any(|hash| self.asked.contains_key(hash));
-        while let Some((due, _)) = self.fetches.pop_front_if(answered) {
+        while let Some((due, hashes)) = self.fetches.pop_front_if(answered) {
             let began = ctx.now.instant;
             let timing = self.timing.get_or_insert(Timing { began, answers: 0, delays: Duration::ZERO });
             timing.answers += 1;
-            timing.delays += PATIENCE.saturating_sub(due.since(ctx.now.instant));
+            let delay = PATIENCE.saturating_sub(due.since(ctx.now.instant));
+            timing.delays += delay;
+            self.quickest = self.quickest.min(delay);
+            let is_prompt = delay <= self.quickest + QUEUED;
+            let window = if is_prompt {
+                self.window + hashes.len()
+            } else {
+                self.window.saturating_sub(hashes.len() / 2)
+            };
+            self.window = window.clamp(NARROWEST, WINDOW);
         }
         if !self.unwritten.is_empty() {
             ctx.out.push(Action::Write(Write::Nodes(ctx.ring, std::mem::take(&mut self.unwritten))));

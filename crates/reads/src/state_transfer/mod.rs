@@ -6,7 +6,7 @@
 //! recent enough to continue from by blocks. A slow or lying source is dropped, and the verified nodes that it sent
 //! are kept. A source that is in time and yet sluggish is compared with the others, since our link may be to blame.
 //!
-//! A member fetches content in a second pass over the nodes, on its own disk. That may take hours, and a source
+//! A member lists the content to its chunks part in a second pass over the nodes, on its own disk. Fetching that may take hours, and a source
 //! keeps an old state's nodes for only minutes.
 
 mod descent;
@@ -16,8 +16,7 @@ mod supply;
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use keel_machine::{Action, Instant, Pinned, RareEvent, Snapshot, Ticket, Write};
-use keel_proof::content::ChunkId;
+use keel_machine::{Action, Instant, Pinned, RareEvent, Refilled, Snapshot, Ticket, Write};
 use keel_proof::state::State;
 use keel_proof::{Blob, Epoch, EpochChain, Hash, Header, Height, Invalid, RingId, ServerId};
 use keel_wire::admin::Copying;
@@ -120,7 +119,7 @@ impl Transfer {
     }
 
     pub fn with_content(self, is_recovering: bool) -> Self {
-        Self { refill: Some(Refill::new(is_recovering)), ..self }
+        Self { refill: Some(Refill::new(self.began, is_recovering)), ..self }
     }
 
     /// A new member of the catalog has followed it, and so may have a newer state than any that the members can offer.
@@ -233,22 +232,19 @@ impl Transfer {
         }
     }
 
-    pub fn on_chunk(&mut self, ctx: &mut Ctx, from: ServerId, chunk: ChunkId, bytes: Option<Blob>) {
-        if let Some(refill) = &mut self.refill {
-            refill.receive(ctx, from, chunk, bytes);
-        }
+    pub fn on_refilled(&mut self, refilled: Refilled) {
+        self.refill.iter_mut().for_each(|refill| refill.on_refilled(refilled));
     }
 
     pub fn deadline(&self) -> Option<Instant> {
-        let stage = match &self.stage {
+        match &self.stage {
             Stage::Choosing { .. } => Some(self.round_began + OFFERS),
             Stage::Fetching(_, descent) => {
                 descent.deadline(self.refill.as_ref().filter(|_| self.is_refilling))
             }
             Stage::WaitingForRoom { next_look } => Some(*next_look),
             Stage::Storing(..) | Stage::Failed(_) => None,
-        };
-        stage.into_iter().chain(self.refill.as_ref().and_then(Refill::deadline)).min()
+        }
     }
 
     pub fn poll(&mut self, ctx: &mut Ctx) {

@@ -6,18 +6,15 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use keel_machine::Instant;
-use keel_proof::content::ChunkId;
 use keel_proof::map::NodeSource;
 use keel_proof::state::State;
 use keel_proof::{Epoch, Hash, ServerId};
-use keel_wire::reads::{Purpose, ToMirror};
+use keel_wire::reads::ToMirror;
 
 use super::descent::{self, NODES_A_FETCH};
-use super::refill::MOST_CHUNKS;
 use crate::budget::{TO_PRIMARIES, TO_SECONDARIES};
 use crate::chain::Chain;
 use crate::ctx::Ctx;
-use crate::pulls::chunks_a_fetch;
 
 /// The most copiers. Primaries are served beyond this limit, so that secondaries cannot keep a member from catching
 /// up.
@@ -38,7 +35,6 @@ pub struct Supply {
 struct Copier {
     pinned: Option<Pinned>,
     nodes: VecDeque<Hash>,
-    chunks: VecDeque<ChunkId>,
     until: Instant,
 }
 
@@ -79,12 +75,6 @@ impl Supply {
         }
     }
 
-    pub fn on_fetch_chunks(&mut self, ctx: &Ctx, from: ServerId, chunks: &[ChunkId]) {
-        if let Some(copier) = self.copier(ctx, from).filter(|copier| copier.chunks.len() < MOST_CHUNKS) {
-            copier.chunks.extend(chunks.iter().take(chunks_a_fetch(Purpose::Copy)));
-        }
-    }
-
     /// `opens` is when the budget next allows sending.
     pub fn deadline(&self, opens: Instant) -> Option<Instant> {
         self.copiers.values().map(|copier| if copier.waits() { opens } else { copier.until }).min()
@@ -100,7 +90,7 @@ impl Supply {
         let next = waiting.min_by_key(|(server, _)| **server <= self.served_last);
         if let Some((&server, copier)) = next.filter(|_| ctx.shared.budget.is_open(ctx.now.instant)) {
             self.served_last = server;
-            let bytes = copier.send_nodes(ctx, server) + copier.send_chunks(ctx, server);
+            let bytes = copier.send_nodes(ctx, server);
             let rate = if ctx.topology.is_primary(server) { TO_PRIMARIES } else { TO_SECONDARIES };
             ctx.shared.budget.spend(ctx.now.instant, bytes as u64, rate);
         }
@@ -109,7 +99,7 @@ impl Supply {
 
 impl Copier {
     fn waits(&self) -> bool {
-        !self.nodes.is_empty() || !self.chunks.is_empty()
+        !self.nodes.is_empty()
     }
 
     fn send_nodes(&mut self, ctx: &mut Ctx, to: ServerId) -> usize {
@@ -128,19 +118,6 @@ impl Copier {
             nodes.push((hash, node.bytes().clone()));
         }
         ctx.send(to, ToMirror::Nodes { root: pinned.state.root(), nodes });
-        bytes
-    }
-
-    fn send_chunks(&mut self, ctx: &mut Ctx, to: ServerId) -> usize {
-        let (mut chunks, mut bytes) = (Vec::new(), 0);
-        while let Some(chunk) = self.chunks.pop_front_if(|_| bytes < MESSAGE_BYTES) {
-            let found = ctx.topology.context.disk.chunk(&chunk);
-            bytes += LOOKUP_BYTES + found.as_ref().map_or(0, |found| found.len());
-            chunks.push((chunk, found));
-        }
-        if !chunks.is_empty() {
-            ctx.send(to, ToMirror::Chunks(Purpose::Copy, chunks));
-        }
         bytes
     }
 }

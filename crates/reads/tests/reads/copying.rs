@@ -3,11 +3,13 @@
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
-use keel_machine::{Disk, Event, Snapshot};
+use keel_machine::{Disk, Event, Notice, RareEvent, Snapshot};
 use keel_proof::content::{CHUNK_BYTES, Chunk, ChunkId, Content, DistinctWalk, Visited};
 use keel_proof::map::NodeSource;
 use keel_proof::state::Bookmark;
 use keel_proof::*;
+use keel_wire::Message;
+use keel_wire::chunks::{ToChunks, Transfer};
 use keel_wire::reads::ToMirror;
 
 use crate::world::{HOME, RING, World, between_mirrors, ms};
@@ -31,6 +33,21 @@ fn nodes_sent_to(world: &World, server: ServerId) -> usize {
         _ => 0,
     };
     world.traffic().map(count).sum()
+}
+
+/// Whether this answers a request for a chunk, with the chunk or with a denial.
+fn is_chunk(message: &Message) -> bool {
+    matches!(message, Message::Chunks(ToChunks::Member { message: Transfer::Here(_) | Transfer::Lack, .. }))
+}
+
+/// The chunks that were sent to the copier, each with its source.
+fn chunks_sent(world: &World) -> impl Iterator<Item = (ServerId, ChunkId)> {
+    world.sent.iter().filter_map(|sent| match sent {
+        (from, MEMBER, Message::Chunks(ToChunks::Member { chunk, message: Transfer::Here(_), .. })) => {
+            Some((*from, *chunk))
+        }
+        _ => None,
+    })
 }
 
 /// Acts as a consensus part that is behind, until the reads part has copied a state. Checks that the state is whole
@@ -180,9 +197,12 @@ fn a_copy_survives_a_source_that_lies_and_one_that_stalls_and_still_ends_recent(
     let mut world = with_files();
     world.wipe(MEMBER);
     world.meddler = Box::new(|from, _, message| {
+        if from.0 == 2 && is_chunk(message) {
+            return None;
+        }
         match (from.0, between_mirrors(message)) {
             (0, Some(ToMirror::Nodes { nodes, .. })) if nodes.len() > 1 => nodes[0].1 = nodes[1].1.clone(),
-            (2, Some(ToMirror::Nodes { .. } | ToMirror::Chunks(..))) => return None,
+            (2, Some(ToMirror::Nodes { .. })) => return None,
             _ => {}
         }
         Some(ms(0))
@@ -197,9 +217,7 @@ fn nodes_left_by_a_broken_copy_do_not_vouch_for_their_content() {
     let mut world = with_files();
     world.wipe(MEMBER);
     world.lagging.insert(MEMBER);
-    world.meddler = Box::new(|_, _, message| {
-        (!matches!(between_mirrors(message), Some(ToMirror::Chunks(..)))).then_some(ms(0))
-    });
+    world.meddler = Box::new(|_, _, message| (!is_chunk(message)).then_some(ms(0)));
     world.tell(
         MEMBER,
         Event::Behind { epoch_chain: world.ring.epoch_chain.clone(), damaged: false, from_anyone: false },
@@ -221,7 +239,7 @@ fn time_to_copy(delay: Duration) -> Duration {
     }
     world.wipe(MEMBER);
     world.meddler = Box::new(move |from, _, message| {
-        let is_chunks = matches!(between_mirrors(message), Some(ToMirror::Chunks(..)));
+        let is_chunks = is_chunk(message);
         Some(if is_chunks && from == ServerId(0) { delay } else { ms(0) })
     });
     let began = world.now().instant;
@@ -233,6 +251,44 @@ fn time_to_copy(delay: Duration) -> Duration {
 fn a_source_that_answers_just_in_time_gets_little_of_a_copy() {
     let [prompt, slowed] = [ms(0), ms(1400)].map(time_to_copy);
     assert!(slowed < prompt + ms(4000), "{slowed:?} in place of {prompt:?}");
+}
+
+#[test]
+fn a_refill_uses_every_member_and_keeps_to_the_rate_at_either_end() {
+    let sources = [0, 2, 3].map(ServerId);
+    for (limited, rate) in [(&[MEMBER][..], 6_000_000u64), (&sources, 2_000_000)] {
+        let mut world = with_files();
+        world.periods.refill_bytes_per_second = rate.try_into().unwrap();
+        limited.iter().for_each(|server| world.restart(*server));
+        world.periods = if limited == sources { Default::default() } else { world.periods };
+        world.save("larger", &Vec::from_iter((0..1_000_000u32).flat_map(|at| Hash::of("larger", &at).0)));
+        world.wipe(MEMBER);
+        let began = world.now().instant;
+        copy(&mut world, false);
+        // That is 35 MB, at 6 MB/s.
+        let took = world.now().instant.since(began);
+        assert!((ms(5000)..ms(9000)).contains(&took), "{took:?}");
+        assert!(
+            sources.iter().all(|source| chunks_sent(&world).filter(|(from, _)| from == source).count() > 10)
+        );
+    }
+}
+
+/// A source reads 100 nodes a second, one request after another.
+#[test]
+fn a_copy_drops_no_source_whose_disk_seeks() {
+    let mut world = with_files();
+    for batch in 0..6 {
+        let entries = (0..1000).map(|file| world.saving(&format!("more {batch} {file}"), b"same")).collect();
+        world.certify(entries);
+    }
+    world.wipe(MEMBER);
+    world.meddler = Box::new(|_, _, message| match between_mirrors(message) {
+        Some(ToMirror::FetchNodes { hashes, .. }) => Some(ms(10 * hashes.len() as u64)),
+        _ => Some(ms(0)),
+    });
+    copy(&mut world, false);
+    assert!(!world.notices.iter().any(|(_, it)| matches!(it, Notice::Rare(_, RareEvent::DroppedCopySource))));
 }
 
 /// 1.2 MB of chunks that make up a well-formed file of 3 GB.
@@ -260,13 +316,7 @@ fn a_copy_works_for_each_distinct_chunk_and_not_for_each_mention() {
     copy(&mut world, false);
     // The files mention 3 million chunks. Each file costs a few lookups of its root.
     assert!(world.disks[&MEMBER].lookups.load(Ordering::Relaxed) < 10_000);
-    let carried = |(_, to, sent): (_, _, &ToMirror)| match sent {
-        ToMirror::Chunks(_, sent) if to == MEMBER => {
-            sent.iter().filter(|(id, _)| id.hash == chunks[0].hash).count()
-        }
-        _ => 0,
-    };
-    assert_eq!(world.traffic().map(carried).sum::<usize>(), 1);
+    assert_eq!(chunks_sent(&world).filter(|(_, chunk)| chunk.hash == chunks[0].hash).count(), 1);
 }
 
 /// Has a wiped member copy for `seconds`, while some members `lack` one chunk and the `silent` send none.
@@ -277,7 +327,7 @@ fn copy_without_a_chunk(lack: &[u32], silent: &'static [u32], seconds: u64) -> (
     world.wipe(MEMBER);
     world.lagging.insert(MEMBER);
     world.meddler = Box::new(|from, _, message| {
-        let is_chunks = matches!(between_mirrors(message), Some(ToMirror::Chunks(..)));
+        let is_chunks = is_chunk(message);
         (!is_chunks || !silent.contains(&from.0)).then_some(ms(0))
     });
     world.tell(
@@ -293,11 +343,12 @@ fn has_copied(world: &World) -> bool {
 }
 
 #[test]
-fn a_chunk_that_all_but_f_silent_members_deny_is_left_to_the_chunks_part() {
+fn a_chunk_that_all_but_f_silent_members_deny_is_left_to_the_reconciliation() {
     let (world, chunk) = copy_without_a_chunk(&[0, 2], &[3], 25);
     assert!(has_copied(&world));
+    assert!(!world.disks[&MEMBER].keeps(&chunk));
     assert!(
-        world.told.iter().any(|(_, event)| matches!(event, Event::Lacking(_, lacking) if *lacking == chunk))
+        world.notices.iter().any(|it| matches!(it, (MEMBER, Notice::Rare(_, RareEvent::NoMemberHasChunk))))
     );
 }
 

@@ -102,6 +102,10 @@ impl Disk for MemoryDisk {
         panic!("the tree has no business listing chunks")
     }
 
+    fn scrub(&self, _: Option<Blob>, _: &[keel_proof::KeyRange]) -> keel_machine::Scrubbed {
+        Default::default()
+    }
+
     fn nearly_full(&self) -> bool {
         false
     }

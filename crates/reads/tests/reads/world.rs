@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
+use keel_chunks::ChunkServer;
 use keel_machine::*;
 use keel_proof::catalog::{Fact, Project, Record};
 use keel_proof::content::{Chunk, ChunkId, Content, split};
@@ -38,6 +39,9 @@ pub struct World {
     pub project: ProjectId,
     pub disks: BTreeMap<ServerId, Arc<MemoryDisk>>,
     read_servers: BTreeMap<ServerId, ReadServer>,
+    /// These fetch and supply the content of state transfers. They are told of no ring, and so do nothing else.
+    chunk_servers: BTreeMap<ServerId, ChunkServer>,
+    pub periods: keel_chunks::Periods,
     /// Members whose consensus part tells their reads part nothing.
     pub lagging: BTreeSet<ServerId>,
     /// Members that attest to this position, in place of the ring's true position.
@@ -107,6 +111,8 @@ impl World {
             directory: directory.clone(),
             project,
             read_servers: BTreeMap::new(),
+            chunk_servers: BTreeMap::new(),
+            periods: Default::default(),
             lagging: BTreeSet::new(),
             attesting: BTreeMap::new(),
             meddler: Box::new(|_, _, _| Some(ms(0))),
@@ -161,6 +167,7 @@ impl World {
             sign_time: ms(0),
             sync_time: ms(0),
         };
+        self.chunk_servers.insert(me, ChunkServer::new(context.clone(), self.now(), self.periods));
         self.read_servers.insert(
             me,
             ReadServer::new(context, &Recovered { snapshots, ..Recovered::default() }, self.now()),
@@ -287,8 +294,21 @@ impl World {
             }
             while let Some(first) = self.queue.first_entry().filter(|first| first.key().0 <= self.instant) {
                 let (to, input) = first.remove();
-                self.step(to, Some(input));
+                match input {
+                    Input::Message(_, Message::Chunks(_))
+                    | Input::Event(Event::Refill(_))
+                    | Input::Synced(_)
+                    | Input::Prefetched(_) => self.step_chunks(to, Some(input)),
+                    _ => self.step(to, Some(input)),
+                }
             }
+            let due = self
+                .chunk_servers
+                .iter()
+                .filter(|(_, it)| it.deadline().is_some_and(|due| due <= self.instant));
+            Vec::from_iter(due.map(|(server, _)| *server))
+                .into_iter()
+                .for_each(|me| self.step_chunks(me, None));
             let due = self
                 .read_servers
                 .iter()
@@ -327,6 +347,7 @@ impl World {
                 Action::Broadcast(to, message) => {
                     to.into_iter().for_each(|to| self.send(me, to, message.clone(), ms(0)))
                 }
+                Action::Tell(_, event @ Event::Refill(_)) => self.tell(me, event),
                 Action::Tell(_, event) => self.told.push((me, event)),
                 Action::Write(write) => self.disks[&me].write(write),
                 Action::Checkpoint(ticket, snapshots) => {
@@ -343,6 +364,27 @@ impl World {
                 }
                 Action::Notice(notice) => self.notices.push((me, notice)),
                 _ => panic!("the tree has no business with this action"),
+            }
+        }
+    }
+
+    fn step_chunks(&mut self, me: ServerId, input: Option<Input>) {
+        let (now, mut out) = (self.now(), Vec::new());
+        let chunk_server = self.chunk_servers.get_mut(&me).unwrap();
+        input.into_iter().for_each(|input| chunk_server.handle(now, input, &mut out));
+        chunk_server.poll(now, &mut out);
+        for action in out {
+            match action {
+                Action::Send(Peer::Server(to), message) => self.send(me, to, message, ms(0)),
+                Action::Tell(_, event) => self.tell(me, event),
+                Action::Write(write) => self.disks[&me].write(write),
+                Action::Sync(ticket) => self.post(ms(2), me, Input::Synced(ticket)),
+                Action::Prefetch(ticket, _, lookups) => {
+                    lookups.iter().for_each(|lookup| lookup.run(&*self.disks[&me]));
+                    self.post(ms(1), me, Input::Prefetched(ticket));
+                }
+                Action::Notice(notice) => self.notices.push((me, notice)),
+                _ => panic!("the chunks part has no business with this action"),
             }
         }
     }

@@ -128,12 +128,12 @@ fn to_tree(pins: &mut Pins) {
         ToMirror::Pinned(tip()),
         ToMirror::FetchNodes { root: HASH, hashes: vec![HASH] },
         ToMirror::Nodes { root: HASH, nodes: vec![(HASH, blob())] },
-        ToMirror::FetchChunks(Purpose::Copy, vec![CHUNK]),
-        ToMirror::Chunks(Purpose::Copy, vec![(CHUNK, Some(blob()))]),
+        ToMirror::FetchChunks(Purpose::Stream, vec![CHUNK]),
+        ToMirror::Chunks(Purpose::Stream, vec![(CHUNK, Some(blob()))]),
         ToMirror::Hurry(HEIGHT),
         ToMirror::Farewell,
     ]);
-    pins.variants([Purpose::Read, Purpose::Copy, Purpose::Stream]);
+    pins.variants([Purpose::Read, Purpose::Stream]);
 }
 
 fn to_chunks(pins: &mut Pins) {
@@ -161,6 +161,7 @@ fn to_chunks(pins: &mut Pins) {
         Transfer::Coming,
         Transfer::Take,
         Transfer::Taken,
+        Transfer::Refill,
     ]);
     pins.variants([Response::Slice(Slice(blob())), Response::Lack(HEIGHT), Response::NotYet]);
 }
