@@ -75,6 +75,11 @@ pub trait Disk: Send + Sync {
         self.nearly_full() && self.space().is_some_and(Space::is_exhausted)
     }
 
+    /// The memory that the last checkpoint's nodes took while they waited for it, in percent of what they should take.
+    fn checkpoint_percent(&self) -> u64 {
+        0
+    }
+
     /// Whether reads have lately had to wait for the device. Only then is prefetching worth its cost.
     fn is_cold(&self) -> bool {
         false

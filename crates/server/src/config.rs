@@ -2,6 +2,7 @@
 
 use std::io;
 use std::num::NonZero;
+use std::path::PathBuf;
 use std::time::Duration;
 
 use bytesize::ByteSize;
@@ -34,6 +35,9 @@ pub struct Config {
     pub sign_ms: u64,
     /// A delay added to each disk sync, to imitate a slower disk.
     pub sync_ms: u64,
+    /// The folders in which a primary keeps content, one on each disk. With none, content is kept in `data`, beside the log,
+    /// the map and the index.
+    pub content_folders: Vec<PathBuf>,
     /// The disk space for cached content.
     #[serde(deserialize_with = "size")]
     pub cache_bytes: u64,
@@ -62,6 +66,7 @@ impl Default for Config {
             metrics: None,
             sign_ms: 0,
             sync_ms: 0,
+            content_folders: Vec::new(),
             cache_bytes: 10 * GIB,
             memory_bytes: 0,
             threads: 0,
@@ -103,6 +108,16 @@ impl Config {
         }
         if self.refill_bytes_per_second.get() < LEAST_REFILL_RATE {
             return Err("refill_bytes_per_second must be at least \"2MB\"".into());
+        }
+        if role == Role::Secondary && !self.content_folders.is_empty() {
+            return Err(
+                "only a primary has content_folders; a secondary's cache is in its data folder".into()
+            );
+        }
+        if let Some(folder) = self.content_folders.iter().find(|folder| folder.is_relative()) {
+            return Err(format!(
+                "content_folders needs whole paths, which begin with /, and {folder:?} is not one"
+            ));
         }
         let (own, metrics) = self.addresses(address)?;
         let overlaps = |it: &Address| it.host == own.host || it.host.is_wildcard() || own.host.is_wildcard();
@@ -161,6 +176,7 @@ impl Config {
 
     pub(crate) fn store(&self, role: Role) -> keel_store::Config {
         keel_store::Config {
+            content_folders: self.content_folders.clone(),
             cache_bytes: self.cache_bytes,
             memory_bytes: self.memory(role).store,
             sync_delay: self.sync_time(),

@@ -5,7 +5,7 @@ use std::io;
 use std::sync::mpsc::Receiver;
 
 use keel_machine::{Part, Snapshot, Ticket};
-use keel_proof::RingId;
+use keel_proof::{RingId, Role};
 
 use crate::checkpoint::Checkpointer;
 use crate::chunks::Packed;
@@ -33,7 +33,7 @@ pub fn run(shared: &Shared, mut checkpointer: Checkpointer, chores: Receiver<Cho
             Chore::Abandon(ring) => checkpointer.abandon(ring)?,
             Chore::SetAside(dropped) => crate::set_aside::store(shared, &dropped)?,
             Chore::Checkpoint(part, ticket, snapshots) => {
-                checkpointer.store(&snapshots)?;
+                checkpointer.store(&snapshots, part == Part::Consensus || shared.role == Role::Secondary)?;
                 (shared.report)(Completion::Checkpointed(part, ticket));
                 checkpointer.collect()?;
             }

@@ -106,12 +106,19 @@ impl Checkpointer {
         )
     }
 
-    /// Stores the snapshots durably. A crash keeps all of them or none.
-    pub fn store(&mut self, snapshots: &[Snapshot]) -> io::Result<()> {
+    /// Stores the snapshots durably. A crash keeps all of them or none. A checkpoint `is_periodic` if it is of the part
+    /// that executes this server's rings, so that the next will be much like it.
+    pub fn store(&mut self, snapshots: &[Snapshot], is_periodic: bool) -> io::Result<()> {
         let index = self.index.clone();
         let mut batch = index.batch();
+        let unflushed =
+            Vec::from_iter(snapshots.iter().flat_map(|snapshot| snapshot.state.map().unflushed()));
+        if is_periodic {
+            self.nodes.charge(unflushed.iter());
+        }
         // The rings share one pace, or the pauses alone would make a checkpoint of many rings late.
-        let whole = snapshots.iter().map(|snapshot| size_of_all(&snapshot.state.map().unflushed())).sum();
+        let whole = size_of_all(&unflushed);
+        drop(unflushed);
         for snapshot in snapshots {
             let (ring, header) = (snapshot.ring(), &snapshot.certificate.header);
             let previous = self.latest.get(&ring).map(|previous| (previous.epoch, previous.height));

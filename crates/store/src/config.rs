@@ -9,6 +9,8 @@ use keel_proof::Role;
 pub struct Config {
     /// Only a primary has a vote log.
     pub role: Role,
+    /// Where kept content goes, in place of the data folder. Each of these must exist.
+    pub content_folders: Vec<PathBuf>,
     /// The most that evictable content may take, on disk and in memory together.
     pub cache_bytes: u64,
     /// For caches and write buffers: half for Merkle nodes, a quarter each for content and the index.
@@ -31,6 +33,7 @@ impl Config {
         let node_grace = Duration::from_secs(120);
         Self {
             role,
+            content_folders: Vec::new(),
             cache_bytes: 4 << 30,
             memory_bytes,
             node_grace,

@@ -17,12 +17,30 @@ pub struct Device {
     pub sync_delay: Duration,
 }
 
+#[cfg(test)]
+type OnSync = Box<dyn Fn(&Path)>;
+
+#[cfg(test)]
+thread_local! {
+    /// Is told of each file or folder that this thread is about to sync.
+    pub static ON_SYNC: std::cell::Cell<Option<OnSync>> = const { std::cell::Cell::new(None) };
+}
+
+#[cfg(test)]
+pub fn announce_sync(path: impl AsRef<Path>) {
+    ON_SYNC.set(ON_SYNC.take().inspect(|on_sync| on_sync(path.as_ref())));
+}
+
 impl Device {
     pub fn sync(self, file: &File) -> io::Result<()> {
+        #[cfg(test)]
+        announce_sync(format!("/proc/self/fd/{}", std::os::fd::AsRawFd::as_raw_fd(file)));
         file.sync_data().map(|()| self.delay())
     }
 
     pub fn sync_folder(self, folder: &Path) -> io::Result<()> {
+        #[cfg(test)]
+        announce_sync(folder);
         File::open(folder)?.sync_all().map(|()| self.delay())
     }
 
@@ -86,6 +104,11 @@ pub fn punch(path: &Path, range: Range<u64>) -> io::Result<()> {
 #[cfg(not(target_os = "linux"))]
 pub fn punch(_: &Path, _: Range<u64>) -> io::Result<()> {
     Err(io::ErrorKind::Unsupported.into())
+}
+
+/// Where the first hole at or after `offset` begins. The end of the file counts as one.
+pub fn next_hole(file: &File, offset: u64) -> io::Result<u64> {
+    Ok(rustix::fs::seek(file, rustix::fs::SeekFrom::Hole(offset))?)
 }
 
 /// Whether a failed read means that the data is gone, as opposed to, say, a lack of permission.

@@ -26,6 +26,17 @@ pub enum Error {
          Only if you are sure that the data is its own, create the empty file {mark} there"
     )]
     NoOwner { folder: PathBuf, kind: &'static str, mark: String },
+    #[error(
+        "cannot use the content folder {folder}: {why}; mount its disk and make the folder, or correct content_folders"
+    )]
+    NoContentFolder { folder: PathBuf, why: io::Error },
+    #[error(
+        "the content that was in {folder} is not there; nothing was changed. Mount its disk, or name its new place in \
+         content_folders. Only if that disk is lost for good, delete {record}: the server then fetches the content from the others"
+    )]
+    ContentIsMissing { folder: PathBuf, record: PathBuf },
+    #[error("the content folder {folder} is a copy of {other}: name only one of them in content_folders")]
+    ContentIsCopied { folder: PathBuf, other: PathBuf },
     #[error("the working directory is gone: `cd` to another, and start the server again")]
     NoWorkingDirectory,
     #[error("cannot use {folder}: {why}")]
@@ -37,7 +48,12 @@ pub enum Error {
 }
 
 impl Error {
+    /// The error for a failure under this folder, unless it names a folder already.
     pub(crate) fn at(folder: &Path, source: io::Error) -> Self {
+        let source = match source.downcast() {
+            Ok(named) => return named,
+            Err(source) => source,
+        };
         match source.kind() {
             io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded | io::ErrorKind::FileTooLarge => {
                 Self::Full(folder.into())

@@ -1,4 +1,4 @@
-//! The index: the tables that grow with the number of files, in an LSM tree (fjall) with bounded memory.
+//! The index: the tables that grow with the number of files, in an LSM tree (fjall).
 //!
 //! Nothing here is irreplaceable. The chunks' locations can be rebuilt from the packs, and a ring's state can be
 //! copied from peers. So a damaged entry reads as "not found", and is written again. The whole index is set aside
@@ -21,6 +21,13 @@ use crate::device::{self, Device};
 /// The name of a marker file in the index's folder. If it exists, the next start reads the whole index to check for
 /// damage.
 const SUSPECT: &str = "suspect";
+
+/// The library fixes a keyspace's options when it is made, so that of an older folder is copied to a new one.
+const KEYSPACE: &str = "pinned";
+const KEYSPACE_OF_FORMAT_8: &str = "entries";
+
+/// A key above every table's, which says that the copy is complete.
+const COPIED: [u8; 1] = [u8::MAX];
 
 /// How much of the journal is read at once.
 const STEP_BYTES: usize = 1 << 20;
@@ -85,15 +92,22 @@ impl Index {
             .open()?;
         // We keep the bound on the table in memory ourselves: see `flush_if_full`.
         let (memtable_bytes, library_bound) = (memory_bytes / 4, u64::MAX);
-        // Filters and block indexes of the lower levels are paged, or memory would grow with the files.
+        // Filters and block indexes stay in memory, at about 2.5 bytes for an entry. So a new chunk costs no read of the
+        // device, and a kept chunk one.
         let options = || {
             KeyspaceCreateOptions::default()
                 .max_memtable_size(library_bound)
-                .index_block_pinning_policy(PinningPolicy::new([true, false]))
-                .index_block_partitioning_policy(PartitioningPolicy::new([false, true]))
-                .filter_block_partitioning_policy(PartitioningPolicy::new([false, true]))
+                .index_block_pinning_policy(PinningPolicy::all(true))
+                .filter_block_pinning_policy(PinningPolicy::all(true))
+                .index_block_partitioning_policy(PartitioningPolicy::all(false))
+                .filter_block_partitioning_policy(PartitioningPolicy::all(false))
         };
-        let entries = database.keyspace("entries", options)?;
+        let entries = database.keyspace(KEYSPACE, options)?;
+        if database.keyspace_exists(KEYSPACE_OF_FORMAT_8) {
+            let old = database.keyspace(KEYSPACE_OF_FORMAT_8, options)?;
+            copy_once(&old, &entries)?;
+            database.delete_keyspace(old)?;
+        }
         if folder.join(SUSPECT).exists() {
             entries.iter().try_for_each(|entry| entry.into_inner().map(drop))?;
             fs::remove_file(folder.join(SUSPECT))?;
@@ -135,6 +149,19 @@ impl Index {
             .filter_map(|(key, value)| borsh::from_slice(&key[1..]).ok().zip(borsh::from_slice(&value).ok()))
     }
 
+    /// Visits every entry of a table. Unlike [`Self::all`], it fails if any is unreadable.
+    pub fn for_each<K: BorshDeserialize, V: BorshDeserialize>(
+        &self,
+        table: Table,
+        mut visit: impl FnMut(K, V),
+    ) -> io::Result<()> {
+        self.entries.prefix(encode(&table)).try_for_each(|entry| {
+            let (key, value) = entry.into_inner().map_err(to_io)?;
+            visit(borsh::from_slice(&key[1..])?, borsh::from_slice(&value)?);
+            Ok(())
+        })
+    }
+
     /// The entries from `first` to `last`, both included. Unlike [`Self::after`], it fails if any is unreadable.
     pub fn between<K: BorshSerialize + BorshDeserialize + Ord, V: BorshDeserialize>(
         &self,
@@ -156,6 +183,8 @@ impl Index {
 
     /// Makes every committed batch durable.
     pub fn sync(&self) -> io::Result<()> {
+        #[cfg(test)]
+        device::announce_sync(&*self.folder);
         self.written(self.database.persist(PersistMode::SyncData)).map(|()| self.device.delay())
     }
 
@@ -195,6 +224,21 @@ impl Batch<'_> {
     pub fn commit(self) -> io::Result<()> {
         self.index.written(self.changes.commit().and_then(|()| self.index.flush_if_full()))
     }
+}
+
+/// Copies all entries in one atomic, durable step. A crash may bring `old` back after it was deleted, and it must not then
+/// overwrite what is newer.
+fn copy_once(old: &Keyspace, new: &Keyspace) -> fjall::Result<()> {
+    if new.contains_key(COPIED)? {
+        return Ok(());
+    }
+    let mut copy = new.start_ingestion()?;
+    for entry in old.iter() {
+        let (key, value) = entry.into_inner()?;
+        copy.write(key, value)?;
+    }
+    copy.write(COPIED, [])?;
+    copy.finish()
 }
 
 /// Whether the library failed to open the index because of what its files hold. If one is missing, it may try to make
@@ -290,6 +334,37 @@ mod tests {
             (0..100).take_while(|_| flushed() == before).for_each(|_| write(0..1000));
             write(0..5000);
             wait_until_flushed(&index);
+        }
+    }
+
+    /// The conversion is cut short after each of its steps in turn. The last time, a write has followed it.
+    #[test]
+    fn an_index_of_format_8_is_converted_wherever_the_last_attempt_ended() {
+        for steps in 0..5 {
+            let folder = tempfile::tempdir().unwrap();
+            let (path, key) = (folder.path().join("index"), |nth: u8| encode(&(Table::Packs, nth)));
+            let database = Database::builder(&path).open().unwrap();
+            let keyspace = |name| database.keyspace(name, KeyspaceCreateOptions::default).unwrap();
+            (0..200).for_each(|nth| keyspace(KEYSPACE_OF_FORMAT_8).insert(key(nth), [nth]).unwrap());
+            match steps {
+                0 => {}
+                1 => drop(keyspace(KEYSPACE)),
+                2 => keyspace(KEYSPACE).start_ingestion().unwrap().write(key(0), [0]).unwrap(),
+                _ => copy_once(&keyspace(KEYSPACE_OF_FORMAT_8), &keyspace(KEYSPACE)).unwrap(),
+            }
+            if steps == 4 {
+                keyspace(KEYSPACE).insert(key(7), [0]).unwrap();
+            }
+            drop(database);
+            for run in 0..2 {
+                let index = Index::open(path.clone(), Device::default(), 1 << 20).unwrap();
+                let expected = (run..200).map(|nth| (nth, if (steps, nth) == (4, 7) { 0 } else { nth }));
+                assert!(index.all::<u8, u8>(Table::Packs).eq(expected), "after {steps} steps");
+                assert!(!index.database.keyspace_exists(KEYSPACE_OF_FORMAT_8));
+                let mut batch = index.batch();
+                batch.remove(Table::Packs, &run);
+                batch.commit().and_then(|()| index.sync()).unwrap();
+            }
         }
     }
 

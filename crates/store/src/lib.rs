@@ -3,9 +3,11 @@
 //! ```text
 //! log/     the vote log, with the voting keys   recovered whole, or not at all
 //! packs/   kept chunks                          append-only; one open pack for each part; compacted when wasteful
+//! tables/  the list of each pack's chunks       never synced; made again from the pack if damaged
+//! content/ where the other content folders are  each has its own packs/ and tables/
 //! nodes/   each ring's Merkle map               append-only; compacted when mostly dead; copied from peers if damaged
-//! index/   chunk locations, leases, checkpoints rebuilt from the packs and from peers if damaged
-//! cache/   cached chunks                        never synced; emptied at each start
+//! index/   chunk locations, leases, checkpoints rebuilt from the tables and from peers if damaged
+//! cache/   cached chunks                        never synced; checked by their hashes after a start
 //! set-aside/ saves that a recovery dropped     plain files, which only the operator deletes
 //! format-N an empty file, whose name gives the version of this layout
 //! server-KEY, cluster-ID   empty files, whose names say whose the folder is
@@ -23,6 +25,7 @@ mod checkpoint;
 mod chunks;
 mod completion;
 mod config;
+mod content_folders;
 mod device;
 mod error;
 mod format;
@@ -88,8 +91,8 @@ pub struct Store {
     background_reader: Readers,
     /// Each part's queue of writes.
     queues: Vec<(Part, Arc<Queue<Job>>)>,
-    /// Dropping this sender stops the compactor.
-    compacting: Option<mpsc::Sender<()>>,
+    /// Dropping these senders stops the compactor, and the sweep of the cache.
+    running: Vec<mpsc::Sender<()>>,
     threads: Vec<thread::JoinHandle<()>>,
     _lock: Lock,
 }
@@ -121,11 +124,13 @@ impl Store {
         // The index's library panics if the process has no working directory, and that panic would be taken for
         // damage.
         std::env::current_dir().map_err(|_| Error::NoWorkingDirectory)?;
-        let _lock = lock(folder, &[Owner::server(identity), Owner::cluster(directory.cluster)])?;
-        let shared = Arc::new(Shared::open(folder, config, Box::new(report)).map_err(at)?);
+        let owners = [Owner::server(identity), Owner::cluster(directory.cluster)];
+        let _lock = lock(folder, &owners)?;
+        let shared = Arc::new(Shared::open(folder, config, &owners, Box::new(report)).map_err(at)?);
         let (index, nodes) = (shared.index.clone(), Arc::clone(&shared.nodes));
         let (to_collect, collections) = mpsc::sync_channel(COLLECTOR_LAG);
         let (checkpointer, snapshots) = Checkpointer::open(index, nodes, to_collect, directory, verifier);
+        shared.cache_sweep.iter().for_each(|sweep| sweep.note(&snapshots, None));
         let log = (config.role == Role::Primary).then(|| open_log(folder, identity, shared.device));
         let (log, contents) = log.transpose().map_err(at)?.unzip();
         let Contents { records, chunks } = contents.unwrap_or_default();
@@ -144,7 +149,7 @@ impl Store {
             bulk_readers,
             background_reader,
             queues: Vec::new(),
-            compacting: None,
+            running: Vec::new(),
             threads: Vec::new(),
             _lock,
         };
@@ -211,6 +216,10 @@ impl Store {
 
     pub fn checkpoint(&self, part: Part, ticket: Ticket, snapshots: Vec<Snapshot>) {
         snapshots.iter().for_each(|snapshot| self.shared.nodes.keep(snapshot.ring()));
+        self.shared
+            .cache_sweep
+            .iter()
+            .for_each(|sweep| sweep.note(&snapshots, Some(self.shared.cache.end())));
         self.queue(part).push(Job::Checkpoint(ticket, snapshots), 0, true);
     }
 
@@ -271,8 +280,16 @@ impl Store {
                 result
             })?;
         }
+        if self.shared.cache_sweep.is_some() {
+            let (sweeping, stopped) = mpsc::channel();
+            self.running.push(sweeping);
+            self.spawn("store-cache".into(), move |shared| {
+                shared.cache_sweep.iter().for_each(|sweep| sweep.run(shared, &stopped));
+                Ok(())
+            })?;
+        }
         let (compacting, stopped) = mpsc::channel();
-        self.compacting = Some(compacting);
+        self.running.push(compacting);
         // The first step comes before any discard. A large chunk counts as waste until its hole is punched, and a step
         // in between rewrites its pack for nothing.
         let mut compactor = Compactor::default();
@@ -317,7 +334,7 @@ impl Store {
 impl Drop for Store {
     fn drop(&mut self) {
         self.queues.iter().for_each(|(_, queue)| queue.close());
-        self.compacting = None;
+        self.running.clear();
         self.threads.drain(..).for_each(|thread| drop(thread.join()));
     }
 }

@@ -150,9 +150,7 @@ impl PackWriter {
 
     /// Syncs everything written so far, and then answers whoever waits for that.
     fn commit(&mut self) -> io::Result<()> {
-        if let Some(pack) = self.packer.write_out()? {
-            self.shared.device.sync(&pack)?;
-        }
+        self.packer.sync()?;
         if std::mem::take(&mut self.unsynced_nodes) {
             self.shared.nodes.sync()?;
         }
@@ -189,7 +187,7 @@ mod tests {
     #[test]
     fn the_queue_has_room_again_before_a_long_run_of_jobs_has_ended() {
         let (folder, queue) = (tempfile::tempdir().unwrap(), Queue::new());
-        let shared = Shared::open(folder.path(), &Config::new(Role::Primary), Box::new(drop)).unwrap();
+        let shared = Shared::open(folder.path(), &Config::new(Role::Primary), &[], Box::new(drop)).unwrap();
         for nth in 0..34 {
             let bytes = Blob::from(vec![nth; 1 << 20]);
             let write = Write::Chunk(ChunkId { project: ProjectId(1), hash: Hash::of_bytes(&bytes) }, bytes);

@@ -11,6 +11,7 @@ use std::path::Path;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::{Duration, Instant};
 
+use bytes::Bytes;
 use parking_lot::Mutex;
 
 /// A disk counts as cold, and prefetching starts, once reads have waited for the device for this long within one
@@ -91,7 +92,7 @@ impl PageCache {
     }
 
     /// Reads from the device even what the page cache has, if the file system can do that.
-    pub fn read_stored(&self, path: &Path, offset: u64, length: usize) -> io::Result<Vec<u8>> {
+    pub fn read_stored(&self, path: &Path, offset: u64, length: usize) -> io::Result<Bytes> {
         // The buffer, the offset and the length must all be aligned.
         const ALIGNMENT: usize = 4096;
         let skipped = offset as usize % ALIGNMENT;
@@ -99,11 +100,13 @@ impl PageCache {
         let (start, size) = (buffer.as_ptr().addr().wrapping_neg() % ALIGNMENT, buffer.len() - ALIGNMENT);
         let aligned = &mut buffer[start..][..size];
         match os::open_direct(path).and_then(|file| file.read_at(aligned, offset - skipped as u64)) {
-            Ok(read) if read >= skipped + length => Ok(aligned[skipped..][..length].to_vec()),
+            Ok(read) if read >= skipped + length => {
+                Ok(Bytes::from(buffer).slice(start + skipped..).slice(..length))
+            }
             Err(error) if !matches!(error.kind(), ErrorKind::InvalidInput | ErrorKind::Unsupported) => {
                 Err(error)
             }
-            _ => self.read(&File::open(path)?, offset, length),
+            _ => self.read(&File::open(path)?, offset, length).map(Bytes::from),
         }
     }
 

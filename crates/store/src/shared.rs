@@ -5,17 +5,19 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use keel_machine::{Disk, Lookup, Space};
+use keel_machine::{Disk, Lookup, Scrubbed, Space};
 use keel_proof::content::ChunkId;
 use keel_proof::limits::INLINE_BYTES;
 use keel_proof::map::NodeSource;
-use keel_proof::{Blob, RingId};
+use keel_proof::{Blob, Hash, KeyRange, RingId, Role};
 use parking_lot::Mutex;
 
-use crate::chunks::{self, Cache, Hot, Kept};
+use crate::chunks::{self, Cache, CacheSweep, Hot, Kept};
+use crate::content_folders::ContentFolders;
 use crate::device::{self, Device};
 use crate::index::{Index, Table};
 use crate::nodes::Nodes;
+use crate::owner::Owner;
 use crate::page_cache::{self, PageCache};
 use crate::{Completion, Config, readers};
 
@@ -24,10 +26,12 @@ const SPACE_CHECK_SPACING: Duration = Duration::from_millis(20);
 
 pub struct Shared {
     pub folder: PathBuf,
+    pub role: Role,
     pub device: Device,
     pub index: Index,
     pub kept: Arc<Kept>,
     pub cache: Cache,
+    pub cache_sweep: Option<CacheSweep>,
     pub hot: Hot,
     pub nodes: Arc<Nodes>,
     pub report: Box<dyn Fn(Completion) + Send + Sync>,
@@ -40,25 +44,32 @@ impl Shared {
     pub fn open(
         folder: &Path,
         config: &Config,
+        owners: &[Owner],
         report: Box<dyn Fn(Completion) + Send + Sync>,
     ) -> io::Result<Self> {
         let device = Device { sync_delay: config.sync_delay };
         let page_cache = Arc::new(PageCache::under(folder));
-        // Open the cache first, since emptying it frees space.
+        let folders =
+            ContentFolders::open(folder, &config.content_folders, owners).map_err(io::Error::other)?;
+        // A primary caches only what it is about to keep, and nothing erases that copy.
+        if config.role == Role::Primary {
+            device::remove_folder(&folder.join("cache"))?;
+        }
         let cache_bytes = config.cache_bytes - config.hot_bytes();
         let cache = Cache::open(folder.join("cache"), cache_bytes, Arc::clone(&page_cache))?;
         let index = Index::open(folder.join("index"), device, config.memory_bytes / 4)?;
-        let kept =
-            Arc::new(Kept::open(folder.join("packs"), device, Arc::clone(&page_cache), index.clone())?);
+        let kept = Arc::new(Kept::open(folders, device, Arc::clone(&page_cache), index.clone())?);
         let nodes =
             Nodes::open(folder.join("nodes"), device, Arc::clone(&page_cache), config.memory_bytes / 2)?;
         device.sync_folder(folder)?;
         Ok(Self {
             folder: folder.into(),
+            role: config.role,
             device,
             index,
             kept,
             cache,
+            cache_sweep: (config.role == Role::Secondary).then(CacheSweep::default),
             hot: chunks::hot(config.hot_bytes()),
             nodes: Arc::new(nodes),
             report,
@@ -99,6 +110,19 @@ impl Disk for Shared {
         })
     }
 
+    fn chunks(&self, ids: &[ChunkId]) -> Vec<Option<Blob>> {
+        let mut read = self.kept.read_together(ids.iter().copied().filter(|id| !self.hot.contains_key(id)));
+        ids.iter().map(|id| read.remove(id).or_else(|| self.chunk(id))).collect()
+    }
+
+    fn load_nodes(&self, ring: RingId, hashes: &[Hash]) {
+        self.nodes.load_many(ring, hashes);
+    }
+
+    fn scrub(&self, place: Option<Blob>, ranges: &[KeyRange]) -> Scrubbed {
+        self.kept.scrub(place, ranges)
+    }
+
     fn is_sound(&self, id: &ChunkId) -> bool {
         self.kept.is_sound(id)
     }
@@ -125,6 +149,10 @@ impl Disk for Shared {
         check.get_or_insert_with(|| (Instant::now(), self.measure_room())).1 == 0
     }
 
+    fn checkpoint_percent(&self) -> u64 {
+        self.nodes.waiting_percent()
+    }
+
     fn is_cold(&self) -> bool {
         self.page_cache.is_cold()
     }
@@ -141,21 +169,24 @@ impl Disk for Shared {
         crate::set_aside::count(&self.folder)
     }
 
+    /// The space for content, unless the data folder's disk is nearer to being full.
     fn space(&self) -> Option<Space> {
-        device::space_under(&self.folder)
+        let data = device::space_under(&self.folder).filter(|space| space.total > 0 && space.room() == 0);
+        let left = |space: &Space| u128::from(space.free) * 1000 / u128::from(space.reserve().max(1));
+        data.into_iter().chain(self.kept.folders.space()).min_by_key(left)
     }
 }
 
 #[cfg(test)]
 mod tests {
-    use keel_proof::{Hash, ProjectId, Role};
+    use keel_proof::ProjectId;
 
     use super::*;
 
     #[test]
     fn a_queued_chunk_takes_its_room_at_once() {
         let folder = tempfile::tempdir().unwrap();
-        let shared = Shared::open(folder.path(), &Config::new(Role::Primary), Box::new(drop)).unwrap();
+        let shared = Shared::open(folder.path(), &Config::new(Role::Primary), &[], Box::new(drop)).unwrap();
         *shared.space_check.lock() = Some((Instant::now() + Duration::from_secs(3600), 1000));
         assert!(!shared.nearly_full());
         let bytes = Blob::from(vec![0; 1000]);

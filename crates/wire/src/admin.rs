@@ -166,7 +166,7 @@ impl Space {
         self.free > self.reserve() / if is_needed { 32 } else { 2 }
     }
 
-    fn reserve(self) -> u64 {
+    pub fn reserve(self) -> u64 {
         (self.total / 10).min(2 << 30)
     }
 }

@@ -51,10 +51,12 @@ impl Survey {
         let (mut found, mut cost) = (Findings { unfinished: walks, ..Findings::default() }, 0);
         while let Some((content, mut walk)) = found.unfinished.pop_front_if(|_| cost < STEP_CHUNKS) {
             let Some((chunk, size)) = walk.need(&mut self.visited) else { continue };
-            let is_listed = size.is_some_and(|size| self.assumes_data || self.listing.has(&chunk, size));
-            let is_kept = is_listed || disk.keeps(&chunk);
             // A kept data chunk is not read, since any number of indexes may list it, and the scrub finds damage.
-            let bytes = if is_kept && size.is_some() { None } else { disk.chunk(&chunk) };
+            let has_data = size.is_some_and(|size| {
+                self.assumes_data || self.listing.has(&chunk, size) || disk.keeps(&chunk)
+            });
+            let bytes = if has_data { None } else { disk.chunk(&chunk) };
+            let is_kept = has_data || bytes.is_some() && disk.keeps(&chunk);
             cost += if bytes.is_some() { READ_COST } else { 1 };
             let missing = Missing { chunk, size: size.unwrap_or(INDEX_BYTES), content, parked: None };
             if size.is_none() {

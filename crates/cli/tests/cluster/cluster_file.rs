@@ -138,6 +138,10 @@ fn the_unit_names_its_folder_as_systemd_reads_it() {
     has(&odd, r#"ReadWritePaths="/srv/keel data/100%%/$HOME/a\"b\\c/{name}""#);
     has(&odd, r#"RequiresMountsFor="/srv/keel data/100%%/$HOME/a\"b\\c/{name}""#);
 
+    let disks = typist.unit("[config]", "[config]\ncontent_folders = ['/mnt/a', '/mnt/b c']");
+    has(&disks, r#"ReadWritePaths=/var/lib/keel /mnt/a "/mnt/b c""#);
+    has(&disks, r#"RequiresMountsFor=/var/lib/keel /mnt/a "/mnt/b c""#);
+
     for hidden in ["/home/keel", "/root/keel", "/var/tmp/keel"] {
         let unit = unit(hidden);
         has(&unit, &format!("BindPaths={hidden}"));

@@ -23,6 +23,10 @@ const PERIOD: Duration = Duration::from_secs(10);
 /// with the load.
 const UPDATES: u64 = 40_000;
 
+/// In a large map each update has a leaf of its own, so fewer of them fill the store's memory for nodes that wait. A
+/// checkpoint is then taken sooner, down to this many updates.
+const LEAST_UPDATES: u64 = 4_000;
+
 /// Once this many updates have become final while one checkpoint is being stored, the server executes no more until
 /// that is done (rule X5). Their nodes are only in memory.
 pub const UNSTORED_UPDATES: u64 = 10 * UPDATES;
@@ -34,6 +38,9 @@ pub(crate) struct Checkpoints {
     due: Option<Instant>,
     /// How many updates the replicas had made final at the last checkpoint.
     updates: u64,
+    /// How many updates the last checkpoint had, and after how many the next is taken.
+    last_updates: u64,
+    next_updates: u64,
     /// The ticket of the checkpoint whose completion lets us forget the records before the mark.
     marked: Option<Ticket>,
     /// The first states of new child rings. They are stored at once, since a child ring has no log from which to
@@ -52,6 +59,8 @@ impl Checkpoints {
         Self {
             last: Ticket(0),
             updates: 0,
+            last_updates: 0,
+            next_updates: UPDATES,
             marked: None,
             child_states: Vec::new(),
             due: Some(now + PERIOD * u32::from(phase) / 256),
@@ -68,10 +77,14 @@ impl Checkpoints {
             ctx.rare(RingId::CATALOG, RareEvent::WaitedForCheckpoint);
         }
         *ctx.waits_for_checkpoint = is_late;
-        if self.due.take_if(|due| *due <= ctx.instant() || self.updates + UPDATES <= updates).is_none() {
+        if self
+            .due
+            .take_if(|due| *due <= ctx.instant() || self.updates + self.next_updates <= updates)
+            .is_none()
+        {
             return;
         }
-        self.updates = updates;
+        (self.last_updates, self.updates) = (updates.saturating_sub(self.updates), updates);
         ctx.out.push(Action::Write(Write::Mark));
         ctx.log_key();
         ctx.log_fences();
@@ -104,5 +117,25 @@ impl Checkpoints {
         let tell = |(ring, time)| Action::Tell(Part::Chunks, Event::Checkpointed(ring, time));
         ctx.out.extend(self.storing.drain(..).map(tell));
         self.due = Some(ctx.instant() + PERIOD);
+        self.next_updates = updates_that_fit(self.last_updates, ctx.context.disk.checkpoint_percent());
+    }
+}
+
+/// How many updates fill the memory for nodes that wait, if these took this much of it.
+fn updates_that_fit(updates: u64, percent: u64) -> u64 {
+    (updates * 100).checked_div(percent).unwrap_or(UPDATES).clamp(LEAST_UPDATES, UPDATES)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_checkpoint_comes_when_its_nodes_fill_their_memory() {
+        let next = [(40_000, 0), (40_000, 50), (40_000, 400), (2_000, 20), (40_000, 9_000)];
+        assert_eq!(
+            next.map(|(updates, percent)| updates_that_fit(updates, percent)),
+            [40_000, 40_000, 10_000, 10_000, 4_000]
+        );
     }
 }

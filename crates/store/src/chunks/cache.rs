@@ -1,12 +1,14 @@
-//! The cache of chunks on disk: a queue of packs that are never synced, and that a restart throws away.
+//! The cache of chunks on disk: a queue of packs that are never synced. A restart finds its chunks again by
+//! the packs' tables.
 //!
 //! When the cache is full, its oldest pack is deleted. The chunks in that pack which have been read get a second
 //! chance, and are appended to the newest pack.
 //!
 //! A chunk's hash was checked before it came here, and the client that reads it checks the hash again. To catch
-//! damage on the disk in between, a checksum kept in memory is enough, and takes a tenth of the time.
+//! damage on the disk in between, a checksum kept in memory is enough, and takes a tenth of the time. After a
+//! restart, the first read of each chunk checks the hash.
 
-use std::collections::{HashMap, VecDeque};
+use std::collections::{HashMap, HashSet, VecDeque};
 use std::fs::{self, File};
 use std::hash::{BuildHasher, RandomState};
 use std::io;
@@ -14,11 +16,12 @@ use std::path::PathBuf;
 use std::sync::Arc;
 
 use crc_fast::crc32_iscsi;
-use keel_proof::Blob;
 use keel_proof::content::ChunkId;
+use keel_proof::{Blob, Hash, KeyRange, ProjectId};
 use parking_lot::Mutex;
 
-use super::pack::{Place, Writer};
+use super::pack::{Labels, Place, Writer};
+use super::table::{ENTRY_BYTES, PackTable};
 use crate::device;
 use crate::page_cache::{self, PageCache};
 
@@ -40,19 +43,27 @@ pub struct Cache {
     queue: Mutex<PackQueue>,
 }
 
+/// A pack and an offset in it. A chunk that was cached later has a higher position.
+pub type Position = (u64, u64);
+
 #[derive(Default)]
 struct Contents {
     queued: HashMap<ChunkId, Blob>,
     entries: HashMap<u64, Entry>,
     readers: HashMap<u64, Arc<File>>,
+    end: Position,
 }
 
 #[derive(Clone, Copy)]
 struct Entry {
     place: Place,
-    checksum: u32,
+    /// As bytes, which need no alignment.
+    project: [u8; 16],
+    checksum: Option<u32>,
     /// Whether the chunk has been read since it was written, and so gets a second chance.
     read: bool,
+    /// Whether it has had a second chance, and so is older than its position.
+    is_moved: bool,
 }
 
 #[derive(Default)]
@@ -60,6 +71,8 @@ struct PackQueue {
     /// Oldest first. The writer appends to the last.
     packs: VecDeque<Pack>,
     writer: Option<Writer>,
+    /// The chunks of the writer's pack, for its table.
+    written: Vec<(ChunkId, Place)>,
     created: u64,
 }
 
@@ -71,10 +84,70 @@ struct Pack {
 
 impl Cache {
     pub fn open(folder: PathBuf, capacity: u64, page_cache: Arc<PageCache>) -> io::Result<Self> {
-        device::remove_folder(&folder)?;
-        fs::create_dir(&folder)?;
+        fs::create_dir_all(&folder)?;
+        let mut numbers = device::numbers_in(&folder)?;
+        numbers.sort_unstable();
         let (contents, queue) = Default::default();
-        Ok(Self { folder, capacity, page_cache, hasher: RandomState::new(), contents, queue })
+        let cache = Self { folder, capacity, page_cache, hasher: RandomState::new(), contents, queue };
+        let mut queue = PackQueue::default();
+        numbers.into_iter().try_for_each(|number| cache.recover(&mut queue, number))?;
+        cache.shrink(&mut queue)?;
+        Ok(Self { queue: queue.into(), ..cache })
+    }
+
+    /// Takes in a pack from before the restart, as far as its table or its labels are intact.
+    fn recover(&self, queue: &mut PackQueue, number: u64) -> io::Result<()> {
+        let (path, table) = (device::numbered(&self.folder, number), self.table(number));
+        self.add_pack(queue, number)?;
+        let mut chunks = Vec::from_iter(table.sections(u64::MAX).flat_map(|(section, _)| section.chunks));
+        let listed = chunks.len();
+        let mut labels = Labels::new(number, &path, chunks.last().map_or(0, |(_, place)| place.end()))?;
+        chunks.extend(std::iter::from_fn(|| labels.next().ok()?));
+        let end = chunks.last().map_or(0, |(_, place)| place.end());
+        if listed < chunks.len() {
+            table.cut(0);
+            table.append(0, end, &chunks);
+        }
+        // Bytes that no entry names could never be erased.
+        if end < fs::metadata(&path)?.len() {
+            File::options().write(true).open(path)?.set_len(end)?;
+        }
+        chunks.iter().for_each(|(id, place)| self.enter(queue, id, *place, None));
+        Ok(())
+    }
+
+    pub fn key(&self, id: &ChunkId) -> u64 {
+        self.hasher.hash_one(id)
+    }
+
+    pub fn end(&self) -> Position {
+        self.contents.lock().end
+    }
+
+    /// The keys of this range's chunks that were cached before this position.
+    pub fn keys_before(&self, end: Position, range: &KeyRange) -> HashSet<u64> {
+        let keys = Vec::from_iter(self.queue.lock().packs.iter().flat_map(|pack| pack.keys.iter().copied()));
+        let is_listed = |Entry { place, project, is_moved, .. }: &Entry| {
+            ((place.pack, place.end()) <= end || *is_moved)
+                && range.meets(ProjectId(u128::from_le_bytes(*project)))
+        };
+        keys.into_iter().filter(|key| self.contents.lock().entries.get(key).is_some_and(is_listed)).collect()
+    }
+
+    /// Drops a chunk, and its bytes on the disk, unless it was cached after this position.
+    pub fn erase(&self, key: u64, end: Position) {
+        // The queue's lock keeps out an eviction, which could give the chunk a second chance.
+        let _queue = self.queue.lock();
+        let entry = self.contents.lock().entries.get(&key).copied();
+        let Some(Entry { place, .. }) =
+            entry.filter(|it| (it.place.pack, it.place.end()) <= end || it.is_moved)
+        else {
+            return;
+        };
+        self.contents.lock().entries.remove(&key);
+        if let Err(error) = device::punch(&device::numbered(&self.folder, place.pack), place.content()) {
+            tracing::warn!("cannot erase a chunk from the cache: {error}");
+        }
     }
 
     /// Whether the cache may use any of the disk.
@@ -113,9 +186,14 @@ impl Cache {
             if !self.contents.lock().entries.contains_key(&self.hasher.hash_one(id)) {
                 self.append(queue, id, bytes)?;
             }
-            while queue.packs.iter().map(|pack| pack.charge).sum::<u64>() > self.capacity {
-                self.evict(queue)?;
-            }
+            self.shrink(queue)?;
+        }
+        Ok(())
+    }
+
+    fn shrink(&self, queue: &mut PackQueue) -> io::Result<()> {
+        while queue.packs.iter().map(|pack| pack.charge).sum::<u64>() > self.capacity {
+            self.evict(queue)?;
         }
         Ok(())
     }
@@ -127,30 +205,54 @@ impl Cache {
         };
         let place = writer.append(id, bytes)?;
         writer.flush()?;
-        let key = self.hasher.hash_one(id);
-        let entry = Entry { place, checksum: crc32_iscsi(bytes), read: false };
-        self.contents.lock().entries.insert(key, entry);
-        let pack = queue.packs.back_mut().expect("a writer has its pack");
-        pack.keys.push(key);
-        pack.charge += (place.end() - u64::from(place.offset)).max(LEAST_CHARGE);
-        queue.writer = (pack.charge < (self.capacity / PACKS).min(PACK_BYTES)).then_some(writer);
+        self.enter(queue, id, place, Some(crc32_iscsi(bytes)));
+        queue.written.push((*id, place));
+        if queue.packs.back().is_some_and(|pack| pack.charge < (self.capacity / PACKS).min(PACK_BYTES)) {
+            queue.writer = Some(writer);
+        } else {
+            self.table(writer.number).append(0, writer.length, &std::mem::take(&mut queue.written));
+        }
         Ok(())
+    }
+
+    /// Lists a chunk of the newest pack.
+    fn enter(&self, queue: &mut PackQueue, id: &ChunkId, place: Place, checksum: Option<u32>) {
+        let (key, project, mut contents) = (self.key(id), id.project.0.to_le_bytes(), self.contents.lock());
+        let is_moved = contents.entries.contains_key(&key);
+        contents.entries.insert(key, Entry { place, project, checksum, read: false, is_moved });
+        contents.end = (place.pack, place.end());
+        let pack = queue.packs.back_mut().expect("a chunk has its pack");
+        pack.keys.push(key);
+        pack.charge += (place.end() - u64::from(place.offset) + ENTRY_BYTES).max(LEAST_CHARGE);
     }
 
     fn create_pack(&self, queue: &mut PackQueue) -> io::Result<Writer> {
         queue.created += 1;
-        let number = queue.created;
-        let writer = Writer::create(&self.folder, number)?;
+        queue.written.clear();
+        self.table(queue.created).remove()?;
+        let writer = Writer::create(&device::numbered(&self.folder, queue.created), queue.created)?;
+        self.add_pack(queue, writer.number).map(|()| writer)
+    }
+
+    fn add_pack(&self, queue: &mut PackQueue, number: u64) -> io::Result<()> {
         let reader = page_cache::open_for_random_reads(&device::numbered(&self.folder, number))?;
         self.contents.lock().readers.insert(number, Arc::new(reader));
-        queue.packs.push_back(Pack { number, keys: Vec::new(), charge: 0 });
-        Ok(writer)
+        queue.packs.push_back(Pack { number, keys: Vec::new(), charge: ENTRY_BYTES });
+        queue.created = number;
+        Ok(())
+    }
+
+    fn table(&self, pack: u64) -> PackTable {
+        PackTable { path: device::numbered(&self.folder, pack).with_extension("table"), pack }
     }
 
     fn evict(&self, queue: &mut PackQueue) -> io::Result<()> {
         let Some(oldest) = queue.packs.pop_front() else { return Ok(()) };
         queue.writer.take_if(|writer| writer.number == oldest.number);
-        let mut result = fs::remove_file(device::numbered(&self.folder, oldest.number));
+        let mut result = self
+            .table(oldest.number)
+            .remove()
+            .and(fs::remove_file(device::numbered(&self.folder, oldest.number)));
         for key in oldest.keys {
             let entry = self.contents.lock().entries.get(&key).copied();
             let Some(entry) = entry.filter(|entry| entry.place.pack == oldest.number) else { continue };
@@ -178,10 +280,19 @@ impl Cache {
         };
         let found = match place.read_unchecked(&self.page_cache, &pack) {
             Err(error) if error.kind() == io::ErrorKind::WouldBlock => return None,
-            read => read.ok().flatten().filter(|(_, bytes)| crc32_iscsi(bytes) == checksum),
+            read => read.ok().flatten(),
         };
-        if found.is_none() {
-            self.contents.lock().entries.remove(&key);
+        let found = found.filter(|(id, bytes)| match checksum {
+            Some(checksum) => crc32_iscsi(bytes) == checksum,
+            None => Hash::of_bytes(bytes) == id.hash,
+        });
+        match &found {
+            None => _ = self.contents.lock().entries.remove(&key),
+            Some((_, bytes)) if checksum.is_none() => {
+                let checksum = Some(crc32_iscsi(bytes));
+                self.contents.lock().entries.entry(key).and_modify(|entry| entry.checksum = checksum);
+            }
+            Some(_) => {}
         }
         found
     }

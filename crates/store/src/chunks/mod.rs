@@ -2,17 +2,21 @@
 //! may be thrown away.
 
 mod cache;
+mod cache_sweep;
 mod kept;
 mod pack;
 mod pins;
+mod table;
 
 use keel_proof::Blob;
 use keel_proof::content::ChunkId;
 
 pub use cache::Cache;
+pub use cache_sweep::CacheSweep;
 pub use kept::{Compactor, Kept, Packed, Packer};
 pub use pack::Place;
 pub use pins::Pins;
+pub use table::PackTable;
 
 /// The in-memory cache of chunks. Their hashes have been checked already.
 pub type Hot = quick_cache::sync::Cache<ChunkId, Blob, BySize>;

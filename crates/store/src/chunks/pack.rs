@@ -3,7 +3,7 @@
 //! it.
 
 use std::fs::File;
-use std::io::{self, BufRead, BufReader, BufWriter, Read, Write};
+use std::io::{self, BufRead, BufReader, BufWriter, Read, Seek, SeekFrom, Write};
 use std::ops::Range;
 use std::path::Path;
 use std::sync::Arc;
@@ -19,6 +19,9 @@ use crate::page_cache::PageCache;
 /// The start of every label. The last byte is the format's version.
 const MAGIC: [u8; 4] = *b"kpk\x01";
 const LABEL_BYTES: usize = 60;
+
+/// Small chunks are written together. A chunk of this size or more goes to the kernel without being copied first.
+const BUFFER_BYTES: usize = 64 << 10;
 
 /// Where a chunk is stored.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -47,34 +50,48 @@ impl Place {
 
     /// Reads the chunk. `None` if the label is damaged, or the bytes do not match the label's hash.
     pub fn read(self, page_cache: &PageCache, pack: &File) -> io::Result<Option<(ChunkId, Blob)>> {
-        Ok(self.read_unchecked(page_cache, pack)?.filter(|(id, bytes)| Hash::of_bytes(bytes) == id.hash))
+        Ok(self.read_unchecked(page_cache, pack)?.filter(matches_its_hash))
     }
 
     /// Like [`Self::read`], but from the device.
     pub fn read_stored(self, page_cache: &PageCache, pack: &Path) -> io::Result<Option<(ChunkId, Blob)>> {
         let entry = page_cache.read_stored(pack, self.offset.into(), LABEL_BYTES + self.size as usize);
-        Ok(self.decode(entry)?.filter(|(id, bytes)| Hash::of_bytes(bytes) == id.hash))
+        Ok(self.decode(entry)?.filter(matches_its_hash))
     }
 
     /// Like [`Self::read`], but does not check the hash of the bytes.
     pub fn read_unchecked(self, page_cache: &PageCache, pack: &File) -> io::Result<Option<(ChunkId, Blob)>> {
-        self.decode(page_cache.read(pack, self.offset.into(), LABEL_BYTES + self.size as usize))
+        self.decode(
+            page_cache.read(pack, self.offset.into(), LABEL_BYTES + self.size as usize).map(Bytes::from),
+        )
     }
 
-    fn decode(self, read: io::Result<Vec<u8>>) -> io::Result<Option<(ChunkId, Blob)>> {
+    /// The bytes of this chunk, if they are intact in a stretch of the pack that begins at `start`.
+    pub fn find_in(self, stretch: &Bytes, start: u32, id: &ChunkId) -> Option<Blob> {
+        let entry = stretch.slice((self.offset - start) as usize..(self.end() - u64::from(start)) as usize);
+        let (_, bytes) =
+            self.decode(Ok(entry)).ok()?.filter(|found| found.0 == *id && matches_its_hash(found))?;
+        Some(bytes)
+    }
+
+    fn decode(self, read: io::Result<Bytes>) -> io::Result<Option<(ChunkId, Blob)>> {
         let entry = match read {
             Err(error) if device::is_damage(&error) => return Ok(None),
             read => read?,
         };
         let id = labelled(&entry).filter(|(_, size)| *size == self.size).map(|(id, _)| id);
-        Ok(id.map(|id| (id, Bytes::from(entry).slice(LABEL_BYTES..).into())))
+        Ok(id.map(|id| (id, entry.slice(LABEL_BYTES..).into())))
     }
 }
 
+fn matches_its_hash((id, bytes): &(ChunkId, Blob)) -> bool {
+    Hash::of_bytes(bytes) == id.hash
+}
+
 impl Writer {
-    pub fn create(folder: &Path, number: u64) -> io::Result<Self> {
-        let file = File::create_new(device::numbered(folder, number))?;
-        Ok(Self { number, length: 0, file: BufWriter::with_capacity(256 << 10, Arc::new(file)) })
+    pub fn create(path: &Path, number: u64) -> io::Result<Self> {
+        let file = File::create_new(path)?;
+        Ok(Self { number, length: 0, file: BufWriter::with_capacity(BUFFER_BYTES, Arc::new(file)) })
     }
 
     /// The chunk can be read from its place once the writer is flushed.
@@ -102,13 +119,11 @@ pub struct Labels {
 }
 
 impl Labels {
-    pub fn new(pack: u64, file: File) -> io::Result<Self> {
-        Ok(Self {
-            pack,
-            at: 0,
-            length: file.metadata()?.len(),
-            file: BufReader::with_capacity(64 << 10, file),
-        })
+    /// Begins with the label at `at`.
+    pub fn new(pack: u64, path: &Path, at: u64) -> io::Result<Self> {
+        let mut file = File::open(path)?;
+        file.seek(SeekFrom::Start(at))?;
+        Ok(Self { pack, at, length: file.metadata()?.len(), file: BufReader::with_capacity(64 << 10, file) })
     }
 
     /// The next chunk, or `None` at the end of the pack, even an end that a crash has torn. Runs of zeros are

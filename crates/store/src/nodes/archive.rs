@@ -23,6 +23,9 @@ const SEGMENTS: u64 = 8;
 pub const LEAST_SEGMENT_BYTES: u64 = 1 << 20;
 const MOST_SEGMENT_BYTES: u64 = 64 << 20;
 
+/// Nodes that begin in the same stretch of this size are read together.
+pub const STRETCH_BYTES: u32 = 256 << 10;
+
 const OPEN_SEGMENTS: usize = 256;
 
 /// How many places are added or removed under one hold of the lock, for which readers wait.
@@ -91,6 +94,17 @@ impl Archive {
         self.read_among(hash, |_| true)
     }
 
+    /// Reads these nodes, with one read for those that lie together. It leaves out any that it cannot read.
+    pub fn read_many(&self, hashes: impl Iterator<Item = Hash>) -> Vec<Node> {
+        let mut places = Vec::from_iter(hashes.filter_map(|hash| self.places_of(Tag::of(&hash)).pop()));
+        places.sort_unstable_by_key(|(label, number)| (*number, label.offset));
+        let stretch_of = |(label, number): &(Label, u32)| (*number, label.offset / STRETCH_BYTES);
+        let read = |near: &[(Label, u32)]| {
+            self.read_together(&Vec::from_iter(near.iter().map(|it| it.0)), near[0].1)
+        };
+        places.chunk_by(|a, b| stretch_of(a) == stretch_of(b)).flat_map(read).flatten().collect()
+    }
+
     /// Reads each copy of a node from the device, and forgets those that are damaged, whatever the page cache has of
     /// them. Returns whether there was one. An error may pass, so damage counts only if a second read finds it too.
     pub fn forget_damaged(&self, hash: &Hash) -> bool {
@@ -98,7 +112,7 @@ impl Archive {
             self.files
                 .page_cache
                 .read_stored(&self.path(*number), label.offset.into(), label.size as usize)
-                .map_or_else(|error| device::is_damage(&error), |bytes| label.decode(bytes).is_none())
+                .map_or_else(|error| device::is_damage(&error), |bytes| label.decode(bytes.into()).is_none())
         };
         let mut damaged = self.places_of(Tag::of(hash));
         damaged.retain(|place| seems_damaged(place) && seems_damaged(place));

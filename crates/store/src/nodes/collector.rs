@@ -23,7 +23,7 @@ use keel_proof::map::{self, MissingNode, Node, NodeSource};
 use keel_proof::{Hash, Header, RingId};
 use parking_lot::Mutex;
 
-use super::archive::{Archive, LEAST_SEGMENT_BYTES, Segment};
+use super::archive::{Archive, LEAST_SEGMENT_BYTES, STRETCH_BYTES, Segment};
 use super::segment::Tag;
 use super::{Nodes, size_of_all, write_paced};
 
@@ -40,9 +40,6 @@ const ROUND_CHECKPOINTS: u64 = 360;
 
 /// A step moves about as many bytes as its checkpoint wrote, and at least this many.
 const LEAST_STEP_BYTES: usize = 4 << 20;
-
-/// A retired segment is read in stretches of this size.
-const STRETCH_BYTES: u32 = 256 << 10;
 
 /// One ring's collector. Clones share it.
 #[derive(Clone, Default)]

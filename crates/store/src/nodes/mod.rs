@@ -8,6 +8,7 @@ mod segment;
 use std::collections::{HashMap, HashSet};
 use std::path::PathBuf;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::{Duration, Instant};
 use std::{fs, io, thread};
 
@@ -31,6 +32,10 @@ const PIECE_BYTES: usize = 512 << 10;
 const PIECE_SPACING: Duration = Duration::from_millis(25);
 const LONGEST_WRITE: Duration = Duration::from_secs(2);
 
+/// The nodes that wait for a checkpoint should take the memory for nodes divided by this. The cache gets what they leave,
+/// and never less than that share.
+const WAITING_ONE_IN: u64 = 3;
+
 /// A node's key. If two rings have a node in common, each stores its own copy.
 type Name = (RingId, Hash);
 
@@ -39,6 +44,9 @@ pub struct Nodes {
     files: Arc<Files>,
     archives: RwLock<HashMap<RingId, Arc<Archive>>>,
     decoded: Cache<Name, Arc<Node>, BySize>,
+    memory_bytes: u64,
+    /// The memory of the last checkpoint's new nodes.
+    waiting_bytes: AtomicU64,
     /// Nodes that were copied from a peer, and are not yet in an archive.
     queued: Mutex<HashMap<Name, Blob>>,
     /// For each child ring, the ancestors that hold the nodes which it has not copied yet: see
@@ -60,8 +68,12 @@ struct BySize;
 
 impl quick_cache::Weighter<Name, Arc<Node>> for BySize {
     fn weight(&self, _: &Name, node: &Arc<Node>) -> u64 {
-        node.bytes().len() as u64 + 384
+        memory_of(node)
     }
+}
+
+fn memory_of(node: &Arc<Node>) -> u64 {
+    node.bytes().len() as u64 + 384
 }
 
 struct OfRing(Arc<Nodes>, RingId);
@@ -102,8 +114,20 @@ impl Nodes {
         let options =
             options.hot_allocation(crate::config::HOT_SHARE).build().expect("both capacities are given");
         let decoded = Cache::with_options(options, BySize, Default::default(), Default::default());
-        let (queued, ancestors, left, deleting, copied) = Default::default();
-        Ok(Self { folder, files, archives, decoded, queued, ancestors, left, deleting, copied })
+        let (waiting_bytes, queued, ancestors, left, deleting, copied) = Default::default();
+        Ok(Self {
+            folder,
+            files,
+            archives,
+            decoded,
+            memory_bytes,
+            waiting_bytes,
+            queued,
+            ancestors,
+            left,
+            deleting,
+            copied,
+        })
     }
 
     pub fn source(self: &Arc<Self>, ring: RingId) -> Arc<dyn NodeSource> {
@@ -112,6 +136,13 @@ impl Nodes {
 
     pub fn own(&self, ring: RingId, hash: &Hash) -> Option<Arc<Node>> {
         self.decoded.get(&(ring, *hash)).or_else(|| self.load(ring, hash))
+    }
+
+    pub fn load_many(&self, ring: RingId, hashes: &[Hash]) {
+        let uncached = hashes.iter().copied().filter(|hash| !self.decoded.contains_key(&(ring, *hash)));
+        for node in self.archive(ring).read_many(uncached) {
+            self.decoded.insert((ring, node.hash()), node.into());
+        }
     }
 
     pub fn inherited(&self, ring: RingId, hash: &Hash) -> Option<Arc<Node>> {
@@ -150,6 +181,19 @@ impl Nodes {
     pub fn sync(&self) -> io::Result<()> {
         let archives: Vec<_> = self.archives.read().values().cloned().collect();
         archives.iter().try_for_each(|archive| archive.sync())
+    }
+
+    /// Takes the memory of a checkpoint's new nodes from the cache. As they are stored, the next one's take their place.
+    pub fn charge<'a>(&self, waiting: impl Iterator<Item = &'a Arc<Node>>) {
+        let bytes = waiting.map(memory_of).sum();
+        self.waiting_bytes.store(bytes, Ordering::Relaxed);
+        self.decoded
+            .set_capacity(self.memory_bytes.saturating_sub(bytes).max(self.memory_bytes / WAITING_ONE_IN));
+    }
+
+    /// See [`keel_machine::Disk::checkpoint_percent`].
+    pub fn waiting_percent(&self) -> u64 {
+        self.waiting_bytes.load(Ordering::Relaxed) * WAITING_ONE_IN * 100 / self.memory_bytes.max(1)
     }
 
     /// Stores a map's new nodes durably, children first, so that the map can drop them from memory. Returns their

@@ -1,5 +1,7 @@
 //! The whole store, on the real file system.
 
+mod cache;
+mod content_folders;
 mod failed_syncs;
 mod fixture;
 mod inherited_nodes;
@@ -9,6 +11,7 @@ mod nodes;
 mod prefetch;
 mod reclaim;
 mod set_aside;
+mod tables;
 
 use std::fs;
 use std::os::unix::fs::FileExt;

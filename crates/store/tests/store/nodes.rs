@@ -275,3 +275,21 @@ fn the_scrub_finds_damage_to_a_node_that_is_in_memory() {
     drop(running);
     assert!(size_of_state(&server.start(), state.root()).is_some());
 }
+
+#[test]
+fn the_nodes_of_a_checkpoint_are_charged_to_the_cache() {
+    let mut server = Server::new(Role::Secondary);
+    server.config.memory_bytes = 16 << 20;
+    let running = server.start();
+    let state = saved(&State::empty(running.store.disk().nodes(RING)), 0..25_000);
+    let memory = |node: &keel_proof::map::Node| node.bytes().len() as u64 + 384;
+    let waiting: u64 = state.map().unflushed().iter().map(|node| memory(node)).sum();
+    let nodes = Vec::from_iter(state.map().unflushed().iter().map(std::sync::Arc::downgrade));
+    running.checkpoint(server.certify(1, &state));
+    let cached: u64 = nodes.iter().filter_map(|node| Some(memory(&*node.upgrade()?))).sum();
+    assert!(
+        waiting > 9 << 19 && waiting + cached < 17 << 19,
+        "{waiting} bytes waited, and {cached} are cached"
+    );
+    assert_eq!(running.store.disk().checkpoint_percent(), waiting * 300 / (8 << 20));
+}

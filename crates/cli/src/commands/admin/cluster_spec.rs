@@ -104,7 +104,9 @@ impl ClusterSpec {
         let (own, metrics) =
             self.config(server)?.addresses(&self.address(server)?).map_err(anyhow::Error::msg)?;
         let ports = Vec::from_iter([own].into_iter().chain(metrics).map(|address| address.port));
-        Ok(unit::text(server, &self.folder, &ports))
+        let content_folders = self.config(server)?.content_folders;
+        content_folders.iter().try_for_each(|folder| unit::check_folder(&folder.to_string_lossy()))?;
+        Ok(unit::text(server, &self.folder, &content_folders, &ports))
     }
 
     fn address(&self, server: &str) -> Result<Address> {

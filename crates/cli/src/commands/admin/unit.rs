@@ -1,6 +1,6 @@
 //! A server's systemd unit.
 
-use std::path::{Component, Path};
+use std::path::{Component, Path, PathBuf};
 
 use anyhow::{Result, ensure};
 
@@ -23,11 +23,12 @@ pub fn check_folder(folder: &str) -> Result<()> {
 }
 
 /// `ports` are those that the server listens on.
-pub fn text(name: &str, folder: &str, ports: &[u16]) -> String {
-    let path = word(folder);
+pub fn text(name: &str, folder: &str, content_folders: &[PathBuf], ports: &[u16]) -> String {
+    let folders = || [Path::new(folder)].into_iter().chain(content_folders.iter().map(PathBuf::as_path));
+    let all = Vec::from_iter(folders().map(|folder| word(&folder.to_string_lossy()))).join(" ");
     let mut more = String::new();
     let mut unit = TEMPLATE.to_owned();
-    if HIDDEN.iter().any(|hidden| Path::new(folder).starts_with(hidden)) {
+    if HIDDEN.iter().any(|hidden| folders().any(|folder| folder.starts_with(hidden))) {
         // Nothing can be mounted inside what `yes` hides. With `tmpfs` the other homes are just as hidden.
         unit = unit.replace("ProtectHome=yes", "ProtectHome=tmpfs");
         more += "BindPaths={folder}\n";
@@ -38,8 +39,8 @@ pub fn text(name: &str, folder: &str, ports: &[u16]) -> String {
     let unit = unit.replace("{name}", name).replace("ReadWritePaths=", &(more + "ReadWritePaths="));
     // Only a command expands variables.
     let line = |line: &str| match line.starts_with("ExecStart=") {
-        true => line.replace("{folder}", &path.replace('$', "$$")),
-        false => line.replace("{folder}", &path),
+        true => line.replace("{folder}", &word(folder).replace('$', "$$")),
+        false => line.replace("{folder}", &all),
     };
     unit.split_inclusive('\n').map(line).collect()
 }

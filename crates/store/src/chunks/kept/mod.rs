@@ -2,16 +2,19 @@
 //! asked.
 //!
 //! A chunk is first queued, then placed in a pack, then synced, and last indexed, in large batches and in the
-//! background. The index records how far it covers each pack, and a restart scans the rest.
+//! background. The index records how far it covers each pack, and a restart finds the rest again (`rebuild`).
 
+#[cfg(test)]
+mod power_cuts;
+mod rebuild;
 mod reclaim;
+mod scrub;
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::fs::{self, File};
+use std::fs::File;
 use std::io;
 use std::mem;
 use std::ops::Bound::{Excluded, Unbounded};
-use std::path::PathBuf;
 use std::sync::Arc;
 
 use keel_machine::{Lease, Leases};
@@ -20,7 +23,8 @@ use keel_proof::{Blob, Hash, ProjectId, Time};
 use parking_lot::Mutex;
 
 use super::Pins;
-use super::pack::{self, Place, Writer};
+use super::pack::{Place, Writer};
+use crate::content_folders::ContentFolders;
 use crate::device::{self, Device};
 use crate::index::{Index, Table};
 use crate::page_cache::{self, PageCache};
@@ -30,6 +34,9 @@ pub use reclaim::Compactor;
 const PACK_BYTES: u64 = 128 << 20;
 const OPEN_PACKS: usize = 128;
 
+/// Chunks that begin in the same stretch of this size are read together.
+const STRETCH_BYTES: u32 = 256 << 10;
+
 /// Stands in for the length of a pack that is still being written, or is not yet fully indexed.
 const OPEN: u64 = u64::MAX;
 
@@ -38,7 +45,7 @@ const UNINDEXED_CHUNKS: usize = 4096;
 const UNINDEXED_BYTES: u64 = 32 << 20;
 
 pub struct Kept {
-    folder: PathBuf,
+    pub folders: ContentFolders,
     device: Device,
     page_cache: Arc<PageCache>,
     index: Index,
@@ -97,20 +104,17 @@ fn key(id: &ChunkId) -> Key {
 
 impl Kept {
     pub fn open(
-        folder: PathBuf,
+        folders: ContentFolders,
         device: Device,
         page_cache: Arc<PageCache>,
         index: Index,
     ) -> io::Result<Self> {
-        fs::create_dir_all(&folder)?;
         let covered: BTreeMap<u64, u64> = index.all(Table::Packs).collect();
         // A pack that the index knows and that is gone gets length 0, so that its number is not used again.
         let mut lengths: BTreeMap<_, _> = covered.keys().map(|pack| (*pack, 0)).collect();
-        for pack in device::numbers_in(&folder)? {
-            lengths.insert(pack, fs::metadata(device::numbered(&folder, pack))?.len());
-        }
+        lengths.extend(folders.find_packs()?);
         let kept = Self {
-            folder,
+            folders,
             device,
             page_cache,
             index,
@@ -120,12 +124,7 @@ impl Kept {
             indexing: Mutex::default(),
             guard: Mutex::default(),
         };
-        for (pack, length) in lengths {
-            let covered = covered.get(&pack).copied().unwrap_or(0);
-            if covered < length {
-                kept.index_tail(pack, covered, length)?;
-            }
-        }
+        kept.catch_up(&covered, &lengths)?;
         Ok(kept)
     }
 
@@ -211,8 +210,36 @@ impl Kept {
         .or_else(|| (0..2).find_map(|_| read(self.indexed(id)?)))
     }
 
-    /// Adds a synced stretch of a pack to the index.
-    pub fn index(&self, Packed { pack, end, is_last, mut chunks }: Packed) -> io::Result<()> {
+    /// Reads these chunks, with one read for those that lie together. It leaves out any that is not indexed, or not intact.
+    pub fn read_together(&self, ids: impl Iterator<Item = ChunkId>) -> BTreeMap<ChunkId, Blob> {
+        let mut places = Vec::from_iter(ids.filter_map(|id| Some((id, self.indexed(&id)?))));
+        places.sort_unstable_by_key(|(_, place)| (place.pack, place.offset));
+        let stretch_of = |place: &Place| (place.pack, place.offset / STRETCH_BYTES);
+        let mut found = BTreeMap::new();
+        for near in places.chunk_by(|(_, a), (_, b)| stretch_of(a) == stretch_of(b)) {
+            let (first, end) = (near[0].1, near.iter().map(|(_, place)| place.end()).fold(0, u64::max));
+            let length = (end - u64::from(first.offset)) as usize;
+            let read = self
+                .reader(first.pack)
+                .and_then(|pack| self.page_cache.read(&pack, first.offset.into(), length));
+            let Ok(stretch) = read.map(Into::into) else { continue };
+            // A slice would keep the whole stretch in memory.
+            let own = |bytes: Blob| if 2 * bytes.len() < length { bytes.to_vec().into() } else { bytes };
+            found.extend(
+                near.iter().filter_map(|(id, at)| Some((*id, own(at.find_in(&stretch, first.offset, id)?)))),
+            );
+        }
+        found
+    }
+
+    /// Adds a synced stretch of a pack to the pack's table, and to the index.
+    pub fn index(&self, packed: Packed) -> io::Result<()> {
+        let start = packed.chunks.first().map_or(packed.end, |(_, first)| first.offset.into());
+        self.folders.table(packed.pack).append(start, packed.end, &packed.chunks);
+        self.enter(packed)
+    }
+
+    fn enter(&self, Packed { pack, end, is_last, mut chunks }: Packed) -> io::Result<()> {
         let _indexing = self.indexing.lock();
         let mut batch = self.index.batch();
         chunks.sort_unstable_by_key(|(id, place)| (*id, u32::MAX - place.offset));
@@ -229,26 +256,6 @@ impl Kept {
 
     fn close(&self, pack: u64, length: u64) {
         self.lengths.lock().insert(pack, length);
-    }
-
-    /// Indexes the part of a pack that the index did not cover when the server stopped.
-    fn index_tail(&self, pack: u64, covered: u64, length: u64) -> io::Result<()> {
-        let file = self.device.open_as_stored(&device::numbered(&self.folder, pack))?;
-        self.device.sync_folder(&self.folder)?;
-        let (tail, _) = device::read_around_damage(&file, covered..covered + 2 * PACK_BYTES)?;
-        let chunks = pack::scan(pack, covered as u32, &tail);
-        // The index may have replaced a damaged one, or lost the end of its journal to a bad sector. The chunks'
-        // leases are then lost, so mark them as such.
-        let mut batch = self.index.batch();
-        for (id, _) in chunks.iter().filter(|(id, _)| self.lease_of(id).is_none()) {
-            batch.insert(
-                Table::Leases,
-                &key(id),
-                &Leases::default().with(Lease::Firm(keel_machine::Kept::LOST_LEASE)),
-            );
-        }
-        batch.commit()?;
-        self.index(Packed { pack, end: length, is_last: true, chunks })
     }
 
     /// Looks a chunk up in the index.
@@ -274,30 +281,30 @@ impl Kept {
     }
 
     fn read_at(&self, id: &ChunkId, place: Place) -> Option<Blob> {
-        let open =
-            || page_cache::open_for_random_reads(&device::numbered(&self.folder, place.pack)).map(Arc::new);
-        let pack = self.readers.get_or_insert_with(&place.pack, open);
-        self.judge(id, place, pack.and_then(|pack| place.read(&self.page_cache, &pack)))
+        self.judge(id, place, self.reader(place.pack).and_then(|pack| place.read(&self.page_cache, &pack)))
+    }
+
+    fn reader(&self, pack: u64) -> io::Result<Arc<File>> {
+        let open = || page_cache::open_for_random_reads(&self.folders.pack(pack)).map(Arc::new);
+        self.readers.get_or_insert_with(&pack, open)
     }
 
     fn read_stored_at(&self, id: &ChunkId, place: Place) -> Option<Blob> {
-        self.judge(
-            id,
-            place,
-            place.read_stored(&self.page_cache, &device::numbered(&self.folder, place.pack)),
-        )
+        self.judge(id, place, place.read_stored(&self.page_cache, &self.folders.pack(place.pack)))
     }
 
     /// Returns the bytes if the read found this chunk, and drops the chunk if it found damage. An error may pass, and
     /// this may be the last good copy, so damage counts only if a second read from the device finds it too.
     fn judge(&self, id: &ChunkId, place: Place, read: io::Result<Option<(ChunkId, Blob)>>) -> Option<Blob> {
         let seems_damaged = read.as_ref().map_or_else(device::is_damage, Option::is_none);
-        let again = || place.read_stored(&self.page_cache, &device::numbered(&self.folder, place.pack));
+        let again = || place.read_stored(&self.page_cache, &self.folders.pack(place.pack));
         match if seems_damaged { again() } else { read } {
             Ok(Some((found, bytes))) if found == *id => return Some(bytes),
             Err(error) if error.kind() == io::ErrorKind::WouldBlock => {}
             // Running out of file descriptors, say, is no reason to forget a chunk.
             Err(error) if !device::is_damage(&error) => tracing::warn!("cannot read a pack: {error}"),
+            // The compactor is about to find that too, and stops the server.
+            _ if self.folders.check().is_err() => {}
             _ => self.forget(id, place),
         }
         None
@@ -329,15 +336,19 @@ impl Kept {
     }
 
     fn create_pack(&self) -> io::Result<Writer> {
+        let (folders, home) = (&self.folders, self.folders.emptiest());
         let number = {
             let mut lengths = self.lengths.lock();
-            let number = lengths.last_key_value().map_or(1, |(last, _)| last + 1);
+            let number = folders.add_pack(home, lengths.last_key_value().map_or(0, |(last, _)| *last));
             lengths.insert(number, OPEN);
             number
         };
-        let writer = Writer::create(&self.folder, number)?;
-        self.device.sync_folder(&self.folder)?;
-        Ok(writer)
+        let create = || {
+            folders.table(number).remove()?;
+            let writer = Writer::create(&folders.pack(number), number)?;
+            folders.sync_name(number, self.device).map(|()| writer)
+        };
+        create().map_err(|error| folders.blame(number, error))
     }
 }
 
@@ -354,7 +365,9 @@ impl Packer {
                 none => none.insert(self.kept.create_pack()?),
             };
             self.packs.insert(writer.number);
-            self.unindexed.push((id, writer.append(&id, bytes)?));
+            let place =
+                writer.append(&id, bytes).map_err(|error| self.kept.folders.blame(writer.number, error))?;
+            self.unindexed.push((id, place));
         }
         Ok(())
     }
@@ -377,11 +390,16 @@ impl Packer {
     /// Hands what was appended to the kernel, and frees the queued copies. Returns the pack if it needs a sync.
     pub fn write_out(&mut self) -> io::Result<Option<Arc<File>>> {
         let Some(writer) = &mut self.writer else { return Ok(None) };
-        let file = writer.flush()?;
+        let file = writer.flush().map_err(|error| self.kept.folders.blame(writer.number, error))?;
         let placed = self.unindexed[self.written_out..].iter().map(|(id, at)| (*id, Unindexed::Placed(*at)));
         self.kept.unindexed.lock().extend(placed);
         self.written_out = self.unindexed.len();
         Ok((self.synced < self.written_out).then_some(file))
+    }
+
+    pub fn sync(&mut self) -> io::Result<()> {
+        let Some((pack, writer)) = self.write_out()?.zip(self.writer.as_ref()) else { return Ok(()) };
+        self.kept.device.sync(&pack).map_err(|error| self.kept.folders.blame(writer.number, error))
     }
 
     /// Records that the pack was synced. Returns the chunks to index now, if there are enough of them, the pack is

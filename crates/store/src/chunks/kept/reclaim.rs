@@ -1,13 +1,13 @@
 //! Reclaiming the space of discarded chunks. A large chunk becomes a hole in its pack at once. A small chunk shares
-//! disk blocks with its neighbours, so it stays as waste until the compactor rewrites its pack.
+//! disk blocks with its neighbours, so it stays as waste until the compactor rewrites its pack. The compactor also
+//! empties a [retiring](crate::content_folders) folder, by rewriting all its packs.
 //!
 //! ⚠ A pack is deleted only once every byte of it is accounted for, every chunk that the index placed in it is
 //! synced elsewhere, and the index that says so is synced too. If anything is in doubt, the pack stays.
 
 use std::collections::BTreeSet;
-use std::fs::{self, File};
 use std::io;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use keel_machine::Leases;
@@ -19,6 +19,7 @@ use super::{Kept, OPEN, PACK_BYTES, key};
 use crate::chunks::pack::{Labels, Place, Writer};
 use crate::device;
 use crate::index::{Batch, Table};
+use crate::readers::REST_PER_WORK;
 
 /// A pack is rewritten once a third of it is waste. So each byte freed costs at most two bytes written.
 const WASTE_ONE_IN: u64 = 3;
@@ -30,6 +31,8 @@ const EDGE_BYTES: u64 = 4096;
 /// compactor that falls behind finds emptier packs, and so frees more for the same effort.
 const COPIED_BYTES: u64 = 512 << 10;
 const SCANNED_BYTES: u64 = 4 << 20;
+/// A step that moves a pack to another folder is this many times as long, and is paced as background work is.
+const MOVING_STEPS: u64 = 8;
 const PAUSE: Duration = Duration::from_millis(4);
 const IDLE: Duration = Duration::from_secs(3);
 
@@ -43,11 +46,18 @@ struct Loss {
 /// Rewrites wasteful packs, one at a time.
 #[derive(Default)]
 pub struct Compactor {
-    /// The pack that is being rewritten, and the position in it.
-    victim: Option<(u64, Labels)>,
+    victim: Option<Victim>,
     writer: Option<Writer>,
     /// The packs that could not be read to the end. They are left alone until the next start.
     doubtful: BTreeSet<u64>,
+}
+
+/// The pack that is being rewritten.
+struct Victim {
+    pack: u64,
+    is_moving: bool,
+    /// The chunks that have yet to be looked at.
+    chunks: Box<dyn Iterator<Item = io::Result<(ChunkId, Place)>> + Send>,
 }
 
 impl Kept {
@@ -79,7 +89,7 @@ impl Kept {
     pub fn free(&self, places: &[Place]) -> io::Result<()> {
         self.index.sync()?;
         for place in places {
-            match device::punch(&device::numbered(&self.folder, place.pack), place.content()) {
+            match device::punch(&self.folders.pack(place.pack), place.content()) {
                 Ok(()) => self.count_hole(*place)?,
                 Err(error) if error.kind() != io::ErrorKind::NotFound => {
                     tracing::warn!("cannot free the space of a chunk in pack {}: {error}", place.pack);
@@ -141,9 +151,8 @@ impl Kept {
         self.index.sync()?;
         // Keep the pack's number taken, since a reader may still hold a place in it.
         self.lengths.lock().insert(pack, 0);
-        fs::remove_file(device::numbered(&self.folder, pack))?;
+        self.folders.remove_pack(pack, self.device).map_err(|error| self.folders.blame(pack, error))?;
         self.readers.remove(&pack);
-        self.device.sync_folder(&self.folder)?;
         let mut batch = self.index.batch();
         batch.remove(Table::Packs, &pack);
         batch.remove(Table::Losses, &pack);
@@ -172,41 +181,72 @@ impl Loss {
 impl Compactor {
     /// Does one step of compaction, and returns how long to wait before the next. Only a failed write is an error.
     pub fn step(&mut self, kept: &Kept) -> io::Result<Duration> {
-        let Some((pack, mut labels)) = self.victim.take().or_else(|| self.choose(kept)) else {
-            return Ok(IDLE);
-        };
-        let Ok((live, is_last)) = next_live(kept, &mut labels) else {
-            tracing::warn!("pack {pack} cannot be read through, so its waste is not reclaimed");
-            self.doubtful.insert(pack);
-            return Ok(PAUSE);
+        let began = Instant::now();
+        if self.victim.is_none() {
+            self.victim = self.choose(kept)?;
+        }
+        let Some(mut victim) = self.victim.take() else { return Ok(IDLE) };
+        let pack = victim.pack;
+        let (live, is_last) = match next_live(kept, &mut victim) {
+            Ok(read) => read,
+            // A damaged label must not keep a folder from being emptied.
+            Err(error)
+                if victim.is_moving
+                    && error.kind() != io::ErrorKind::Interrupted
+                    && self.doubtful.insert(pack) =>
+            {
+                let indexed = kept.indexed_in(pack, 0).ok();
+                self.victim =
+                    indexed.map(|chunks| Victim { chunks: Box::new(chunks.into_iter().map(Ok)), ..victim });
+                return Ok(PAUSE);
+            }
+            Err(_) => {
+                tracing::warn!(
+                    "{} cannot be read through, so it stays as it is",
+                    kept.folders.pack(pack).display()
+                );
+                self.doubtful.insert(pack);
+                return Ok(PAUSE);
+            }
         };
         self.copy(kept, &live)?;
+        let pause = if victim.is_moving { began.elapsed() * REST_PER_WORK } else { PAUSE };
         if is_last {
             kept.delete_pack(pack)?;
         } else {
-            self.victim = Some((pack, labels));
+            self.victim = Some(victim);
         }
-        Ok(PAUSE)
+        Ok(pause)
     }
 
-    /// Picks the most wasteful of the closed packs. All the chunks of a closed pack are indexed.
-    fn choose(&mut self, kept: &Kept) -> Option<(u64, Labels)> {
+    /// Picks the most wasteful of the closed packs, or else one that is to move. All the chunks of a closed pack are
+    /// indexed.
+    fn choose(&mut self, kept: &Kept) -> io::Result<Option<Victim>> {
         // Close the compactor's own pack if it has become wasteful. It could otherwise stay open for ever.
         if let Some(writer) = self.writer.take_if(|writer| kept.is_wasteful(writer.number, writer.length)) {
             kept.close(writer.number, writer.length);
         }
         // Rewriting takes space before it frees any, and a write that fails stops the server.
-        let free = device::space_under(&kept.folder).map_or(u64::MAX, |space| space.free);
+        let (free, room) =
+            kept.folders.space().map_or((u64::MAX, u64::MAX), |space| (space.free, space.room()));
         let share = |(pack, loss): (u64, Loss)| {
             let length =
                 kept.lengths.lock().get(&pack).copied().filter(|length| ![0, OPEN].contains(length))?;
             Some((loss.share_of(length), pack)).filter(|(share, _)| *share >= 1.0 && loss.fits(length, free))
         };
         let losses = kept.index.all(Table::Losses).filter(|(pack, _)| !self.doubtful.contains(pack));
-        let (_, pack) = losses.filter_map(share).max_by(|a, b| a.0.total_cmp(&b.0))?;
+        let wasteful = losses.filter_map(share).max_by(|a, b| a.0.total_cmp(&b.0)).map(|(_, pack)| pack);
+        kept.folders.check()?;
+        let retiring = kept.folders.retiring_packs()?;
+        let movable = retiring.iter().copied().find(|pack| room > 0 && !self.doubtful.contains(pack));
+        let Some(pack) = wasteful.or(movable) else { return Ok(None) };
         let labels =
-            File::open(device::numbered(&kept.folder, pack)).and_then(|file| Labels::new(pack, file));
-        labels.inspect_err(|_| _ = self.doubtful.insert(pack)).ok().map(|labels| (pack, labels))
+            Labels::new(pack, &kept.folders.pack(pack), 0).inspect_err(|_| _ = self.doubtful.insert(pack));
+        Ok(labels.ok().map(|mut labels| Victim {
+            pack,
+            is_moving: retiring.contains(&pack),
+            chunks: Box::new(std::iter::from_fn(move || labels.next().transpose())),
+        }))
     }
 
     fn copy(&mut self, kept: &Kept, live: &[Live]) -> io::Result<()> {
@@ -214,9 +254,13 @@ impl Compactor {
             return Ok(());
         }
         let mut writer = self.writer.take().map_or_else(|| kept.create_pack(), Ok)?;
+        let (pack, start) = (writer.number, writer.length);
+        let blame = |error| kept.folders.blame(pack, error);
         let moves = live.iter().map(|(id, old, bytes)| Ok((*id, *old, writer.append(id, bytes)?)));
-        let moves: Vec<_> = moves.collect::<io::Result<_>>()?;
-        kept.device.sync(&*writer.flush()?)?;
+        let moves: Vec<_> = moves.collect::<io::Result<_>>().map_err(blame)?;
+        writer.flush().and_then(|file| kept.device.sync(&file)).map_err(blame)?;
+        let copies = Vec::from_iter(moves.iter().map(|(id, _, new)| (*id, *new)));
+        kept.folders.table(pack).append(start, writer.length, &copies);
         kept.relocate(&writer, &moves)?;
         if writer.length < PACK_BYTES {
             self.writer = Some(writer);
@@ -231,10 +275,11 @@ type Live = (ChunkId, Place, keel_proof::Blob);
 
 /// Reads the live chunks in the next stretch of a pack: those that the index places there. Also returns whether the
 /// pack has ended.
-fn next_live(kept: &Kept, labels: &mut Labels) -> io::Result<(Vec<Live>, bool)> {
+fn next_live(kept: &Kept, victim: &mut Victim) -> io::Result<(Vec<Live>, bool)> {
     let (mut live, mut copied, mut scanned) = (Vec::new(), 0, 0);
-    while copied < COPIED_BYTES && scanned < SCANNED_BYTES {
-        let Some((id, place)) = labels.next()? else { return Ok((live, true)) };
+    let most = if victim.is_moving { MOVING_STEPS * COPIED_BYTES } else { COPIED_BYTES };
+    while copied < most && scanned < SCANNED_BYTES {
+        let Some((id, place)) = victim.chunks.next().transpose()? else { return Ok((live, true)) };
         let bytes = place.end() - u64::from(place.offset);
         scanned += bytes;
         let is_here = || Ok::<_, io::Error>(kept.index.try_get(Table::Chunks, &key(&id))? == Some(place));
@@ -264,7 +309,8 @@ mod tests {
         let (device, bytes) = (device::Device::default(), vec![7; 100_000]);
         let index = crate::index::Index::open(folder.join("index"), device, 16 << 20).unwrap();
         let page_cache = crate::page_cache::PageCache::under(folder).into();
-        let kept = std::sync::Arc::new(Kept::open(folder.join("packs"), device, page_cache, index).unwrap());
+        let folders = crate::content_folders::ContentFolders::open(folder, &[], &[]).unwrap();
+        let kept = std::sync::Arc::new(Kept::open(folders, device, page_cache, index).unwrap());
         let id = ChunkId { project: ProjectId(1), hash: Hash::of_bytes(&bytes) };
         let mut packer = super::super::Packer::new(kept.clone());
         packer.append(id, &bytes).unwrap();

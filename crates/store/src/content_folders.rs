@@ -1,0 +1,244 @@
+//! The folders that hold packs: the data folder, or else those that the operator names, one on each disk.
+//!
+//! ```text
+//! FOLDER/packs/, FOLDER/tables/   packs, and their tables
+//! FOLDER/content-ID               an empty file, whose name is the folder's identity
+//! data/content/ID                 the path at which that folder was last found
+//! ```
+//!
+//! ⚠ A disk that is not mounted looks like a new, empty folder. So the data folder remembers every content folder before
+//! a pack goes there, and the store does not open until it has found them all. A folder that is found, and is no longer
+//! named, is *retiring*: the compactor moves its chunks to the others.
+
+use std::collections::BTreeMap;
+use std::ffi::OsString;
+use std::fs::{self, File};
+use std::hash::{BuildHasher, RandomState};
+use std::io::{self, Write};
+use std::os::unix::ffi::{OsStrExt, OsStringExt};
+use std::os::unix::fs::MetadataExt;
+use std::path::{Path, PathBuf};
+
+use keel_machine::Space;
+use parking_lot::Mutex;
+
+use crate::chunks::PackTable;
+use crate::device::{self, Device};
+use crate::owner::{Owner, names_in};
+use crate::{Error, Lock};
+
+const MARK: &str = "content-";
+const RECORDS: &str = "content";
+
+/// The number of a pack outside the data folder ends in this many random bits. Disks may be lost, restored or brought
+/// back one by one, and a number must never name two packs.
+const RANDOM_BITS: u32 = 24;
+
+pub struct ContentFolders {
+    /// The data folder is the first.
+    folders: Vec<ContentFolder>,
+    /// The folder of each pack.
+    homes: Mutex<BTreeMap<u64, usize>>,
+}
+
+struct ContentFolder {
+    path: PathBuf,
+    is_retiring: bool,
+    file_system: u64,
+    /// Its record and its lock, until it has retired. The data folder has neither.
+    claim: Mutex<Option<(PathBuf, Lock)>>,
+}
+
+impl ContentFolders {
+    pub fn open(data: &Path, named: &[PathBuf], owners: &[Owner]) -> Result<Self, Error> {
+        let at_data = |error| Error::at(data, error);
+        let mut found = BTreeMap::new();
+        for path in named {
+            let real =
+                path.canonicalize().map_err(|why| Error::NoContentFolder { folder: path.clone(), why })?;
+            found.insert(real, false);
+        }
+        let is_named = found.remove(&data.canonicalize().map_err(at_data)?).is_some() || named.is_empty();
+        fs::create_dir_all(data.join(RECORDS)).map_err(at_data)?;
+        for id in names_in(&data.join(RECORDS)).map_err(at_data)?.into_iter().filter(|id| !id.contains('.')) {
+            let (record, has_it) =
+                (data.join(RECORDS).join(&id), |path: &PathBuf| id_of(path).as_ref() == Some(&id));
+            if !found.keys().any(has_it) {
+                let folder = PathBuf::from(OsString::from_vec(fs::read(&record).map_err(at_data)?));
+                if !has_it(&folder) {
+                    return Err(Error::ContentIsMissing { folder, record });
+                }
+                found.insert(folder, true);
+            }
+        }
+        let mut folders = vec![ContentFolder::open(data, !is_named).map_err(at_data)?];
+        for (path, is_retiring) in found {
+            let (lock, at) = (crate::lock(&path, owners)?, |error| Error::at(&path, error));
+            let id = id_of(&path).unwrap_or_else(|| format!("{:016x}", random()));
+            if let Some(other) = folders.iter().find(|other| id_of(&other.path).as_ref() == Some(&id)) {
+                return Err(Error::ContentIsCopied { folder: path, other: other.path.clone() });
+            }
+            File::create(path.join(format!("{MARK}{id}"))).map_err(at)?;
+            let (folder, record) =
+                (ContentFolder::open(&path, is_retiring).map_err(at)?, data.join(RECORDS).join(id));
+            remember(&record, &path).map_err(at_data)?;
+            folders.push(ContentFolder { claim: Some((record, lock)).into(), ..folder });
+        }
+        Ok(Self { folders, homes: Mutex::default() })
+    }
+
+    /// Finds the packs, and returns their lengths. Of two copies of a pack, the longer counts.
+    pub fn find_packs(&self) -> io::Result<BTreeMap<u64, u64>> {
+        let mut lengths = BTreeMap::new();
+        for (home, folder) in self.folders.iter().enumerate() {
+            for pack in device::numbers_in(&folder.packs())? {
+                let length = fs::metadata(device::numbered(&folder.packs(), pack))?.len();
+                if lengths.get(&pack) <= Some(&length) {
+                    lengths.insert(pack, length);
+                    self.homes.lock().insert(pack, home);
+                }
+            }
+        }
+        Ok(lengths)
+    }
+
+    /// The folder with the most free space, for [`Self::add_pack`].
+    pub fn emptiest(&self) -> usize {
+        let free =
+            |(_, folder): &(_, &ContentFolder)| device::space_under(&folder.path).map(|space| space.free);
+        let named = self.folders.iter().enumerate().filter(|(_, folder)| !folder.is_retiring);
+        named.max_by_key(free).map_or(0, |(home, _)| home)
+    }
+
+    /// Gives a new pack in this folder a number above `last`.
+    pub fn add_pack(&self, home: usize, last: u64) -> u64 {
+        let unique = ((last >> RANDOM_BITS) + 1) << RANDOM_BITS | random() >> (u64::BITS - RANDOM_BITS);
+        let pack = if home == 0 { last + 1 } else { unique };
+        self.homes.lock().insert(pack, home);
+        pack
+    }
+
+    /// Deletes a pack and its table, durably.
+    pub fn remove_pack(&self, pack: u64, device: Device) -> io::Result<()> {
+        self.table(pack).remove()?;
+        fs::remove_file(self.pack(pack))?;
+        self.sync_name(pack, device)?;
+        self.homes.lock().remove(&pack);
+        Ok(())
+    }
+
+    pub fn pack(&self, pack: u64) -> PathBuf {
+        device::numbered(&self.home(pack).packs(), pack)
+    }
+
+    pub fn table(&self, pack: u64) -> PackTable {
+        PackTable { path: device::numbered(&self.home(pack).path.join("tables"), pack), pack }
+    }
+
+    /// Makes the existence of a pack durable.
+    pub fn sync_name(&self, pack: u64, device: Device) -> io::Result<()> {
+        device.sync_folder(&self.home(pack).packs())
+    }
+
+    /// Has an error name the folder of this pack, since the operator must know which disk has failed.
+    pub fn blame(&self, pack: u64, error: io::Error) -> io::Error {
+        io::Error::new(error.kind(), Error::at(&self.home(pack).path, error))
+    }
+
+    /// Fails if a content folder has gone, as it does when its disk is unmounted. Its chunks are not damaged then.
+    pub fn check(&self) -> io::Result<()> {
+        for folder in self.folders.iter().filter(|folder| folder.claim.lock().is_some()) {
+            fs::metadata(folder.packs()).map_err(|error| io::Error::other(Error::at(&folder.path, error)))?;
+        }
+        Ok(())
+    }
+
+    /// The packs that are still in retiring folders. A retiring folder that has none left is forgotten.
+    pub fn retiring_packs(&self) -> io::Result<Vec<u64>> {
+        let mut packs = Vec::new();
+        for (home, folder) in self.folders.iter().enumerate().filter(|(_, folder)| folder.is_retiring) {
+            let before = packs.len();
+            packs.extend(self.homes.lock().iter().filter(|(_, of)| **of == home).map(|(pack, _)| *pack));
+            if let Some((record, _lock)) = folder.claim.lock().take_if(|_| packs.len() == before) {
+                fs::remove_file(&record)?;
+                Device::default().sync_folder(&self.folders[0].path.join(RECORDS))?;
+                tracing::info!("{} holds no content any more, and can be removed", folder.path.display());
+            }
+        }
+        Ok(packs)
+    }
+
+    /// The space for content, as that of one disk. It has room while any of the disks has, and beyond that as much of its
+    /// reserve as the best of them.
+    pub fn space(&self) -> Option<Space> {
+        let named = self.folders.iter().filter(|folder| !folder.is_retiring);
+        let disks = named.filter_map(|folder| Some((folder.file_system, device::space_under(&folder.path)?)));
+        together(&Vec::from_iter(BTreeMap::from_iter(disks).into_values()))
+    }
+
+    fn home(&self, pack: u64) -> &ContentFolder {
+        &self.folders[self.homes.lock().get(&pack).copied().unwrap_or(0)]
+    }
+}
+
+impl ContentFolder {
+    fn open(path: &Path, is_retiring: bool) -> io::Result<Self> {
+        ["packs", "tables"].iter().try_for_each(|name| fs::create_dir_all(path.join(name)))?;
+        Device::default().sync_folder(path)?;
+        Ok(Self {
+            path: path.into(),
+            is_retiring,
+            file_system: fs::metadata(path)?.dev(),
+            claim: Mutex::default(),
+        })
+    }
+
+    fn packs(&self) -> PathBuf {
+        self.path.join("packs")
+    }
+}
+
+fn together(disks: &[Space]) -> Option<Space> {
+    let (total, room) =
+        (disks.iter().map(|disk| disk.total).sum(), disks.iter().map(|disk| disk.room()).sum::<u64>());
+    let reserve = u128::from(Space { free: 0, total }.reserve());
+    let left =
+        |disk: &Space| reserve * u128::from(disk.free - disk.room()) / u128::from(disk.reserve().max(1));
+    Some(Space { free: room + disks.iter().map(left).max()? as u64, total })
+}
+
+fn id_of(folder: &Path) -> Option<String> {
+    let is_id = |id: &&str| id.len() == 16 && id.bytes().all(|digit| digit.is_ascii_hexdigit());
+    names_in(folder).ok()?.iter().find_map(|name| Some(name.strip_prefix(MARK).filter(is_id)?.to_owned()))
+}
+
+fn remember(record: &Path, folder: &Path) -> io::Result<()> {
+    let (draft, device) = (record.with_extension("draft"), Device::default());
+    // Write nothing if the record is there, so that a server with a full disk can start.
+    if fs::read(record).ok().as_deref() != Some(folder.as_os_str().as_bytes()) {
+        let mut file = File::create(&draft)?;
+        file.write_all(folder.as_os_str().as_bytes())?;
+        device.sync(&file)?;
+        fs::rename(draft, record)?;
+    }
+    device.sync_name(record)
+}
+
+fn random() -> u64 {
+    RandomState::new().hash_one(())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn disks_together_have_room_only_while_one_of_them_has() {
+        let disk = |free_mib: u64| Space { free: free_mib << 20, total: 1 << 40 };
+        assert_eq!(together(&[disk(5000)]), Some(disk(5000)));
+        assert_eq!(together(&[disk(2000); 8]).unwrap().room(), 0);
+        assert_eq!(together(&[disk(0), disk(2049), disk(2050)]).unwrap().room(), 3 << 20);
+        assert!(together(&[disk(500); 8]).unwrap().is_exhausted());
+        assert!(!together(&[disk(0), disk(600)]).unwrap().is_exhausted());
+    }
+}
