@@ -107,6 +107,9 @@ impl Index {
             let old = database.keyspace(KEYSPACE_OF_FORMAT_8, options)?;
             copy_once(&old, &entries)?;
             database.delete_keyspace(old)?;
+            // The library pins the copy's filters only when it next opens. Until then each lookup would read a whole one.
+            drop((entries, database));
+            return Self::open_as_is(folder, device, memory_bytes);
         }
         if folder.join(SUSPECT).exists() {
             entries.iter().try_for_each(|entry| entry.into_inner().map(drop))?;
@@ -360,6 +363,7 @@ mod tests {
                 let index = Index::open(path.clone(), Device::default(), 1 << 20).unwrap();
                 let expected = (run..200).map(|nth| (nth, if (steps, nth) == (4, 7) { 0 } else { nth }));
                 assert!(index.all::<u8, u8>(Table::Packs).eq(expected), "after {steps} steps");
+                assert!(index.entries.tree.pinned_filter_size() > 0);
                 assert!(!index.database.keyspace_exists(KEYSPACE_OF_FORMAT_8));
                 let mut batch = index.batch();
                 batch.remove(Table::Packs, &run);
