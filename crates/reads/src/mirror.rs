@@ -11,7 +11,9 @@ mod pushes;
 use std::sync::Arc;
 use std::time::Duration;
 
-use keel_machine::{Action, Dropped, Event, Instant, Link, Part, RareEvent, Refilled, Snapshot, Ticket, Write};
+use keel_machine::{
+    Action, Dropped, Event, Instant, Link, Part, RareEvent, Refilled, Snapshot, Ticket, Write,
+};
 use keel_proof::content::CHUNK_BYTES;
 use keel_proof::content::ChunkId;
 use keel_proof::{Attestation, Block, Epoch, EpochChain, Hash, PublicKey, RingId, Role, ServerId};

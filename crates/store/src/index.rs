@@ -90,18 +90,7 @@ impl Index {
             .max_cached_files(Some(128))
             .worker_threads(1)
             .open()?;
-        // We keep the bound on the table in memory ourselves: see `flush_if_full`.
-        let (memtable_bytes, library_bound) = (memory_bytes / 4, u64::MAX);
-        // Filters and block indexes stay in memory, at about 2.5 bytes for an entry. So a new chunk costs no read of the
-        // device, and a kept chunk one.
-        let options = || {
-            KeyspaceCreateOptions::default()
-                .max_memtable_size(library_bound)
-                .index_block_pinning_policy(PinningPolicy::all(true))
-                .filter_block_pinning_policy(PinningPolicy::all(true))
-                .index_block_partitioning_policy(PartitioningPolicy::all(false))
-                .filter_block_partitioning_policy(PartitioningPolicy::all(false))
-        };
+        let memtable_bytes = memory_bytes / 4;
         let entries = database.keyspace(KEYSPACE, options)?;
         if database.keyspace_exists(KEYSPACE_OF_FORMAT_8) {
             let old = database.keyspace(KEYSPACE_OF_FORMAT_8, options)?;
@@ -229,6 +218,17 @@ impl Batch<'_> {
     }
 }
 
+/// Filters and block indexes stay in memory, at about 2.5 bytes for an entry. So a new chunk costs no read of the device,
+/// and a kept chunk one. We keep the bound on the table in memory ourselves: see `flush_if_full`.
+fn options() -> KeyspaceCreateOptions {
+    KeyspaceCreateOptions::default()
+        .max_memtable_size(u64::MAX)
+        .index_block_pinning_policy(PinningPolicy::all(true))
+        .filter_block_pinning_policy(PinningPolicy::all(true))
+        .index_block_partitioning_policy(PartitioningPolicy::all(false))
+        .filter_block_partitioning_policy(PartitioningPolicy::all(false))
+}
+
 /// Copies all entries in one atomic, durable step. A crash may bring `old` back after it was deleted, and it must not then
 /// overwrite what is newer.
 fn copy_once(old: &Keyspace, new: &Keyspace) -> fjall::Result<()> {
@@ -347,7 +347,7 @@ mod tests {
             let folder = tempfile::tempdir().unwrap();
             let (path, key) = (folder.path().join("index"), |nth: u8| encode(&(Table::Packs, nth)));
             let database = Database::builder(&path).open().unwrap();
-            let keyspace = |name| database.keyspace(name, KeyspaceCreateOptions::default).unwrap();
+            let keyspace = |name| database.keyspace(name, options).unwrap();
             (0..200).for_each(|nth| keyspace(KEYSPACE_OF_FORMAT_8).insert(key(nth), [nth]).unwrap());
             match steps {
                 0 => {}

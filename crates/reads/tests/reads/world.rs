@@ -298,7 +298,7 @@ impl World {
                     Input::Message(_, Message::Chunks(_))
                     | Input::Event(Event::Refill(_))
                     | Input::Synced(_)
-                    | Input::Prefetched(_) => self.step_chunks(to, Some(input)),
+                    | Input::Prefetched(Ticket(0)) => self.step_chunks(to, Some(input)),
                     _ => self.step(to, Some(input)),
                 }
             }
