@@ -584,3 +584,32 @@ fn a_user_whose_floor_is_not_pushed_yet_reads_at_the_member_but_does_not_stay() 
     });
     assert_eq!(at_member, [true, false, false, false]);
 }
+
+#[test]
+fn fresh_reads_that_a_cut_off_site_cannot_answer_do_not_keep_plain_reads_from_it() {
+    for pause_ms in [0, 100, 5000] {
+        let (ring, _, two, mut stage) = two_versions();
+        // Each read begins at a local server that has not been found silent yet, and is given up before it goes abroad.
+        stage.timeout = Duration::from_millis(100);
+        for _ in 0..3 {
+            stage.start(latest(&ring, Recency::Fresh));
+            stage.wait_for_the_end();
+            stage.pass_time(Duration::from_millis(300));
+        }
+        stage.pass_time(Duration::from_millis(pause_ms));
+        stage.timeout = crate::stage::PATIENCE;
+        let began = stage.now.instant;
+        stage.start(latest(&ring, Recency::NEVER_BACKWARD));
+        let (server, message) = loop {
+            match stage.sent().into_iter().find(|(to, _)| ring.directory.servers[to].site == HOME) {
+                Some(sent) => break sent,
+                None => drop(stage.wait()),
+            }
+        };
+        let Message::Reads(ToReads::Read(read)) = message else { panic!("no read") };
+        stage.reply(server, honest(&two, &read, b"two"));
+        assert!(matches!(stage.result(), Some(Ok(_))));
+        let took = stage.now.instant.since(began);
+        assert!(took < Duration::from_millis(200), "{took:?} is more than one hedge");
+    }
+}

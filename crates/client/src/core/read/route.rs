@@ -15,6 +15,7 @@
 //!
 //! After two late servers, a read goes to members only: one of any f+1 members answers, but any number of
 //! secondaries may be silent. The same holds for a large chunk that the reader's own site cannot supply.
+//! But a plain read that has passed over its whole site, and is late abroad, tries its site next.
 
 use std::time::Duration;
 
@@ -158,13 +159,27 @@ impl Route {
             }
         }
         let needs_spare = self.needs_spare(now, servers);
+        // Fresh reads that find no quorum make every server of a site that is cut off look silent.
+        let may_be_cut_off = urgency.late > 0
+            && !urgency.is_bulk
+            && !urgency.is_for_member
+            && !self.candidates[..self.local].iter().any(|candidate| asked(candidate.server));
         // The servers that may be asked, each with a rank. The lowest rank is best, and ties go to the nearest.
         let open = (self.candidates.iter().enumerate())
             .filter(|(_, candidate)| !asked(candidate.server) && !servers.is_down(candidate.server))
             .map(|(index, candidate)| {
                 let is_unfit =
                     candidate.peer_health.is_avoided(now) || candidate.is_suspect(now, servers, urgency);
-                ((servers.is_shunned(now, candidate.server), is_unfit, !self.suits(index, urgency)), index)
+                let is_out_of_reach = may_be_cut_off && index >= self.local;
+                (
+                    (
+                        servers.is_shunned(now, candidate.server),
+                        is_out_of_reach,
+                        is_unfit,
+                        !self.suits(index, urgency),
+                    ),
+                    index,
+                )
             });
         let (rank, best) = open.clone().min()?;
         let is = |kind, index: usize| index < self.local && self.candidates[index].kind == kind;
