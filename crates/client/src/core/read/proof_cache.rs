@@ -5,7 +5,7 @@
 //! state for a client, and a lost or late reply does no harm. A node is used only where a verified parent has its
 //! hash, so the cache cannot change an answer.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, HashMap};
 use std::sync::Arc;
 
 use keel_proof::map::{Node, NodeId};
@@ -22,8 +22,8 @@ pub(crate) struct ProofCache {
     /// project that has not been read since.
     roots: BTreeMap<(RingId, ProjectId), Hash>,
     /// When `nodes` is full, it replaces `earlier_nodes`.
-    nodes: BTreeMap<NodeId, Arc<Node>>,
-    earlier_nodes: BTreeMap<NodeId, Arc<Node>>,
+    nodes: HashMap<Hash, Arc<Node>>,
+    earlier_nodes: HashMap<Hash, Arc<Node>>,
     bytes: usize,
 }
 
@@ -39,10 +39,7 @@ impl ProofCache {
         let Some(project) = query.project().filter(|_| query.is_of_one_version()) else {
             return CachedParts::default();
         };
-        let cached = |hash: &Hash| {
-            let id = NodeId::of(hash);
-            self.nodes.get(&id).or_else(|| self.earlier_nodes.get(&id)).cloned()
-        };
+        let cached = |hash: &Hash| self.nodes.get(hash).or_else(|| self.earlier_nodes.get(hash)).cloned();
         let root = self.roots.get(&(ring, project));
         let mut nodes = root.map_or_else(Vec::new, |root| state::path_among(*root, query, cached));
         nodes.truncate(MOST_HELD_NODES);
@@ -60,14 +57,16 @@ impl ProofCache {
         self.certificates.insert(header.ring, certificate.clone());
         self.roots.insert((header.ring, project), header.root);
         for node in visited {
-            self.nodes.entry(NodeId::of(&node.hash())).or_insert_with(|| {
+            self.nodes.entry(node.hash()).or_insert_with(|| {
                 self.bytes += node.bytes().len();
                 // The nodes of a reply share one buffer, all of which a cached node would keep in memory uncounted.
                 Arc::new(node.copy())
             });
         }
         if self.bytes >= GENERATION_BYTES {
-            (self.earlier_nodes, self.bytes) = (std::mem::take(&mut self.nodes), 0);
+            std::mem::swap(&mut self.nodes, &mut self.earlier_nodes);
+            self.nodes.clear();
+            self.bytes = 0;
         }
     }
 }
