@@ -238,10 +238,7 @@ impl Mirror {
     }
 
     fn count_read(&mut self, ctx: &mut Ctx, link: Link, tag: Tag, user: PublicKey, bytes: u64) {
-        let now = ctx.now.instant;
-        let is_crowded =
-            self.demand.count_read(now, user, bytes) || ctx.shared.answers.has_standing_queue(now);
-        if is_crowded && ctx.topology.shares_reads_of(ctx.ring) {
+        if self.demand.count_read(ctx.now.instant, user, bytes) && ctx.topology.shares_reads_of(ctx.ring) {
             ctx.reply(link, tag, Reply::Crowded(ctx.ring));
         }
     }

@@ -1,6 +1,7 @@
 //! What a client has learnt about rings and servers: committees, leaders, read routes and misbehaviour.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::RangeInclusive;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -24,7 +25,8 @@ use crate::{Error, ServerError};
 const SHUN: Duration = Duration::from_secs(60);
 
 /// After a member says that it is crowded, it is spared for this long the reads that a secondary can answer.
-const SPARE_CROWDED: Duration = Duration::from_secs(30);
+/// The time doubles if it soon says so again.
+const SPARE_CROWDED: RangeInclusive<Duration> = Duration::from_secs(2)..=Duration::from_secs(32);
 
 /// One client's knowledge of the cluster. All the client's users and tasks share it.
 pub struct ClusterView {
@@ -259,7 +261,9 @@ impl ClusterView {
     /// since they are cheapest when they share one secondary's rounds of attestations.
     pub(crate) fn on_crowded(&mut self, now: Instant, ring: RingId, server: ServerId) {
         if self.knows(ring) && self.committee(ring).member(server).is_ok() {
-            self.servers.crowded.ban(now, server, SPARE_CROWDED);
+            if !self.servers.crowded.contains(now, server) {
+                self.servers.crowded.ban_doubling(now, server, SPARE_CROWDED);
+            }
         } else {
             self.routes.entry((ring, false)).and_modify(|route| route.on_crowded(now, server));
         }

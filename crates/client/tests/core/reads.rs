@@ -568,7 +568,7 @@ fn fresh_reads_go_to_the_sites_member_unless_it_is_crowded() {
     assert_eq!(fresh_read(&mut stage), ServerId(0));
     stage.reply(ServerId(0), Reply::Crowded(ring.epoch_chain.ring()));
     assert_eq!(fresh_read(&mut stage), ring.directory.placement(HOME).ranked(ring.epoch_chain.ring())[0]);
-    stage.pass_time(Duration::from_secs(30));
+    stage.pass_time(Duration::from_secs(2));
     assert_eq!(fresh_read(&mut stage), ServerId(0));
 }
 

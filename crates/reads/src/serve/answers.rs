@@ -33,8 +33,8 @@ const SECONDARYS_SHARES: u64 = 16;
 /// How long a pulled chunk is worth keeping. The secondary has asked another member by then.
 const PULL_PATIENCE: Duration = Duration::from_secs(1);
 
-/// A queue that has stood for this long is no passing burst: the primary has more reads than its link has room for.
-const STANDING: Duration = Duration::from_millis(300);
+/// A reader who has had answers waiting for this long wants more than her share of the link, and is told that we are crowded.
+const CROWDED_AFTER: Duration = Duration::from_millis(100);
 
 /// Whom an answer is for.
 #[derive(Clone, Copy)]
@@ -51,13 +51,11 @@ pub struct Answers {
     pacer: Pacer,
     /// One turn for each answer that waits.
     turns: GroupFairQueue<Account, Flow, ()>,
-    /// No backlog is empty.
-    backlogs: BTreeMap<Flow, Backlog<Answer>>,
+    /// Each with the time at which it began. No backlog is empty.
+    backlogs: BTreeMap<Flow, (Instant, Backlog<Answer>)>,
     /// The bytes that wait, for each [group](Account::group) that has any.
     group_bytes: BTreeMap<Account, GroupBytes>,
     total_bytes: u64,
-    /// Since when some answer has been waiting, without a break.
-    queued_since: Instant,
 }
 
 /// The answers that wait in one backlog.
@@ -153,20 +151,13 @@ impl Answers {
     }
 
     fn push(&mut self, now: Instant, flow: Flow, answer: Answer, patience: Option<Duration>) {
-        if self.turns.is_empty() {
-            self.queued_since = now;
-        }
         let bytes = self.group_bytes.entry(flow.account.group()).or_default();
         bytes.all += answer.bytes;
         bytes.in_reserve += answer.bytes_in_reserve();
         self.total_bytes += answer.bytes;
         let shares = if matches!(flow.account, Account::Server(_)) { SECONDARYS_SHARES } else { 1 };
         self.turns.push_costing(flow.account.group(), flow, (), answer.bytes.div_ceil(shares) as usize);
-        self.backlogs.entry(flow).or_default().push(now, answer, patience);
-    }
-
-    pub fn has_standing_queue(&self, now: Instant) -> bool {
-        !self.turns.is_empty() && now.since(self.queued_since) >= STANDING
+        self.backlogs.entry(flow).or_insert_with(|| (now, Backlog::default())).1.push(now, answer, patience);
     }
 
     pub fn deadline(&self) -> Option<Instant> {
@@ -176,7 +167,7 @@ impl Answers {
     pub fn poll(&mut self, now: Instant, tcp: &TcpFeedback, out: &mut Vec<Action>) {
         self.pacer.poll(now, tcp);
         while self.pacer.opens() <= now
-            && let Some(next) = self.pop(now)
+            && let Some(next) = self.pop(now, out)
         {
             match next {
                 Next::Handle(answer) => {
@@ -190,14 +181,19 @@ impl Answers {
         }
     }
 
-    fn pop(&mut self, now: Instant) -> Option<Next<Answer>> {
+    fn pop(&mut self, now: Instant, out: &mut Vec<Action>) -> Option<Next<Answer>> {
         let (flow, ()) = self.turns.pop()?;
-        let backlog = self.backlogs.get_mut(&flow)?;
+        let (began, backlog) = self.backlogs.get_mut(&flow)?;
+        // A download came here only because no secondary could serve it.
+        let is_crowded = now.since(*began) >= CROWDED_AFTER && !flow.is_download;
         let next = backlog.pop(now)?;
         if backlog.is_empty() {
             self.backlogs.remove(&flow);
         }
         let (Next::Handle(answer) | Next::Drop(answer)) = &next;
+        if is_crowded && let Message::Reply(tag, _) = answer.message {
+            out.push(Action::Send(answer.to, Message::Reply(tag, Reply::Crowded(answer.ring))));
+        }
         self.total_bytes -= answer.bytes;
         if let Entry::Occupied(mut bytes) = self.group_bytes.entry(flow.account.group()) {
             bytes.get_mut().all -= answer.bytes;
@@ -263,7 +259,9 @@ mod tests {
             let mut out = Vec::new();
             answers.poll(due, tcp, &mut out);
             sent.extend(out.iter().filter_map(|action| match action {
-                Action::Send(Peer::Client(link), Message::Reply(tag, _)) => Some((due, link.number, *tag)),
+                Action::Send(Peer::Client(link), Message::Reply(tag, Reply::Slice(_))) => {
+                    Some((due, link.number, *tag))
+                }
                 _ => None,
             }));
         }
