@@ -252,7 +252,7 @@ impl Task {
     async fn hand_over(
         &self,
         stream: Stream,
-        threads: &Threads,
+        threads: &Arc<Threads>,
         end: oneshot::Sender<LinkError>,
     ) -> Result<oneshot::Sender<Infallible>, LinkError> {
         let (leased, lease) = oneshot::channel();

@@ -30,8 +30,9 @@ pub trait Inbox: Send + Sync + 'static {
     /// Takes one message, or gives it back.
     fn deliver(&self, arrival: Arrival) -> Option<Deferred>;
 
-    /// The calling thread has delivered all that it will in this pass.
-    fn flush(&self) {}
+    /// The calling thread has delivered all that it will in this pass. If it `is_full`, it has no time for work that
+    /// another thread could do.
+    fn flush(&self, _is_full: bool) {}
 
     /// The account that is charged for this peer's connection and frames.
     fn account(&self, peer: Peer) -> Account {

@@ -57,6 +57,6 @@ pub use inbox::{Arrival, Deferred, Inbox};
 pub use listener::{Listener, listen, listen_as};
 pub use network::Network;
 pub use places::{Claim, Place, Places};
-pub use sockets::{Bell, Sockets};
+pub use sockets::{Bell, HELPER_THREAD, Sockets};
 pub use stripes::Dialled;
 pub use wan::{Direction, Queueing, Wan, monotonic_now, stamp_frames};

@@ -5,6 +5,7 @@ use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::SeqCst};
 use std::time::{Duration, Instant};
 
 use keel_machine::Peer;
+use keel_machine::admission::Account;
 use keel_proof::{Administrators, ClusterId, Directory, Epoch, Hash, Layout, Role, SecretKey};
 use keel_proof::{Server, ServerId, Site, SiteId, Time};
 use keel_wire::reply::{Declined, Reply};
@@ -296,6 +297,110 @@ async fn strangers_cannot_take_every_place_for_a_connection() {
         assert_eq!(hoard.push_mut(cluster.client()).ask(1).await, Ok(message(1, 0)));
     }
     assert!(network.clients() < 50, "strangers lose their places long before the table is full");
+}
+
+#[tokio::test]
+async fn a_connection_that_moves_to_a_helper_and_back_loses_and_reorders_nothing() {
+    let (cluster, listener) = Cluster::new();
+    let (network, (moves, mut moved)) = (cluster.network(0, None), unbounded_channel());
+    let mut sockets = network.take_sockets().unwrap();
+    network.serve(listener, Arc::new(Echo { network: network.clone(), from_servers: unbounded_channel().0 }));
+    std::thread::spawn(move || {
+        for pass in 0.. {
+            sockets.wait(Some(Instant::now() + Duration::from_millis(10)));
+            sockets.read();
+            sockets.write();
+            let is_under_way = network.meter().sent() > 1 << 20 && pass % 3 == 0;
+            if is_under_way && sockets.give_all_away() > 0 && moves.send(()).is_err() {
+                return;
+            }
+        }
+    });
+    let mut client = cluster.client();
+    for _ in 0..2 {
+        let sent =
+            Vec::from_iter((0..2000).map(|tag| message(tag, if tag % 100 == 7 { 1 << 20 } else { 100 })));
+        assert!(sent.iter().all(|message| client.link.send(message)));
+        for message in sent {
+            assert!(client.next().await == Ok(message));
+        }
+        // The second move shows that the connection had come back.
+        tokio::time::timeout(Duration::from_secs(60), moved.recv()).await.unwrap();
+    }
+    assert_eq!(client.ask(1).await, Ok(message(1, 0)));
+}
+
+/// Takes only as many messages of strangers as it is allowed to. The sender of `known_tag` is no stranger.
+struct Rationed {
+    allowed: AtomicUsize,
+    known_tag: AtomicUsize,
+    /// The highest tag that it has been shown.
+    seen: AtomicUsize,
+    taken: UnboundedSender<usize>,
+}
+
+fn tag_of(arrival: &Arrival) -> usize {
+    let Message::Reply(Tag(tag @ 1..), _) = *arrival.message else { panic!("this message is poison") };
+    tag as usize
+}
+
+impl Inbox for Rationed {
+    fn deliver(&self, arrival: Arrival) -> Option<Deferred> {
+        let payer = self.payer(&arrival);
+        if payer == Account::Strangers
+            && self.allowed.fetch_update(SeqCst, SeqCst, |n| n.checked_sub(1)).is_err()
+        {
+            return Some(Deferred { arrival, payer, wait: None });
+        }
+        self.taken.send(tag_of(&arrival)).unwrap();
+        None
+    }
+
+    fn payer(&self, arrival: &Arrival) -> Account {
+        self.seen.fetch_max(tag_of(arrival), SeqCst);
+        if tag_of(arrival) == self.known_tag.load(SeqCst) { Account::Newcomers } else { Account::Strangers }
+    }
+}
+
+fn serve_rationed(cluster: &Cluster, listener: crate::Listener) -> (Arc<Rationed>, UnboundedReceiver<usize>) {
+    let ((taken, tags), [allowed, known_tag, seen]) = (unbounded_channel(), [0; 3].map(AtomicUsize::new));
+    let inbox = Arc::new(Rationed { allowed, known_tag, seen, taken });
+    cluster.network(0, None).serve(listener, inbox.clone());
+    (inbox, tags)
+}
+
+#[tokio::test]
+async fn an_accounts_connections_wait_in_line_until_their_sender_is_recognised() {
+    let (cluster, listener) = Cluster::new();
+    let (inbox, mut tags) = serve_rationed(&cluster, listener);
+    let mut next =
+        async || tokio::time::timeout(Duration::from_secs(30), tags.recv()).await.unwrap().unwrap();
+    let clients = [1, 2, 3, 4].map(|tag| (tag, cluster.client()));
+    for (tag, client) in &clients {
+        assert!((0..100).all(|_| client.link.send(&message(*tag as u64, 0))));
+        while inbox.seen.load(SeqCst) < *tag {
+            tokio::time::sleep(Duration::from_millis(1)).await;
+        }
+    }
+    inbox.known_tag.store(4, SeqCst);
+    for _ in 0..100 {
+        assert_eq!(next().await, 4);
+    }
+    inbox.allowed.store(3, SeqCst);
+    assert_eq!([next().await, next().await, next().await], [1, 2, 3]);
+}
+
+#[tokio::test]
+async fn a_panic_over_a_message_ends_only_its_own_connection() {
+    let (cluster, listener) = Cluster::new();
+    let (inbox, mut tags) = serve_rationed(&cluster, listener);
+    inbox.allowed.store(2, SeqCst);
+    let bystander = cluster.client();
+    for tag in [1, 2] {
+        bystander.link.send(&message(tag as u64, 0));
+        assert_eq!(tokio::time::timeout(Duration::from_secs(30), tags.recv()).await, Ok(Some(tag)));
+        assert_eq!(cluster.client().ask(0).await, Err(LinkError::Closed));
+    }
 }
 
 #[derive(Default)]

@@ -75,12 +75,12 @@ impl Checks {
         self.state.lock().unchecked.push(payer, message, message.users_entries().len());
     }
 
-    /// Checks what waits if that is no more than a batch, and otherwise has the checkers do so.
-    pub fn flush(&self, world: &Arc<World>) {
+    /// Checks what waits if that is no more than a batch, unless the calling thread `is_full`. Otherwise the checkers do.
+    pub fn flush(&self, world: &Arc<World>, is_full: bool) {
         let mut state = self.state.lock();
         match state.unchecked.signatures.div_ceil(BATCH_SIGNATURES) {
             0 => {}
-            1 => {
+            1 if !is_full => {
                 let batch = state.unchecked.take(world.clock.instant());
                 drop(state);
                 self.check(world, batch);

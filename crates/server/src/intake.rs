@@ -48,9 +48,9 @@ impl Inbox for Intake {
         None
     }
 
-    fn flush(&self) {
+    fn flush(&self, is_full: bool) {
         self.0.parts.wake();
-        self.0.checks.flush(&self.0);
+        self.0.checks.flush(&self.0, is_full);
     }
 
     fn account(&self, peer: Peer) -> Account {

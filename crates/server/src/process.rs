@@ -45,7 +45,9 @@ pub(crate) fn report_panics(fatal: Sender<Error>) {
     panic::set_hook(Box::new(move |panic| {
         print(panic);
         let name = thread::current().name().unwrap_or("unnamed").to_owned();
-        if ![LOOP_THREAD, keel_net::BULK_THREAD, HANDSHAKE_THREAD].contains(&name.as_str()) {
+        if ![LOOP_THREAD, keel_net::BULK_THREAD, keel_net::HELPER_THREAD, HANDSHAKE_THREAD]
+            .contains(&name.as_str())
+        {
             let _ = fatal.send(Error::Panicked(name));
         }
     }));

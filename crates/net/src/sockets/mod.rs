@@ -3,6 +3,7 @@
 //! The thread works in *passes*: it [waits](Sockets::wait), [reads](Sockets::read) every socket that is ready into the
 //! inbox, does whatever else it has to, and [writes](Sockets::write) once to each peer for which it has frames.
 
+mod balance;
 mod bell;
 mod connection;
 mod reading;
@@ -14,7 +15,7 @@ use std::collections::{BTreeSet, HashMap};
 use std::io;
 use std::os::fd::AsRawFd;
 use std::panic::{AssertUnwindSafe, catch_unwind};
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 use std::task::Waker;
 use std::time::{Duration, Instant};
 
@@ -23,15 +24,21 @@ use mio::{Events, Interest, Poll, Token};
 use rustc_hash::FxBuildHasher;
 use rustix::event::{PollFd, PollFlags};
 
+use self::balance::Period;
 pub use self::bell::Bell;
 use self::bell::ConnectionWaker;
 pub(crate) use self::connection::{Connection, Side, Terms};
+use self::threads::Duty;
+pub use self::threads::HELPER_THREAD;
 pub(crate) use self::threads::Threads;
 use self::turns::{Turns, WRITING};
 pub(crate) use self::waiting::next_try;
 use self::waiting::{Key, Place, Waiting};
 use crate::session::Sent;
 use crate::{Arrival, Inbox, LinkError, Meter};
+
+/// The least time between a helper's passes. Its connections are busy ones, whose every frame would otherwise wake it.
+const HELPERS_TICK: Duration = Duration::from_millis(1);
 
 const BELL: Token = Token(0);
 
@@ -54,6 +61,13 @@ pub struct Sockets {
     waiting: Waiting,
     timers: Timers,
     is_abandoned: bool,
+    duty: Duty,
+    threads: Weak<Threads>,
+    period: Period,
+    /// Whether the thread used most of a core in the last period.
+    is_full: bool,
+    /// The time that each of the loop's connections has taken in this period.
+    used: HashMap<Id, Duration, FxBuildHasher>,
 }
 
 struct Slot {
@@ -94,7 +108,7 @@ enum Timer {
 }
 
 impl Sockets {
-    fn new(meter: Arc<Meter>) -> io::Result<Self> {
+    fn new(duty: Duty, threads: Weak<Threads>, meter: Arc<Meter>) -> io::Result<Self> {
         let poll = Poll::new()?;
         Ok(Self {
             bell: Arc::new(Bell::new(&poll, BELL)?),
@@ -109,6 +123,11 @@ impl Sockets {
             waiting: Waiting::default(),
             timers: Timers::new(),
             is_abandoned: false,
+            duty,
+            threads,
+            period: Period::beginning(Instant::now()),
+            is_full: false,
+            used: HashMap::default(),
         })
     }
 
@@ -119,9 +138,14 @@ impl Sockets {
     /// The life of a side thread.
     fn run_alone(mut self) {
         while !self.is_abandoned {
-            self.wait(None);
+            let is_helping = self.duty == Duty::Helper && !self.slots.is_empty();
+            self.wait(is_helping.then(|| self.period.end(self.duty)));
+            let began = Instant::now();
             self.read();
             self.write();
+            if is_helping && !self.is_behind() {
+                self.rest(began + HELPERS_TICK);
+            }
         }
     }
 
@@ -194,6 +218,14 @@ impl Sockets {
                 }
                 Err(why) => self.close(now, id, why),
             }
+            self.count_use(id, now - began);
+        }
+        self.balance(now);
+    }
+
+    fn count_use(&mut self, id: Id, time: Duration) {
+        if self.duty == Duty::Loop {
+            *self.used.entry(id).or_default() += time;
         }
     }
 
@@ -227,6 +259,9 @@ impl Sockets {
     }
 
     fn adopt(&mut self, mut connection: Connection) {
+        if self.slots.is_empty() {
+            self.period = Period::beginning(Instant::now());
+        }
         self.last_id += 1;
         let (id, interest) = (self.last_id, Interest::READABLE | Interest::WRITABLE);
         let waker = Waker::from(Arc::new(ConnectionWaker(Arc::clone(&self.bell), id)));
@@ -249,13 +284,18 @@ impl Sockets {
     }
 
     fn close(&mut self, now: Instant, id: Id, why: LinkError) {
-        if let Some(slot) = self.slots.remove(&id) {
+        if let Some(slot) = self.remove(id) {
             slot.held.inspect(|held| self.waiting.leave(now, held.place));
-            for (half, timer) in [(slot.reading, Timer::Read(id)), (slot.writing, Timer::Write(id))] {
-                half.timer.inspect(|due| _ = self.timers.remove(&(*due, timer)));
-            }
             slot.connection.end(why);
         }
+    }
+
+    fn remove(&mut self, id: Id) -> Option<Box<Slot>> {
+        let slot = self.slots.remove(&id)?;
+        for (half, timer) in [(&slot.reading, Timer::Read(id)), (&slot.writing, Timer::Write(id))] {
+            half.timer.inspect(|due| _ = self.timers.remove(&(*due, timer)));
+        }
+        Some(slot)
     }
 }
 

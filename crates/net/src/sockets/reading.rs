@@ -3,6 +3,7 @@
 use std::time::{Duration, Instant};
 
 use super::connection::Reading;
+use super::threads::Duty;
 use super::turns::READING;
 use super::waiting::{Key, next_offer, next_try};
 use super::{Held, Id, Reader, Sockets, Timer, guarded};
@@ -23,6 +24,7 @@ impl Sockets {
                     let outcome = guarded(|| self.read_step(began, id));
                     now = Instant::now();
                     self.end_read_step(now, id, now - began, outcome);
+                    self.count_use(id, now - began);
                 }
                 Reader::Line(key) => {
                     let has_moved = self.offer_again(began, *key);
@@ -34,7 +36,8 @@ impl Sockets {
             }
             self.readers.took(now - began);
         }
-        self.inbox.iter().for_each(|inbox| inbox.flush());
+        let is_full = self.is_full || self.duty != Duty::Loop;
+        self.inbox.iter().for_each(|inbox| inbox.flush(is_full));
     }
 
     /// Reads a connection's socket at most once, and delivers some of its messages.

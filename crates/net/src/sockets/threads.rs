@@ -1,11 +1,11 @@
 //! Which thread of a server owns each connection.
 //!
-//! Votes and batches are on the server's loop. Bulk content keeps a thread busy for milliseconds at a time, so it has
-//! *side threads*, which only read and write. Each starts with its first connection.
+//! Votes and batches are on the server's loop. The other threads are *side threads*, which only read and write, and start
+//! with their first connection. Bulk content has some, since it keeps a thread busy for milliseconds at a time. Others
+//! [help](super::balance) a loop that is full.
 
 use std::num::NonZero;
-use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
-use std::sync::{Arc, OnceLock};
+use std::sync::Arc;
 use std::{io, thread};
 
 use keel_wire::Lane;
@@ -15,61 +15,86 @@ use super::{Bell, Connection, Sockets};
 use crate::Meter;
 use crate::bulk_runtime::{BULK_THREAD, MOST_THREADS};
 
-/// The places of the threads: the loop, that of each bulk link's first stripe, and then those of the extra stripes.
-const LOOP: usize = 0;
-const FIRST_STRIPES: usize = 1;
-const EXTRA_STRIPES: usize = 2;
+/// The name of the side threads that have no bulk content.
+pub const HELPER_THREAD: &str = "net-helper";
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Duty {
+    Loop,
+    Bulk,
+    Helper,
+}
 
 pub(crate) struct Threads {
-    bells: Mutex<[Option<Arc<Bell>>; EXTRA_STRIPES + MOST_THREADS]>,
     meter: Arc<Meter>,
-    for_extra_stripes: OnceLock<usize>,
-    extra_stripes: AtomicUsize,
+    main: Crew,
+    /// A bulk link's first stripe is mostly idle, so all of those share one thread.
+    first_stripes: Crew,
+    extra_stripes: Crew,
+    helpers: Crew,
+}
+
+/// Threads that are given connections in turn.
+struct Crew {
+    duty: Duty,
+    size: usize,
+    /// Those that have started, and how many connections they have been given.
+    started: Mutex<(Vec<Arc<Bell>>, usize)>,
 }
 
 impl Threads {
     pub fn new(meter: Arc<Meter>) -> Self {
-        let (bells, for_extra_stripes, extra_stripes) = Default::default();
-        Self { bells, meter, for_extra_stripes, extra_stripes }
+        let several = thread::available_parallelism().map_or(1, NonZero::get).div_ceil(2).min(MOST_THREADS);
+        let [main, first_stripes, extra_stripes, helpers] =
+            [(Duty::Loop, 1), (Duty::Bulk, 1), (Duty::Bulk, several), (Duty::Helper, several)]
+                .map(|(duty, size)| Crew { duty, size, started: Mutex::default() });
+        Self { meter, main, first_stripes, extra_stripes, helpers }
     }
 
     /// The loop's sockets, for the caller to run. If nobody asks before the first connection, a side thread has them.
-    pub fn take_loop(&self) -> io::Result<Sockets> {
-        let sockets = Sockets::new(Arc::clone(&self.meter))?;
-        self.bells.lock()[LOOP] = Some(Arc::clone(sockets.bell()));
+    pub fn take_loop(self: &Arc<Self>) -> io::Result<Sockets> {
+        let sockets = Sockets::new(Duty::Loop, Arc::downgrade(self), Arc::clone(&self.meter))?;
+        self.main.started.lock().0 = vec![Arc::clone(sockets.bell())];
         Ok(sockets)
     }
 
-    pub fn adopt(&self, connection: Connection, is_extra_stripe: bool) {
-        let place = match (connection.terms.lane, is_extra_stripe) {
-            (Lane::Votes | Lane::Batches, _) => LOOP,
-            (Lane::Bulk, false) => FIRST_STRIPES,
-            (Lane::Bulk, true) => {
-                let cores = || thread::available_parallelism().map_or(1, NonZero::get);
-                let threads = self.for_extra_stripes.get_or_init(|| cores().div_ceil(2).min(MOST_THREADS));
-                EXTRA_STRIPES + self.extra_stripes.fetch_add(1, Relaxed) % threads
-            }
+    pub fn adopt(self: &Arc<Self>, connection: Connection, is_extra_stripe: bool) {
+        let crew = match (connection.terms.lane, is_extra_stripe) {
+            (Lane::Votes | Lane::Batches, _) => &self.main,
+            (Lane::Bulk, false) => &self.first_stripes,
+            (Lane::Bulk, true) => &self.extra_stripes,
         };
-        match self.bell(place) {
+        self.give(crew, connection);
+    }
+
+    pub(super) fn pass_on(self: &Arc<Self>, connection: Connection, to: Duty) {
+        self.give(if to == Duty::Loop { &self.main } else { &self.helpers }, connection);
+    }
+
+    fn give(self: &Arc<Self>, crew: &Crew, connection: Connection) {
+        match self.next_of(crew) {
             Ok(bell) => bell.leave(|news| news.connections.push(connection)),
             Err(error) => connection.end(error.into()),
         }
     }
 
-    fn bell(&self, place: usize) -> io::Result<Arc<Bell>> {
-        let bell = &mut self.bells.lock()[place];
-        if let Some(bell) = bell {
-            return Ok(Arc::clone(bell));
+    fn next_of(self: &Arc<Self>, crew: &Crew) -> io::Result<Arc<Bell>> {
+        let (bells, given) = &mut *crew.started.lock();
+        let turn = *given % crew.size;
+        if turn == bells.len() {
+            let sockets = Sockets::new(crew.duty, Arc::downgrade(self), Arc::clone(&self.meter))?;
+            let bell = Arc::clone(sockets.bell());
+            let name = if crew.duty == Duty::Bulk { BULK_THREAD } else { HELPER_THREAD };
+            thread::Builder::new().name(name.into()).spawn(move || sockets.run_alone())?;
+            bells.push(bell);
         }
-        let sockets = Sockets::new(Arc::clone(&self.meter))?;
-        let new = Arc::clone(sockets.bell());
-        thread::Builder::new().name(BULK_THREAD.into()).spawn(move || sockets.run_alone())?;
-        Ok(Arc::clone(bell.insert(new)))
+        *given += 1;
+        Ok(Arc::clone(&bells[turn]))
     }
 }
 
-impl Drop for Threads {
+impl Drop for Crew {
     fn drop(&mut self) {
-        self.bells.get_mut().iter().flatten().for_each(|bell| bell.leave(|news| news.is_abandoned = true));
+        self.started.get_mut().0.iter().for_each(|bell| bell.leave(|news| news.is_abandoned = true));
     }
 }
