@@ -14,7 +14,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use keel_machine::admission::Account;
-use keel_machine::{Backlog, GroupFairQueue, Input, Instant, Link, Next, Patience, Peer};
+use keel_machine::{Backlog, Input, Instant, Link, Next, Patience, Peer, Rota};
 use keel_wire::{FRAME_BYTES, Lane, Message};
 
 /// The most messages and time that servers, and then clients, get in one run of inputs.
@@ -89,7 +89,7 @@ type Queued = (Payer, Size, Content);
 struct Class {
     lines: BTreeMap<Key, Line>,
     /// Holds each line once, unless it is being handled or is held up. A turn costs what the line's last message took.
-    turns: GroupFairQueue<Key, Key, ()>,
+    turns: Rota<Key, ()>,
     held_up: Vec<Key>,
     messages: usize,
     /// Bulk content has its own pool, so that content which waits for a slow disk cannot stop the reading of a

@@ -12,6 +12,7 @@ pub(crate) mod fair_queue;
 pub(crate) mod hedges;
 pub(crate) mod peer_health;
 mod rate_limit;
+pub(crate) mod rota;
 mod window;
 pub(crate) mod windowed_max;
 

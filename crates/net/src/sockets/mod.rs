@@ -11,7 +11,7 @@ mod threads;
 mod turns;
 mod waiting;
 
-use std::collections::{BTreeSet, HashMap};
+use std::collections::BTreeSet;
 use std::io;
 use std::os::fd::AsRawFd;
 use std::panic::{AssertUnwindSafe, catch_unwind};
@@ -19,9 +19,9 @@ use std::sync::{Arc, Weak};
 use std::task::Waker;
 use std::time::{Duration, Instant};
 
+use foldhash::HashMap;
 use mio::unix::SourceFd;
 use mio::{Events, Interest, Poll, Token};
-use rustc_hash::FxBuildHasher;
 use rustix::event::{PollFd, PollFlags};
 
 use self::balance::Period;
@@ -54,7 +54,7 @@ pub struct Sockets {
     meter: Arc<Meter>,
     /// Known from the first accepted connection on.
     inbox: Option<Arc<dyn Inbox>>,
-    slots: HashMap<Id, Box<Slot>, FxBuildHasher>,
+    slots: HashMap<Id, Box<Slot>>,
     last_id: Id,
     readers: Turns<Reader>,
     writers: Turns<Id>,
@@ -67,7 +67,7 @@ pub struct Sockets {
     /// Whether the thread used most of a core in the last period.
     is_full: bool,
     /// The time that each of the loop's connections has taken in this period.
-    used: HashMap<Id, Duration, FxBuildHasher>,
+    used: HashMap<Id, Duration>,
 }
 
 struct Slot {

@@ -7,7 +7,7 @@
 
 use std::time::Duration;
 
-use keel_machine::GroupFairQueue;
+use keel_machine::Rota;
 use keel_machine::admission::Account;
 use keel_wire::Lane;
 
@@ -28,7 +28,7 @@ const LEAST_STEP: Duration = Duration::from_micros(5);
 type Key = (Account, Lane);
 
 pub(super) struct Turns<T> {
-    classes: [GroupFairQueue<Key, Key, T>; 3],
+    classes: [Rota<Key, T>; 3],
     left: Budget,
     /// The class whose turn it is.
     class: usize,
@@ -54,7 +54,7 @@ impl<T> Turns<T> {
     }
 
     pub fn is_empty(&self) -> bool {
-        self.classes.iter().all(GroupFairQueue::is_empty)
+        self.classes.iter().all(Rota::is_empty)
     }
 
     pub fn begin_pass(&mut self, budget: Budget) {
