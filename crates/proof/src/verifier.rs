@@ -64,6 +64,10 @@ pub enum Invalid {
     Malformed(&'static str),
 }
 
+/// The share of the cache for checks that have been repeated. The rest holds the newest, which wait for their one repeat.
+/// With the library's 97%, a request that had queued for a tenth of a second was checked again, alone, on the loop.
+const HOT_SHARE: f64 = 0.125;
+
 /// Checks signatures, and remembers those that were good. Clones share that memory.
 #[derive(Clone)]
 pub struct Verifier {
@@ -82,7 +86,15 @@ impl Verifier {
     /// A verifier that caches this many checks. Which checks it evicts differs from run to run, and so does the
     /// [`Work`] of repeating them.
     pub fn remembering(checks: usize) -> Self {
-        Self { good: Arc::new(Cache::new(checks)), keys: Arc::new(Cache::new(1 << 12)) }
+        let mut options = quick_cache::OptionsBuilder::new();
+        options.estimated_items_capacity(checks).weight_capacity(checks as u64);
+        let options = options
+            .hot_allocation(HOT_SHARE)
+            .ghost_allocation(0.0)
+            .build()
+            .expect("both capacities are given");
+        let good = Cache::with_options(options, Default::default(), Default::default(), Default::default());
+        Self { good: Arc::new(good), keys: Arc::new(Cache::new(1 << 12)) }
     }
 
     pub fn signature(&self, key: &PublicKey, digest: &Hash, signature: &Signature) -> Result<(), Invalid> {
@@ -139,4 +151,19 @@ impl Verifier {
 
 fn subject(claim: &Signed) -> Hash {
     Hash::of("keel/memo/signature", claim)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_full_cache_still_remembers_the_checks_of_a_long_queue() {
+        let verifier = Verifier::default();
+        let check = |number: u32, result| verifier.once(Hash::of("check", &number), || result);
+        (0..400_000).for_each(|step| check(step / 2, Ok(())).unwrap());
+        let mut queued = 200_000..230_000;
+        queued.clone().for_each(|number| check(number, Ok(())).unwrap());
+        assert!(queued.all(|number| check(number, Err(Invalid::Signature)).is_ok()));
+    }
 }
