@@ -6,13 +6,15 @@
 use std::any::Any;
 use std::sync::{Arc, Mutex, PoisonError};
 
+use keel_proof::RingId;
+
 type AnyValue = Box<dyn Any + Send>;
 
 /// Clones are the same job, which runs once.
 #[derive(Clone)]
 pub struct Job {
-    /// Jobs with the same number run on the same thread, whose caches then hold their data.
-    pub affinity: u64,
+    /// The ring that the job is for.
+    pub ring: RingId,
     work: Slot<Box<dyn FnOnce() -> AnyValue + Send>>,
 }
 
@@ -24,8 +26,8 @@ pub struct JobOutput(Slot<AnyValue>);
 type Slot<T> = Arc<Mutex<Option<T>>>;
 
 impl Job {
-    pub fn new<T: Send + 'static>(affinity: u64, work: impl FnOnce() -> T + Send + 'static) -> Self {
-        Self { affinity, work: Arc::new(Mutex::new(Some(Box::new(|| Box::new(work()))))) }
+    pub fn new<T: Send + 'static>(ring: RingId, work: impl FnOnce() -> T + Send + 'static) -> Self {
+        Self { ring, work: Arc::new(Mutex::new(Some(Box::new(|| Box::new(work()))))) }
     }
 
     pub fn run(&self) -> JobOutput {

@@ -309,7 +309,11 @@ fn check(
     };
     let contents = &contents[..contents.len().min(block.batch.entries.len())];
     let hash_contents = || side_by_side::map(contents, CONTENTS_A_THREAD, &|bytes| Content::of_chunk(bytes));
-    let (executed, contents) = side_by_side::join(execute, hash_contents);
+    let (executed, contents) = if contents.len() < CONTENTS_A_THREAD / 2 {
+        (execute(), hash_contents())
+    } else {
+        side_by_side::join(execute, hash_contents)
+    };
     let executed = executed?;
     let whole =
         saved_inline(block, &executed).all(|(index, _, content)| contents.get(index) == Some(&content));

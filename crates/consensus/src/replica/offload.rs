@@ -39,7 +39,7 @@ impl Replica {
         }
         self.job = Some(RunningJob { blocks, is_on_replaced_state: false });
         let ring = self.ring();
-        ctx.out.push(Action::Compute(Job::new(ring.0, move || (ring, as_output(work())))));
+        ctx.out.push(Action::Compute(Job::new(ring, move || (ring, as_output(work())))));
         None
     }
 

@@ -160,10 +160,9 @@ impl Traced {
                 }
                 Action::Sync(ticket) => self.syncs.push_back((*ticket, at)),
                 Action::Sign(..) => self.signatures = [self.signatures[1], at],
-                // The affinity of a job that executes blocks is its ring.
                 Action::Compute(job) => {
                     let inner = job.clone();
-                    *job = Job::new(inner.affinity, move || (inner.affinity, at, inner.run()));
+                    *job = Job::new(inner.ring, move || (inner.ring.0, at, inner.run()));
                 }
                 _ => {}
             }

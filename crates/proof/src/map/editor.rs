@@ -8,7 +8,7 @@ use super::{Link, Map, MissingNode, NodeSource};
 use crate::Work;
 
 /// From this many insertions, hashing takes longer than waking other threads does.
-const LARGE_CHANGE: usize = 256;
+const LARGE_CHANGE: usize = 512;
 
 /// A map with changes that are not hashed yet. The final root depends on the changes and their order, and never on
 /// what was read.

@@ -100,7 +100,7 @@ impl Mirror {
         }
         pushes.is_busy = true;
         let (ring, context, chain) = (ctx.ring, context.clone(), Chain::new(chain.snapshot.clone()));
-        ctx.out.push(Action::Compute(Job::new(ring.0, move || {
+        ctx.out.push(Action::Compute(Job::new(ring, move || {
             let pushed = chain.check(&context, push);
             Checked { ring, from, more, base: chain.snapshot.certificate.into_inner(), pushed }
         })));
