@@ -84,7 +84,7 @@ impl ChunkServer {
             intake: Intake::default(),
             backfill: Backfill::default(),
             reconciler: Reconciler::new(Hash::of("keel/census/1", &context.entropy), periods),
-            scrub: Scrub::new(now.instant, &*context.disk, periods),
+            scrub: Scrub::resuming(now.instant, context.disk.scrubbed(), periods),
             challenger: Challenger::new(
                 now.instant,
                 Hash::of("keel/challenger/1", &context.entropy),

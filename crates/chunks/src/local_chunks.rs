@@ -71,11 +71,11 @@ impl LocalChunks {
 
     /// Leases a chunk and returns its size, or returns `None` if the chunk is not kept.
     pub fn lease(&self, id: ChunkId, lease: Lease, out: &mut Vec<Action>) -> Option<u64> {
-        let kept = self.kept(&id)?;
+        let size = self.size(&id)?;
         // Write the lease even if the chunk has a longer one, so that our next sync covers the chunk. Another part
         // may have written it again and not synced it.
         out.push(Action::Write(Write::Lease(id, lease)));
-        Some(kept.size)
+        Some(size)
     }
 
     /// Whether the chunk has only just been written, so that there is no need to read it back.

@@ -12,7 +12,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use keel_machine::{Action, Disk, Event, Instant, Notice, Part, PrefetchClass, RareEvent, Scrubbed, Write};
+use keel_machine::{Action, Event, Instant, Notice, Part, PrefetchClass, RareEvent, Scrubbed, Write};
 use keel_proof::content::ChunkId;
 use keel_proof::state::{Bookmark, State};
 use keel_proof::{Blob, Epoch, EpochChain, KeyRange, RingId, encode};
@@ -73,8 +73,8 @@ enum Step {
 }
 
 impl Scrub {
-    pub fn new(now: Instant, disk: &dyn Disk, periods: Periods) -> Self {
-        let note = disk.scrubbed().and_then(|note| borsh::from_slice(&note).ok());
+    pub fn resuming(now: Instant, note: Option<Blob>, periods: Periods) -> Self {
+        let note = note.and_then(|note| borsh::from_slice(&note).ok());
         let (position, read_back) = note.unwrap_or((START, BTreeMap::new()));
         Self {
             read_back,
@@ -228,6 +228,18 @@ impl Scrub {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_read_back_does_not_end_past_a_chunk_that_could_not_be_read() {
+        let (now, ring) = (Instant::default(), RingId(1));
+        let mut scrub = Scrub::resuming(now, None, Periods::default());
+        scrub.reading.0.insert(ring, (Epoch(2), KeyRange::born_in(ring)));
+        for (has_unread, ended) in [(true, Vec::new()), (false, vec![ring])] {
+            let last_step = Scrubbed { has_unread, ..Scrubbed::default() };
+            assert_eq!(scrub.on_read_back(now, last_step, &mut Vec::new()), ended);
+            assert!(scrub.read_back.keys().eq(&ended));
+        }
+    }
 
     /// These bytes are stored. If they must change, raise the data folder's format too.
     #[test]

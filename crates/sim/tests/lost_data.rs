@@ -188,3 +188,46 @@ fn a_large_file_is_challenged_more_often_than_a_small_one() {
     assert!(all > 50);
     assert!(large > all / 4, "{large} of {all} challenges were for the file that has nearly all the bytes");
 }
+
+#[test]
+fn no_check_or_repair_reads_content_on_the_thread_that_takes_in_uploads() {
+    let cold_disks = Some(Duration::from_millis(10));
+    let mut shape = Shape { secondaries: Vec::new(), cold_disks, ..Shape::tolerating(1) };
+    shape.periods.spread = secs(1);
+    let mut sim = Sim::new(1, shape, Detail::Faults);
+    sim.run_for(secs(3));
+    save_files(&mut sim, [3_000_000, 100_000].into_iter().chain([4096; 30]));
+    sim.run_for(secs(15));
+    sim.drop_chunks(HOLDER);
+    sim.run_for(secs(45));
+    let misses = Vec::from_iter(sim.shape.primaries().into_iter().map(|server| sim.disk_misses(server)));
+    assert!(misses.iter().all(|misses| misses.beside_uploads == 0 && misses.prefetched > 30), "{misses:?}");
+    assert!(sim.holds_all(HOLDER));
+}
+
+#[test]
+fn a_member_that_has_lost_its_content_or_its_whole_disk_shows_how_long_its_refill_will_take() {
+    for is_wiped in [false, true] {
+        let mut sim = cluster(|periods| periods.refill_bytes_per_second = NonZero::new(2_000_000).unwrap());
+        save_files(&mut sim, [2_000_000; 20]);
+        sim.run_for(secs(60));
+        if is_wiped {
+            sim.wipe(HOLDER)
+        } else {
+            sim.kill(HOLDER)
+        }
+        sim.drop_chunks(HOLDER);
+        sim.start(HOLDER);
+        sim.run_for(secs(10));
+        let job = sim.operate(async |operator| (operator.survey().await, operator.holdings(&[HOLDER]).await));
+        let ((survey, holdings), ring) = (sim.finish(&job, secs(20)).unwrap(), RingId(1));
+        let stage = survey.stage(ring, HOLDER, Some(&holdings[&HOLDER].0));
+        let progress =
+            keel_admin::Progress { ring, server: HOLDER, stage, bytes: survey.rings[&ring].bytes() };
+        let left = progress.time_left().unwrap_or_else(|| panic!("{progress:?}")).as_secs();
+        assert!(
+            left > 5 && !is_whole_within(&mut sim, left - 4) && is_whole_within(&mut sim, 8),
+            "{progress:?}"
+        );
+    }
+}

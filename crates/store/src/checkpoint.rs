@@ -6,7 +6,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::sync::Arc;
-use std::sync::mpsc::SyncSender;
+use std::sync::mpsc::Sender;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use keel_machine::Snapshot;
@@ -75,7 +75,7 @@ impl Checkpoint {
 pub struct Checkpointer {
     index: Index,
     nodes: Arc<Nodes>,
-    collections: SyncSender<Vec<Collection>>,
+    collections: Sender<Vec<Collection>>,
     /// The header of each ring's stored checkpoint.
     latest: BTreeMap<RingId, Header>,
     /// The rings that were just checkpointed, each with the size of its new nodes.
@@ -90,7 +90,7 @@ impl Checkpointer {
     pub fn open(
         index: Index,
         nodes: Arc<Nodes>,
-        collections: SyncSender<Vec<Collection>>,
+        collections: Sender<Vec<Collection>>,
         directory: &Directory,
         verifier: &Verifier,
     ) -> (Self, Vec<Snapshot>) {

@@ -84,8 +84,9 @@ impl Index {
     }
 
     fn open_as_is(folder: Arc<PathBuf>, device: Device, memory_bytes: u64) -> fjall::Result<Self> {
+        // A quarter each for the cache, the table in memory, the one that is being flushed, and the filters.
         let database = Database::builder(&*folder)
-            .cache_size(memory_bytes / 2)
+            .cache_size(memory_bytes / 4)
             .max_journaling_size(64 << 20)
             .max_cached_files(Some(128))
             .worker_threads(1)

@@ -65,7 +65,6 @@ use checkpoint::Checkpointer;
 use chunks::Compactor;
 use device::Device;
 use log::{Contents, Folder, Log};
-use nodes::Collection;
 use owner::Owner;
 use pack_writer::PackWriter;
 use provenance::Tally;
@@ -76,9 +75,6 @@ use wal_writer::thread::WalThread;
 
 /// The size of a segment of the vote log. A busy primary fills one in under a second.
 const SEGMENT_BYTES: u64 = 16 << 20;
-
-/// Checkpoints wait for the collector of map nodes once it is this many checkpoints behind.
-const COLLECTOR_LAG: usize = 8;
 
 /// An open data folder, and the threads that write to it. Dropping the store finishes the queued work and unlocks
 /// the folder. Killing the process instead is always safe.
@@ -128,7 +124,7 @@ impl Store {
         let _lock = lock(folder, &owners)?;
         let shared = Arc::new(Shared::open(folder, config, &owners, Box::new(report)).map_err(at)?);
         let (index, nodes) = (shared.index.clone(), Arc::clone(&shared.nodes));
-        let (to_collect, collections) = mpsc::sync_channel(COLLECTOR_LAG);
+        let (to_collect, collections) = mpsc::channel();
         let (checkpointer, snapshots) = Checkpointer::open(index, nodes, to_collect, directory, verifier);
         shared.cache_sweep.iter().for_each(|sweep| sweep.note(&snapshots, None));
         let log = (config.role == Role::Primary).then(|| open_log(folder, identity, shared.device));
@@ -154,9 +150,7 @@ impl Store {
             _lock,
         };
         let grace = config.node_grace;
-        let collect = move |shared: &Shared| {
-            collections.into_iter().flatten().try_for_each(|step: Collection| step.run(&shared.nodes, grace))
-        };
+        let collect = move |shared: &Shared| nodes::collect(&shared.nodes, &collections, grace);
         store
             .start(checkpointer, log, tally, chunks)
             .and_then(|()| store.spawn("store-collect".into(), collect))

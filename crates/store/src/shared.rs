@@ -190,8 +190,18 @@ mod tests {
         *shared.space_check.lock() = Some((Instant::now() + Duration::from_secs(3600), 1000));
         assert!(!shared.nearly_full());
         let bytes = Blob::from(vec![0; 1000]);
-        shared.queue_chunk(ChunkId { project: ProjectId(1), hash: Hash::of_bytes(&bytes) }, &bytes);
+        let id = ChunkId { project: ProjectId(1), hash: Hash::of_bytes(&bytes) };
+        shared.queue_chunk(id, &bytes);
         assert!(shared.nearly_full());
         assert_eq!(shared.kept.queued_bytes(), 1000);
+
+        // The second time, the chunk is on the disk already.
+        let mut packer = chunks::Packer::new(shared.kept.clone());
+        for _ in 0..2 {
+            shared.queue_chunk(id, &bytes);
+            packer.append(id, &bytes).and_then(|()| packer.sync()).unwrap();
+            packer.synced(true).into_iter().for_each(|packed| shared.kept.index(packed).unwrap());
+            assert_eq!(shared.kept.queued_bytes(), 0);
+        }
     }
 }

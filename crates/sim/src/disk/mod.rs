@@ -360,6 +360,12 @@ impl SimulatedDisk {
 }
 
 impl Contents {
+    fn count_content_read(&mut self) {
+        for page_cache in self.page_cache.iter_mut().filter(|it| it.reader == Reader::ChunkServer) {
+            page_cache.misses.beside_uploads += 1;
+        }
+    }
+
     fn may_read(&mut self, item: Hash) -> bool {
         self.page_cache.as_mut().is_none_or(|page_cache| page_cache.read(item))
     }
@@ -378,6 +384,7 @@ impl Disk for SimulatedDisk {
 
     fn chunk(&self, id: &ChunkId) -> Option<Blob> {
         let contents = &mut *self.contents.lock();
+        contents.count_content_read();
         if contents.chunks.contains_key(id) && !contents.may_read(id.hash) {
             return None;
         }
@@ -397,6 +404,7 @@ impl Disk for SimulatedDisk {
     }
 
     fn kept_after(&self, after: Option<ChunkId>, limit: usize) -> Vec<(ChunkId, Kept)> {
+        self.contents.lock().count_content_read();
         let range = (after.map_or(Bound::Unbounded, Bound::Excluded), Bound::Unbounded);
         self.contents.lock().chunks.range(range).take(limit).map(|(id, chunk)| (*id, chunk.kept())).collect()
     }

@@ -22,8 +22,10 @@ pub enum Reader {
     #[default]
     Machine,
     Prefetch,
-    /// The chunks part. Its thread serves no vote and no read, so its misses are not counted.
+    /// The chunks part. Its thread serves no vote and no read, so its misses are not counted as stalls.
     ChunkServer,
+    /// The simulator's own checks, after a step of the chunks part.
+    Checker,
     /// A machine that only tests whether a lookup can be done from memory. A miss fails the read.
     Trial {
         was_refused: bool,
@@ -36,6 +38,8 @@ pub struct Misses {
     /// Misses that blocked the thread of the consensus part or the reads part.
     pub stalls: u64,
     pub prefetched: u64,
+    /// How often the chunks part has read a chunk, or a page of their list, on the thread that takes in uploads.
+    pub beside_uploads: u64,
 }
 
 impl PageCache {
@@ -45,7 +49,7 @@ impl PageCache {
             match &mut self.reader {
                 Reader::Machine => self.misses.stalls += 1,
                 Reader::Prefetch => self.misses.prefetched += 1,
-                Reader::ChunkServer => return true,
+                Reader::ChunkServer | Reader::Checker => return true,
                 Reader::Trial { was_refused } => {
                     *was_refused = true;
                     return false;

@@ -133,6 +133,9 @@ impl Process {
             }
             Task::Storage(finish) => self.storage.finish(now.instant, finish, out),
         }
+        if is_chunk_server {
+            self.storage.disk.swap_reader(Reader::Checker);
+        }
     }
 
     pub fn ring_thread_time(&self) -> Duration {

@@ -5,8 +5,8 @@
 //! again, and after a grace period the segments are deleted. Dead nodes are also dropped from the cache, which
 //! would otherwise fill with them however small the state is.
 //!
-//! The collector has its own thread, since walking a cold map takes seconds, and new nodes pile up in memory while
-//! a checkpoint waits. It stores no state of its own, so a crash loses nothing, and no dead node can be overlooked
+//! The collector has its own thread, and no checkpoint waits for it. Walking a cold map may take minutes, and new nodes
+//! would pile up in memory meanwhile. It stores no state of its own, so a crash loses nothing, and no dead node can be overlooked
 //! for ever.
 //!
 //! ⚠ A node that is younger than the root may belong to a later state, or to a state transfer that is under way. So
@@ -14,9 +14,10 @@
 //! unless a recovery goes back to an earlier state. So nothing is deleted for a checkpoint that a recovery has
 //! dropped: see `Nodes::delete_segments`.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::io;
 use std::sync::Arc;
+use std::sync::mpsc::Receiver;
 use std::time::{Duration, Instant};
 
 use keel_proof::map::{self, MissingNode, Node, NodeSource};
@@ -86,12 +87,28 @@ impl Collector {
     }
 }
 
+/// Runs the collectors' steps until the sender is dropped. The steps that have queued up for one ring are run as one.
+pub fn collect(nodes: &Nodes, steps: &Receiver<Vec<Collection>>, grace: Duration) -> io::Result<()> {
+    for first in steps {
+        let mut merged = BTreeMap::<RingId, (Collection, u64)>::new();
+        for mut step in first.into_iter().chain(steps.try_iter().flatten()) {
+            let (written, count) =
+                merged.get(&step.ring).map_or((0, 0), |(earlier, count)| (earlier.written, *count));
+            step.written += written;
+            merged.insert(step.ring, (step, count + 1));
+        }
+        merged.into_values().try_for_each(|(step, checkpoints)| step.run(nodes, checkpoints, grace))?;
+    }
+    Ok(())
+}
+
 impl Collection {
-    pub fn run(self, nodes: &Nodes, grace: Duration) -> io::Result<()> {
+    fn run(self, nodes: &Nodes, checkpoints: u64, grace: Duration) -> io::Result<()> {
         let mut progress = self.collector.0.lock();
         if progress.is_cancelled {
             Ok(())
         } else {
+            progress.checkpoints += checkpoints;
             progress.step(nodes, (self.ring, &self.header), self.written, grace)
         }
     }
@@ -106,7 +123,6 @@ impl Progress {
         grace: Duration,
     ) -> io::Result<()> {
         let (archive, root) = (&*nodes.archive(ring), header.root);
-        self.checkpoints += 1;
         if self.is_due(archive, root) {
             self.round = (root, self.checkpoints);
             match self.choose_victims(archive, root) {

@@ -22,7 +22,7 @@ use crate::page_cache::PageCache;
 use archive::{Archive, Files};
 use segment::Tag;
 
-pub use collector::{Collection, Collector};
+pub use collector::{Collection, Collector, collect};
 
 /// Nodes are synced in pieces of about this size, since a vote's sync may have to wait behind one piece.
 const PIECE_BYTES: usize = 512 << 10;

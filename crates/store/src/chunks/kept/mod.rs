@@ -16,6 +16,7 @@ use std::io;
 use std::mem;
 use std::ops::Bound::{Excluded, Unbounded};
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
 
 use keel_machine::{Lease, Leases};
 use keel_proof::content::ChunkId;
@@ -51,6 +52,8 @@ pub struct Kept {
     index: Index,
     /// The chunks that are not in the index yet.
     unindexed: Mutex<BTreeMap<ChunkId, Unindexed>>,
+    /// The size of those that are still queued.
+    queued_bytes: AtomicU64,
     /// Each pack's length: [`OPEN`] for an open pack, and 0 for a pack that is gone.
     lengths: Mutex<BTreeMap<u64, u64>>,
     readers: quick_cache::sync::Cache<u64, Arc<File>>,
@@ -119,6 +122,7 @@ impl Kept {
             page_cache,
             index,
             unindexed: Mutex::default(),
+            queued_bytes: 0.into(),
             lengths: Mutex::new(lengths.clone()),
             readers: quick_cache::sync::Cache::new(OPEN_PACKS),
             indexing: Mutex::default(),
@@ -130,13 +134,21 @@ impl Kept {
 
     /// Makes a chunk readable until a packer has placed it.
     pub fn queue(&self, id: ChunkId, bytes: Blob) {
-        self.unindexed.lock().entry(id).or_insert(Unindexed::Queued(bytes));
+        self.unindexed.lock().entry(id).or_insert_with(|| {
+            self.queued_bytes.fetch_add(bytes.len() as u64, Ordering::Relaxed);
+            Unindexed::Queued(bytes)
+        });
     }
 
     pub fn queued_bytes(&self) -> u64 {
-        let size =
-            |chunk: &Unindexed| if let Unindexed::Queued(bytes) = chunk { bytes.len() as u64 } else { 0 };
-        self.unindexed.lock().values().map(size).sum()
+        self.queued_bytes.load(Ordering::Relaxed)
+    }
+
+    /// Accounts for an entry that has been taken out of `unindexed`.
+    fn dequeue(&self, entry: Option<Unindexed>) {
+        if let Some(Unindexed::Queued(bytes)) = entry {
+            self.queued_bytes.fetch_sub(bytes.len() as u64, Ordering::Relaxed);
+        }
     }
 
     pub fn size(&self, id: &ChunkId) -> Option<u64> {
@@ -391,8 +403,10 @@ impl Packer {
     pub fn write_out(&mut self) -> io::Result<Option<Arc<File>>> {
         let Some(writer) = &mut self.writer else { return Ok(None) };
         let file = writer.flush().map_err(|error| self.kept.folders.blame(writer.number, error))?;
-        let placed = self.unindexed[self.written_out..].iter().map(|(id, at)| (*id, Unindexed::Placed(*at)));
-        self.kept.unindexed.lock().extend(placed);
+        let mut all = self.kept.unindexed.lock();
+        for (id, place) in &self.unindexed[self.written_out..] {
+            self.kept.dequeue(all.insert(*id, Unindexed::Placed(*place)));
+        }
         self.written_out = self.unindexed.len();
         Ok((self.synced < self.written_out).then_some(file))
     }
@@ -437,7 +451,7 @@ impl Packer {
             _ => self.kept.indexed(id).is_some_and(|place| self.kept.read_stored_at(id, place).is_some()),
         };
         if sound && matches!(unindexed, Some(Unindexed::Queued(_))) {
-            self.kept.unindexed.lock().remove(id);
+            self.kept.dequeue(self.kept.unindexed.lock().remove(id));
         }
         sound
     }
