@@ -31,6 +31,10 @@ const TOKEN_WEIGHT: usize = ENTRY_WEIGHT / 2;
 /// 250 small saves.
 const WEIGHT_PER_BYTE: usize = 32;
 
+/// A publication weighs as many saves as it has changes, up to this many. That has its block executed off the thread
+/// that the server's rings share. More would fill the leader's window, and hold up other projects for a whole round.
+const PUBLISHED_SAVES: usize = 64;
+
 pub fn weight(entry: &Entry) -> usize {
     let request = &entry.signed.request;
     let per_byte = match request.op {
@@ -42,10 +46,12 @@ pub fn weight(entry: &Entry) -> usize {
     };
     let content = request.inline_content().map_or(0, |content| content.size as usize);
     let moved = if let Op::Move(moves) = &request.op { moves.len() } else { 0 };
+    let published = if let Op::Publish(publish) = &request.op { publish.changes as usize } else { 0 };
     let call = if let Op::Call(call) = &request.op { weight_of_call(call) } else { 0 };
     ENTRY_WEIGHT
         + call
         + moved * MOVE_WEIGHT
+        + published.min(PUBLISHED_SAVES) * ENTRY_WEIGHT
         + content
         + request.metadata().map_or(0, |metadata| metadata.len() * LABEL_WEIGHT)
         + encoded_size(entry) * per_byte

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use keel_client::core::{Recency, SignedUpdate};
 use keel_client::{Certified, Error};
-use keel_proof::{Blob, Condition, Found, Key, Op, Outcome, ProjectId, VersionNumber};
+use keel_proof::{Blob, Condition, Found, Key, Op, Outcome, ProjectId, Query, RequestId, VersionNumber};
 
 /// An operation that a user invokes.
 #[derive(Clone, Debug)]
@@ -14,6 +14,8 @@ pub enum Ask {
     Delete(Key, Condition),
     /// Any other update, such as a change of rights or an administrators' order.
     Administer(Key, Op),
+    /// A save, or with no bytes a delete, that is staged in this publication.
+    Stage(Key, Option<Blob>, RequestId),
     /// Submits an earlier call's signed request again.
     Retry(CallId),
     /// Queries the outcome of an earlier call's request, without submitting the request again.
@@ -27,6 +29,8 @@ pub enum Ask {
     },
     History(Key, Recency),
     List(ProjectId, Recency),
+    /// Any other query, with the bytes of a file of one chunk. The checkers leave its answer to the test.
+    Query(Query, Recency),
 }
 
 /// The verified answer to a successful call.
@@ -76,7 +80,10 @@ impl Ask {
     /// The recency that a read, a history or a listing demands. `None` for any other operation.
     pub fn recency(&self) -> Option<Recency> {
         match self {
-            Self::Read { recency, .. } | Self::History(_, recency) | Self::List(_, recency) => Some(*recency),
+            Self::Read { recency, .. }
+            | Self::History(_, recency)
+            | Self::List(_, recency)
+            | Self::Query(_, recency) => Some(*recency),
             _ => None,
         }
     }

@@ -205,8 +205,9 @@ fn u3_a_publication_is_bounded_and_a_large_one_ends_its_block() {
             outcome == Outcome::Refused(Refusal::TooMuchToPublish) && expected.contains(&count),
             "{count}"
         );
-        let mut draft = ring.draft();
-        assert_eq!(draft.push(ring.entry(OWNER, file(""), publish(publication, count))), Ok(DONE));
+        let (mut draft, entry) = (ring.draft(), ring.entry(OWNER, file(""), publish(publication, count)));
+        assert!(keel_execution::weight(&entry) > 64 * keel_execution::ENTRY_WEIGHT);
+        assert_eq!(draft.push(entry), Ok(DONE));
         assert!(draft.is_closed());
     }
 }

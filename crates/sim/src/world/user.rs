@@ -10,10 +10,10 @@ use keel_client::core::{Core, Done, Operation, Output, Reading, Recency, Session
 use keel_client::{Certified, Error};
 use keel_machine::{Instant, Link, Now};
 use keel_proof::catalog::{LAYOUT, Record};
-use keel_proof::content::{Chunk, Need, Walk, split};
+use keel_proof::content::{Chunk, Content, Need, Walk, split};
 use keel_proof::limits::PAGE_ITEMS;
 use keel_proof::{Blob, Directory, Found, Hash, Key, Metadata, Op, Query, ServerId, SiteId};
-use keel_proof::{Listed, ProjectId};
+use keel_proof::{Listed, ProjectId, publication};
 use keel_wire::reads::Span;
 use keel_wire::{Message, Tag};
 
@@ -87,6 +87,14 @@ impl User {
                 (key, Op::Save { condition, content, metadata: Metadata::new() }, carried)
             }
             Ask::Delete(key, condition) => (key, Op::Delete { condition }, Blob::default()),
+            Ask::Stage(key, bytes, publication) => {
+                let content = bytes.as_deref().map(Content::of_chunk);
+                (
+                    key,
+                    Op::Stage(publication::Stage { publication, content, metadata: Metadata::new() }.into()),
+                    bytes.unwrap_or_default(),
+                )
+            }
             Ask::Administer(key, op) => (key, op, Blob::default()),
             _ => return None,
         };
@@ -98,7 +106,7 @@ impl User {
         let original = history.original(call);
         let signed = || original.signed.clone().expect("only an update is retried or recalled");
         let (operation, stage) = match call.ask.clone() {
-            Ask::Save(..) | Ask::Delete(..) | Ask::Administer(..) | Ask::Retry(_) => {
+            Ask::Save(..) | Ask::Delete(..) | Ask::Stage(..) | Ask::Administer(..) | Ask::Retry(_) => {
                 let ahead = match (&original.ask, &signed().request().op) {
                     (Ask::Save(_, bytes, _), Op::Save { content, .. }) if content.depth > 0 => {
                         split(bytes.clone()).1
@@ -120,6 +128,10 @@ impl User {
                 let query = Query::History { key, before: None, limit };
                 (Operation::Read { query, span: None, recency }, Stage::Asking)
             }
+            Ask::Query(query, recency) => (
+                Operation::Read { query, span: Some(Span { start: 0, end: u64::MAX }), recency },
+                Stage::Asking,
+            ),
             Ask::List(project, recency) => {
                 return self.list(now, id, project, recency, String::new(), Vec::new());
             }

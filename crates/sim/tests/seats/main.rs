@@ -16,6 +16,7 @@ mod past_keys_stall;
 mod recoveries;
 mod replays;
 mod restores;
+mod snapshots;
 mod stolen_ring;
 mod successors;
 mod uploads;

@@ -76,11 +76,14 @@ impl Behaviour for Lie {
 }
 
 /// Changes the query, so that the honest machine proves something true but irrelevant: that another name is
-/// absent, or a page that begins too late. Returns false for a query that it cannot change.
+/// absent, the present in place of an earlier state, or a page that begins too late. Returns false for a query that it cannot change.
 fn ask_something_else(query: &mut Query) -> bool {
     match query {
+        Query::Earlier(key, _) => *query = Query::Latest(key.clone()),
         Query::Latest(key) | Query::Version(key, _) => key.path.insert(0, '~'),
-        Query::List { prefix, from, .. } => *from = format!("{}~", prefix.path),
+        Query::List { prefix, from, .. } | Query::ListEarlier { prefix, from, .. } => {
+            *from = format!("{}~", prefix.path)
+        }
         _ => return false,
     }
     true
