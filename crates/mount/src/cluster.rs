@@ -27,6 +27,9 @@ const WHOLE_BYTES: u64 = 8 << 20;
 const BLOCK_BYTES: u64 = 2 << 20;
 const PIECE_BYTES: u64 = 1 << 20;
 
+/// Past this many changes in one round, it is quicker to read again the names that are used.
+const MOST_CHANGES: usize = 4000;
+
 const MARKERS_AT_ONCE: usize = 128;
 
 pub struct Cluster {
@@ -79,6 +82,10 @@ impl Remote for Cluster {
 
     async fn round(&self) -> Result<Round> {
         Ok(if self.project.is_read_only() { Round::default() } else { self.exact.round(&self.top).await? })
+    }
+
+    async fn changes(&self) -> Option<Vec<String>> {
+        self.exact.changes(&self.top, MOST_CHANGES).await
     }
 
     async fn find(&self, path: &str) -> Result<Option<Item>> {

@@ -1,9 +1,9 @@
 //! How recent the mount's knowledge of Keel is, proved by rounds with nonces (rule Q6). No server's clock counts.
 //!
-//! This is the only part that learns of others' changes. A change feed would replace the *generation*, which now ends at
-//! any update in the folder's rings, with the paths that changed.
+//! A round also asks the change feed what has changed. All else that was read in the same *generation* still holds, and
+//! is not read again. A generation ends when the feed cannot tell.
 
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use keel::exact::Round;
@@ -24,14 +24,20 @@ const MOST_OPEN: usize = 4;
 pub struct Stamp {
     /// It has every save that ended before this time.
     pub as_of: Duration,
-    /// Rounds of one generation saw the same files.
-    generation: u64,
+    /// `None` if it may have changed since, so that no later round vouches for it.
+    generation: Option<u64>,
 }
 
 pub struct Freshness {
     remote: Arc<dyn Remote>,
     rounds: watch::Sender<Rounds>,
+    /// Is given the paths that have changed, and the stamp of the round before.
+    pub on_changes: OnceLock<OnChanges>,
+    /// Held from reading the feed until its round counts.
+    feed: tokio::sync::Mutex<()>,
 }
+
+type OnChanges = Box<dyn Fn(&[String], Stamp) + Send + Sync>;
 
 struct Rounds {
     /// The stamp of any read that begins now.
@@ -46,6 +52,11 @@ struct Rounds {
 }
 
 impl Stamp {
+    /// The same stamp, which later rounds do not renew.
+    pub fn ended(self, proved: Option<Self>) -> Self {
+        Self { as_of: proved.map_or(self.as_of, |proved| self.holds_until(proved)), generation: None }
+    }
+
     /// The time up to which this is known to hold, given the latest round's stamp.
     pub fn holds_until(self, proved: Self) -> Duration {
         if self.generation == proved.generation { self.as_of.max(proved.as_of) } else { self.as_of }
@@ -55,10 +66,12 @@ impl Stamp {
 impl Freshness {
     pub async fn start(remote: Arc<dyn Remote>) -> Result<Arc<Self>> {
         let now = remote.now();
-        let (last, proved) = (remote.round().await?, Stamp { as_of: now, generation: 0 });
+        let (last, _) = tokio::join!(remote.round(), remote.changes());
+        let (last, proved) = (last?, Stamp { as_of: now, generation: Some(0) });
         let rounds =
             Rounds { proved, last, open: 0, last_begun: now, last_used: now, failures: 0, failure: None };
-        Ok(Arc::new(Self { remote, rounds: watch::Sender::new(rounds) }))
+        let (on_changes, feed) = Default::default();
+        Ok(Arc::new(Self { remote, rounds: watch::Sender::new(rounds), on_changes, feed }))
     }
 
     pub fn proved(&self) -> Stamp {
@@ -67,7 +80,7 @@ impl Freshness {
 
     /// The stamp for the outcome of an update that is sent after this call.
     pub fn for_update(&self) -> Stamp {
-        Stamp { as_of: self.remote.now(), ..self.proved() }
+        Stamp { as_of: self.remote.now(), generation: None }
     }
 
     pub fn last_round(&self) -> Round {
@@ -124,16 +137,30 @@ impl Freshness {
 
     async fn run(self: Arc<Self>, began: Duration) {
         let result = self.remote.round().await;
+        if let Ok(round) = result {
+            self.take_in(round, began).await;
+        }
         self.rounds.send_modify(|rounds| {
             rounds.open -= 1;
-            match result {
-                Ok(round) if began >= rounds.proved.as_of => {
-                    let generation = rounds.proved.generation + u64::from(round.mark != rounds.last.mark);
-                    (rounds.proved, rounds.last) = (Stamp { as_of: began, generation }, round);
-                }
-                Ok(_) => {}
-                Err(error) => (rounds.failures, rounds.failure) = (rounds.failures + 1, Some((began, error))),
+            if let Err(error) = result {
+                (rounds.failures, rounds.failure) = (rounds.failures + 1, Some((began, error)));
             }
         });
+    }
+
+    async fn take_in(&self, round: Round, began: Duration) {
+        let _feed = self.feed.lock().await;
+        let before = self.proved();
+        if began < before.as_of {
+            return;
+        }
+        let is_quiet = round.mark == self.last_round().mark;
+        let changes = if is_quiet { Some(Vec::new()) } else { self.remote.changes().await };
+        let mut proved = Stamp { as_of: began, ..before };
+        match changes.zip(self.on_changes.get()) {
+            Some((paths, on_changes)) => on_changes(&paths, before),
+            None => proved.generation = before.generation.map(|generation| generation + 1),
+        }
+        self.rounds.send_modify(|rounds| (rounds.proved, rounds.last) = (proved, round));
     }
 }

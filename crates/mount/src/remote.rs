@@ -57,6 +57,9 @@ pub trait Remote: Send + Sync + 'static {
     /// Makes every later read have all the saves that ended before this call.
     async fn round(&self) -> Result<Round>;
 
+    /// The paths that have changed since the last call, as far as any answer has shown. `None` if any may have.
+    async fn changes(&self) -> Option<Vec<String>>;
+
     /// The file or link at this path, or else the folder of that name. A final slash asks only for the folder.
     async fn find(&self, path: &str) -> Result<Option<Item>>;
 

@@ -17,6 +17,9 @@ use crate::remote::{Reader, Stored};
 pub type Inode = u64;
 pub const ROOT: Inode = 1;
 
+/// How many names that others have made a folder keeps track of, before it gives up its listing.
+const MOST_NEW_NAMES: usize = if cfg!(test) { 4 } else { 1024 };
+
 pub struct Tree {
     nodes: HashMap<Inode, Node>,
     next_inode: Inode,
@@ -58,11 +61,25 @@ pub struct Folder {
     pub slots: BTreeMap<String, Slot>,
     /// What is known of every name that has no slot: the last whole listing did not have it.
     pub others: Slot,
+    /// The tree's clock when the feed last showed a change in or below the folder, and how many new names it has shown
+    /// since the last listing.
+    pub last_news: u64,
+    pub new_names: usize,
     /// What a listing is thought to take, and what single lookups have taken since the last.
     pub listing_time: Duration,
     pub lookup_time: Duration,
+    pub pass: Pass,
     /// Held during a listing.
     pub listing: Arc<tokio::sync::Mutex<()>>,
+}
+
+/// Files of one folder that have been read in the order of their names.
+#[derive(Clone, Default)]
+pub struct Pass {
+    pub last: String,
+    pub length: usize,
+    /// The last name that was fetched ahead.
+    pub fetched: String,
 }
 
 /// What is known of one name.
@@ -190,7 +207,7 @@ impl Tree {
     pub fn take(&mut self, parent: Inode, name: &str) -> Result<Option<Inode>> {
         let now = self.tick();
         let slot = self.folder_mut(parent)?.slot_mut(name);
-        slot.changed = now;
+        (slot.changed, slot.stamp) = (now, None);
         Ok(slot.inode.take())
     }
 
@@ -243,6 +260,24 @@ impl Tree {
                     (slot.stamp, slot.changed) = (None, now);
                 }
             }
+        }
+    }
+
+    /// Notes that the feed has shown a change at this path, some time after the round of this stamp. The folders on the way
+    /// may have come or gone with it.
+    pub fn note_news(&mut self, path: &str, before: Stamp) {
+        let (now, top) = (self.tick(), self.nodes[&ROOT].path.len());
+        let mut parent = Some(ROOT);
+        for name in path[top..].split_terminator('/') {
+            let Some(Ok(folder)) = parent.map(|parent| self.folder_mut(parent)) else { break };
+            let is_new = !folder.slots.contains_key(name);
+            (folder.last_news, folder.new_names) = (now, folder.new_names + usize::from(is_new));
+            let slot = if is_new && folder.new_names > MOST_NEW_NAMES {
+                &mut folder.others
+            } else {
+                folder.slot_mut(name)
+            };
+            (slot.stamp, parent) = (slot.stamp.map(|stamp| stamp.ended(Some(before))), slot.inode);
         }
     }
 

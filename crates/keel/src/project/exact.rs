@@ -8,7 +8,7 @@ use std::ops::Range;
 use futures_util::future::try_join_all;
 use futures_util::{StreamExt, TryStreamExt, stream};
 use keel_client::{
-    Attributes, Error as Cause, Kind, Lister, Md5, Pick, Recency, Staged, moves_that_fit, origin_of,
+    Attributes, Error as Cause, Feed, Kind, Lister, Md5, Pick, Recency, Staged, moves_that_fit, origin_of,
 };
 use keel_proof::content::CHUNK_BYTES;
 pub use keel_proof::content::Content;
@@ -26,6 +26,7 @@ pub struct Exact {
     project: Project,
     /// The first path of each ring in the last round, so that the next asks them all at once.
     rings: Mutex<BTreeSet<String>>,
+    feed: Mutex<Option<Feed>>,
 }
 
 /// The result of [`Exact::round`].
@@ -73,7 +74,7 @@ pub struct Renaming {
 impl Exact {
     /// These calls, for one project.
     pub fn new(project: Project) -> Self {
-        Self { project, rings: Mutex::default() }
+        Self { project, rings: Mutex::default(), feed: Mutex::default() }
     }
 
     /// Differs for any other cluster, project or user, even if the project has the same name.
@@ -146,6 +147,34 @@ impl Exact {
             Ok(round)
         };
         keel.remembering(round).await
+    }
+
+    /// The paths in this folder that were saved or deleted since the last call, up to the newest state that has been read.
+    /// `None` means that any may have been: at the first call, past `most` paths, and after a recovery or an error.
+    pub async fn changes(&self, folder: &str, most: usize) -> Option<Vec<String>> {
+        // A feed begins with a fresh read, which a site that is cut off cannot make.
+        if self.project.is_read_only() || self.project.keel.reader().1 != Recency::Fresh {
+            return None;
+        }
+        let (earlier, mut paths) = (self.feed.lock().take(), Vec::new());
+        if let Some(mut feed) = earlier {
+            feed.begin_round(false);
+            while paths.len() <= most {
+                match feed.next().await {
+                    Ok(Some(page)) if page.reset.is_none() => {
+                        paths.extend(page.versions.into_iter().map(|(path, _)| path))
+                    }
+                    Ok(None) => {
+                        *self.feed.lock() = Some(feed);
+                        return Some(paths);
+                    }
+                    _ => break,
+                }
+            }
+        }
+        let feed = Feed::from_now(self.project.keel.user(), Key::new(self.project.record.id, folder)).await;
+        *self.feed.lock() = feed.ok();
+        None
     }
 
     /// The number of a path's latest version as the nearest server has it, and whether that is not a delete. It is 0 if

@@ -43,6 +43,7 @@ pub struct Fake {
     pub store: Arc<Mutex<Store>>,
     pub is_killed: AtomicBool,
     floor: AtomicU64,
+    cursor: AtomicU64,
     began: Instant,
 }
 
@@ -100,7 +101,15 @@ fn stored(history: &[Version]) -> Option<Stored> {
 
 impl Fake {
     pub fn new(store: Arc<Mutex<Store>>) -> Self {
-        Self { store, is_killed: false.into(), floor: 0.into(), began: Instant::now() }
+        // A real feed begins with a fresh read.
+        let height = store.lock().height;
+        Self {
+            store,
+            is_killed: false.into(),
+            floor: height.into(),
+            cursor: height.into(),
+            began: Instant::now(),
+        }
     }
 
     async fn pause(&self, millis: Range<u64>) {
@@ -156,6 +165,16 @@ impl Remote for Fake {
         self.floor.fetch_max(height, Relaxed);
         round.mark[..8].copy_from_slice(&height.to_le_bytes());
         Ok(round)
+    }
+
+    async fn changes(&self) -> Option<Vec<String>> {
+        let paths = self.read(|store, height| {
+            let cursor = self.cursor.swap(height, Relaxed);
+            let is_new =
+                |path: &&String| store.history(height, path).last().is_some_and(|it| it.height > cursor);
+            Vec::from_iter(store.files.keys().filter(is_new).cloned())
+        });
+        paths.await.ok().filter(|paths| paths.len() < 4)
     }
 
     async fn find(&self, path: &str) -> Result<Option<Item>> {

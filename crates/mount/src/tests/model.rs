@@ -129,7 +129,22 @@ fn random_calls_with_kills_and_lost_answers_match_a_plain_file_system() {
     with_seeds(60, async |store| {
         store.lock().loses_answers = true;
         let (mut site, mut model) = (Site::new(&store).await, Model::default());
-        for _ in 0..500 {
+        let other = Site::new(&store).await;
+        let looking = other.volume.clone();
+        tokio::spawn(async move {
+            let mut inode = ROOT;
+            loop {
+                pass(1 << fastrand::u8(..10)).await;
+                let names = looking.list(inode).await.unwrap_or_default();
+                inode = fastrand::choice(names).map_or(ROOT, |listed| listed.inode);
+            }
+        });
+        for step in 1..=500 {
+            if step % 50 == 0 {
+                site.volume.drain().await.unwrap();
+                pass(1000).await;
+                model.compare(&other).await;
+            }
             match fastrand::u8(..40) {
                 0..14 => model.change_names(&site).await,
                 14..32 => model.use_a_file(&site).await,

@@ -98,6 +98,11 @@ fn names_in_a_new_folder_wait_for_nothing_and_cost_one_update_each() {
             pass(20).await;
         }
         assert!(store.lock().reads < 20, "names are read again though nothing has changed");
+
+        site.save("elsewhere", "x").await;
+        pass(2000).await;
+        store.lock().reads = 0;
+        assert_eq!((reader.names("new").await.unwrap().len(), store.lock().reads), (500, 0));
     });
 }
 

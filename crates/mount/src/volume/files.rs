@@ -61,6 +61,10 @@ impl Volume {
 
     fn plan(&self, inode: Inode, offset: u64, length: u64) -> Result<(Plan, Option<Arc<dyn Reader>>)> {
         let mut state = self.state.lock();
+        if offset == 0 {
+            // It fails only if the file's folder is gone.
+            _ = self.prefetch_after(&mut state.tree, inode);
+        }
         let node = state.tree.node(inode)?;
         let saved =
             Contents::of(node.stored.map(|it| Source { path: node.path.clone(), content: it.content }));

@@ -12,7 +12,7 @@ use super::{Recency, Stat, State, Volume, WINDOW};
 use crate::Result;
 use crate::freshness::Stamp;
 use crate::remote::Item;
-use crate::tree::{Inode, Node, Slot, Standing, wall_time};
+use crate::tree::{Folder, Inode, Node, Slot, Standing, wall_time};
 
 /// About what a listing takes for each name. A lookup lists the whole folder once single lookups there have taken as long
 /// as that would. So it never spends more than about twice what the better choice would have.
@@ -20,7 +20,8 @@ const LISTING_TIME_A_NAME: Duration = Duration::from_micros(20);
 /// A folder with no more names than this is listed at its first lookup.
 const FEW_NAMES: usize = 256;
 
-const LOOKUPS_AT_ONCE: usize = 64;
+/// Up to this many names of a listing are brought up to date one by one, all at once.
+const FEW_LOOKUPS: usize = 32;
 
 pub struct Listed {
     pub name: String,
@@ -34,6 +35,13 @@ struct Reading {
     folder: String,
     tick: u64,
     stamp: Stamp,
+}
+
+impl Reading {
+    /// A read may lack a change that the feed showed while it was under way, and will not show again.
+    fn stamp_in(&self, folder: &Folder) -> Option<Stamp> {
+        Some(if folder.last_news > self.tick { self.stamp.ended(None) } else { self.stamp })
+    }
 }
 
 impl Volume {
@@ -119,19 +127,24 @@ impl Volume {
 
     /// The same, for every name in a folder.
     pub(super) async fn know_all(&self, inode: Inode, need: Duration) -> Result<()> {
+        if self.unknown_names(inode, need.min(self.freshness.proved().as_of))?.len() > FEW_LOOKUPS {
+            self.state.lock().tree.folder_mut(inode)?.others.stamp = None;
+        }
         self.read_folder(inode, need, usize::MAX).await?;
-        // A listing says nothing of the names that changed while it was read.
-        let left_out = {
-            let (state, proved) = (self.state.lock(), self.freshness.proved());
-            let (path, folder) = state.tree.folder(inode)?;
-            let is_known = |name: &&String| {
-                state.known_until(inode, name, proved).is_ok_and(|until| until >= Some(need))
-                    && (state.frozen.is_empty() || !state.is_frozen(&format!("{path}{name}")))
-            };
-            Vec::from_iter(folder.slots.keys().filter(|name| !is_known(name)).cloned())
+        // A listing says nothing of the names that changed while it was read, or since.
+        let lookups = stream::iter(self.unknown_names(inode, need)?);
+        let lookups = lookups.map(|name| async move { self.know(inode, &name, need).await });
+        lookups.buffer_unordered(FEW_LOOKUPS).try_collect().await
+    }
+
+    fn unknown_names(&self, inode: Inode, need: Duration) -> Result<Vec<String>> {
+        let (state, proved) = (self.state.lock(), self.freshness.proved());
+        let (path, folder) = state.tree.folder(inode)?;
+        let is_known = |name: &&String| {
+            state.known_until(inode, name, proved).is_ok_and(|until| until >= Some(need))
+                && (state.frozen.is_empty() || !state.is_frozen(&format!("{path}{name}")))
         };
-        let lookups = stream::iter(left_out).map(|name| async move { self.know(inode, &name, need).await });
-        lookups.buffer_unordered(LOOKUPS_AT_ONCE).try_collect().await
+        Ok(Vec::from_iter(folder.slots.keys().filter(|name| !is_known(name)).cloned()))
     }
 
     async fn read_name(&self, parent: Inode, name: &str) -> Result<()> {
@@ -232,10 +245,10 @@ impl State {
             }
         }
         found.into_iter().try_for_each(|(name, item)| self.learn(inode, &name, item, reading))?;
-        let (changed, stamp) = (self.tree.tick(), Some(reading.stamp));
-        let folder = self.tree.folder_mut(inode)?;
+        let (changed, folder) = (self.tree.tick(), self.tree.folder_mut(inode)?);
+        let stamp = reading.stamp_in(folder);
         folder.slots.retain(|_, slot| slot.inode.is_some() || slot.stamp != stamp);
-        folder.others = Slot { inode: None, stamp, changed };
+        (folder.others, folder.new_names) = (Slot { inode: None, stamp, changed }, 0);
         Ok(())
     }
 
@@ -274,7 +287,7 @@ impl State {
                 self.tree.node_mut(parent)?.changed = wall_time();
             }
         }
-        let stamp = Some(reading.stamp);
+        let stamp = reading.stamp_in(self.tree.folder(parent)?.1);
         self.tree.folder_mut(parent)?.slot_mut(name).stamp =
             if agrees { slot.stamp.max(stamp) } else { stamp };
         Ok(())

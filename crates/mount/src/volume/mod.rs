@@ -8,6 +8,7 @@ mod freeze;
 mod lookup;
 mod names;
 mod outcome;
+mod prefetch;
 mod recovery;
 mod rename;
 mod sending;
@@ -108,6 +109,13 @@ impl Volume {
         let state = Mutex::new(State { tree, pending, frozen: Vec::new(), load: 0 });
         let (spool, run, (naming, work, thawed)) = (Mutex::new(spool), fastrand::u64(..), Default::default());
         let volume = Arc::new(Self { remote, freshness, settings, state, spool, run, naming, work, thawed });
+        let weak = Arc::downgrade(&volume);
+        _ = volume.freshness.on_changes.set(Box::new(move |paths, before| {
+            if let Some(volume) = weak.upgrade() {
+                let tree = &mut volume.state.lock().tree;
+                paths.iter().for_each(|path| tree.note_news(path, before));
+            }
+        }));
         volume.recover().await?;
         let mut tasks = vec![tokio::spawn(volume.clone().send_changes())];
         if volume.settings.recency != Recency::Fixed {

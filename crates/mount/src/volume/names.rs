@@ -100,10 +100,10 @@ impl Volume {
         };
         let saved = save.await;
         let mut state = self.state.lock();
-        state.tree.note_update(&path, saved.is_ok().then_some(stamp));
+        state.tree.note_update(&path, None);
         let (number, content) = saved?;
         node.stored = Some(Stored { number, content, attributes, time: node.changed, is_own: true });
-        state.add_new(parent, node)
+        state.add_new(parent, node).inspect(|_| state.tree.note_update(&path, Some(stamp)))
     }
 
     /// Removes a file, a link, or an empty folder.

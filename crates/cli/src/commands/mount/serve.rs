@@ -17,7 +17,7 @@ use super::unmount::save_the_rest;
 use super::{Journals, open_project, real_path, say};
 use crate::commands::stop::Stop;
 use crate::commands::user::Options;
-use crate::commands::user::address::Address;
+use crate::commands::user::address::{Address, When};
 use crate::commands::user::exit::{note, unavailable, usage};
 
 /// Set for the process that `--background` starts.
@@ -50,6 +50,8 @@ pub struct Args {
     #[arg(long)]
     trust_links: bool,
     #[command(flatten)]
+    when: When,
+    #[command(flatten)]
     journals: Journals,
 }
 
@@ -59,7 +61,8 @@ pub async fn run(args: &Args, options: &Options) -> Result<ExitCode> {
     } else if args.fresh && options.recency() != Recency::Fresh {
         return usage("give either --fresh or --max-stale");
     }
-    let (address, journals) = (args.address.join(""), args.journals.place()?);
+    let (mut address, journals) = (args.address.join(""), args.journals.place()?);
+    args.when.put_into([&mut address])?;
     let project = open_project(&address.project, options).await?;
     if project.stat(&args.address.path).await.is_ok_and(|entry| entry.attributes.kind != Kind::Folder) {
         return usage(format!("{} is a file, and only a folder can be mounted", args.address));
