@@ -8,7 +8,7 @@ set -euo pipefail
 FILES=${FILES:-10000} MEGABYTES=${MEGABYTES:-256}
 export KEEL_SITE=${SITE:-hamburg}
 work=$(mktemp -d)
-trap 'cd /; fusermount3 -uzq "$work/m" || true; rm -rf --one-file-system "$work"' EXIT
+trap 'cd /; keel unmount "$work/m" 2> /dev/null || true; rm -rf --one-file-system "$work"' EXIT
 cd "$work"
 
 timed() {

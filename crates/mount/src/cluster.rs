@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use async_trait::async_trait;
 use bytes::Bytes;
+use futures_util::stream::BoxStream;
 use futures_util::{StreamExt, TryStreamExt, stream};
 use keel::exact::{Content, Exact, Part, Renaming, Round, Upload};
 use keel::{Attributes, Condition, Entry, ErrorKind, Project, Version, VersionNumber};
@@ -17,7 +18,7 @@ use tokio_util::io::StreamReader;
 
 use crate::Result;
 use crate::journal::{Attempt, Contents, Source, Token};
-use crate::remote::{Item, Label, Reader, Remote, Save, Stored};
+use crate::remote::{Item, Label, Reader, Remote, Save, Stored, Uploaded};
 
 const LABEL: &str = "keel.mount";
 
@@ -54,7 +55,7 @@ impl Cluster {
         Item { stored: version.and_then(|version| self.stored(&path, &version)), path }
     }
 
-    async fn upload(&self, path: &str, contents: &Contents) -> keel::Result<Upload> {
+    async fn upload_contents(&self, path: &str, contents: &Contents) -> keel::Result<Upload> {
         let reader = contents.source().map(|source| self.open(source));
         let bytes = |range| bytes_of(contents, reader.as_ref(), range);
         let parts = parts_of(contents.written(), contents.size());
@@ -124,9 +125,16 @@ impl Remote for Cluster {
         Arc::new(self.exact.reader(&source.path, source.content))
     }
 
+    async fn upload(&self, path: &str, pieces: BoxStream<'static, Result<Bytes>>) -> Result<Uploaded> {
+        Ok(Box::new(self.exact.upload(path, StreamReader::new(pieces.map_err(io::Error::other))).await?))
+    }
+
     async fn save(&self, save: Save<'_>) -> Result<(VersionNumber, Content)> {
-        let (upload, mut labels) =
-            (self.upload(save.path, save.contents).await?, save.attributes.to_labels());
+        let upload = match save.uploaded {
+            Some(uploaded) => *uploaded.downcast().expect("`upload` made it"),
+            None => self.upload_contents(save.path, save.contents).await?,
+        };
+        let mut labels = save.attributes.to_labels();
         labels.extend(save.label.map(|Label { token, attempt }| {
             (
                 LABEL.into(),

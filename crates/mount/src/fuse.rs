@@ -74,13 +74,13 @@ impl Shared {
         errno
     }
 
-    fn attributes(&self, Stat { inode, attributes, size, changed, is_unlinked }: Stat) -> FileAttr {
+    fn attributes(&self, Stat { inode, attributes, size, changed, accessed, is_unlinked }: Stat) -> FileAttr {
         let modified = system_time(attributes.modified.unwrap_or(changed));
         FileAttr {
             ino: INodeNo(inode),
             size: size.min(i64::MAX as u64),
             blocks: size.div_ceil(512),
-            atime: modified,
+            atime: accessed.map_or(modified, system_time),
             mtime: modified,
             ctime: system_time(changed),
             crtime: modified,
@@ -147,7 +147,7 @@ impl Filesystem for Fuse {
         reply.attr(&self.0.attributes_lifetime(&stat), &self.0.attributes(stat));
     }
 
-    /// Keel keeps no owner and no time of access, so changes to those do nothing.
+    /// Keel keeps no owner, so a change of owner does nothing.
     fn setattr(
         &self,
         _: &Request,
@@ -157,11 +157,11 @@ impl Filesystem for Fuse {
         _: bool,
         reply: ReplyAttr,
     ) {
-        let modified = set.mtime.map(|time| match time {
-            TimeOrNow::SpecificTime(time) => timestamp(time),
-            TimeOrNow::Now => wall_time(),
+        let [modified, accessed] = [set.mtime, set.atime].map(|time| match time? {
+            TimeOrNow::SpecificTime(time) => Some(timestamp(time)),
+            TimeOrNow::Now => Some(wall_time()),
         });
-        let description = Description { size: set.size, mode: set.mode.map(bits), modified };
+        let description = Description { size: set.size, mode: set.mode.map(bits), modified, accessed };
         let stat = or_reply!(reply, self.0, inode, self.0.volume.describe(inode.0, description));
         reply.attr(&self.0.attributes_lifetime(&stat), &self.0.attributes(stat));
     }
@@ -323,6 +323,7 @@ impl Filesystem for Fuse {
         _: Option<LockOwner>,
         reply: ReplyWrite,
     ) {
+        let _runtime = self.0.runtime.enter();
         match self.0.volume.write(inode.0, offset, bytes) {
             Ok(()) => reply.written(bytes.len() as u32),
             Err(error) if error.errno() == rustix::io::Errno::NOSPC => {

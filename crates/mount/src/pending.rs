@@ -9,6 +9,7 @@ use tokio_util::sync::CancellationToken;
 use crate::Result;
 use crate::journal::{Change, Event, Log, Token};
 use crate::tree::{Inode, folders_of};
+use crate::volume::EarlyUpload;
 
 /// A new folder is *held*: nothing in it is sent, so no other site can know of it, and its names are decided here. The
 /// hold lasts this long at first. Each name that is made below it adds about what a round trip would have cost.
@@ -35,6 +36,7 @@ pub struct Entry {
     due: Option<Duration>,
     /// Ends the attempt that is under way, if there is one.
     pub sending: Option<CancellationToken>,
+    pub early_upload: Option<EarlyUpload>,
     pub failures: u32,
     /// Whether a conflict has given it another path.
     pub is_displaced: bool,
@@ -135,7 +137,11 @@ impl Pending {
                 let waiters = self.entries.remove(&token).into_iter().flat_map(|entry| entry.waiters);
                 waiters.for_each(|waiter| _ = waiter.answer.send(Ok(())));
             }
-            event => self.entry(token).change.apply(event),
+            event => {
+                let entry = self.entry(token);
+                entry.early_upload.take_if(|upload| !upload.outlasts(&event));
+                entry.change.apply(event);
+            }
         }
         if is_reindexed && let Some(Entry { change, .. }) = self.entries.get(&token) {
             let paths = if change.is_removal { &mut self.removals } else { &mut self.saves };
@@ -214,7 +220,7 @@ impl Pending {
 impl Entry {
     fn new(change: Change, since: Duration) -> Self {
         let (inode, due, sending, failures, is_displaced, waiters) = Default::default();
-        Self { change, inode, since, due, sending, failures, is_displaced, waiters }
+        Self { change, inode, since, due, sending, early_upload: None, failures, is_displaced, waiters }
     }
 
     pub fn answer(&mut self, result: &Result<()>, is_answered: impl Fn(&Waiter) -> bool) {

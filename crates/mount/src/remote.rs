@@ -3,12 +3,14 @@
 //! Only [`Remote::round`] and updates cross the wide area. Every other read is answered nearby, and is at least as new as
 //! any answer that came before it began.
 
+use std::any::Any;
 use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
 use async_trait::async_trait;
 use bytes::Bytes;
+use futures_util::stream::BoxStream;
 use keel::exact::{Content, Renaming, Round};
 use keel::{Attributes, Timestamp, VersionNumber};
 
@@ -40,12 +42,17 @@ pub struct Label {
     pub attempt: Attempt,
 }
 
+/// Bytes that are on a path's ring, in a form that only the [`Remote`] knows.
+pub type Uploaded = Box<dyn Any + Send>;
+
 pub struct Save<'a> {
     pub path: &'a str,
     /// The path's latest version, which may be a delete or 0.
     pub replaces: VersionNumber,
     pub attributes: Attributes,
     pub contents: &'a Contents,
+    /// All of those contents, if they have been uploaded.
+    pub uploaded: Option<Uploaded>,
     pub label: Option<Label>,
 }
 
@@ -76,6 +83,9 @@ pub trait Remote: Send + Sync + 'static {
     async fn labelled(&self, path: &str, token: Token) -> Result<Option<(Attempt, Stored)>>;
 
     fn open(&self, source: &Source) -> Arc<dyn Reader>;
+
+    /// Puts bytes on a path's ring. That changes no file, and shows no name.
+    async fn upload(&self, path: &str, pieces: BoxStream<'static, Result<Bytes>>) -> Result<Uploaded>;
 
     async fn save(&self, save: Save<'_>) -> Result<(VersionNumber, Content)>;
 

@@ -35,6 +35,8 @@ pub struct Node {
     /// With a mode and a time.
     pub attributes: Attributes,
     pub changed: Timestamp,
+    /// The time of access, if a program has set it. It is not saved.
+    pub accessed: Option<Timestamp>,
     pub stored: Option<Stored>,
     /// Its change that Keel does not have yet.
     pub token: Option<Token>,
@@ -43,6 +45,9 @@ pub struct Node {
     pub opens: u32,
     pub writers: u32,
     pub reader: Option<(Content, Arc<dyn Reader>)>,
+    /// When its bytes were last fetched, in the prefetcher's count, and whether nobody has read them since.
+    pub fetched_at: u64,
+    pub is_fetched_ahead: bool,
     pub folder: Option<Box<Folder>>,
 }
 
@@ -68,18 +73,9 @@ pub struct Folder {
     /// What a listing is thought to take, and what single lookups have taken since the last.
     pub listing_time: Duration,
     pub lookup_time: Duration,
-    pub pass: Pass,
+    pub files_read: u64,
     /// Held during a listing.
     pub listing: Arc<tokio::sync::Mutex<()>>,
-}
-
-/// Files of one folder that have been read in the order of their names.
-#[derive(Clone, Default)]
-pub struct Pass {
-    pub last: String,
-    pub length: usize,
-    /// The last name that was fetched ahead.
-    pub fetched: String,
 }
 
 /// What is known of one name.
@@ -101,12 +97,15 @@ impl Node {
             standing: Standing::Named,
             attributes: Attributes::new(kind, mode, modified.unwrap_or(changed)),
             changed,
+            accessed: None,
             stored,
             token: None,
             references: 0,
             opens: 0,
             writers: 0,
             reader: None,
+            fetched_at: 0,
+            is_fetched_ahead: false,
             folder: (kind == Kind::Folder).then(Box::default),
         }
     }

@@ -67,7 +67,7 @@ pub enum Notice {
     NotRemoved { path: String, why: String },
     #[error("{path}: someone else changed it first, so its permissions and time were not set")]
     NotDescribed { path: String },
-    #[error("{path}: the machine stopped before the last writes to it reached the disk, so they are lost")]
+    #[error("{path}: the machine stopped before the last writes to it reached the disk, so they may be lost")]
     CutShort { path: String },
 }
 

@@ -9,13 +9,15 @@ use std::time::Duration;
 
 use async_trait::async_trait;
 use bytes::Bytes;
+use futures_util::TryStreamExt;
+use futures_util::stream::BoxStream;
 use keel::exact::{Content, Renaming, Round};
 use keel::{Attributes, Timestamp, VersionNumber};
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep};
 
 use crate::journal::{Attempt, Source, Token};
-use crate::remote::{Item, Label, Reader, Remote, Save, Stored};
+use crate::remote::{Item, Label, Reader, Remote, Save, Stored, Uploaded};
 use crate::{Error, Result};
 
 #[derive(Default)]
@@ -225,10 +227,15 @@ impl Remote for Fake {
         Arc::new(self.store.lock().chunks[&source.content].clone())
     }
 
+    async fn upload(&self, _: &str, pieces: BoxStream<'static, Result<Bytes>>) -> Result<Uploaded> {
+        Ok(Box::new(Bytes::from(pieces.try_collect::<Vec<_>>().await?.concat())))
+    }
+
     async fn save(&self, save: Save<'_>) -> Result<(VersionNumber, Content)> {
         self.pause(1..30).await;
         let source = save.contents.source().map(|source| self.open(source));
         let bytes = save.contents.plan(0..u64::MAX).read(source.as_ref()).await.unwrap();
+        let bytes = save.uploaded.map_or(bytes, |uploaded| *uploaded.downcast().unwrap());
         let content = Content::of_chunk(&bytes);
         self.store.lock().chunks.insert(content, bytes);
         let next = Next::Save(content, save.attributes, save.label);

@@ -59,3 +59,24 @@ fn after_a_power_cut_a_file_has_a_state_that_it_had_since_its_last_fsync() {
         assert!(live.is_empty());
     });
 }
+
+/// ⚠ Never remake `format-1`: a later Keel must save what this one has left.
+#[test]
+fn a_journal_of_the_first_format_is_saved() {
+    with_seeds(1, async |store| {
+        // The journal was made with another seed, so its tokens are not used again.
+        fastrand::seed(u64::MAX);
+        let mut site = Site::new(&store).await;
+        site.save("gone", "x").await;
+        site.save("f", "saved").await;
+        site.kill();
+        for file in fs::read_dir(concat!(env!("CARGO_MANIFEST_DIR"), "/src/tests/format-1")).unwrap() {
+            let file = file.unwrap();
+            fs::copy(file.path(), site.journal.path().join(file.file_name())).unwrap();
+        }
+        site.restart().await;
+        site.settle().await;
+        assert_eq!(listing(&store), "e/= e/l=f f=saved+pending");
+        assert_eq!(store.lock().files["f"][1].saved.unwrap().1.mode, Some(0o600));
+    });
+}

@@ -7,6 +7,7 @@ use bytes::Bytes;
 use keel::{Attributes, Kind, Timestamp};
 use rustix::io::Errno;
 
+use super::early::EARLY_BYTES;
 use super::sending::SETTLE;
 use super::{Stat, State, Volume};
 use crate::journal::{Contents, Event, Plan, Source, Token};
@@ -25,6 +26,7 @@ pub struct Description {
     pub size: Option<u64>,
     pub mode: Option<u32>,
     pub modified: Option<Timestamp>,
+    pub accessed: Option<Timestamp>,
 }
 
 impl Volume {
@@ -32,9 +34,7 @@ impl Volume {
     pub fn open(&self, inode: Inode, writes: bool) -> Result<()> {
         let mut state = self.state.lock();
         let node = state.tree.node_mut(inode)?;
-        if matches!(node.standing, Standing::Displaced)
-            || (writes && matches!(node.standing, Standing::Superseded))
-        {
+        if matches!(node.standing, Standing::Displaced | Standing::Superseded) {
             return Err(Errno::STALE.into());
         }
         (node.opens, node.writers) = (node.opens + 1, node.writers + u32::from(writes));
@@ -63,7 +63,7 @@ impl Volume {
         let mut state = self.state.lock();
         if offset == 0 {
             // It fails only if the file's folder is gone.
-            _ = self.prefetch_after(&mut state.tree, inode);
+            _ = self.prefetch_after(&mut state, inode);
         }
         let node = state.tree.node(inode)?;
         let saved =
@@ -98,17 +98,29 @@ impl Volume {
     }
 
     /// Fails with `ENOSPC` if the journal's disk is nearly full. [`Self::make_room`] may then help.
-    pub fn write(&self, inode: Inode, offset: u64, bytes: &[u8]) -> Result<()> {
+    pub fn write(self: &Arc<Self>, inode: Inode, offset: u64, bytes: &[u8]) -> Result<()> {
         if offset.saturating_add(bytes.len() as u64) > FILE_BYTES {
             return Err(Errno::FBIG.into());
         } else if bytes.is_empty() {
             return Ok(());
         }
         let run = self.spool.lock().append(bytes)?;
-        self.alter(&mut self.state.lock(), inode, vec![Event::Written { offset, run, time: wall_time() }])
+        let mut state = self.state.lock();
+        let size = state.stat(inode)?.size;
+        self.alter(&mut state, inode, vec![Event::Written { offset, run, time: wall_time() }])?;
+        if (size..offset + bytes.len() as u64).contains(&EARLY_BYTES)
+            && let Some(token) = state.tree.node(inode)?.token
+        {
+            self.begin_early_upload(&mut state, token);
+        }
+        Ok(())
     }
 
-    pub fn describe(&self, inode: Inode, Description { size, mode, modified }: Description) -> Result<Stat> {
+    pub fn describe(
+        &self,
+        inode: Inode,
+        Description { size, mode, modified, accessed }: Description,
+    ) -> Result<Stat> {
         let (mut state, time) = (self.state.lock(), wall_time());
         let (stat, node) = (state.stat(inode)?, state.tree.node_mut(inode)?);
         if node.opens == 0 && matches!(node.standing, Standing::Superseded | Standing::Displaced) {
@@ -116,7 +128,7 @@ impl Volume {
         } else if size > Some(FILE_BYTES) {
             return Err(Errno::FBIG.into());
         }
-        node.changed = time;
+        (node.changed, node.accessed) = (time, accessed.or(node.accessed).or(stat.attributes.modified));
         let old = stat.attributes;
         let modified = modified.or(size.map(|_| time)).or(old.modified).unwrap_or(time);
         let new = Attributes::new(old.kind, mode.or(old.mode).unwrap_or_default(), modified);

@@ -3,6 +3,7 @@
 //! Callers must do as the kernel does: change the names of one folder one at a time, pass only inodes that they hold, and
 //! run each call to its end.
 
+mod early;
 mod files;
 mod freeze;
 mod lookup;
@@ -17,6 +18,7 @@ use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
 
+pub use early::EarlyUpload;
 pub use files::Description;
 use keel::exact::Round;
 use keel::{Attributes, Kind, Timestamp};
@@ -68,6 +70,8 @@ pub struct Volume {
     /// Wakes the task that sends changes.
     work: Notify,
     thawed: Notify,
+    /// Each early upload holds a clone.
+    early_uploads: Arc<()>,
 }
 
 struct State {
@@ -78,6 +82,7 @@ struct State {
     frozen: Vec<String>,
     /// The weight of the attempts that are under way.
     load: u64,
+    prefetch: prefetch::Prefetch,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -86,6 +91,7 @@ pub struct Stat {
     pub attributes: Attributes,
     pub size: u64,
     pub changed: Timestamp,
+    pub accessed: Option<Timestamp>,
     pub is_unlinked: bool,
 }
 
@@ -106,9 +112,22 @@ impl Volume {
         let (log, recovered) = Log::open(journal, &spool)?;
         recovered.cut_short.into_iter().for_each(|path| (settings.tell)(Notice::CutShort { path }));
         let pending = Pending::new(log, recovered.changes, remote.now());
-        let state = Mutex::new(State { tree, pending, frozen: Vec::new(), load: 0 });
-        let (spool, run, (naming, work, thawed)) = (Mutex::new(spool), fastrand::u64(..), Default::default());
-        let volume = Arc::new(Self { remote, freshness, settings, state, spool, run, naming, work, thawed });
+        let state =
+            Mutex::new(State { tree, pending, frozen: Vec::new(), load: 0, prefetch: Default::default() });
+        let (spool, run, (naming, work, thawed, early_uploads)) =
+            (Mutex::new(spool), fastrand::u64(..), Default::default());
+        let volume = Arc::new(Self {
+            remote,
+            freshness,
+            settings,
+            state,
+            spool,
+            run,
+            naming,
+            work,
+            thawed,
+            early_uploads,
+        });
         let weak = Arc::downgrade(&volume);
         _ = volume.freshness.on_changes.set(Box::new(move |paths, before| {
             if let Some(volume) = weak.upgrade() {
@@ -166,7 +185,14 @@ impl State {
         let saved_size = node.stored.map_or(0, |stored| stored.content.size);
         let size = self.change_of(node).map_or(saved_size, |change| change.contents.size());
         let is_unlinked = matches!(node.standing, Standing::Unlinked(_));
-        Ok(Stat { inode, attributes: node.attributes, size, changed: node.changed, is_unlinked })
+        Ok(Stat {
+            inode,
+            attributes: node.attributes,
+            size,
+            changed: node.changed,
+            accessed: node.accessed,
+            is_unlinked,
+        })
     }
 
     /// Returns a node to the caller, who holds it until [`Volume::forget`].

@@ -89,8 +89,14 @@ impl Volume {
         let save = async {
             for _ in 0..RACES {
                 let (replaces, false) = self.remote.latest(&path).await? else { break };
-                let save =
-                    Save { path: &path, replaces, attributes, contents: &Contents::default(), label: None };
+                let save = Save {
+                    path: &path,
+                    replaces,
+                    attributes,
+                    contents: &Contents::default(),
+                    uploaded: None,
+                    label: None,
+                };
                 match self.remote.save(save).await {
                     Err(Error::Conflict) => {}
                     result => return result,

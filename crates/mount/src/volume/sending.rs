@@ -3,15 +3,17 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures_util::future::OptionFuture;
 use keel::VersionNumber;
 use keel::exact::Content;
 use tokio::sync::oneshot;
 use tokio_util::sync::CancellationToken;
+use tokio_util::task::AbortOnDropHandle;
 
 use super::{State, Volume};
 use crate::journal::{Attempt, Change, Contents, Event, Token};
 use crate::pending::{Pending, Waiter};
-use crate::remote::{Label, Save};
+use crate::remote::{Label, Save, Uploaded};
 use crate::{Error, Result};
 
 /// How long a closed file waits. A program often sets its mode and time next, or removes it.
@@ -136,7 +138,9 @@ impl Volume {
                 match state.pending.next_due().filter(|(due, _)| has_room(*due)) {
                     Some((due, token)) if due <= now => {
                         if let Some(job) = self.begin(&mut state, token, now) {
-                            tokio::spawn(self.clone().run(job));
+                            let early = state.pending.entry(token).early_upload.take();
+                            let upload = early.map(|upload| upload.end_with(job.change.contents.clone()));
+                            tokio::spawn(self.clone().run(job, upload));
                         }
                         None
                     }
@@ -186,12 +190,17 @@ impl Volume {
         Some(Job { token, change, attempt, weight, cancel })
     }
 
-    async fn run(self: Arc<Self>, job: Job) {
+    async fn run(self: Arc<Self>, job: Job, upload: Option<AbortOnDropHandle<Result<Uploaded>>>) {
         // A save that was in doubt may have applied long ago.
         let stamp = job.change.in_doubt.is_empty().then(|| self.freshness.for_update());
+        let attempt = async {
+            // If the early upload has failed, the attempt makes its own.
+            let uploaded = OptionFuture::from(upload).await.and_then(|ended| ended.ok()?.ok());
+            self.attempt(&job, uploaded).await
+        };
         let result = tokio::select! {
             biased;
-            result = self.attempt(&job) => result,
+            result = attempt => result,
             () = job.cancel.cancelled(), if job.weight == WEIGHTS.1 => Ok(Outcome::Cancelled),
         };
         // The job's segments must be unused by the time that a waiter sweeps.
@@ -206,7 +215,11 @@ impl Volume {
         self.work.notify_one();
     }
 
-    async fn attempt(&self, Job { token, change, attempt, .. }: &Job) -> Result<Outcome> {
+    async fn attempt(
+        &self,
+        Job { token, change, attempt, .. }: &Job,
+        uploaded: Option<Uploaded>,
+    ) -> Result<Outcome> {
         let Change { path, attributes, contents, is_removal, in_doubt, .. } = change;
         let replaces = match change.replaces {
             Some(number) => number,
@@ -223,8 +236,10 @@ impl Volume {
             // A file that was removed with a save in doubt is saved empty, so that the other cannot apply afterwards.
             let (label, empty) = (Some(Label { token: *token, attempt: *attempt }), Contents::default());
             let contents = if *is_removal { &empty } else { contents };
-            let saved =
-                self.remote.save(Save { path, replaces, attributes: *attributes, contents, label }).await;
+            let saved = self
+                .remote
+                .save(Save { path, replaces, attributes: *attributes, contents, uploaded, label })
+                .await;
             saved.map(|(number, content)| Outcome::Saved { revision: attempt.revision, number, content })
         };
         match result {

@@ -61,6 +61,12 @@ pub async fn run(args: &Args, options: &Options) -> Result<ExitCode> {
     } else if args.fresh && options.recency() != Recency::Fresh {
         return usage("give either --fresh or --max-stale");
     }
+    // The journal outlives a crash. A mount that went on without one of its tasks would hang, or stop saving.
+    let report = std::panic::take_hook();
+    std::panic::set_hook(Box::new(move |panic| {
+        report(panic);
+        std::process::abort();
+    }));
     let (mut address, journals) = (args.address.join(""), args.journals.place()?);
     args.when.put_into([&mut address])?;
     let project = open_project(&address.project, options).await?;
