@@ -9,6 +9,7 @@ use keel_machine::admission::LONGEST_HANDLING;
 use keel_machine::{Action, Input, Machine, Part, RareEvent};
 use parking_lot::MutexGuard;
 
+use crate::pace::MOST_FOR_CLIENTS;
 use crate::queue::{Queue, Run};
 use crate::world::World;
 
@@ -34,7 +35,7 @@ impl Driver {
     pub fn run_on_this_thread(mut self) -> ! {
         self.world.parts.get(self.part).map(|inputs| inputs.thread.set(thread::current()));
         loop {
-            self.run();
+            self.run(MOST_FOR_CLIENTS);
             match self.next_run() {
                 Some(due) => thread::park_timeout(due.saturating_duration_since(Instant::now())),
                 None => thread::park(),
@@ -51,11 +52,10 @@ impl Driver {
         }
     }
 
-    /// Handles one run of inputs, and polls the machine if that is due. Returns whether the run was too short for the
-    /// messages that waited.
-    pub fn run(&mut self) -> bool {
+    /// Handles one run of inputs, and polls the machine if that is due. Clients' messages get twice `for_clients`.
+    pub fn run(&mut self, for_clients: Duration) -> Run {
         self.handle_own();
-        let is_behind = self.handle_messages();
+        let run = self.handle_messages(Run::giving_clients(2 * for_clients));
         if self.is_unpolled || self.deadline.is_some_and(|deadline| deadline <= Instant::now()) {
             self.is_unpolled = false;
             self.machine.poll(self.world.clock.now(), &mut self.actions);
@@ -64,7 +64,7 @@ impl Driver {
                 self.machine.deadline().and_then(|due| self.world.clock.origin.checked_add(due.0));
             self.world.parts.wake();
         }
-        is_behind
+        run
     }
 
     /// Handles the server's own completions and events. Returns whether there were any.
@@ -75,8 +75,7 @@ impl Driver {
         has_any
     }
 
-    fn handle_messages(&mut self) -> bool {
-        let mut run = Run::default();
+    fn handle_messages(&mut self, mut run: Run) -> Run {
         loop {
             let Some((payer, message)) = self.queue().next(self.world.clock.instant(), &mut run) else {
                 break;
@@ -88,7 +87,7 @@ impl Driver {
         if run.dropped_reads > 0 {
             self.world.metrics.event(RareEvent::DroppedStaleRead).inc_by(run.dropped_reads);
         }
-        run.is_cut_short
+        run
     }
 
     /// Returns the time that the input took.

@@ -16,6 +16,7 @@ mod main_loop;
 mod memory;
 mod metrics;
 mod monitor;
+mod pace;
 mod parts;
 mod process;
 mod propagation;

@@ -8,12 +8,13 @@ use std::sync::mpsc;
 use std::thread;
 use std::time::{Duration, Instant};
 
-use keel_machine::{Event, Input, TickMeter};
+use keel_machine::{Event, Input};
 use keel_net::Sockets;
 
 use crate::Error;
 use crate::clock::Clock;
 use crate::driver::Driver;
+use crate::pace::Pace;
 
 /// The name of the loop's thread. A panic there may be one connection's, so the loop itself says which are fatal.
 pub(crate) const LOOP_THREAD: &str = "loop";
@@ -31,7 +32,7 @@ pub(crate) fn start(sockets: Sockets, driver: Driver, stop: mpsc::Sender<Error>)
 }
 
 fn run(mut sockets: Sockets, mut driver: Driver) {
-    let (mut meter, clock) = (TickMeter::default(), Clock::start());
+    let (mut pace, clock) = (Pace::new(driver.part), Clock::start());
     let (mut next_pass, mut busy) = (Instant::now(), Duration::ZERO);
     loop {
         while sockets.rest(next_pass) {
@@ -44,17 +45,20 @@ fn run(mut sockets: Sockets, mut driver: Driver) {
         sockets.wait(driver.next_run());
 
         let began = Instant::now();
+        sockets.allow_clients(pace.for_clients());
         finish(&mut sockets, &mut driver);
         sockets.read();
-        let is_behind = driver.run();
+        let run = driver.run(pace.for_clients());
         sockets.write();
 
-        let ended = Instant::now();
-        if let Some(tick) = meter.on_busy(clock.instant(), std::mem::take(&mut busy) + (ended - began)) {
+        let (ended, of_clients) = (Instant::now(), sockets.take_time_of_clients() + run.of_clients);
+        if let Some(tick) =
+            pace.on_pass(clock.instant(), std::mem::take(&mut busy) + (ended - began), of_clients)
+        {
             driver.handle(Input::Event(Event::Tick(tick)));
         }
-        next_pass =
-            if is_behind || sockets.is_behind() { ended } else { ended.max(began + meter.tick().length()) };
+        let is_behind = run.is_cut_short || sockets.is_behind();
+        next_pass = if is_behind { ended } else { ended.max(began + pace.tick()) };
     }
 }
 

@@ -17,9 +17,10 @@ use keel_machine::admission::Account;
 use keel_machine::{Backlog, Input, Instant, Link, Next, Patience, Peer, Rota};
 use keel_wire::{FRAME_BYTES, Lane, Message};
 
-/// The most messages and time that servers, and then clients, get in one run of inputs.
-const RUNS: [(usize, Duration); 2] =
-    [(512, Duration::from_millis(4)), (CLIENT_MESSAGES, Duration::from_millis(2))];
+/// The most that servers get in one run of inputs.
+const SERVER_RUN: (usize, Duration) = (512, Duration::from_millis(4));
+
+/// The most messages that clients get in one run. The run says how much time.
 const CLIENT_MESSAGES: usize = 128;
 
 /// An account's connections on one lane are not read while this much is queued for that lane.
@@ -70,12 +71,15 @@ pub(crate) enum Content {
 /// One run of messages, as far as it has got.
 #[derive(Default)]
 pub(crate) struct Run {
+    for_clients: Duration,
     class: usize,
     /// What the class has had so far.
     messages: usize,
     time: Duration,
     /// The line and the sender of the message that is being handled, and the time that it took.
     last: Option<(Key, Peer, Duration)>,
+    /// The time that the last class took, which at the end is that of clients.
+    pub of_clients: Duration,
     pub dropped_reads: u64,
     /// Whether messages are left that could have been handled.
     pub is_cut_short: bool,
@@ -170,14 +174,18 @@ impl Queue {
                 self.handled(from);
                 (run.messages, run.time) = (run.messages + 1, run.time + took);
             }
-            let (class, (most_messages, most_time)) = (self.classes.get_mut(run.class)?, RUNS[run.class]);
+            let (class, (most_messages, most_time)) = (
+                self.classes.get_mut(run.class)?,
+                [SERVER_RUN, (CLIENT_MESSAGES, run.for_clients)][run.class],
+            );
             if run.messages == 0 {
                 class.resume_lines();
             }
             let is_spent = run.messages >= most_messages || run.time >= most_time;
             run.is_cut_short |= is_spent && class.has_work();
             let Some((key, next)) = (!is_spent).then(|| class.pop(now)).flatten() else {
-                (run.class, run.messages, run.time) = (run.class + 1, 0, Duration::ZERO);
+                run.of_clients = std::mem::take(&mut run.time);
+                (run.class, run.messages) = (run.class + 1, 0);
                 continue;
             };
             let (Next::Handle((payer, ..)) | Next::Drop((payer, ..))) = next;
@@ -205,6 +213,10 @@ impl Queue {
 }
 
 impl Run {
+    pub fn giving_clients(for_clients: Duration) -> Self {
+        Self { for_clients, ..Self::default() }
+    }
+
     /// Says how long the last message took to handle.
     pub fn took(&mut self, time: Duration) {
         self.last.iter_mut().for_each(|(.., took)| *took = time);

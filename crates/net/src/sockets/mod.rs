@@ -31,7 +31,7 @@ pub(crate) use self::connection::{Connection, Side, Terms};
 use self::threads::Duty;
 pub use self::threads::HELPER_THREAD;
 pub(crate) use self::threads::Threads;
-use self::turns::{Turns, WRITING};
+use self::turns::{FOR_CLIENTS, Turns, writing};
 pub(crate) use self::waiting::next_try;
 use self::waiting::{Key, Place, Waiting};
 use crate::session::Sent;
@@ -58,6 +58,7 @@ pub struct Sockets {
     last_id: Id,
     readers: Turns<Reader>,
     writers: Turns<Id>,
+    for_clients: Duration,
     waiting: Waiting,
     timers: Timers,
     is_abandoned: bool,
@@ -120,6 +121,7 @@ impl Sockets {
             last_id: BELL.0,
             readers: Turns::default(),
             writers: Turns::default(),
+            for_clients: FOR_CLIENTS,
             waiting: Waiting::default(),
             timers: Timers::new(),
             is_abandoned: false,
@@ -147,6 +149,16 @@ impl Sockets {
                 self.rest(began + HELPERS_TICK);
             }
         }
+    }
+
+    /// Sets how long each pass may read clients. It may write to them for twice as long.
+    pub fn allow_clients(&mut self, time: Duration) {
+        self.for_clients = time;
+    }
+
+    /// The time that reading clients and writing to them has taken since the last call.
+    pub fn take_time_of_clients(&mut self) -> Duration {
+        std::mem::take(&mut self.readers.of_clients) + std::mem::take(&mut self.writers.of_clients)
     }
 
     /// Whether the last pass ran out of time, and left connections ready.
@@ -202,7 +214,7 @@ impl Sockets {
     /// Writes the frames that have been queued, for a bounded time.
     pub fn write(&mut self) {
         let mut now = self.catch_up();
-        self.writers.begin_pass(WRITING);
+        self.writers.begin_pass(writing(self.for_clients));
         while let Some(id) = self.writers.next() {
             let Some(slot) = self.slots.get_mut(&id) else { continue };
             let sent = guarded(|| slot.connection.write(now, &self.meter));

@@ -4,7 +4,7 @@ use std::time::{Duration, Instant};
 
 use super::connection::Reading;
 use super::threads::Duty;
-use super::turns::READING;
+use super::turns::reading;
 use super::waiting::{Key, next_offer, next_try};
 use super::{Held, Id, Reader, Sockets, Timer, guarded};
 use crate::{Arrival, Deferred, LinkError};
@@ -16,7 +16,7 @@ impl Sockets {
     /// Delivers what has arrived to the inbox, for a bounded time.
     pub fn read(&mut self) {
         let mut now = self.catch_up();
-        self.readers.begin_pass(READING);
+        self.readers.begin_pass(reading(self.for_clients));
         while let Some(reader) = self.readers.next() {
             let began = now;
             match reader {

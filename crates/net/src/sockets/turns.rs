@@ -14,13 +14,22 @@ use keel_wire::Lane;
 /// The time in one pass for votes, for all else of servers, and for clients.
 pub(super) type Budget = [Duration; 3];
 
+const CLIENTS: usize = 2;
+
 const MS: Duration = Duration::from_millis(1);
 
-pub(super) const READING: Budget = [MS, MS, MS];
+/// The time for reading clients in one pass, unless the thread's owner sets another.
+pub(super) const FOR_CLIENTS: Duration = MS;
+
+pub(super) fn reading(for_clients: Duration) -> Budget {
+    [MS, MS, for_clients]
+}
 
 /// Answers are larger than questions, and a proposal goes to many. If writing fell behind reading, the wait would be in
 /// the outboxes, where nothing stale is dropped.
-pub(super) const WRITING: Budget = [MS, Duration::from_millis(3), Duration::from_millis(2)];
+pub(super) fn writing(for_clients: Duration) -> Budget {
+    [MS, 3 * MS, 2 * for_clients]
+}
 
 /// The least that a step counts as. If a new connection's first were free, a group could get ahead by opening thousands.
 const LEAST_STEP: Duration = Duration::from_micros(5);
@@ -32,11 +41,13 @@ pub(super) struct Turns<T> {
     left: Budget,
     /// The class whose turn it is.
     class: usize,
+    /// The time that clients have taken, until the owner resets it.
+    pub of_clients: Duration,
 }
 
 impl<T> Default for Turns<T> {
     fn default() -> Self {
-        Self { classes: Default::default(), left: Budget::default(), class: 0 }
+        Self { classes: Default::default(), left: Budget::default(), class: 0, of_clients: Duration::ZERO }
     }
 }
 
@@ -47,7 +58,7 @@ impl<T> Turns<T> {
             (Account::Server(_), Lane::Votes) => (0, lane),
             (Account::Server(_), _) => (1, lane),
             // A client chooses its connections' lanes, and gains no share by that.
-            _ => (2, Lane::Batches),
+            _ => (CLIENTS, Lane::Batches),
         };
         let cost = last_step.max(LEAST_STEP).as_nanos() as usize;
         self.classes[class].push_costing((account.group(), lane), (account, lane), item, cost);
@@ -76,6 +87,9 @@ impl<T> Turns<T> {
     /// Charges the pass for the turn that has just ended.
     pub fn took(&mut self, step: Duration) {
         self.left[self.class] = self.left[self.class].saturating_sub(step);
+        if self.class == CLIENTS {
+            self.of_clients += step;
+        }
     }
 }
 
@@ -103,7 +117,7 @@ mod tests {
             turns.push(other, None, STEP);
             let mut is_waiting = true;
             while is_waiting {
-                turns.begin_pass(READING);
+                turns.begin_pass(reading(FOR_CLIENTS));
                 while let Some(turn) = turns.next().filter(|_| steps < 100_000) {
                     turns.took(step);
                     turn.inspect(|account| turns.push((*account, Lane::Batches), turn, step));

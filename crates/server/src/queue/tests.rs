@@ -44,7 +44,7 @@ fn post(queue: &mut Queue, from: Payer) -> bool {
 
 /// One run, a millisecond after the posting, in which each message takes 10 µs, but those of `costly` take 1 ms.
 fn take_beside(queue: &mut Queue, costly: Option<Account>) -> Vec<Input> {
-    let (mut inputs, mut run) = (queue.take_own(), Run::default());
+    let (mut inputs, mut run) = (queue.take_own(), Run::giving_clients(2 * crate::pace::MOST_FOR_CLIENTS));
     while let Some((payer, message)) = queue.next(Instant(Duration::from_millis(1)), &mut run) {
         inputs.push(Input::Message(payer.peer, message));
         run.took(Duration::from_micros(if Some(payer.account) == costly { 1000 } else { 10 }));
@@ -197,7 +197,7 @@ fn a_read_that_has_outwaited_its_client_is_dropped_and_holds_nothing_up() {
     let read = borsh::BorshDeserialize::deserialize_reader(&mut std::io::repeat(0)).unwrap();
     assert!(post_message(&mut queue, user(1, 1), Message::Reads(ToReads::Read(read)), 0));
     queue.push_gone(link(1));
-    let mut run = Run::default();
+    let mut run = Run::giving_clients(2 * crate::pace::MOST_FOR_CLIENTS);
     assert!(queue.next(Instant(Duration::from_millis(1)), &mut run).is_none());
     assert_eq!(run.dropped_reads, 1);
     assert!(matches!(take(&mut queue)[..], [Input::Gone(_)]));
