@@ -56,6 +56,8 @@ impl Driver {
     pub fn run(&mut self, for_clients: Duration) -> Run {
         self.handle_own();
         let run = self.handle_messages(Run::giving_clients(2 * for_clients));
+        // The poll can then start the next job or sync in place of one that has just finished.
+        self.handle_own();
         if self.is_unpolled || self.deadline.is_some_and(|deadline| deadline <= Instant::now()) {
             self.is_unpolled = false;
             self.machine.poll(self.world.clock.now(), &mut self.actions);

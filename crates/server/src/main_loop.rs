@@ -48,6 +48,7 @@ fn run(mut sockets: Sockets, mut driver: Driver) {
         sockets.allow_clients(pace.for_clients());
         finish(&mut sockets, &mut driver);
         sockets.read();
+        finish(&mut sockets, &mut driver);
         let run = driver.run(pace.for_clients());
         sockets.write();
 
