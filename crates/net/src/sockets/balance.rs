@@ -1,4 +1,4 @@
-//! Moves connections for batches off a loop that is full, and back once they are quiet.
+//! Moves connections for batches off a loop that is full, and back once it has room for them.
 //!
 //! A side thread then does their system calls, TLS and decoding, at the price of waking another thread for each pass. That
 //! pays only if a core is to spare. So a thread counts as full by the processor time that it gets, and not by how long it
@@ -16,11 +16,11 @@ use super::threads::Duty;
 use super::{Id, Sockets};
 
 /// A loop that uses more of a core than this gives connections away, until they amount to [`MOVED_AT_ONCE`].
-const FULL: f64 = 0.6;
-const MOVED_AT_ONCE: f64 = 0.1;
+const FULL: f64 = 0.75;
+const MOVED_AT_ONCE: f64 = 0.15;
 
-/// A helper that uses less of a core than this gives all its connections back.
-const QUIET: f64 = 0.02;
+/// A helper gives all its connections back if it and the loop together use less of a core than this.
+const ROOMY: f64 = 0.55;
 
 /// The start of the period over which a thread's load is being measured.
 pub(super) struct Period {
@@ -38,7 +38,7 @@ impl Period {
 
     /// A helper's period is long, so that a pause in the load moves nothing.
     pub fn end(&self, duty: Duty) -> Instant {
-        self.began + if duty == Duty::Helper { Duration::from_secs(2) } else { Duration::from_millis(100) }
+        self.began + if duty == Duty::Helper { Duration::from_secs(2) } else { Duration::from_millis(250) }
     }
 }
 
@@ -52,13 +52,17 @@ impl Sockets {
         let load = share(self.period.processor_time.saturating_sub(last.processor_time));
         let used = std::mem::take(&mut self.used);
         self.is_full = load > FULL;
+        let Some(threads) = self.threads.upgrade() else { return };
+        if self.duty == Duty::Loop {
+            *threads.load_of_loop.lock() = load;
+        }
         match self.duty {
             Duty::Loop if self.is_full => {
                 let movable = used.into_iter().filter(|(id, _)| self.is_movable(*id));
                 let chosen = heaviest(movable.map(|(id, time)| (id, share(time))).collect());
                 self.give_away(chosen, Duty::Helper);
             }
-            Duty::Helper if load < QUIET => {
+            Duty::Helper if load + *threads.load_of_loop.lock() < ROOMY => {
                 let all = self.slots.keys().copied().filter(|id| self.is_movable(*id)).collect();
                 self.give_away(all, Duty::Loop);
             }
@@ -74,11 +78,15 @@ impl Sockets {
 
     fn give_away(&mut self, ids: Vec<Id>, to: Duty) {
         let Some(threads) = self.threads.upgrade() else { return };
+        let mut connections = Vec::new();
         for slot in Vec::from_iter(ids.into_iter().filter_map(|id| self.remove(id))) {
             match self.poll.registry().deregister(&mut SourceFd(&slot.connection.socket.as_raw_fd())) {
-                Ok(()) => threads.pass_on(slot.connection, to),
+                Ok(()) => connections.push(slot.connection),
                 Err(error) => slot.connection.end(error.into()),
             }
+        }
+        if !connections.is_empty() {
+            threads.pass_on(connections, to);
         }
     }
 

@@ -12,8 +12,8 @@ use keel_wire::Lane;
 use parking_lot::Mutex;
 
 use super::{Bell, Connection, Sockets};
-use crate::Meter;
 use crate::bulk_runtime::{BULK_THREAD, MOST_THREADS};
+use crate::{LinkError, Meter};
 
 /// The name of the side threads that have no bulk content.
 pub const HELPER_THREAD: &str = "net-helper";
@@ -32,6 +32,8 @@ pub(crate) struct Threads {
     first_stripes: Crew,
     extra_stripes: Crew,
     helpers: Crew,
+    /// The share of a core that the loop last used.
+    pub(super) load_of_loop: Mutex<f64>,
 }
 
 /// Threads that are given connections in turn.
@@ -48,7 +50,7 @@ impl Threads {
         let [main, first_stripes, extra_stripes, helpers] =
             [(Duty::Loop, 1), (Duty::Bulk, 1), (Duty::Bulk, several), (Duty::Helper, several)]
                 .map(|(duty, size)| Crew { duty, size, started: Mutex::default() });
-        Self { meter, main, first_stripes, extra_stripes, helpers }
+        Self { meter, main, first_stripes, extra_stripes, helpers, load_of_loop: Mutex::default() }
     }
 
     /// The loop's sockets, for the caller to run. If nobody asks before the first connection, a side thread has them.
@@ -64,17 +66,18 @@ impl Threads {
             (Lane::Bulk, false) => &self.first_stripes,
             (Lane::Bulk, true) => &self.extra_stripes,
         };
-        self.give(crew, connection);
+        self.give(crew, vec![connection]);
     }
 
-    pub(super) fn pass_on(self: &Arc<Self>, connection: Connection, to: Duty) {
-        self.give(if to == Duty::Loop { &self.main } else { &self.helpers }, connection);
+    /// All go to one thread, since each thread that has any must be woken in every pass.
+    pub(super) fn pass_on(self: &Arc<Self>, connections: Vec<Connection>, to: Duty) {
+        self.give(if to == Duty::Loop { &self.main } else { &self.helpers }, connections);
     }
 
-    fn give(self: &Arc<Self>, crew: &Crew, connection: Connection) {
-        match self.next_of(crew) {
-            Ok(bell) => bell.leave(|news| news.connections.push(connection)),
-            Err(error) => connection.end(error.into()),
+    fn give(self: &Arc<Self>, crew: &Crew, connections: Vec<Connection>) {
+        match self.next_of(crew).map_err(LinkError::from) {
+            Ok(bell) => bell.leave(|news| news.connections.extend(connections)),
+            Err(why) => connections.into_iter().for_each(|connection| connection.end(why.clone())),
         }
     }
 
