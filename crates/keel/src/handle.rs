@@ -9,6 +9,9 @@ use keel_client::{FloorStore, Profile, Recency, User};
 use crate::cache::Cache;
 use crate::{Error, Project, Result};
 
+/// `keel run` sets this environment variable. A program that finds it may use [`Freshness::SinceOpen`].
+pub const JOB_VARIABLE: &str = "KEEL_JOB";
+
 /// One user's connections, and a cache of verified bytes. Clones share both.
 #[derive(Clone)]
 pub struct Keel(Arc<Shared>, Option<User>);
@@ -97,6 +100,12 @@ impl Keel {
         // The project's own clone acts through the user who reads its state, and who refuses every change.
         let earlier = reader.earlier().is_some().then_some(reader);
         Ok(Project::new(Self(Arc::clone(&self.0), earlier), project))
+    }
+
+    /// The names of all projects, whether or not the user may read them.
+    pub async fn projects(&self) -> Result<Vec<String>> {
+        let projects = self.remembering(async { Ok(self.user().projects(self.0.recency).await?) }).await?;
+        Ok(projects.into_iter().map(|project| project.name).collect())
     }
 
     /// Runs a call between two exchanges with the profile. So it starts from all that the user's other programs have

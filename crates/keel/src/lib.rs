@@ -41,7 +41,7 @@ mod writer;
 pub use bytes::Bytes;
 pub use entry::Entry;
 pub use error::{Error, ErrorKind, Result};
-pub use handle::{Freshness, Keel, Options};
+pub use handle::{Freshness, JOB_VARIABLE, Keel, Options};
 pub use keel_client::{Attributes, Kind, Ticket, Timestamp};
 pub use keel_proof::{Certificate, Condition, Metadata, Version, VersionNumber};
 pub use listing::Listing;

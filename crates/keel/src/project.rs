@@ -109,6 +109,11 @@ impl Project {
         self.create(path, condition)?.commit_whole(bytes.into()).await
     }
 
+    /// Saves a copy of an open file or link, with its labels, if the condition holds. Within a ring, no bytes move.
+    pub async fn copy(&self, source: &Reader, to: &str, condition: Condition) -> Result<Saved> {
+        self.create(to, condition)?.commit_copy(source).await
+    }
+
     /// Deletes a file, a link or a folder's marker, if the condition holds. Its history stays.
     pub async fn remove(&self, path: &str, condition: Condition) -> Result<Saved> {
         let key = self.key(path)?;

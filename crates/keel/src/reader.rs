@@ -23,8 +23,8 @@ const RUN_BYTES: u64 = 2 * BLOCK_BYTES;
 /// fetched ahead.
 pub struct Reader {
     keel: Keel,
-    key: Key,
-    content: Content,
+    pub(crate) key: Key,
+    pub(crate) content: Content,
     entry: Entry,
     /// All the bytes of a small file.
     whole: Option<Bytes>,

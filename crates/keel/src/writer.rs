@@ -3,13 +3,13 @@
 use std::io;
 
 use bytes::Bytes;
-use keel_client::{Attributes, Certified, Error as Cause, Md5, SignedUpdate, Staged};
+use keel_client::{Attributes, Certified, Error as Cause, Md5, SignedUpdate, Staged, origin_of};
 use keel_proof::content::CHUNK_BYTES;
 use keel_proof::{Certificate, Condition, Key, Metadata, Outcome, VersionNumber};
 use tokio::io::{AsyncWriteExt, DuplexStream};
 use tokio_util::task::AbortOnDropHandle;
 
-use crate::{Error, Keel, Result};
+use crate::{Error, Keel, Reader, Result};
 
 /// The next version of a file. Its bytes are uploaded as they are written, and nobody sees any of them before
 /// [`Self::commit`]. Dropping it changes no file.
@@ -110,6 +110,15 @@ impl Writer {
         self.metadata.extend(md5.into_label().await);
         self.submit(self.keel.user().prepare_save(&self.key, bytes, self.condition, self.metadata.clone()))
             .await
+    }
+
+    /// The copy keeps its source's labels, and so its MD5. A link keeps the record of who chose its target.
+    pub(crate) async fn commit_copy(self, source: &Reader) -> Result<Saved> {
+        let (user, version) = (self.keel.user(), source.entry().version.as_ref());
+        let mut metadata = version.map(|version| version.metadata.clone()).unwrap_or_default();
+        user.label_copy(version.and_then(origin_of), source.content.size, &mut metadata);
+        let staged = user.stage_copy(&source.key, source.content, &self.key).await?;
+        self.submit(user.prepare_staged(&self.key, staged, self.condition, metadata)).await
     }
 
     async fn submit(

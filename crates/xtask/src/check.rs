@@ -29,8 +29,7 @@ pub fn check() -> Result<()> {
     let began = Instant::now();
     system::require(&PROGRAMS)?;
     let [build, nextest, python_tools, others @ ..] = side_by_side([
-        // This builds `keel` and `keel-lab` too. No later step may build them again, since tests are running them.
-        ("the build", &|| cargo("test --workspace --locked --no-run --quiet", &[])),
+        ("the build", &build_all),
         ("installing nextest", &|| tools::install_crate(NEXTEST).map(drop)),
         ("installing the Python tools", &install_python_tools),
         ("clippy", &clippy),
@@ -67,6 +66,13 @@ pub fn timed(name: &str, step: impl FnOnce() -> Result<()>) -> Result<()> {
     result.context(name.to_owned())
 }
 
+/// Builds the tests with `keel` and `keel-lab`, and then the one library that no test links: Python's. `--tests` keeps
+/// the features the same. No later step may build any of these again, since tests are running them.
+fn build_all() -> Result<()> {
+    cargo("test --workspace --locked --no-run --quiet", &[])?;
+    cargo("build --workspace --locked --lib --tests --quiet", &[])
+}
+
 /// In a build folder of its own, so that it need not wait for the build's lock.
 fn clippy() -> Result<()> {
     let mut clippy = cargo_command();
@@ -81,6 +87,7 @@ fn test_alerts() -> Result<()> {
 fn install_python_tools() -> Result<()> {
     python::prepare("s3")?;
     python::prepare("web")?;
+    python::prepare("python")?;
     if system::is_root() {
         promises::prepare()?;
     }

@@ -9,7 +9,7 @@ use clap::ValueEnum;
 
 use super::check::timed;
 use super::command::{all_of, cargo, cargo_command, root, run};
-use super::{build_programs, mutants, promises, python, tools};
+use super::{build_programs, mutants, promises, python, python_package, tools};
 
 const CARGO_FUZZ: &str = "cargo-fuzz@0.13.2";
 
@@ -23,6 +23,8 @@ pub enum Part {
     Soaks,
     /// Ten minutes of each fuzzer.
     Fuzzers,
+    /// The packages, and the wheel's installation from a file and from a git URL.
+    Wheel,
     /// Every planted bug.
     Mutants,
 }
@@ -36,6 +38,7 @@ pub fn check(parts: &[Part]) -> Result<()> {
             Part::Storms => storms(),
             Part::Soaks => build_programs().and_then(|()| promises::check_all()),
             Part::Fuzzers => fuzzers(),
+            Part::Wheel => python_package::test_installs(),
             // A build keeps about eight cores busy.
             Part::Mutants => mutants::try_all(
                 &[],

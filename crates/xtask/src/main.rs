@@ -9,6 +9,7 @@ mod long;
 mod mutants;
 mod promises;
 mod python;
+mod python_package;
 mod spec;
 mod system;
 mod tools;
@@ -58,6 +59,12 @@ enum Task {
         #[arg(trailing_var_arg = true, allow_hyphen_values = true)]
         arguments: Vec<String>,
     },
+    /// Test the Python package, and `keel://` in the tools that use it. Further arguments go to pytest.
+    #[command(disable_help_flag = true)]
+    Python {
+        #[arg(trailing_var_arg = true, allow_hyphen_values = true)]
+        arguments: Vec<String>,
+    },
     /// Record what users get while servers fail, for one round, and check it against the promises. It needs root.
     Promises,
     /// Run the scripts that show the open bugs, as tests that are expected to fail.
@@ -104,6 +111,7 @@ fn perform(Arguments { built, task }: Arguments) -> anyhow::Result<()> {
             build()?;
             python::test("web", &arguments)
         }
+        Task::Python { arguments } => build().and_then(|()| python_package::test(&arguments)),
         Task::Promises => build().and_then(|()| promises::check_briefly()),
         Task::Bugs { ids } => build().and_then(|()| python::show_bugs(&ids)),
         Task::Bench(args) => bench::command(&args),
@@ -114,5 +122,5 @@ fn perform(Arguments { built, task }: Arguments) -> anyhow::Result<()> {
 }
 
 fn build_programs() -> anyhow::Result<()> {
-    cargo("build --locked --package keel-cli --package keel-lab", &[])
+    cargo("build --locked --package keel-cli --package keel-lab --package keel-python", &[])
 }

@@ -28,7 +28,7 @@ pub fn show_bugs(ids: &[String]) -> Result<()> {
     run(pytest("bugs", "audit/bugs")?.args(output).env("KEEL_BUGS", ids.join(" ")))
 }
 
-fn pytest(name: &str, tests: &str) -> Result<Command> {
+pub fn pytest(name: &str, tests: &str) -> Result<Command> {
     let tools = install(name, &Path::new(tests).join("requirements.txt"))?;
     let mut pytest = Command::new(tools.join("pytest"));
     pytest.arg(tests).env("PATH", path_with([programs()?, tools])?);

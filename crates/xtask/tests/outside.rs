@@ -22,6 +22,11 @@ fn the_web_site_works_in_a_browser() {
     succeeds(Command::new(XTASK).args(["--built", "web"]));
 }
 
+#[test]
+fn the_python_package_works() {
+    succeeds(Command::new(XTASK).args(["--built", "python"]));
+}
+
 /// Checks every byte, but no rate.
 #[test]
 fn a_large_file_is_saved_and_read() {

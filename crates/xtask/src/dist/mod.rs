@@ -44,7 +44,7 @@ pub fn make() -> Result<()> {
         .arg("-C")
         .arg(&work)
         .arg(&name))?;
-    wheel::pack(&tree, &work.join("wheel"), &tools, &out)?;
+    wheel::pack(&tree, &tools, &out)?;
     debian::pack(&tree, &work.join("debian"), &out)?;
 
     let mut names = fs::read_dir(&out)?.map(|entry| Ok(entry?.file_name())).collect::<Result<Vec<_>>>()?;
@@ -81,7 +81,7 @@ fn lay_out(binary: &Path, tree: &Path) -> Result<()> {
     Ok(())
 }
 
-fn empty_folder(folder: PathBuf) -> Result<PathBuf> {
+pub fn empty_folder(folder: PathBuf) -> Result<PathBuf> {
     if folder.exists() {
         fs::remove_dir_all(&folder)?;
     }

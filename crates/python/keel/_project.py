@@ -1,0 +1,200 @@
+"""A user's connections, and the calls on one project."""
+
+import os
+from collections.abc import Iterator, Mapping
+from datetime import timedelta
+from functools import partial
+from typing import Literal
+
+from . import _native
+from ._errors import Denied
+from ._process import PerProcess, native
+from ._reader import Reader
+from ._values import Entry, Saved, Version, entry_of, version_of
+from ._writer import Writer, labels_of
+
+
+class Keel:
+    """One user's connections, and a cache of verified bytes. Threads may share it, and it survives fork and pickling.
+
+    `profile` and `site` default to those of the `keel` command. `timeout` is the seconds that each request may take.
+
+    With `fresh="always"`, an answer has every save that ended before its call, which takes a round trip between sites.
+    With `"once"`, it has every save that ended before this object was made, and reads after the first stay at your
+    site. That is the default under `keel run`. With `max_stale`, it has every save that is older than so many seconds.
+    No answer is older than what the user has already seen or saved.
+    """
+
+    def __init__(
+        self,
+        *,
+        profile: str | os.PathLike[str] | None = None,
+        site: str | None = None,
+        timeout: float | None = None,
+        fresh: Literal["always", "once"] | None = None,
+        max_stale: float | None = None,
+        cache_bytes: int | None = None,
+    ) -> None:
+        if fresh not in (None, "always", "once"):
+            raise ValueError(f'fresh is "always" or "once", and not {fresh!r}')
+        if fresh is not None and max_stale is not None:
+            raise ValueError("give fresh or max_stale, and not both")
+        if cache_bytes is not None and cache_bytes < 0:
+            raise ValueError("cache_bytes may not be negative")
+        waits = _duration("timeout", timeout), _duration("max_stale", max_stale)
+        self._native = PerProcess(partial(_connect, profile, site, fresh, *waits, cache_bytes and int(cache_bytes)))
+
+    def project(self, name: str) -> "Project":
+        """The project that this name means to the user. If the name has passed to someone else's, this fails."""
+        return Project(self, name)
+
+    def projects(self) -> list[str]:
+        """The names of all projects, whether or not the user may read them."""
+        return self._native.get().projects().wait()
+
+    def _named(self, name: str) -> _native.Project:
+        return self._native.get().project(name)
+
+
+class Project:
+    """A tree of files. Paths are relative to its top, with `/` between folders.
+
+    An update with `if_version` applies only if that is the file's latest version, and one with `if_absent` only if
+    there is no such file. Otherwise it raises `Conflict`.
+    """
+
+    def __init__(self, keel: Keel, name: str) -> None:
+        self.name = name
+        self._native = PerProcess(partial(keel._named, name))
+        self.is_private = self._native.get().is_private().wait()
+        """Whether the files are encrypted before they leave this machine."""
+
+    def __repr__(self) -> str:
+        return f"<keel.Project {self.name!r}>"
+
+    def stat(self, path: str) -> Entry:
+        """The file, link or folder at this path. A final slash picks a folder over a file of the same name."""
+        return entry_of(self._native.get().stat(path).wait())
+
+    def history(self, path: str) -> list[Version]:
+        """The versions of a file that are kept, newest first."""
+        return [version_of(fields) for fields in self._native.get().history(path).wait()]
+
+    def list(self, folder: str = "") -> Iterator[Entry]:
+        """What is directly in this folder, in the order of the paths."""
+        return self._entries(folder, is_recursive=False)
+
+    def walk(self, folder: str = "") -> Iterator[Entry]:
+        """Every file and link in this folder and below it, and each folder that was saved in its own right."""
+        return self._entries(folder, is_recursive=True)
+
+    def open(self, path: str, *, version: int | None = None) -> Reader:
+        """Opens a file's latest version, or another. A link is not followed: its bytes are the path of its target."""
+        return Reader(self, self._native.get().open(path, version).wait())
+
+    def read(self, path: str, *, version: int | None = None) -> bytes:
+        """All the bytes of a file's latest version, or of another."""
+        return self._native.get().read(path, version, None, None).wait()[1]
+
+    def create(
+        self,
+        path: str,
+        *,
+        if_version: int | None = None,
+        if_absent: bool = False,
+        metadata: Mapping[str, str] | None = None,
+        content_type: str | None = None,
+    ) -> Writer:
+        """Begins a file's next version. Nothing changes until it is committed, which checks the condition."""
+        labels = labels_of(metadata, content_type)
+        return Writer(self, path, self._native.get().create(path, (if_version, if_absent)).wait(), labels)
+
+    def write(
+        self,
+        path: str,
+        data: bytes | bytearray | memoryview,
+        *,
+        if_version: int | None = None,
+        if_absent: bool = False,
+        metadata: Mapping[str, str] | None = None,
+        content_type: str | None = None,
+    ) -> Saved:
+        """Saves these bytes as a file's next version."""
+        with self.create(
+            path, if_version=if_version, if_absent=if_absent, metadata=metadata, content_type=content_type
+        ) as writer:
+            writer.write(data)
+            return writer.commit()
+
+    def copy(
+        self,
+        source: Reader,
+        to: str,
+        *,
+        if_version: int | None = None,
+        if_absent: bool = False,
+        in_the_clear: bool = False,
+    ) -> Saved:
+        """Saves a copy of an open file, of any project. Out of a private project, that needs `in_the_clear`."""
+        require_consent(source.project.is_private and not self.is_private, in_the_clear)
+        return Saved(self, to, self._native.get().copy(source._native.get(), to, (if_version, if_absent)).wait())
+
+    def remove(self, path: str, *, if_version: int | None = None) -> Saved:
+        """Deletes a file, a link or a folder's marker. Its history stays."""
+        return Saved(self, path, self._native.get().remove(path, (if_version, False)).wait())
+
+    def rename(self, path: str, to: str, *, if_version: int | None = None, if_absent: bool = False) -> Saved:
+        """Moves a file or a link in one step. The condition is about `to`. The history stays with the old path."""
+        return Saved(self, to, self._native.get().rename(path, to, (if_version, if_absent)).wait())
+
+    def certificate(self, path: str, version: int) -> str:
+        """The proof that a version was saved, as the text of a file that `keel certificate check` reads."""
+        return self._native.get().certificate(path, version).wait()
+
+    def outcome(self, path: str, ticket: str) -> Saved | None:
+        """What became of an update that raised `OutcomeUnknown`. `None` proves that it will never apply.
+
+        While the update may still apply, which is for about a minute, this raises `OutcomeUnknown` too.
+        """
+        version = self._native.get().outcome(path, ticket).wait()
+        return None if version is None else Saved(self, path, version)
+
+    def _entries(self, folder: str, is_recursive: bool) -> Iterator[Entry]:
+        listing, goes_on = PerProcess(_no_listing, self._native.get().list(folder, is_recursive).wait()), True
+        while goes_on:
+            page, goes_on = listing.get().page().wait()
+            yield from map(entry_of, page)
+
+
+def require_consent(is_exposed: bool, in_the_clear: bool) -> None:
+    if is_exposed and not in_the_clear:
+        raise Denied(
+            "the source's project is private and the destination's is not, so the operator of any server could read "
+            "the copy; if you mean that, pass in_the_clear=True"
+        )
+
+
+def _no_listing() -> _native.Listing:
+    raise RuntimeError("a listing cannot go on after a fork; begin it again")
+
+
+def _duration(name: str, seconds: float | None) -> timedelta | None:
+    if seconds is not None and not (isinstance(seconds, int | float) and 0 < seconds < 1e9):
+        raise ValueError(f"{name} is a positive number of seconds, and not {seconds!r}")
+    return None if seconds is None else timedelta(seconds=seconds)
+
+
+def _connect(
+    profile: str | os.PathLike[str] | None,
+    site: str | None,
+    fresh: str | None,
+    timeout: timedelta | None,
+    max_stale: timedelta | None,
+    cache_bytes: int | None,
+) -> _native.Keel:
+    # The defaults are read here, so that a pickle takes those of the machine on which it is used.
+    folder = None if profile is None else os.path.abspath(os.path.expanduser(profile))
+    is_once = fresh == "once" or fresh is None and bool(os.environ.get(_native.JOB_VARIABLE))
+    site = site or os.environ.get("KEEL_SITE") or None
+    keel: _native.Keel = native.get().connect(folder, site, timeout, is_once, max_stale, cache_bytes).wait()
+    return keel

@@ -1,0 +1,65 @@
+"""Copies one file between this machine's disk and Keel, for fsspec's `get` and `put`."""
+
+import asyncio
+import contextlib
+import os
+import secrets
+import stat
+from collections.abc import Iterator
+from typing import IO
+
+from fsspec.callbacks import Callback
+
+from . import _native
+from ._awaiting import finish
+from ._errors import Local
+from ._values import entry_of
+from ._writer import PIECE_BYTES
+
+
+async def upload(path: str, writer: _native.Writer, labels: dict[str, bytes], progress: Callback) -> None:
+    """Saves a local file, with its permissions and its time."""
+    with open(path, "rb") as file:
+        before = os.fstat(file.fileno())
+        progress.set_size(before.st_size)
+        while piece := await asyncio.to_thread(file.read, 4 * PIECE_BYTES):
+            await finish(writer.write(piece))
+            progress.relative_update(len(piece))
+        after = os.fstat(file.fileno())
+    is_regular = stat.S_ISREG(before.st_mode)
+    if is_regular and (before.st_size, before.st_mtime_ns) != (after.st_size, after.st_mtime_ns):
+        raise Local(f"{path!r} changed while it was being read, so it was not saved; try again")
+    await finish(writer.commit(labels, (before.st_mode, before.st_mtime_ns) if is_regular else None))
+
+
+async def download(reader: _native.Reader, to: str | os.PathLike[str] | IO[bytes], progress: Callback) -> None:
+    entry = entry_of(reader.entry())
+    progress.set_size(entry.size)
+    opened = _replacing(os.fspath(to), entry.mode) if isinstance(to, str | os.PathLike) else contextlib.nullcontext(to)
+    with opened as file:
+        for offset in range(0, entry.size, PIECE_BYTES):
+            piece = await finish(reader.read_at(offset, PIECE_BYTES))
+            await asyncio.to_thread(file.write, piece)
+            progress.relative_update(len(piece))
+
+
+@contextlib.contextmanager
+def _replacing(path: str, mode: int | None) -> Iterator[IO[bytes]]:
+    """A file that appears only once it is whole. As with `cp`, one that is replaced keeps its permissions."""
+    if os.path.exists(path) and not os.path.isfile(path):
+        with open(path, "wb") as device:
+            yield device
+        return
+    folder = os.path.dirname(path) or "."
+    os.makedirs(folder, exist_ok=True)
+    draft = os.path.join(folder, f".keel-{secrets.token_hex(8)}")
+    old_mode = os.stat(path).st_mode & 0o777 if os.path.isfile(path) else None
+    try:
+        with open(os.open(draft, os.O_WRONLY | os.O_CREAT | os.O_EXCL, old_mode or mode or 0o666), "wb") as file:
+            yield file
+        if old_mode is not None:
+            os.chmod(draft, old_mode)
+        os.replace(draft, path)
+    finally:
+        with contextlib.suppress(FileNotFoundError):
+            os.unlink(draft)

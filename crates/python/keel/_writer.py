@@ -1,0 +1,141 @@
+"""A version that is being written."""
+
+from __future__ import annotations
+
+import atexit
+import io
+import os
+import re
+import shutil
+import sys
+import threading
+from collections.abc import Mapping
+from typing import TYPE_CHECKING, NoReturn
+
+from . import _native
+from ._values import Saved
+
+if TYPE_CHECKING:
+    from _typeshed import ReadableBuffer
+
+    from ._project import Project
+    from ._reader import Reader
+
+# Bytes pass to the compiled half in pieces of this size, each of which is copied.
+PIECE_BYTES = 1 << 20
+
+USERS_LABEL = "x-amz-meta-"
+LASTING_LABEL = re.compile(f"content-type$|{USERS_LABEL}(?!mtime$|md5chksum$)")
+
+
+class Writer(io.BufferedIOBase):
+    """A file's next version. Its bytes are uploaded as they come, and nobody sees any of them before it is committed.
+
+    Closing it commits it. Leaving its `with` block by an exception discards it, and so does a write that fails.
+    """
+
+    mode = "wb"
+    _has_program_crashed = False
+
+    def __init__(self, project: Project, path: str, opened: _native.Writer, labels: dict[str, bytes]) -> None:
+        self.project, self.path = project, path
+        self.saved: Saved | None = None
+        """What the commit returned."""
+        self.autocommit = True
+        """Whether closing commits. If not, `commit` or `discard` may follow later."""
+        self._opened: _native.Writer | None = opened
+        self._labels, self._held, self._size = labels, bytearray(), 0
+        self._process, self._lock = os.getpid(), threading.RLock()
+
+    def writable(self) -> bool:
+        return True
+
+    def tell(self) -> int:
+        return self._size
+
+    def write(self, data: ReadableBuffer) -> int:
+        with self._turn():
+            opened, view = self._take(), memoryview(data)
+            view = view.cast("B") if view.c_contiguous and view.nbytes else memoryview(view.tobytes())
+            for start in range(0, len(view), PIECE_BYTES):
+                self._held += view[start : start + PIECE_BYTES]
+                if len(self._held) >= PIECE_BYTES:
+                    opened.write(self._held).wait()
+                    self._held.clear()
+            self._opened, self._size = opened, self._size + len(view)
+            return len(view)
+
+    def commit(self) -> Saved:
+        """Saves what was written, if the condition holds, and closes the file."""
+        with self._turn():
+            try:
+                if self.saved is None:
+                    opened = self._take()
+                    opened.write(self._held).wait()
+                    self.saved = Saved(self.project, self.path, opened.commit(self._labels, None).wait())
+                return self.saved
+            finally:
+                self.discard()
+
+    def discard(self) -> None:
+        """Closes the file, and saves nothing."""
+        self._opened, self._held = None, bytearray()
+        super().close()
+
+    def close(self) -> None:
+        if self.autocommit and not self.closed:
+            self.commit()
+        super().close()
+
+    def __exit__(self, kind: type[BaseException] | None, *_: object) -> None:
+        self.close() if kind is None else self.discard()
+
+    def __del__(self) -> None:
+        # The base class would hide a failure to save, and would save half a file for a program that has crashed.
+        if self._opened is not None and self._process == os.getpid() and not self._has_program_crashed:
+            self.close()
+
+    def __reduce_ex__(self, protocol: object) -> NoReturn:
+        raise TypeError("a file that is being written cannot be pickled")
+
+    def _continue(self, old: Reader) -> None:
+        """Begins with an older version's bytes, and with those of its labels that do not describe them."""
+        labels = old.entry.version.metadata if old.entry.version else {}
+        self._labels = {name: value for name, value in labels.items() if LASTING_LABEL.match(name)} | self._labels
+        shutil.copyfileobj(old, self, PIECE_BYTES)
+
+    def _turn(self) -> threading.RLock:
+        if self._process != os.getpid():
+            raise ValueError(f"{self.path!r} was opened for writing before a fork, so only the parent can write it")
+        return self._lock
+
+    def _take(self) -> _native.Writer:
+        """The caller gives it back only if all goes well, so that no part of a failed write can be saved."""
+        opened, self._opened = self._opened, None
+        if opened is None:
+            raise ValueError(
+                f"{self.path!r} is closed" if self.closed else f"not saved: a write to {self.path!r} failed"
+            )
+        return opened
+
+
+@atexit.register
+def _note_a_crash() -> None:
+    # At a prompt, an exception that nothing caught has not ended the program.
+    Writer._has_program_crashed = hasattr(sys, "last_value") and not hasattr(sys, "ps1")
+
+
+def labels_of(metadata: Mapping[str, str] | None, content_type: str | None) -> dict[str, bytes]:
+    """A user's labels, as S3 and `keel cp --metadata` store them."""
+    labels = {} if content_type is None else {"content-type": content_type}
+    for name, value in (metadata or {}).items():
+        label = USERS_LABEL + name.lower().removeprefix(USERS_LABEL)
+        if not re.fullmatch(USERS_LABEL + r"(?!mode$|mtime$)[a-z0-9._-]+", label) or label in labels:
+            raise ValueError(
+                f"cannot name a label {name!r}: use letters, digits and - _ . , each name once, and not mode or mtime"
+            )
+        labels[label] = value
+    for label, value in labels.items():
+        if not isinstance(value, str) or re.search(r"[\x00-\x1f\x7f-\x9f]", value):
+            raise ValueError(f"the label {label.removeprefix(USERS_LABEL)} must be one line of text")
+    return {label: value.strip().encode() for label, value in labels.items()}

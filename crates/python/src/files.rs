@@ -1,0 +1,108 @@
+//! Open files and listings.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use keel::{Attributes, Kind, Timestamp};
+use pyo3::buffer::PyBuffer;
+use pyo3::exceptions::PyValueError;
+use pyo3::prelude::*;
+use tokio::sync::{Mutex, OwnedMutexGuard};
+
+use crate::Call;
+use crate::process::Owned;
+use crate::values::{self, NANOS_A_SECOND};
+
+/// How many entries of a listing Python gets at a time.
+const PAGE_ENTRIES: usize = 4096;
+
+#[pyclass(frozen, module = "keel._native")]
+pub struct Listing(Owned<Arc<Mutex<keel::Listing>>>);
+
+#[pyclass(frozen, module = "keel._native")]
+pub struct Reader(Owned<Arc<keel::Reader>>);
+
+/// It is empty once it has been committed.
+#[pyclass(frozen, module = "keel._native")]
+pub struct Writer(Owned<Arc<Mutex<Option<keel::Writer>>>>);
+
+impl Listing {
+    pub fn new(listing: keel::Listing) -> Self {
+        Self(Owned::new(Arc::new(Mutex::new(listing))))
+    }
+}
+
+#[pymethods]
+impl Listing {
+    /// The next entries, and whether more may follow.
+    fn page(&self) -> Call {
+        let listing = Arc::clone(&self.0);
+        Call::new(async move {
+            let (mut listing, mut page) = (listing.lock().await, Vec::new());
+            while let Some(entry) = listing.next().await? {
+                page.push(values::entry(entry));
+                if page.len() == PAGE_ENTRIES {
+                    return Ok((page, true));
+                }
+            }
+            Ok((page, false))
+        })
+    }
+}
+
+impl Reader {
+    pub fn new(reader: keel::Reader) -> Self {
+        Self(Owned::new(Arc::new(reader)))
+    }
+
+    pub fn shared(&self) -> Arc<keel::Reader> {
+        Arc::clone(&self.0)
+    }
+}
+
+#[pymethods]
+impl Reader {
+    fn entry(&self) -> values::EntryFields {
+        values::entry(self.0.entry().clone())
+    }
+
+    fn read_at(&self, offset: u64, length: usize) -> Call {
+        let reader = self.shared();
+        Call::new(async move { reader.read_at(offset, length).await })
+    }
+}
+
+impl Writer {
+    pub fn new(writer: keel::Writer) -> Self {
+        Self(Owned::new(Arc::new(Mutex::new(Some(writer)))))
+    }
+
+    fn lock(&self) -> PyResult<OwnedMutexGuard<Option<keel::Writer>>> {
+        Arc::clone(&self.0).try_lock_owned().map_err(|_| unusable())
+    }
+}
+
+#[pymethods]
+impl Writer {
+    fn write(&self, py: Python<'_>, data: PyBuffer<u8>) -> PyResult<Call> {
+        let mut writer = OwnedMutexGuard::try_map(self.lock()?, Option::as_mut).map_err(|_| unusable())?;
+        let bytes = data.to_vec(py)?;
+        Ok(Call::new(async move { writer.write(&bytes).await }))
+    }
+
+    /// `stat` has the permissions, and the modification time in nanoseconds.
+    fn commit(&self, labels: BTreeMap<String, Vec<u8>>, stat: Option<(u32, i128)>) -> PyResult<Call> {
+        let mut writer = self.lock()?.take().ok_or_else(unusable)?;
+        writer.metadata().extend(labels.into_iter().map(|(label, value)| (label, value.into())));
+        if let Some((mode, time)) = stat {
+            let (seconds, nanos) = (time.div_euclid(NANOS_A_SECOND), time.rem_euclid(NANOS_A_SECOND));
+            let modified = Timestamp { seconds: seconds.try_into()?, nanos: nanos as u32 };
+            writer.set_attributes(Attributes::new(Kind::File, mode, modified));
+        }
+        Ok(Call::new(async move { Ok(writer.commit().await?.version.0) }))
+    }
+}
+
+fn unusable() -> PyErr {
+    PyValueError::new_err("the file is closed, or another call is writing it")
+}

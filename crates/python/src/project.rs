@@ -1,0 +1,150 @@
+//! A user's connections, and the calls on one project.
+
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::time::Duration;
+
+use keel::{Freshness, Options, VersionNumber};
+use pyo3::exceptions::PyValueError;
+use pyo3::prelude::*;
+use tokio::sync::OnceCell;
+
+use crate::Call;
+use crate::files::{Listing, Reader, Writer};
+use crate::process::Owned;
+use crate::values::{self, condition};
+
+type Guard = (Option<u64>, bool);
+
+#[pyclass(frozen, module = "keel._native")]
+pub struct Keel(Owned<keel::Keel>);
+
+/// Its name is looked up as part of its first call, which saves a trip through Python's event loop.
+#[pyclass(frozen, module = "keel._native")]
+pub struct Project(Owned<Arc<Named>>);
+
+struct Named {
+    keel: keel::Keel,
+    name: String,
+    project: OnceCell<keel::Project>,
+}
+
+#[pyfunction]
+pub fn connect(
+    profile: Option<PathBuf>,
+    site: Option<String>,
+    timeout: Option<Duration>,
+    is_fresh_once: bool,
+    max_stale: Option<Duration>,
+    cache_bytes: Option<u64>,
+) -> Call {
+    let mut options = Options::default();
+    (options.profile, options.site, options.timeout) = (profile, site, timeout);
+    let fresh = if is_fresh_once { Freshness::SinceOpen } else { Freshness::Always };
+    options.freshness = max_stale.map_or(fresh, Freshness::Within);
+    options.cache_bytes = cache_bytes.unwrap_or(options.cache_bytes);
+    Call::new(async { Ok(Keel(Owned::new(keel::Keel::open_with(options).await?))) })
+}
+
+#[pymethods]
+impl Keel {
+    fn project(&self, name: String) -> Project {
+        Project(Owned::new(Arc::new(Named { keel: self.0.clone(), name, project: OnceCell::new() })))
+    }
+
+    fn projects(&self) -> Call {
+        let keel = self.0.clone();
+        Call::new(async move { keel.projects().await })
+    }
+}
+
+impl Project {
+    fn call<T, F>(&self, work: impl FnOnce(keel::Project) -> F + Send + 'static) -> Call
+    where
+        T: for<'py> IntoPyObject<'py> + Send + 'static,
+        F: Future<Output = keel::Result<T>> + Send,
+    {
+        let named = Arc::clone(&self.0);
+        Call::new(async move {
+            let project = named.project.get_or_try_init(|| Box::pin(named.keel.project(&named.name))).await?;
+            Box::pin(work(project.clone())).await
+        })
+    }
+}
+
+#[pymethods]
+impl Project {
+    fn is_private(&self) -> Call {
+        self.call(async |project| Ok(project.is_private()))
+    }
+
+    fn stat(&self, path: String) -> Call {
+        self.call(async move |project| project.stat(&path).await.map(values::entry))
+    }
+
+    fn list(&self, folder: String, is_recursive: bool) -> Call {
+        self.call(async move |project| {
+            Ok(Listing::new(if is_recursive { project.walk(&folder) } else { project.list(&folder) }))
+        })
+    }
+
+    fn history(&self, path: String) -> Call {
+        self.call(async move |project| {
+            Ok(Vec::from_iter(project.history(&path).await?.into_iter().map(values::version)))
+        })
+    }
+
+    fn open(&self, path: String, version: Option<u64>) -> Call {
+        self.call(async move |project| open(&project, &path, version).await.map(Reader::new))
+    }
+
+    /// A file's kind, and the bytes that Python's `[start:end]` would pick.
+    fn read(&self, path: String, version: Option<u64>, start: Option<i64>, end: Option<i64>) -> Call {
+        self.call(async move |project| {
+            let reader = open(&project, &path, version).await?;
+            let size = reader.entry().size;
+            let offset = |index: i64| u64::try_from(index).unwrap_or(size.saturating_add_signed(index));
+            let (start, end) = (start.map_or(0, offset), end.map_or(size, offset));
+            let bytes = reader.read_at(start, end.saturating_sub(start) as usize).await?;
+            Ok((reader.entry().attributes.kind.name(), bytes))
+        })
+    }
+
+    fn create(&self, path: String, guard: Guard) -> PyResult<Call> {
+        let condition = condition(guard)?;
+        Ok(self.call(async move |project| project.create(&path, condition).map(Writer::new)))
+    }
+
+    fn copy(&self, source: &Reader, to: String, guard: Guard) -> PyResult<Call> {
+        let (source, condition) = (source.shared(), condition(guard)?);
+        Ok(self.call(async move |project| Ok(project.copy(&source, &to, condition).await?.version.0)))
+    }
+
+    fn remove(&self, path: String, guard: Guard) -> PyResult<Call> {
+        let condition = condition(guard)?;
+        Ok(self.call(async move |project| Ok(project.remove(&path, condition).await?.version.0)))
+    }
+
+    fn rename(&self, path: String, to: String, guard: Guard) -> PyResult<Call> {
+        let condition = condition(guard)?;
+        Ok(self.call(async move |project| Ok(project.rename(&path, &to, condition).await?.version.0)))
+    }
+
+    fn certificate(&self, path: String, version: u64) -> Call {
+        self.call(async move |project| project.certificate(&path, VersionNumber(version)).await)
+    }
+
+    fn outcome(&self, path: String, ticket: &str) -> PyResult<Call> {
+        let ticket = ticket.trim().parse().map_err(PyValueError::new_err)?;
+        Ok(self.call(async move |project| {
+            Ok(project.outcome(&path, ticket).await?.map(|saved| saved.version.0))
+        }))
+    }
+}
+
+async fn open(project: &keel::Project, path: &str, version: Option<u64>) -> keel::Result<keel::Reader> {
+    match version {
+        Some(number) => project.open_version(path, VersionNumber(number)).await,
+        None => project.open(path).await,
+    }
+}

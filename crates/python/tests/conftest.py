@@ -1,0 +1,35 @@
+"""One `keel demo` serves most tests, and each has a project of its own."""
+
+import os
+import secrets
+
+import fsspec
+import keel
+import pytest
+from harness import Demo, run
+
+
+def pytest_configure(config):
+    if not hasattr(config, "workerinput"):
+        for name in [name for name in os.environ if name.startswith("KEEL_")]:
+            del os.environ[name]
+        demo = Demo()
+        config.add_cleanup(demo.stop)
+        os.environ["KEEL_HOME"] = demo.profile
+
+
+@pytest.fixture
+def name():
+    name = "test-" + secrets.token_hex(6)
+    run("keel", "project", "create", name)
+    return name
+
+
+@pytest.fixture
+def project(name):
+    return keel.Keel().project(name)
+
+
+@pytest.fixture
+def fs():
+    return fsspec.filesystem("keel")

@@ -1,0 +1,26 @@
+"""Real clusters, and the `keel` command."""
+
+import json
+import subprocess
+import sys
+
+MIB = 1024 * 1024
+
+# A command that prints its environment, and runs until its input closes.
+TELL = "import json, os, sys; print(json.dumps(dict(os.environ)), flush=True); sys.stdin.read()"
+
+
+class Demo:
+    def __init__(self, *options):
+        command = ["keel", "demo", *options, "--", sys.executable, "-c", TELL]
+        self.process = subprocess.Popen(command, text=True, stdin=subprocess.PIPE, stdout=subprocess.PIPE)
+        self.profile = json.loads(self.process.stdout.readline())["KEEL_HOME"]
+
+    def stop(self):
+        self.process.communicate(timeout=120)
+
+
+def run(*command, **options):
+    done = subprocess.run(list(map(str, command)), capture_output=True, timeout=300, **options)
+    assert done.returncode == 0, (done.stdout + done.stderr).decode()
+    return done.stdout

@@ -1,0 +1,106 @@
+"""Fork, pickling, and the interpreter's exit."""
+
+import gc
+import multiprocessing
+import os
+import pickle
+import random
+import subprocess
+import sys
+import threading
+from concurrent.futures import ProcessPoolExecutor, ThreadPoolExecutor
+
+import keel
+import pytest
+from harness import MIB, run
+
+pytestmark = pytest.mark.filterwarnings("ignore:.*use of fork")
+
+
+def in_a_fork(work):
+    child = multiprocessing.get_context("fork").Process(target=work)
+    child.start()
+    child.join(120)
+    child.kill()
+    assert child.exitcode == 0
+
+
+def test_all_goes_on_in_children_and_grandchildren_that_were_forked_amid_reads(fs, name):
+    project, data = keel.Keel(cache_bytes=0).project(name), random.randbytes(6 * MIB)
+    fs.pipe(f"{name}/big", data)
+    reader, ended = project.open("big"), threading.Event()
+    assert [reader.read(MIB), reader.read(MIB)] == [data[:MIB], data[MIB : 2 * MIB]]
+
+    def use_all():
+        assert reader.read() == data[2 * MIB :]
+        project.write(f"by-{os.getpid()}", data[::-1])
+        assert fs.cat(f"{name}/by-{os.getpid()}") == data[::-1]
+
+    def keep_reading():
+        while not ended.is_set():
+            assert project.read("big") == data
+
+    with ThreadPoolExecutor() as pool:
+        busy = pool.submit(keep_reading)
+        try:
+            for _ in range(3):
+                in_a_fork(lambda: (project.stat("big"), in_a_fork(use_all), use_all()))
+        finally:
+            ended.set()
+        busy.result()
+    use_all()
+
+
+def test_a_child_neither_commits_nor_breaks_its_parents_writer(name):
+    writers, data = [keel.Keel().project(name).create("a")], random.randbytes(3 * MIB)
+    writers[0].write(data)
+
+    def drop():
+        with pytest.raises(ValueError, match="fork"):
+            writers[0].write(b"x")
+        writers.clear()
+        gc.collect()
+
+    in_a_fork(drop)
+    writers[0].write(b"end")
+    project = writers[0].commit().project
+    assert (project.read("a"), len(project.history("a"))) == (data + b"end", 1)
+
+
+def read_each(fs, project, reader):
+    return fs.cat(f"{project.name}/a"), project.read("a"), reader.read()
+
+
+def test_a_pickle_works_in_another_process_and_a_reader_keeps_its_version(fs, project):
+    project.write("a", b"first")
+    reader = project.open("a")
+    reader.read(2)
+    project.write("a", b"second")
+    with ProcessPoolExecutor(1, multiprocessing.get_context("spawn")) as pool:
+        assert pool.submit(read_each, fs, project, reader).result() == (b"second", b"second", b"rst")
+        with pytest.raises(keel.NotFound, match="absent"):
+            pool.submit(project.read, "absent").result()
+    with pytest.raises(TypeError), project.create("b") as writer:
+        pickle.dumps(writer)
+
+
+def test_a_file_that_is_left_open_is_saved_unless_the_program_crashes(project):
+    program = f"import keel, sys; file = keel.Keel().project({project.name!r}).create(sys.argv[1]); file.write(b'x')"
+    run(sys.executable, "-c", program, "ended")
+    assert subprocess.run([sys.executable, "-c", f"{program}; 1 / 0", "crashed"], capture_output=True).returncode == 1
+    assert [entry.path for entry in project.list()] == ["ended"]
+
+
+def test_a_program_may_end_with_calls_under_way():
+    program = """
+import fsspec, threading
+fs = fsspec.filesystem("keel")
+def read():
+    while fs.cat("demo/hello.txt") == fs.open("demo/hello.txt").read():
+        began.set()
+began = threading.Event()
+for _ in range(4):
+    threading.Thread(target=read, daemon=True).start()
+began.wait()
+"""
+    run(sys.executable, "-c", program)
