@@ -1,16 +1,24 @@
 //! `keel cat`
 
+use std::iter;
 use std::ops::Range;
 use std::str::FromStr;
 
 use anyhow::{Context, Result};
+use futures_util::FutureExt;
+use futures_util::future::join_all;
+use keel_client::Error;
+use tokio::io::AsyncWriteExt;
 
 use super::address::{Address, When};
 use super::exit::usage;
 use super::folder::Kind;
 use super::pipes;
 use super::show::printable;
-use super::user_ctx::UserCtx;
+use super::user_ctx::{LOOKUPS_AT_ONCE, Stored, UserCtx};
+
+/// The most bytes of later files that are held in memory.
+const AHEAD_BYTES: u64 = 16 << 20;
 
 /// Write files to standard output. Every byte is verified before it is written.
 #[derive(clap::Args)]
@@ -41,30 +49,51 @@ pub enum Bytes {
 pub async fn run(user_ctx: &UserCtx, args: &Args) -> Result<()> {
     let mut files = args.files.clone();
     args.when.put_into(&mut files)?;
-    for address in &files {
-        write_out(user_ctx, address, args.version, args.range).await?;
+    write_out(user_ctx, &files, args.version, args.range).await
+}
+
+/// Writes the files in order, as far as the first that fails.
+pub async fn write_out(
+    user_ctx: &UserCtx,
+    addresses: impl IntoIterator<Item = &Address>,
+    version: Option<u64>,
+    bytes: Bytes,
+) -> Result<()> {
+    let (user, mut output) = (&user_ctx.user, pipes::output());
+    let range = |file: &Stored| bytes.within(file.content.size);
+    let mut files = user_ctx.find_all(addresses, version).await?.into_iter().peekable();
+    while let Some(file) = files.next().transpose()? {
+        require_a_file(user_ctx, &file).await?;
+        // While one file is streamed, those that follow it are fetched into memory, as many as fit.
+        let mut room = Some(AHEAD_BYTES);
+        let mut fits = |next: &Stored| {
+            room = room.and_then(|room| room.checked_sub(range(next).end - range(next).start));
+            room.is_some() && next.attributes().kind == Kind::File
+        };
+        let following = iter::from_fn(|| files.next_if(|next| next.as_ref().is_ok_and(&mut fits))?.ok());
+        let following = Vec::from_iter(following.take(LOOKUPS_AT_ONCE));
+        let fetches = join_all(following.iter().map(|next| user.fetch(&next.key, next.content, range(next))));
+        let stream = user.download(&file.key, file.content, range(&file), &mut output);
+        let ((), fetched) =
+            tokio::try_join!(stream, fetches.map(Ok)).with_context(|| file.address.to_string())?;
+        for (next, fetched) in following.iter().zip(fetched) {
+            let fetched = fetched.with_context(|| next.address.to_string())?;
+            let written = output.write_all(&fetched).await.and(output.flush().await);
+            written.map_err(Error::io("cannot write what was read"))?;
+        }
     }
     Ok(())
 }
 
-pub async fn write_out(
-    user_ctx: &UserCtx,
-    address: &Address,
-    version: Option<u64>,
-    bytes: Bytes,
-) -> Result<()> {
-    let (file, _) = user_ctx.find(address, version).await?;
+async fn require_a_file(user_ctx: &UserCtx, file: &Stored) -> Result<()> {
     match file.attributes().kind {
-        Kind::File => {}
-        Kind::Folder => return usage(format!("{address} is a folder")),
+        Kind::File => Ok(()),
+        Kind::Folder => usage(format!("{} is a folder", file.address)),
         Kind::Link => {
             let target = printable(&file.link_target(&user_ctx.user).await?.to_string_lossy());
-            return usage(format!("{address} is a link to {target}, and Keel follows no links"));
+            usage(format!("{} is a link to {target}, and Keel follows no links", file.address))
         }
     }
-    let written =
-        user_ctx.user.download(&file.key, file.content, bytes.within(file.content.size), pipes::output());
-    written.await.with_context(|| address.to_string())
 }
 
 impl Bytes {

@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 
 use anyhow::{Context, Result};
+use futures_util::stream::FuturesOrdered;
 use futures_util::{StreamExt, TryStreamExt, stream};
 use keel_client::{Certified, Error, Paging, Pick, Recency, moves_that_fit};
 use keel_proof::{Condition, Key, Move, Outcome, VersionNumber};
@@ -15,10 +16,10 @@ use super::exit::{note, usage};
 use super::folder::Kind;
 use super::rm;
 use super::show::{self, Line};
-use super::user_ctx::{Stored, UserCtx};
+use super::user_ctx::{LOOKUPS_AT_ONCE, Stored, UserCtx};
 
-/// How many destinations are looked at together.
-const LOOKUPS_AT_ONCE: usize = 512;
+/// How many of a large folder's steps are under way together. No two of them name the same path.
+const STEPS_AT_ONCE: usize = 16;
 
 /// Move a file or a folder within Keel.
 #[derive(clap::Args)]
@@ -87,19 +88,24 @@ pub async fn run(user_ctx: &UserCtx, args: &Args) -> Result<()> {
     }
 
     let (mut batch, is_whole) = (Batch::new(user_ctx), requests.len() == 1 && copies.is_empty());
-    for (index, items) in requests.iter().enumerate() {
-        match move_together(user_ctx, items).await {
-            Ok(outcome) => items.iter().for_each(|item| batch.add(moved(user_ctx, item, &outcome, is_whole))),
-            Err(error) => {
-                // The other files stay where they are, so that running the command again finishes the move.
-                batch.add_error_for(
-                    error,
-                    requests[index..].iter().map(Vec::len).sum::<usize>() + copies.len(),
-                );
-                batch.summarize("moved")?;
-                return batch.finish();
+    // After a failure no step begins. The other files stay where they are, and running the command again moves them.
+    let (mut waiting, mut under_way) = (requests.iter(), FuturesOrdered::new());
+    loop {
+        let room = if batch.has_errors() { 0 } else { STEPS_AT_ONCE - under_way.len() };
+        let step = |items| async move { (items, move_together(user_ctx, items).await) };
+        under_way.extend(waiting.by_ref().take(room).map(Vec::as_slice).map(step));
+        match under_way.next().await {
+            Some((items, Ok(outcome))) => {
+                items.iter().for_each(|item| batch.add(moved(user_ctx, item, &outcome, is_whole)));
             }
+            Some((items, Err(error))) => batch.add_error_for(error, items.len()),
+            None => break,
         }
+    }
+    if batch.has_errors() {
+        batch.add_undone(waiting.map(Vec::len).sum::<usize>() + copies.len());
+        batch.summarize("moved")?;
+        return batch.finish();
     }
     batch
         .run(
@@ -164,7 +170,7 @@ async fn look_at_destination(user_ctx: &UserCtx, file: Stored, to: Address, if_a
     }
     let to_key = user_ctx.key(&to).await?;
     let latest = user_ctx
-        .user
+        .since_start
         .stat(&to_key, Pick::Latest, Recency::Fresh)
         .await
         .with_context(|| to.to_string())?

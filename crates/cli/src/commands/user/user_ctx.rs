@@ -8,6 +8,7 @@ use std::sync::{Mutex, PoisonError};
 use std::time::Duration;
 
 use anyhow::{Context, Result};
+use futures_util::{StreamExt, stream};
 use keel_client::{Certified, Error, LeftBehind, Lister, Pick, Profile, Recency, User, split_name};
 use keel_proof::catalog::Project;
 use keel_proof::{Directory, Key, Listed, ProjectId, SiteId, Version, VersionNumber};
@@ -18,6 +19,9 @@ use super::address::Address;
 use super::exit::usage;
 use super::show::{self, Line};
 use crate::commands::typed;
+
+/// How many files are looked up together.
+pub const LOOKUPS_AT_ONCE: usize = 512;
 
 #[derive(clap::Args)]
 #[command(next_help_heading = "Options for files and projects")]
@@ -39,6 +43,8 @@ pub struct Options {
 pub struct UserCtx {
     pub profile: Profile,
     pub user: User,
+    /// The same user, whose fresh reads need only have what was saved before the command began (rule Q6).
+    pub since_start: User,
     pub recency: Recency,
     pub json: bool,
     /// The project that each name has meant in this command.
@@ -64,7 +70,8 @@ impl UserCtx {
         let user = profile.connect()?;
         user.client().set_catalog_patience(options.timeout);
         let user = options.timeout.map_or(user.clone(), |patience| user.with_patience(patience));
-        Ok(Self { profile, user, recency: options.recency(), json: options.json, projects: Mutex::default() })
+        let (since_start, recency) = (user.since_now(), options.recency());
+        Ok(Self { profile, user, since_start, recency, json: options.json, projects: Mutex::default() })
     }
 
     pub async fn project(&self, name: &str) -> Result<Project> {
@@ -94,7 +101,7 @@ impl UserCtx {
     /// The key, and the user who reads the state that the address names.
     pub async fn reader(&self, address: &Address) -> Result<(User, Key)> {
         let key = self.remote(address).await?.key();
-        let reader = self.user.reader_of(key.project, &address.project).await;
+        let reader = self.since_start.reader_of(key.project, &address.project).await;
         Ok((reader.with_context(|| address.to_string())?, key))
     }
 
@@ -133,10 +140,35 @@ impl UserCtx {
         address: &Address,
         number: Option<u64>,
     ) -> Result<(Stored, Certified<Option<Version>>)> {
+        let found = self.look_up(address, number).await;
+        self.remember().and(found)
+    }
+
+    /// As [`Self::find`], for many files at once. The results are in order, and end with the first error.
+    pub async fn find_all(
+        &self,
+        addresses: impl IntoIterator<Item = &Address>,
+        number: Option<u64>,
+    ) -> Result<Vec<Result<Stored>>> {
+        let lookups = stream::iter(addresses).map(|address| self.look_up(address, number));
+        let (mut lookups, mut files) = (lookups.buffered(LOOKUPS_AT_ONCE), Vec::new());
+        while files.last().is_none_or(Result::is_ok)
+            && let Some(found) = lookups.next().await
+        {
+            files.push(found.map(|(file, _)| file));
+        }
+        files.first().map(|_| self.remember()).transpose()?;
+        Ok(files)
+    }
+
+    async fn look_up(
+        &self,
+        address: &Address,
+        number: Option<u64>,
+    ) -> Result<(Stored, Certified<Option<Version>>)> {
         let ((reader, key), pick) =
             (self.reader(address).await?, number.map(VersionNumber).map_or(Pick::Latest, Pick::Version));
         let found = reader.stat(&key, pick, self.recency).await.with_context(|| address.to_string())?;
-        self.remember()?;
         if let Some(file) =
             found.value.clone().and_then(|version| Stored::of(address.clone(), key.project, version))
         {

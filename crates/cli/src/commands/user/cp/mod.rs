@@ -68,11 +68,7 @@ pub async fn run(user_ctx: &UserCtx, args: &Args) -> Result<()> {
     args.when.put_into(args.sources.iter_mut().filter_map(Place::in_keel))?;
     let args = &args;
     if args.writes_out() {
-        for source in &args.sources {
-            let Place::Keel(address) = source else { unreachable!("one side is in Keel") };
-            write_out(user_ctx, address, args.version, Bytes::ALL).await?;
-        }
-        return Ok(());
+        return write_out(user_ctx, args.sources_in_keel(), args.version, Bytes::ALL).await;
     }
     let (labels, links) = (args.labels.to_metadata()?, LinkRule::new(args.trust_links));
     let Plan { copies, mut local_folders, failures, excluded, outward_links } =
@@ -162,6 +158,10 @@ impl Args {
             }
             place => *place == Place::Standard,
         }
+    }
+
+    fn sources_in_keel(&self) -> impl Iterator<Item = &Address> {
+        self.sources.iter().filter_map(|from| if let Place::Keel(from) = from { Some(from) } else { None })
     }
 
     fn condition(&self) -> Condition {

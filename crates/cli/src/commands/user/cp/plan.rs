@@ -81,16 +81,14 @@ impl Copy {
 impl Plan {
     pub async fn make(user_ctx: &UserCtx, args: &Args) -> Result<Self> {
         let (mut sources, excludes) = (Sources::default(), args.picking.excludes()?);
+        let named = args.sources_in_keel().filter(|address| !args.recursive && !address.is_folder());
+        let mut named = user_ctx.find_all(named, args.version).await?.into_iter();
         for source in &args.sources {
-            sources.gather(user_ctx, args, &excludes, source).await?;
+            sources.gather(user_ctx, args, &excludes, source, &mut named).await?;
         }
         let mut to_folder = names_a_folder(&args.destination)? || !sources.folders.is_empty();
         if let Place::Keel(to) = &args.destination {
-            let in_keel = args
-                .sources
-                .iter()
-                .filter_map(|from| if let Place::Keel(from) = from { Some(from) } else { None });
-            args.consent.to_save(user_ctx, in_keel, to).await?;
+            args.consent.to_save(user_ctx, args.sources_in_keel(), to).await?;
             // A condition on a version is about a file.
             to_folder = to_folder || args.if_version.is_none() && is_only_a_folder(user_ctx, to).await?;
         }
@@ -174,12 +172,14 @@ impl Plan {
 }
 
 impl Sources {
+    /// `named` has what was found of the sources that name one file in Keel, in their order.
     async fn gather(
         &mut self,
         user_ctx: &UserCtx,
         args: &Args,
         excludes: &Excludes,
         source: &Place,
+        named: &mut impl Iterator<Item = Result<Stored>>,
     ) -> Result<()> {
         match (source, &args.destination) {
             (Place::Standard, _) => self.add_file(String::new(), Source::Stream(|| Box::new(pipes::input()))),
@@ -194,7 +194,7 @@ impl Sources {
             }
             (Place::Keel(folder), _) if folder.is_folder() => usage(format!("{folder} is a folder; use -r")),
             (Place::Keel(address), _) => {
-                let file = user_ctx.find(address, args.version).await?.0;
+                let file = named.next().expect("only an error ends the lookups early")?;
                 self.add_file(address.file_name().into(), Source::Keel(file))
             }
             (Place::Local(path), Place::Keel(to)) if path.is_dir() && args.recursive => {
