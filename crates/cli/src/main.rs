@@ -32,6 +32,7 @@ enum Command {
     Mounts(commands::mount::Command),
     #[command(flatten)]
     Operator(commands::admin::Command),
+    Run(commands::run::Args),
     S3(commands::s3::Args),
     Web(commands::web::Args),
     Demo(commands::demo::Args),
@@ -54,6 +55,7 @@ fn main() -> ExitCode {
         Command::User(command) => commands::user::run(&command, &options),
         Command::Mounts(command) => commands::mount::run(&command, &options),
         Command::Operator(command) => commands::admin::run(&command, &options),
+        Command::Run(args) => commands::run::run(&args, &options),
         Command::S3(args) => commands::s3::run(&args, &options),
         Command::Web(args) => commands::web::run(&args, &options),
         Command::Demo(args) => commands::demo::run(&args),

@@ -13,6 +13,8 @@ pub struct Options {
     pub listen: SocketAddr,
     pub tls: Option<Tls>,
     pub recency: Recency,
+    /// Whether a fresh read need only have what was saved before the gateway began (rule Q6). Only S3 heeds it.
+    pub is_fresh_once: bool,
     /// How long a request waits for the cluster. `None` means the client's default.
     pub patience: Option<Duration>,
 }
@@ -20,7 +22,13 @@ pub struct Options {
 impl Default for Options {
     /// Fresh reads over HTTP, on any free port of the loopback address.
     fn default() -> Self {
-        Self { listen: ([127, 0, 0, 1], 0).into(), tls: None, recency: Recency::Fresh, patience: None }
+        Self {
+            listen: ([127, 0, 0, 1], 0).into(),
+            tls: None,
+            recency: Recency::Fresh,
+            is_fresh_once: false,
+            patience: None,
+        }
     }
 }
 

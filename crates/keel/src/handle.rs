@@ -96,7 +96,7 @@ impl Keel {
     /// `demo@paper-1` opens a snapshot, and `demo@2027-03-01T09:00:00Z` the project as it was then. Those can only be read.
     pub async fn project(&self, name: &str) -> Result<Project> {
         let (reader, project) =
-            self.remembering(async { Ok(self.user().open_project(name, self.0.recency).await?) }).await?;
+            self.remembering(async { Ok(self.0.reader.open_project(name, self.0.recency).await?) }).await?;
         // The project's own clone acts through the user who reads its state, and who refuses every change.
         let earlier = reader.earlier().is_some().then_some(reader);
         Ok(Project::new(Self(Arc::clone(&self.0), earlier), project))

@@ -125,6 +125,7 @@ impl Writer {
         &self,
         prepare: impl Future<Output = std::result::Result<SignedUpdate, Cause>>,
     ) -> Result<Saved> {
+        self.keel.reader().0.begin_fresh_round(self.key.project);
         self.keel.remembering(async { Saved::of(self.keel.user().submit(&prepare.await?).await?) }).await
     }
 

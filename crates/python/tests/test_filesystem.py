@@ -64,6 +64,17 @@ def test_ranges_and_versions(fs, name):
     assert fs.cat(path) == b"second"
 
 
+def test_a_snapshot_is_read_by_its_address_and_cannot_be_changed(fs, name):
+    fs.pipe(f"{name}/a", b"then")
+    run("keel", "snapshot", "create", f"keel://{name}", "v1")
+    fs.pipe({f"{name}/a": b"now", f"{name}/b": b"new"})
+    assert contents(fs, f"{name}@v1") == {"a": b"then"}
+    with pytest.raises(keel.ReadOnly):
+        fs.pipe(f"keel://{name}@v1/a", b"x")
+    fs.cp_file(f"keel://{name}@v1/a", f"{name}/a")
+    assert fs.cat(f"{name}/a") == b"then"
+
+
 def test_of_two_appends_one_is_a_conflict_and_the_labels_stay(fs, project, tmp_path):
     (tmp_path / "log").write_text("one\n")
     (tmp_path / "log").chmod(0o700)

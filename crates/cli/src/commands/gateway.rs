@@ -37,7 +37,13 @@ impl GatewayArgs {
         // The usual limit of 1,024 files is reached before the listener is full, and only a full one makes strangers leave.
         keel_server::raise_file_limit();
         let tls = self.tls_or_warn(listen, risk);
-        keel_s3::Options { listen, tls, recency: options.recency(), patience: options.timeout }
+        keel_s3::Options {
+            listen,
+            tls,
+            recency: options.recency(),
+            patience: options.timeout,
+            is_fresh_once: false,
+        }
     }
 
     /// The files for HTTPS, if they were given. If not, and other machines can reach `listen`, this warns of the

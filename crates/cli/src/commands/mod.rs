@@ -5,6 +5,7 @@ pub mod demo;
 mod files;
 mod gateway;
 pub mod mount;
+pub mod run;
 pub mod s3;
 pub mod serve;
 mod stop;

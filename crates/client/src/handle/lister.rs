@@ -98,8 +98,8 @@ impl<'a> Lister<'a> {
         };
         let mut page = self.user.list_at(&self.prefix, paging, moment, *recency).await?;
         if is_too_old(&page) {
-            // The moment may be one that another client has seen.
-            page = self.user.list_at(&self.prefix, paging, moment, Recency::Fresh).await?;
+            // The moment may be one that another client has seen, even since this user's start.
+            page = self.user.since_now().list_at(&self.prefix, paging, moment, Recency::Fresh).await?;
         }
         if is_too_old(&page) {
             return Err(Error::KeepsMoving);

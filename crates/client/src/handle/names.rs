@@ -71,10 +71,12 @@ impl User {
             return Err(Error::ReadOnly);
         }
         let meant = || self.client.known_project(name).filter(|known| self.means(name) == Some(known.id));
-        if let (Some(project), Recency::Fresh) = (meant(), recency) {
-            self.try_to_confirm(&Key::new(project.id, ""), name).await;
-        } else if let Some(project) = meant() {
-            self.glance_at_name(project.id, name, recency).await;
+        if let Some(project) = meant() {
+            let key = Key::new(project.id, "");
+            match self.recency_for(&key, recency) {
+                Recency::Fresh => _ = self.try_to_confirm(&key, name).await,
+                recency => self.glance_at_name(project.id, name, recency).await,
+            }
         }
         let project = match meant() {
             Some(project) => project,

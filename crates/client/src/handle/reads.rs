@@ -9,6 +9,7 @@ use keel_proof::{Found, Invalid, Key, Listed, ProjectId, PublicKey, Query, Right
 use keel_wire::reads::Span;
 
 use super::private::stored_span;
+use super::start::Start;
 use super::{Mode, User};
 use crate::core::{Done, Operation, Reading};
 use crate::{Certified, Error, Recency};
@@ -240,7 +241,7 @@ impl User {
         if !borsh::object_length(&query).is_ok_and(|bytes| bytes <= QUERY_BYTES) {
             return Err(Error::Invalid(Invalid::Malformed("a path may have at most 1024 bytes")));
         }
-        let start = self.start.as_ref().filter(|_| is_of_files(&query) && recency == Recency::Fresh);
+        let start = self.start.as_ref().filter(|_| Start::applies_to(&query) && recency == Recency::Fresh);
         let recency = if start.is_some_and(|it| it.covers(key)) { Recency::NEVER_BACKWARD } else { recency };
         let done = self.run(key, Operation::Read { query, span, recency }, READ_PATIENCE).await?;
         let Done::Read(reading) = done else { unreachable!("a read ends in a reading") };

@@ -88,8 +88,8 @@ fn check_new_name(name: &str) -> Result<()> {
 
 /// The bucket's region. It fails unless the user has a right in the project.
 async fn location(account: &Account, bucket: &str) -> Result<Option<String>> {
-    let (_, project) = account.user.open_project(&account.in_keel(bucket), account.recency).await?;
-    account.user.right(project.id, account.recency).await?.ok_or(Error::Denied)?;
+    let (_, project) = account.reader.open_project(&account.in_keel(bucket), account.recency).await?;
+    account.reader.right(project.id, account.recency).await?.ok_or(Error::Denied)?;
     Ok(home_of(account, &project))
 }
 
@@ -206,8 +206,7 @@ pub async fn delete_bucket(
     let shows_no_versions = async {
         // The bucket is looked up here, because only now has the removal refreshed which project the name stands
         // for.
-        let bucket =
-            crate::bucket::Bucket { recency: Recency::Fresh, ..account.bucket(&request.input.bucket).await? };
+        let bucket = account.fresh_bucket(&request.input.bucket).await?;
         if account.user.versioning_at(&bucket.key(""), Recency::Fresh).await? != Versioning::Never
             && bucket.shows_versions("").await?
         {

@@ -23,7 +23,7 @@ impl Bucket<'_> {
         let name = project_key(self.name);
         let claim = async {
             match self.user.stat(&name, Pick::Latest, Recency::NEVER_BACKWARD).await?.value.filter(is_ours) {
-                None => Ok(self.user.stat(&name, Pick::Latest, Recency::Fresh).await?.value),
+                None => Ok(self.user.since_now().stat(&name, Pick::Latest, Recency::Fresh).await?.value),
                 claim => Ok(claim),
             }
         };

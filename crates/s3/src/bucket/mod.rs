@@ -39,6 +39,8 @@ pub struct Account {
     /// at most one such state: its bucket, or the source of its copy.
     earlier: OnceLock<User>,
     floor_store: Arc<FloorStore>,
+    /// The same user, for requests that only read. A job's is fresh once.
+    pub reader: User,
 }
 
 #[derive(Clone, Copy)]
@@ -53,7 +55,7 @@ pub struct Bucket<'a> {
 
 impl Account {
     pub fn new(user: User, floor_store: Arc<FloorStore>, recency: Recency, at: Option<Time>) -> Self {
-        Self { user, recency, at, earlier: OnceLock::new(), floor_store }
+        Self { reader: user.clone(), user, recency, at, earlier: OnceLock::new(), floor_store }
     }
 
     /// ⚠ Runs a request between loading the floors from the user's profile and storing the new ones. So no answer
@@ -68,12 +70,16 @@ impl Account {
 
     /// The bucket of a request that only reads.
     pub async fn bucket<'a>(&'a self, name: &'a str) -> Result<Bucket<'a>> {
-        self.bucket_to_read(name, self.recency).await
+        self.bucket_of(&self.reader, name, self.recency).await
     }
 
     pub async fn bucket_to_read<'a>(&'a self, name: &'a str, recency: Recency) -> Result<Bucket<'a>> {
-        let (reader, project) = self.user.open_project(&self.in_keel(name), recency).await?;
-        let user = if reader.earlier().is_some() { self.earlier.get_or_init(|| reader) } else { &self.user };
+        self.bucket_of(&self.user, name, recency).await
+    }
+
+    async fn bucket_of<'a>(&'a self, user: &'a User, name: &'a str, recency: Recency) -> Result<Bucket<'a>> {
+        let (reader, project) = user.open_project(&self.in_keel(name), recency).await?;
+        let user = if reader.earlier().is_some() { self.earlier.get_or_init(|| reader) } else { user };
         Ok(Bucket { user, project: project.id, name, recency })
     }
 
@@ -86,6 +92,7 @@ impl Account {
     /// The bucket of a request that writes. A write never rests on a stale read, whatever `--max-stale` allows.
     pub async fn fresh_bucket<'a>(&'a self, name: &'a str) -> Result<Bucket<'a>> {
         let project = self.user.project(&self.in_keel(name), Recency::Fresh).await?.id;
+        self.reader.begin_fresh_round(project);
         Ok(Bucket { user: &self.user, project, name, recency: Recency::Fresh })
     }
 }

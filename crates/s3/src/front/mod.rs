@@ -84,7 +84,11 @@ impl Gateway {
         for theirs in [profile].into_iter().chain(others) {
             let (user, floor_store) = options.session(&client, theirs)?;
             let key = AccessKey::of(theirs)?;
-            accounts.push((key.id.clone(), Account::new(user, floor_store, options.recency, at)));
+            let mut account = Account::new(user, floor_store, options.recency, at);
+            if options.is_fresh_once {
+                account.reader = account.user.since_now();
+            }
+            accounts.push((key.id.clone(), account));
             gateway.keys.push(key);
         }
 

@@ -6,7 +6,6 @@ mod tour;
 
 use std::ffi::OsString;
 use std::io::IsTerminal;
-use std::os::unix::process::ExitStatusExt;
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 use std::{env, io, iter};
@@ -19,11 +18,9 @@ use keel_web::Site;
 
 use self::founding::Demo;
 use self::processes::{Scratch, Servers};
+use crate::commands::run::{SIGNALLED, code_of, with_gateway};
 use crate::commands::stop::Stop;
 use crate::commands::user::exit::note;
-
-/// A shell reports this plus the signal's number for a process that a signal ended.
-const SIGNALLED: i32 = 128;
 
 /// The variable that gives the demo's command the web site's sign-in address.
 const WEB_VARIABLE: &str = "KEEL_WEB_URL";
@@ -69,34 +66,26 @@ async fn show(args: &Args, demo: &Demo, servers: &mut Servers) -> Result<i32> {
             note!("keel: {}", servers.next_stopped().await);
         }
     };
-    let Some((program, arguments)) = args.command.split_first() else {
+    if args.command.is_empty() {
         println!("{story}\n{}", tour::what_next(demo, &gateway, address, &own_folder()?));
         return report.await;
-    };
+    }
     if io::stderr().is_terminal() {
         note!("The demo's web site is at {address}");
     }
     tokio::select! {
-        code = run_command(program, arguments, demo, &gateway, address) => code,
+        code = run_command(&args.command, demo, &gateway, address) => code,
         never = report => never,
     }
 }
 
-async fn run_command(
-    program: &OsString,
-    arguments: &[OsString],
-    demo: &Demo,
-    gateway: &Gateway,
-    web_address: &str,
-) -> Result<i32> {
+async fn run_command(words: &[OsString], demo: &Demo, gateway: &Gateway, web_address: &str) -> Result<i32> {
     let path = env::var_os("PATH").unwrap_or_default();
     let path = env::join_paths(iter::once(own_folder()?).chain(env::split_paths(&path)))?;
-    let mut command = tokio::process::Command::new(program);
-    command.args(arguments).env("PATH", path).env(HOME_VARIABLE, demo.profile.folder()).kill_on_drop(true);
-    command.envs(gateway.environment(&gateway.keys()[0])).envs(gateway.rclone_environment());
-    command.env(WEB_VARIABLE, web_address);
-    let status = command.status().await.with_context(|| format!("cannot run {}", program.display()))?;
-    Ok(status.code().unwrap_or_else(|| SIGNALLED + status.signal().unwrap_or_default()))
+    let mut command = with_gateway(words, gateway);
+    command.env("PATH", path).env(HOME_VARIABLE, demo.profile.folder()).env(WEB_VARIABLE, web_address);
+    let status = command.status().await.with_context(|| format!("cannot run {}", words[0].display()))?;
+    Ok(code_of(status))
 }
 
 /// The folder that holds this `keel` program.

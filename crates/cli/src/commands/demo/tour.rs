@@ -100,6 +100,8 @@ pub fn what_next(demo: &Demo, gateway: &Gateway, web_address: &str, program_fold
          keel mount --background keel://{PROJECT} keel-{PROJECT}\n  \
          echo more >> keel-{PROJECT}/{PATH}\n  \
          keel unmount keel-{PROJECT}\n\n\
+         Or from Python, with Keel's wheel:\n\n  \
+         python3 -c 'import keel; print(keel.Keel().project(\"{PROJECT}\").read(\"{PATH}\"))'\n\n\
          Or with any S3 tool:\n\n  \
          {exports}aws s3 ls s3://{PROJECT}\n\n\
          Ready. Press Ctrl-C to stop.",

@@ -1,0 +1,126 @@
+//! `keel run`: one job, with an S3 gateway that is fresh once (rule Q6).
+
+use std::ffi::OsString;
+use std::fs::File;
+use std::os::unix::process::ExitStatusExt;
+use std::process::{ExitCode, ExitStatus};
+use std::{env, io};
+
+use anyhow::Result;
+use futures_util::FutureExt;
+use futures_util::future::select_all;
+use keel_s3::Gateway;
+use rustix::process::{Pid, Signal, getpgrp, kill_process};
+use tokio::process::{Child, Command};
+use tokio::signal::unix::{Signal as Listener, SignalKind, signal};
+
+use super::user::Options;
+use super::user::exit::note;
+
+/// A shell reports this plus the signal's number for a process that a signal ended.
+pub const SIGNALLED: i32 = 128;
+
+/// A shell's codes for a command that it cannot run, and for one that it cannot find.
+const CANNOT_RUN: u8 = 126;
+const NOT_FOUND: u8 = 127;
+
+/// The signals with which people and schedulers stop or warn a job.
+const PASSED_ON: [Signal; 6] =
+    [Signal::TERM, Signal::HUP, Signal::INT, Signal::QUIT, Signal::USR1, Signal::USR2];
+
+/// Run a job that reads at the speed of your own site, through S3 or through keel:// in Python.
+///
+/// The job sees every save that ended before it began, and its own, and never anything older than it has seen. It may
+/// miss what others save while it runs.
+#[derive(clap::Args)]
+#[command(after_help = "It exits with the command's code.
+
+Examples:
+  keel run -- python3 analyse.py
+  keel run -- aws s3 sync s3://demo/inputs inputs")]
+pub struct Args {
+    /// The program and its arguments.
+    #[arg(required = true, trailing_var_arg = true)]
+    command: Vec<OsString>,
+}
+
+pub fn run(args: &Args, options: &Options) -> Result<ExitCode> {
+    keel_server::log_to_stderr();
+    let (recency, patience) = (options.recency(), options.timeout);
+    let settings = keel_s3::Options { recency, patience, is_fresh_once: true, ..Default::default() };
+    let gateway = Gateway::start(&options.profile()?, &[], &settings)?;
+    let mut command = with_gateway(&args.command, &gateway);
+    command.env(keel::JOB_VARIABLE, "1").envs(options.site.iter().map(|site| ("KEEL_SITE", site)));
+    tokio::runtime::Builder::new_current_thread().enable_all().build()?.block_on(async {
+        let listeners = listen()?;
+        let job = match command.spawn() {
+            Ok(job) => job,
+            Err(error) => {
+                note!("keel: cannot run {}: {error}", args.command[0].display());
+                return Ok(
+                    if error.kind() == io::ErrorKind::NotFound { NOT_FOUND } else { CANNOT_RUN }.into()
+                );
+            }
+        };
+        // Only now, so that the job inherits the user's own limit.
+        keel_server::raise_file_limit();
+        Ok(ExitCode::from(code_of(pass_signals_on(job, listeners).await?) as u8))
+    })
+}
+
+/// A command whose S3 tools reach this gateway, as its first user.
+pub fn with_gateway(words: &[OsString], gateway: &Gateway) -> Command {
+    let mut command = Command::new(&words[0]);
+    command.args(&words[1..]).kill_on_drop(true);
+    command.envs(gateway.environment(&gateway.keys()[0])).envs(gateway.rclone_environment());
+    // ⚠ With another store's endpoint, or through a proxy, files would leave this machine in the clear.
+    command.env_remove("AWS_ENDPOINT_URL_S3").env_remove("AWS_SESSION_TOKEN");
+    for (name, other) in [("no_proxy", "NO_PROXY"), ("NO_PROXY", "no_proxy")] {
+        match env::var(name).or_else(|_| env::var(other)).unwrap_or_default().as_str() {
+            "*" => command.env(name, "*"),
+            hosts => command.env(name, format!("{hosts},127.0.0.1").trim_start_matches(',')),
+        };
+    }
+    command
+}
+
+/// The code that a shell would report.
+pub fn code_of(status: ExitStatus) -> i32 {
+    status.code().unwrap_or_else(|| SIGNALLED + status.signal().unwrap_or_default())
+}
+
+/// A signal that is ignored, as under `nohup`, is left so. The job then ignores it too.
+fn listen() -> io::Result<Vec<(Signal, Listener)>> {
+    let heeded = PASSED_ON.into_iter().filter(|it| *it == Signal::TERM || !is_ignored(*it));
+    heeded.map(|it| Ok((it, signal(SignalKind::from_raw(it.as_raw()))?))).collect()
+}
+
+#[expect(unsafe_code, reason = "no safe call reads a signal's action")]
+fn is_ignored(signal: Signal) -> bool {
+    // SAFETY: zeros are a valid action, and with no new action the call only fills in the old one.
+    unsafe {
+        let mut old: libc::sigaction = std::mem::zeroed();
+        libc::sigaction(signal.as_raw(), std::ptr::null(), &mut old);
+        old.sa_sigaction == libc::SIG_IGN
+    }
+}
+
+/// Waits for the job, which can so go on saving after it has been told to stop.
+async fn pass_signals_on(mut job: Child, mut listeners: Vec<(Signal, Listener)>) -> io::Result<ExitStatus> {
+    loop {
+        let signals = listeners.iter_mut().map(|(it, listener)| Box::pin(listener.recv().map(|_| *it)));
+        let received = tokio::select! {
+            status = job.wait() => return status,
+            (received, ..) = select_all(signals) => received,
+        };
+        // A terminal sends its keys to the job too, and many programs give up cleaning up at a second one.
+        let is_typed = [Signal::INT, Signal::QUIT].contains(&received) && is_in_foreground();
+        if let Some(job) = job.id().and_then(|id| Pid::from_raw(id as i32)).filter(|_| !is_typed) {
+            _ = kill_process(job, received);
+        }
+    }
+}
+
+fn is_in_foreground() -> bool {
+    File::open("/dev/tty").is_ok_and(|terminal| rustix::termios::tcgetpgrp(terminal) == Ok(getpgrp()))
+}

@@ -1,0 +1,53 @@
+//! `keel run`, and the commands that name many files. What a job reads is tested with S3 tools and with Python.
+
+use std::fs;
+use std::io::{BufRead, BufReader};
+use std::process::Stdio;
+
+use rustix::process::Signal;
+
+use crate::harness::{Cluster, Process, fails, succeeds};
+
+#[test]
+fn a_job_has_its_own_exit_code_and_signals_and_no_other_stores_endpoint() {
+    let cluster = Cluster::start();
+    let shell = |script| cluster.keel(&["run", "--site", "tokyo", "--", "sh", "-c", script]);
+    fails(&mut shell("echo why >&2; exit 42"), 42, "why");
+    fails(&mut shell("kill -KILL $$"), 137, "");
+    fails(&mut cluster.keel(&["run", "no-such-program", "--json"]), 127, "cannot run no-such-program");
+    assert_eq!(succeeds(&mut cluster.keel(&["run", "echo", "--json", "--site"])), "--json --site\n");
+
+    let mut tell = shell("echo $KEEL_SITE $no_proxy $AWS_ENDPOINT_URL_S3$AWS_SESSION_TOKEN");
+    tell.envs([("no_proxy", "lab"), ("AWS_ENDPOINT_URL_S3", "other"), ("AWS_SESSION_TOKEN", "other")]);
+    assert_eq!(succeeds(&mut tell), "tokyo lab,127.0.0.1\n");
+
+    // The gateway still answers a job that has been told to stop.
+    let mut job = shell(
+        "trap 'curl -s -o /dev/null $AWS_ENDPOINT_URL && exit 99; exit 1' TERM; echo; while sleep 0.1; do :; done",
+    );
+    let mut job = Process(job.stdout(Stdio::piped()).spawn().unwrap());
+    BufReader::new(job.0.stdout.as_mut().unwrap()).read_line(&mut String::new()).unwrap();
+    job.signal(Signal::TERM);
+    assert_eq!(job.0.wait().unwrap().code(), Some(99));
+}
+
+#[test]
+fn many_named_files_come_in_their_order_as_far_as_the_first_that_is_missing() {
+    let cluster = Cluster::start();
+    let text = |file: usize| format!("{file}\n").repeat(if file % 200 == 7 { 5_000_000 } else { file % 3 });
+    fs::create_dir(cluster.folder().join("in")).unwrap();
+    (0..600).for_each(|file| fs::write(cluster.folder().join(format!("in/{file}")), text(file)).unwrap());
+    succeeds(&mut cluster.keel(&["cp", "-r", "in", "keel://demo/in"]));
+    let addresses = Vec::from_iter((0..600).rev().map(|file| format!("keel://demo/in/{file}")));
+
+    let mut cat = cluster.keel(&["cat"]);
+    let output = cat.args(&addresses).args(["keel://demo/absent", "keel://demo/in/1"]).output().unwrap();
+    assert!(output.stdout == String::from_iter((0..600).rev().map(text)).into_bytes());
+    assert!(!output.status.success() && String::from_utf8_lossy(&output.stderr).contains("demo/absent"));
+
+    fails(cluster.keel(&["cp"]).args(&addresses).args(["keel://demo/absent", "out/"]), 3, "demo/absent");
+    assert!(!cluster.folder().join("out").exists());
+    succeeds(cluster.keel(&["cp"]).args(&addresses).arg("out/"));
+    let copy = |file| fs::read_to_string(cluster.folder().join(format!("out/{file}"))).unwrap();
+    assert!((0..600).all(|file| copy(file) == text(file)));
+}
