@@ -68,7 +68,9 @@ def ring_steps(state: State) -> Iterator[State]:
     for file, tip in enumerate(state.tips):
         yield grow(tip._replace(born=(*tip.born[:file], len(tip.path) + 1, *tip.born[file + 1 :])))
         if file > tip.files.start:
-            yield grow(tip._replace(files=range(tip.files.start, file)), tip._replace(files=range(file, tip.files.stop)))
+            yield grow(
+                tip._replace(files=range(tip.files.start, file)), tip._replace(files=range(file, tip.files.stop))
+            )
     # A watcher whose floor is dropped stops, and is started again from its cursor.
     yield from (grow(old)._replace(file=0, stretch=None) for old in state.headers if old not in state.tips)
 

@@ -163,7 +163,9 @@ def file_breach(file: File, weakening: str) -> str | None:
     if any(counted.count(file.truth[it]) != 1 for it in file.snapshots if it < file.height and file.truth[it]):
         return "a snapshot's bytes do not count exactly once"
     wanted = {0} | {file.truth[it] for it in file.snapshots if it < file.height}
-    if any(is_needed(file, it, weakening) for it in file.pinned if not it.is_replaced_again and it.content not in wanted):
+    if any(
+        is_needed(file, it, weakening) for it in file.pinned if not it.is_replaced_again and it.content not in wanted
+    ):
         return "a version is held that no snapshot has"
     return None
 

@@ -1,7 +1,8 @@
 //! Runs the core over the network. The driver makes no decisions.
 //!
 //! The core has no tokio task of its own. A caller, a link or the timer takes the lock, gives the core one input,
-//! releases the lock, and carries out the core's outputs. So a reply is handled on the thread that received it.
+//! releases the lock, and carries out the core's outputs. So a reply is handled on the thread that received it, unless
+//! it is large. Hashes and signatures are checked before the lock is taken, so several cores can verify at once.
 
 use std::collections::{BTreeSet, HashMap};
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError, Weak};
@@ -10,16 +11,23 @@ use std::time::Duration;
 use keel_machine::{Instant, Now};
 use keel_net::{Dialled, Endpoint, LinkError, LinkEvent};
 use keel_proof::{Key, ServerId};
+use keel_wire::reply::Reply;
 use keel_wire::{Lane, Message, Tag};
 use tokio::runtime::Handle;
-use tokio::sync::{Notify, oneshot, watch};
+use tokio::sync::{Notify, Semaphore, oneshot, watch};
 
 use crate::Error;
-use crate::core::{ClusterView, Core, Done, Operation, Output, Session};
+use crate::core::{CheckAhead, ClusterView, Core, Done, Operation, Output, Session};
 
 /// A client that uses more servers than this opens its links for large content only on demand. Each such link would
 /// seldom be used, and together they would double the client's open files.
 const MOST_WARM_FOR_BULK: usize = 128;
+
+/// A reply with this many bytes is hashed on another thread, so that its link can go on reading.
+const HANDED_OVER_BYTES: usize = 128 * 1024;
+
+/// The most replies that wait for such a thread. Beyond that, a link does the work itself, and so reads no faster.
+const MOST_HAND_OVERS: usize = 8;
 
 pub(crate) struct Driver {
     state: Mutex<State>,
@@ -28,6 +36,7 @@ pub(crate) struct Driver {
     settled: watch::Sender<BTreeSet<ServerId>>,
     endpoint: Endpoint,
     runtime: Handle,
+    hand_overs: Arc<Semaphore>,
     born: std::time::Instant,
     alarm: Arc<Notify>,
     layout_outdated: Arc<Notify>,
@@ -51,6 +60,7 @@ impl Driver {
             settled: watch::Sender::default(),
             endpoint,
             runtime: Handle::current(),
+            hand_overs: Arc::new(Semaphore::new(MOST_HAND_OVERS)),
             born: std::time::Instant::now(),
             alarm: Arc::default(),
             layout_outdated,
@@ -169,11 +179,31 @@ impl Driver {
         self.step(|state, now, out| state.core.link(now, server, true, out));
     }
 
+    /// Hashes a reply's bytes and checks its signatures outside the lock, and then gives it to the core.
+    fn receive(self: &Arc<Self>, server: ServerId, tag: Tag, reply: Reply) {
+        let check =
+            CheckAhead::suits(&reply).then(|| lock(&self.state).core.check_ahead(server, tag, &reply));
+        let Some(check) = check.flatten() else {
+            return self.step(|state, now, out| state.core.receive(now, server, tag, reply, out));
+        };
+        let is_large = check.bytes_to_hash() >= HANDED_OVER_BYTES;
+        let driver = Arc::clone(self);
+        let work = move || {
+            let hashed = check.run(&reply);
+            driver.step(|state, now, out| state.core.receive_checked(now, server, tag, (reply, hashed), out));
+        };
+        match is_large.then(|| Arc::clone(&self.hand_overs).try_acquire_owned()) {
+            Some(Ok(place)) => drop(self.runtime.spawn(async move {
+                work();
+                drop(place);
+            })),
+            _ => work(),
+        }
+    }
+
     fn hear(self: &Arc<Self>, server: ServerId, lane: Lane, event: LinkEvent) {
         let up = match event {
-            LinkEvent::Message(Message::Reply(tag, reply)) => {
-                return self.step(|state, now, out| state.core.receive(now, server, tag, reply, out));
-            }
+            LinkEvent::Message(Message::Reply(tag, reply)) => return self.receive(server, tag, reply),
             LinkEvent::Message(_) | LinkEvent::Down(LinkError::Idle) => return,
             LinkEvent::Up => true,
             LinkEvent::Down(why) => {

@@ -7,7 +7,18 @@ _Guard: TypeAlias = tuple[int | None, bool]
 _Version: TypeAlias = tuple[int, str, int, tuple[int, str] | None, dict[str, bytes]]
 _Entry: TypeAlias = tuple[str, _Kind, int, int | None, int | None, _Version | None]
 
-__all__ = ["JOB_VARIABLE", "VERSION", "Call", "Completions", "Keel", "Listing", "Project", "Reader", "Writer", "connect"]
+__all__ = [
+    "JOB_VARIABLE",
+    "VERSION",
+    "Call",
+    "Completions",
+    "Keel",
+    "Listing",
+    "Project",
+    "Reader",
+    "Writer",
+    "connect",
+]
 
 VERSION: str
 JOB_VARIABLE: str

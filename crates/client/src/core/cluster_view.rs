@@ -33,6 +33,8 @@ pub struct ClusterView {
     directory: Arc<Directory>,
     site: SiteId,
     verifier: Verifier,
+    /// The slice of the reply that is being received, if it was hashed ahead.
+    pub(super) hashed: super::Hashed,
     entropy: Hash,
     draws: u64,
     pub(super) rings: BTreeMap<RingId, Ring>,
@@ -87,6 +89,7 @@ impl ClusterView {
             directory: Arc::clone(&directory),
             site,
             verifier,
+            hashed: Default::default(),
             entropy,
             draws: 0,
             rings: BTreeMap::new(),

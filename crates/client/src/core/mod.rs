@@ -5,6 +5,7 @@
 
 #![warn(clippy::disallowed_methods, clippy::iter_over_hash_type)]
 
+mod ahead;
 mod cluster_view;
 mod content;
 mod floors;
@@ -29,6 +30,7 @@ use keel_wire::Tag;
 use keel_wire::reply::Reply;
 
 use crate::Error;
+pub use ahead::{CheckAhead, Hashed};
 pub use cluster_view::ClusterView;
 use content::{Fetch, GetReceipts, PutChunk, Save};
 pub use content::{Window, Windows};
@@ -231,6 +233,29 @@ impl Core {
             self.cluster_view.windows_to_check.push(ring);
         }
         Some(call)
+    }
+
+    /// The work on this reply that can be done without the core, if the reply is wanted.
+    pub fn check_ahead(&self, from: ServerId, tag: Tag, reply: &Reply) -> Option<CheckAhead> {
+        let ring = self.pending.get(&tag).filter(|pending| pending.owed.has(from))?.ring;
+        let view = &self.cluster_view;
+        let signers = matches!(reply, Reply::Answer { .. })
+            .then(|| (view.verifier().clone(), Arc::clone(view.committee(ring))));
+        Some(CheckAhead { signers, slice: CheckAhead::slice_of(reply) })
+    }
+
+    /// As [`Self::receive`], with the result of [`CheckAhead::run`].
+    pub fn receive_checked(
+        &mut self,
+        now: Now,
+        from: ServerId,
+        tag: Tag,
+        (reply, hashed): (Reply, Hashed),
+        out: &mut Vec<Output>,
+    ) {
+        self.cluster_view.hashed = hashed;
+        self.receive(now, from, tag, reply, out);
+        self.cluster_view.hashed = Hashed::default();
     }
 
     pub fn receive(&mut self, now: Now, from: ServerId, tag: Tag, reply: Reply, out: &mut Vec<Output>) {

@@ -28,6 +28,10 @@ impl Owed {
         }
     }
 
+    pub fn has(&self, from: ServerId) -> bool {
+        self.0.get(&from).is_some_and(|owed| *owed > 0)
+    }
+
     /// Counts a reply. False if it is to be dropped. A refusal with nothing to verify is free.
     pub fn take(&mut self, from: ServerId, reply: &Reply) -> bool {
         if matches!(reply, Reply::Declined(why) if !matches!(why, Declined::NotHere(_))) {

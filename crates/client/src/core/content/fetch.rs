@@ -48,8 +48,8 @@ impl Fetch {
 
     /// The inner error blames no server. In a private project a chunk's size is only its writer's word, and an
     /// honest slice does not verify against a false size.
-    fn judge_slice(&self, slice: Slice) -> Result<Result<Blob, Error>, Invalid> {
-        match (self.verify(slice.clone()), &self.need) {
+    fn judge_slice(&self, ctx: &Ctx, slice: Slice) -> Result<Result<Blob, Error>, Invalid> {
+        match (self.verify(ctx, slice.clone()), &self.need) {
             (Err(why), Need::Data(piece)) if self.is_whole_and_private(piece) => {
                 if Hash::of_bytes(&slice.0) == piece.hash {
                     Ok(Err(PrivacyError::Malformed.into()))
@@ -62,11 +62,11 @@ impl Fetch {
         }
     }
 
-    fn verify(&self, slice: Slice) -> Result<Blob, Invalid> {
+    fn verify(&self, ctx: &Ctx, slice: Slice) -> Result<Blob, Invalid> {
         match &self.need {
             Need::Index(hash) if Hash::of_bytes(&slice.0) == *hash => Ok(slice.0),
             Need::Index(_) => Err(Invalid::Content),
-            Need::Data(piece) => Ok(slice.verify(piece.hash, piece.size, piece.range.clone())?.into_inner()),
+            Need::Data(piece) => ctx.cluster_view.hashed.verify(&slice, piece),
         }
     }
 }
@@ -101,7 +101,7 @@ impl Question for Fetch {
         reply: Reply,
     ) -> Result<Result<Done, Error>, ServerError> {
         match reply {
-            Reply::Slice(slice) => Ok(self.judge_slice(slice)?.map(Done::Fetched)),
+            Reply::Slice(slice) => Ok(self.judge_slice(ctx, slice)?.map(Done::Fetched)),
             Reply::Declined(declined) => Err(ctx.declined(self.ring, declined)),
             // The right was proved when the version was read. This server may not have heard of it.
             Reply::Denied { .. } => Err(ServerError::Declined(Declined::NoContent)),

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use keel_proof::ProjectId;
-use keel_proof::content::Slice;
+use keel_proof::content::{Piece, Slice};
 use keel_proof::limits::{LEAP, OUTCOME_RETENTION};
 use keel_proof::map::Node;
 use keel_proof::state::{MOST_MARKS, Past};
@@ -193,7 +193,7 @@ impl Read {
         if let Err(loss) = kept {
             return Ok(Err(loss));
         }
-        let bytes = self.bytes(&found, slice)?;
+        let bytes = self.bytes(ctx, &found, slice)?;
         self.session.saw(&provenance.certificate.header, &past);
         Ok(match self.query {
             Query::Outcome(request) => recalled(Ticket::new(&self.key, request), &found, provenance),
@@ -265,7 +265,7 @@ impl Read {
 
     /// Verifies the bytes that came with a version. `None` if none were asked for, or the content has several
     /// chunks.
-    fn bytes(&self, found: &Found, slice: Option<Slice>) -> Result<Option<Blob>, ServerError> {
+    fn bytes(&self, ctx: &Ctx, found: &Found, slice: Option<Slice>) -> Result<Option<Blob>, ServerError> {
         let (Some(span), Found::Version(Some(Version { content: Some(content), .. }))) = (self.span, found)
         else {
             return Ok(None);
@@ -277,7 +277,8 @@ impl Read {
             return Ok(None);
         }
         let slice = slice.ok_or(ServerError::Declined(Declined::NoContent))?;
-        Ok(Some(slice.verify(content.root, content.size, span.start..span.end)?.into_inner()))
+        let piece = Piece { hash: content.root, size: content.size, offset: 0, range: span.start..span.end };
+        Ok(Some(ctx.cluster_view.hashed.verify(&slice, &piece)?))
     }
 }
 
