@@ -49,7 +49,18 @@ enum Command {
     },
 }
 
-fn main() -> ExitCode {
+/// Exits without running C's destructors. Once that of the TLS library has run, a thread that begins its first
+/// handshake aborts the process, and the command's own exit code would be lost.
+#[expect(unsafe_code, reason = "the standard library has no `_exit`")]
+fn main() {
+    let code = run();
+    let number = (0..=u8::MAX).find(|number| ExitCode::from(*number) == code).expect("a code is one byte");
+    _ = std::io::stdout().flush();
+    // SAFETY: it only ends the process.
+    unsafe { libc::_exit(number.into()) }
+}
+
+fn run() -> ExitCode {
     let Cli { command, options } = Cli::parse();
     let result = match command {
         Command::User(command) => commands::user::run(&command, &options),

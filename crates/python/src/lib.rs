@@ -15,6 +15,7 @@ use call::Call;
 
 #[pymodule]
 fn _native(module: &Bound<'_, PyModule>) -> PyResult<()> {
+    process::stop_threads_at_exit(module.py());
     module.add("VERSION", env!("CARGO_PKG_VERSION"))?;
     module.add("JOB_VARIABLE", keel::JOB_VARIABLE)?;
     module.add_function(wrap_pyfunction!(project::connect, module)?)?;

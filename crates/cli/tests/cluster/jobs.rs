@@ -14,7 +14,10 @@ fn a_job_has_its_own_exit_code_and_signals_and_no_other_stores_endpoint() {
     let shell = |script| cluster.keel(&["run", "--site", "tokyo", "--", "sh", "-c", script]);
     fails(&mut shell("echo why >&2; exit 42"), 42, "why");
     fails(&mut shell("kill -KILL $$"), 137, "");
-    fails(&mut cluster.keel(&["run", "no-such-program", "--json"]), 127, "cannot run no-such-program");
+    // Such a command ends while its first links are being made. About one in thirty would abort at a plain exit.
+    for _ in 0..150 {
+        fails(&mut cluster.keel(&["run", "no-such-program", "--json"]), 127, "cannot run no-such-program");
+    }
     assert_eq!(succeeds(&mut cluster.keel(&["run", "echo", "--json", "--site"])), "--json --site\n");
 
     let mut tell = shell("echo $KEEL_SITE $no_proxy $AWS_ENDPOINT_URL_S3$AWS_SESSION_TOKEN");
