@@ -289,6 +289,7 @@ impl Reconciler {
     ) {
         let Some(snapshot) = ctx.seats.get(pass.ring).cloned() else { return };
         let was_counting = pass.is_counting();
+        pass.refill.pause = if pass.earned >= STEPS { Duration::ZERO } else { self.periods.tick };
         pass.poll(now, &snapshot, ctx, out);
         if was_counting && !pass.is_counting() {
             if pass.purpose != Purpose::Collect {
@@ -322,7 +323,12 @@ impl Reconciler {
     }
 
     pub fn deadline(&self) -> Option<Instant> {
-        self.passes.iter().filter_map(Pass::deadline).chain(self.next_due().map(|(due, _)| due)).min()
+        self.passes
+            .iter()
+            .flat_map(|pass| [pass.deadline(), pass.refill.deadline()])
+            .flatten()
+            .chain(self.next_due().map(|(due, _)| due))
+            .min()
     }
 
     /// Withdraws the result of the ring's last pass.

@@ -20,10 +20,13 @@ use keel_proof::{Blob, EpochChain, ProjectId, ServerId};
 use crate::aside::Aside;
 use crate::ctx::Ctx;
 use crate::fetch::Fetched;
-use survey::{Findings, Missing, STEP_CHUNKS, Walk};
+use survey::{Findings, Missing, Walk};
 
 pub use survey::Survey;
 pub use transfers::Transfers;
+
+/// About this many contents wait to be walked, and this many chunks to be asked for.
+const QUEUED: usize = 1024;
 
 /// Nothing more is asked for while this much waits for a sync, behind which a receipt's sync would have to wait.
 const UNSYNCED_BYTES: usize = 16 << 20;
@@ -34,13 +37,16 @@ const UNSYNCED_BYTES: usize = 16 << 20;
 const SILENCE: Duration = Duration::from_secs(10);
 
 /// So many of the latest lacking contents are remembered, in order to count each only once.
-const REMEMBERED: usize = 16 * STEP_CHUNKS;
+const REMEMBERED: usize = 16 * QUEUED;
 
 pub struct Refill {
     class: PrefetchClass,
     /// `None` while a step has it.
     pub survey: Option<Survey>,
     step: Option<Aside<(Survey, Findings)>>,
+    /// The least time from one step to the next.
+    pub pause: Duration,
+    next_step: Instant,
     walks: VecDeque<Walk>,
     contents_added: u64,
     /// The missing chunks, each with every place where it was missed.
@@ -84,6 +90,8 @@ impl Refill {
             class,
             survey: Some(Survey::default()),
             step: None,
+            pause: Duration::ZERO,
+            next_step: Instant::default(),
             walks,
             contents_added: 0,
             wanted,
@@ -103,11 +111,17 @@ impl Refill {
     }
 
     pub fn has_room(&self) -> bool {
-        self.walks.len() < STEP_CHUNKS
+        self.walks.len() < QUEUED
     }
 
     pub fn is_idle(&self) -> bool {
         self.step.is_none() && self.walks.is_empty() && self.wanted.is_empty()
+    }
+
+    /// When the next step is due.
+    pub fn deadline(&self) -> Option<Instant> {
+        (self.step.is_none() && !self.walks.is_empty() && self.unasked.len() < QUEUED)
+            .then_some(self.next_step)
     }
 
     /// `epoch_chain` is that of the contents' ring.
@@ -131,9 +145,10 @@ impl Refill {
             }
         }
         self.ask(now, epoch_chain, ctx);
-        let is_needed = !self.walks.is_empty() && self.unasked.len() < STEP_CHUNKS;
-        if let Some(mut survey) = self.survey.take_if(|_| is_needed) {
-            let walks = self.walks.drain(..self.walks.len().min(STEP_CHUNKS)).collect();
+        let is_due = self.deadline().is_some_and(|at| at <= now);
+        if let Some(mut survey) = self.survey.take_if(|_| is_due) {
+            self.next_step = now + self.pause;
+            let walks = self.walks.drain(..self.walks.len().min(QUEUED)).collect();
             self.step = Some(Aside::start(self.class, out, move |disk| {
                 let findings = survey.step(disk, walks);
                 (survey, findings)

@@ -9,8 +9,8 @@ use keel_proof::content::{ChunkId, DistinctWalk, Visited};
 use crate::listing::Listing;
 
 /// A step ends after this many chunks. One that is read counts for `READ_COST` of them.
-pub const STEP_CHUNKS: usize = 1024;
-const READ_COST: usize = 64;
+const STEP_CHUNKS: usize = 256;
+const READ_COST: usize = 16;
 
 /// The assumed size of an index. An index does not list the sizes of its child indexes.
 const INDEX_BYTES: u64 = 8 << 10;

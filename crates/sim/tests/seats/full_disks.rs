@@ -67,6 +67,18 @@ fn a_copy_stops_at_the_reserve_and_the_member_catches_up_once_there_is_room() {
 }
 
 #[test]
+fn a_backfill_stops_at_the_reserve_though_it_has_asked_for_more() {
+    let mut sim = without_history(&[]);
+    sim.resize_disk(SMALL, 20 * MB);
+    sim.lose(|_, to, message| to == Node::Server(SMALL) && matches!(message, Message::Chunks(_)));
+    save_new(&mut sim, "large", 30 * MB);
+    sim.reconnect();
+    sim.run_for(secs(20));
+    let used = sim.disk_used(SMALL);
+    assert!((17 * MB..20 * MB).contains(&used), "{used} bytes are on a disk of 20 MB");
+}
+
+#[test]
 fn a_joiner_without_room_takes_no_seat_until_it_has_room() {
     let mut sim = without_history(&[3]);
     let joiner = sim.shape.spare(0);
