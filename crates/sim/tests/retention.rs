@@ -175,7 +175,9 @@ fn what_a_slow_copy_has_fetched_is_spared_by_a_reconciliation_of_the_old_state()
     sim.reconnect();
     let last = Hash::of_bytes(&contents[99]);
     sim.lose(move |_, _, message| match message {
-        Message::Chunks(ToChunks::Member { chunk, message: Transfer::Here(_), .. }) => chunk.hash == last,
+        Message::Chunks(ToChunks::Member { chunk, message: Transfer::Here(_) | Transfer::Lack, .. }) => {
+            chunk.hash == last
+        }
         _ => false,
     });
     sim.run_for(secs(25));
@@ -235,7 +237,10 @@ fn a_copy_ends_though_a_version_expires_meanwhile_and_one_member_is_silent() {
 
     // A real state transfer takes hours to reach its last chunk. This one takes a minute.
     sim.lose(|_, _, message| {
-        matches!(message, Message::Chunks(ToChunks::Member { message: Transfer::Here(_), .. }))
+        matches!(
+            message,
+            Message::Chunks(ToChunks::Member { message: Transfer::Here(_) | Transfer::Lack, .. })
+        )
     });
     sim.start(copier);
     sim.run_for(secs(5));
@@ -412,7 +417,10 @@ fn a_copy_during_which_the_time_falls_back_misses_no_content() {
 
     // The copy's first round lasts until the clocks are right again.
     sim.lose(|_, _, message| {
-        matches!(message, Message::Chunks(ToChunks::Member { message: Transfer::Here(_), .. }))
+        matches!(
+            message,
+            Message::Chunks(ToChunks::Member { message: Transfer::Here(_) | Transfer::Lack, .. })
+        )
     });
     sim.start(copier);
     sim.run_for(secs(5));
