@@ -68,6 +68,9 @@ Then come the problem, the options, the figures, and our wrong guesses. Those ar
 - [A map larger than memory](a-map-larger-than-memory.md): dry runs on other threads, only while the disk is cold
 - [The store](the-store.md), and [one file for a vote](one-file-for-a-vote.md): what a sync waits for
 - [Copying a state](copying-a-state.md): when the descent may stop, and when a chunk is given up
+- [Disks that seek](disks-that-seek.md): one bounded share for background reads, tables for packs, and the memory of checkpoints
+- [One refill](one-refill.md): fetching a member's content from all the others
+- [Content folders, and a cache that lasts](content-folders.md): an unmounted disk is not an empty one
 - [Catching up with a busy ring](catching-up-with-a-busy-ring.md): ranges of blocks, oldest first, each with a certificate
 - [Repeated chunks](repeated-chunks.md): a megabyte that describes gigabytes
 - [Collecting abandoned uploads](collecting-abandoned-uploads.md), and [expiring versions](expiring-and-collecting.md): getting space back
