@@ -171,6 +171,10 @@ impl Consensus {
                 }
             }
             (Peer::Client(link), ToConsensus::GetStatus(tag)) => {
+                // A survey takes only a new certificate as proof that a ring is saving.
+                self.replicas
+                    .iter_mut()
+                    .for_each(|replica| replica.on_watched(ctx, keel_machine::IDLE_BLOCK_INTERVAL));
                 ctx.reply(link, tag, report::page(ctx, &self.replicas, None, &self.doubts))
             }
             (Peer::Client(link), ToConsensus::GetMoreStatus(tag, cursor)) => {

@@ -26,6 +26,8 @@ pub struct Shape {
     pub users_a_site: usize,
     /// The number of projects. Each has a ring of its own, besides the catalog's.
     pub projects: usize,
+    /// How many of the last projects are not created, until [`crate::Sim::create_project`] is called.
+    pub unused_rings: usize,
     /// The site of each secondary. They are numbered after the primaries.
     pub secondaries: Vec<SiteId>,
     /// The site of each primary that is in no ring at first. They are numbered after the secondaries.
@@ -63,6 +65,7 @@ impl Shape {
             memberless: 0,
             users_a_site: 1,
             projects: 1,
+            unused_rings: 0,
             secondaries: vec![SiteId(0); 2],
             spares: Vec::new(),
             twins: Vec::new(),

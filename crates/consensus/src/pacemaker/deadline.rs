@@ -5,7 +5,7 @@
 //! [`Grace`], and once the grace is gone we complain. The leader's duties are:
 //!
 //! - to send heartbeats;
-//! - to certify a block in a new view, and after that a block each second;
+//! - to certify a block in a new view, and after that a block each second, or every four while the ring has no project;
 //! - to certify each guaranteed request that we forward.
 //!
 //! Best-effort requests have the same deadline. But a leader may miss that deadline, and may say that it is busy,
@@ -24,7 +24,7 @@ use super::next_leader::SUSPECTED_FOR;
 use super::peers::SILENCE;
 use super::relay_turns::RelayTurns;
 use super::strain::Strain;
-use super::{Ctx, Effect, IDLE_BLOCK_INTERVAL, Pacemaker};
+use super::{Ctx, Effect, Pacemaker};
 use crate::heartbeat;
 use crate::pool::{Class, Pool};
 
@@ -104,6 +104,8 @@ pub(super) struct Clocks {
     is_interrupted: bool,
     /// When a block last became final in this view. `None` until one has.
     last_certified: Option<Instant>,
+    /// How long after that the next block may be proposed.
+    block_interval: Duration,
     first_certified: Option<Instant>,
     view_entered: Instant,
     /// The guaranteed requests that we are timing, each with the time when we forwarded it, oldest first.
@@ -138,6 +140,7 @@ impl Clocks {
             restarts: RateLimit::default(),
             is_interrupted: false,
             last_certified: Some(now),
+            block_interval: keel_machine::IDLE_BLOCK_INTERVAL,
             first_certified: None,
             view_entered: now,
             guaranteed: VecDeque::new(),
@@ -205,7 +208,8 @@ impl Clocks {
         self.best_effort.clear();
     }
 
-    pub fn on_finalized(&mut self, now: Instant) {
+    pub fn on_finalized(&mut self, now: Instant, block_interval: Duration) {
+        self.block_interval = block_interval;
         self.last_certified = Some(now);
         if now.since(*self.on_time_since.get_or_insert(now)) >= PROVEN_AFTER {
             self.forget_failures();
@@ -366,7 +370,7 @@ impl Pacemaker {
             if self.leader() == self.me { Some(now) } else { self.peers.last_fit(self.leader()) };
         let heartbeat = self.deadline(ctx, last_heartbeat.unwrap_or_default(), heartbeat::SPACING * 2);
         let block = match self.clocks.last_certified {
-            Some(last) => self.deadline(ctx, last, IDLE_BLOCK_INTERVAL + save_time),
+            Some(last) => self.deadline(ctx, last, self.clocks.block_interval + save_time),
             // A view change adds two one-way delays to the four of a save.
             None => self.deadline(ctx, self.clocks.view_entered, save_time * 3 / 2),
         };

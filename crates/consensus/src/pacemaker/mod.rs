@@ -39,9 +39,6 @@ pub(crate) use self::throughput::Throughput;
 use self::view_sync::ViewSync;
 use crate::rate::Rate;
 
-/// An idle ring certifies an empty block this often, so that readers can tell an idle ring from a stale answer.
-pub(crate) const IDLE_BLOCK_INTERVAL: Duration = Duration::from_secs(1);
-
 /// The least weight of requests that a member may have guaranteed at a time (rule L2): eight saves of 4 KiB.
 const LEAST_GUARANTEED: usize = 96 * 1024;
 
@@ -208,10 +205,11 @@ impl Pacemaker {
         self.clocks.forget_requests();
     }
 
-    /// Called when blocks of this total weight have become final. The last of them is of `epoch`.
-    pub fn on_finalized(&mut self, now: Instant, epoch: Epoch, weight: usize) {
+    /// Called when blocks of this total weight have become final. The last of them is of `epoch`, and the next block is
+    /// due within `interval`.
+    pub fn on_finalized(&mut self, now: Instant, epoch: Epoch, weight: usize, interval: Duration) {
         self.carried_view.take_if(|_| epoch == self.committee.epoch);
-        self.clocks.on_finalized(now);
+        self.clocks.on_finalized(now, interval);
         self.rate.add(now, weight);
     }
 

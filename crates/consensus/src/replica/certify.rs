@@ -141,7 +141,9 @@ impl Replica {
     pub(super) fn on_final_header_moved(&mut self, ctx: &mut Ctx, weight: usize) {
         let height = self.blocks.height();
         self.pbft.on_finalized(height);
-        self.pacemaker.on_finalized(ctx.instant(), self.blocks.last().header.epoch, weight);
+        let last = self.blocks.last();
+        let interval = keel_machine::idle_block_interval(&last.header, &last.state);
+        self.pacemaker.on_finalized(ctx.instant(), last.header.epoch, weight, interval);
         self.certified_weight.add(ctx.instant(), weight);
         self.on_proposals_certified(ctx, height);
     }

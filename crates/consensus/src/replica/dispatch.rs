@@ -23,6 +23,9 @@ use crate::pool::waiters::Waiters;
 use crate::rate::Rate;
 use crate::turnout::Turnout;
 
+/// A member that has started counts as absent until it has voted, so its rings do not rest for this long.
+const WATCHED_AFTER_A_START: std::time::Duration = std::time::Duration::from_secs(8);
+
 /// How many messages of the next epoch we keep from each member that entered that epoch a moment before we did.
 const EARLY_MESSAGES: usize = 16;
 
@@ -53,6 +56,7 @@ impl Replica {
             catch_up: CatchUp::default(),
             restart: Restart::new(ctx),
             has_voted: false,
+            watched_until: ctx.instant() + WATCHED_AFTER_A_START,
             turnout: Turnout::new(ctx.context.me),
             membership: Membership::default(),
             evidence: BTreeMap::new(),
@@ -94,7 +98,10 @@ impl Replica {
         let current = self.pbft.committee().epoch;
         match message {
             // These messages carry their own proof, or ask for proof, so they are accepted from any epoch.
-            ToMember::GetSyncInfo { nonce } => self.on_get_sync_info(ctx, from, epoch, nonce),
+            ToMember::GetSyncInfo { nonce } => {
+                self.on_watched(ctx, WATCHED_AFTER_A_START);
+                self.on_get_sync_info(ctx, from, epoch, nonce)
+            }
             ToMember::SyncInfo(sync_info) => self.on_sync_info(ctx, from, epoch, *sync_info)?,
             ToMember::GetPast(mark) => self.on_get_past(ctx, from, mark),
             ToMember::Past { certificate, proof } => self.on_past(ctx, certificate, &proof)?,

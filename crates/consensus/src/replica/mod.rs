@@ -95,6 +95,8 @@ pub(crate) struct Replica {
     /// Whether we have voted since this process started.
     has_voted: bool,
     turnout: Turnout,
+    /// See [`Self::on_watched`].
+    watched_until: keel_machine::Instant,
     membership: Membership,
     /// For each member that was caught lying, the proof.
     evidence: BTreeMap<ServerId, Verified<Evidence>>,

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use keel_execution::{Draft, ENTRY_WEIGHT, Error, Executed};
-use keel_machine::Instant;
+use keel_machine::{IDLE_BLOCK_INTERVAL, Instant, idle_block_interval};
 use keel_proof::limits::{BATCH_BYTES, INLINE_BYTES};
 use keel_proof::map::MissingNode;
 use keel_proof::{Blob, Epoch, RequestKey, Time, View};
@@ -16,7 +16,6 @@ use keel_wire::consensus::{FullBlock, ToMember, Update};
 use super::{Output, Replica};
 use crate::blocks::BlockId;
 use crate::ctx::Ctx;
-use crate::pacemaker::IDLE_BLOCK_INTERVAL;
 use crate::pbft::PIPELINE_DEPTH;
 use crate::pool::pacer::Feedback;
 
@@ -109,6 +108,15 @@ impl Replica {
         Some(late.map_or(proposer.next_idle_block, |late| late.min(proposer.next_idle_block)))
     }
 
+    /// Somebody waits to see this ring's next certificates. A ring with no project then makes one each second, for a time.
+    pub fn on_watched(&mut self, ctx: &Ctx, time: Duration) {
+        self.watched_until = self.watched_until.max(ctx.instant() + time);
+        if let Some(proposer) = &mut self.proposer {
+            let soon = ctx.instant() + until_idle_block(ctx.now.time, IDLE_BLOCK_INTERVAL);
+            proposer.next_idle_block = proposer.next_idle_block.min(soon);
+        }
+    }
+
     /// Starts the next block if it is due, and notes whether we are overloaded.
     pub(super) fn propose(&mut self, ctx: &mut Ctx) {
         self.draft_if_due(ctx);
@@ -152,6 +160,10 @@ impl Replica {
             bytes: if *ctx.waits_for_checkpoint { 0 } else { bytes },
         });
         let (now, is_full) = (ctx.instant(), self.pool.any_queued());
+        let base = self.blocks.executed(&parent.hash).expect("a leader holds its tip");
+        let may_rest = updates.is_empty() && self.watched_until <= now;
+        let interval =
+            if may_rest { idle_block_interval(&base.header, &base.state) } else { IDLE_BLOCK_INTERVAL };
         if let Some(proposer) = &mut self.proposer {
             if !updates.is_empty() || proposer.next_idle_block <= now {
                 proposer.last_needed = parent.height.next();
@@ -159,10 +171,9 @@ impl Replica {
             proposer.last_proposal = Some(now);
             proposer.next_block = now + proposer.least_spacing();
             proposer.next_small_block = if is_full { now } else { now + spacing };
-            proposer.next_idle_block = now + until_idle_block(time);
+            proposer.next_idle_block = now + until_idle_block(time, interval);
             proposer.backlog_since = is_full.then(|| proposer.backlog_since.unwrap_or(now));
         }
-        let base = self.blocks.executed(&parent.hash).expect("a leader holds its tip");
         let (draft, epoch) = (rules.draft(&base.header, &base.state, view, time), rules.committee.epoch);
         let work = move || {
             let requests = updates.iter().map(|(request, _)| *request).collect();
@@ -277,7 +288,7 @@ fn fill(mut draft: Draft, updates: Vec<(RequestKey, Update)>) -> Result<Filled, 
 
 /// The time until an idle ring's next empty block. Those blocks fall on the clock's whole seconds, so that the
 /// blocks of many rings share syncs, signatures and packets.
-fn until_idle_block(time: Time) -> Duration {
-    let past = Duration::from_micros(time.0 % IDLE_BLOCK_INTERVAL.as_micros() as u64);
-    (IDLE_BLOCK_INTERVAL - past).max(IDLE_BLOCK_INTERVAL / 2)
+fn until_idle_block(time: Time, interval: Duration) -> Duration {
+    let past = Duration::from_micros(time.0 % interval.as_micros() as u64);
+    (interval - past).max(IDLE_BLOCK_INTERVAL / 2)
 }

@@ -68,6 +68,12 @@ impl State {
         Ok((versions, rest))
     }
 
+    /// Whether the state holds anything of any project.
+    pub fn has_projects(&self) -> Result<bool, MissingNode> {
+        let first = self.0.reader().section_from(&section(ProjectId(0), Part::Rights)[..1])?;
+        Ok(first.is_some_and(|(name, _)| project_of(&name).is_some()))
+    }
+
     /// Visits each version of one piece, with its section and its key. Returns where the next piece begins.
     pub(super) fn each_version(
         &self,

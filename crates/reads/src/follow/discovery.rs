@@ -41,16 +41,18 @@ impl Discovery {
         Self { began: ctx.now.instant, far: Rotation::default(), successors: Rotation::default(), outsiders }
     }
 
-    /// The extra servers to probe at this tick. `far` are the candidates other than the usual probe peers.
+    /// The extra servers to probe at this tick. `far` are the candidates other than the usual probe peers. The
+    /// header's age counts from the end of the ring's `pause`.
     pub fn choose(
         &mut self,
         ctx: &Ctx,
         known: &Committee,
         header: Option<&Header>,
+        pause: Duration,
         far: &[ServerId],
     ) -> Vec<ServerId> {
         let waited = ctx.now.instant.since(self.began);
-        let age = header.map_or(waited, |header| ctx.now.time.since(header.time).min(waited));
+        let age = header.map_or(waited, |header| ctx.now.time.since(header.time + pause).min(waited));
         let (context, followers_probing) = (&ctx.topology.context, ctx.topology.followers_probing(ctx.ring));
         let mut chosen = Vec::new();
         if age > SUSPECT_AGE {

@@ -15,7 +15,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use keel_machine::flow::BanList;
-use keel_machine::{Instant, RareEvent};
+use keel_machine::{IDLE_BLOCK_INTERVAL, Instant, RareEvent, Snapshot, idle_block_interval};
 use keel_proof::{Block, Epoch, EpochChain, Header, Height, ServerId};
 use keel_wire::reads::{Tip, ToMirror};
 
@@ -78,6 +78,8 @@ pub struct Parent {
     /// `idle_tick`.
     idle_until: Instant,
     idle_tick: Instant,
+    /// By how much the ring's next header may be later than an idle ring's, since the ring has no project.
+    pause: Duration,
     discovery: Discovery,
     /// Whether to ask the parent to resend from the height that we hold.
     resync: bool,
@@ -107,6 +109,7 @@ impl Parent {
             ticks: 0,
             idle_until: Instant::default(),
             idle_tick: Instant::default(),
+            pause: Duration::ZERO,
             discovery: Discovery::new(ctx),
             lag: LAG,
             calm_at: ctx.now.instant,
@@ -130,13 +133,14 @@ impl Parent {
         self.resync = true;
     }
 
-    /// The parent pushed these valid blocks. Notes whether they show an idle ring.
-    pub fn on_blocks(&mut self, ctx: &Ctx, blocks: &[Arc<Block>]) {
+    /// The parent pushed these valid blocks, which end in `snapshot`. Notes whether they show an idle ring.
+    pub fn on_blocks(&mut self, ctx: &Ctx, blocks: &[Arc<Block>], snapshot: &Snapshot) {
+        self.pause = idle_block_interval(&snapshot.certificate.header, &snapshot.state) - IDLE_BLOCK_INTERVAL;
         let is_idle =
             blocks.iter().all(|block| block.batch.entries.is_empty()) && self.server == self.candidates[0];
         self.idle_until = match blocks.last() {
             Some(last) if is_idle => {
-                ctx.after(SUSPECT_AGE.saturating_sub(ctx.now.time.since(last.header.time)))
+                ctx.after((SUSPECT_AGE + self.pause).saturating_sub(ctx.now.time.since(last.header.time)))
             }
             _ => ctx.now.instant,
         };
@@ -278,7 +282,13 @@ impl Parent {
         }
         let (usual, far) = others.split_at(PROBE_PEERS.min(others.len()));
         let next = self.ticks.checked_rem(usual.len()).map(|at| usual[at]);
-        for peer in next.into_iter().chain(self.discovery.choose(ctx, epoch_chain.committee(), header, far)) {
+        for peer in next.into_iter().chain(self.discovery.choose(
+            ctx,
+            epoch_chain.committee(),
+            header,
+            self.pause,
+            far,
+        )) {
             ctx.send(peer, ToMirror::Compare(epoch_chain.committee().epoch));
             if !self.asked.contains(&peer) {
                 self.asked.push(peer);

@@ -127,7 +127,7 @@ impl Mirror {
             Ok(Pushed::Advance(snapshot, blocks, child_rings)) => {
                 self.child_snapshots.extend(child_rings);
                 following.updates += blocks.iter().map(|block| updates_in(block)).sum::<usize>();
-                following.parent.on_blocks(ctx, &blocks);
+                following.parent.on_blocks(ctx, &blocks, &snapshot);
                 following.cut_off_at = ctx.after(CUT_OFF);
                 self.current |= is_parent && !more;
                 self.advance(ctx, snapshot, blocks);

@@ -19,6 +19,7 @@ mod restores;
 mod snapshots;
 mod stolen_ring;
 mod successors;
+mod unused_rings;
 mod uploads;
 
 use std::time::Duration;
