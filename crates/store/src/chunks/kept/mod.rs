@@ -275,8 +275,11 @@ impl Kept {
         if self.lengths.lock().is_empty() {
             return None;
         }
-        // The index cannot tell whether a lookup will be served from memory, so assume that it will not.
-        page_cache::ask_to_wait().ok()?;
+        // The index cannot tell whether a lookup will be served from memory. It is far smaller than the packs, so assume
+        // that it will while they are.
+        if self.page_cache.is_cold() {
+            page_cache::ask_to_wait().ok()?;
+        }
         let look = || self.index.get::<Place>(Table::Chunks, &key(id));
         // Look twice, since the chunk's pack may have been compacted and deleted after the first look.
         Some(look()?)
