@@ -50,6 +50,9 @@ Then come the problem, the options, the figures, and our wrong guesses. Those ar
 - [Bounding a read](bounding-a-read.md): tokens, doubling waits, and no exemption
 - [A stampede](a-stampede.md): 12,000 clients after a pause or a restart, and which mechanisms are missed
 - [Pacing answers to reads](pacing-answers-to-reads.md): readers get the room that votes and pushes leave
+- [Fresh reads at the site's member](fresh-reads-at-the-member.md): slower pushes, and links that were cold
+- [Reads on a shared loop](reads-on-a-shared-loop.md): try without waiting, and what a read still costs
+- [Rings with no project](rings-with-no-project.md): they rest, and groups do not fill in turn
 - [Abridged answers](abridged-answers.md): a read names what its client holds
 - [Moving large files](moving-large-files.md): one uplink, seven members
 - [Syncing a folder](syncing-a-folder.md): which side changed, and links that lead outside

@@ -1,7 +1,7 @@
 # The trees of secondaries
 
 **Decided:** a site's secondaries form a tree by their rank, with no messages, and leave a parent only on evidence that it lags.
-**Status:** holds. [Reading past bad caches](reading-past-bad-caches.md) tightens the rule for leaving. **Code:** `reads/src/follow/`, `proof/src/cluster/placement.rs`.
+**Status:** holds. [Reading past bad caches](reading-past-bad-caches.md) tightens the rule for leaving, and [fresh reads at the site's member](fresh-reads-at-the-member.md) changes the pace. **Code:** `reads/src/follow/`, `proof/src/cluster/placement.rs`.
 
 Hundreds of secondaries must not load a ring, and any of them may lie or go quiet. Unless they say otherwise, the figures here
 are single runs on one 32-core machine that was busy with other work (load average 70 to 130). Trust the bytes. The CPU is a guide:
