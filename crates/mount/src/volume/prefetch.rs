@@ -1,6 +1,6 @@
 //! Fetching small files ahead of a program that reads many of one folder, in any order.
 //!
-//! Each such read fetches a few of the files whose names follow. That is paid for by *credit*, which files that were
+//! Each such read fetches some of the files whose names follow. That is paid for by *credit*, which files that were
 //! fetched ahead earn back when they are read. So it dies down where it does not help.
 
 use std::ops::Bound::{Excluded, Unbounded};
@@ -21,13 +21,16 @@ const REQUEST_BYTES: u64 = 1024;
 const CACHED_BYTES: u64 = 200 << 20;
 const MOST_CREDIT: u64 = 128 << 20;
 
-/// How many files of a folder are read before any is fetched ahead, and how many each further read adds.
+/// How many files of a folder are read before any is fetched ahead. The n-th read then adds up to n squared, and
+/// at most this many. Where the site's cache is cold, each miss crosses the wide area.
 const FIRST_READS: u64 = 3;
-const FILES_A_READ: usize = 4;
+const FILES_A_READ: u64 = 64;
 /// How far ahead to look for them.
-const MOST_NAMES_AHEAD: usize = 64;
+const MOST_NAMES_AHEAD: usize = 256;
 const MOST_BYTES_AHEAD: u64 = 8 << 20;
-const AT_ONCE: usize = 64;
+/// A look takes longer than a read from the cache, so only one in this many such reads makes one.
+const HITS_A_LOOK: u64 = 4;
+const AT_ONCE: usize = 512;
 
 pub struct Prefetch {
     credit: u64,
@@ -62,7 +65,8 @@ impl Volume {
     ) -> Result<()> {
         let node = tree.node_mut(inode)?;
         let Some(cost) = cost_of(node) else { return Ok(()) };
-        let earned = if prefetch.is_cached(node) {
+        let is_hit = prefetch.is_cached(node);
+        let earned = if is_hit {
             2 * cost * u64::from(std::mem::take(&mut node.is_fetched_ahead))
         } else {
             prefetch.note_fetch(node, cost, false);
@@ -72,9 +76,10 @@ impl Volume {
         let (parent, name, mut ahead) = (node.parent, name_of(&node.path).to_owned(), 0);
         let folder = tree.folder_mut(parent)?;
         folder.files_read += 1;
-        if folder.files_read < FIRST_READS {
+        if folder.files_read < FIRST_READS || (is_hit && folder.files_read % HITS_A_LOOK != 0) {
             return Ok(());
         }
+        let count = folder.files_read.saturating_pow(2).min(FILES_A_READ) as usize;
         let later = tree.folder(parent)?.1.slots.range((Excluded(name), Unbounded)).take(MOST_NAMES_AHEAD);
         let wanted = (later.filter_map(|(_, slot)| slot.inode.zip(tree.node(slot.inode?).ok())))
             .filter_map(|(inode, node)| Some((inode, node, cost_of(node)?)))
@@ -84,7 +89,7 @@ impl Volume {
             })
             .filter(|(_, node, _)| !prefetch.is_cached(node))
             .filter_map(|(inode, node, cost)| Some((inode, node.stored?.content, cost)));
-        for (inode, content, cost) in Vec::from_iter(wanted.take(FILES_A_READ)) {
+        for (inode, content, cost) in Vec::from_iter(wanted.take(count)) {
             let room = prefetch.room.clone().try_acquire_owned().ok();
             let Some((room, credit)) = room.zip(prefetch.credit.checked_sub(cost)) else { break };
             let node = tree.node_mut(inode)?;
