@@ -41,6 +41,7 @@ Then come the problem, the options, the figures, and our wrong guesses. Those ar
 - [Groups, caps, and a folder at a moment](groups-and-caps.md): where a membership lives, and a quota that no owner can raise
 
 **Reads and clients**
+- [The mount](the-mount.md): a journal that is only appended to, exact conditions, and a new inode for each version
 - [One small library](one-small-library.md): open files, a cache, and one fresh round for a job
 - [The trees of secondaries](the-trees-of-secondaries.md): who follows whom
 - [Pushing or pulling content](pushing-or-pulling-content.md): we built both

@@ -33,10 +33,11 @@ programs() {
 # small one gets the time. The kernel's cached pages would hide a wrong read, so they are dropped again and again.
 exerciser() {
     local settings='flen = %s\nnomsyncafterwrite = true\n[weights]\nclose_open = %s\nfsync = %s\ntruncate = 1\nsendfile = 1\n'
-    local name runs=()
+    local name runs=() end=$((SECONDS + ${FSX_SECONDS:-60}))
     # shellcheck disable=SC2059
     printf "$settings" 262144 0.005 0.005 > small.toml && printf "$settings" 24000000 0.1 0.1 > large.toml
-    (timeout "${FSX_SECONDS:-60}" fsx -v -f small.toml -P "$work" m/small 2>&1 | tail -n 3 || test $? = 124) &
+    # fsx 0.3.2 never unmaps what it maps to read, on any file system, so one long process runs out of mappings.
+    while ((SECONDS < end)); do fsx -N 100000 -f small.toml -P "$work" m/small; done &
     runs+=($!)
     fsx -N 20000 -f large.toml -P "$work" m/large &
     runs+=($!)
