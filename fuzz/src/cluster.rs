@@ -6,6 +6,8 @@ use keel_execution::{Executed, Rules};
 use keel_proof::catalog::{Fact, Project, Record, User};
 use keel_proof::content::Content;
 use keel_proof::map::MemoryNodes;
+use keel_proof::publication::{Publish, Stage};
+use keel_proof::snapshot::{At, Cite, SnapshotId, TakeSnapshot};
 use keel_proof::*;
 
 pub static CLUSTER: LazyLock<Cluster> = LazyLock::new(Cluster::new);
@@ -89,6 +91,27 @@ impl Cluster {
         steps.push((5, file(1), Op::Delete { condition: Condition::Version(VersionNumber(1)) }));
         let files = (0..60).map(|n| (USER, file(n), save(Metadata::new())));
         ring.tip = ring.execute(&steps[2..].iter().cloned().chain(files).collect::<Vec<_>>()).1;
+
+        let at_top = |op| (USER, Key::new(id, ""), op);
+        let take = |name: &str| {
+            let eras = vec![(String::new(), Era(0))];
+            at_top(Op::TakeSnapshot(TakeSnapshot { name: name.into(), eras }.into()))
+        };
+        let block;
+        (block, ring.tip) = ring.execute(&[take("v1"), (USER, Key::new(id, "0/"), Op::BeginPublication)]);
+        let [request, publication] = [0, 1].map(|n| block.batch.entries[n].signed.request.id());
+        let snapshot = SnapshotId { name: "v1".into(), request };
+        let cite = Cite { snapshot: snapshot.clone(), folder: String::new(), files: 1, digest: NONCE };
+        let later =
+            [at_top(Op::Cite(cite.into())), (USER, file(7), Op::Delete { condition: Condition::Always })];
+        ring.tip = ring.execute(&later).1;
+        steps.extend(later);
+        steps.extend([
+            take("v2"),
+            at_top(Op::RemoveSnapshot("v1".into())),
+            (USER, file(0), Op::Stage(Stage { publication, content: None, metadata: [].into() }.into())),
+            (USER, Key::new(id, "0/"), Op::Publish(Publish { publication, changes: 0, era: Era(0) })),
+        ]);
         let voting = OfferedKey::new(&key(6), key(3).public());
         steps.push((3, file(0), Op::Rekey { epoch: Epoch(0), voting }));
 
@@ -100,13 +123,23 @@ impl Cluster {
             limit: 20,
         };
         let queries = vec![
-            Query::Latest(file(7)),
+            Query::Latest(file(8)),
             Query::Version(file(1), VersionNumber(1)),
             Query::History { key: file(1), before: None, limit: 9 },
             list(None),
             list(Some("/".into())),
             Query::Outcome(ring.tip.outcomes[0].0),
             Query::Right(id, owner),
+            Query::Earlier(file(7), At::Snapshot(snapshot)),
+            Query::ListEarlier {
+                prefix: Key::new(id, ""),
+                from: String::new(),
+                delimiter: Some("/".into()),
+                deleted: false,
+                limit: 20,
+                at: At::Time(NOW),
+            },
+            Query::Snapshots { key: file(0), from: String::new(), limit: 9 },
         ];
         Self { founding, catalog, ring, steps, queries }
     }

@@ -226,6 +226,16 @@ fn n2_a_version_of_the_first_rules_is_right_in_a_snapshot() {
 }
 
 #[test]
+fn n2_no_erasure_is_reported_of_a_version_that_a_snapshot_keeps() {
+    let mut ring = Ring::with_project();
+    ring.put("a", 1);
+    assert_eq!(ring.run(OWNER, file(""), take("v1", Era(0))), DONE);
+    (2..=3).for_each(|size| _ = ring.put("a", size));
+    let [first, second] = [1, 2].map(|number| ring.run(OWNER, file("a"), Op::Erase(VersionNumber(number))));
+    assert_eq!((first, second.is_applied(), ring.counted().bytes()), (IN_SNAPSHOT, true, 4));
+}
+
+#[test]
 fn n2_pinned_bytes_count_towards_the_quota_and_fail_no_delete() {
     let mut ring = Ring::with_project();
     [Setting::KeepVersions(Some(0)), Setting::Quota(Some(15))].into_iter().for_each(|it| ring.set(it));
