@@ -48,6 +48,7 @@ Then come the problem, the options, the figures, and our wrong guesses. Those ar
 - [Fresh reads without proofs](fresh-reads-without-proofs.md): what a member attests
 - [When a client stops waiting](when-a-client-stops-waiting.md), and [reading past bad caches](reading-past-bad-caches.md)
 - [Renaming files](renaming-files.md): one request, and what that did to the collector
+- [A snapshot is a name for a height](snapshots-are-heights.md), and [publishing in one block](publishing-in-one-block.md)
 - [Bounding a read](bounding-a-read.md): tokens, doubling waits, and no exemption
 - [A stampede](a-stampede.md): 12,000 clients after a pause or a restart, and which mechanisms are missed
 - [Pacing answers to reads](pacing-answers-to-reads.md): readers get the room that votes and pushes leave
