@@ -2,7 +2,7 @@
 
 A forked child has the compiled half's globals, and none of the threads that they describe: its locks may be held, and
 its queues point into stacks that are gone. So the child never runs that copy. It loads one of its own, in which every
-global is new, and opens again whatever it goes on to use. journal/python.md has the options that were tried.
+global is new, and opens again whatever it goes on to use. journal/python.md has the other options.
 """
 
 import importlib.machinery
