@@ -121,7 +121,7 @@ class Server(Host):
             delays = [{"secs": 0, "nanos": int(trip(self.site, site) * 500_000 * world.wan)} for site in world.sites]
             reach = dict(server=self.id, site=world.sites.index(self.site), delays=delays, cut_offs=[], links=dict(table={}, degradations=[]), limited_primaries=0)
             attacks = [dict(index=i, kind=kind, at=int((t0 - world.t0) * 1e6), until=int((t1 - world.t0) * 1e6), servers=[self.id], site=None, delay_ms=None) for i, (kind, t0, t1) in enumerate(self.attacks)]
-            setup = dict(folder=str(self.folder), namespace=None, queues=None, reach=reach, attacks=attacks, accomplices=[s.id for s in world.liars], writers=[], start_unix_us=int((world.t0 + world.skipped) * 1e6), drop_page_cache_ms=None, record_messages=self.tapped)
+            setup = dict(folder=str(self.folder), namespace=None, queues=None, reach=reach, has_stamps=False, attacks=attacks, accomplices=[s.id for s in world.liars], writers=[], start_unix_us=int((world.t0 + world.skipped) * 1e6), drop_page_cache_ms=None, record_messages=self.tapped)
             self.process.stdin.write(json.dumps(setup).encode() + b"\n")
             self.process.stdin.flush()
 
