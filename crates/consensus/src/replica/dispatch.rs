@@ -53,6 +53,7 @@ impl Replica {
             pool: Pool::default(),
             postponed: Vec::new(),
             waiters: Waiters::default(),
+            writers: Default::default(),
             catch_up: CatchUp::default(),
             restart: Restart::new(ctx),
             has_voted: false,

@@ -53,14 +53,22 @@ impl Replica {
     /// Forwards the held requests whose time has come.
     pub(super) fn release_held(&mut self, ctx: &mut Ctx) {
         while let Some(request) = self.pool.release(ctx.instant()) {
-            let was_neglected = self.pool.get(&request).is_some() && !self.is_proposed(&request);
+            let pending = self.pool.get(&request);
+            let was_neglected = pending.is_some() && !self.is_proposed(&request);
             self.pacemaker.on_witnessed(was_neglected);
             if was_neglected {
                 self.forward_and_relay(ctx, request);
-            } else {
-                self.forward(ctx, request);
+            } else if pending.is_some_and(|pending| pending.forwarded.is_none()) {
+                self.time_proposed(ctx, request);
             }
         }
+    }
+
+    /// Times a request even though it is proposed, since its block may never be certified. The leader has found room for
+    /// it, so load is no excuse.
+    fn time_proposed(&mut self, ctx: &Ctx, request: RequestKey) {
+        self.pool.mark_forwarded(ctx.instant(), &request);
+        self.pacemaker.on_forwarded(ctx.instant(), request, Class::Guaranteed);
     }
 
     /// Forwards a client's request, and may also relay it to all members. It takes 2f+1 complaints to replace a
@@ -78,10 +86,7 @@ impl Replica {
             return false;
         };
         if self.is_proposed(&request) {
-            // Time the request even though it is proposed, since its block may never be certified. The leader has
-            // found room for it, so load is no excuse.
-            self.pool.mark_forwarded(ctx.instant(), &request);
-            self.pacemaker.on_forwarded(ctx.instant(), request, Class::Guaranteed);
+            self.time_proposed(ctx, request);
             return false;
         }
         let (account, class) =

@@ -3,12 +3,16 @@
 //! A request that already has an outcome is answered with that outcome. Any other valid request goes into the pool.
 //! If we lead, it is queued for a block, and otherwise it is passed on to the leader (see `forward`).
 
+use std::collections::BTreeMap;
+
 use keel_execution::{ENTRY_WEIGHT, weight};
 use keel_machine::Link;
 use keel_machine::admission::KnownUser;
 use keel_proof::catalog::USERS;
 use keel_proof::limits::{CLOCK_TOLERANCE, REQUEST_LIFETIME};
-use keel_proof::{Committee, Entry, Hash, Invalid, Op, PublicKey, Request, RequestKey, RingId, ServerId};
+use keel_proof::{
+    Committee, Entry, Hash, Invalid, Op, ProjectId, PublicKey, Request, RequestKey, RingId, ServerId,
+};
 use keel_wire::consensus::{Intent, ReplyTo, Update};
 use keel_wire::reply::{Declined, Reply};
 
@@ -20,6 +24,16 @@ use crate::pool::{Account, Class};
 /// How many requests a member may guarantee whatever they weigh: one that is alone in its share, two of the
 /// administrators', and one that it has promoted.
 const GUARANTEES_OF_ANY_WEIGHT: usize = 4;
+
+const MOST_WRITERS: usize = 64;
+
+/// What one state has said of the latest authors. A copy sends many saves of one user to one project, and each would
+/// cost four lookups.
+#[derive(Default)]
+pub(super) struct Writers {
+    root: Hash,
+    known: BTreeMap<(ProjectId, PublicKey), Option<KnownUser>>,
+}
 
 /// Where a request came from.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -266,16 +280,16 @@ impl Replica {
     ///
     /// Anyone may submit a revocation, an order or an enrolment, under any key. Such a request has a share for as
     /// long as it would change something, so that a flood of useless requests cannot crowd it out.
-    fn account_of(&self, ctx: &Ctx, entry: &Entry) -> Account {
-        let (Request { author, key, op, .. }, last) = (&entry.signed.request, self.blocks.last());
+    fn account_of(&mut self, ctx: &Ctx, entry: &Entry) -> Account {
+        let Request { author, key, op, .. } = &entry.signed.request;
+        let writer = self.writer(key.project, *author);
+        let last = self.blocks.last();
         let has_effect = || self.rules(ctx).has_effect(&last.header, &last.state, entry, ctx.now.time);
         let needs_administrators = needs_administrators(op);
         if needs_administrators && has_effect() {
             return Account::Administrators;
         }
-        if last.state.is_writer(key.project, author) == Ok(true)
-            && let Ok(writer) = KnownUser::in_project(&last.state, key.project, *author)
-        {
+        if let Some(writer) = writer {
             return Account::User(writer);
         }
         let own = Account::User(KnownUser::alone(*author));
@@ -283,6 +297,20 @@ impl Replica {
             && self.pool.has_room_for_member(&own, weight(entry))
             || !needs_administrators && has_effect();
         if has_a_share { own } else { Account::Strangers }
+    }
+
+    /// The author with their sponsor, if the final state lets them write to the project.
+    fn writer(&mut self, project: ProjectId, author: PublicKey) -> Option<KnownUser> {
+        let (state, Writers { root, known }) = (&self.blocks.last().state, &mut self.writers);
+        if std::mem::replace(root, state.root()) != state.root() || known.len() > MOST_WRITERS {
+            known.clear();
+        }
+        *known.entry((project, author)).or_insert_with(|| {
+            state
+                .is_writer(project, &author)
+                .ok()?
+                .then(|| KnownUser::in_project(state, project, author).ok())?
+        })
     }
 
     pub(super) fn tick_intake(&mut self, ctx: &mut Ctx) {

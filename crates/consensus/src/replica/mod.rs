@@ -90,6 +90,7 @@ pub(crate) struct Replica {
     /// What the pool held when the ring became provisional.
     postponed: Vec<(keel_proof::RequestKey, keel_wire::consensus::Update, crate::pool::Account)>,
     waiters: Waiters,
+    writers: intake::Writers,
     catch_up: CatchUp,
     restart: Restart,
     /// Whether we have voted since this process started.

@@ -62,7 +62,8 @@ impl<F: Fetch> Reader<F> {
         section: &[u8],
         key: &[u8],
     ) -> Result<Option<T>, MissingNode> {
-        self.section(section)?.find(self, key)?.map(Item::decode).transpose()
+        let root = self.sections.find(&mut self.fetch, section)?.and_then(Item::link);
+        root.map_or(Ok(None), |root| root.get(self, key))
     }
 
     /// The size of a proof of everything read so far.
