@@ -32,7 +32,7 @@ const UNVOUCHED_WEIGHT: usize = 128 * 1024 * 1024;
 const LEAST_UNVOUCHED_WEIGHT: usize = 1024 * 1024;
 
 /// A job takes no more blocks once it has this weight, since the vote on its first block waits for its last.
-const JOB_WEIGHT: usize = 256 * ENTRY_WEIGHT;
+const JOB_WEIGHT: usize = 512 * ENTRY_WEIGHT;
 
 /// A heavy block's content is hashed beside its execution, in pieces of this many saves.
 const CONTENTS_A_THREAD: usize = 256;

@@ -28,8 +28,10 @@ const LATE_SPACING: Duration = Duration::from_millis(100);
 /// commits may wait for its operator for hours.
 const MOST_UNCERTIFIED: u64 = 4 * PIPELINE_DEPTH;
 
-/// The most weight that a block takes from the queue. Saves of this weight never reach a batch's limits.
-const BLOCK_WEIGHT: usize = BATCH_BYTES / 8 * 7;
+/// The most that a block takes from the queue, which never reaches a batch's limits. Between two blocks the worker waits
+/// for the loop, so smaller blocks would bound a busy ring.
+const BLOCK_WEIGHT: usize = 640 * ENTRY_WEIGHT;
+const BLOCK_BYTES: usize = BATCH_BYTES / 8 * 7;
 
 /// This many requests cost far more than their block does, so waiting for more would save nothing.
 const LARGE_BLOCK: usize = 128;
@@ -153,7 +155,7 @@ impl Replica {
         let proposer = self.proposer.as_ref().expect("only a leader proposes");
         let (parent, followers) = (proposer.tip, self.others().count().max(1));
         let spacing = proposer.spacing(ctx);
-        let bytes = ctx.pacer.block_bytes(spacing) / followers;
+        let bytes = BLOCK_BYTES.min(ctx.pacer.block_bytes(spacing) / followers);
         let (updates, weight) = self.take_updates(Weights {
             all: proposer.window.room(),
             heavy: proposer.heavy_window.room(),

@@ -211,9 +211,11 @@ impl Open {
                 slot.below().seal(section, is_large);
             }
         };
-        // A section's lowest branches are too little work for another thread.
-        if is_large && (section.is_empty() || level > 1) {
-            side_by_side::for_each(slots, &seal_child);
+        // A section's lower branches are too little work for another thread.
+        if is_large && (section.is_empty() || level > 2) {
+            let mut open =
+                Vec::from_iter(slots.iter_mut().filter(|slot| matches!(slot.child, Some(Tree::Open(_)))));
+            side_by_side::for_each(&mut open, &|slot| seal_child(slot));
         } else {
             slots.iter_mut().for_each(seal_child);
         }
