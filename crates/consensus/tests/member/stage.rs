@@ -229,8 +229,27 @@ impl Stage {
         self.receive(from, ToConsensus::Member { ring: RING, epoch: Epoch(0), message });
     }
 
+    /// Moves the clocks on to the member's deadline, and polls it.
+    pub fn wake(&mut self) {
+        let sleep = self.member.deadline().expect("a member has timers").since(self.now.instant);
+        self.now = Now { instant: self.now.instant + sleep, time: self.now.time + sleep };
+        self.handle(Input::Event(Event::Doubts(Vec::new())));
+    }
+
+    /// The member gets all these messages before its next poll.
+    pub fn hear_together(&mut self, messages: impl IntoIterator<Item = (u32, ToMember)>) {
+        let input = |(from, message)| {
+            let message = ToConsensus::Member { ring: RING, epoch: Epoch(0), message };
+            Input::Message(Peer::Server(ServerId(from)), Message::Consensus(message))
+        };
+        self.handle_together(messages.into_iter().map(input).collect());
+    }
+
     pub fn handle(&mut self, input: Input) {
-        let mut inputs = vec![input];
+        self.handle_together(vec![input]);
+    }
+
+    fn handle_together(&mut self, mut inputs: Vec<Input>) {
         while !inputs.is_empty() {
             let mut out = Vec::new();
             inputs.drain(..).for_each(|input| self.member.handle(self.now, input, &mut out));

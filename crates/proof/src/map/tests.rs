@@ -262,3 +262,15 @@ fn a_run_of_batches_ends_in_the_same_root_whether_or_not_each_is_hashed() {
     }
     assert_eq!(carried.finish().unwrap().root(), hashed.root());
 }
+
+#[test]
+fn a_large_change_has_the_same_root_on_one_thread_and_on_several() {
+    let root = || {
+        let mut editor = Editor::new(&Map::empty(Arc::new(MemoryNodes::default())));
+        for number in 1..20_000_u32 {
+            editor.insert(&[number.trailing_zeros() as u8], &Hash::of("key", &number).0, &number).unwrap();
+        }
+        editor.finish().unwrap().root()
+    };
+    assert_eq!(rayon_core::ThreadPoolBuilder::new().num_threads(4).build().unwrap().install(root), root());
+}
