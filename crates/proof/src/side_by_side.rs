@@ -1,12 +1,38 @@
 //! Pure work that may use several cores.
 //!
-//! It does so only on a thread of a [rayon](rayon_core) pool, which is where a server runs its heavy jobs. Anywhere
-//! else it runs in order, and starts no thread. So the simulator replays exactly, and a browser needs no threads.
+//! It does so only on a thread that allows it, as a server's workers do. Anywhere else it runs in order, and starts no
+//! thread. So the simulator replays exactly, and a browser needs no threads. The helpers spin for a while before they
+//! sleep, so this pays only for milliseconds of work.
+
+use std::cell::Cell;
+use std::sync::LazyLock;
+
+use rayon_core::{ThreadPool, ThreadPoolBuilder};
+
+/// Half of a block's execution is serial, so more would gain little.
+const HELPERS: usize = 4;
+
+static POOL: LazyLock<ThreadPool> = LazyLock::new(|| {
+    ThreadPoolBuilder::new()
+        .num_threads(HELPERS)
+        .thread_name(|_| "side-by-side".into())
+        .build()
+        .expect("threads start")
+});
+
+thread_local! {
+    static IS_ALLOWED: Cell<bool> = const { Cell::new(false) };
+}
+
+pub fn allow_on_this_thread() {
+    IS_ALLOWED.set(true);
+}
 
 pub fn join<A: Send, B: Send>(first: impl FnOnce() -> A + Send, second: impl FnOnce() -> B + Send) -> (A, B) {
-    match rayon_core::current_thread_index() {
-        Some(_) => rayon_core::join(first, second),
-        None => (first(), second()),
+    if IS_ALLOWED.get() || rayon_core::current_thread_index().is_some() {
+        POOL.join(first, second)
+    } else {
+        (first(), second())
     }
 }
 

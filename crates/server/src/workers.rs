@@ -1,41 +1,45 @@
-//! The threads that run the machines' [jobs](Job). They start with the first job, so a quiet server has none. A heavy job
-//! may use several of them [side by side](keel_proof::side_by_side).
+//! The threads that run the machines' [jobs](Job). Each thread starts with its first job, so a quiet server has
+//! none.
 
 use std::num::NonZero;
-use std::sync::{Arc, LazyLock};
+use std::sync::{Arc, OnceLock, mpsc};
 use std::thread;
 
 use keel_machine::{Input, Job, Part};
-use rayon_core::{ThreadPool, ThreadPoolBuilder};
 
 use crate::parts::Parts;
 
-/// The loop is saturated before it can keep more workers than this busy.
+/// The consensus part's own thread is saturated before it can keep more workers than this busy.
 const MOST_THREADS: usize = 8;
 
 pub(crate) struct Workers {
-    /// Its queue never grows long, since a ring has few jobs at a time.
-    pool: LazyLock<ThreadPool>,
+    /// One queue for each thread. A ring's jobs share a thread, whose caches then hold its data. No queue grows long,
+    /// since a ring has one job at a time.
+    queues: Vec<OnceLock<mpsc::Sender<(Part, Job)>>>,
     parts: Arc<Parts>,
 }
 
 impl Workers {
     pub fn new(parts: Arc<Parts>) -> Self {
-        Self { pool: LazyLock::new(start), parts }
+        let threads = thread::available_parallelism().map_or(1, NonZero::get).min(MOST_THREADS);
+        Self { queues: (0..threads).map(|_| OnceLock::new()).collect(), parts }
     }
 
     pub fn run(&self, part: Part, job: Job) {
-        let parts = Arc::clone(&self.parts);
-        self.pool.spawn_fifo(move || parts.tell(part, Input::Computed(job.run())));
+        let queue = &self.queues[(job.ring.0 % self.queues.len() as u64) as usize];
+        // A worker ends only by a panic, which stops the server.
+        _ = queue.get_or_init(|| self.start_thread()).send((part, job));
     }
-}
 
-fn start() -> ThreadPool {
-    ThreadPoolBuilder::new()
-        .num_threads(thread::available_parallelism().map_or(1, NonZero::get).min(MOST_THREADS))
-        .thread_name(|_| "worker".into())
-        // The panic hook stops the server, and says why. The pool would abort it first.
-        .panic_handler(drop)
-        .build()
-        .expect("threads start")
+    fn start_thread(&self) -> mpsc::Sender<(Part, Job)> {
+        let ((queue, jobs), parts) = (mpsc::channel::<(Part, Job)>(), Arc::clone(&self.parts));
+        let run_all = move || {
+            keel_proof::side_by_side::allow_on_this_thread();
+            for (part, job) in jobs {
+                parts.tell(part, Input::Computed(job.run()));
+            }
+        };
+        thread::Builder::new().name("worker".into()).spawn(run_all).expect("a thread starts");
+        queue
+    }
 }

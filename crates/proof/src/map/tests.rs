@@ -272,5 +272,7 @@ fn a_large_change_has_the_same_root_on_one_thread_and_on_several() {
         }
         editor.finish().unwrap().root()
     };
-    assert_eq!(rayon_core::ThreadPoolBuilder::new().num_threads(4).build().unwrap().install(root), root());
+    let in_order = root();
+    crate::side_by_side::allow_on_this_thread();
+    assert_eq!(root(), in_order);
 }
