@@ -130,6 +130,11 @@ impl Source {
 
     /// Returns what we asked for, if this answers it.
     fn on_answer(&mut self, now: Instant, header: Hash, bytes: usize) -> Option<Wanted> {
+        // A large answer to an earlier question shows that the peer's answers queue. Asking again would add to that.
+        if let Some((_, since)) = self.owed.filter(|(owed, _)| owed.hash != header && bytes >= LARGE_ANSWER) {
+            self.took = self.took.max(now.since(since)).max(LONGEST_BACKOFF);
+            self.busy_until = self.busy_until.max(now + self.patience());
+        }
         let (wanted, since) = self.owed.take_if(|(owed, _)| owed.hash == header)?;
         self.took = if bytes >= LARGE_ANSWER { now.since(since) } else { Duration::ZERO };
         self.busy_until = now;
