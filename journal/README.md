@@ -12,6 +12,7 @@ Then come the problem, the options, the figures, and our wrong guesses. Those ar
 - [Pacing by what TCP delivers](pacing-by-what-tcp-delivers.md): why real links deposed leaders, and each mechanism switched off in turn
 - [A long overload](a-long-overload.md): why each new leader failed in turn, and what padding shows of a link
 - [One tick](one-tick.md): how far apart blocks, syncs, signatures and timers are
+- [One busy ring](one-busy-ring.md): what bounds it, and what several cores can do for a serial chain
 - [Tests that a change of format flipped](tests-that-a-format-flipped.md): a third complaint that waited, and rounds that gained nothing
 - [Safety apart from liveness](safety-apart-from-liveness.md): what is in `pbft/`, and what is not
 

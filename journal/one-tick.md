@@ -37,3 +37,21 @@ Every input also walked all of the server's rings twice, and every poll five tim
 ## What it gained
 
 Four tests of the simulator that were expected to fail now pass, with their loads, seeds and limits unchanged: those of G4b, K24, K67 and K71. The first two passed with the spacing by lateness alone.
+
+The faster pace also changed the chain that `a_prepared_chain_is_fetched_over_a_narrow_link` leaves, and it took 64 s against a limit of 60. That was an older fault: a peer whose answers were one question behind was asked again every 2 s, and
+its repeated answers filled the link. Such an answer now gives the peer more time.
+
+## The constants hardly matter
+
+One run of 4 s each, on an idle machine of 32 threads without AVX-512, with the loop and 6,000 files. Waits are the median and p99 excess, in ms.
+
+| setting | 0.44 of the peak on 8 cores | the peak on 16 cores | a twentieth of it, and the servers' cores |
+|---|---|---|---|
+| as shipped | 44, 88 | 153, 613 | 5.0, 8.9; 3.8 |
+| blocks at most 16 ms apart | 51, 97 | 134, 315 | |
+| workers from four times the weight | 52, 116 | 153, 539, with 16 ms | |
+| a tick that grows 2.7 times more slowly | | | 3.9, 7.4; 4.3 |
+| thin LTO | 47, 91 | 193, 1,264, with 16 ms and a profiler | 4.8, 8.8; 3.7 |
+
+In the first two columns the cores are full, so only less work would help. We had guessed that the spacing was most of the wait. It is 11 ms of the 44, and 15 of the 153. At the peak the primaries' loops took 3 of their 10 cores.
+At light load the slope trades a millisecond for half a core.

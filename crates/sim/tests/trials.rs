@@ -53,10 +53,8 @@ fn so_does_one_that_searches_rashly() {
     (0..2).for_each(|seed| meets_its_bar("slow, searching rashly", seed, 15));
 }
 
-/// About one seed in 60 misses the bar. If a change moves this one, `sim trials rashly --seeds 60` finds another.
-// Known issue K72.
+/// This seed showed K72. `sim trials rashly --seeds 300` looks for another.
 #[test]
-#[should_panic(expected = "excess")]
 fn a_rash_leader_is_held_to_the_bar_in_every_seed() {
     meets_its_bar("slow, searching rashly", 42, 15);
 }
