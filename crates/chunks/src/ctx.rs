@@ -155,7 +155,14 @@ impl Ctx {
     ///
     /// Only one relay to each member is kept, and relays to us are dropped, so a hostile plan cannot make a chunk
     /// loop or multiply.
-    pub fn push(&self, ring: RingId, chunk: ChunkId, bytes: &Blob, relays: &[Relay], out: &mut Vec<Action>) {
+    pub fn push(
+        &mut self,
+        ring: RingId,
+        chunk: ChunkId,
+        bytes: &Blob,
+        relays: &[Relay],
+        out: &mut Vec<Action>,
+    ) {
         let me = self.seats.me;
         let mut onward: Vec<_> = relays.iter().take(RING_MEMBERS).filter(|r| r.to != me).copied().collect();
         onward.sort_by_key(|relay| relay.to);
@@ -164,6 +171,7 @@ impl Ctx {
             if onward.contains(&Relay { from: me, to }) {
                 let relays = onward.iter().filter(|relay| relay.from != me).copied().collect();
                 out.push(transfer(to, ring, chunk, Transfer::Push { bytes: bytes.clone(), relays }));
+                self.fetcher.pushed.note(chunk, to);
             }
         }
     }
@@ -182,6 +190,10 @@ impl Ctx {
             // ⚠ Answer from the disk, whatever we know of the ring. A leaver may have the only honest copy, and knows
             // nothing of the ring after a restart, nor of the rings that split off from it (rule M3).
             Transfer::Want { wait } => self.serve(Request { from, ring, chunk, wait }, false, out),
+            Transfer::Expect if self.fetcher.pushed.take(chunk, from) => {
+                out.push(transfer(from, ring, chunk, Transfer::Coming));
+            }
+            Transfer::Expect => self.serve(Request { from, ring, chunk, wait: true }, false, out),
             Transfer::Refill => self.serve(Request { from, ring, chunk, wait: false }, true, out),
             _ if !self.seats.keeps(ring, chunk.project) && !self.fetcher.is_for_refill(&chunk) => {}
             Transfer::Push { .. } if !self.seats.shares(from, ring, chunk.project) => {}
@@ -190,6 +202,7 @@ impl Ctx {
             Transfer::Here(bytes) | Transfer::Push { bytes, .. } if !is_genuine(chunk, &bytes) => {
                 let (peer, why) = (Peer::Server(from), Invalid::Content);
                 out.push(Action::Notice(Notice::Misbehaved { peer, why }));
+                self.fetcher.pushed_to_us.note(chunk, from);
                 self.fetcher.shun(now, from, out);
                 self.fetcher.refused(now, from, chunk, out);
             }
@@ -206,8 +219,10 @@ impl Ctx {
             Transfer::Push { bytes, relays } => {
                 self.push(ring, chunk, &bytes, &relays, out);
                 if self.fetcher.wants(&chunk) {
+                    self.fetcher.delivered(now, from, chunk);
                     self.receive(now, ring, chunk, bytes, out);
                 } else {
+                    self.fetcher.pushed_to_us.note(chunk, from);
                     self.unstored.hold(now, from, chunk, bytes);
                 }
             }

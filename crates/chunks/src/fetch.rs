@@ -17,6 +17,7 @@ use keel_proof::{Blob, RingId, ServerId};
 use keel_wire::Message;
 use keel_wire::chunks::{ToChunks, Transfer};
 
+use crate::pushes::Pushes;
 use crate::seats::Holders;
 use crate::window::{PARTS, Window, parts_of};
 
@@ -44,6 +45,9 @@ pub struct Fetcher {
     pub settled: Vec<ChunkId>,
     /// The same for the refills.
     pub fetched: Vec<(ChunkId, Fetched)>,
+    pub pushed: Pushes,
+    /// The pushes that were of no use as they came. A later request cannot count on them.
+    pub pushed_to_us: Pushes,
     /// How many of the wants are for refills.
     refills: usize,
     /// The source of the refill's last chunk, and how many more parts it is to get before another is chosen.
@@ -70,6 +74,8 @@ struct Want {
     failures: usize,
     /// Whether the client said that the first source is receiving the chunk, so that it is worth waiting for.
     relayed: bool,
+    /// Whether the first source's push may be on its way.
+    may_be_pushed: bool,
     /// The members that we have promised to send the chunk to as soon as it arrives.
     promised: BTreeSet<ServerId>,
     /// The chunk's time in [`Fetcher::scheduled`], if it is there.
@@ -109,6 +115,7 @@ impl Want {
             sources,
             failures,
             relayed,
+            may_be_pushed: false,
             promised,
             scheduled_at,
             parts,
@@ -173,6 +180,8 @@ impl Fetcher {
             scheduled,
             settled,
             fetched,
+            pushed: Pushes::default(),
+            pushed_to_us: Pushes::default(),
             refills,
             run,
             runs,
@@ -224,6 +233,13 @@ impl Fetcher {
         self.wants.insert(chunk, want);
         self.scheduled.insert((at, chunk));
         true
+    }
+
+    /// Notes that the first source of a wanted chunk may have pushed it.
+    pub fn expect(&mut self, chunk: ChunkId) {
+        if let Some(want) = self.wants.get_mut(&chunk) {
+            want.may_be_pushed = !self.pushed_to_us.take(chunk, want.sources[0]);
+        }
     }
 
     /// Starts fetching a chunk for a refill, unless no member has room for it now, or the rate does not allow it.
@@ -323,7 +339,7 @@ impl Fetcher {
                 .for_each(|queue| queue.retain(|queued| *queued != chunk));
         }
         let here = |to| transfer(to, want.ring, chunk, Transfer::Here(bytes.clone()));
-        out.extend(want.promised.iter().copied().map(here));
+        out.extend(want.promised.iter().copied().filter(|to| !self.pushed.take(chunk, *to)).map(here));
     }
 
     pub fn refused(&mut self, now: Instant, from: ServerId, chunk: ChunkId, out: &mut Vec<Action>) {
@@ -337,8 +353,8 @@ impl Fetcher {
 
     /// Moves all of this member's requests to other sources, and asks this member last for a while.
     pub fn shun(&mut self, now: Instant, server: ServerId, out: &mut Vec<Action>) {
-        let Some(source) = self.sources.get_mut(&server) else { return };
         self.shunned.ban(now, server, SHUNNED_FOR);
+        let Some(source) = self.sources.get_mut(&server) else { return };
         source.window.close();
         (source.asked_by_age, source.asked_parts, self.run) = Default::default();
         let queued = std::mem::take(&mut source.queued).into_iter().flatten();
@@ -378,7 +394,11 @@ impl Fetcher {
                 while let Some(chunk) = queue.pop_front_if(|chunk| fits(source.asked_parts, chunk)) {
                     let want = &self.wants[&chunk];
                     let wait = want.relayed && want.failures == 0;
-                    let request = if want.for_others { Transfer::Want { wait } } else { Transfer::Refill };
+                    let request = match want.for_others {
+                        true if wait && want.may_be_pushed => Transfer::Expect,
+                        true => Transfer::Want { wait },
+                        false => Transfer::Refill,
+                    };
                     out.push(transfer(*server, want.ring, chunk, request));
                     source.asked.insert(chunk, (now, want.parts));
                     source.asked_by_age.insert((now, chunk));

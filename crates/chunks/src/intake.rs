@@ -218,6 +218,7 @@ impl Intake {
         if !lacking.is_empty() {
             require_room(now, &upload, ctx)?;
         }
+        held.extend(lacking.extract_if(.., |hash| ctx.claim(now, ring, upload.chunk(*hash), out)));
         let wanted = if source.is_some() { lacking.clone() } else { Vec::new() };
         out.push(upload.client.reply(Reply::HeldChunks { held, lacking }));
         let mut all: usize = self.watches_by_user.values().sum();
@@ -226,6 +227,7 @@ impl Intake {
             if mine >= WATCHES.each || all >= WATCHES.all || !ctx.want(now, ring, chunk, source) {
                 return Err(Declined::Busy);
             }
+            ctx.fetcher.expect(chunk);
             if let Entry::Vacant(watch) = self.watches.entry(chunk).or_default().entry(upload.client) {
                 watch.insert(upload.user);
                 self.watches_by_user.insert(upload.user, mine + 1);

@@ -3,9 +3,9 @@
 //! Content that is too large to travel in a block is uploaded before its update, so it never holds up agreement:
 //!
 //! 1. The client sends each chunk to one member, with a plan for relaying it to the others (`intake`).
-//! 2. A file of one chunk is pushed along that plan, which is quickest. The chunks of a larger file are pulled, so
+//! 2. While the links have room, chunks are pushed along that plan, which is quickest. Otherwise they are pulled, so
 //!    that each member sets its own pace. A chunk that does not arrive is requested from the other members in turn
-//!    (`fetch`). A pushed chunk waits in memory until the client asks for its receipt (`unstored`).
+//!    (`fetch`). A pushed chunk waits in memory until the client names it (`unstored`).
 //! 3. A member that has every chunk (`gather`) leases and syncs them, and its consensus part signs a receipt. A
 //!    chunk that it had before counts only once it has been read back (`read_back`).
 //!
@@ -37,6 +37,7 @@ mod listing;
 mod local_chunks;
 mod periods;
 mod purge;
+mod pushes;
 mod read_back;
 mod reconcile;
 mod refill;

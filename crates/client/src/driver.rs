@@ -45,17 +45,28 @@ pub(crate) struct Driver {
 struct State {
     core: Core,
     waiters: HashMap<Tag, oneshot::Sender<Result<Done, Error>>>,
+    unspread: HashMap<Tag, Unspread>,
     /// When [`keep_time`] will next poll the core.
     alarm: Option<Instant>,
 }
 
+/// An upload gives a clone to each chunk's operation, which drops it once the chunk is spreading.
+pub(crate) type Unspread = watch::Receiver<()>;
+
 /// Cancels an operation whose caller stopped waiting.
 struct CancelOnDrop<'a>(&'a Driver, Tag);
+
+impl State {
+    fn forget(&mut self, tag: Tag) -> Option<oneshot::Sender<Result<Done, Error>>> {
+        self.unspread.remove(&tag);
+        self.waiters.remove(&tag)
+    }
+}
 
 impl Driver {
     pub fn spawn(core: Core, endpoint: Endpoint, layout_outdated: Arc<Notify>) -> Arc<Self> {
         let driver = Arc::new(Self {
-            state: Mutex::new(State { core, waiters: HashMap::new(), alarm: None }),
+            state: Mutex::new(State { core, waiters: HashMap::new(), unspread: HashMap::new(), alarm: None }),
             links: Mutex::default(),
             settled: watch::Sender::default(),
             endpoint,
@@ -67,6 +78,10 @@ impl Driver {
         });
         tokio::spawn(keep_time(Arc::downgrade(&driver), Arc::clone(&driver.alarm)));
         driver
+    }
+
+    pub fn now(&self) -> Instant {
+        Instant(self.born.elapsed())
     }
 
     pub fn endpoint(&self) -> &Endpoint {
@@ -82,11 +97,13 @@ impl Driver {
         session: &Session,
         operation: Operation,
         patience: Duration,
+        unspread: Option<Unspread>,
     ) -> Result<Done, Error> {
         let (sender, receiver) = oneshot::channel();
         let tag = self.step(|state, now, out| {
             let tag = state.core.start(now, session, operation, patience, out);
             state.waiters.insert(tag, sender);
+            state.unspread.extend(unspread.map(|unspread| (tag, unspread)));
             tag
         });
         let cancel_on_drop = CancelOnDrop(self, tag);
@@ -128,7 +145,7 @@ impl Driver {
     fn step<T>(self: &Arc<Self>, input: impl FnOnce(&mut State, Now, &mut Vec<Output>) -> T) -> T {
         let mut out = Vec::new();
         let mut state = lock(&self.state);
-        let now = Now { instant: Instant(self.born.elapsed()), time: keel_net::now() };
+        let now = Now { instant: self.now(), time: keel_net::now() };
         let value = input(&mut state, now, &mut out);
         let deadline = state.core.deadline();
         if deadline.is_some_and(|deadline| state.alarm.is_none_or(|alarm| deadline < alarm)) {
@@ -147,8 +164,9 @@ impl Driver {
                     link.send(&message);
                 }
             }
+            Output::Spreading(tag) => drop(lock(&self.state).unspread.remove(&tag)),
             Output::Finished(tag, result) => {
-                let waiter = lock(&self.state).waiters.remove(&tag);
+                let waiter = lock(&self.state).forget(tag);
                 if let Some(waiter) = waiter {
                     let _ = waiter.send(result);
                 }
@@ -253,6 +271,6 @@ impl Drop for CancelOnDrop<'_> {
     fn drop(&mut self) {
         let mut state = lock(&self.0.state);
         state.core.cancel(self.1);
-        state.waiters.remove(&self.1);
+        state.forget(self.1);
     }
 }

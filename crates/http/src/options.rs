@@ -34,22 +34,17 @@ impl Default for Options {
 
 impl Options {
     /// A session on the gateway's `client` for the user of `profile`, and the store that keeps the session's floors
-    /// in that profile. This also gives the client a gateway's patience and windows.
+    /// in that profile. This also gives the client a gateway's patience.
     pub fn session(&self, client: &Client, profile: &Profile) -> Result<(User, Arc<FloorStore>), Error> {
         if profile.directory().cluster != client.directory().cluster {
             return Err(cannot_serve(profile, "it is a profile of another cluster"));
         }
         client.set_catalog_patience(self.patience);
-        client.limit_windows(WINDOW_BYTES);
         let user = client.user(profile.key().clone());
         let user = self.patience.map_or(user.clone(), |patience| user.with_patience(patience));
         Ok((user.clone(), FloorStore::new(profile.clone(), user)?))
     }
 }
-
-/// The widest window of one transfer. A transfer may hold 60 MiB in all, and up to three times its window: a copy has
-/// two windows, and a chunk that waits to be sent is also in a frame.
-const WINDOW_BYTES: u64 = 16 << 20;
 
 /// The error for a profile that the gateway refuses to serve.
 pub fn cannot_serve(profile: &Profile, why: &'static str) -> Error {

@@ -2,7 +2,7 @@
 //! collection.
 
 use std::cell::RefCell;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
 use std::time::Duration;
 
@@ -445,8 +445,18 @@ fn small_content_goes_past_a_full_leader_and_is_declined_once_all_are_full() {
 #[test]
 fn relays_that_are_slow_but_never_silent_are_gone_round() {
     let mut sim = cluster(Shape::tolerating(2));
+    let relays = Rc::<RefCell<BTreeSet<ServerId>>>::default();
+    let seen = Rc::clone(&relays);
+    sim.lose(move |from, _, message| {
+        if let (Node::Server(relay), Some(_)) = (from, carried(message)) {
+            seen.borrow_mut().insert(relay);
+        }
+        false
+    });
     let healthy = save(&mut sim, &noise(0, MANY_CHUNKS));
-    sim.attack(&[ServerId(0), ServerId(2)], Attack::SlowRelay { delay: Duration::from_millis(1500) });
+    let mut slow = Vec::from_iter(sim.shape.primaries().into_iter().filter(|server| *server != HOME));
+    slow.sort_by_key(|server| !relays.borrow().contains(server));
+    sim.attack(&slow[..2], Attack::SlowRelay { delay: Duration::from_millis(1500) });
     let times = [1, 2, 3].map(|seed| save(&mut sim, &noise(seed, MANY_CHUNKS)));
     assert!(times[0] > 2 * healthy && times[2] < healthy * 3 / 2, "{healthy:?}, then {times:?}");
     assert_eq!(sim.check(), Ok(()));
@@ -845,6 +855,8 @@ fn a_receipt_for_a_large_file_does_not_trust_an_earlier_upload() {
 #[test]
 fn receipts_that_were_too_slow_are_quicker_the_next_time() {
     let mut shape = Shape::tolerating(1);
+    // A lease records that a chunk was read back, so it must outlast the first round.
+    shape.periods.lease = secs(48 * 3600);
     shape.periods.rest = secs(3600);
     let (mut sim, bytes) = (cluster(shape), noise(0, VERY_MANY_CHUNKS));
     save(&mut sim, &bytes);

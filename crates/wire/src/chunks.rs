@@ -77,6 +77,8 @@ pub enum Transfer {
     Taken,
     /// Like `Want`, for a server that is refilling its disk. Such requests may be made to wait.
     Refill,
+    /// Like `Want` with `wait`, for a chunk that the receiver may have pushed already. That push is then the answer.
+    Expect,
 }
 
 /// Names one byte of a chunk of a kept version, which the challenged member must prove that it has.

@@ -1014,18 +1014,6 @@ fn requests_with_much_xml_do_not_fill_the_gateways_memory() {
     assert!(kib < 600 << 10, "the gateway took {} MiB", kib >> 10);
 }
 
-/// A copy may hold three times the window. The process's own figure varies from run to run, so its causes are tested.
-#[test]
-fn a_transfers_window_leaves_the_gateway_room_for_its_other_buffers() {
-    let cluster = Cluster::start();
-    let (profile, runtime) = (cluster.profile(), tokio::runtime::Runtime::new().unwrap());
-    let _inside = runtime.enter();
-    let client = profile.connect().unwrap().client().clone();
-    keel_s3::Options::default().session(&client, &profile).unwrap();
-    let mib = client.widest_window() >> 20;
-    assert!(3 * mib <= 60, "a window may grow to {mib} MiB");
-}
-
 #[test]
 fn a_gateway_uses_no_huge_pages() {
     let cluster = Cluster::start();

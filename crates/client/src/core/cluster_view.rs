@@ -10,7 +10,7 @@ use keel_machine::flow::BanList;
 use keel_proof::{Certificate, Committee, Directory, Epoch, EpochChain, Hash, Invalid, Key, RingId};
 use keel_proof::{EpochChange, Header, ProjectId, ServerId, SiteId, Verified, Verifier, View};
 
-use super::content::{Detours, Transit};
+use super::content::{Detours, PushWindow, Transit};
 use super::lateness::Slack;
 use super::read::overtaken::Overtaken;
 use super::read::proof_cache::ProofCache;
@@ -73,6 +73,7 @@ pub(crate) struct Ring {
     /// The network delay of a save from our site under the current leader.
     pub save_time: Duration,
     pub update_window: UpdateWindow,
+    pub push_window: PushWindow,
     /// The members that recently replied "busy". They get an update's id first, and its content only if they ask.
     pub busy: BanList,
     /// The members that recently confirmed that the leader is busy.
@@ -374,6 +375,7 @@ impl Ring {
             view: View(0),
             save_time: Duration::ZERO,
             update_window: UpdateWindow::default(),
+            push_window: PushWindow::default(),
             busy: BanList::default(),
             say_leader_is_busy: BanList::default(),
             witnesses: Witnesses::default(),

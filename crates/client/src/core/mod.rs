@@ -32,11 +32,11 @@ use keel_wire::reply::Reply;
 use crate::Error;
 pub use ahead::{CheckAhead, Hashed};
 pub use cluster_view::ClusterView;
+pub use content::{Direction, Flight, Transfer, Windows};
 use content::{Fetch, GetReceipts, PutChunk, Save};
-pub use content::{Window, Windows};
 pub use floors::{Floor, Floors};
 use operation::Call;
-pub use operation::{Done, Operation, Output, Reading, Recency};
+pub use operation::{Done, Operation, Output, Reading, Recency, Stored};
 use owed::Owed;
 use read::query::Read;
 use save::introduction::Introductions;
@@ -228,6 +228,7 @@ impl Core {
         self.rerouted.remove(&call.tag);
         self.cluster_view.uplink.end_all(tag);
         self.cluster_view.downlink.end_all(tag);
+        self.cluster_view.ring(ring).push_window.end(tag);
         if let Some(bytes) = admitted {
             self.cluster_view.ring(ring).update_window.left(bytes);
             self.cluster_view.windows_to_check.push(ring);
@@ -334,11 +335,15 @@ impl Core {
     ) {
         let Some(pending) = self.pending.get_mut(&tag) else { return };
         let (first, deadline) = (out.len(), pending.call.deadline);
+        let was_spreading = pending.task.is_spreading();
         let result = step(
             &mut *pending.task,
             &mut Ctx { now, tag, deadline, cluster_view: &mut self.cluster_view, out },
         );
         pending.owed.add(&out[first..]);
+        if !was_spreading && pending.task.is_spreading() {
+            out.push(Output::Spreading(pending.call.tag));
+        }
         let introduce = |output| self.introductions.before(now.instant, &pending.call, output);
         let introductions = Vec::from_iter(out[first..].iter().filter_map(introduce));
         out.splice(first..first, introductions);

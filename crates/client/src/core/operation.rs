@@ -31,7 +31,7 @@ pub enum Operation {
         key: Key,
         chunk: Chunk,
     },
-    /// Gets receipts for content whose chunks the ring already holds. An update does this itself if it has none.
+    /// Gets receipts for content whose chunks are stored or spreading. An update does this itself if it has none.
     GetReceipts {
         key: Key,
         content: Content,
@@ -65,9 +65,19 @@ pub enum Done {
     Read(Certified<Reading>),
     /// The outcome of an update or of a recall.
     Updated(Certified<Outcome>),
-    ChunkStored,
+    ChunkStored(Stored),
     Receipts(Vec<Receipt>),
     Fetched(Blob),
+}
+
+/// How a chunk reached a quorum.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Stored {
+    /// The entry member had it already.
+    Unsent,
+    Sent,
+    /// It took more than one round. Members that were asked for a receipt meanwhile may have given up.
+    Retried,
 }
 
 #[derive(Clone, Debug)]
@@ -81,6 +91,9 @@ pub struct Reading {
 pub enum Output {
     /// The message may be lost. Tasks retry by themselves.
     Send(ServerId, Message),
+    /// A chunk has reached its entry member, and the others are getting it. A receipt that they are asked for from now
+    /// on waits for it.
+    Spreading(Tag),
     Finished(Tag, Result<Done, Error>),
     /// A ring has a member that the directory lacks, or is so late that it may have moved. The driver should read
     /// the catalog's layout, and call [`ClusterView::amend`](super::ClusterView::amend).

@@ -35,6 +35,11 @@ pub(crate) trait Task: Send {
     /// update shares a throttled window with this task.
     fn on_answered_try(&mut self, _: &mut Ctx, _: Instant) {}
 
+    /// Whether the task's chunk has reached the entry member, and the others have been told of it.
+    fn is_spreading(&self) -> bool {
+        false
+    }
+
     fn wake(&self) -> Instant;
 
     /// The error to report once the deadline has passed.

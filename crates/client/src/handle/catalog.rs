@@ -325,6 +325,7 @@ impl Client {
         User {
             start: None,
             mode: None,
+            is_relaying: false,
             client: self.clone(),
             session: self.0.visitor.clone(),
             patience: *lock(&self.0.visitor_patience),

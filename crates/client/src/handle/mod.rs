@@ -48,7 +48,7 @@ use tokio::sync::Notify;
 
 use crate::Error;
 use crate::core::{Core, Done, Operation, Session, Windows};
-use crate::driver::{Driver, lock};
+use crate::driver::{Driver, Unspread, lock};
 pub use calls::Applied;
 pub(crate) use catalog::Records;
 pub use closed::ClosedProject;
@@ -104,6 +104,8 @@ pub struct User {
     private: Arc<PrivateProjects>,
     start: Option<Arc<start::Start>>,
     mode: Option<Arc<Mode>>,
+    /// Set while one transfer downloads bytes and uploads them again.
+    is_relaying: bool,
 }
 
 /// What a user works on, if it is not the present files.
@@ -160,18 +162,8 @@ impl Client {
             private: Arc::default(),
             start: None,
             mode: None,
+            is_relaying: false,
         }
-    }
-
-    /// Keeps the window of each upload and download within this many bytes, or 8 MiB if that is more. This saves
-    /// memory, and slows a transfer over a long path. Only the first call counts.
-    pub fn limit_windows(&self, bytes: u64) {
-        self.0.windows.limit(bytes);
-    }
-
-    /// The bytes to which the window of an upload or download may grow now.
-    pub fn widest_window(&self) -> u64 {
-        self.0.windows.widest()
     }
 
     /// Connects to the servers of these projects, and of those that this client has used or looked up. From now
@@ -256,6 +248,16 @@ impl User {
 
     /// Runs an operation of the core on this key's ring. If no known ring holds the key, the layout is read first.
     async fn run(&self, key: &Key, operation: Operation, usual_patience: Duration) -> Result<Done, Error> {
+        self.run_holding(key, operation, usual_patience, None).await
+    }
+
+    async fn run_holding(
+        &self,
+        key: &Key,
+        operation: Operation,
+        usual_patience: Duration,
+        unspread: Option<Unspread>,
+    ) -> Result<Done, Error> {
         let driver = self.client.driver();
         if key.project != ProjectId::CATALOG {
             self.check_name(key.project)?;
@@ -268,7 +270,8 @@ impl User {
         if ring.is_err() {
             self.client.refresh_layout().await?;
         }
-        let done = driver.run(&self.session, operation, self.patience.unwrap_or(usual_patience)).await;
+        let done =
+            driver.run(&self.session, operation, self.patience.unwrap_or(usual_patience), unspread).await;
         match &done {
             Err(Error::Denied) => Box::pin(self.client.check_not_removed(key.project)).await?,
             Ok(Done::Updated(outcome)) if outcome.value == Outcome::Refused(Refusal::NoProject) => {

@@ -205,7 +205,9 @@ fn to_chunks(message: &ToChunks) -> Row {
         ToChunks::Upload(_, Step::Put { .. }) => from(Client, CHUNK),
         ToChunks::Member { message, .. } => match message {
             Transfer::Push { .. } => from(Primary, CHUNK),
-            Transfer::Want { .. } | Transfer::Refill => from(Primary, SMALL).asks(KeptChunk),
+            Transfer::Want { .. } | Transfer::Expect | Transfer::Refill => {
+                from(Primary, SMALL).asks(KeptChunk)
+            }
             Transfer::Here(_) => from(Primary, CHUNK).answers(KeptChunk),
             Transfer::Lack | Transfer::Coming => from(Primary, SMALL).answers(KeptChunk),
             Transfer::Take => from(Primary, SMALL).asks(Takeover),

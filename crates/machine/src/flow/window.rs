@@ -46,6 +46,15 @@ impl Window {
         self.under_way += bytes.max(self.least_charge);
     }
 
+    /// Takes back the charges of items that show nothing of the path.
+    pub fn abandon(&mut self, charges: u64) {
+        self.under_way -= charges;
+    }
+
+    pub fn narrow_to(&mut self, most: u64) {
+        self.width = self.width.min(most);
+    }
+
     /// Records an item's answer, and adjusts the width within `bounds`.
     pub fn end(&mut self, bytes: u64, feedback: Feedback, bounds: RangeInclusive<u64>) {
         let charge = bytes.max(self.least_charge);

@@ -1,12 +1,12 @@
 //! A simulated user: the real client's core, and the steps around it that upload or download a file of many
 //! chunks.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
-use keel_client::core::{Core, Done, Operation, Output, Reading, Recency, Session, SignedUpdate};
+use keel_client::core::{Core, Done, Operation, Output, Reading, Recency, Session, SignedUpdate, Stored};
 use keel_client::{Certified, Error};
 use keel_machine::{Instant, Link, Now};
 use keel_proof::catalog::{LAYOUT, Record};
@@ -31,6 +31,10 @@ pub struct User {
     /// The core's outputs that [`User::take_effects`] has not yet handled.
     pub outputs: Vec<Output>,
     pub next_poll: Option<Instant>,
+    /// Whether a file's chunks are all sent together, with the request for receipts behind them, as in a wide window.
+    /// Otherwise each is stored before the next is sent.
+    pub sends_at_once: bool,
+    bursts: BTreeMap<CallId, Burst>,
     pub(super) session: Session,
     /// The session that reads the cluster's layout. Those reads are not part of the user's history.
     anonymous: Session,
@@ -48,11 +52,22 @@ pub enum UserEffect {
 enum Stage {
     /// The chunks that are still to be uploaded before the request is submitted.
     Uploading(SignedUpdate, Vec<Chunk>),
+    Bursting,
     Asking,
     Reading(Key, Range<u64>),
     /// A listing, with the items of the pages so far.
     Listing(ProjectId, Recency, Vec<Listed>),
     Fetching(Box<Download>, Need),
+}
+
+/// A file whose chunks were sent together.
+struct Burst {
+    signed: SignedUpdate,
+    unspread: BTreeSet<Tag>,
+    unstored: BTreeSet<Tag>,
+    /// The request for receipts that follows the chunks, and whether it must be made again once they are stored.
+    early: Option<Tag>,
+    must_repeat: bool,
 }
 
 struct Download {
@@ -71,6 +86,8 @@ impl User {
             core: Core::new(Arc::clone(directory), site, super::new_verifier(), entropy),
             outputs: Vec::new(),
             next_poll: None,
+            sends_at_once: false,
+            bursts: BTreeMap::new(),
             session: Session::new(key("user", number), directory.cluster, &link.key),
             anonymous: Session::new(key("link", number), directory.cluster, &link.key),
             layout_read: None,
@@ -151,9 +168,17 @@ impl User {
                     }
                     Output::Finished(tag, done) => {
                         let (id, stage) = self.under_way.remove(&tag).expect("an operation finishes once");
+                        if let Stage::Bursting = stage {
+                            effects.extend(
+                                self.on_burst(now, id, tag, done)
+                                    .map(|error| UserEffect::End(id, Err(error))),
+                            );
+                            continue;
+                        }
                         let result = done.map(|done| self.advance(now, id, stage, done)).transpose();
                         effects.extend(result.map(|result| UserEffect::End(id, result)));
                     }
+                    Output::Spreading(tag) => self.on_spreading(now, tag),
                     Output::LayoutOutdated => self.read_layout(now),
                 }
             }
@@ -266,12 +291,54 @@ impl User {
 
     fn upload_then_submit(&mut self, now: Now, id: CallId, signed: SignedUpdate, mut ahead: Vec<Chunk>) {
         match ahead.pop() {
+            Some(last) if self.sends_at_once => {
+                let key = &signed.request().key;
+                let put = |chunk| {
+                    self.start(now, id, Operation::PutChunk { key: key.clone(), chunk }, Stage::Bursting)
+                };
+                let unstored = BTreeSet::from_iter(ahead.into_iter().chain([last]).map(put));
+                let unspread = unstored.clone();
+                self.bursts.insert(id, Burst { signed, unspread, unstored, early: None, must_repeat: false });
+            }
             Some(chunk) => {
                 let key = signed.request().key.clone();
                 self.start(now, id, Operation::PutChunk { key, chunk }, Stage::Uploading(signed, ahead));
             }
-            None => self.start(now, id, Operation::Update(signed), Stage::Asking),
+            None => _ = self.start(now, id, Operation::Update(signed), Stage::Asking),
         }
+    }
+
+    fn on_spreading(&mut self, now: Now, tag: Tag) {
+        let Some((&id, burst)) = self.bursts.iter_mut().find(|(_, burst)| burst.unspread.contains(&tag))
+        else {
+            return;
+        };
+        burst.unspread.remove(&tag);
+        if let Some(content) = burst.signed.request().content().filter(|_| burst.unspread.is_empty()) {
+            let operation =
+                Operation::GetReceipts { key: burst.signed.request().key.clone(), content, began: now.time };
+            let early = Some(self.start(now, id, operation, Stage::Bursting));
+            self.bursts.entry(id).and_modify(|burst| burst.early = early);
+        }
+    }
+
+    /// Handles the end of one operation of a burst. Returns the error that ends the call, if any.
+    fn on_burst(&mut self, now: Now, id: CallId, tag: Tag, done: Result<Done, Error>) -> Option<Error> {
+        let burst = self.bursts.get_mut(&id)?;
+        let has_receipts = matches!(done, Ok(Done::Receipts(_)));
+        burst.unstored.remove(&tag);
+        match done {
+            Ok(Done::Receipts(receipts)) => burst.signed.set_receipts(receipts),
+            Ok(done) => burst.must_repeat |= matches!(done, Done::ChunkStored(Stored::Retried)),
+            Err(_) if burst.early == Some(tag) => burst.must_repeat = true,
+            Err(error) => return self.bursts.remove(&id).map(|_| error),
+        }
+        if has_receipts || burst.must_repeat && burst.unstored.is_empty() {
+            let Burst { signed, early, .. } = self.bursts.remove(&id)?;
+            early.into_iter().for_each(|early| self.core.cancel(early));
+            self.start(now, id, Operation::Update(signed), Stage::Asking);
+        }
+        None
     }
 
     fn fetch(&mut self, now: Now, id: CallId, mut download: Box<Download>) -> Option<Told> {
@@ -283,10 +350,11 @@ impl User {
         None
     }
 
-    fn start(&mut self, now: Now, id: CallId, operation: Operation, stage: Stage) {
+    fn start(&mut self, now: Now, id: CallId, operation: Operation, stage: Stage) -> Tag {
         let reads = matches!(operation, Operation::Read { .. } | Operation::Recall { .. });
         let timeout = if reads { READ_TIMEOUT } else { UPDATE_TIMEOUT };
         let tag = self.core.start(now, &self.session, operation, timeout, &mut self.outputs);
         self.under_way.insert(tag, (id, stage));
+        tag
     }
 }

@@ -162,6 +162,7 @@ fn to_chunks(pins: &mut Pins) {
         Transfer::Take,
         Transfer::Taken,
         Transfer::Refill,
+        Transfer::Expect,
     ]);
     pins.variants([Response::Slice(Slice(blob())), Response::Lack(HEIGHT), Response::NotYet]);
 }

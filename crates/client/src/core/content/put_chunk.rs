@@ -2,8 +2,9 @@
 //!
 //! The client offers the chunk's hash to the entry member, and sends the bytes only if that member lacks them. So
 //! an interrupted upload resumes, and an edited file sends only its new chunks. The other members are then told
-//! which peer to pull the chunk from. The client keeps the bytes until 2f+1 members say that they hold them, since
-//! f members may be lying.
+//! which peer to pull the chunk from. If the [`PushWindow`](super::PushWindow) has room, the chunk is also pushed, and
+//! the push answers their requests in advance. The client keeps the bytes until 2f+1 members say that they hold them,
+//! since f members may be lying.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -18,7 +19,7 @@ use super::detours::ChunkTiming;
 use super::quorum_call::QuorumCall;
 use super::relays::Shape;
 use crate::Error;
-use crate::core::operation::Done;
+use crate::core::operation::{Done, Stored};
 use crate::core::session::Session;
 use crate::core::task::{Ctx, Step, Task};
 
@@ -33,6 +34,9 @@ pub(crate) struct PutChunk {
     chunk: Chunk,
     stage: Stage,
     began: Instant,
+    was_sent: bool,
+    /// If the first round pushes the chunk: how long the chain would have taken.
+    chain_time: Option<Duration>,
     /// The members that say that they hold the chunk, and when each said so.
     holders: BTreeMap<ServerId, Instant>,
     /// The members that declined this round's offer, because they were behind or found no source. They will not
@@ -62,6 +66,8 @@ impl PutChunk {
             chunk,
             stage: Stage::Offered,
             began,
+            was_sent: false,
+            chain_time: None,
             holders,
             behind,
             waiting: false,
@@ -80,6 +86,17 @@ impl PutChunk {
         rest.for_each(|relay| self.offer(ctx, relay.to));
     }
 
+    /// Sends the bytes to the entry member. Only the first round may push them.
+    fn put(&mut self, ctx: &mut Ctx) {
+        let window = &mut ctx.cluster_view.ring(self.quorum_call.committee.ring).push_window;
+        let may_push = self.quorum_call.rounds == 1
+            && window.begin(ctx.now.instant, ctx.tag, self.chunk.bytes.len() as u64);
+        self.chain_time = if may_push { self.quorum_call.switch_to_tree(ctx) } else { None };
+        let relays = self.chain_time.map(|_| self.quorum_call.relay_plan.relays.clone());
+        (self.stage, self.was_sent) = (Stage::Put, true);
+        self.quorum_call.put(ctx, self.chunk.bytes.clone(), relays.unwrap_or_default());
+    }
+
     fn on_held_chunks(&mut self, ctx: &mut Ctx, from: ServerId, held: bool) -> Step {
         if held {
             self.holders.entry(from).or_insert(ctx.now.instant);
@@ -90,7 +107,12 @@ impl PutChunk {
             >= committee.quorum()
         {
             self.note_timing(ctx, from);
-            return Some(Ok(Done::ChunkStored));
+            ctx.cluster_view.ring(committee.ring).push_window.on_stored(ctx.now.instant, ctx.tag);
+            return Some(Ok(Done::ChunkStored(match self.quorum_call.rounds {
+                1 if self.was_sent => Stored::Sent,
+                1 => Stored::Unsent,
+                _ => Stored::Retried,
+            })));
         }
         if from != self.quorum_call.relay_plan.entry {
             return None;
@@ -99,10 +121,21 @@ impl PutChunk {
             self.stage = Stage::Spreading;
             self.behind.clear();
             self.offer_to_the_rest(ctx);
+            if let Some(chain_time) = self.chain_time.take() {
+                let allowed = chain_time + ctx.cluster_view.save_slack.allowed();
+                ctx.cluster_view.ring(committee.ring).push_window.on_pushed(
+                    ctx.now.instant,
+                    ctx.tag,
+                    allowed,
+                );
+            }
         } else if self.stage == Stage::Offered {
-            self.stage = Stage::Put;
-            self.quorum_call.put(ctx, self.chunk.bytes.clone(), Vec::new());
+            self.put(ctx);
         } else {
+            // An entry that denies the bytes which it was sent will not spread them.
+            if self.stage == Stage::Put {
+                self.hurry(ctx);
+            }
             return None;
         }
         self.waiting = true;
@@ -194,6 +227,10 @@ impl Task for PutChunk {
             self.hurry(ctx);
         }
         None
+    }
+
+    fn is_spreading(&self) -> bool {
+        self.stage == Stage::Spreading
     }
 
     fn wake(&self) -> Instant {

@@ -68,6 +68,14 @@ impl QuorumCall {
         self.refusers.clear();
     }
 
+    /// Replaces this round's plan with a tree, unless that would have another entry. Returns the time of the plan that
+    /// was replaced.
+    pub fn switch_to_tree(&mut self, ctx: &mut Ctx) -> Option<Duration> {
+        let tree = plan(ctx, Shape::Tree, &self.committee, |_| false);
+        (tree.entry == self.relay_plan.entry)
+            .then(|| std::mem::replace(&mut self.relay_plan, tree).quorum_time)
+    }
+
     /// Stops using, as relays, the members that may have delayed this round. `prompt` says who answered in time.
     pub fn blame(&self, ctx: &mut Ctx, prompt: impl Fn(ServerId) -> bool) {
         for server in self.relay_plan.suspects(self.committee.faults(), prompt) {

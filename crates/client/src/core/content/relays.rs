@@ -11,10 +11,10 @@ use super::detours::Hop;
 
 #[derive(Clone, Copy, Debug)]
 pub(super) enum Shape {
-    /// The lowest latency, for a single chunk. A hop costs its own delay plus half the delay before it. The first
+    /// The lowest latency, for pushing. A hop costs its own delay plus half the delay before it. The first
     /// term makes the bytes cross each ocean only once, and the second keeps paths short.
     Tree,
-    /// The highest throughput, for many chunks: no member sends a chunk twice.
+    /// The highest throughput, for pulling: no member sends a chunk twice.
     Chain,
 }
 

@@ -5,18 +5,18 @@ use std::fs::{self, File};
 use std::ops::Range;
 use std::os::unix::fs::FileExt;
 use std::path::Path;
-use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use futures_util::StreamExt;
 use futures_util::stream::FuturesOrdered;
+use futures_util::{FutureExt, StreamExt};
+use keel_machine::Instant;
 use keel_proof::content::{CHUNK_BYTES, Content, DistinctWalk, Need, Piece, Visited, Walk};
 use keel_proof::{Blob, Hash, Invalid, Key, VersionNumber};
 use tokio::io::{AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio::sync::mpsc;
 
 use super::sparse::SparseWriter;
-use crate::core::{Done, Operation};
+use crate::core::{Direction, Done, Operation, Transfer};
 use crate::handle::private::stored_piece;
 use crate::handle::reads::READ_PATIENCE;
 use crate::private::encoder::Encoder;
@@ -181,17 +181,17 @@ impl User {
         mut sink: impl AsyncWrite + Unpin,
     ) -> Result<(), Error> {
         let unwritable = || Error::io("cannot write what was read");
-        let (mut window, mut under_way) = (self.client.0.windows.open(), FuturesOrdered::new());
+        let (mut transfer, mut under_way) = (self.transfer(key, Direction::Down), FuturesOrdered::new());
         loop {
             tokio::select! {
                 biased;
-                Some(piece) = pieces.recv(), if window.has_room() => {
-                    window.begin(piece.range.end - piece.range.start);
-                    under_way.push_back(self.fetch_piece(key, piece));
+                Some(piece) = pieces.recv(), if transfer.has_room() => {
+                    let flight = transfer.begin(self.client.driver().now(), piece.range.end - piece.range.start);
+                    under_way.push_back(self.fetch_piece(key, piece).map(|fetched| (flight, fetched)));
                 }
-                Some(fetched) = under_way.next() => {
-                    let (bytes, took) = fetched?;
-                    window.end(bytes.len() as u64, took);
+                Some((flight, fetched)) = under_way.next() => {
+                    let (bytes, arrived) = fetched?;
+                    transfer.end(flight, arrived);
                     sink.write_all(&bytes).await.map_err(unwritable())?;
                 }
                 else => return sink.flush().await.map_err(unwritable()),
@@ -199,27 +199,35 @@ impl User {
         }
     }
 
-    async fn fetch_piece(&self, key: &Key, piece: Piece) -> Result<(Bytes, Duration), Error> {
+    /// A part of the window for this key's ring.
+    pub(super) fn transfer(&self, key: &Key, direction: Direction) -> Transfer<'_> {
+        let ring = self.client.ring_of(key).unwrap_or(key.project.born_in());
+        let transfer = self.client.0.windows.open(ring, direction);
+        if self.is_relaying { transfer.halved() } else { transfer }
+    }
+
+    /// Returns the bytes, and when they arrived.
+    async fn fetch_piece(&self, key: &Key, piece: Piece) -> Result<(Bytes, Instant), Error> {
         let wanted = stored_piece(key.project, &piece);
-        let (stored, took) = match self.fetch_chunk(key, Need::Data(wanted.clone())).await {
+        let (stored, arrived) = match self.fetch_chunk(key, Need::Data(wanted.clone())).await {
             // Either the server or the writer has lied about a range of a private chunk. The whole chunk settles it.
             Err(Error::Invalid(Invalid::Content)) => {
                 let whole = Need::Data(Piece { range: 0..wanted.size, ..wanted });
-                let (chunk, took) = self.fetch_chunk(key, whole).await?;
+                let (chunk, arrived) = self.fetch_chunk(key, whole).await?;
                 let Range { start, end } = wanted.range;
-                (chunk.0.slice(start.min(end) as usize..end as usize).into(), took)
+                (chunk.0.slice(start.min(end) as usize..end as usize).into(), arrived)
             }
             fetched => fetched?,
         };
-        Ok((self.decrypt_data(key.project, piece.size, piece.range, stored).await?, took))
+        Ok((self.decrypt_data(key.project, piece.size, piece.range, stored).await?, arrived))
     }
 
-    pub(super) async fn fetch_chunk(&self, key: &Key, need: Need) -> Result<(Blob, Duration), Error> {
-        let (began, operation) = (Instant::now(), Operation::Fetch { key: key.clone(), need });
+    pub(super) async fn fetch_chunk(&self, key: &Key, need: Need) -> Result<(Blob, Instant), Error> {
+        let operation = Operation::Fetch { key: key.clone(), need };
         let Done::Fetched(bytes) = self.run(key, operation, 3 * READ_PATIENCE).await? else {
             unreachable!("a fetch ends in bytes")
         };
-        Ok((bytes, began.elapsed()))
+        Ok((bytes, self.client.driver().now()))
     }
 
     /// The length of the longest run of whole chunks at the start of `file` that matches this content.

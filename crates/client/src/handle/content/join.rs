@@ -57,13 +57,14 @@ impl User {
         to: &Key,
     ) -> Result<Staged, Error> {
         let (reader, mut writer) = tokio::io::duplex(CHUNK_BYTES as usize);
+        let user = &Self { is_relaying: true, ..self.clone() };
         let read = async move {
             for (content, range) in ranges {
-                self.download(from, *content, range.clone(), &mut writer).await?;
+                user.download(from, *content, range.clone(), &mut writer).await?;
             }
             Ok(())
         };
-        tokio::try_join!(read, self.stage(to, reader)).map(|((), staged)| staged)
+        tokio::try_join!(read, user.stage(to, reader)).map(|((), staged)| staged)
     }
 
     /// Makes the indexes over the ranges' chunks, and puts them on a quorum. A few indexes can describe any number of
@@ -95,7 +96,7 @@ impl User {
             }
             Ok(roots)
         };
-        let puts = stream::poll_fn(|cx| indexes.poll_recv(cx)).map(|index| self.put_chunk(key, index));
+        let puts = stream::poll_fn(|cx| indexes.poll_recv(cx)).map(|index| self.put_chunk(key, index, None));
         let put = puts.buffer_unordered(AT_ONCE).try_for_each(|_| async { Ok(()) });
         tokio::try_join!(biased; walk, build, put).map(|((), roots, ())| roots)
     }
@@ -124,7 +125,7 @@ impl User {
                     let bytes = self.fetch(key, chunk, range).await?;
                     let (roots, cut) = self.encoder(key.project).await?.chunk(bytes);
                     chunk = roots.readers;
-                    self.put_chunk(key, cut).await?;
+                    self.put_chunk(key, cut, None).await?;
                 }
                 chunks.send(chunk).await.ok();
             }

@@ -4,20 +4,24 @@
 
 use std::os::unix::fs::MetadataExt;
 use std::path::Path;
+use std::pin::pin;
 use std::time::{Duration, Instant};
 use std::{fs, io};
 
 use bytes::Bytes;
-use futures_util::StreamExt;
+use futures_util::future::{Either, select};
 use futures_util::stream::FuturesUnordered;
+use futures_util::{FutureExt, StreamExt};
 use keel_proof::content::{CHUNK_BYTES, Content};
 use keel_proof::limits::INLINE_BYTES;
 use keel_proof::{Blob, Condition, Key, Metadata, Op, ProjectId, Receipt, Refusal, Right, Time};
 use keel_wire::reply::Declined;
 use tokio::io::{AsyncRead, AsyncReadExt};
+use tokio::sync::watch;
 use tokio_util::io::InspectReader;
 
-use crate::core::{Done, Operation};
+use crate::core::{Direction, Done, Flight, Operation, Stored, Transfer};
+use crate::driver::Unspread;
 use crate::handle::updates::UPDATE_PATIENCE;
 use crate::private::encoder::{Builder, Encoder, Outgoing, Roots};
 use crate::{
@@ -134,14 +138,13 @@ impl User {
         }
         // The keyring is read first, so that its error does not race with the check of the right.
         self.encoder(key.project).await?;
-        let began = keel_net::now();
-        let stored = tokio::select! {
-            stored = self.put_chunks(key, size, start, source) => stored,
+        let staged = tokio::select! {
+            staged = self.stage_chunks(key, size, start, source) => staged,
             denial = self.denial(key) => return Err(denial),
         };
-        match stored {
-            Ok(roots) => self.get_receipts(key, roots, began).await,
+        match staged {
             Err(error) => Err(self.explain(key, error).await),
+            staged => staged,
         }
     }
 
@@ -206,17 +209,30 @@ impl User {
         }
     }
 
-    /// Puts every chunk on a quorum, a window of them at a time. `buffer` holds the first bytes.
-    async fn put_chunks(
+    /// Puts every chunk on a quorum, a window of them at a time, and gets the receipts. `buffer` holds the first bytes.
+    async fn stage_chunks(
         &self,
         key: &Key,
         known_size: Option<u64>,
         mut buffer: Vec<u8>,
         mut source: impl AsyncRead + Unpin,
-    ) -> Result<Roots, Error> {
-        let (mut builder, mut window) =
-            (Builder::new(&self.encoder(key.project).await?), self.client.0.windows.open());
-        let (mut chunks, mut under_way) = (Vec::new(), FuturesUnordered::new());
+    ) -> Result<Staged, Error> {
+        let (mut builder, mut transfer) =
+            (Builder::new(&self.encoder(key.project).await?), self.transfer(key, Direction::Up));
+        let (mut chunks, mut under_way, mut was_retried) = (Vec::new(), FuturesUnordered::new(), false);
+        let (began, unspread, now) = (keel_net::now(), watch::Sender::new(()), || self.client.driver().now());
+        let put = |transfer: &mut Transfer, chunk: Outgoing| {
+            let flight = transfer.begin(now(), chunk.size());
+            self.put_chunk(key, chunk, Some(unspread.subscribe()))
+                .map(|stored| Ok::<_, Error>((flight, stored?)))
+        };
+        let end = |transfer: &mut Transfer, (flight, stored): (Flight, Stored)| {
+            match stored {
+                Stored::Unsent => transfer.end_unsent(flight, now()),
+                Stored::Sent | Stored::Retried => transfer.end(flight, now()),
+            }
+            stored == Stored::Retried
+        };
         let largest_save = |recency| self.largest_save(key, known_size.is_some(), recency);
         let (mut read, mut room) = (0, largest_save(Recency::NEVER_BACKWARD).await);
         loop {
@@ -230,17 +246,14 @@ impl User {
             }
             builder.push(&self.encoder(key.project).await?, &buffer, &mut chunks);
             buffer.clear();
-            for chunk in chunks.drain(..) {
-                window.begin(chunk.size());
-                under_way.push(self.put_chunk(key, chunk));
-            }
+            under_way.extend(chunks.drain(..).map(|chunk| put(&mut transfer, chunk)));
             // A source in memory is always ready, and hashing a whole window of it at once would hold up other
             // tasks.
             tokio::task::yield_now().await;
             tokio::select! {
                 biased;
-                Some(stored) = under_way.next() => stored.map(|(bytes, took)| window.end(bytes, took))?,
-                read = source.read_buf(&mut buffer), if window.has_room() => {
+                Some(stored) = under_way.next() => was_retried |= end(&mut transfer, stored?),
+                read = source.read_buf(&mut buffer), if transfer.has_room() => {
                     if read.map_err(unreadable)? == 0 {
                         break;
                     }
@@ -248,9 +261,25 @@ impl User {
             }
         }
         let roots = builder.finish(&self.encoder(key.project).await?, &mut chunks);
-        under_way.extend(chunks.into_iter().map(|chunk| self.put_chunk(key, chunk)));
-        while under_way.next().await.transpose()?.is_some() {}
-        Ok(roots)
+        under_way.extend(chunks.into_iter().map(|chunk| put(&mut transfer, chunk)));
+        let all_stored = async {
+            while let Some(stored) = under_way.next().await {
+                was_retried |= end(&mut transfer, stored?);
+            }
+            Ok::<_, Error>(was_retried)
+        };
+        let early = Box::pin(async {
+            unspread.closed().await;
+            self.get_receipts(key, roots, began).await
+        });
+        // The early request is made again if members may have given up on it while a chunk was late.
+        match select(pin!(all_stored), early).await {
+            Either::Left((Ok(false), early)) => return early.await,
+            Either::Right((Ok(staged), _)) => return Ok(staged),
+            Either::Left((all_stored, _)) => all_stored?,
+            Either::Right((Err(_), all_stored)) => all_stored.await?,
+        };
+        self.get_receipts(key, roots, began).await
     }
 
     /// The size above which the project's quota is sure to refuse a save. If that cannot be read, the members decide.
@@ -265,18 +294,29 @@ impl User {
         ledger.largest_save().map_or(u64::MAX, |most| most - stays)
     }
 
-    /// Stores one chunk on a quorum. Returns the chunk's size, and the time that it took.
-    pub(super) async fn put_chunk(&self, key: &Key, chunk: Outgoing) -> Result<(u64, Duration), Error> {
+    /// Stores one chunk on a quorum.
+    pub(super) async fn put_chunk(
+        &self,
+        key: &Key,
+        chunk: Outgoing,
+        unspread: Option<Unspread>,
+    ) -> Result<Stored, Error> {
         self.require_name(key).await?;
-        let (bytes, chunk, began) = (chunk.size(), chunk.into_chunk(), Instant::now());
-        self.persist(key, Operation::PutChunk { key: key.clone(), chunk }, 2 * UPDATE_PATIENCE).await?;
-        Ok((bytes, began.elapsed()))
+        let operation = Operation::PutChunk { key: key.clone(), chunk: chunk.into_chunk() };
+        let Done::ChunkStored(stored) = self.persist(key, operation, 2 * UPDATE_PATIENCE, unspread).await?
+        else {
+            unreachable!("PutChunk ends in a stored chunk")
+        };
+        Ok(stored)
     }
 
     pub(super) async fn get_receipts(&self, key: &Key, roots: Roots, began: Time) -> Result<Staged, Error> {
         let content = roots.stored;
         let patience = UPDATE_PATIENCE + Duration::from_secs(content.size / BYTES_A_SECOND);
-        match self.persist(key, Operation::GetReceipts { key: key.clone(), content, began }, patience).await {
+        match self
+            .persist(key, Operation::GetReceipts { key: key.clone(), content, began }, patience, None)
+            .await
+        {
             Ok(Done::Receipts(receipts)) => {
                 Ok(Staged::new(key.project, roots, Blob::default(), receipts, began))
             }
@@ -288,11 +328,17 @@ impl User {
     /// Runs an upload operation, and repeats it after a timeout as long as each attempt leaves fewer members
     /// missing. Members whose disks are far behind are slow, but do catch up. There is no repeat if the caller set
     /// a timeout.
-    async fn persist(&self, key: &Key, operation: Operation, patience: Duration) -> Result<Done, Error> {
+    async fn persist(
+        &self,
+        key: &Key,
+        operation: Operation,
+        patience: Duration,
+        mut unspread: Option<Unspread>,
+    ) -> Result<Done, Error> {
         let mut awaited = usize::MAX;
         loop {
             let began = Instant::now();
-            match self.run(key, operation.clone(), patience).await {
+            match self.run_holding(key, operation.clone(), patience, unspread.take()).await {
                 Err(Error::NotStored(report))
                     if self.patience.is_none()
                         && began.elapsed() >= patience
@@ -300,6 +346,9 @@ impl User {
                         && are_mostly_just_late(&report) =>
                 {
                     awaited = report.servers.len();
+                }
+                Ok(Done::ChunkStored(_)) if awaited < usize::MAX => {
+                    return Ok(Done::ChunkStored(Stored::Retried));
                 }
                 result => return result,
             }

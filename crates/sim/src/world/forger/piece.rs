@@ -176,7 +176,7 @@ kinds! {
         Response(tag, response),
     }
     Step { Offer { hashes, source }, Put { relays, bytes }, GetReceipt { content, source, age_ms } }
-    Transfer { Push { bytes, relays }, Want { wait }, Here(bytes), Lack, Coming, Take, Taken, Refill }
+    Transfer { Push { bytes, relays }, Want { wait }, Here(bytes), Lack, Coming, Take, Taken, Refill, Expect }
     Response { Slice(slice), Lack(height), NotYet }
     Reply {
         Answer { answer, freshness, slice },
