@@ -10,12 +10,13 @@ use std::time::Duration;
 
 use keel_machine::{Action, Event, Instant, Lease, Link, Notice, Part, Peer, Ticket};
 use keel_proof::content::{CHUNK_BYTES, ChunkId, Content, Visited};
-use keel_proof::{Blob, Hash, Invalid, PublicKey, RingId, ServerId, Time};
-use keel_wire::chunks::{OFFER_HASHES, Relay, Step, Uploader};
+use keel_proof::{Blob, Hash, Invalid, ProjectId, PublicKey, RingId, ServerId, Signature, Time};
+use keel_wire::chunks::{Errand, OFFER_HASHES, Relay, Step, Uploader};
 use keel_wire::reply::{Declined, Reply};
 use keel_wire::{Message, Tag};
 
 use crate::ctx::Ctx;
+use crate::errands::Errands;
 use crate::gather::{Budget, Failure, Gathering, Options, Progress, Trust};
 use crate::read_back::Reading;
 
@@ -46,6 +47,7 @@ struct Quota {
 
 #[derive(Default)]
 pub struct Intake {
+    pub errands: Errands,
     receipt_requests: BTreeMap<Client, ReceiptRequest>,
     requests_begun: u64,
     /// The finished requests whose leases outlast a receipt. Members end a long gathering far apart, so the client may
@@ -62,15 +64,16 @@ pub struct Intake {
     unsynced: VecDeque<(Ticket, Event)>,
 }
 
-/// Where an upload's replies go.
+/// Where an upload's replies go: to its client, or to a courier.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-struct Client(Link, Tag);
+struct Client(Peer, Tag);
 
 /// An upload whose user has been checked for the right to write.
 struct Upload {
     client: Client,
     user: PublicKey,
-    uploader: Uploader,
+    ring: RingId,
+    project: ProjectId,
 }
 
 struct Offer {
@@ -87,7 +90,8 @@ struct ReceiptRequest {
     rank: (bool, u64),
     gathering: Gathering,
     visited: Visited,
-    uploader: Uploader,
+    ring: RingId,
+    project: ProjectId,
     content: Content,
     options: Options,
     /// When the gathering began, and when the leases that it gives end. Both are by the ring's time.
@@ -98,7 +102,7 @@ struct ReceiptRequest {
 impl ReceiptRequest {
     /// Begins the gathering again, with leases that outlast it even if it takes several times as long.
     fn repeat(&mut self, ctx: &Ctx) -> Result<(), Failure> {
-        let Uploader { ring, project, .. } = self.uploader;
+        let Self { ring, project, .. } = *self;
         let time = ctx.seats.time(ring).unwrap_or_default();
         let until = ctx.receipt_end(ring) + time.since(self.began) * 4;
         (self.began, self.leased_until) = (time, until.min(ctx.upload_end(ring).max(ctx.receipt_end(ring))));
@@ -111,10 +115,10 @@ impl ReceiptRequest {
 
     /// What to tell the consensus part once the content is synced. `None` if the leases end too soon for a receipt.
     fn stored(&self, client: Client, ctx: &Ctx) -> Option<Event> {
-        let (Uploader { tag, ring, project, .. }, content) = (self.uploader, self.content);
+        let (Client(to, tag), &Self { ring, project, content, .. }) = (client, self);
         let expires = self.leased_until.min(ctx.receipt_end(ring));
         (expires + RECEIPT_AGE >= ctx.receipt_end(ring)).then_some(Event::Stored {
-            to: Peer::Client(client.0),
+            to,
             tag,
             ring,
             project,
@@ -126,7 +130,7 @@ impl ReceiptRequest {
 
 impl Client {
     fn reply(self, reply: Reply) -> Action {
-        Action::Send(Peer::Client(self.0), Message::Reply(self.1, reply))
+        Action::Send(self.0, Message::Reply(self.1, reply))
     }
 }
 
@@ -138,7 +142,7 @@ impl Offer {
 
 impl Upload {
     fn chunk(&self, hash: Hash) -> ChunkId {
-        ChunkId { project: self.uploader.project, hash }
+        ChunkId { project: self.project, hash }
     }
 }
 
@@ -153,13 +157,19 @@ impl Intake {
         ctx: &mut Ctx,
         out: &mut Vec<Action>,
     ) {
-        let client = Client(link, uploader.tag);
+        let client = Client(Peer::Client(link), uploader.tag);
         let result = ctx.seats.writer(link, &uploader).and_then(|user| {
             out.push(Action::Notice(Notice::Recognised { link, user }));
-            let upload = Upload { client, user: user.key, uploader };
+            let upload = Upload { client, user: user.key, ring: uploader.ring, project: uploader.project };
             match step {
                 Step::Offer { hashes, source } => self.offer(now, upload, hashes, source, ctx, out),
                 Step::Put { bytes, relays } => put(now, &upload, bytes, &relays, ctx, out),
+                Step::RunErrand { errand, signature, relays } => {
+                    if (errand.user, errand.ring) == (upload.user, upload.ring) {
+                        self.errands.run((link, uploader.tag), *errand, signature, &relays, &ctx.seats, out);
+                    }
+                    Ok(())
+                }
                 Step::GetReceipt { content, source, age_ms } => {
                     if self.renew_receipt(&upload, content, ctx, out) {
                         return Ok(());
@@ -169,6 +179,25 @@ impl Intake {
             }
         });
         out.extend(result.err().map(|why| client.reply(Reply::Declined(why))));
+    }
+
+    /// Handles a courier's request for a receipt. A refusal is not sent, since the client will ask for itself.
+    pub fn on_errand(
+        &mut self,
+        now: Instant,
+        errand: Errand,
+        signature: Signature,
+        source: ServerId,
+        ctx: &Ctx,
+    ) {
+        let Errand { user, courier, ring, project, content, .. } = errand;
+        if content.depth == 0
+            && ctx.seats.is_a_writers(&errand, &signature)
+            && self.errands.take(&errand, &ctx.seats)
+        {
+            let upload = Upload { client: Client(Peer::Server(courier), errand.tag()), user, ring, project };
+            _ = self.get_receipt(now, &upload, content, Some(source), Duration::ZERO, ctx);
+        }
     }
 
     /// Answers an offer, once those of its chunks that the disk lists have been read back.
@@ -182,7 +211,7 @@ impl Intake {
         out: &mut Vec<Action>,
     ) -> Result<(), Declined> {
         if hashes.len() > OFFER_HASHES {
-            return Err(ctx.seats.invalid(upload.uploader.ring, &Invalid::Malformed("an offer is too long")));
+            return Err(ctx.seats.invalid(upload.ring, &Invalid::Malformed("an offer is too long")));
         }
         let read_back = |hash| (hash, ctx.local_chunks.read_back(Some(upload.user), upload.chunk(hash)));
         let offer = Offer { chunks: hashes.into_iter().map(read_back).collect(), upload, source };
@@ -208,7 +237,7 @@ impl Intake {
         ctx: &mut Ctx,
         out: &mut Vec<Action>,
     ) -> Result<(), Declined> {
-        let ring = upload.uploader.ring;
+        let ring = upload.ring;
         let (lease, mut held, mut lacking) = (ctx.upload_lease(ring), Vec::new(), Vec::new());
         for (hash, reading) in chunks {
             let is_sound = reading.is_sound() == Some(true);
@@ -246,7 +275,8 @@ impl Intake {
         out: &mut Vec<Action>,
     ) -> bool {
         let is_same = |(client, request): &&(Client, ReceiptRequest)| {
-            (*client, request.uploader, request.content) == (upload.client, upload.uploader, content)
+            (*client, request.user, request.ring, request.project, request.content)
+                == (upload.client, upload.user, upload.ring, upload.project, content)
         };
         let finished =
             self.finished.iter().rfind(is_same).filter(|_| self.unsynced.len() < RECEIPT_REQUESTS.all);
@@ -275,7 +305,7 @@ impl Intake {
         {
             return Err(Declined::Busy);
         }
-        let Uploader { ring, project, .. } = upload.uploader;
+        let Upload { ring, project, .. } = *upload;
         let expires = ctx.receipt_end(ring);
         let fetch_from = if content.depth == 0 { now + PUSH_TIME } else { now };
         let trust = if content.size <= READ_BACK_BYTES {
@@ -297,7 +327,8 @@ impl Intake {
             gathering: Gathering::new(ring, project, content, options)
                 .map_err(|why| ctx.seats.invalid(ring, &why))?,
             visited: Visited::default(),
-            uploader: upload.uploader,
+            ring,
+            project,
             content,
             options,
             began: ctx.seats.time(ring).unwrap_or_default(),
@@ -325,17 +356,18 @@ impl Intake {
 
     /// Drops the offers and receipts that wait in a ring that we have left. Their chunks are about to be deleted.
     pub fn leave(&mut self, left: RingId) {
-        self.offers.retain(|offer| offer.upload.uploader.ring != left);
+        self.offers.retain(|offer| offer.upload.ring != left);
         self.stop_renewing(left);
         self.unsynced.retain(|(_, stored)| !matches!(stored, Event::Stored { ring, .. } if *ring == left));
     }
 
     /// Signs no more receipts in this ring without a new gathering, since chunks may have gone.
     pub fn stop_renewing(&mut self, ring: RingId) {
-        self.finished.retain(|(_, request)| request.uploader.ring != ring);
+        self.finished.retain(|(_, request)| request.ring != ring);
     }
 
     pub fn on_gone(&mut self, link: Link) {
+        let link = Peer::Client(link);
         self.receipt_requests.retain(|client, _| client.0 != link);
         self.finished.retain(|(client, _)| client.0 != link);
         self.offers.retain(|offer| offer.upload.client.0 != link);
@@ -384,6 +416,7 @@ impl Intake {
                 Ok(Progress::Waiting) => {}
                 Ok(Progress::OutOfSteps) => self.can_advance = true,
                 Ok(Progress::Complete) => complete.extend(request.stored(client, ctx)),
+                Err(_) if matches!(client.0, Peer::Server(_)) => {}
                 Err(failure) => out.push(client.reply(Reply::Declined(match failure {
                     Failure::Unavailable => Declined::NoContent,
                     Failure::Busy => Declined::Busy,
@@ -395,7 +428,7 @@ impl Intake {
             if !matches!(progress, Ok(Progress::Waiting | Progress::OutOfSteps))
                 && let Some(mut request) = self.receipt_requests.remove(&client)
                 && progress.is_ok()
-                && request.leased_until > ctx.receipt_end(request.uploader.ring)
+                && request.leased_until > ctx.receipt_end(request.ring)
             {
                 request.visited.clear();
                 self.finished.push_back((client, request));
@@ -410,11 +443,11 @@ impl Intake {
 }
 
 /// Rules X3 and X4: declines a new chunk that the disk or the project's quota has no room for.
-fn require_room(now: Instant, Upload { uploader, .. }: &Upload, ctx: &mut Ctx) -> Result<(), Declined> {
+fn require_room(now: Instant, upload: &Upload, ctx: &mut Ctx) -> Result<(), Declined> {
     if ctx.local_chunks.disk.nearly_full() {
         return Err(Declined::Full);
     }
-    ctx.admits(now, uploader.ring, uploader.project).then_some(()).ok_or(Declined::OverQuota)
+    ctx.admits(now, upload.ring, upload.project).then_some(()).ok_or(Declined::OverQuota)
 }
 
 /// Stores a chunk that a client sent, and pushes it on along the client's relay plan.
@@ -426,7 +459,7 @@ fn put(
     ctx: &mut Ctx,
     out: &mut Vec<Action>,
 ) -> Result<(), Declined> {
-    let ring = upload.uploader.ring;
+    let ring = upload.ring;
     if bytes.len() as u64 > CHUNK_BYTES {
         return Err(ctx.seats.invalid(ring, &Invalid::Malformed("a chunk is too large")));
     }

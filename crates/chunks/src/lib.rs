@@ -29,6 +29,7 @@ mod backfill;
 mod by_size;
 mod challenge;
 mod ctx;
+mod errands;
 mod fetch;
 mod gather;
 mod handoff;
@@ -171,6 +172,15 @@ impl Machine for ChunkServer {
             }
             Input::Message(Peer::Server(from), Message::Chunks(ToChunks::Response(tag, response))) => {
                 self.challenger.on_response(from, tag, response, out);
+            }
+            Input::Message(
+                Peer::Server(from),
+                Message::Chunks(ToChunks::Errand { errand, signature, source }),
+            ) if errand.courier == from => {
+                self.intake.on_errand(now, *errand, signature, source, &self.ctx);
+            }
+            Input::Message(Peer::Server(from), Message::Chunks(ToChunks::Receipt(tag, receipt))) => {
+                self.intake.errands.on_receipt(from, tag, receipt, out);
             }
             Input::Event(event) => self.on_event(now, event, out),
             Input::Synced(ticket) => {

@@ -6,10 +6,12 @@ use std::time::Duration;
 
 use keel_machine::admission::KnownUser;
 use keel_machine::{Context, Link, Snapshot};
-use keel_proof::{Block, Directory, Invalid, ProjectId, Right, RingId, ServerId};
+use keel_proof::{
+    Block, Directory, Epoch, Invalid, ProjectId, PublicKey, Right, RingId, ServerId, Signature,
+};
 use keel_proof::{Committee, EpochChain, KeyRange, Role};
 use keel_proof::{Time, Verifier};
-use keel_wire::chunks::Uploader;
+use keel_wire::chunks::{Errand, Uploader};
 use keel_wire::reply::Declined;
 
 pub struct Seats {
@@ -189,18 +191,37 @@ impl Seats {
     /// Checks that an upload comes from a user who may write to the project, and returns that user. If the right is
     /// so new that we have not seen it yet, the upload is declined, and the client asks again.
     pub fn writer(&self, link: Link, uploader: &Uploader) -> Result<KnownUser, Declined> {
-        let snapshot = self.snapshots.get(&uploader.ring).ok_or(Declined::Behind(None))?;
-        let (committee, header) = (snapshot.epoch_chain.committee(), &snapshot.certificate.header);
-        let user = self.verifier.delegation(committee.cluster, &link.key, &uploader.delegation);
+        let user = self.verifier.delegation(self.directory.cluster, &link.key, &uploader.delegation);
         let user = user.map_err(|why| self.invalid(uploader.ring, &why))?.into_inner();
-        if uploader.epoch < committee.epoch || !self.shares(self.me, uploader.ring, uploader.project) {
-            return Err(Declined::NotHere(snapshot.epoch_chain.since(uploader.epoch).to_vec()));
+        self.may_write(user, uploader.ring, uploader.epoch, uploader.project)
+    }
+
+    /// Whether one of the project's writers has signed this errand.
+    pub fn is_a_writers(&self, errand: &Errand, signature: &Signature) -> bool {
+        self.may_write(errand.user, errand.ring, errand.epoch, errand.project).is_ok()
+            && self
+                .verifier
+                .signature(&errand.user, &errand.digest(self.directory.cluster), signature)
+                .is_ok()
+    }
+
+    fn may_write(
+        &self,
+        user: PublicKey,
+        ring: RingId,
+        epoch: Epoch,
+        project: ProjectId,
+    ) -> Result<KnownUser, Declined> {
+        let snapshot = self.snapshots.get(&ring).ok_or(Declined::Behind(None))?;
+        let (committee, header) = (snapshot.epoch_chain.committee(), &snapshot.certificate.header);
+        if epoch < committee.epoch || !self.shares(self.me, ring, project) {
+            return Err(Declined::NotHere(snapshot.epoch_chain.since(epoch).to_vec()));
         }
         let behind = |_| Declined::Behind(Some(header.time));
-        if snapshot.state.right(uploader.project, &user).map_err(behind)? < Some(Right::Write) {
+        if snapshot.state.right(project, &user).map_err(behind)? < Some(Right::Write) {
             return Err(Declined::NotWriter);
         }
-        KnownUser::in_project(&snapshot.state, uploader.project, user).map_err(behind)
+        KnownUser::in_project(&snapshot.state, project, user).map_err(behind)
     }
 
     /// The largest save that the project's quota could allow. `None` if it has no quota.

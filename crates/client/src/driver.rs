@@ -64,7 +64,12 @@ impl State {
 }
 
 impl Driver {
-    pub fn spawn(core: Core, endpoint: Endpoint, layout_outdated: Arc<Notify>) -> Arc<Self> {
+    pub fn spawn(mut core: Core, endpoint: Endpoint, layout_outdated: Arc<Notify>) -> Arc<Self> {
+        let cluster_view = core.cluster_view();
+        Arc::clone(cluster_view.directory())
+            .servers
+            .keys()
+            .for_each(|server| cluster_view.set_connected(*server, false));
         let driver = Arc::new(Self {
             state: Mutex::new(State { core, waiters: HashMap::new(), unspread: HashMap::new(), alarm: None }),
             links: Mutex::default(),
@@ -220,6 +225,11 @@ impl Driver {
     }
 
     fn hear(self: &Arc<Self>, server: ServerId, lane: Lane, event: LinkEvent) {
+        if lane == Lane::Batches && !matches!(event, LinkEvent::Message(_)) {
+            self.cluster_view(|cluster_view| {
+                cluster_view.set_connected(server, matches!(event, LinkEvent::Up))
+            });
+        }
         let up = match event {
             LinkEvent::Message(Message::Reply(tag, reply)) => return self.receive(server, tag, reply),
             LinkEvent::Message(_) | LinkEvent::Down(LinkError::Idle) => return,

@@ -13,6 +13,7 @@ use keel_proof::{Attestation, BatchSignature, Claim, Epoch, Hash, Receipt, RingI
 use keel_proof::{Command, Directory, Invalid, ProvenOrder};
 use keel_wire::Message;
 use keel_wire::admin::{Doubt, Instruction};
+use keel_wire::chunks::ToChunks;
 use keel_wire::consensus::{ReplyTo, ToConsensus, ToMember};
 use keel_wire::reads::ToReads;
 use keel_wire::reply::{Declined, Reply};
@@ -268,7 +269,11 @@ impl Consensus {
             }
             (Audience::ReplyTo(to, tag), Claim::Receipt { expires, .. }) => {
                 let receipt = Receipt { server, epoch, expires, batch_signature };
-                ctx.out.push(Action::Send(to, Message::Reply(tag, Reply::Receipt(receipt))));
+                let message = match to {
+                    Peer::Client(_) => Message::Reply(tag, Reply::Receipt(receipt)),
+                    Peer::Server(_) => Message::Chunks(ToChunks::Receipt(tag, receipt)),
+                };
+                ctx.out.push(Action::Send(to, message));
             }
             (Audience::ReplyTo(..), claim) => unreachable!("{claim:?} is for the members"),
         }

@@ -2,7 +2,8 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use keel_proof::content::{ChunkId, Content, Slice};
-use keel_proof::{Blob, Delegation, Epoch, Hash, Height, ProjectId, RingId, ServerId, Time};
+use keel_proof::{Blob, ClusterId, Delegation, Epoch, Hash, Height, ProjectId, PublicKey, Receipt, RingId};
+use keel_proof::{ServerId, Signature, Time};
 
 use crate::{Lane, Tag};
 
@@ -22,6 +23,40 @@ pub enum ToChunks {
     /// From another member, which asks for proof that the receiver still has some content.
     Challenge(Tag, Challenge),
     Response(Tag, Response),
+    /// From an errand's courier: a request for a receipt, with the user's signature. The chunk comes from `source`.
+    Errand {
+        errand: Box<Errand>,
+        signature: Signature,
+        source: ServerId,
+    },
+    /// The answer, under the errand's tag.
+    Receipt(Tag, Receipt),
+}
+
+/// A user's request that one member, the *courier*, gather the receipts for a file of one chunk. A new client need then
+/// not wait for connections to the others.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Errand {
+    pub user: PublicKey,
+    pub courier: ServerId,
+    pub ring: RingId,
+    pub epoch: Epoch,
+    pub project: ProjectId,
+    pub content: Content,
+    /// When it was signed.
+    pub time: Time,
+}
+
+impl Errand {
+    /// What the user signs.
+    pub fn digest(&self, cluster: ClusterId) -> Hash {
+        Hash::of("keel/errand/1", &(cluster, self))
+    }
+
+    pub fn tag(&self) -> Tag {
+        let hash = Hash::of("keel/errand-tag/1", self);
+        Tag(u64::from_le_bytes(*hash.0.first_chunk().expect("a hash has eight bytes")))
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -44,6 +79,8 @@ pub enum Step {
     /// Answered by a receipt, once every chunk has arrived and is synced. The upload began `age_ms` ago, and the
     /// receiver reads back the chunks that it has neither written nor read back since.
     GetReceipt { content: Content, source: Option<ServerId>, age_ms: u64 },
+    /// Gather the other members' receipts, and pass each on. The chunk reaches them along these relays.
+    RunErrand { errand: Box<Errand>, signature: Signature, relays: Vec<Relay> },
 }
 
 /// One hop of the route that the client chose for its chunks.
@@ -106,9 +143,12 @@ impl ToChunks {
         match self {
             Self::Upload(_, Step::Put { .. })
             | Self::Member { message: Transfer::Push { .. } | Transfer::Here(_), .. } => Lane::Bulk,
-            Self::Upload(..) | Self::Member { .. } | Self::Challenge(..) | Self::Response(..) => {
-                Lane::Batches
-            }
+            Self::Upload(..)
+            | Self::Member { .. }
+            | Self::Challenge(..)
+            | Self::Response(..)
+            | Self::Errand { .. }
+            | Self::Receipt(..) => Lane::Batches,
         }
     }
 }

@@ -47,6 +47,8 @@ pub enum Intent {
     Order,
     /// The leader was sent the update too, from this site. Forward it only if the leader does not propose it in time.
     Witness(SiteId),
+    /// The leader's copy waits for a connection. Forward the update at once, and hold nothing against the leader.
+    Forward,
 }
 
 /// Where to send the answer to a client's request, and which ring the request is for.

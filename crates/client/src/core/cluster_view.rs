@@ -8,7 +8,7 @@ use std::time::Duration;
 use keel_machine::Instant;
 use keel_machine::flow::BanList;
 use keel_proof::{Certificate, Committee, Directory, Epoch, EpochChain, Hash, Invalid, Key, RingId};
-use keel_proof::{EpochChange, Header, ProjectId, ServerId, SiteId, Verified, Verifier, View};
+use keel_proof::{EpochChange, Header, Member, ProjectId, ServerId, SiteId, Verified, Verifier, View};
 
 use super::content::{Detours, PushWindow, Transit};
 use super::lateness::Slack;
@@ -330,6 +330,17 @@ impl ClusterView {
     /// Records whether the link to a server is up. Returns whether that is a change.
     pub(super) fn set_link(&mut self, server: ServerId, up: bool) -> bool {
         if up { self.servers.down.remove(&server) } else { self.servers.down.insert(server) }
+    }
+
+    /// Records whether a connection to this server is open. It counts as open until this says otherwise.
+    pub fn set_connected(&mut self, server: ServerId, is_connected: bool) {
+        let unconnected = &mut self.servers.unconnected;
+        _ = if is_connected { unconnected.remove(&server) } else { unconnected.insert(server) };
+    }
+
+    /// Whether a message to this server would wait for a connection to another site.
+    pub(crate) fn must_dial_afar(&self, member: &Member) -> bool {
+        member.site != self.site && self.servers.unconnected.contains(&member.server)
     }
 
     /// Records why the link to a server failed, to be reported for as long as it is down.

@@ -13,6 +13,8 @@ use crate::ServerError;
 pub(crate) struct Servers {
     pub hedges: Hedges,
     pub down: BTreeSet<ServerId>,
+    /// The servers to which a message would have to wait for a connection.
+    pub unconnected: BTreeSet<ServerId>,
     /// Why the link to each server last failed. It goes only into errors.
     pub link_errors: BTreeMap<ServerId, ServerError>,
     /// How many lies each server was caught in.

@@ -46,6 +46,7 @@ fn moves_each_chunk_once(operation: impl Fn(&Ring, &Stage, u64) -> Operation) {
                                 (false, Reply::HeldChunks { held: Vec::new(), lacking: hashes })
                             }
                             Step::GetReceipt { .. } => (false, Reply::Declined(Declined::NoContent)),
+                            Step::RunErrand { .. } => unreachable!("every link is open"),
                         };
                         (uploader.tag, is_chunk, reply)
                     }

@@ -58,9 +58,9 @@ impl Replica {
             return self.redirect(ctx, &waiter);
         }
         let is_open = match intent {
-            Intent::Witness(_) if !self.is_decided(&request) => self.is_member(),
+            Intent::Witness(_) | Intent::Forward if !self.is_decided(&request) => self.is_member(),
             // A witness answers only a copy that comes after the outcome, since the client may have missed that.
-            Intent::Order | Intent::Witness(_) => self.wait(ctx, request, waiter),
+            Intent::Order | Intent::Witness(_) | Intent::Forward => self.wait(ctx, request, waiter),
         };
         if is_open {
             let refusal = self.take_in(ctx, request, update, Source::Client(intent)).err();
@@ -202,6 +202,7 @@ impl Replica {
             _ if leads => self.pool.enqueue(request),
             Source::Client(Intent::Witness(site)) => self.hold_as_witness(ctx, request, site),
             Source::Client(Intent::Order) => self.forward_and_relay(ctx, request),
+            Source::Client(Intent::Forward) => _ = self.forward(ctx, request),
             Source::Member(_) => {
                 let was_neglected = self.forward(ctx, request);
                 self.pacemaker.on_witnessed(was_neglected);

@@ -76,6 +76,7 @@ pub(super) enum Topic {
     Nodes,
     Pin,
     Possession,
+    Receipts,
     SyncInfo,
     Takeover,
 }
@@ -201,7 +202,9 @@ fn to_mirror(follower: Sender, message: &ToMirror) -> Row {
 /// These messages name no epoch, so the chunks part checks for itself whether the sender is a fellow member.
 fn to_chunks(message: &ToChunks) -> Row {
     match message {
-        ToChunks::Upload(_, Step::Offer { .. } | Step::GetReceipt { .. }) => from(Client, SMALL),
+        ToChunks::Upload(_, Step::Offer { .. } | Step::GetReceipt { .. } | Step::RunErrand { .. }) => {
+            from(Client, SMALL)
+        }
         ToChunks::Upload(_, Step::Put { .. }) => from(Client, CHUNK),
         ToChunks::Member { message, .. } => match message {
             Transfer::Push { .. } => from(Primary, CHUNK),
@@ -215,5 +218,7 @@ fn to_chunks(message: &ToChunks) -> Row {
         },
         ToChunks::Challenge(..) => from(Primary, SMALL).asks(Possession),
         ToChunks::Response(..) => from(Primary, SMALL).answers(Possession),
+        ToChunks::Errand { .. } => from(Primary, SMALL).asks(Receipts),
+        ToChunks::Receipt(..) => from(Primary, SMALL).answers(Receipts),
     }
 }

@@ -142,16 +142,29 @@ fn to_chunks(pins: &mut Pins) {
         Step::GetReceipt { content: CONTENT, source: Some(SERVER), age_ms: 7 },
         Relay { from: SERVER, to: ServerId(1) },
     );
+    let (user, signature) = (DELEGATION.user, DELEGATION.signature);
+    let errand = Box::new(Errand {
+        user,
+        courier: SERVER,
+        ring: RING,
+        epoch: EPOCH,
+        project: PROJECT,
+        content: CONTENT,
+        time: TIME,
+    });
     pins.variants([
         ToChunks::Upload(uploader, claim.clone()),
         ToChunks::Member { ring: RING, chunk: CHUNK, message: Transfer::Lack },
         ToChunks::Challenge(TAG, Challenge { ring: RING, chunk: CHUNK, offset: 1, saved: TIME }),
         ToChunks::Response(TAG, Response::NotYet),
+        ToChunks::Errand { errand: errand.clone(), signature, source: SERVER },
+        ToChunks::Receipt(TAG, receipt()),
     ]);
     pins.variants([
         Step::Offer { hashes: vec![HASH], source: Some(SERVER) },
         Step::Put { bytes: blob(), relays: vec![relay] },
         claim,
+        Step::RunErrand { errand, signature, relays: vec![relay] },
     ]);
     pins.variants([
         Transfer::Push { bytes: blob(), relays: vec![relay] },

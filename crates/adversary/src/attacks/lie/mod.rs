@@ -94,6 +94,7 @@ fn pretend_to_store(ctx: &Ctx, uploader: &Uploader, step: &Step) -> Option<Reply
     let held = match step {
         Step::Offer { hashes, .. } => hashes.clone(),
         Step::Put { bytes, .. } => vec![Hash::of_bytes(bytes)],
+        Step::RunErrand { errand, .. } => return empty_receipt(ctx, uploader, errand.content),
         Step::GetReceipt { content, .. } => return empty_receipt(ctx, uploader, *content),
     };
     Some(Reply::HeldChunks { held, lacking: Vec::new() })

@@ -1,7 +1,8 @@
 //! Gathering receipts for large content from a quorum of the ring.
 //!
 //! Content of a single chunk is sent at the same time to the entry member, which relays it to the others. If that
-//! is late, each further round sends it to another entry. Only one copy is on its way at a time.
+//! is late, each further round sends it to another entry. Only one copy is on its way at a time. A client that
+//! has yet to connect to the others also asks the first entry to gather their receipts.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -40,6 +41,8 @@ pub(crate) struct GetReceipts {
     /// The members that lack part of the content, and could not fetch it from any peer.
     lacking_chunks: BTreeSet<ServerId>,
     receipts: BTreeMap<ServerId, Receipt>,
+    /// The member that was asked to pass on the others' receipts.
+    courier: Option<ServerId>,
 }
 
 impl GetReceipts {
@@ -64,6 +67,7 @@ impl GetReceipts {
             round_ends,
             lacking_chunks,
             receipts,
+            courier: None,
         })
     }
 
@@ -116,8 +120,13 @@ impl GetReceipts {
     }
 
     fn on_receipt(&mut self, ctx: &mut Ctx, from: ServerId, receipt: Receipt) -> Step {
+        let is_passed_on = self.courier == Some(from) && receipt.server != from;
+        let from = if is_passed_on { receipt.server } else { from };
         if let Err(server_error) = self.check(ctx, from, &receipt) {
-            self.quorum_call.note(ctx, from, server_error);
+            // Nothing shows whether the courier or the member has lied.
+            if !is_passed_on {
+                self.quorum_call.note(ctx, from, server_error);
+            }
             return None;
         }
         // Members may end a long gathering minutes apart. The next round asks again for a receipt that has aged.
@@ -190,6 +199,9 @@ impl Task for GetReceipts {
         match self.bytes.clone().filter(|_| needs_copy) {
             Some(bytes) => self.put_to_another(ctx, bytes),
             None => self.quorum_call.next_round(ctx, |_| false),
+        }
+        if self.quorum_call.rounds == 1 && self.bytes.is_some() {
+            self.courier = self.quorum_call.send_errand(ctx, self.content);
         }
         self.gave_up.clear();
         for server in

@@ -6,9 +6,10 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use keel_machine::Instant;
+use keel_proof::content::Content;
 use keel_proof::{Blob, Committee, Key, ProjectId, ServerId};
 use keel_wire::Message;
-use keel_wire::chunks::{Relay, Step, ToChunks, Uploader};
+use keel_wire::chunks::{Errand, Relay, Step, ToChunks, Uploader};
 use keel_wire::reply::Declined;
 
 use super::relays::{RelayPlan, Shape};
@@ -112,6 +113,23 @@ impl QuorumCall {
         // The first f entries may be faulty, and the last one needs time for the receipts too.
         self.copy = Some((entry, ctx.share_of_time(self.committee.faults() + 2)));
         self.send(ctx, entry, Step::Put { bytes, relays });
+    }
+
+    /// Has the entry member gather the others' receipts, if too few connections are open to ask a quorum at once.
+    /// Returns that member.
+    pub fn send_errand(&self, ctx: &mut Ctx, content: Content) -> Option<ServerId> {
+        let Committee { cluster, ring, epoch, ref members, .. } = *self.committee;
+        let unconnected = members.iter().filter(|member| ctx.cluster_view.must_dial_afar(member)).count();
+        let courier = (unconnected > self.committee.faults()).then_some(self.relay_plan.entry)?;
+        let (user, project, time) = (self.session.user(), self.project, ctx.now.time);
+        let errand = Box::new(Errand { user, courier, ring, epoch, project, content, time });
+        let signature = self.session.secret().sign(&errand.digest(cluster));
+        self.send(
+            ctx,
+            courier,
+            Step::RunErrand { errand, signature, relays: self.relay_plan.relays.clone() },
+        );
+        Some(courier)
     }
 
     /// Puts the next round off while the last copy may still be on its way. Returns whether it did.

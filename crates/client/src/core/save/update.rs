@@ -135,7 +135,16 @@ impl Update {
         self.kept.clear();
         self.tell(ctx, leader);
         let can_reach_leader = ctx.cluster_view.is_usable(ctx.now.instant, leader);
-        let intent = if can_reach_leader { Intent::Witness(ctx.cluster_view.site()) } else { Intent::Order };
+        let leaders_seat = ctx.cluster_view.committee(self.ring).member(leader);
+        let intent = if !can_reach_leader {
+            Intent::Order
+        } else if self.local_member(ctx).is_some()
+            && leaders_seat.is_ok_and(|seat| ctx.cluster_view.must_dial_afar(seat))
+        {
+            Intent::Forward
+        } else {
+            Intent::Witness(ctx.cluster_view.site())
+        };
         if can_reach_leader && ctx.cluster_view.is_overloaded(ctx.now.instant, self.ring) {
             self.next_try = ctx.back_off(FIRST_PAUSE_IN_AN_OVERLOAD, 0, LONGEST_PAUSE_IN_AN_OVERLOAD);
             self.is_pausing_long = true;

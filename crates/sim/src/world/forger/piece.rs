@@ -17,7 +17,7 @@ use keel_proof::{
 use keel_proof::{EpochChange, ServerId, SignedRequest, Time, View};
 use keel_proof::{Era, Term};
 use keel_wire::admin::{Cursor, Holdings, Instruction, Report};
-use keel_wire::chunks::{Challenge, Relay, Response, Step, ToChunks, Transfer, Uploader};
+use keel_wire::chunks::{Challenge, Errand, Relay, Response, Step, ToChunks, Transfer, Uploader};
 use keel_wire::consensus::{
     Echo, FullBlock, Intent, NewView, Progress, ReplyTo, SyncInfo, ToConsensus, ToMember, Update, ViewChange,
     Vote,
@@ -174,8 +174,10 @@ kinds! {
         Member { ring, chunk, message },
         Challenge(tag, challenge),
         Response(tag, response),
+        Errand { errand, signature, source },
+        Receipt(tag, receipt),
     }
-    Step { Offer { hashes, source }, Put { relays, bytes }, GetReceipt { content, source, age_ms } }
+    Step { Offer { hashes, source }, Put { relays, bytes }, GetReceipt { content, source, age_ms }, RunErrand { errand, signature, relays } }
     Transfer { Push { bytes, relays }, Want { wait }, Here(bytes), Lack, Coming, Take, Taken, Refill, Expect }
     Response { Slice(slice), Lack(height), NotYet }
     Reply {
@@ -220,7 +222,7 @@ structures! {
 wholes! {
     bool, u8, u16, u64, String, Intent, PublicKey, Attestation, Blob, Block, ChunkId, Content, Cursor, Echo, Epoch, Era, Term, Evidence, Freshness, Hash, Header,
     Height, Holdings, ProvenOrder, NodeId, Delegation, ProjectId, Proof, Purpose, Query, QuorumCert, Receipt, Report, RequestKey, RingId,
-    BatchSignature, ServerId, SignedRequest, Slice, Span, EpochChange, Tag, Time, View, ViewChange, Vote,
+    Errand, keel_proof::Signature, BatchSignature, ServerId, SignedRequest, Slice, Span, EpochChange, Tag, Time, View, ViewChange, Vote,
 }
 
 /// A certificate is visited as its `QuorumCert`, so that the forger can put a lock in its place, and the reverse.
