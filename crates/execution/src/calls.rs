@@ -42,6 +42,12 @@ impl Execution {
                 let write = Write { completes: *completes, ..Write::save(*condition, *content, metadata) };
                 return self.write_for_call(id, request, write);
             }
+            Action::CompleteFromPart { condition, content, metadata, upload, number, saved_by } => {
+                let part = self.state.part(&request.key, *upload, *number)?;
+                require(part.is_some_and(|part| part.request == *saved_by), Refusal::Outdated)?;
+                let write = Write { completes: Some(*upload), ..Write::save(*condition, *content, metadata) };
+                return self.write_for_call(id, request, write);
+            }
             Action::Delete { condition } => {
                 let even_if_absent =
                     self.ledger(request.key.project)?.settings.versioning != Versioning::Never;

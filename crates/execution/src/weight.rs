@@ -65,6 +65,7 @@ fn weight_of_call(Call { token, alias, action }: &Call) -> usize {
         Action::RollBack { .. }
         | Action::SavePart { .. }
         | Action::AbortUpload(_)
+        | Action::CompleteFromPart { .. }
         | Action::Save { completes: Some(_), .. } => MOVE_WEIGHT,
         _ => 0,
     };

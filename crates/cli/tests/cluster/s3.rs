@@ -423,6 +423,30 @@ fn a_change_of_metadata_undoes_no_save_that_races_with_it() {
 }
 
 #[test]
+fn an_upload_is_not_completed_from_a_part_that_another_gateway_has_replaced() {
+    let cluster = Cluster::start();
+    let shell = Shell::new(&cluster);
+    let [one, other] = [(); 2].map(|()| Gateway::start(&shell, ""));
+    for length in [1, 100_000, 2_000_000] {
+        let begun = one.ask("POST /demo/a?uploads=", &[], "").1;
+        let id = elements(&begun, "UploadId")[0];
+        let [old, new] = [(&one, "o"), (&other, "n")].map(|(gateway, letter)| {
+            let line = format!("PUT /demo/a?partNumber=1&uploadId={id}");
+            assert_eq!(gateway.status(&line, &[], &letter.repeat(length)), 200);
+            let listed = gateway.ask(&format!("GET /demo/a?uploadId={id}"), &[], "").1;
+            let part = format!(
+                "<Part><PartNumber>1</PartNumber><ETag>{}</ETag></Part>",
+                elements(&listed, "ETag")[0]
+            );
+            format!("<CompleteMultipartUpload>{part}</CompleteMultipartUpload>")
+        });
+        let complete = |parts: &String| one.status(&format!("POST /demo/a?uploadId={id}"), &[], parts);
+        assert_eq!([&old, &new, &new, &old].map(complete), [400, 200, 200, 404]);
+        assert!(other.ask("GET /demo/a", &[], "").1 == "n".repeat(length));
+    }
+}
+
+#[test]
 fn a_copy_onto_itself_in_parts_undoes_no_save() {
     let cluster = Cluster::start();
     let gateway = Gateway::start(&Shell::new(&cluster), "");

@@ -269,6 +269,25 @@ fn a_version_that_was_restored_past_others_ages_from_when_it_was_replaced_again(
 }
 
 #[test]
+fn an_upload_is_completed_from_a_part_only_by_its_author_and_while_the_part_is_unchanged() {
+    let mut ring = Ring::with_writer();
+    let upload = ring.begin("a");
+    let [replaced, latest] = [1, 2].map(|size| {
+        assert!(ring.act("a", part(upload, 1, size)).is_applied());
+        let found = ring.look_up(Query::Parts { key: file("a"), upload, from: 1, limit: 1 });
+        let Found::Parts(Some(mut page)) = found else { panic!() };
+        let Version { content, metadata, request, .. } = page.parts.remove(0);
+        let (condition, content) = (Condition::Always, content.unwrap());
+        Action::CompleteFromPart { condition, content, metadata, upload, number: 1, saved_by: request }
+    });
+    assert_eq!(ring.act("a", replaced), Outcome::Refused(Refusal::Outdated));
+    assert_eq!(ring.run(GUEST, file("a"), call(None, latest.clone())), DENIED);
+    assert!(ring.act("a", latest.clone()).is_applied());
+    assert_eq!(ring.act("a", latest), Outcome::Refused(Refusal::Outdated));
+    assert_eq!(ring.kept_sizes(), [2]);
+}
+
+#[test]
 fn only_its_author_adds_to_an_upload_or_completes_it_and_an_owner_may_abort_it() {
     let mut ring = Ring::with_writer();
     let upload = ring.begin("a");

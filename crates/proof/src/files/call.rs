@@ -10,7 +10,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::content::Content;
 use crate::upload::UploadId;
-use crate::{Condition, Hash, Metadata, Setting, Time, VersionNumber, Versioning};
+use crate::{Condition, Hash, Metadata, RequestId, Setting, Time, VersionNumber, Versioning};
 
 /// A ring remembers a call's effect for at least this long, and for at most half as long again.
 pub const CALL_RETENTION: Duration = Duration::from_secs(3600);
@@ -69,6 +69,16 @@ pub enum Action {
     DeleteUnversioned {
         condition: Condition,
     },
+    /// As a `Save` that completes the upload. It is refused as outdated unless that request saved the upload's part of this
+    /// number, so the part need not be read fresh.
+    CompleteFromPart {
+        condition: Condition,
+        content: Content,
+        metadata: Metadata,
+        upload: UploadId,
+        number: u16,
+        saved_by: RequestId,
+    },
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -94,7 +104,9 @@ pub enum Effect {
 impl Action {
     pub fn content(&self) -> Option<Content> {
         match self {
-            Self::Save { content, .. } | Self::SavePart { content, .. } => Some(*content),
+            Self::Save { content, .. }
+            | Self::SavePart { content, .. }
+            | Self::CompleteFromPart { content, .. } => Some(*content),
             _ => None,
         }
     }
@@ -103,7 +115,8 @@ impl Action {
         match self {
             Self::Save { metadata, .. }
             | Self::BeginUpload { metadata }
-            | Self::SavePart { metadata, .. } => Some(metadata),
+            | Self::SavePart { metadata, .. }
+            | Self::CompleteFromPart { metadata, .. } => Some(metadata),
             _ => None,
         }
     }

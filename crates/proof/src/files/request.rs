@@ -331,6 +331,9 @@ impl Op {
             Self::Configure(changes) if changes.iter().any(|it| matches!(it, Setting::SplitByName(_))) => {
                 Ruleset::SECOND..=Ruleset::NEWEST
             }
+            Self::Call(call) if matches!(call.action, Action::CompleteFromPart { .. }) => {
+                Ruleset::SECOND..=Ruleset::NEWEST
+            }
             Self::GiveCredit(_) | Self::ShowAccount(_) => Ruleset::SECOND..=Ruleset::NEWEST,
             Self::TakeSnapshot(_)
             | Self::RemoveSnapshot(_)

@@ -1,6 +1,7 @@
 //! Writing an object in parts.
 
-use keel_client::{Pick, Recency, WHOLE};
+use keel_client::{Applied, Pick, Recency, WHOLE};
+use keel_proof::Key;
 use keel_proof::upload::MOST_PARTS;
 use s3s::dto::{AbortMultipartUploadInput, AbortMultipartUploadOutput, ChecksumType, CompletedPart};
 use s3s::dto::{CompleteMultipartUploadInput, CompleteMultipartUploadOutput};
@@ -10,7 +11,7 @@ use s3s::{S3Request, S3Response};
 use super::body::{Body, Received};
 use super::render;
 use super::render::Reply;
-use crate::bucket::{Account, Attempt, Change, Conditions, Labels, Part, Plan, Written};
+use crate::bucket::{Account, Attempt, Bucket, Change, Conditions, Labels, Part, Plan, Written};
 use crate::checksum::{Algorithm, Checksum, Hasher, with_checksum};
 use crate::failure::{Result, fail};
 
@@ -79,32 +80,85 @@ pub async fn complete_multipart_upload(
     let etag = etag_of(&named)?;
     let (attempt, mut own) = (Attempt::to_complete(&headers, &input.upload_id, &etag), None);
     let complete = async {
-        let upload = bucket.upload(&key, &input.upload_id).await?;
-        let parts = chosen(&named, bucket.parts(&upload).await?)?;
+        let completion = Completion {
+            bucket,
+            key: &key,
+            input: &input,
+            headers: &headers,
+            conditions: &conditions,
+            named: &named,
+            etag: &etag,
+            attempt,
+        };
+        // The ring checks a lone part itself. Any refusal may be due to a stale read, though.
+        if named.len() == 1 && bucket.checks_parts(&key) {
+            match Box::pin(completion.apply(Recency::NEVER_BACKWARD, &mut own)).await {
+                Err(failure) if failure.is_final() => {}
+                result => return result,
+            }
+        }
+        Box::pin(completion.apply(Recency::Fresh, &mut own)).await
+    };
+    let applied = bucket.once(&key, attempt, complete).await?;
+    let written = Written::of(applied)?;
+    let labels = bucket.labels_of(&key, &written, own.filter(|_| !applied.is_repeat)).await?;
+    Ok(completed(input, etag, &written, labels.checksum()))
+}
+
+/// One attempt to complete an upload.
+struct Completion<'a> {
+    bucket: Bucket<'a>,
+    key: &'a Key,
+    input: &'a CompleteMultipartUploadInput,
+    headers: &'a http::HeaderMap,
+    conditions: &'a Conditions,
+    named: &'a [CompletedPart],
+    etag: &'a str,
+    attempt: Attempt,
+}
+
+impl Completion<'_> {
+    /// Reads the parts with this recency, and saves the object. `own` is set to the labels that it is saved with.
+    async fn apply(&self, recency: Recency, own: &mut Option<Labels>) -> Result<Applied> {
+        let Self { bucket, key, input, headers, conditions, named, etag, attempt } = *self;
+        let upload = bucket.upload(key, &input.upload_id).await?;
+        let parts = chosen(named, bucket.parts(&upload, recency).await?)?;
         let sizes: Vec<_> = parts.iter().map(|part| part.content.size).collect();
         if input.mpu_object_size.is_some_and(|size| size as u64 != sizes.iter().sum::<u64>()) {
             fail!(InvalidRequest, "the parts do not add up to x-amz-mp-object-size");
         }
-        let checksum = checksum_of(&upload.plan, &parts, &headers)?;
+        let checksum = checksum_of(&upload.plan, &parts, headers)?;
         if input.checksum_type.is_some()
             && checksum.is_some()
             && input.checksum_type != render::checksum_type(checksum.as_ref())
         {
             fail!(BadDigest, "the upload was begun with another type of checksum");
         }
-        let labels = upload.plan.description.with_digests(&etag, checksum.as_ref()).with_part_sizes(&sizes);
+        let labels = upload.plan.description.with_digests(etag, checksum.as_ref()).with_part_sizes(&sizes);
         let labels = labels.with_part_checksums(parts.iter().map(|part| part.labels.checksum()));
         let ranges: Vec<_> = parts.iter().map(|part| (part.content, WHOLE)).collect();
-        let staged = bucket.user.stage_joined(&key, &ranges, &key).await?;
-        own = Some(labels.clone());
-        let change = Change::Save { staged, labels, completes: Some(upload.id) };
+        let staged = match &parts[..] {
+            [part] => bucket.user.stage_copy(key, part.content, key).await?,
+            _ => bucket.user.stage_joined(key, &ranges, key).await?,
+        };
+        *own = Some(labels.clone());
+        let change = match (&parts[..], recency) {
+            (&[Part { number, saved_by, .. }], Recency::Within(_)) => Change::CompleteFromPart {
+                staged,
+                labels,
+                upload: upload.id,
+                number: part_number(number)?,
+                saved_by,
+            },
+            _ => Change::Save { staged, labels, completes: Some(upload.id) },
+        };
         let Some(read) = parts.iter().filter_map(|part| part.labels.copied_over()).min() else {
-            return bucket.write(&key, change, &conditions, attempt).await;
+            return bucket.write(key, change, conditions, attempt).await;
         };
         // ⚠ Bytes that were copied from the object itself must not replace a save that has come since.
-        let latest = bucket.user.stat(&key, Pick::Latest, Recency::Fresh).await?.value;
+        let latest = bucket.user.stat(key, Pick::Latest, Recency::Fresh).await?.value;
         if let Some(latest) = latest.filter(|latest| latest.number == read)
-            && let Some(applied) = bucket.write_over(&key, latest, change, &conditions, attempt).await?
+            && let Some(applied) = bucket.write_over(key, latest, change, conditions, attempt).await?
         {
             return Ok(applied);
         }
@@ -112,11 +166,7 @@ pub async fn complete_multipart_upload(
             ConditionalRequestConflict,
             "the object has changed since parts were copied from it; begin again"
         )
-    };
-    let applied = bucket.once(&key, attempt, complete).await?;
-    let written = Written::of(applied)?;
-    let labels = bucket.labels_of(&key, &written, own.filter(|_| !applied.is_repeat)).await?;
-    Ok(completed(input, etag, &written, labels.checksum()))
+    }
 }
 
 fn completed(

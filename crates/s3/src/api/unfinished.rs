@@ -1,5 +1,6 @@
 //! Listing unfinished uploads, and their parts.
 
+use keel_client::Recency;
 use keel_proof::PublicKey;
 use keel_proof::upload::UploadId;
 use s3s::dto::{Initiator, ListMultipartUploadsInput, ListMultipartUploadsOutput, ListPartsInput};
@@ -16,7 +17,7 @@ pub async fn list_parts(account: &Account, request: S3Request<ListPartsInput>) -
     let (size, after) = (render::page_size(input.max_parts)?, input.part_number_marker.unwrap_or_default());
     let bucket = account.bucket(&input.bucket).await?;
     let upload = bucket.upload(&bucket.key(&input.key), &input.upload_id).await?;
-    let mut parts = bucket.parts(&upload).await?;
+    let mut parts = bucket.parts(&upload, Recency::Fresh).await?;
     parts.retain(|part| part.number > after);
     let is_truncated = parts.len() > size;
     parts.truncate(size);

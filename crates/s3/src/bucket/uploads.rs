@@ -8,7 +8,7 @@ use keel_proof::call::{Action, Effect};
 use keel_proof::content::Content;
 use keel_proof::limits::PAGE_ITEMS;
 use keel_proof::upload::UploadId;
-use keel_proof::{Key, PublicKey, Refusal, Time, Version};
+use keel_proof::{Key, PublicKey, Refusal, RequestId, Ruleset, Time, Version};
 use s3s::dto::ChecksumType;
 
 use super::attempt::cancelled;
@@ -38,6 +38,7 @@ pub struct Part {
     pub number: i32,
     pub content: Content,
     pub time: Time,
+    pub saved_by: RequestId,
     pub labels: Labels,
 }
 
@@ -74,8 +75,14 @@ impl Part {
         Ok(time)
     }
 
-    fn of(Version { number, content, time, metadata, .. }: Version) -> Option<Self> {
-        Some(Self { number: number.0 as i32, content: content?, time, labels: Labels(metadata) })
+    fn of(Version { number, content, time, request, metadata, .. }: Version) -> Option<Self> {
+        Some(Self {
+            number: number.0 as i32,
+            content: content?,
+            time,
+            saved_by: request,
+            labels: Labels(metadata),
+        })
     }
 }
 
@@ -110,14 +117,20 @@ impl Bucket<'_> {
     }
 
     /// The upload's parts, in rising order of number.
-    pub async fn parts(&self, Upload { key, id, .. }: &Upload) -> Result<Vec<Part>> {
-        let (mut parts, mut next, mut recency) = (Vec::new(), Some(1), Recency::Fresh);
+    pub async fn parts(&self, Upload { key, id, .. }: &Upload, mut recency: Recency) -> Result<Vec<Part>> {
+        let (mut parts, mut next) = (Vec::new(), Some(1));
         while let Some(from) = next {
             let page = self.user.parts(key, *id, from, PAGE_ITEMS, recency).await?.ok_or_else(no_upload)?;
             parts.extend(page.parts.into_iter().filter_map(Part::of));
             (next, recency) = (page.next, Recency::NEVER_BACKWARD);
         }
         Ok(parts)
+    }
+
+    /// Whether this key's ring can check a part itself, as it completes an upload.
+    pub fn checks_parts(&self, key: &Key) -> bool {
+        let client = self.user.client();
+        client.ring_of(key).is_ok_and(|ring| client.committee(ring).ruleset >= Ruleset::SECOND)
     }
 
     /// Saves a part whose content is staged. Call it within [`Self::once`].

@@ -6,7 +6,7 @@
 use keel_client::{Applied, Error, Pick, Recency, Staged};
 use keel_proof::call::{Action, Effect};
 use keel_proof::upload::UploadId;
-use keel_proof::{Condition, Key, Time, Version, VersionNumber, Versioning};
+use keel_proof::{Condition, Key, RequestId, Time, Version, VersionNumber, Versioning};
 use s3s::s3_error;
 
 use super::attempt::cancelled;
@@ -22,6 +22,14 @@ pub enum Change {
         staged: Staged,
         labels: Labels,
         completes: Option<UploadId>,
+    },
+    /// Completes an upload from one part. It fails if that part has been replaced.
+    CompleteFromPart {
+        staged: Staged,
+        labels: Labels,
+        upload: UploadId,
+        number: u16,
+        saved_by: RequestId,
     },
     Delete,
     /// A delete that fails with `OperationAborted` if the bucket has versioning.
@@ -102,6 +110,13 @@ impl Bucket<'_> {
         let (action, staged) = match change {
             Change::Save { staged, labels: Labels(metadata), completes } => {
                 (Action::Save { condition, content: staged.content, metadata, completes }, Some(staged))
+            }
+            Change::CompleteFromPart { staged, labels: Labels(metadata), upload, number, saved_by } => {
+                let content = staged.content;
+                (
+                    Action::CompleteFromPart { condition, content, metadata, upload, number, saved_by },
+                    Some(staged),
+                )
             }
             Change::Delete => (Action::Delete { condition }, None),
             Change::DeleteUnversioned => (Action::DeleteUnversioned { condition }, None),

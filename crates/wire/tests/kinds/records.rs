@@ -257,6 +257,14 @@ fn calls(pins: &mut Pins) {
         Action::Recall,
         Action::Cancel,
         Action::DeleteUnversioned { condition },
+        Action::CompleteFromPart {
+            condition,
+            content,
+            metadata: metadata(),
+            upload: UPLOAD,
+            number: 2,
+            saved_by: REQUEST.id,
+        },
     ]);
     pins.variants([
         Effect::Version { number: NUMBER, versioning: Versioning::Enabled, time: TIME },

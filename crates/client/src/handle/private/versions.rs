@@ -45,7 +45,9 @@ impl User {
         let hide = |token: Hash| Hash::of("keel/private-token/1", &(self.session.secret().seed(), token));
         (call.token, call.alias) = (call.token.map(hide), call.alias.map(hide));
         match &mut call.action {
-            Action::Save { content, metadata, .. } | Action::SavePart { content, metadata, .. } => {
+            Action::Save { content, metadata, .. }
+            | Action::SavePart { content, metadata, .. }
+            | Action::CompleteFromPart { content, metadata, .. } => {
                 let roots = roots.filter(|roots| roots.readers == *content).ok_or(PrivacyError::Bypassed)?;
                 *metadata = self.seal(key, Some(roots), std::mem::take(metadata)).await?;
                 *content = roots.stored;
