@@ -11,6 +11,7 @@ use keel_client::{Error, Staged};
 use keel_proof::Key;
 use s3s::dto::StreamingBlob;
 use s3s::{TrailingHeaders, s3_error};
+use tokio::task::JoinSet;
 use tokio_util::io::StreamReader;
 
 use super::ChunkLimit;
@@ -20,6 +21,9 @@ use crate::failure::{Failure, Result, fail};
 
 /// How long a body may go without a byte.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(60);
+
+/// A smaller piece of a body is not worth waking another thread for.
+const HANDED_OVER_BYTES: usize = 100 * 1024;
 
 pub struct Body<'a> {
     pub bytes: Option<StreamingBlob>,
@@ -62,14 +66,16 @@ impl Body<'_> {
         if promised.zip(wanted).is_some_and(|(promised, wanted)| promised != wanted) {
             fail!(InvalidRequest, "the checksum is not of the algorithm that was chosen");
         }
-        let mut hasher = Hasher::new(promised.or(wanted));
-        let bytes = with_idle_timeout(self.bytes.take()).inspect_ok(|bytes| {
-            hasher.update(bytes);
-            self.extensions.get().into_iter().for_each(ChunkLimit::clear);
+        let mut hashing = Hashing { idle: Some(Hasher::new(promised.or(wanted))), busy: JoinSet::new() };
+        let bytes = with_idle_timeout(self.bytes.take())
+            .inspect_ok(|_| self.extensions.get().into_iter().for_each(ChunkLimit::clear));
+        let bytes = stream::try_unfold((bytes.boxed(), &mut hashing), |(mut bytes, hashing)| async move {
+            let Some(piece) = bytes.try_next().await? else { return io::Result::Ok(None) };
+            hashing.begin(piece.clone()).await;
+            Ok(Some((piece, (bytes, hashing))))
         });
-        let staged =
-            bucket.user.stage(key, StreamReader::new(Box::pin(bytes))).await.map_err(body_failure)?;
-        let (md5, checksum) = hasher.finish();
+        let staged = bucket.user.stage(key, StreamReader::new(bytes.boxed())).await.map_err(body_failure)?;
+        let (md5, checksum) = hashing.take().await.finish();
 
         // s3s does not notice a chunked body that ends early between two chunks, so the length is checked here.
         let length = self.text("x-amz-decoded-content-length").or(self.text("content-length"));
@@ -116,6 +122,29 @@ impl Body<'_> {
 
     fn text(&self, header: &str) -> Option<&str> {
         self.headers.get(header)?.to_str().ok()
+    }
+}
+
+/// A hasher that may be at work on another thread. MD5 takes as long as the rest of an upload, so they run side by side.
+struct Hashing {
+    idle: Option<Hasher>,
+    busy: JoinSet<Hasher>,
+}
+
+impl Hashing {
+    /// Waits until the last piece is hashed.
+    async fn take(&mut self) -> Hasher {
+        let returned = self.busy.join_next().await.and_then(|hasher| hasher.ok());
+        returned.or(self.idle.take()).expect("hashing does not fail")
+    }
+
+    async fn begin(&mut self, piece: bytes::Bytes) {
+        let (mut hasher, is_small) = (self.take().await, piece.len() < HANDED_OVER_BYTES);
+        let hash = move || {
+            hasher.update(&piece);
+            hasher
+        };
+        if is_small { self.idle = Some(hash()) } else { _ = self.busy.spawn_blocking(hash) }
     }
 }
 
