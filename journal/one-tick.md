@@ -55,3 +55,19 @@ One run of 4 s each, on an idle machine of 32 threads without AVX-512, with the 
 
 In the first two columns the cores are full, so only less work would help. We had guessed that the spacing was most of the wait. It is 11 ms of the 44, and 15 of the 153. At the peak the primaries' loops took 3 of their 10 cores.
 At light load the slope trades a millisecond for half a core.
+
+## Profile-guided optimisation
+
+A tenth of the peak, on a crowded machine, three runs of each in turn. The second build was trained on that same traffic, and also has thin LTO in one codegen unit, so this is an upper bound.
+
+| | servers' cores | clients' cores | median excess, ms |
+|---|---|---|---|
+| release | 5.1, 5.4, 5.3 | 1.8, 1.9, 1.9 | 8.9, 9.6, 9.1 |
+| with a profile | 4.9, 4.9, 5.3 | 1.7, 1.7, 1.7 | 7.9, 8.4, 6.7 |
+
+The packages do not use it yet. The branch `core-pgo` has the task, whose last version has not run to its end. What went wrong on the way:
+
+- Zig cannot link the counters' runtime, so the first pass needs the system's linker.
+- A first pass with plain Cargo has other symbols than a second with `cargo-zigbuild`, and the profile is silently ignored.
+- The lab kills its servers, so their counters must be mapped to files, and those are unreadable unless value profiling is off.
+- With thin LTO the binary has 43 MB, against a limit of 30.
