@@ -59,6 +59,8 @@ Then come the problem, the options, the figures, and our wrong guesses. Those ar
 - [Rings with no project](rings-with-no-project.md): they rest, and groups do not fill in turn
 - [Abridged answers](abridged-answers.md): a read names what its client holds
 - [Moving large files](moving-large-files.md): one uplink, seven members
+- [Pushing every chunk](pushing-every-chunk.md): a tree while it is quicker, and windows that outlive files
+- [A new process](a-new-process.md): receipts by errand, and an upload of one part
 - [Syncing a folder](syncing-a-folder.md): which side changed, and links that lead outside
 - [Never a last copy](never-a-last-copy.md): a sync that guesses nothing, and keeps what it replaces
 - [Links that leave the folder](links-that-leave-the-folder.md): which of them a download makes, and what an upload says

@@ -1,7 +1,7 @@
 # Moving large files
 
 **Decided:** the client sends each chunk once, and the members relay it along a chain. A member narrows its window when its small messages run late.
-**Status:** holds. **Code:** `client/src/core/content/`, `chunks/`.
+**Status:** holds for links that are full. Otherwise see [Pushing every chunk](pushing-every-chunk.md). **Code:** `client/src/core/content/`, `chunks/`.
 
 A large file has to reach seven members on three continents, from a client with one uplink, past members that may
 drop or alter it. Up to "Over real TCP", every figure is from one 32-core machine with one disk, with the lab's built-in delay, which
