@@ -71,3 +71,8 @@ The packages do not use it yet. The branch `core-pgo` has the task, whose last v
 - A first pass with plain Cargo has other symbols than a second with `cargo-zigbuild`, and the profile is silently ignored.
 - The lab kills its servers, so their counters must be mapped to files, and those are unreadable unless value profiling is off.
 - With thin LTO the binary has 43 MB, against a limit of 30.
+
+## A storm that failed
+
+Of 940 new storms, seed 53013 missed its rate of saves. A user had sent one request in two calls, and a member kept one waiter for each connection, so only the second was answered. The first then sat out an overload's pause
+of 8 s, in a window of one save. The fault is older than the tick. A member now answers up to four such calls.

@@ -9,6 +9,9 @@ use keel_wire::consensus::ReplyTo;
 /// At this many waiters, those of the connection with the most are dropped. That client will ask again.
 const WAITERS: usize = 50_000;
 
+/// A caller may send a request again while its first call is open. This many such calls of one connection are answered.
+const CALLS_A_LINK: usize = 4;
+
 #[derive(Clone, Copy)]
 pub(crate) struct Waiter {
     pub link: Link,
@@ -32,7 +35,11 @@ impl Waiters {
             self.drop_link(greediest);
         }
         let waiters = self.by_request.entry(request).or_insert_with(|| Vec::with_capacity(1));
-        if let Some(known) = waiters.iter_mut().find(|known| known.link == waiter.link) {
+        let is_full = waiters.iter().filter(|known| known.link == waiter.link).count() >= CALLS_A_LINK;
+        let is_replaced = |known: &&mut Waiter| {
+            known.link == waiter.link && (is_full || known.reply_to.tag == waiter.reply_to.tag)
+        };
+        if let Some(known) = waiters.iter_mut().find(is_replaced) {
             *known = Waiter { early: known.early || waiter.early, ..waiter };
         } else {
             waiters.push(waiter);
@@ -61,11 +68,10 @@ impl Waiters {
     pub fn drop_link(&mut self, link: Link) {
         for request in self.by_link.remove(&link).unwrap_or_default() {
             let waiters = self.by_request.get_mut(&request).expect("the two indexes agree");
-            waiters.retain(|waiter| waiter.link != link);
+            self.count -= waiters.extract_if(.., |waiter| waiter.link == link).count();
             if waiters.is_empty() {
                 self.by_request.remove(&request);
             }
-            self.count -= 1;
         }
     }
 
@@ -75,5 +81,29 @@ impl Waiters {
         {
             self.take(&request);
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use keel_proof::{Epoch, Hash, PublicKey, RequestId, RingId};
+    use keel_wire::Tag;
+
+    use super::*;
+
+    #[test]
+    fn two_calls_of_one_connection_both_wait_for_a_request_and_a_flood_of_them_is_bounded() {
+        let (mut waiters, link) = (Waiters::default(), Link { number: 1, key: PublicKey([0; 32]) });
+        let request = RequestKey { expires: Time(0), id: RequestId(Hash::default()) };
+        let call = |tag| {
+            let reply_to = ReplyTo { tag: Tag(tag), ring: RingId(1), epoch: Epoch(0), mark: None };
+            Waiter { link, reply_to, early: false }
+        };
+        [1, 2, 1].into_iter().for_each(|tag| waiters.add(request, call(tag)));
+        assert_eq!(Vec::from_iter(waiters.of(&request).iter().map(|it| it.reply_to.tag.0)), [1, 2]);
+        (3..100).for_each(|tag| waiters.add(request, call(tag)));
+        assert_eq!(waiters.count, CALLS_A_LINK);
+        waiters.drop_link(link);
+        assert_eq!(waiters.count, 0);
     }
 }
