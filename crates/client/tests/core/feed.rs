@@ -126,7 +126,8 @@ async fn a_cursor_whose_state_is_dropped_gives_everything_again_and_a_wrong_one_
     save(&user, &top, "kept").await;
     let backup = servers.snapshot();
     servers.set_height(top.project.born_in(), 1000);
-    save(&user, &top, "dropped").await;
+    // A client would send its request to several servers, and a late copy would apply again after the rollback.
+    servers.save(&Key::new(top.project, "dropped"), Some(servers.keep(b"x")), Default::default());
     let cursor = Feed::from_now(&user, top.clone()).await.unwrap().cursor();
     assert!(Feed::resume(&user, Key::new(top.project, "other/"), &cursor).is_err());
     for wrong in
