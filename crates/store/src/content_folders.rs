@@ -118,7 +118,13 @@ impl ContentFolders {
         pack
     }
 
-    /// Deletes a pack and its table, durably.
+    /// Durably deletes any table that an earlier pack of this number has left. A restart would take it for the new pack's.
+    pub fn clear_table(&self, pack: u64) -> io::Result<()> {
+        self.table(pack).remove()?;
+        Device::default().sync_folder(&self.home(pack).path.join("tables"))
+    }
+
+    /// Deletes a pack durably, and its table.
     pub fn remove_pack(&self, pack: u64, device: Device) -> io::Result<()> {
         self.table(pack).remove()?;
         fs::remove_file(self.pack(pack))?;

@@ -359,7 +359,7 @@ impl Kept {
             number
         };
         let create = || {
-            folders.table(number).remove()?;
+            folders.clear_table(number)?;
             let writer = Writer::create(&folders.pack(number), number)?;
             folders.sync_name(number, self.device).map(|()| writer)
         };

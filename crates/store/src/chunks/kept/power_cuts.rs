@@ -153,3 +153,23 @@ fn a_power_cut_at_any_step_of_a_move_out_of_the_data_folder_loses_nothing() {
 fn a_power_cut_at_any_step_of_a_move_between_content_folders_loses_nothing() {
     move_with_cuts("first", "second");
 }
+
+/// A deleted pack's number can be used again. Its table is then removed, which a power cut may undo.
+#[test]
+fn the_table_of_an_earlier_pack_hides_no_synced_chunk() {
+    let folder = tempfile::tempdir_in("/dev/shm").unwrap();
+    let (top, (id, bytes)) = (folder.path(), chunk(0));
+    fs::create_dir_all(top.join("disks/data")).unwrap();
+    let kept = open(top, &open_index(top), "data");
+    let table = kept.folders.table(1);
+    table.append(0, 1000, &[]);
+    let durable = Rc::new(RefCell::new(fs::read(&table.path).ok()));
+    let hook = Rc::clone(&durable);
+    ON_SYNC.set(Some(Box::new(move |synced| _ = hook.borrow_mut().take_if(|_| synced.ends_with("tables")))));
+    let mut packer = Packer::new(kept);
+    packer.append(id, &bytes).and_then(|()| packer.sync()).unwrap();
+    drop(packer);
+
+    durable.take().inspect(|stale| fs::write(&table.path, stale).unwrap());
+    assert!(open(top, &open_index(top), "data").is_sound(&id), "a synced chunk is lost");
+}
