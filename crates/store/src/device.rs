@@ -24,6 +24,8 @@ type OnSync = Box<dyn Fn(&Path)>;
 thread_local! {
     /// Is told of each file or folder that this thread is about to sync.
     pub static ON_SYNC: std::cell::Cell<Option<OnSync>> = const { std::cell::Cell::new(None) };
+    /// Stands in for the space of every disk that this thread looks at.
+    pub static SPACE: std::cell::Cell<Option<Space>> = const { std::cell::Cell::new(None) };
 }
 
 #[cfg(test)]
@@ -82,6 +84,10 @@ impl Device {
 
 /// The free and total space of the file system that holds this folder.
 pub fn space_under(folder: &Path) -> Option<Space> {
+    #[cfg(test)]
+    if let Some(space) = SPACE.get() {
+        return Some(space);
+    }
     let disk = rustix::fs::statvfs(folder).ok()?;
     let bytes = |blocks: u64| blocks.saturating_mul(disk.f_frsize);
     // Count as `df` does, and leave out the blocks that are reserved for other users.

@@ -51,8 +51,9 @@ impl Shared {
         let page_cache = Arc::new(PageCache::under(folder));
         let folders =
             ContentFolders::open(folder, &config.content_folders, owners).map_err(io::Error::other)?;
-        // A primary caches only what it is about to keep, and nothing erases that copy.
-        if config.role == Role::Primary {
+        // A primary caches only what it is about to keep, and nothing erases that copy. A secondary with a full disk
+        // needs the space for its state.
+        if config.role == Role::Primary || device::nearly_full(folder) {
             device::remove_folder(&folder.join("cache"))?;
         }
         let cache_bytes = config.cache_bytes - config.hot_bytes();
@@ -182,6 +183,19 @@ mod tests {
     use keel_proof::ProjectId;
 
     use super::*;
+
+    #[test]
+    fn a_secondary_that_starts_on_a_full_disk_gives_up_its_cache() {
+        let (folder, bytes) = (tempfile::tempdir().unwrap(), Blob::from(vec![7; 1000]));
+        let open =
+            || Shared::open(folder.path(), &Config::new(Role::Secondary), &[], Box::new(drop)).unwrap();
+        let id = ChunkId { project: ProjectId(1), hash: Hash::of_bytes(&bytes) };
+        open().cache.admit(&[(id, bytes)]);
+        assert!(open().cache.read(&id).is_some());
+        device::SPACE.set(Some(Space { free: 0, total: 1 << 40 }));
+        drop(open());
+        assert_eq!(folder.path().join("cache").read_dir().unwrap().count(), 0);
+    }
 
     #[test]
     fn a_queued_chunk_takes_its_room_at_once() {
