@@ -532,6 +532,13 @@ fn a_repetitive_file_under_many_names_delays_neither_backfill_nor_reconciliation
 
     sim.drop_chunks(left_out);
     assert!(sim.run_until(secs(35), |sim| sim.holds_all(left_out)), "reconciliation is held up");
+
+    // A walk that waits for an index lets later files go first. This time no index is missing.
+    let chunks = split(noise(1000, MANY_CHUNKS)).1;
+    let hash = chunks.iter().max_by_key(|chunk| chunk.bytes.len()).unwrap().hash;
+    sim.drop_chunk(left_out, ChunkId { project: sim.projects[0], hash });
+    assert!(!sim.holds_all(left_out));
+    assert!(sim.run_until(secs(35), |sim| sim.holds_all(left_out)), "a walk of the repeats holds it up");
 }
 
 /// Backfill works on 128 saves at a time, so walking each of these would take all its places for over 20 s.
@@ -872,7 +879,9 @@ fn receipts_that_were_too_slow_are_quicker_the_next_time() {
     });
     sim.slow_prefetches(HOME, secs(150));
     let [first, second] = [1, 2].map(|round| {
-        let uploader = Uploader { tag: Tag(1 << 40), delegation, ring: RingId(1), epoch: Epoch(0), project };
+        // Under the same tag the receipt would be renewed, with no gathering at all.
+        let tag = Tag((1 << 40) + round as u64);
+        let uploader = Uploader { tag, delegation, ring: RingId(1), epoch: Epoch(0), project };
         let (asked, source) = (sim.now(), None);
         let step = Step::GetReceipt { content, source, age_ms: (asked - began).as_millis() as u64 };
         sim.inject_from_user(USER, HOME, Message::Chunks(ToChunks::Upload(uploader, step)));

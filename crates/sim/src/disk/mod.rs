@@ -331,6 +331,10 @@ impl SimulatedDisk {
         }
     }
 
+    pub fn drop_chunk(&self, id: &ChunkId) {
+        self.contents.lock().chunks.remove(id);
+    }
+
     pub fn drop_chunks(&self) {
         self.contents.lock().chunks.clear();
     }

@@ -212,6 +212,13 @@ impl Sim {
         self.change(server, |host| host.disk.resize(bytes));
     }
 
+    /// Drops one chunk from the disk, without telling the running server.
+    pub fn drop_chunk(&mut self, server: ServerId, chunk: keel_proof::content::ChunkId) {
+        self.trace_fault(format_args!("s{server}'s disk drops a chunk"));
+        self.suspects.damaged.insert(server);
+        self.change(server, |host| host.disk.drop_chunk(&chunk));
+    }
+
     /// Drops every chunk from the disk, without telling the running server.
     pub fn drop_chunks(&mut self, server: ServerId) {
         self.trace_fault(format_args!("s{server}'s disk drops every chunk"));
