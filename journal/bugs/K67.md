@@ -53,7 +53,7 @@ Some members also began the wait of [B13a](B13a.md).
 
 ## Fix
 
-None here.
+None that is whole. [One tick](../one-tick.md) made late blocks larger, which left at most two lost saves and two failed reads of 360: see [the review](../review-of-the-server.md).
 
 ## Cost
 
@@ -61,7 +61,7 @@ Time.
 
 ## Tests
 
-These are in `sim/tests/trials.rs`. Those of K69 and K70 are expected to fail. The other two pass since [one tick](../one-tick.md) made late blocks larger. They show each symptom under faults of its kind, and cannot show that the first sightings had the same cause.
+These are in `sim/tests/trials.rs`. All four are expected to fail. They show each symptom under faults of its kind, and cannot show that the first sightings had the same cause.
 
 - K66 and K67: `saves_are_answered_once_power_cuts_on_starved_processors_are_over`.
 - K69: `no_save_waits_out_a_pause_of_two_leaders_on_starved_processors`. It does not show a leader that is never replaced.

@@ -601,10 +601,17 @@ fn calls_are_answered_once_power_cuts_on_fast_processors_are_over() {
     assert!(all.saves.iter().all(|wait| *wait < 16 * SECOND));
 }
 
+/// Only some runs lose a call, so one alone would pass or fail by chance.
+const STARVED_SLOWDOWNS: Range<u32> = 250..262;
+
+// Known issue K67.
 #[test]
+#[should_panic(expected = "saves got no answer")]
 fn saves_are_answered_once_power_cuts_on_starved_processors_are_over() {
-    let count = unanswered(&STARVED_POWER_CUTS[1].saves);
-    assert!(count == 0, "{count} saves got no answer");
+    for slowdown in STARVED_SLOWDOWNS {
+        let count = unanswered(&power_cuts(slowdown)[1].saves);
+        assert!(count == 0, "{count} saves got no answer, at a slowdown of {slowdown}");
+    }
 }
 
 // Known issue K70.
@@ -615,10 +622,14 @@ fn power_cuts_on_starved_processors_delay_no_answer_by_16_s() {
     assert!(*longest < 16 * SECOND, "a save waited for {longest:?}");
 }
 
+// Known issue K71.
 #[test]
+#[should_panic(expected = "reads failed")]
 fn reads_are_answered_once_power_cuts_on_starved_processors_are_over() {
-    let count = unanswered(&STARVED_POWER_CUTS[1].reads);
-    assert!(count == 0, "{count} reads failed");
+    for slowdown in STARVED_SLOWDOWNS {
+        let count = unanswered(&power_cuts(slowdown)[1].reads);
+        assert!(count == 0, "{count} reads failed, at a slowdown of {slowdown}");
+    }
 }
 
 /// These are the faults of the audit's `pause-f2`.

@@ -92,7 +92,7 @@ impl Process {
             part,
             machine: adversary.wrap(part, &context, honest),
             next_poll: Some(now.instant),
-            timed: PartThread::new(part == on_the_loop),
+            timed: PartThread::new(part, part == on_the_loop),
         };
         Self {
             storage: Storage::new(disk, log, unflushed, context.sync_time, shape.disk_mib_s, rng.fork()),

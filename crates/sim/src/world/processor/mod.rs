@@ -57,6 +57,8 @@ pub struct PartThread {
     pub time_spent: Duration,
     /// Set for the part that runs on the server's loop.
     meter: Option<TickMeter>,
+    /// Whether clients' messages lengthen the tick. On a real primary they do not.
+    meters_clients: bool,
     /// No run begins before this time. Until then the part gets only the server's own inputs, and no poll.
     pub next_tick: Instant,
     is_in_a_run: bool,
@@ -123,8 +125,9 @@ impl NetworkThreads {
 }
 
 impl PartThread {
-    pub fn new(is_on_the_loop: bool) -> Self {
-        Self { meter: is_on_the_loop.then(TickMeter::default), ..Self::default() }
+    pub fn new(part: Part, is_on_the_loop: bool) -> Self {
+        let (meter, meters_clients) = (is_on_the_loop.then(TickMeter::default), part != Part::Consensus);
+        Self { meter, meters_clients, ..Self::default() }
     }
 
     /// Handles one input, or polls. Returns how long that takes, or `None` if there is nothing to do.
@@ -163,7 +166,8 @@ impl PartThread {
             admission.charge(now.instant, (from, queue.0), time);
         }
         self.time_spent += time;
-        if let Some(tick) = self.meter.as_mut().and_then(|meter| meter.on_busy(now.instant + time, time)) {
+        let busy = time * u32::from(self.meters_clients || !matches!(sender, Some(Peer::Client(_))));
+        if let Some(tick) = self.meter.as_mut().and_then(|meter| meter.on_busy(now.instant + time, busy)) {
             self.mailbox.tell(Input::Event(Event::Tick(tick)));
         }
         Some(time)
