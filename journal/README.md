@@ -112,6 +112,7 @@ Then come the problem, the options, the figures, and our wrong guesses. Those ar
 - [Host names, and the cluster's file](host-names.md): look-ups, where a server listens, and what `admin init` refuses
 - [A review of the tools](review-of-the-tools.md): links that changed hands, markers, and old lines that failed for no gain
 - [A review of the server](review-of-the-server.md): a stale table, and tests that had stopped catching their bugs
+- [A review of snapshots, jobs and the Python package](review-of-snapshots-and-python.md): a snapshot under the old rules, and text files that were saved in part
 - [What the storms of restores found](storms-of-restores.md): a forgotten certificate, and a runbook step that lost saves
 - [Versions without bytes](versions-without-bytes.md): what a listed version proves after a recovery
 - [A feed without a log](a-feed-without-a-log.md): following changes by the map's serial numbers, and two holes that a model found

@@ -3,7 +3,7 @@
 //! A snapshot is only a name for a height (rule N1). What keeps its versions is in `pins`.
 
 use keel_proof::snapshot::{Cite, Cited, Snapshot, SnapshotId, TakeSnapshot};
-use keel_proof::{ProjectId, Refusal, Request, RequestId, Right, Time};
+use keel_proof::{ProjectId, Refusal, Request, RequestId, Right, Ruleset, Time};
 
 use crate::execution::{Execution, Step, require};
 
@@ -59,6 +59,8 @@ impl Execution {
         time: Time,
     ) -> Step {
         let (project, committee) = (request.key.project, &self.rules.committee);
+        // The first ring may have raised its rules before this one, whose versions would all be born at 0.
+        require(self.follows(Ruleset::SECOND), Refusal::Invalid)?;
         // Rule N4: a recovery may have lost this snapshot, and the files have changed since.
         require(
             take.era_at(&committee.range.first_key(project).path) == Some(committee.era),

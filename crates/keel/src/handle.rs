@@ -1,5 +1,6 @@
 //! The connection to a cluster, for one user.
 
+use std::io;
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
@@ -7,7 +8,7 @@ use std::time::Duration;
 use keel_client::{FloorStore, Profile, Recency, User};
 
 use crate::cache::Cache;
-use crate::{Error, Project, Result};
+use crate::{Project, Result};
 
 /// `keel run` sets this environment variable. A program that finds it may use [`Freshness::SinceOpen`].
 pub const JOB_VARIABLE: &str = "KEEL_JOB";
@@ -142,5 +143,7 @@ async fn at_site(profile: Profile, name: &str) -> Result<Profile> {
         profile.remember(&user)?;
         site = user.client().directory().site_named(name);
     }
-    Ok(profile.at(site.ok_or_else(|| Error::not_found(format!("no site is named {name:?}")))?))
+    // Python connects within its first call, where `NotFound` would pass for a missing file.
+    let site = site.ok_or_else(|| io::Error::other(format!("no site is named {name:?}")));
+    Ok(profile.at(site.map_err(keel_client::Error::io("cannot connect"))?))
 }

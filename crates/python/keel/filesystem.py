@@ -15,7 +15,7 @@ from fsspec.callbacks import DEFAULT_CALLBACK, Callback
 
 from . import _native, _transfers
 from ._awaiting import finish
-from ._errors import Conflict, CrossesRings, Invalid, NotFound
+from ._errors import Conflict, CrossesRings, Invalid, NotFound, ReadOnly
 from ._project import Keel, require_consent
 from ._reader import Reader
 from ._values import Entry, entry_of
@@ -142,6 +142,12 @@ class KeelFileSystem(AsyncFileSystem):  # type: ignore[misc]
     ) -> None:
         await _transfers.upload(lpath, *await self._create(rpath, mode, **kwargs), callback)
 
+    async def _copy(
+        self, path1: Any, path2: Any, recursive: bool = False, on_error: str | None = None, *args: Any, **kwargs: Any
+    ) -> None:
+        # For a folder, fsspec's default passes over every NotFound, even that of the destination's project.
+        await super()._copy(path1, path2, recursive, on_error or "raise", *args, **kwargs)
+
     async def _cp_file(
         self, path1: str, path2: str, in_the_clear: bool = False, plan: list[tuple[str, str]] | None = None, **_: object
     ) -> None:
@@ -154,6 +160,8 @@ class KeelFileSystem(AsyncFileSystem):  # type: ignore[misc]
 
     async def _mv_file(self, path1: str, path2: str, in_the_clear: bool = False) -> None:
         (source, old), (name, new) = self._locate(path1), self._split(path2)
+        if "@" in self._split(path1)[0]:
+            raise ReadOnly(f"{path1!r} is in a snapshot or an earlier time, so it can be copied, and not moved")
         if self._split(path1)[0] == name:
             with contextlib.suppress(CrossesRings):
                 if old != new:
@@ -217,7 +225,7 @@ class KeelFileSystem(AsyncFileSystem):  # type: ignore[misc]
             file: IO[Any] = super().open(path, mode, *args, **kwargs)
             return file
         text = {name: kwargs.pop(name) for name in ("encoding", "errors", "newline") if name in kwargs}
-        return _Text(self.open(path, mode.replace("t", "") + "b", *args, **kwargs), **text)
+        return _Text(self.open(path, mode.replace("t", "") + "b", *args, **kwargs), write_through=True, **text)
 
     def _open(
         self,
@@ -336,6 +344,11 @@ class KeelFileSystem(AsyncFileSystem):  # type: ignore[misc]
 
 
 class _Text(io.TextIOWrapper):
+    """It must hold no text back, since its writer may be committed first."""
+
+    def __del__(self) -> None:
+        """Leaves it to the writer. The base class would close that after a crash too, and would hide a failure."""
+
     def __exit__(self, kind: type[BaseException] | None, *_: object) -> None:
         if kind is not None and isinstance(self.buffer, Writer):
             self.buffer.discard()

@@ -3,6 +3,7 @@
 import random
 
 import duckdb
+import fsspec
 import h5py
 import keel
 import numpy
@@ -131,3 +132,33 @@ def test_folders_and_links_that_the_command_saved(fs, name, tmp_path):
     assert not fs.exists(f"{name}/top/empty")
     fs.rm([f"{name}/top", f"{name}/top/deep"], recursive=True)
     assert fs.ls(name, detail=False) == [f"{name}/top-beside"]
+
+
+@pytest.mark.parametrize("option", ["site", "profile"])
+def test_a_wrong_option_does_not_pass_for_a_missing_file(option):
+    fs = fsspec.filesystem("keel", **{option: "atlantis"})
+    for call in [fs.exists, fs.isfile, fs.find, fs.get_mapper("demo").get]:
+        with pytest.raises(keel.Error, match="atlantis"):
+            call("demo/hello.txt")
+
+
+def test_a_copy_of_a_folder_to_no_project_fails(fs, name):
+    fs.pipe(f"{name}/d/a", b"a")
+    with pytest.raises(keel.NotFound, match="mistyped"):
+        fs.cp(f"{name}/d", "mistyped/d", recursive=True)
+
+
+def test_a_move_out_of_a_snapshot_changes_nothing(fs, name):
+    fs.pipe(f"{name}/a", b"then")
+    run("keel", "snapshot", "create", f"keel://{name}", "v1")
+    fs.pipe(f"{name}/a", b"now")
+    with pytest.raises(keel.ReadOnly):
+        fs.mv(f"{name}@v1/a", f"{name}/a")
+    assert fs.cat(f"{name}/a") == b"now"
+
+
+def test_a_transaction_saves_all_of_a_text_file_that_is_still_open(fs, name):
+    with fs.transaction:
+        file = fs.open(f"{name}/a", "w")
+        file.write("all")
+    assert fs.cat(f"{name}/a") == b"all"

@@ -91,6 +91,23 @@ def test_a_file_that_is_left_open_is_saved_unless_the_program_crashes(project):
     assert [entry.path for entry in project.list()] == ["ended"]
 
 
+@pytest.mark.parametrize(
+    ("ending", "expected"),
+    [("pass", b"new"), ("cycle = [file]; cycle.append(cycle)", b"new"), ("1 / 0", b"old")],
+)
+def test_a_text_file_that_is_left_open_is_saved_whole_unless_the_program_crashes(project, ending, expected):
+    project.write("a", b"old")
+    program = f"import fsspec; file = fsspec.filesystem('keel').open('{project.name}/a', 'w'); file.write('new')"
+    subprocess.run([sys.executable, "-c", f"{program}; {ending}"], capture_output=True)
+    assert project.read("a") == expected
+
+
+def test_a_text_file_that_is_dropped_and_cannot_be_saved_says_so(project):
+    project.write("a", b"old")
+    program = f"import fsspec; fsspec.filesystem('keel').open('{project.name}/a', 'w', if_version=7).write('new')"
+    assert b"Conflict" in subprocess.run([sys.executable, "-c", program], capture_output=True).stderr
+
+
 def test_a_program_may_end_with_calls_under_way():
     program = """
 import fsspec, threading

@@ -116,3 +116,14 @@ fn what_cannot_be_published_whole_changes_nothing() {
     shell.script("keel publish new keel://demo/e; keel publish --yes --exclude z old keel://demo/e");
     assert_eq!(shell.run("cat keel://demo/e/a keel://demo/e/z"), "1\ntwo\n");
 }
+
+#[test]
+fn no_file_replaces_a_folder_that_holds_something_excluded() {
+    let cluster = Cluster::start();
+    let shell = Shell::new(&cluster);
+    ["r1/sub/a", "r1/sub/run.log", "r2/sub"].into_iter().for_each(|name| shell.write(name, "x"));
+    shell.run("publish r1 keel://demo/d");
+    shell.fails("publish r2 keel://demo/d --exclude *.log --yes", 2, "both a file and a folder");
+    shell.run("cp -r keel://demo/d back");
+    shell.run("publish r2 keel://demo/d --yes");
+}

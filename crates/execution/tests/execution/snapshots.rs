@@ -309,6 +309,31 @@ fn halves() -> [Ring; 2] {
 }
 
 #[test]
+fn n4_a_ring_that_is_still_under_the_first_rules_takes_no_snapshot() {
+    let mut lower = Ring::with_project_under(Ruleset::FIRST);
+    lower.put("z", 1);
+    lower.split(Some("m"));
+    let mut upper = lower.child_ring();
+    let raise = |ring: &mut Ring| {
+        let op = Op::RaiseRules { epoch: ring.rules.committee.epoch, ruleset: Ruleset::SECOND };
+        let key = ring.rules.committee.range.first_key(project().id);
+        assert_eq!(ring.run(IDENTITY, key, op), DONE);
+    };
+    raise(&mut lower);
+    let v1 = lower.snapshot("v1");
+    upper.follow_log_of(&lower);
+    // This version is born at 0, like the one that it replaces.
+    upper.put("z", 2);
+    assert_eq!((upper.files_in(&v1), upper.watermark().differs), (Err(Found::NoSnapshot), true));
+
+    raise(&mut upper);
+    let v2 = lower.snapshot("v2");
+    upper.follow_log_of(&lower);
+    upper.put("z", 3);
+    assert_eq!((upper.files_in(&v2), upper.watermark().differs), (Ok(sized(&[("z", 2)])), false));
+}
+
+#[test]
 fn n4_a_ring_that_has_lost_a_snapshot_does_not_take_it_again() {
     let [mut lower, mut upper] = halves();
     let (before, entry) =

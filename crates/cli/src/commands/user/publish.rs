@@ -74,6 +74,7 @@ async fn publish(
         Err(error) if matches!(error.downcast_ref(), Some(Error::NotFound(_))) => Listing::default(),
         old => old?,
     };
+    require_no_clash(&old, &local, to)?;
     local.excluded.extend(&old.excluded);
     tell_findings(user_ctx, &excludes, &local.excluded, &local.outward_links, true);
     let [had, files] = [&old, &local].map(|side| side.entries.values().filter(|it| !it.is_folder()).count());
@@ -109,6 +110,21 @@ async fn publish(
             "certificate": certificate,
         }),
     }])
+}
+
+/// What is excluded stays, and keeps its folders. Nobody could download a file that had the name of one of those.
+fn require_no_clash(old: &Listing, local: &Listing, to: &Remote) -> Result<()> {
+    for name in &old.excluded.names {
+        let mut folders = name.match_indices('/').map(|(at, _)| &name[..at]);
+        if let Some(file) = folders.find(|it| local.entries.get(*it).is_some_and(|entry| !entry.is_folder()))
+        {
+            let [file, kept] = [file, name].map(|name| to.join(name).address);
+            return usage(format!(
+                "nothing was published: {file} would be both a file and a folder, since {kept} is excluded; remove that first"
+            ));
+        }
+    }
+    Ok(())
 }
 
 /// Rule T6: takes out of `old` the files whose bytes a recovery has lost, so that they are saved again.
