@@ -42,6 +42,9 @@ while read -r -u 3 recorder judge scenario options; do
     seed=$((seed + 1))
 done 3<<'RUNS'
 scarce.py check.py harsh
+features.py check_features.py harsh
+features.py check_features.py gentle --big --two-liars
+features.py check_features.py disaster --rough
 losses.py check_losses.py all_restored --deletes
 losses.py check_losses.py most_restored --deletes --big
 losses.py check_losses.py ransomed --deletes
