@@ -99,7 +99,12 @@ pub(super) fn list(folder: &Path, kinds: &[&str]) -> io::Result<Vec<PathBuf>> {
 
 /// Writes a file whole and durably, in place of any that has its name.
 pub(super) fn replace(path: &Path, bytes: &[u8]) -> io::Result<()> {
-    draft(path, bytes)?.persist(path)?;
+    // Another writer takes the draft for abandoned if this one is paused for long, or if its clock is far ahead.
+    while let Err(failure) = draft(path, bytes)?.persist(path) {
+        if failure.error.kind() != ErrorKind::NotFound {
+            return Err(failure.error);
+        }
+    }
     sync(folder_of(path))
 }
 
@@ -175,6 +180,20 @@ mod tests {
         };
         std::thread::scope(|threads| (0..8).for_each(|writer| _ = threads.spawn(move || write(writer))));
         assert_eq!(read(folder.path()).1.len(), 240);
+    }
+
+    #[test]
+    fn a_writer_whose_draft_is_taken_for_abandoned_still_succeeds() {
+        let folder = tempfile::tempdir().unwrap();
+        let removes_a_draft =
+            || list(folder.path(), &[DRAFT]).unwrap().iter().any(|it| fs::remove_file(it).is_ok());
+        std::thread::scope(|threads| {
+            let sweeper = threads.spawn(|| while !removes_a_draft() {});
+            while !sweeper.is_finished() {
+                add(read(folder.path()), 1);
+            }
+        });
+        assert_eq!(read(folder.path()).1, [1].into());
     }
 
     #[test]
