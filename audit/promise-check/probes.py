@@ -527,7 +527,8 @@ def hostile_servers():
     def go_back(name, project):
         """Eve then saves until every ring is higher than Ann has seen, so that only Ann's memory of the project protects her."""
         each(Server.stop, w.servers)
-        each(lambda s: sh(f"rm -r {s.data} && cp -a --sparse=always {s.folder}/{name} {s.data}"), w.servers)
+        each(lambda s: sh(f"rm -r {s.data} && cp -a --sparse=always {s.folder}/{name} {s.data} && sync -f {s.data}"), w.servers)
+        each(Server.cut_power, w.servers)  # Or each finds by its tally that it was put back, and stops voting.
         each(Server.start, w.servers)
         sh(f"rm -r {eve.profile} {bob.profile}; cp -a {eve.home}/{name} {eve.profile}; cp -a {bob.home}/{name} {bob.profile}")
         for n in range(120):
