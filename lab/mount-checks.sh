@@ -41,7 +41,7 @@ exerciser() {
     runs+=($!)
     fsx -N 20000 -f large.toml -P "$work" m/large &
     runs+=($!)
-    while kill -0 "${runs[0]}" 2> /dev/null; do
+    while kill -0 "${runs[@]}" 2> /dev/null; do
         for name in small large; do dd if=m/$name iflag=nocache count=0 status=none 2> /dev/null || true; done
         sleep 0.1
     done

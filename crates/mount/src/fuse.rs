@@ -121,9 +121,8 @@ impl Shared {
 
 impl Filesystem for Fuse {
     fn init(&mut self, _: &Request, config: &mut KernelConfig) -> io::Result<()> {
-        // An older kernel goes without.
+        // An older kernel goes without. ⚠ It must not cache links: where one leads changes when it or another is moved.
         _ = config.add_capabilities(InitFlags::FUSE_PARALLEL_DIROPS);
-        _ = config.add_capabilities(InitFlags::FUSE_CACHE_SYMLINKS);
         _ = config.set_max_write(1 << 20);
         _ = config.set_max_background(128);
         Ok(())

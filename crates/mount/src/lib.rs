@@ -29,5 +29,5 @@ mod tree;
 mod volume;
 
 pub use error::{Error, Result};
-pub use journal::{About, Journal, Notice, Unsaved};
+pub use journal::{About, Journal, Notice, Rescued, Unsaved};
 pub use mount::{Message, Mount, Options, is_mounted, unmount};

@@ -134,8 +134,9 @@ impl Mount {
     }
 
     /// Returns once Keel has every change, however long that takes. If Keel refuses one, it stays in the journal.
-    pub async fn drain(&self) -> Result<()> {
-        self.volume.drain().await
+    /// Otherwise the mount takes no more.
+    pub async fn finish(&self) -> Result<()> {
+        self.volume.finish().await
     }
 }
 

@@ -26,6 +26,7 @@ pub struct Pending {
     /// When to look at each change that is not being sent.
     queue: BTreeSet<(Duration, Token)>,
     holds: BTreeMap<String, Hold>,
+    is_closed: bool,
 }
 
 pub struct Entry {
@@ -40,6 +41,8 @@ pub struct Entry {
     pub failures: u32,
     /// Whether a conflict has given it another path.
     pub is_displaced: bool,
+    /// Whether it is as an earlier mount left it.
+    pub is_inherited: bool,
     pub waiters: Vec<Waiter>,
 }
 
@@ -80,12 +83,19 @@ impl Pending {
     /// `changes` must be those that the log has.
     pub fn new(log: Log, changes: Vec<(Token, Change)>, now: Duration) -> Self {
         let (entries, saves, removals, queue, holds) = Default::default();
-        let mut pending = Self { log, entries, saves, removals, queue, holds };
+        let mut pending = Self { log, entries, saves, removals, queue, holds, is_closed: false };
         for (token, change) in changes {
             pending.apply(token, Event::Begun(change), now);
+            pending.entry(token).is_inherited = true;
             pending.schedule(token, now);
         }
         pending
+    }
+
+    /// Refuses every later change, unless one is pending. Returns whether it does.
+    pub fn close_if_empty(&mut self) -> bool {
+        self.is_closed = self.entries.is_empty();
+        self.is_closed
     }
 
     pub fn tokens(&self) -> Vec<Token> {
@@ -113,6 +123,8 @@ impl Pending {
     pub fn record(&mut self, events: Vec<(Token, Event)>, now: Duration) -> Result<()> {
         if events.is_empty() {
             return Ok(());
+        } else if self.is_closed {
+            return Err(rustix::io::Errno::NOTCONN.into());
         }
         self.log.append(&events)?;
         events.into_iter().for_each(|(token, event)| self.apply(token, event, now));
@@ -179,6 +191,18 @@ impl Pending {
         }
     }
 
+    /// The changes that wait for the removal of this path, directly or through the removal of a folder.
+    pub fn behind_removal(&self, path: &str) -> Vec<Token> {
+        let mut tokens = Vec::from_iter(self.saves.at(path));
+        if !path.ends_with('/') {
+            tokens.extend(self.saves.below(&format!("{path}/")).map(|(_, token)| token));
+        }
+        for folder in folders_of(path).filter(|folder| *folder != path && self.removals.has(folder)) {
+            tokens.extend(self.removals.at(folder).chain(self.saves.at(folder)));
+        }
+        tokens
+    }
+
     pub fn hold(&mut self, folder: String, now: Duration) {
         self.holds.insert(folder, Hold { until: now + FIRST_HOLD, at_most: now + LONGEST_HOLD });
     }
@@ -219,8 +243,19 @@ impl Pending {
 
 impl Entry {
     fn new(change: Change, since: Duration) -> Self {
-        let (inode, due, sending, failures, is_displaced, waiters) = Default::default();
-        Self { change, inode, since, due, sending, early_upload: None, failures, is_displaced, waiters }
+        let (inode, due, sending, failures, is_displaced, is_inherited, waiters) = Default::default();
+        Self {
+            change,
+            inode,
+            since,
+            due,
+            sending,
+            early_upload: None,
+            failures,
+            is_displaced,
+            is_inherited,
+            waiters,
+        }
     }
 
     pub fn answer(&mut self, result: &Result<()>, is_answered: impl Fn(&Waiter) -> bool) {

@@ -12,8 +12,10 @@ start() { keel mount "$@" & pid=$!; soon mountpoint -q "$2"; }
 
 /// Runs a script among mounts and processes of its own, which end with it.
 fn run(script: &str) {
-    let cluster = Cluster::start();
-    let shell = Shell::new(&cluster);
+    run_in(&Shell::new(&Cluster::start()), script);
+}
+
+fn run_in(shell: &Shell, script: &str) {
     shell.write("script", format!("{PRELUDE}{script}"));
     shell.script("unshare --mount --pid --fork --mount-proc bash -ex -o pipefail script");
 }
@@ -93,4 +95,31 @@ fn ordinary_programs_work_in_a_project_of_two_rings() {
         echo late | keel cp - keel://demo/zebra; soon grep late m/zebra; keel unmount m
         keel mount -b keel://demo m; git -C m/repository fsck --strict; m/venv/bin/python -c pass
         test "$(ls m | xargs)" = 'hello.txt repository venv zebra'; keel unmount m"#);
+}
+
+#[test]
+fn pending_files_are_copied_out_after_their_project_is_removed() {
+    run(r#"
+        keel project create vault --private; echo old | keel cp - keel://vault/log; keel project set vault --quota 1B
+        export KEEL_JOURNALS=$PWD/journals; head -c 300000 /dev/urandom > new; start keel://vault m
+        mkdir m/d; cat new > m/d/new; echo more >> m/log; exits 2 'no stopped mount' keel pending --copy-to out
+        kill -9 $pid; wait $pid || true; keel rm -r --yes keel://vault; keel project rm --erase-history --yes vault
+        exits 3 vault keel unmount m
+        keel pending --copy-to out | grep 'partial/vault/log.*0\.\.4'
+        cmp new out/whole/vault/d/new; printf '\0\0\0\0more\n' | cmp - out/partial/vault/log
+        test "$(stat -c %a out journals/* | xargs)" = '700 700'; exits 1 exists keel pending --copy-to out
+        chown 12345 journals/*; test -z "$(keel pending)""#);
+}
+
+#[test]
+fn anothers_link_is_judged_again_after_a_move() {
+    let cluster = Cluster::start();
+    let (user, other) = (Shell::new(&cluster), Shell::stranger(&cluster));
+    user.run(&format!("share demo {} --right write", other.profile.key().public()));
+    other.script("mkdir -p a/b; ln -s ../../hello.txt a/b/link; keel cp -r a keel://demo/a");
+    run_in(
+        &user,
+        "echo secret > hello.txt; keel mount -b keel://demo m; cmp m/a/b/link m/hello.txt
+         mv m/a/b m/b; exits 1 denied cat m/b/link; keel unmount m",
+    );
 }

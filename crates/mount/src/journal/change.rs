@@ -19,6 +19,12 @@ pub struct Attempt {
     pub run: u64,
 }
 
+impl Attempt {
+    /// Stands for the saves that a power cut may have taken from the log, once the file has been changed again. Those
+    /// lack that change, whatever their revisions.
+    pub const FORGOTTEN: Self = Self { revision: 0, run: 0 };
+}
+
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
 pub struct Change {
     pub path: String,

@@ -1,7 +1,10 @@
 //! A file's bytes: content in Keel, and the ranges that have been written over it.
 
 use std::collections::BTreeMap;
+use std::fs::File;
+use std::io;
 use std::ops::Range;
+use std::os::unix::fs::FileExt;
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -153,6 +156,25 @@ impl Contents {
 }
 
 impl Plan {
+    /// Writes the bytes that are on this machine to their places in a new file. Returns the ranges that only Keel has.
+    pub fn write_local(self, file: &File) -> io::Result<Vec<Range<u64>>> {
+        let (mut missing, mut buffer) = (Vec::new(), vec![0; 1 << 16]);
+        for (range, place) in self.0 {
+            match place {
+                Place::Source => missing.push(range),
+                Place::Zeros => {}
+                Place::Spool(run, position) => {
+                    for offset in range.clone().step_by(buffer.len()) {
+                        let length = buffer.len().min((range.end - offset) as usize);
+                        run.read(position + (offset - range.start), &mut buffer[..length])?;
+                        file.write_all_at(&buffer[..length], offset)?;
+                    }
+                }
+            }
+        }
+        Ok(missing)
+    }
+
     /// `source` must read the source that the contents had when the plan was made.
     pub async fn read(self, source: Option<&Arc<dyn Reader>>) -> Result<Bytes> {
         let Some(whole) = span(self.0.iter()) else { return Ok(Bytes::new()) };

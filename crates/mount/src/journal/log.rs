@@ -36,6 +36,13 @@ pub struct Recovered {
 
 impl Log {
     pub fn open(folder: &Path, spool: &Spool) -> io::Result<(Self, Recovered)> {
+        let recovered = Self::recover(folder, spool)?;
+        let changes = recovered.changes.iter().map(|(token, change)| (*token, change));
+        Ok((Self::create(folder.join(NAME), changes)?, recovered))
+    }
+
+    /// Reads the log of a mount that has stopped, and changes nothing.
+    pub fn recover(folder: &Path, spool: &Spool) -> io::Result<Recovered> {
         let mut recovered = Recovered::default();
         for (token, mut events) in read(folder)? {
             for event in &mut events {
@@ -49,8 +56,7 @@ impl Log {
             recovered.changes.extend(last_intact_state(&mut events)?.map(|change| (token, change)));
             recovered.cut_short.extend(path.filter(|_| events.len() < count));
         }
-        let changes = recovered.changes.iter().map(|(token, change)| (*token, change));
-        Ok((Self::create(folder.join(NAME), changes)?, recovered))
+        Ok(recovered)
     }
 
     /// The changes in a log that a mount may be writing.

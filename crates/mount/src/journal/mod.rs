@@ -10,19 +10,21 @@
 mod change;
 mod contents;
 mod log;
+mod rescue;
 mod spool;
 
 use std::ffi::OsStr;
 use std::fs::{self, DirBuilder, File, TryLockError};
 use std::io::{self, Write};
 use std::os::unix::ffi::OsStrExt;
-use std::os::unix::fs::{DirBuilderExt, FileExt};
+use std::os::unix::fs::{DirBuilderExt, FileExt, MetadataExt};
 use std::path::{Path, PathBuf};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 pub(crate) use change::{Attempt, Change, Event, Token};
 pub(crate) use contents::{Contents, Plan, Source};
 pub(crate) use log::Log;
+pub use rescue::Rescued;
 pub(crate) use spool::Spool;
 
 const ABOUT: &str = "about";
@@ -69,6 +71,10 @@ pub enum Notice {
     NotDescribed { path: String },
     #[error("{path}: the machine stopped before the last writes to it reached the disk, so they may be lost")]
     CutShort { path: String },
+    #[error(
+        "{path}: someone else saved it just before you renamed a file onto it, so theirs is kept as {copy}"
+    )]
+    TheirsKept { path: String, copy: String },
 }
 
 impl About {
@@ -82,11 +88,14 @@ impl About {
 }
 
 impl Journal {
-    /// The journals in a folder.
+    /// This account's journals in a folder. Whoever owns one can read it, and choose what is saved from it.
     pub fn all(place: &Path) -> io::Result<Vec<Self>> {
         let mut journals = Vec::new();
         for entry in or_none(fs::read_dir(place))?.into_iter().flatten() {
             let folder = entry?.path();
+            if !is_own(&folder)? {
+                continue;
+            }
             let about = or_none(fs::read(folder.join(ABOUT)))?.unwrap_or_default();
             // A journal that is being made or removed has none.
             journals.extend(About::deserialize(&mut &about[..]).ok().map(|about| Self { folder, about }));
@@ -111,6 +120,12 @@ impl Journal {
         }
         let folder = place.join(format!("{:016x}", fastrand::u64(..)));
         DirBuilder::new().recursive(true).mode(0o700).create(&folder)?;
+        if !is_own(&folder)? {
+            fs::remove_dir(&folder)?;
+            let why =
+                format!("the disk of {} gives your files another owner; use --journals", place.display());
+            return Err(io::Error::other(why));
+        }
         let lock = File::create_new(folder.join(ABOUT))?;
         lock.lock()?;
         Self { folder, about }.describe(lock)
@@ -187,6 +202,11 @@ impl Journal {
             Err(TryLockError::Error(error)) => Err(error),
         }
     }
+}
+
+fn is_own(folder: &Path) -> io::Result<bool> {
+    let owner = or_none(fs::symlink_metadata(folder))?.map(|metadata| metadata.uid());
+    Ok(owner == Some(rustix::process::geteuid().as_raw()))
 }
 
 fn or_none<T>(result: io::Result<T>) -> io::Result<Option<T>> {

@@ -79,3 +79,18 @@ fn a_new_mode_makes_no_copy_and_undoes_no_save() {
         assert!(matches!(here.notices.lock()[..], [Notice::NotDescribed { .. }]));
     });
 }
+
+/// As `sed -i` and many editors save.
+#[test]
+fn a_rename_onto_a_version_that_was_never_shown_keeps_both() {
+    with_seeds(10, async |store| {
+        let (here, there, _) = two_sites(&store).await;
+        here.save("draft", "0H").await;
+        here.find("f").await.unwrap();
+        there.save("f", "T").await;
+        let is_shown = here.read("f").await.unwrap() == b"0T";
+        here.volume.rename((ROOT, "draft"), (ROOT, "f"), true).await.unwrap();
+        assert_eq!(listing(&store), if is_shown { "f=0H" } else { "f=0H f.conflict=0T" });
+        assert_eq!(matches!(here.notices.lock()[..], [Notice::TheirsKept { .. }]), !is_shown);
+    });
+}

@@ -80,3 +80,76 @@ fn a_journal_of_the_first_format_is_saved() {
         assert_eq!(store.lock().files["f"][1].saved.unwrap().1.mode, Some(0o600));
     });
 }
+
+#[test]
+fn a_save_that_waits_for_a_failing_removal_fails_with_it() {
+    for failure in [Error::Refused(Errno::IO, "no such project".into()), Error::Unavailable("cut off".into())]
+    {
+        with_seeds(3, async |store| {
+            let site = Site::new(&store).await;
+            site.mkdir("d").await.unwrap();
+            for path in ["d/f", "f", "g"] {
+                site.save(path, "old").await;
+            }
+            site.settle().await;
+            store.lock().failure = Some(failure.clone());
+            for path in ["d/f", "d", "f", "g"] {
+                site.remove(path, path == "d").await.unwrap();
+            }
+            site.mkdir("g").await.unwrap();
+            let made = [
+                site.append("f", "new").await,
+                site.append("g/f", "new").await,
+                site.mkdir("d").await.unwrap(),
+            ];
+            for inode in made.into_iter().chain([ROOT]) {
+                let synced = tokio::time::timeout(Duration::from_secs(60), site.volume.sync(inode)).await;
+                assert_eq!(synced, Ok(Err(failure.clone())));
+            }
+            store.lock().failure = None;
+            site.settle().await;
+            assert_eq!(listing(&store), "d/= f=new g/= g/f=new");
+        });
+    }
+}
+
+/// After SIGTERM, a program whose working folder is in the mount can call it until its process has ended.
+#[test]
+fn a_mount_that_has_saved_its_last_change_takes_no_other() {
+    with_seeds(1, async |store| {
+        let site = Site::new(&store).await;
+        let inode = site.append("f", "saved").await;
+        site.volume.finish().await.unwrap();
+        assert_eq!(site.volume.write(inode, 0, b"lost"), Err(Errno::NOTCONN.into()));
+        assert_eq!(site.create("g", false).await, Err(Errno::NOTCONN.into()));
+        assert_eq!(listing(&store), "f=saved");
+    });
+}
+
+#[test]
+fn a_save_from_before_a_power_cut_is_not_taken_for_later_writes() {
+    with_seeds(10, async |store| {
+        let mut site = Site::new(&store).await;
+        let (inode, log) = (site.open("f").await.unwrap(), site.journal.path().join("log"));
+        site.add(inode, "0");
+        let on_disk = fs::read(&log).unwrap();
+        (0..4).for_each(|_| site.add(inode, "A"));
+        site.volume.close(inode, true);
+        while store.lock().files.is_empty() {
+            pass(1).await;
+        }
+        // The power is cut, and the save is held up until the machine is back.
+        site.kill();
+        let late = store.lock().files.remove("f").unwrap();
+        fs::write(&log, on_disk).unwrap();
+        store.lock().failure = Some(Error::Unavailable("cut off".into()));
+        site.restart().await;
+        site.append("f", "B").await;
+        site.kill();
+        store.lock().files.insert("f".into(), late);
+        store.lock().failure = None;
+        site.restart().await;
+        site.settle().await;
+        assert_eq!(listing(&store), "f=0AAAA f.conflict=0B");
+    });
+}

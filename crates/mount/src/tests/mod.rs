@@ -3,6 +3,7 @@
 mod conflicts;
 mod fake;
 mod journal;
+mod links;
 mod model;
 mod sharing;
 

@@ -1,6 +1,5 @@
 //! Reading and changing an inode.
 
-use std::path::{Component, Path};
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -10,15 +9,13 @@ use rustix::io::Errno;
 use super::early::EARLY_BYTES;
 use super::sending::SETTLE;
 use super::{Stat, State, Volume};
-use crate::journal::{Contents, Event, Plan, Source, Token};
+use crate::journal::{Attempt, Contents, Event, Plan, Source, Token};
 use crate::remote::Reader;
 use crate::tree::{Inode, Standing, wall_time};
 use crate::{Error, Result};
 
 /// S3's limit. A file's holes are hashed as zeros, so a far larger one would never be saved.
 const FILE_BYTES: u64 = 5 << 40;
-/// The longest target of a link that Linux allows.
-const LINK_BYTES: u64 = 4095;
 
 /// What to change of an inode.
 #[derive(Clone, Copy, Debug, Default)]
@@ -78,23 +75,6 @@ impl Volume {
             state.tree.node_mut(inode)?.reader = reader.clone();
         }
         Ok((plan, reader.map(|(_, reader)| reader)))
-    }
-
-    /// A link's target. As in a download, another's link may not lead out of the folder.
-    pub async fn read_link(&self, inode: Inode) -> Result<Bytes> {
-        let target = self.read(inode, 0, LINK_BYTES + 1).await?;
-        let state = self.state.lock();
-        let node = state.tree.node(inode)?;
-        let is_trusted = self.settings.trusts_links || node.stored.is_none_or(|stored| stored.is_own);
-        let depth = node.path[self.settings.top.len()..].matches('/').count();
-        if target.len() as u64 > LINK_BYTES || target.contains(&0) {
-            Err(Error::Refused(Errno::IO, "it is marked as a link, but does not hold a path".into()))
-        } else if !is_trusted && !stays_inside(&String::from_utf8_lossy(&target), depth) {
-            let why = "it is another user's link, and leads out of the mount; --trust-links allows that";
-            Err(Error::Refused(Errno::ACCESS, why.into()))
-        } else {
-            Ok(target)
-        }
     }
 
     /// Fails with `ENOSPC` if the journal's disk is nearly full. [`Self::make_room`] may then help.
@@ -174,10 +154,14 @@ impl Volume {
             node.attributes = change.attributes;
         } else {
             let token = node.token.unwrap_or_else(|| Token(fastrand::u64(..)));
-            let begun = node.token.is_none().then(|| Event::Begun(node.new_change()));
+            let first = match pending.get(token) {
+                Some(entry) => entry.is_inherited.then_some(Event::Sent(Attempt::FORGOTTEN)),
+                None => Some(Event::Begun(node.new_change())),
+            };
             pending
-                .record(Vec::from_iter(begun.into_iter().chain(events).map(|event| (token, event))), now)?;
+                .record(Vec::from_iter(first.into_iter().chain(events).map(|event| (token, event))), now)?;
             let entry = pending.entry(token);
+            entry.is_inherited = false;
             (entry.inode, node.attributes) = (Some(inode), entry.change.attributes);
             if node.token.replace(token).is_none() {
                 self.schedule(pending, token, now + SETTLE);
@@ -193,11 +177,4 @@ impl State {
         let all = self.pending.saves().below(folder).chain(self.pending.removals().below(folder));
         Vec::from_iter(all.map(|(_, token)| token))
     }
-}
-
-/// Whether a link that is this many folders deep leads to a place in the mount. A `..` after a name might follow a link.
-fn stays_inside(target: &str, depth: usize) -> bool {
-    let parts = Vec::from_iter(Path::new(target).components().filter(|part| *part != Component::CurDir));
-    let ups = parts.iter().take_while(|part| **part == Component::ParentDir).count();
-    ups <= depth && parts[ups..].iter().all(|part| matches!(part, Component::Normal(_)))
 }

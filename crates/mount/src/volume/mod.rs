@@ -6,6 +6,7 @@
 mod early;
 mod files;
 mod freeze;
+mod links;
 mod lookup;
 mod names;
 mod outcome;

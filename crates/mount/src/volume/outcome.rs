@@ -128,8 +128,13 @@ impl Volume {
             // Only `keel pending` needs this.
             _ = state.pending.record(vec![(token, Event::Failed(why))], now);
         }
+        // A change that waits for a removal makes no attempt of its own that could fail.
+        let (is_removal, failure) = (state.pending.entry(token).change.is_removal, Err(error));
+        let behind = if is_removal { state.pending.behind_removal(&path) } else { Vec::new() };
+        for token in behind.into_iter().chain([token]) {
+            state.pending.entry(token).answer(&failure, |waiter| is_refused || now >= waiter.patient_until);
+        }
         let entry = state.pending.entry(token);
-        entry.answer(&Err(error), |waiter| is_refused || now >= waiter.patient_until);
         let wait =
             if is_refused { RETRY_REFUSED } else { RETRY.1.min(RETRY.0 * (1 << entry.failures.min(16))) };
         entry.failures += 1;
@@ -169,7 +174,7 @@ impl State {
 }
 
 /// The path for the losing side of a conflict: `notes.conflict-1a2b3c4d.txt`, in the same folder if there is room.
-fn copy_of(path: &str, top: &str, number: u32) -> String {
+pub(super) fn copy_of(path: &str, top: &str, number: u32) -> String {
     let name = name_of(path);
     let (stem, ending) =
         name.split_at(name.rfind('.').filter(|dot| *dot > 0 && name.len() - dot <= 16).unwrap_or(name.len()));

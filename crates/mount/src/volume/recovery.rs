@@ -5,7 +5,7 @@ use futures_util::{StreamExt, TryStreamExt, stream};
 use super::sending::Outcome;
 use super::{State, Volume};
 use crate::Result;
-use crate::journal::{Change, Token};
+use crate::journal::{Attempt, Change, Token};
 use crate::remote::Stored;
 use crate::tree::{Inode, Node, ROOT, folders_of, name_of, wall_time};
 
@@ -38,13 +38,16 @@ impl Volume {
     /// Learns of a save of this change that the log does not have. After a power cut it may be newer than all that the
     /// log has, and the change is then done.
     async fn catch_up(&self, token: Token) -> Result<()> {
-        let (path, replaces) = {
+        let (path, replaces, in_doubt) = {
             let mut state = self.state.lock();
             let change = &state.pending.entry(token).change;
-            (change.path.clone(), change.replaces)
+            (change.path.clone(), change.replaces, change.in_doubt.clone())
         };
+        let is_ours = |attempt| in_doubt.contains(&attempt) || !in_doubt.contains(&Attempt::FORGOTTEN);
         match self.remote.labelled(&path, token).await? {
-            Some((attempt, Stored { number, content, .. })) if Some(number) > replaces => {
+            Some((attempt, Stored { number, content, .. }))
+                if Some(number) > replaces && is_ours(attempt) =>
+            {
                 let saved = Outcome::Saved { revision: attempt.revision, number, content };
                 self.conclude(&mut self.state.lock(), token, saved, None)
             }

@@ -7,9 +7,10 @@ use keel::exact::Renaming;
 use rustix::io::Errno;
 
 use super::names::{PATH_BYTES, RACES};
+use super::outcome::copy_of;
 use super::{State, Volume};
-use crate::journal::Event;
-use crate::remote::Stored;
+use crate::journal::{Contents, Event, Notice, Source};
+use crate::remote::{Save, Stored};
 use crate::tree::{Inode, Standing, name_of, wall_time};
 use crate::{Error, Result};
 
@@ -105,15 +106,20 @@ impl Volume {
     }
 
     async fn move_file(&self, rename: &Rename<'_>) -> Result<Moved> {
-        let stored = {
+        let (stored, mut may_go) = {
             let state = self.state.lock();
             let node = state.tree.node(rename.inode)?;
-            node.stored.filter(|_| node.is_named()).ok_or(Errno::STALE)?
+            let target = state.child_of_kind(rename.to.0, rename.to.1, false).ok();
+            let shown = target.and_then(|inode| Some(state.tree.node(inode).ok()?.stored?.number));
+            (node.stored.filter(|_| node.is_named()).ok_or(Errno::STALE)?, shown)
         };
         for _ in 0..RACES {
             let (latest, is_live) = self.remote.latest(&rename.new_path).await?;
             if is_live && !rename.may_replace {
                 return Err(Errno::EXIST.into());
+            } else if is_live && may_go != Some(latest) {
+                may_go = self.keep_a_copy(&rename.new_path).await?;
+                continue;
             }
             let file = Renaming { replaces: Some(latest), ..rename.of(rename.old_path.clone(), stored)? };
             match self.move_all(vec![file]).await {
@@ -126,6 +132,21 @@ impl Volume {
             }
         }
         Err(Errno::BUSY.into())
+    }
+
+    /// Copies a file that a rename is to replace though the mount has not shown it. Returns the version that it copied.
+    async fn keep_a_copy(&self, path: &str) -> Result<Option<VersionNumber>> {
+        let theirs = self.remote.find(path).await?.filter(|item| item.path == path).and_then(|it| it.stored);
+        let Some(Stored { number, content, attributes, .. }) = theirs else { return Ok(None) };
+        let copy = copy_of(path, &self.settings.top, fastrand::u32(..));
+        let (replaces, false) = self.remote.latest(&copy).await? else { return Ok(None) };
+        let contents = &Contents::of(Some(Source { path: path.into(), content }));
+        self.remote
+            .save(Save { path: &copy, replaces, attributes, contents, uploaded: None, label: None })
+            .await?;
+        self.state.lock().tree.note_update(&copy, None);
+        (self.settings.tell)(Notice::TheirsKept { path: path.into(), copy });
+        Ok(Some(number))
     }
 
     async fn move_folder(&self, rename: &Rename<'_>) -> Result<Moved> {

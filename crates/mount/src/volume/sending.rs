@@ -79,6 +79,15 @@ impl Volume {
         }
     }
 
+    /// Drains, and takes no change afterwards. Programs may still be in the folder, and the journal is removed next.
+    pub async fn finish(&self) -> Result<()> {
+        while !self.state.lock().pending.close_if_empty() {
+            self.drain().await?;
+        }
+        self.sweep();
+        Ok(())
+    }
+
     /// Saves what is pending, to free the journal's disk.
     pub async fn make_room(&self) {
         let tokens = self.state.lock().pending.tokens();

@@ -1,25 +1,36 @@
 //! `keel pending`
 
-use anyhow::Result;
-use keel_mount::{Journal, Unsaved};
+use std::fs::DirBuilder;
+use std::os::unix::fs::DirBuilderExt;
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result};
+use keel_mount::{Journal, Notice, Rescued, Unsaved};
 use serde_json::json;
 
 use super::Journals;
 use crate::commands::user::Options;
 use crate::commands::user::address::Address;
-use crate::commands::user::exit::note;
+use crate::commands::user::exit::{note, usage};
 use crate::commands::user::show::{self, Line, printable};
 
 /// List the changes in your mounts that Keel does not have yet, and those that met a conflict.
 #[derive(clap::Args)]
 #[command(after_help = "Example:\n  keel pending")]
 pub struct Args {
+    /// Copy the pending files of stopped mounts into this new folder. That needs no server and no right.
+    #[arg(long, value_name = "FOLDER")]
+    copy_to: Option<PathBuf>,
     #[command(flatten)]
     journals: Journals,
 }
 
 pub fn run(args: &Args, options: &Options) -> Result<()> {
-    for journal in Journal::all(&args.journals.place()?)? {
+    let journals = Journal::all(&args.journals.place()?)?;
+    if let Some(folder) = &args.copy_to {
+        return copy_to(folder, journals, options);
+    }
+    for journal in journals {
         let (unsaved, folder) = (journal.unsaved()?, journal.about.mounted_at().to_string_lossy());
         let changes = unsaved.iter().map(|Unsaved { path, size, trouble }| {
             let address = Address { project: journal.about.project.clone(), path: path.clone() };
@@ -37,11 +48,50 @@ pub fn run(args: &Args, options: &Options) -> Result<()> {
         show::print(changes.chain(notices), options.json)?;
         if !unsaved.is_empty() && !journal.is_in_use()? {
             note!(
-                "The mount has stopped. `keel unmount {folder}` saves these, from {}.",
+                "The mount has stopped. `keel unmount {folder}` saves these, from {}. `keel pending --copy-to FOLDER` \
+                 copies them out.",
                 journal.folder.display()
             );
         }
         journal.remove_if_finished()?;
+    }
+    Ok(())
+}
+
+fn copy_to(folder: &Path, journals: Vec<Journal>, options: &Options) -> Result<()> {
+    let mut stopped = Vec::new();
+    for journal in journals {
+        if !journal.is_in_use()? && !journal.unsaved()?.is_empty() {
+            stopped.push(journal);
+        }
+    }
+    if stopped.is_empty() {
+        return usage("no stopped mount has a pending change; `keel unmount` stops one that is running");
+    }
+    // The files may be a private project's.
+    DirBuilder::new()
+        .mode(0o700)
+        .create(folder)
+        .with_context(|| format!("cannot make {}", folder.display()))?;
+    for journal in stopped {
+        let (rescued, cut_short) =
+            journal.copy_to(folder).with_context(|| format!("cannot copy to {}", folder.display()))?;
+        let lines = rescued.into_iter().map(|Rescued { path, copy, missing }| {
+            let (address, copy) =
+                (Address { project: journal.about.project.clone(), path }, copy.to_string_lossy());
+            let gaps = if missing.is_empty() {
+                String::new()
+            } else {
+                format!("  (zeros for the unchanged bytes {missing:?})")
+            };
+            Line {
+                text: format!("{address} -> {}{gaps}", printable(&copy)),
+                json: json!({ "url": address.url(), "copy": copy, "missing": missing }),
+            }
+        });
+        show::print(lines, options.json)?;
+        cut_short.into_iter().for_each(|path| note!("keel: {}", Notice::CutShort { path }));
+        note!("These are still pending. To give them up, remove {}.", journal.folder.display());
     }
     Ok(())
 }

@@ -97,7 +97,7 @@ pub async fn save_the_rest(mount: &Mount) -> Result<()> {
         );
         Reworded { why, class: if error.is_denial() { Class::Denied } else { Class::Local } }.into()
     };
-    say_if_slow(async { mount.drain().await.map_err(refused) }).await
+    say_if_slow(async { mount.finish().await.map_err(refused) }).await
 }
 
 async fn say_if_slow(wait: impl Future<Output = Result<()>>) -> Result<()> {
