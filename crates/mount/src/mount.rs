@@ -10,6 +10,7 @@ use std::sync::Arc;
 use fuser::{Config, MountOption, Session};
 use keel::Project;
 use keel::exact::Exact;
+use rustix::mount::UnmountFlags;
 use tokio::task::JoinHandle;
 
 use crate::Result;
@@ -153,6 +154,13 @@ pub fn is_mounted(folder: &Path) -> io::Result<bool> {
 
 /// Unmounts a folder. If it is in use, that fails, unless it is `lazy`: then programs keep what they have open.
 pub fn unmount(folder: &Path, is_lazy: bool) -> io::Result<()> {
+    // Root mounts without fusermount3, which may not be installed.
+    if rustix::process::geteuid().is_root() {
+        return Ok(rustix::mount::unmount(
+            folder,
+            if is_lazy { UnmountFlags::DETACH } else { UnmountFlags::empty() },
+        )?);
+    }
     let output =
         Command::new("fusermount3").args([if is_lazy { "-uz" } else { "-u" }, "--"]).arg(folder).output();
     let output = output

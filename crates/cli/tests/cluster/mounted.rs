@@ -123,3 +123,11 @@ fn anothers_link_is_judged_again_after_a_move() {
          mv m/a/b m/b; exits 1 denied cat m/b/link; keel unmount m",
     );
 }
+
+#[test]
+fn root_mounts_and_unmounts_without_fusermount() {
+    run(r#"
+        bare="env PATH=/nowhere $(command -v keel)"; $bare mount -b keel://demo m; exec 3> m/f; echo saved >&3
+        exits 1 'close the files' $bare unmount m; exec 3>&-; $bare unmount m
+        test -z "$(ls m)"; test $(keel cat keel://demo/f) = saved"#);
+}
