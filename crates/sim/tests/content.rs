@@ -445,6 +445,29 @@ fn small_content_goes_past_a_full_leader_and_is_declined_once_all_are_full() {
 #[test]
 fn relays_that_are_slow_but_never_silent_are_gone_round() {
     let mut sim = cluster(Shape::tolerating(2));
+    sim.send_by_the_chain(USER);
+    let healthy = save(&mut sim, &noise(0, MANY_CHUNKS));
+    sim.attack(&[ServerId(0), ServerId(2)], Attack::SlowRelay { delay: Duration::from_millis(1500) });
+    let times = [1, 2, 3].map(|seed| save(&mut sim, &noise(seed, MANY_CHUNKS)));
+    assert!(times[0] > 2 * healthy && times[2] < healthy * 3 / 2, "{healthy:?}, then {times:?}");
+    assert_eq!(sim.check(), Ok(()));
+}
+
+// Known issue K45.
+#[test]
+#[should_panic(expected = "the upload is still slow")]
+fn any_two_slow_relays_of_a_chain_are_gone_round() {
+    let mut sim = cluster(Shape::tolerating(2));
+    sim.send_by_the_chain(USER);
+    let healthy = save(&mut sim, &noise(0, MANY_CHUNKS));
+    sim.attack(&[ServerId(2), ServerId(3)], Attack::SlowRelay { delay: Duration::from_millis(1500) });
+    let times = [1, 2, 3, 4, 5, 6].map(|seed| save(&mut sim, &noise(seed, MANY_CHUNKS)));
+    assert!(times[5] < 3 * healthy, "the upload is still slow: {healthy:?}, then {times:?}");
+}
+
+#[test]
+fn slow_relays_of_a_tree_are_gone_round() {
+    let mut sim = cluster(Shape::tolerating(2));
     let relays = Rc::<RefCell<BTreeSet<ServerId>>>::default();
     let seen = Rc::clone(&relays);
     sim.lose(move |from, _, message| {
@@ -459,6 +482,16 @@ fn relays_that_are_slow_but_never_silent_are_gone_round() {
     sim.attack(&slow[..2], Attack::SlowRelay { delay: Duration::from_millis(1500) });
     let times = [1, 2, 3].map(|seed| save(&mut sim, &noise(seed, MANY_CHUNKS)));
     assert!(times[0] > 2 * healthy && times[2] < healthy * 3 / 2, "{healthy:?}, then {times:?}");
+    assert_eq!(sim.check(), Ok(()));
+}
+
+#[test]
+fn slow_members_that_relay_nothing_hardly_slow_an_upload() {
+    let mut sim = cluster(Shape::tolerating(2));
+    let healthy = save(&mut sim, &noise(0, MANY_CHUNKS));
+    sim.attack(&[ServerId(0), ServerId(2)], Attack::SlowRelay { delay: Duration::from_millis(1500) });
+    let times = [1, 2, 3].map(|seed| save(&mut sim, &noise(seed, MANY_CHUNKS)));
+    assert!(times.iter().all(|time| *time < healthy * 3 / 2), "{healthy:?}, then {times:?}");
     assert_eq!(sim.check(), Ok(()));
 }
 

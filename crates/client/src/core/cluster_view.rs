@@ -48,6 +48,8 @@ pub struct ClusterView {
     pub(super) proofs: ProofCache,
     /// How much longer than the network a save may take before it is late.
     pub(crate) save_slack: Slack,
+    /// Whether a file of several chunks may be pushed. Only tests turn this off, to reach the chain with a small file.
+    pub may_push: bool,
     pub(super) overtaken: Overtaken,
     /// Members that recently delayed an upload. They still receive chunks, but are not asked to relay any.
     pub(crate) poor_relays: BanList,
@@ -100,6 +102,7 @@ impl ClusterView {
             servers: Servers::default(),
             proofs: ProofCache::default(),
             save_slack: Slack::for_saves(),
+            may_push: true,
             overtaken: Overtaken::default(),
             poor_relays: BanList::default(),
             detours: BTreeMap::new(),

@@ -88,9 +88,9 @@ impl PutChunk {
 
     /// Sends the bytes to the entry member. Only the first round may push them.
     fn put(&mut self, ctx: &mut Ctx) {
+        let is_eligible = self.quorum_call.rounds == 1 && ctx.cluster_view.may_push;
         let window = &mut ctx.cluster_view.ring(self.quorum_call.committee.ring).push_window;
-        let may_push = self.quorum_call.rounds == 1
-            && window.begin(ctx.now.instant, ctx.tag, self.chunk.bytes.len() as u64);
+        let may_push = is_eligible && window.begin(ctx.now.instant, ctx.tag, self.chunk.bytes.len() as u64);
         self.chain_time = if may_push { self.quorum_call.switch_to_tree(ctx) } else { None };
         let relays = self.chain_time.map(|_| self.quorum_call.relay_plan.relays.clone());
         (self.stage, self.was_sent) = (Stage::Put, true);
