@@ -37,6 +37,35 @@ fn no_storm_breaks_a_promise() {
         .for_each(|path| assert!(summary.rare.contains_key(path), "no seed reached {path:?}:\n{summary}"));
 }
 
+/// Runs these storms. Any other failure is reported before that of a listing, so that it cannot pass for one.
+fn assert_listings_are_answered(seeds: &[u64]) {
+    let (listings, others): (Vec<_>, Vec<_>) = seeds
+        .iter()
+        .filter_map(|&seed| Some((seed, storm(seed, Faults::Any, Detail::Nothing).verdict.err()?)))
+        .partition(|(_, broken)| {
+            broken.promise == "what is saved can be read" && broken.evidence.contains("ask: List(")
+        });
+    assert!(others.is_empty(), "{others:#?}");
+    assert!(listings.is_empty(), "the audit's listing got no answer: {listings:#?}");
+}
+
+/// The ring resumes some 5 s after a power cut, and the listing spends the rest of its time on faulty servers and pauses.
+/// If a change of timing alone makes these seeds pass, keep them and add others that fail.
+// Known issue R51.
+#[test]
+#[should_panic(expected = "the audit's listing got no answer")]
+fn a_listing_that_begins_at_a_power_cut_is_answered_past_a_faulty_member_and_secondary() {
+    assert_listings_are_answered(&[53_195, 870_371, 870_375]);
+}
+
+/// After a power cut, rule R1 leaves one ring to the operator. Rule R2 then holds its members' other rings for 10 s.
+// Known issue R52.
+#[test]
+#[should_panic(expected = "the audit's listing got no answer")]
+fn a_ring_that_waits_for_the_operator_fails_no_listing_in_another_ring() {
+    assert_listings_are_answered(&[870_212]);
+}
+
 #[test]
 fn a_seed_replays_exactly() {
     let reports = |()| (0..6).map(|seed| storm(seed, Faults::Any, Detail::Nothing)).collect::<Vec<_>>();
