@@ -19,7 +19,7 @@ pub struct Periods {
     /// The default goes through 40 TB of large files in a month.
     pub scrub_bytes_per_second: NonZero<u64>,
     /// The most that this server's refills fetch, the most that it gives to others' refills, and the most that it reads
-    /// back for a leaver.
+    /// back for a leaver. The default is about what three members' widest windows carry between continents.
     pub refill_bytes_per_second: NonZero<u64>,
     /// The pause between two challenges. Each challenge goes to one other member.
     pub challenge: Duration,
@@ -36,7 +36,7 @@ impl Default for Periods {
             grace: Duration::from_secs(20),
             tick: Duration::from_millis(10),
             scrub_bytes_per_second: NonZero::new(16 << 20).expect("it is not zero"),
-            refill_bytes_per_second: NonZero::new(512_000_000).expect("it is not zero"),
+            refill_bytes_per_second: NonZero::new(1_500_000_000).expect("it is not zero"),
             challenge: Duration::from_secs(1),
             spread: Duration::from_secs(600),
         }
