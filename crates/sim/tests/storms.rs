@@ -51,7 +51,7 @@ fn assert_listings_are_answered(seeds: &[u64]) {
 
 /// The ring resumes some 5 s after a power cut, and the listing spends the rest of its time on faulty servers and pauses.
 /// If a change of timing alone makes these seeds pass, keep them and add others that fail.
-// Known issue R51.
+// Known issue R61.
 #[test]
 #[should_panic(expected = "the audit's listing got no answer")]
 fn a_listing_that_begins_at_a_power_cut_is_answered_past_a_faulty_member_and_secondary() {
@@ -59,7 +59,7 @@ fn a_listing_that_begins_at_a_power_cut_is_answered_past_a_faulty_member_and_sec
 }
 
 /// After a power cut, rule R1 leaves one ring to the operator. Rule R2 then holds its members' other rings for 10 s.
-// Known issue R52.
+// Known issue R62.
 #[test]
 #[should_panic(expected = "the audit's listing got no answer")]
 fn a_ring_that_waits_for_the_operator_fails_no_listing_in_another_ring() {
