@@ -1,4 +1,4 @@
-//! Divides a busy machine's cores between its sites.
+//! Divides a busy machine's cores between its sites, or between the servers and the load.
 //!
 //! Real sites have machines of their own. Here hundreds of threads that wake each other share one kernel, which
 //! may queue them on a few cores for 100 ms while others idle. So while the machine is busy, each site is pinned
@@ -7,6 +7,7 @@
 
 use std::collections::BTreeMap;
 use std::ops::Range;
+use std::sync::OnceLock;
 use std::time::Duration;
 use std::{fs, thread};
 
@@ -23,6 +24,9 @@ const BUSY: f64 = 0.4;
 const DRIFT: f64 = 0.6;
 
 static TASKS: Mutex<BTreeMap<Task, TaskState>> = Mutex::new(BTreeMap::new());
+
+/// Set once the servers are kept apart from the load.
+static SERVER_CORES: OnceLock<Vec<usize>> = OnceLock::new();
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 enum Task {
@@ -42,7 +46,11 @@ pub struct CpuAccount(Task);
 
 impl CpuAccount {
     pub fn process(site: usize, id: u32) -> Self {
-        Self::new(site, Task::Process(id.cast_signed()))
+        let task = Task::Process(id.cast_signed());
+        if let Some(cores) = SERVER_CORES.get() {
+            task.pin_to(cores);
+        }
+        Self::new(site, task)
     }
 
     pub fn this_thread(site: usize) -> Self {
@@ -61,10 +69,25 @@ impl Drop for CpuAccount {
     }
 }
 
+/// The cores that this thread may use.
+pub fn allowed() -> std::io::Result<Vec<usize>> {
+    let allowed = sched_getaffinity(None)?;
+    Ok((0..CpuSet::MAX_CPU).filter(|core| allowed.is_set(*core)).collect())
+}
+
+/// Pins the servers to the first `count` of the [`allowed`] cores, and this process to the others. That holds for the
+/// servers and threads that start later too.
+pub fn keep_apart(count: usize) -> std::io::Result<()> {
+    let mut cores = allowed()?;
+    Task::Process(std::process::id().cast_signed()).pin_to(&cores.split_off(count));
+    let (cores, tasks) = (SERVER_CORES.get_or_init(|| cores), TASKS.lock());
+    tasks.keys().filter(|task| matches!(task, Task::Process(_))).for_each(|server| server.pin_to(cores));
+    Ok(())
+}
+
 /// Starts a thread that divides between the sites the cores that this process may use.
 pub fn share_out(sites: usize) -> std::io::Result<()> {
-    let allowed = sched_getaffinity(None)?;
-    let cores: Vec<usize> = (0..CpuSet::MAX_CPU).filter(|core| allowed.is_set(*core)).collect();
+    let cores = allowed()?;
     let ticks_a_core = rustix::param::clock_ticks_per_second() as f64 * PERIOD.as_secs_f64();
     let mut shares = Shares::new(sites, cores.len());
     let keep_sharing = move || {

@@ -20,7 +20,11 @@ use crate::outbox::{Outbox, Pool};
 use crate::probe_rtt::BbrRestarts;
 use crate::tcp_info::{Payload, TcpSampler};
 use crate::traffic::Traffic;
-use crate::{Endpoint, Frame, LinkError, Meter, Refusal, bulk_runtime, entropy, frame, padding, socket, tls};
+use crate::wan::{Departures, Line, Stamp};
+use crate::{
+    Endpoint, Frame, LinkError, Meter, Refusal, bulk_runtime, entropy, frame, padding, sleep_until, socket,
+    tls,
+};
 
 /// The timeout for connecting. It covers the kernel's first retransmission of a SYN. Later ones are slower than
 /// dialling again.
@@ -77,6 +81,8 @@ struct Task {
     lane: Lane,
     is_extra_stripe: bool,
     is_bulk_within_site: bool,
+    is_stamped: bool,
+    is_within_site: bool,
     /// Whether to send [`padding`], because the connection may have to carry proposals to another site at any
     /// moment.
     is_padded: bool,
@@ -86,6 +92,9 @@ struct Task {
     traffic: Arc<Traffic>,
     on_event: OnEvent,
 }
+
+/// The replies on a stamped connection, each of which bears its time of arrival.
+struct StampedReplies<R>(R);
 
 impl Stripe {
     pub fn spawn(
@@ -114,7 +123,9 @@ impl Stripe {
                 .map(|payload| (payload, from.tcp_feedback.clone())),
             lane: hello.lane,
             is_extra_stripe: hello.stripe > 0,
-            hello: Frame::of(&hello).expect("a greeting is small"),
+            is_stamped: hello.is_stamped,
+            is_within_site: hello.dialer.site == to.site,
+            hello: hello.frame(),
             meter: Arc::clone(from.meter()),
             traffic,
             on_event,
@@ -191,6 +202,9 @@ impl Task {
         if self.is_bulk_within_site && self.traffic.quickest_dial(began.elapsed()) < socket::NEARBY {
             socket::keep_queue_short(&stream)?;
         }
+        if self.is_stamped && !self.is_within_site {
+            socket::ignore_late_acknowledgements(&mut stream)?;
+        }
         let _counted = self.meter.count_connection();
         let mut stream = timeout(HANDSHAKE, self.connector.connect(tls::any_name(), stream)).await??;
         self.hello.write_to(&mut stream).await?;
@@ -207,9 +221,10 @@ impl Task {
 
     async fn converse(&self, stream: TlsStream<socket::Stream>) -> Result<Infallible, LinkError> {
         let (reader, writer) = tokio::io::split(stream);
+        let stamp_ahead = self.is_stamped.then_some(Duration::ZERO);
         tokio::select! {
             ended = self.receive(reader) => ended,
-            ended = self.shared.outbox.pump(writer, &self.meter) => ended,
+            ended = self.shared.outbox.pump(writer, &self.meter, stamp_ahead) => ended,
             never = padding::send(&self.shared.outbox), if self.is_padded => match never {},
             () = unused_for(IDLE, &self.shared.used) => Err(LinkError::Idle),
         }
@@ -218,18 +233,45 @@ impl Task {
     async fn receive(&self, mut reader: impl AsyncRead + Unpin) -> Result<Infallible, LinkError> {
         let welcome = timeout(HANDSHAKE, frame::read(&mut reader, GREETING_BYTES)).await??;
         frame::decode::<Welcome>(&welcome)??;
+        if self.is_stamped {
+            sleep_until(timeout(HANDSHAKE, Stamp::read(&mut reader)).await??.instant()).await;
+        }
         self.shared.down.store(false, SeqCst);
         self.shared.up.store(true, SeqCst);
         (self.on_event)(LinkEvent::Up);
-        loop {
-            let body = frame::read(&mut reader, FRAME_BYTES).await?;
-            self.meter.count_received(&body);
-            self.traffic.count(body.len());
-            self.shared.used.store(true, SeqCst);
-            (self.on_event)(LinkEvent::Message(frame::decode(&body)?));
-            // Thousands of small frames may be waiting, and the timers and the other links must run too.
-            consume_budget().await;
+        if self.is_stamped {
+            let line = Line::default();
+            return Err(
+                Box::pin(line.run(StampedReplies(reader), sleep_until, |body| self.deliver(body))).await
+            );
         }
+        loop {
+            self.deliver(frame::read(&mut reader, FRAME_BYTES).await?).await?;
+        }
+    }
+
+    async fn deliver(&self, body: Vec<u8>) -> Result<(), LinkError> {
+        self.meter.count_received(&body);
+        self.traffic.count(body.len());
+        self.shared.used.store(true, SeqCst);
+        (self.on_event)(LinkEvent::Message(frame::decode(&body)?));
+        // Thousands of small frames may be waiting, and the timers and the other links must run too.
+        consume_budget().await;
+        Ok(())
+    }
+}
+
+impl<R: AsyncRead + Unpin> Departures for StampedReplies<R> {
+    type Frame = Vec<u8>;
+
+    async fn next(&mut self) -> Result<(Vec<u8>, usize, Instant), LinkError> {
+        let body = frame::read(&mut self.0, FRAME_BYTES).await?;
+        let bytes = body.len();
+        Ok((body, bytes, Stamp::read(&mut self.0).await?.instant()))
+    }
+
+    async fn arrival(&mut self, _: usize, stamped: Instant) -> Option<Instant> {
+        Some(stamped)
     }
 }
 

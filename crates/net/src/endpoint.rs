@@ -10,7 +10,7 @@ use keel_wire::{Lane, VERSION};
 use crate::frame::HEADER_BYTES;
 use crate::hello::Hello;
 use crate::tls::Credentials;
-use crate::{Dialer, Dialled, Frame, LinkEvent};
+use crate::{Dialer, Dialled, Frame, LinkEvent, wan};
 
 #[derive(Clone)]
 pub struct Endpoint {
@@ -23,6 +23,8 @@ pub struct Endpoint {
     pub(crate) tcp_feedback: TcpFeedback,
     /// The most bytes that may wait to be written to one link. `None` means the default.
     pub(crate) unsent_bytes: Option<usize>,
+    /// See [`stamp_frames`](crate::stamp_frames).
+    pub(crate) is_stamping: bool,
 }
 
 /// Counts the open connections, and the bytes of frames without what TLS and TCP add.
@@ -60,13 +62,20 @@ impl Endpoint {
             meter: Arc::default(),
             tcp_feedback: TcpFeedback::default(),
             unsent_bytes: None,
+            is_stamping: wan::is_stamping(),
         }
+    }
+
+    /// For a sender of [raw](Frame::raw) bytes in the lab, which need not be whole frames.
+    pub fn without_stamps(self) -> Self {
+        Self { is_stamping: false, ..self }
     }
 
     /// A link that is dialled when it is first used. Must be called within a tokio runtime.
     /// `on_event` runs on the link's task, and nothing more is read until it returns.
     pub fn link(&self, to: &Server, lane: Lane, on_event: impl FnMut(LinkEvent) + Send + 'static) -> Dialled {
-        let hello = Hello { version: VERSION, cluster: self.cluster, lane, stripe: 0, dialer: self.dialer };
+        let Self { cluster, dialer, is_stamping: is_stamped, .. } = *self;
+        let hello = Hello { version: VERSION, cluster, lane, stripe: 0, dialer, is_stamped };
         Dialled::spawn(self, to, hello, on_event)
     }
 

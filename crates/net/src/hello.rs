@@ -8,8 +8,13 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use keel_proof::{ClusterId, Directory, PublicKey, ServerId, SiteId};
 use keel_wire::{Lane, VERSION};
 
+use crate::Frame;
+
 /// The size limit of both frames.
 pub(crate) const GREETING_BYTES: usize = 1024;
+
+/// Follows the greeting of a dialer that stamps its frames for the lab.
+const STAMPED: &[u8; 7] = b"stamped";
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub(crate) struct Hello {
@@ -19,6 +24,9 @@ pub(crate) struct Hello {
     /// Which of the link's connections this is.
     pub stripe: u8,
     pub dialer: Dialer,
+    /// Whether [`STAMPED`] follows.
+    #[borsh(skip)]
+    pub is_stamped: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -46,13 +54,28 @@ pub enum Refusal {
 }
 
 impl Hello {
-    /// Checks the first frame from a dialer that has proved that it holds `key`.
-    pub fn check(body: &[u8], key: &PublicKey, directory: &Directory) -> Result<Self, Refusal> {
+    pub fn frame(&self) -> Frame {
+        let frame = if self.is_stamped { Frame::of(&(self, STAMPED)) } else { Frame::of(self) };
+        frame.expect("a greeting is small")
+    }
+
+    /// Checks the first frame from a dialer that has proved that it holds `key`. Only a server in the lab
+    /// `takes_stamps`.
+    pub fn check(
+        mut body: &[u8],
+        key: &PublicKey,
+        directory: &Directory,
+        takes_stamps: bool,
+    ) -> Result<Self, Refusal> {
         let version = u16::from_le_bytes(*body.first_chunk().ok_or(Refusal::Malformed)?);
         if version != VERSION {
             return Err(Refusal::Version { server: VERSION, dialer: version });
         }
-        let hello: Self = borsh::from_slice(body).map_err(|_| Refusal::Malformed)?;
+        let mut hello = Self::deserialize(&mut body).map_err(|_| Refusal::Malformed)?;
+        hello.is_stamped = takes_stamps && body == STAMPED;
+        if !body.is_empty() && !hello.is_stamped {
+            return Err(Refusal::Malformed);
+        }
         if hello.cluster != directory.cluster {
             return Err(Refusal::Cluster(directory.cluster));
         }
@@ -75,7 +98,7 @@ mod tests {
         use keel_proof::{Hash, encode};
         let (cluster, dialer) =
             (ClusterId(Hash([2; 32])), Dialer { site: SiteId(4), server: Some(ServerId(5)) });
-        let hello = Hello { version: 1, cluster, lane: Lane::Bulk, stripe: 3, dialer };
+        let hello = Hello { version: 1, cluster, lane: Lane::Bulk, stripe: 3, dialer, is_stamped: false };
         assert_eq!(encode(&hello), [&[1, 0][..], &[2; 32], &[2, 3, 4, 0, 1, 5, 0, 0, 0]].concat());
         assert_eq!(encode(&Welcome::Ok(())), [1]);
         use Refusal::*;

@@ -51,4 +51,4 @@ pub use per_key::PerKey;
 pub use places::{Claim, Place, Places};
 pub use socket::listen;
 pub use stripes::Dialled;
-pub use wan::{Direction, Queueing, Wan};
+pub use wan::{Direction, Queueing, Wan, monotonic_now, stamp_frames};

@@ -41,6 +41,7 @@ impl Network {
     pub fn serve(&self, listener: TcpListener, inbox: Arc<impl Inbox>) {
         let (directory, peers) =
             (Arc::clone(&self.directory), (Arc::clone(&self.accepted), Arc::clone(&self.clients)));
+        let _entered = self.runtime.enter();
         let acceptor = Acceptor::new(&self.endpoint, directory, peers, self.buffers, self.wan.clone(), inbox);
         self.runtime.spawn(Arc::new(acceptor).run(listener));
     }

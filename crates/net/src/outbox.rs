@@ -21,6 +21,7 @@ use tokio::sync::Notify;
 use tokio::task::coop::consume_budget;
 use tokio::time::timeout;
 
+use crate::wan::{STAMP_BYTES, Stamp};
 use crate::{Frame, LinkError, Meter, PerKey, sleep_until};
 
 /// The most bytes that may wait for one connection.
@@ -245,11 +246,13 @@ impl Outbox {
         }
     }
 
-    /// Writes frames as they fall due, until the connection fails.
+    /// Writes frames as they fall due, until the connection fails. On a stamped connection, each is followed by the
+    /// time at which its end is written, plus `stamp_ahead`.
     pub async fn pump(
         &self,
         mut writer: impl AsyncWrite + Unpin,
         meter: &Meter,
+        stamp_ahead: Option<Duration>,
     ) -> Result<Infallible, LinkError> {
         loop {
             let next = self.frames.lock().front().map(|(due, _)| *due);
@@ -259,17 +262,9 @@ impl Outbox {
             };
             sleep_until(due).await;
             let run = self.take(Instant::now(), RUN_FRAMES);
-            let mut slices: Vec<_> = run.frames.iter().flat_map(Frame::parts).map(IoSlice::new).collect();
-            let mut unwritten = slices.as_mut_slice();
-            while !unwritten.is_empty() {
-                let written = timeout(STALL, writer.write_vectored(unwritten)).await??;
-                if written == 0 {
-                    return Err(LinkError::Closed);
-                }
-                IoSlice::advance_slices(&mut unwritten, written);
-                for _ in 0..written / BYTES_PER_OPERATION {
-                    consume_budget().await;
-                }
+            match stamp_ahead {
+                None => write(&mut writer, &run.frames).await?,
+                Some(ahead) => write_stamped(&mut writer, &run.frames, ahead).await?,
             }
             timeout(STALL, writer.flush()).await??;
             meter.count_sent(&run.frames);
@@ -281,6 +276,57 @@ impl Outbox {
         let count = frames.iter().take(most).take_while(|(due, _)| *due <= due_by).count();
         Run { outbox: self, frames: frames.drain(..count).map(|(_, frame)| frame).collect() }
     }
+}
+
+async fn write(writer: &mut (impl AsyncWrite + Unpin), frames: &[Frame]) -> Result<(), LinkError> {
+    let mut slices: Vec<_> = frames.iter().flat_map(Frame::parts).map(IoSlice::new).collect();
+    let mut unwritten = slices.as_mut_slice();
+    while !unwritten.is_empty() {
+        let written = write_some(writer, unwritten).await?;
+        IoSlice::advance_slices(&mut unwritten, written);
+    }
+    Ok(())
+}
+
+/// Takes a new stamp for each write, so that the time which a slow sender takes is not hidden in the delay.
+async fn write_stamped(
+    writer: &mut (impl AsyncWrite + Unpin),
+    mut frames: &[Frame],
+    ahead: Duration,
+) -> Result<(), LinkError> {
+    // `written` counts from the start of the first of `frames`.
+    let (mut written, mut stamp) = (0, Stamp::default());
+    while let Some(first) = frames.first() {
+        let is_within_stamp = written > first.size();
+        if !is_within_stamp {
+            stamp = Stamp::after(ahead);
+        }
+        let parts = frames.iter().flat_map(|frame| frame.parts().chain([&stamp.0[..]]));
+        let mut slices = Vec::from_iter(parts.map(IoSlice::new));
+        let mut unwritten = slices.as_mut_slice();
+        IoSlice::advance_slices(&mut unwritten, written);
+        written += write_some(writer, unwritten).await?;
+        while let Some(beyond) =
+            frames.first().and_then(|first| written.checked_sub(first.size() + STAMP_BYTES))
+        {
+            (written, frames) = (beyond, &frames[1..]);
+        }
+    }
+    Ok(())
+}
+
+async fn write_some(
+    writer: &mut (impl AsyncWrite + Unpin),
+    slices: &[IoSlice<'_>],
+) -> Result<usize, LinkError> {
+    let written = timeout(STALL, writer.write_vectored(slices)).await??;
+    if written == 0 {
+        return Err(LinkError::Closed);
+    }
+    for _ in 0..written / BYTES_PER_OPERATION {
+        consume_budget().await;
+    }
+    Ok(written)
 }
 
 impl Run<'_> {
@@ -372,7 +418,7 @@ mod tests {
     async fn a_peer_that_never_reads_is_dropped() {
         let (outbox, (writer, _unread)) = (Outbox::default(), tokio::io::duplex(1024));
         fill(&outbox);
-        assert_eq!(outbox.pump(writer, &Meter::default()).await, Err(LinkError::TimedOut));
+        assert_eq!(outbox.pump(writer, &Meter::default(), None).await, Err(LinkError::TimedOut));
         outbox.discard_older_than(Duration::ZERO);
         assert_eq!(outbox.bytes.load(SeqCst), 0);
     }

@@ -12,6 +12,7 @@ use tokio::net::TcpStream;
 
 use crate::probe_rtt::BbrRestarts;
 use crate::tcp_info::TcpSampler;
+use crate::wan::Hush;
 
 const AHEAD_BYTES: usize = 32 * 1024;
 
@@ -21,6 +22,8 @@ pub(crate) struct ReadAhead {
     pub bbr_restarts: Option<BbrRestarts>,
     /// Set on the connections of a primary that its pacers learn from.
     pub tcp_feedback: Option<TcpSampler>,
+    /// Set in the lab, on a stamped connection with a steady delay.
+    pub hush: Option<Hush>,
     buffer: Vec<u8>,
     /// How much of the buffer has been returned to the caller.
     taken: usize,
@@ -28,7 +31,7 @@ pub(crate) struct ReadAhead {
 
 impl ReadAhead {
     pub fn new(socket: TcpStream) -> Self {
-        Self { socket, bbr_restarts: None, tcp_feedback: None, buffer: Vec::new(), taken: 0 }
+        Self { socket, bbr_restarts: None, tcp_feedback: None, hush: None, buffer: Vec::new(), taken: 0 }
     }
 
     fn socket_for_writing(&mut self) -> io::Result<Pin<&mut TcpStream>> {
@@ -42,6 +45,17 @@ impl ReadAhead {
     }
 
     fn poll_fill(&mut self, context: &mut Context<'_>) -> Poll<io::Result<usize>> {
+        let filled = self.poll_socket(context);
+        if filled.is_pending()
+            && let Some(hush) = &mut self.hush
+            && let Some(bytes) = hush.before_waiting(&self.socket, &mut self.buffer)?
+        {
+            return Poll::Ready(Ok(bytes));
+        }
+        filled
+    }
+
+    fn poll_socket(&mut self, context: &mut Context<'_>) -> Poll<io::Result<usize>> {
         std::task::ready!(self.socket.poll_read_ready(context))?;
         self.buffer.reserve_exact(AHEAD_BYTES);
         pin!(self.socket.read_buf(&mut self.buffer)).poll(context)

@@ -78,6 +78,14 @@ pub(crate) fn keep_queue_short(stream: &Stream) -> io::Result<()> {
     SockRef::from(&stream.socket).set_send_buffer_size(NEARBY_BUFFER_BYTES)
 }
 
+/// For a stamped connection to another site, in the lab. The server may leave bytes unread until they are due, and its
+/// kernel then acknowledges them late. Neither BBR nor the pacers may take that for a queue in the network.
+pub(crate) fn ignore_late_acknowledgements(stream: &mut Stream) -> io::Result<()> {
+    (stream.bbr_restarts, stream.tcp_feedback) = (None, None);
+    // Linux lets every process choose Reno.
+    congestion_control().map_or(Ok(()), |_| use_congestion_control(&SockRef::from(&stream.socket), "reno"))
+}
+
 /// Opens a socket. Buffers are sized before the TCP handshake, which fixes the window's scale. An accepted
 /// connection inherits these options from its listener.
 fn open(address: SocketAddr) -> io::Result<TcpSocket> {

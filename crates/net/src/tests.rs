@@ -171,6 +171,7 @@ async fn a_dialer_is_told_what_is_wrong() {
         lane: Lane::Votes,
         stripe: 0,
         dialer,
+        is_stamped: false,
     };
     let link = Dialled::spawn(&ours, cluster.server(0), hello, move |event| drop(sender.send(event)));
     let refused = Caller { link, events }.ask(1).await;
@@ -336,4 +337,95 @@ async fn the_wide_area_is_never_early_and_loses_what_is_cut_off() {
     }
     far.cut.store(false, SeqCst);
     assert_eq!(client.ask(101).await, Ok(message(101, 0)));
+}
+
+struct Steady(Duration);
+
+impl Wan for Steady {
+    fn delay(&self, _: Dialer) -> Option<Duration> {
+        Some(self.0)
+    }
+
+    fn is_steady(&self, _: Dialer) -> bool {
+        true
+    }
+}
+
+fn stamping_client(cluster: &Cluster) -> Caller {
+    let mut endpoint = Endpoint::client(cluster.directory.cluster, &random_key(), SiteId(1));
+    endpoint.is_stamping = true;
+    Caller::new(&endpoint, cluster.server(0))
+}
+
+#[tokio::test]
+async fn a_server_in_service_refuses_stamps() {
+    let (cluster, listener) = Cluster::new();
+    let _server = cluster.serve(listener, None);
+    assert_eq!(stamping_client(&cluster).ask(1).await, Err(Refusal::Malformed.into()));
+}
+
+#[tokio::test]
+async fn stamped_frames_come_back_whole_in_order_and_never_early() {
+    let far = Arc::new(Far::default()) as Arc<dyn Wan>;
+    for wan in [far, Arc::new(Steady(ONE_WAY)), Arc::new(Steady(Duration::ZERO))] {
+        let one_way = wan.delay(Dialer { site: SiteId(1), server: None }).unwrap();
+        let (cluster, listener) = Cluster::new();
+        let _server = cluster.serve(listener, Some(wan));
+        let mut client = stamping_client(&cluster);
+        client.ask(0).await.unwrap();
+        let Caller { link, mut events } = client;
+        let nth = |tag| message(tag, if tag % 50 == 7 { 3 << 20 } else { tag as usize * 150 });
+        let (times, mut sent) = unbounded_channel();
+        let send = async {
+            for tag in 0..200 {
+                times.send(Instant::now()).unwrap();
+                assert!(link.send(&nth(tag)));
+                // The pauses let frames find the line both empty and not.
+                if tag % 3 == 0 {
+                    tokio::time::sleep(Duration::from_millis(tag % 25)).await;
+                }
+            }
+        };
+        let receive = async {
+            for tag in 0..200 {
+                let event = tokio::time::timeout(Duration::from_secs(30), events.recv()).await.unwrap();
+                assert!(matches!(event, Some(LinkEvent::Message(message)) if message == nth(tag)));
+                assert!(sent.recv().await.unwrap().elapsed() >= 2 * one_way);
+            }
+        };
+        tokio::join!(send, receive);
+    }
+}
+
+/// Reports when each frame from the dialer was sent.
+struct SendingTimes(UnboundedSender<Instant>);
+
+impl Wan for SendingTimes {
+    fn delay(&self, _: Dialer) -> Option<Duration> {
+        Some(ONE_WAY)
+    }
+
+    fn queue(&self, _: Dialer, direction: crate::Direction, _: usize, sent: Instant) -> crate::Queueing {
+        if direction == crate::Direction::FromDialer {
+            self.0.send(sent).unwrap();
+        }
+        crate::Queueing::default()
+    }
+}
+
+/// The server reads nothing until it has waited for the handshakes.
+#[tokio::test]
+async fn the_delay_of_a_stamped_frame_runs_from_its_writing_however_late_it_is_read() {
+    let ((cluster, listener), (times, mut sent)) = (Cluster::new(), unbounded_channel());
+    let _server = cluster.serve(listener, Some(Arc::new(SendingTimes(times))));
+    let mut endpoint = Endpoint::client(cluster.directory.cluster, &random_key(), SiteId(1));
+    endpoint.is_stamping = true;
+    let (client, queued) = (Caller::new(&endpoint, cluster.server(0)), Instant::now());
+    client.link.send(&message(1, 0));
+    while endpoint.meter().sent() == 0 {
+        tokio::task::yield_now().await;
+    }
+    tokio::time::sleep(ONE_WAY).await;
+    let written = Instant::now();
+    assert!((queued..written).contains(&sent.recv().await.unwrap()));
 }

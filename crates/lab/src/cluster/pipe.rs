@@ -17,6 +17,7 @@ pub(super) struct ServerSetup {
     /// Under `--wan builtin`: the file in which the servers share the limited links.
     pub queues: Option<PathBuf>,
     pub reach: ServerLinks,
+    pub has_stamps: bool,
     pub attacks: Vec<PlannedFault>,
     /// Every server that makes the same kind of attack as this server, under any of the faults.
     pub accomplices: BTreeSet<u32>,

@@ -123,6 +123,7 @@ impl Process {
             namespace: wan::namespace(self.server.node(&self.plan.setup)),
             queues: self.queues.clone(),
             reach: ServerLinks::of(self.plan, self.server),
+            has_stamps: self.plan.setup.has_stamps(),
             accomplices: alike.flat_map(|fault| fault.servers.iter().copied()).collect(),
             attacks,
             start_unix_us: self.start_unix_us,

@@ -51,6 +51,7 @@ pub fn command() -> Result<()> {
         namespace,
         queues,
         reach,
+        has_stamps,
         attacks,
         accomplices,
         writers,
@@ -69,7 +70,10 @@ pub fn command() -> Result<()> {
     }
     let mut hooks = instrumentation.hooks();
     let queues = queues.as_deref().map(Queues::open).transpose()?;
-    if queues.is_some() || !reach.is_direct() {
+    if has_stamps {
+        keel_net::stamp_frames();
+    }
+    if has_stamps || queues.is_some() || !reach.is_direct() {
         hooks.wan = Some(Arc::new(Builtin { reach, queues, clock: Arc::clone(&instrumentation.clock) }));
     }
     if record_messages {

@@ -47,6 +47,9 @@ pub struct Args {
     /// Leave it to the kernel which cores each site runs on, even when the machine is busy.
     #[arg(long)]
     any_core: bool,
+    /// After the preload, hold the servers to this many cores, and the load to the others.
+    #[arg(long, value_name = "COUNT", conflicts_with = "any_core")]
+    server_cores: Option<usize>,
     #[command(flatten)]
     machines: MachineArgs,
     /// When the measured run begins. Leave time for the preload and the warm-up.
@@ -77,7 +80,7 @@ pub fn command(args: &Args) -> Result<()> {
         StartMode::OldFolders => RunFolder::open(&args.out, &plan.setup)?,
         StartMode::First | StartMode::EmptyFolders => RunFolder::create(&args.out, &plan.setup)?,
     };
-    if !args.any_core {
+    if !args.any_core && args.server_cores.is_none() {
         cores::share_out(plan.setup.topology.sites.len())?;
     }
     let outcome = until_signal(run_on_this_machine(plan, &folder, start_mode, args));
@@ -101,6 +104,11 @@ impl Args {
         let mut setup = self.cluster.setup()?;
         ensure!(self.load.is_finite() && self.load >= 0.0, "--load must be 0 or more");
         setup.workload.traffic.iter_mut().for_each(|stream| stream.per_s *= self.load);
+        let cores = cores::allowed()?.len();
+        ensure!(
+            self.server_cores.is_none_or(|count| (1..cores).contains(&count)),
+            "--server-cores must be at least 1, and leave the load one of the {cores} cores"
+        );
         setup.sharing = self.sharing;
         setup.data = self.data.as_deref().map(std::path::absolute).transpose()?;
         self.machines.spread(&mut setup)?;
@@ -142,6 +150,11 @@ async fn run_on_this_machine(
             cluster.replace()?;
             info.remarks.push(format!("{} joined the run under way, with empty disks", info.machine));
         }
+    }
+    if let Some(count) = args.server_cores {
+        cores::keep_apart(count)?;
+        info.remarks
+            .push(format!("the servers had {count} of {}'s cores, and the load the others", info.machine));
     }
     let load = Load::connect(plan, folder).await?;
     let clock =

@@ -1,19 +1,23 @@
-//! Runs the jobs of one research lab's users. Here a lab is a group of users at one site who share a client.
+//! Runs the jobs of one research lab's users, or of one [desk](super::desks) of a busy lab. Here a lab is a group of
+//! users at one site who share a client.
 //!
 //! The load is open-loop: each job starts when it is due, as a task of its own, whatever became of the others.
 //! Only a stream with `in_flight` is closed-loop: it skips a job if that many are already open.
 
+use std::collections::HashMap;
 use std::sync::Arc;
 
+use anyhow::Result;
 use keel_client::{Client, Recency};
 use keel_net::{Meter, sleep_until};
-use keel_proof::{SiteId, Verifier};
 use parking_lot::Mutex;
 use tokio::runtime::Handle;
 use tokio::sync::{Semaphore, mpsc};
 use tokio::task::JoinSet;
 
 use super::actor::{ClientKind, OperationContext};
+use super::desks::{Desk, Loop};
+use super::metronome::Metronome;
 use super::recorder::RecordWriter;
 use super::{Actor, Findings, new_client};
 use crate::clock::{Clock, SECOND};
@@ -30,14 +34,6 @@ const LATENESS_SAMPLE: u64 = 8;
 /// A watcher waits this long between reads, or a twentieth of its wait so far.
 const WATCH_GAP_US: i64 = 5_000;
 const LONGEST_WATCH_US: i64 = 10 * SECOND;
-
-/// Which of a lab's two threads runs a stream. Closed-loop streams get a thread and connections of their own, as a
-/// bulk copy would, so that they slow the lab's other users only through the cluster.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-pub(super) enum Loop {
-    Open,
-    Closed,
-}
 
 pub(super) enum Assignment {
     Do(Job),
@@ -59,19 +55,12 @@ pub(super) struct Lab {
     site: usize,
     /// The lab's clients. The first is shared by its users, unless each user has its own.
     clients: Vec<Client>,
-    /// The lab's users, in the order of their numbers.
-    users: Vec<Actor>,
+    users: HashMap<u32, Actor>,
     /// For each closed-loop stream, how many more operations may be open.
     room: Vec<Option<Semaphore>>,
     writer: RecordWriter,
     restart_count: usize,
     findings: Mutex<Findings>,
-}
-
-impl Loop {
-    pub fn of(plan: &Plan, stream: usize) -> Self {
-        if plan.setup.workload.traffic[stream].in_flight.is_some() { Self::Closed } else { Self::Open }
-    }
 }
 
 impl Assignment {
@@ -84,18 +73,16 @@ impl Assignment {
 impl Lab {
     pub async fn connect(
         plan: &'static Plan,
-        (index, kind): (usize, Loop),
+        (desk, users): (Desk, Vec<u32>),
         restart_count: usize,
-        shared: Option<Verifier>,
+        gateway: Client,
         writer: RecordWriter,
     ) -> Self {
-        let site = plan.population.labs[index].site;
-        let gateway =
-            Client::new(Arc::clone(&plan.directory), SiteId(site as u16), shared.unwrap_or_default());
+        let site = plan.population.labs[desk.lab].site;
         gateway.warm(&Vec::from_iter(plan.population.projects.iter().map(|project| project.id))).await;
         let mut clients = vec![gateway.clone()];
-        let client_kind = if kind == Loop::Open { ClientKind::User } else { ClientKind::Copier };
-        let actor = |number: u32| {
+        let client_kind = if desk.kind == Loop::Open { ClientKind::User } else { ClientKind::Copier };
+        let mut actor = |number: u32| {
             let apart = plan.setup.sharing == Sharing::User;
             let client = if apart { clients.push_mut(new_client(plan, site)) } else { &gateway };
             let user = client.user(plan.setup.key("user", number as usize));
@@ -107,7 +94,7 @@ impl Lab {
                 site,
             }
         };
-        let users = plan.population.users_of(index).map(actor).collect();
+        let users = users.into_iter().map(|number| (number, actor(number))).collect();
         let streams = plan.setup.workload.traffic.iter();
         let room = streams.map(|stream| stream.in_flight.map(|most| Semaphore::new(most as usize))).collect();
         Self { plan, site, clients, users, room, writer, restart_count, findings: Mutex::default() }
@@ -117,11 +104,12 @@ impl Lab {
         self.clients.iter().map(|client| Arc::clone(client.endpoint().meter())).collect()
     }
 
-    pub async fn work(self, mut batches: mpsc::UnboundedReceiver<Batch>) -> Findings {
+    pub async fn work(self, mut batches: mpsc::UnboundedReceiver<Batch>) -> Result<Findings> {
+        let mut metronome = Metronome::new()?;
         let (lab, mut tasks) = (Arc::new(self), JoinSet::new());
         while let Some(Batch { clock, assignments }) = batches.recv().await {
             for assignment in assignments {
-                sleep_until(clock.instant(assignment.job().due)).await;
+                metronome.reach(clock.instant(assignment.job().due)).await?;
                 let heavy = assignment.job().bytes > HEAVY_BYTES;
                 // The future is several kilobytes. Unboxed, it would be copied at each stage of a task, and kept
                 // until it is joined.
@@ -141,7 +129,7 @@ impl Lab {
         for (liar, count) in lab.clients.iter().flat_map(Client::lies) {
             *findings.lies.entry(liar).or_default() += count;
         }
-        findings
+        Ok(findings)
     }
 
     /// Carries out the assignment, and abandons it if the site is killed.
@@ -164,7 +152,7 @@ impl Lab {
         let Ok(_open) = self.room[job.stream].as_ref().map(Semaphore::try_acquire).transpose() else {
             return;
         };
-        let actor = &self.users[job.user as usize / self.plan.population.labs.len()];
+        let actor = &self.users[&job.user];
         let phase = if job.due < 0 { Phase::Warmup } else { Phase::Run };
         let mut context = OperationContext { clock, phase, stream: Some(job.stream), due: job.due };
         if phase == Phase::Run && job.serial.is_multiple_of(LATENESS_SAMPLE) {

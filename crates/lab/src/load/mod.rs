@@ -1,16 +1,18 @@
 //! The clients' side of a run, all of it through the real client library.
 //!
 //! [`preload`] sets the projects up, [`Load`] runs the schedule, and [`audit`] reads everything back. Each lab has
-//! a thread, so no lock is shared between labs. Every operation goes through an `Actor`, which checks the answer
-//! and hands a line to the `Recorder`.
+//! threads of its own, so no lock is shared between labs. Every operation goes through an `Actor`, which checks the
+//! answer and hands a line to the `Recorder`.
 
 mod actor;
 pub mod audit;
 pub mod balancing;
 pub mod barrier;
 pub mod content;
+mod desks;
 pub mod flood;
 mod lab;
+mod metronome;
 pub mod preload;
 mod progress;
 mod recorder;
@@ -29,7 +31,8 @@ use keel_proof::{ServerId, SiteId, Verifier};
 use tokio::sync::{mpsc, oneshot};
 
 use actor::Actor;
-use lab::{Assignment, Batch, Lab, Loop};
+use desks::{Desk, Desks, Loop};
+use lab::{Assignment, Batch, Lab};
 use recorder::Recorder;
 
 use crate::clock::{Clock, SECOND, duration};
@@ -44,14 +47,15 @@ use crate::wan::at_site;
 const LEAD_US: i64 = SECOND / 4;
 const SLICE_US: i64 = SECOND / 20;
 
-/// The channel to each thread of this machine's labs.
-type BatchSenders = BTreeMap<(usize, Loop), mpsc::UnboundedSender<Batch>>;
+/// The channel to each desk of this machine's labs.
+type BatchSenders = BTreeMap<Desk, mpsc::UnboundedSender<Batch>>;
 
 /// This machine's labs, connected and waiting.
 pub struct Load {
     plan: &'static Plan,
     schedule: Schedule,
     recorder: Recorder,
+    desks: Desks,
     batches: BatchSenders,
     labs: Vec<BoxFuture<'static, Result<Findings>>>,
     meters: Vec<Arc<Meter>>,
@@ -71,34 +75,44 @@ impl Load {
     pub async fn connect(plan: &'static Plan, folder: &RunFolder) -> Result<Self> {
         let (restart_count, history) = folder.new_history("run")?;
         let recorder = Recorder::start(&history, true)?;
-        let verifiers: Vec<Verifier> = (0..plan.setup.sites()).map(|_| Verifier::default()).collect();
+        let (desks, mut verifiers) = (Desks::of(plan), BTreeMap::<(usize, Loop), Verifier>::new());
         let (mut batches, mut labs, mut ready) = (BatchSenders::new(), Vec::new(), Vec::new());
-        for (index, kind) in lab_threads(plan) {
-            let site = plan.population.labs[index].site;
-            let shared = (plan.setup.sharing == Sharing::Site).then(|| verifiers[site].clone());
+        for desk in desks.local() {
+            let site = plan.population.labs[desk.lab].site;
+            let sharers =
+                if plan.setup.sharing == Sharing::Site { (site, Loop::Open) } else { (desk.lab, desk.kind) };
+            let verifier = verifiers.entry(sharers).or_default().clone();
             let ((sender, receiver), (connected, meters)) = (mpsc::unbounded_channel(), oneshot::channel());
-            let writer = recorder.writer();
+            let (writer, users) = (recorder.writer(), desks.users_at(desk));
+            let needs_second_thread = desks.needs_second_thread(desk);
             let work = move || async move {
-                let lab = Lab::connect(plan, (index, kind), restart_count, shared, writer).await;
+                let (_working, finished) = oneshot::channel();
+                let connect = move || Client::new(Arc::clone(&plan.directory), SiteId(site as u16), verifier);
+                let gateway = if needs_second_thread {
+                    on_own_thread(plan, site, connect, finished).await?
+                } else {
+                    connect()
+                };
+                let lab = Lab::connect(plan, (desk, users), restart_count, gateway, writer).await;
                 let _ = connected.send(lab.meters());
-                Ok(lab.work(receiver).await)
+                lab.work(receiver).await
             };
-            batches.insert((index, kind), sender);
+            batches.insert(desk, sender);
             labs.push(at_site(plan, site, work).boxed());
             ready.push(meters);
         }
         let schedule = Schedule::new(plan);
         let meters = try_join_all(ready).await.context("a lab could not start")?.concat();
-        Ok(Self { plan, schedule, recorder, batches, labs, meters })
+        Ok(Self { plan, schedule, recorder, desks, batches, labs, meters })
     }
 
     /// Runs the schedule, and returns when every operation has ended and is in the history.
     pub async fn play(self, clock: Clock) -> Result<Findings> {
-        let Self { plan, schedule, recorder, batches, labs, meters } = self;
+        let Self { plan, schedule, recorder, desks, batches, labs, meters } = self;
         let mut all = Findings::default();
         if !labs.is_empty() {
             let thread = thread::Builder::new().name("schedule".into());
-            thread.spawn(move || hand_out(plan, schedule, &batches, clock))?;
+            thread.spawn(move || hand_out(&desks, schedule, &batches, clock))?;
             let mut content = ContentMeter { meters: &meters, counted: 0, seconds: Vec::new() };
             let (resources, labs) = tokio::join!(measure(plan, &mut content, clock), try_join_all(labs));
             // Late saves are still sent after the run's end.
@@ -116,35 +130,43 @@ impl Load {
     }
 }
 
-fn lab_threads(plan: &Plan) -> impl Iterator<Item = (usize, Loop)> {
-    let has_closed_stream = |lab: &usize| {
-        let mut streams = 0..plan.setup.workload.traffic.len();
-        streams
-            .any(|stream| Loop::of(plan, stream) == Loop::Closed && plan.population.may_issue(stream, *lab))
-    };
-    let closed = plan.local_labs().filter(has_closed_stream).map(|lab| (lab, Loop::Closed));
-    plan.local_labs().map(|lab| (lab, Loop::Open)).chain(closed)
+/// Makes a client whose connections run on a thread of their own, until `finished` is closed.
+async fn on_own_thread(
+    plan: &Plan,
+    site: usize,
+    connect: impl FnOnce() -> Client + Send + 'static,
+    finished: oneshot::Receiver<()>,
+) -> Result<Client> {
+    let (made, client) = oneshot::channel();
+    let thread = at_site(plan, site, move || async move {
+        let _ = made.send(connect());
+        let _ = finished.await;
+        Ok(())
+    });
+    match client.await {
+        Ok(client) => Ok(client),
+        Err(gone) => thread.await.and(Err(gone.into())),
+    }
 }
 
-/// Sends each job to its lab's thread shortly before it is due. A machine that restarts in the middle of a run
+/// Sends each job to its desk shortly before it is due. A machine that restarts in the middle of a run
 /// skips the jobs that are already past.
-fn hand_out(plan: &Plan, mut schedule: Schedule, labs: &BatchSenders, clock: Clock) {
+fn hand_out(desks: &Desks, mut schedule: Schedule, labs: &BatchSenders, clock: Clock) {
     let first = clock.now();
     let mut next = schedule.find(|job| job.due >= first);
     while let Some(horizon) = next.as_ref().map(|job| job.due + SLICE_US) {
         thread::sleep(duration(horizon - LEAD_US - clock.now()));
-        let mut assignments = BTreeMap::<(usize, Loop), Vec<Assignment>>::new();
+        let mut assignments = BTreeMap::<Desk, Vec<Assignment>>::new();
         while let Some(job) = next.take_if(|job| job.due < horizon) {
             if let Some(watcher) = job.watcher {
                 let watch = Assignment::Watch { from: schedule.earliest_end(&job), save: job.clone() };
-                assignments.entry((watcher, Loop::Open)).or_default().push(watch);
+                assignments.entry(Desk::first_of(watcher)).or_default().push(watch);
             }
-            let thread = (plan.population.lab_of(job.user), Loop::of(plan, job.stream));
-            assignments.entry(thread).or_default().push(Assignment::Do(job));
+            assignments.entry(desks.of_job(&job)).or_default().push(Assignment::Do(job));
             next = schedule.next();
         }
-        for (thread, assignments) in assignments {
-            if let Some(lab) = labs.get(&thread) {
+        for (desk, assignments) in assignments {
+            if let Some(lab) = labs.get(&desk) {
                 let _ = lab.send(Batch { clock, assignments });
             }
         }

@@ -138,4 +138,4 @@ impl Setup {
 }
 
 #[cfg(test)]
-mod tests;
+pub(crate) mod tests;

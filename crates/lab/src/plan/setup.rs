@@ -85,6 +85,11 @@ impl Setup {
         Ok(())
     }
 
+    /// Whether senders stamp their frames for the delay line. That needs one clock, and so one machine.
+    pub fn has_stamps(&self) -> bool {
+        self.wan == Wan::Builtin && self.hosts.len() == 1
+    }
+
     pub fn sites(&self) -> usize {
         self.topology.sites.len()
     }

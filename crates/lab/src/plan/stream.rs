@@ -1,5 +1,7 @@
 //! One `[[traffic]]` table: draws when its next operation is due, on which project, and by which user.
 
+use std::collections::BTreeMap;
+
 use rand::RngExt;
 use rand::seq::IndexedRandom;
 use rand_distr::weighted::WeightedIndex;
@@ -12,6 +14,9 @@ use crate::formats::workload::Traffic;
 
 /// How often a stream with few users draws a project and a user, to find a pair that agrees with `at_home`.
 const DRAWS: usize = 64;
+
+/// How many operations of a stream are drawn, to learn each user's share of it.
+const SAMPLES: usize = 1 << 15;
 
 pub(super) struct Stream {
     pub traffic: &'static Traffic,
@@ -27,6 +32,29 @@ pub(super) struct Stream {
     users: Option<&'static [u32]>,
     /// For each home site, the weights of the sites that its projects' other operations come from.
     visitors: Vec<Option<WeightedIndex<f64>>>,
+}
+
+impl Plan {
+    /// About how many operations a second each user has in the open-loop streams, at the user's busiest.
+    pub fn open_rates(&'static self) -> BTreeMap<u32, f64> {
+        let streams = (0..self.setup.workload.traffic.len()).map(|index| Stream::new(self, index));
+        let mut streams = Vec::from_iter(streams.filter(|stream| stream.traffic.in_flight.is_none()));
+        let (mut by_user, count) = (BTreeMap::<u32, Vec<f64>>::new(), streams.len());
+        for (index, stream) in streams.iter_mut().enumerate() {
+            for _ in 0..SAMPLES {
+                let rates = by_user.entry(stream.draw(None).1).or_insert_with(|| vec![0.0; count]);
+                rates[index] += stream.traffic.per_s / SAMPLES as f64;
+            }
+        }
+        let busiest = |rates: Vec<f64>| {
+            let runs_at = |stream: &Stream, time| (stream.from..stream.until as f64).contains(&time);
+            let at = |time| {
+                streams.iter().zip(&rates).filter(|(it, _)| runs_at(it, time)).map(|(_, rate)| rate).sum()
+            };
+            streams.iter().map(|stream| at(stream.from)).fold(0.0, f64::max)
+        };
+        by_user.into_iter().map(|(user, rates)| (user, busiest(rates))).collect()
+    }
 }
 
 impl Stream {

@@ -28,6 +28,15 @@ fn plan(more: &str) -> &'static Plan {
     Plan::of(setup(more, "here 127.0.0.1 boston all", 0)).unwrap()
 }
 
+/// One of the repository's workloads, with its rates multiplied.
+pub(crate) fn shipped(name: &str, load: f64) -> &'static Plan {
+    let mut setup = setup("", "here 127.0.0.1 boston all", 0);
+    let file = format!("{}/../../lab/workloads/{name}.toml", env!("CARGO_MANIFEST_DIR"));
+    setup.workload = Workload::load(&[file], &[], &setup.topology).unwrap();
+    setup.workload.traffic.iter_mut().for_each(|stream| stream.per_s *= load);
+    Plan::of(setup).unwrap()
+}
+
 fn names(plan: &Plan, fault: usize) -> Vec<&str> {
     plan.faults[fault].servers.iter().map(|id| plan.servers[*id as usize].name.as_str()).collect()
 }

@@ -2,12 +2,12 @@
 //! it accepts.
 
 use std::sync::{Arc, OnceLock};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
-use keel_net::{Dialer, Direction, Queueing};
+use keel_net::{Dialer, Direction, Queueing, monotonic_now};
 use serde::{Deserialize, Serialize};
 
-use super::queues::{Queues, monotonic_now};
+use super::queues::Queues;
 use crate::clock::Clock;
 use crate::formats::workload::FaultKind;
 use crate::plan::{BEFORE_THE_RUN, Link, Links, Node, Plan, PlannedFault, PlannedServer, Wan, sending_time};
@@ -100,14 +100,14 @@ impl keel_net::Wan for Builtin {
         (!cut_off).then(|| self.reach.delays.get(usize::from(dialer.site.0)).copied().unwrap_or_default())
     }
 
-    fn queue(&self, dialer: Dialer, direction: Direction, bytes: usize) -> Queueing {
-        self.queue_at(monotonic_now(), dialer, direction, bytes)
+    fn queue(&self, dialer: Dialer, direction: Direction, bytes: usize, sent: Instant) -> Queueing {
+        self.queue_at(monotonic_now().saturating_sub(sent.elapsed()), dialer, direction, bytes)
     }
 
-    fn spares(&self, dialer: Dialer) -> bool {
+    fn is_steady(&self, dialer: Dialer) -> bool {
         let is_limited =
             self.queues.is_some() && self.reach.route(dialer, Direction::ToDialer).next().is_some();
-        !is_limited && self.reach.cut_offs.is_empty() && self.delay(dialer) == Some(Duration::ZERO)
+        !is_limited && self.reach.cut_offs.is_empty()
     }
 }
 
@@ -150,7 +150,7 @@ mod tests {
         assert_eq!(send(&first, None, Direction::ToDialer), (10, 0));
         assert_eq!(send(&second, Some(ServerId(0)), Direction::FromDialer), (20, 5));
         assert_eq!(send(&first, None, Direction::FromDialer), (10, 0));
-        assert!(!first.spares(Dialer { site: SiteId(0), server: None }));
+        assert!(!first.is_steady(Dialer { site: SiteId(0), server: None }));
     }
 
     /// Whether server 0, at site 0, hears a user at its site, a user elsewhere, and server 1 elsewhere.

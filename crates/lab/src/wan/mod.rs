@@ -52,6 +52,9 @@ pub enum WideArea {
 impl WideArea {
     pub fn of(plan: &Plan) -> Result<Self> {
         let (setup, links) = (&plan.setup, Links::of(&plan.setup));
+        if setup.has_stamps() {
+            keel_net::stamp_frames();
+        }
         Ok(match setup.wan {
             Wan::Builtin if setup.workload.has_limits() => Self::Builtin(QueuesFile::new(plan)?),
             Wan::Builtin | Wan::None => Self::Elsewhere,

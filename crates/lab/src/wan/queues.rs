@@ -11,7 +11,6 @@ use std::time::Duration;
 
 use anyhow::{Context, Result};
 use rustix::fs::{MemfdFlags, memfd_create};
-use rustix::time::{ClockId, clock_gettime};
 use vm_memory::{FileOffset, MmapRegion, VolatileMemory};
 
 use super::namespace::path_of;
@@ -68,9 +67,4 @@ impl Queues {
         let extend = |until_ns: u64| until_ns.max(now.as_nanos() as u64) + takes.as_nanos() as u64;
         Duration::from_nanos(extend(busy_until.update(Relaxed, Relaxed, extend))) - now
     }
-}
-
-/// The monotonic clock, which is the same in every process of a machine.
-pub fn monotonic_now() -> Duration {
-    clock_gettime(ClockId::Monotonic).try_into().expect("the monotonic clock is not negative")
 }

@@ -91,6 +91,33 @@ fn a_closed_stream_has_no_more_open_than_it_may() {
 }
 
 #[test]
+fn a_lab_with_several_threads_saves_once_for_each_job_of_each_user() {
+    let bench = Bench::new(
+        "users = 40\ntraffic = [
+        { op = 'create', per_s = 60000, users = 10, project_at = 'a', at_home = 1, from_s = 1, until_s = 1.005 }]",
+    );
+    succeed(&mut bench.run("run"));
+    let jobs = Vec::from_iter(bench.history("run").into_iter().filter(|line| line["stream"] == 0));
+    let distinct = |key| BTreeSet::from_iter(jobs.iter().map(|line| line[key].to_string())).len();
+    assert!(jobs.len() > 250 && jobs.iter().all(|line| line["outcome"] == "ok"));
+    assert_eq!((distinct("path"), distinct("user")), (jobs.len(), 10));
+}
+
+#[test]
+fn servers_and_load_are_pinned_apart() {
+    let bench = Bench::new(SAVES_AND_READS);
+    let list = "for server in $(cat /proc/$PPID/task/*/children); do
+            [ $server = $$ ] || grep -h Cpus_allowed_list /proc/$server/task/*/status
+        done | sort -u > servers; grep -h Cpus_allowed_list /proc/$PPID/task/*/status | sort -u > load";
+    succeed(bench.run("run").args(["--server-cores", "1", "--", "sh", "-c", list]));
+    let allowed = rustix::thread::sched_getaffinity(None).unwrap();
+    let cores = Vec::from_iter((0..rustix::thread::CpuSet::MAX_CPU).filter(|core| allowed.is_set(*core)));
+    assert_eq!(lines(&bench.path("servers")), format!("Cpus_allowed_list:\t{}\n", cores[0]));
+    let load = lines(&bench.path("load"));
+    assert!(load.lines().count() == 1 && load.starts_with(&format!("Cpus_allowed_list:\t{}", cores[1])));
+}
+
+#[test]
 fn builtin_links_carry_no_more_than_their_rate() {
     // Each save crosses the leader's link once inward and at least twice outward, at 24 ms each, and has three delays.
     let bench = Bench::new(

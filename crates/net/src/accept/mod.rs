@@ -41,7 +41,7 @@ use crate::outbox::Outbox;
 use crate::probe_rtt::BbrRestarts;
 use crate::stripes::STRIPES;
 use crate::tcp_info::{Payload, TcpSampler};
-use crate::wan::Path;
+use crate::wan::{Hush, Path, Reading, Timer};
 use crate::{
     Buffers, Endpoint, Inbox, LinkError, Meter, Refusal, Wan, bulk_runtime, frame, padding, socket, tls,
 };
@@ -63,7 +63,7 @@ pub(crate) struct Acceptor<I> {
     /// `None` on a secondary.
     tcp_feedback: Option<TcpFeedback>,
     directory: Arc<RwLock<Arc<Directory>>>,
-    wan: Option<Arc<dyn Wan>>,
+    wan: Option<(Arc<dyn Wan>, Arc<Timer>)>,
     inbox: Arc<I>,
     /// The connections that have sent nothing yet, and the connections that are in their handshakes.
     silent: Mutex<Handshakes>,
@@ -93,7 +93,7 @@ impl<I: Inbox> Acceptor<I> {
             meter,
             tcp_feedback: endpoint.is_primary.then(|| endpoint.tcp_feedback.clone()),
             directory,
-            wan,
+            wan: wan.map(|wan| (wan, Timer::start().expect("the lab's server can open a timer"))),
             inbox,
             silent: Mutex::new(Handshakes::silent()),
             handshakes: Mutex::new(Handshakes::begun()),
@@ -171,7 +171,7 @@ impl<I: Inbox> Acceptor<I> {
         in_stage(&self.silent, from, number, async { Ok(stream.peek(&mut [0]).await?) }).await?;
         let (mut connection, key, greeting) =
             in_stage(&self.handshakes, from, number, self.handshake(stream)).await?;
-        let hello = Hello::check(&greeting, &key, &self.directory.read());
+        let hello = Hello::check(&greeting, &key, &self.directory.read(), self.wan.is_some());
         let hello = match hello {
             Ok(hello) => hello,
             Err(refusal) => return Err(refuse(connection, refusal).await),
@@ -198,14 +198,12 @@ impl<I: Inbox> Acceptor<I> {
 
     /// Registers the connection as a server's or a client's, and serves it until it ends.
     async fn admit(&self, connection: Connection, link: Link, hello: Hello) -> Result<Infallible, LinkError> {
-        let path = self
-            .wan
-            .clone()
-            .filter(|wan| !wan.spares(hello.dialer))
-            .map(|wan| Path { wan, dialer: hello.dialer });
+        let path = self.wan.clone().map(|(wan, timer)| Path { wan, dialer: hello.dialer, timer });
+        let path = path.filter(|path| path.steady_delay() != Some(Duration::ZERO));
         if let Some(path) = &path {
             path.handshake().await.ok_or(LinkError::Closed)?;
         }
+        let path_back = path.clone().filter(|path| delay_left_to_dialer(hello, path).is_none());
         match hello.dialer.server {
             Some(server) => {
                 let (lease, replaced) = oneshot::channel();
@@ -214,16 +212,16 @@ impl<I: Inbox> Acceptor<I> {
                 if !self.directory.read().servers.contains_key(&server) {
                     return Err(refuse(connection, Refusal::Stranger(server)).await);
                 }
-                let outbox = welcoming(Outbox::default(), path.as_ref());
+                let outbox = welcoming(Outbox::default(), path_back.as_ref());
                 tokio::select! {
-                    ended = self.converse(connection, Peer::Server(server), hello.lane, &outbox, path.as_ref()) => ended,
+                    ended = self.converse(connection, Peer::Server(server), hello, &outbox, path.as_ref()) => ended,
                     _ = replaced => Err(LinkError::Closed),
                 }
             }
             None => {
                 let (lease, displaced) = oneshot::channel();
                 let account = |link| self.inbox.account(Peer::Client(link));
-                let Some(outbox) = self.clients.admit(link, path.clone(), lease, account) else {
+                let Some(outbox) = self.clients.admit(link, path_back, lease, account) else {
                     return Err(refuse(connection, Refusal::Full).await);
                 };
                 self.inbox.opened(link);
@@ -233,8 +231,7 @@ impl<I: Inbox> Acceptor<I> {
                     outbox.charge_to(account);
                     self.turns.of(account, is_extra_stripe)
                 };
-                let mut conversation =
-                    pin!(self.converse(connection, from, hello.lane, &outbox, path.as_ref()));
+                let mut conversation = pin!(self.converse(connection, from, hello, &outbox, path.as_ref()));
                 let flushing = poll_fn(|context| {
                     let ended = conversation.as_mut().poll(context);
                     self.inbox.flush(link);
@@ -266,12 +263,17 @@ impl<I: Inbox> Acceptor<I> {
 
     async fn converse(
         &self,
-        connection: Connection,
+        mut connection: Connection,
         from: Peer,
-        lane: Lane,
+        hello: Hello,
         outbox: &Outbox,
         path: Option<&Path>,
     ) -> Result<Infallible, LinkError> {
+        let Hello { lane, is_stamped, .. } = hello;
+        let steady_delay = path.and_then(|path| delay_left_to_dialer(hello, path));
+        let stamp_ahead = is_stamped.then(|| steady_delay.unwrap_or_default());
+        let reading = path.map(|_| Arc::<Reading>::default());
+        connection.get_mut().0.hush = steady_delay.and(reading.clone()).map(Hush::new);
         let (stream, writer) = tokio::io::split(connection);
         let used = AtomicBool::new(true);
         let most_frame_bytes =
@@ -291,6 +293,8 @@ impl<I: Inbox> Acceptor<I> {
             arriving,
             meter,
             used: &used,
+            is_stamped,
+            delayed: path.zip(reading.as_deref()),
         };
         // Only clients' idle connections are closed. A server may be keeping a silent link warm.
         let idle = async {
@@ -300,11 +304,16 @@ impl<I: Inbox> Acceptor<I> {
             }
         };
         tokio::select! {
-            ended = reader.deliver_all(path) => ended,
-            ended = outbox.pump(writer, &self.meter) => ended,
+            ended = reader.deliver_all() => ended,
+            ended = outbox.pump(writer, &self.meter, stamp_ahead) => ended,
             () = idle => Err(LinkError::Idle),
         }
     }
+}
+
+/// A dialer that stamps holds its replies for a steady delay itself, so that the server need not wake to write them.
+fn delay_left_to_dialer(hello: Hello, path: &Path) -> Option<Duration> {
+    path.steady_delay().filter(|_| hello.is_stamped)
 }
 
 /// Returns when the handshakes' thread has run the tasks that were ready, since an empty task queues behind them.

@@ -199,6 +199,7 @@ impl Attacker {
             ),
             None => Endpoint::client(cluster, &random_key(), self.site),
         };
+        let endpoint = endpoint.without_stamps();
         let (delegation, link) =
             (self.messages.delegation(&endpoint.key()), endpoint.link(to, Lane::Votes, drop));
         if self.flood.by == Flooder::User {
