@@ -423,3 +423,21 @@ The two took turns on an otherwise idle machine of 32 cores, three runs each. Ev
 | | seconds for which the host kept the cores waiting | 18, 9, 9 | 6, 4, 26 |
 
 Only the primaries' cores differ beyond doubt. The two better peaks were also the runs that the host disturbed least.
+
+## What did the fixes of correctness cost?
+
+These are [the fixes](bugs/README.md). This table compares `308ffa30`, before them, with `b88a380d`, which has all but H1a's. Each ran three times, in turn, on one idle machine with 32 cores.
+A figure is the median run, and then the range. On a quiet day a small save takes about 0.3 ms more, and a plain read 0.1 ms. The other differences are within the first commit's ranges. Large files, moves of seats, restarts and recoveries were not timed here, and the bugs' files say what became slower there.
+The largest such cost is [K33b](bugs/K33b.md)'s: over a long path, one large transfer through a gateway took about 1.4 times as long.
+
+| | before | after |
+|---|---|---|
+| a quiet day: median excess | 7.8 ms (7.7 to 7.8) | 8.0 ms (8.0 to 8.4) |
+| a quiet day: p99 excess | 11.5 ms (11.2 to 14.4) | 11.7 ms (11.4 to 12.3) |
+| a quiet day: median wait for a plain read | 1.35 ms (1.34 to 1.36) | 1.43 ms (1.42 to 1.46) |
+| a quiet day: p99 wait for a plain read | 3.3 ms (3.3 to 4.2) | 3.4 ms (3.4 to 3.5) |
+| one ring, 15,000 saves a second: median wait | 86 ms (85 to 89) | 88 ms (87 to 89) |
+| one ring, 15,000 saves a second: p99 wait | 100 ms (99 to 140) | 108 ms (103 to 108) |
+| processor time of both runs | 464 s (458 to 491) | 478 s (459 to 481) |
+
+The runs are `quiet` and `ring-15000` of `lab/bench.toml`.

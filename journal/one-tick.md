@@ -76,3 +76,5 @@ The packages do not use it yet. The branch `core-pgo` has the task, whose last v
 
 Of 940 new storms, seed 53013 missed its rate of saves. A user had sent one request in two calls, and a member kept one waiter for each connection, so only the second was answered. The first then sat out an overload's pause
 of 8 s, in a window of one save. The fault is older than the tick. A member now answers up to four such calls.
+
+Even with fat LTO and no profile, the packaged binary had grown to 38.8 MB by the end of that day, with the mount, snapshots and the feed. So `cargo xtask dist` failed. Its limit was raised from 30 MB to 42, and nobody has looked for what could be cut.

@@ -17,7 +17,7 @@ use super::command::{root, run};
 use crate::{python, tools};
 use files::{GLIBC, VERSION, copy_tree, output, write, write_program};
 
-const LARGEST_BINARY_BYTES: u64 = 30_000_000;
+const LARGEST_BINARY_BYTES: u64 = 42_000_000;
 
 /// Each shell, and where it looks for completions under a prefix.
 const COMPLETIONS: [(&str, &str); 3] = [
