@@ -68,6 +68,33 @@ Every run kept its promises. Nobody has traced the guests' replaced leaders, or 
 At the peak the servers use 15 of their 16 cores, and each stage of a save waits for one. The loops of primaries take 4.6, their other threads 5.0, and secondaries 5.5.
 The gain of moving connections to helpers has not been timed by itself.
 
+## The whole, on an idle machine
+
+Three runs of each build, in turn, on 32 cores of an AMD EPYC. The old build is `740aee4a`. This is `a77bd349`, which has the loop, the tick and fresh reads at the member:
+
+| | old | new | bar | |
+|---|---|---|---|---|
+| a twentieth of the peak: median excess, ms | 9.4, 5.1, 4.7 | 5.7, 6.1, 5.4 | no longer | missed |
+| the same: servers' cores | 7.7, 7.7, 7.2 | 3.9, 4.0, 3.8 | half | missed, narrowly |
+| the same with 32 primaries: servers' cores | 12.0, 10.7, 11.3 | 6.9, 6.7, 7.2 | 0.4 times | missed |
+| the peak, with the servers on 16 cores: median excess, ms | 386, 177, 171 | 83, 166, 83 | 25 | missed |
+| the same: worst p99 excess, ms | 11,308, 453, 535 | 194, 2,270, 398 | 75 | missed |
+
+An hour later, at `d1ffb8b2`:
+
+| | old | new |
+|---|---|---|
+| the share of the peak held on 8 cores | 0.137, 0.109, 0.109 | 0.345, 0.274, 0.274 |
+| the peak: median/worst p99 excess, ms | failed, 334/9,391, 191/456 | 737/8,747, 262/8,809, 76/208 |
+| a twentieth: median excess, ms | 4.7, 5.2, 4.8 | 5.8, 5.8, 5.4 |
+| a twentieth: cores with 8/32 primaries | 7.5/11.7, 8.4/12.9, 7.7/11.6 | 4.2/7.6, 4.2/7.7, 4.0/7.0 |
+| one ring, saves a second | 20,806, 18,113, 20,806 | 15,768, 20,806, 20,806 |
+| 1,000 processes, at `e5e356e5`: p99 excess, ms | failed three times | 72, failed, 61 |
+
+- **The work on one busy ring shows no gain here.** Nor does the peak, whose runs differ far more than the builds do. The two new commits were never timed against each other, so a loss between them is not ruled out.
+- **The failed runs' output was not kept,** so their causes are unknown. Three more runs of 1,000 processes, on another machine, kept every promise, with a p99 of 43 to 48 ms.
+- Three more runs of the peak there gave 116/862, 53/176 and 43/97 for all saves. In the first, 926 of the slowest saves' 1,138 ms were in the client or the leader's intake. Look there next.
+
 ## Wrong guesses
 
 - **That a full loop should always lengthen the tick.** One user's flood of fresh reads filled each primary's loop, blocks were spaced by 40 ms, and a quiet day's saves went from 17/39 ms to 50/99. A tick saves nothing of what each
