@@ -1,7 +1,7 @@
 # A stampede
 
 **Decided:** all clients together have one share of a server's network threads. While an account's queue stands, its newest read goes first, and stale reads are dropped. Connections are accepted no faster than handshakes end.
-**Status:** holds, but a ring that is short of cores still takes over 10 s to recover. **Code:** `net/src/sockets/turns.rs`, `machine/src/backlog.rs`, `net/src/accept/handshakes.rs`.
+**Status:** holds, but a ring that is short of cores still takes over 10 s to recover. **Code:** `machine/src/inbound/turns.rs`, `machine/src/backlog.rs`, `net/src/accept/handshakes.rs`.
 
 ## The collapse was not the reads'
 

@@ -1,7 +1,7 @@
 # Links, lanes and threads
 
 **Decided:** framed TCP with TLS, with one connection each for votes, batches and bulk content, and a thread for each part of a primary.
-**Status:** the lanes hold. [TCP or QUIC](tcp-or-quic.md) revisits the transport, [who pays for a message](who-pays-for-a-message.md) replaces the mailbox's order, and [one loop](one-loop.md) replaces the threads. **Code:** `net/`, `server/src/queue.rs`.
+**Status:** the lanes hold. [TCP or QUIC](tcp-or-quic.md) revisits the transport, [who pays for a message](who-pays-for-a-message.md) replaces the mailbox's order, and [one loop](one-loop.md) replaces the threads. **Code:** `net/`, `machine/src/inbound/queue.rs`.
 
 A save waits for three one-way delays and for whatever our own code adds. So a vote must never wait
 behind something larger or less urgent, in a socket, in a queue or on a thread; and a fault must cost no

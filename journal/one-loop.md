@@ -1,7 +1,7 @@
 # One loop for each server
 
 **Decided:** one thread owns a server's connections for votes and batches, and runs its main machine to completion in passes. Other threads take what may wait for a device, and help only once the loop is full.
-**Status:** holds. It replaces the threads of [links, lanes and threads](links-lanes-and-threads.md) and the turns of [a stampede](a-stampede.md). **Code:** `server/src/main_loop.rs`, `server/src/queue.rs`, `net/src/sockets/`, `net/src/session.rs`.
+**Status:** holds. It replaces the threads of [links, lanes and threads](links-lanes-and-threads.md) and the turns of [a stampede](a-stampede.md). **Code:** `server/src/main_loop.rs`, `machine/src/inbound/queue.rs`, `net/src/sockets/`, `net/src/session.rs`.
 
 ## The problem
 

@@ -32,7 +32,7 @@ to one server, for a minute at a time.
 ## Tests
 
 `a_frame_is_counted_at_its_decoded_size` and `all_secondaries_share_a_budget_for_large_frames_and_hold_up_nobody_else` in `net/src/accept/arriving.rs`, `a_message_that_waits_is_counted_at_its_decoded_size` in
-`server/src/queue.rs`, and `the_items_that_grow_most_are_counted_in_full` in `wire/src/memory.rs`. The planted bugs are `frame-counted-on-the-wire`, `queued-message-counted-on-the-wire` and `secondaries-budgets-add-up`.
+`machine/src/inbound/queue.rs`, and `the_items_that_grow_most_are_counted_in_full` in `wire/src/memory.rs`. The planted bugs are `frame-counted-on-the-wire`, `queued-message-counted-on-the-wire` and `secondaries-budgets-add-up`.
 
 ## Attacked
 

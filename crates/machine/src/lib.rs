@@ -8,8 +8,8 @@
 //! hashes, so the moment of a read cannot change its result. A [`Prefetcher`] keeps such reads from waiting for the
 //! device.
 //!
-//! The crate also has two things that several parts share: [`admission`] checks every incoming message, and
-//! [`flow`] has the queues, rate limits and hedging that servers and clients use.
+//! The crate also has what several parts share: [`admission`] checks every incoming message, [`inbound`] orders them,
+//! and [`flow`] has the queues, rate limits and hedging that servers and clients use.
 
 #![warn(clippy::disallowed_methods, clippy::iter_over_hash_type)]
 
@@ -23,6 +23,7 @@ mod dropped;
 mod event;
 pub mod flow;
 mod idle;
+pub mod inbound;
 mod job;
 mod lease;
 mod peer;

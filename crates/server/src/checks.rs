@@ -4,7 +4,7 @@
 //! batch to fill: a batch is what one pass has read, and the busier the server is, the less each check costs. The thread
 //! that read them checks a few itself. More go to *checker* threads, which start when they are first needed.
 //!
-//! A message keeps its place in its part's queue meanwhile, and is [held back](crate::queue::Content) there.
+//! A message keeps its place in its part's queue meanwhile, and is [held back](keel_machine::inbound::queue::Content) there.
 
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -20,8 +20,8 @@ use keel_proof::{Entry, Verifier};
 use keel_wire::Message;
 use parking_lot::{Condvar, Mutex};
 
-use crate::queue::Payer;
 use crate::world::World;
+use keel_machine::inbound::queue::Payer;
 
 /// The size of a full batch, which takes a millisecond. A larger one would save little.
 const BATCH_SIGNATURES: usize = 32;
@@ -168,11 +168,25 @@ impl Piece {
 
 #[cfg(test)]
 mod tests {
+    use keel_machine::Link;
     use keel_machine::admission::KnownUser;
-    use keel_proof::{Hash, PublicKey};
+    use keel_proof::{Hash, PublicKey, ServerId};
+    use keel_wire::consensus::ToConsensus;
 
     use super::*;
-    use crate::queue::tests::{heartbeat, server, user};
+
+    fn user(user: u8, number: u64) -> Payer {
+        let peer = Peer::Client(Link { number, key: PublicKey([0; 32]) });
+        Payer { peer, account: Account::User(KnownUser::alone(PublicKey([user; 32]))), is_limited: false }
+    }
+
+    fn server(id: u32) -> Payer {
+        Payer { peer: Peer::Server(ServerId(id)), account: Account::Server(ServerId(id)), is_limited: false }
+    }
+
+    fn heartbeat() -> Message {
+        Message::Consensus(ToConsensus::Heartbeat(Vec::new(), Default::default()))
+    }
 
     /// How many signatures are checked up to and including the batch with this sender's last.
     fn checked_until(unchecked: &mut Unchecked, sender: Payer) -> usize {

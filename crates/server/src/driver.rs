@@ -9,9 +9,9 @@ use keel_machine::admission::LONGEST_HANDLING;
 use keel_machine::{Action, Input, Machine, Part, RareEvent};
 use parking_lot::MutexGuard;
 
-use crate::pace::MOST_FOR_CLIENTS;
-use crate::queue::{Queue, Run};
 use crate::world::World;
+use keel_machine::inbound::pace::MOST_FOR_CLIENTS;
+use keel_machine::inbound::queue::{Queue, Run};
 
 pub(crate) struct Driver {
     pub part: Part,

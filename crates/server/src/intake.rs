@@ -7,8 +7,8 @@ use keel_machine::admission::{Account, Refusal};
 use keel_machine::{Link, Part, Peer};
 use keel_net::{Arrival, Deferred, Inbox};
 
-use crate::queue::{Content, Payer, Size};
 use crate::world::World;
+use keel_machine::inbound::queue::{Content, Payer, Size};
 
 pub(crate) struct Intake(pub Arc<World>);
 

@@ -1,6 +1,6 @@
 //! Runs a primary or a secondary. It gives the server's machines a loop, a disk, links and a clock.
 //!
-//! A message's path, in one pass of the loop (`main_loop`): it is read, admitted (`intake`) and queued (`queue`), and its
+//! A message's path, in one pass of the loop (`main_loop`): it is read, admitted (`intake`) and queued (`parts`), and its
 //! signatures are checked (`checks`). It is then handed to the machine (`driver`), whose actions are carried out (`world`).
 
 mod balancing;
@@ -16,11 +16,9 @@ mod main_loop;
 mod memory;
 mod metrics;
 mod monitor;
-mod pace;
 mod parts;
 mod process;
 mod propagation;
-mod queue;
 mod server;
 mod signer;
 mod workers;

@@ -14,7 +14,7 @@ use keel_net::Sockets;
 use crate::Error;
 use crate::clock::Clock;
 use crate::driver::Driver;
-use crate::pace::Pace;
+use keel_machine::inbound::pace::Pace;
 
 /// The name of the loop's thread. A panic there may be one connection's, so the loop itself says which are fatal.
 pub(crate) const LOOP_THREAD: &str = "loop";

@@ -11,7 +11,7 @@ use keel_machine::{Input, Part};
 use keel_net::Bell;
 use parking_lot::{Mutex, MutexGuard};
 
-use crate::queue::Queue;
+use keel_machine::inbound::queue::Queue;
 
 /// The parts that a server has. The first runs on the loop.
 pub(crate) struct Parts {

@@ -19,10 +19,10 @@ use crate::clock::Clock;
 use crate::monitor::MONITOR;
 use crate::parts::Parts;
 use crate::propagation::Propagation;
-use crate::queue::Payer;
 use crate::signer::Signer;
 use crate::workers::Workers;
 use crate::{Folder, Metrics};
+use keel_machine::inbound::queue::Payer;
 
 pub type Observe = Arc<dyn Fn(&Notice) + Send + Sync>;
 

@@ -7,13 +7,13 @@ use std::time::{Duration, Instant};
 
 use keel_machine::Peer;
 use keel_machine::admission::Account;
+use keel_machine::inbound::waiting::next_try;
 
 use super::arriving::{Arriving, FREE_BYTES, Reservation, Source};
 use crate::deframer::{Deframer, Front};
 use crate::dial::IDLE;
 use crate::outbox::Outbox;
 use crate::session::{AHEAD_BYTES, STEP_BYTES};
-use crate::sockets::next_try;
 use crate::wan::Line;
 use crate::{Arrival, Inbox, LinkError, Meter, padding};
 

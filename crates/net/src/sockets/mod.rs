@@ -8,8 +8,6 @@ mod bell;
 mod connection;
 mod reading;
 mod threads;
-mod turns;
-mod waiting;
 
 use std::collections::BTreeSet;
 use std::io;
@@ -20,6 +18,8 @@ use std::task::Waker;
 use std::time::{Duration, Instant};
 
 use foldhash::HashMap;
+use keel_machine::inbound::turns::{FOR_CLIENTS, Turns, writing};
+use keel_machine::inbound::waiting::{Key, Place, Waiting};
 use mio::unix::SourceFd;
 use mio::{Events, Interest, Poll, Token};
 use rustix::event::{PollFd, PollFlags};
@@ -31,9 +31,6 @@ pub(crate) use self::connection::{Connection, Side, Terms};
 use self::threads::Duty;
 pub use self::threads::HELPER_THREAD;
 pub(crate) use self::threads::Threads;
-use self::turns::{FOR_CLIENTS, Turns, writing};
-pub(crate) use self::waiting::next_try;
-use self::waiting::{Key, Place, Waiting};
 use crate::session::Sent;
 use crate::{Arrival, Inbox, LinkError, Meter};
 
@@ -59,7 +56,7 @@ pub struct Sockets {
     readers: Turns<Reader>,
     writers: Turns<Id>,
     for_clients: Duration,
-    waiting: Waiting,
+    waiting: Waiting<Id, Instant>,
     timers: Timers,
     is_abandoned: bool,
     duty: Duty,
@@ -215,7 +212,7 @@ impl Sockets {
     pub fn write(&mut self) {
         let mut now = self.catch_up();
         self.writers.begin_pass(writing(self.for_clients));
-        while let Some(id) = self.writers.next() {
+        while let Some(id) = self.writers.next_turn() {
             let Some(slot) = self.slots.get_mut(&id) else { continue };
             let sent = guarded(|| slot.connection.write(now, &self.meter));
             let began = std::mem::replace(&mut now, Instant::now());

@@ -2,10 +2,11 @@
 
 use std::time::{Duration, Instant};
 
+use keel_machine::inbound::turns::reading;
+use keel_machine::inbound::waiting::{Key, next_offer, next_try};
+
 use super::connection::Reading;
 use super::threads::Duty;
-use super::turns::reading;
-use super::waiting::{Key, next_offer, next_try};
 use super::{Held, Id, Reader, Sockets, Timer, guarded};
 use crate::{Arrival, Deferred, LinkError};
 
@@ -17,7 +18,7 @@ impl Sockets {
     pub fn read(&mut self) {
         let mut now = self.catch_up();
         self.readers.begin_pass(reading(self.for_clients));
-        while let Some(reader) = self.readers.next() {
+        while let Some(reader) = self.readers.next_turn() {
             let began = now;
             match reader {
                 Reader::Connection(id) => {

@@ -1,5 +1,5 @@
-use keel_machine::Ticket;
-use keel_machine::admission::KnownUser;
+use crate::Ticket;
+use crate::admission::KnownUser;
 use keel_proof::content::ChunkId;
 use keel_proof::{Blob, Hash, ProjectId, PublicKey, RingId, ServerId};
 use keel_wire::chunks::{ToChunks, Transfer};
@@ -12,7 +12,7 @@ fn link(number: u64) -> Link {
     Link { number, key: PublicKey([0; 32]) }
 }
 
-pub fn user(user: u8, number: u64) -> Payer {
+fn user(user: u8, number: u64) -> Payer {
     Payer {
         peer: Peer::Client(link(number)),
         account: Account::User(KnownUser::alone(PublicKey([user; 32]))),
@@ -20,11 +20,11 @@ pub fn user(user: u8, number: u64) -> Payer {
     }
 }
 
-pub fn server(id: u32) -> Payer {
+fn server(id: u32) -> Payer {
     Payer { peer: Peer::Server(ServerId(id)), account: Account::Server(ServerId(id)), is_limited: false }
 }
 
-pub fn heartbeat() -> Message {
+fn heartbeat() -> Message {
     Message::Consensus(ToConsensus::Heartbeat(Vec::new(), Default::default()))
 }
 
@@ -44,7 +44,8 @@ fn post(queue: &mut Queue, from: Payer) -> bool {
 
 /// One run, a millisecond after the posting, in which each message takes 10 µs, but those of `costly` take 1 ms.
 fn take_beside(queue: &mut Queue, costly: Option<Account>) -> Vec<Input> {
-    let (mut inputs, mut run) = (queue.take_own(), Run::giving_clients(2 * crate::pace::MOST_FOR_CLIENTS));
+    let (mut inputs, mut run) =
+        (queue.take_own(), Run::giving_clients(2 * crate::inbound::pace::MOST_FOR_CLIENTS));
     while let Some((payer, message)) = queue.next(Instant(Duration::from_millis(1)), &mut run) {
         inputs.push(Input::Message(payer.peer, message));
         run.took(Duration::from_micros(if Some(payer.account) == costly { 1000 } else { 10 }));
@@ -197,7 +198,7 @@ fn a_read_that_has_outwaited_its_client_is_dropped_and_holds_nothing_up() {
     let read = borsh::BorshDeserialize::deserialize_reader(&mut std::io::repeat(0)).unwrap();
     assert!(post_message(&mut queue, user(1, 1), Message::Reads(ToReads::Read(read)), 0));
     queue.push_gone(link(1));
-    let mut run = Run::giving_clients(2 * crate::pace::MOST_FOR_CLIENTS);
+    let mut run = Run::giving_clients(2 * crate::inbound::pace::MOST_FOR_CLIENTS);
     assert!(queue.next(Instant(Duration::from_millis(1)), &mut run).is_none());
     assert_eq!(run.dropped_reads, 1);
     assert!(matches!(take(&mut queue)[..], [Input::Gone(_)]));

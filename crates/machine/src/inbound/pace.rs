@@ -5,13 +5,13 @@
 
 use std::time::Duration;
 
-use keel_machine::{Instant, Part, Tick, TickMeter};
+use crate::{Instant, Part, Tick, TickMeter};
 
 /// The bounds of the time for reading clients in one pass. Handling them gets twice that, and so does writing to them.
-pub(crate) const MOST_FOR_CLIENTS: Duration = Duration::from_millis(1);
+pub const MOST_FOR_CLIENTS: Duration = Duration::from_millis(1);
 const LEAST_FOR_CLIENTS: Duration = Duration::from_micros(250);
 
-pub(crate) struct Pace {
+pub struct Pace {
     /// The part that runs on the loop.
     part: Part,
     meter: TickMeter,

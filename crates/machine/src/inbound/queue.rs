@@ -13,8 +13,8 @@ use std::collections::btree_map::Entry;
 use std::sync::Arc;
 use std::time::Duration;
 
-use keel_machine::admission::Account;
-use keel_machine::{Backlog, Input, Instant, Link, Next, Patience, Peer, Rota};
+use crate::admission::Account;
+use crate::{Backlog, Input, Instant, Link, Next, Patience, Peer, Rota};
 use keel_wire::{FRAME_BYTES, Lane, Message};
 
 /// The most that servers get in one run of inputs.
@@ -40,7 +40,7 @@ const FIRST_TURN: Duration = Duration::from_micros(10);
 /// pool full keep nobody else out.
 const LIGHT_GROUP_BYTES: usize = 256 * 1024;
 
-pub(crate) struct Queue {
+pub struct Queue {
     own: Vec<Input>,
     /// The messages of servers, and those of clients.
     classes: [Class; 2],
@@ -49,7 +49,7 @@ pub(crate) struct Queue {
 
 /// The sender of a message, and the account that is charged for it.
 #[derive(Clone, Copy)]
-pub(crate) struct Payer {
+pub struct Payer {
     pub peer: Peer,
     pub account: Account,
     pub is_limited: bool,
@@ -57,12 +57,12 @@ pub(crate) struct Payer {
 
 /// What a message counts as while it waits.
 #[derive(Clone, Copy)]
-pub(crate) struct Size {
+pub struct Size {
     lane: Lane,
     bytes: usize,
 }
 
-pub(crate) enum Content {
+pub enum Content {
     Ready(Box<Message>),
     /// Others hold shares of the message while they check its signatures. Until they are done, it holds up its line.
     Checking(Arc<Message>),
@@ -70,7 +70,7 @@ pub(crate) enum Content {
 
 /// One run of messages, as far as it has got.
 #[derive(Default)]
-pub(crate) struct Run {
+pub struct Run {
     for_clients: Duration,
     class: usize,
     /// What the class has had so far.
@@ -351,4 +351,4 @@ impl Payer {
 }
 
 #[cfg(test)]
-pub(crate) mod tests;
+mod tests;

@@ -7,27 +7,27 @@
 
 use std::time::Duration;
 
-use keel_machine::Rota;
-use keel_machine::admission::Account;
+use crate::Rota;
+use crate::admission::Account;
 use keel_wire::Lane;
 
 /// The time in one pass for votes, for all else of servers, and for clients.
-pub(super) type Budget = [Duration; 3];
+pub type Budget = [Duration; 3];
 
 const CLIENTS: usize = 2;
 
 const MS: Duration = Duration::from_millis(1);
 
 /// The time for reading clients in one pass, unless the thread's owner sets another.
-pub(super) const FOR_CLIENTS: Duration = MS;
+pub const FOR_CLIENTS: Duration = MS;
 
-pub(super) fn reading(for_clients: Duration) -> Budget {
+pub fn reading(for_clients: Duration) -> Budget {
     [MS, MS, for_clients]
 }
 
 /// Answers are larger than questions, and a proposal goes to many. If writing fell behind reading, the wait would be in
 /// the outboxes, where nothing stale is dropped.
-pub(super) fn writing(for_clients: Duration) -> Budget {
+pub fn writing(for_clients: Duration) -> Budget {
     [MS, 3 * MS, 2 * for_clients]
 }
 
@@ -36,7 +36,7 @@ const LEAST_STEP: Duration = Duration::from_micros(5);
 
 type Key = (Account, Lane);
 
-pub(super) struct Turns<T> {
+pub struct Turns<T> {
     classes: [Rota<Key, T>; 3],
     left: Budget,
     /// The class whose turn it is.
@@ -73,7 +73,7 @@ impl<T> Turns<T> {
     }
 
     /// Whose turn it is. `None` once the pass is over.
-    pub fn next(&mut self) -> Option<T> {
+    pub fn next_turn(&mut self) -> Option<T> {
         loop {
             if !self.left.get(self.class)?.is_zero()
                 && let Some((_, item)) = self.classes[self.class].pop()
@@ -95,7 +95,7 @@ impl<T> Turns<T> {
 
 #[cfg(test)]
 mod tests {
-    use keel_machine::admission::KnownUser;
+    use crate::admission::KnownUser;
     use keel_proof::{Hash, PublicKey, ServerId};
 
     use super::*;
@@ -118,7 +118,7 @@ mod tests {
             let mut is_waiting = true;
             while is_waiting {
                 turns.begin_pass(reading(FOR_CLIENTS));
-                while let Some(turn) = turns.next().filter(|_| steps < 100_000) {
+                while let Some(turn) = turns.next_turn().filter(|_| steps < 100_000) {
                     turns.took(step);
                     turn.inspect(|account| turns.push((*account, Lane::Batches), turn, step));
                     steps += usize::from(turn.is_some());
