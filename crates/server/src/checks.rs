@@ -1,4 +1,4 @@
-//! Checks users' signatures in batches, before the consensus part needs them.
+//! Checks users' signatures in batches, and hashes their content, before the consensus part needs them.
 //!
 //! The verifier caches the results, so the part repeats each check for the price of a lookup. No update waits for a
 //! batch to fill: a batch is what one pass has read, and the busier the server is, the less each check costs. The thread
@@ -15,9 +15,9 @@ use std::time::Duration;
 use keel_machine::admission::Account;
 use keel_machine::flow::BanList;
 use keel_machine::{Instant, Part, Peer, Rota};
-use keel_proof::limits::BATCH_ENTRIES;
+use keel_proof::limits::{BATCH_ENTRIES, INLINE_BYTES};
 use keel_proof::{Entry, Verifier};
-use keel_wire::Message;
+use keel_wire::{Inline, Message};
 use parking_lot::{Condvar, Mutex};
 
 use crate::world::World;
@@ -115,6 +115,9 @@ impl Checks {
         while let Some((sender, pieces)) = batch.pop_first() {
             let began = world.clock.instant();
             let checked = self.verifier.preverify(pieces.iter().flat_map(Piece::entries));
+            if checked.is_ok() {
+                pieces.iter().flat_map(Piece::contents).for_each(|content| _ = content.describe());
+            }
             let (now, payer) = (world.clock.instant(), pieces[0].payer);
             world.charge(payer, now.since(began));
             match (checked, sender) {
@@ -163,6 +166,12 @@ impl Unchecked {
 impl Piece {
     fn entries(&self) -> &[Entry] {
         &self.message.users_entries()[self.entries.clone()]
+    }
+
+    /// Content past the limit is left out, since it is refused unread.
+    fn contents(&self) -> impl Iterator<Item = &Inline> {
+        let contents = self.message.users_contents().get(self.entries.clone()).unwrap_or_default();
+        contents.iter().filter(|content| content.len() as u64 <= INLINE_BYTES)
     }
 }
 

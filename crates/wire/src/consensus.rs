@@ -6,10 +6,10 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use keel_proof::state::Mark;
 use keel_proof::{BatchSignature, EpochChange, Evidence, ProvenOrder, PublicKey, ServerId, SiteId, View};
 use keel_proof::{
-    Blob, Block, Certificate, Entry, Epoch, Hash, Height, Phase, Proof, QuorumCert, RequestKey, RingId,
-    VoteTarget,
+    Block, Certificate, Entry, Epoch, Hash, Height, Phase, Proof, QuorumCert, RequestKey, RingId, VoteTarget,
 };
 
+use crate::Inline;
 use crate::admin::{Cursor, Instruction};
 use crate::reads::Tip;
 use crate::{Lane, Tag};
@@ -66,7 +66,7 @@ pub struct ReplyTo {
 pub struct Update {
     pub entry: Entry,
     /// The request's inline content, or empty if it has none.
-    pub content: Blob,
+    pub content: Inline,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -144,7 +144,7 @@ pub enum ToMember {
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct FullBlock {
     pub block: Arc<Block>,
-    pub contents: Vec<Blob>,
+    pub contents: Vec<Inline>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]

@@ -9,6 +9,7 @@ pub mod outcomes;
 pub mod reads;
 pub mod reply;
 
+mod inline;
 mod lane;
 mod memory;
 mod tag;
@@ -21,6 +22,7 @@ use keel_proof::{Blob, Entry};
 
 use chunks::{Step, ToChunks, Transfer};
 use consensus::{ToConsensus, ToMember};
+pub use inline::Inline;
 pub use lane::Lane;
 pub use memory::memory_bytes;
 use reads::{ToMirror, ToReads};
@@ -90,6 +92,20 @@ impl Message {
             Self::Consensus(ToConsensus::Member {
                 message: ToMember::Propose { full_block, .. }, ..
             }) => &full_block.block.batch.entries,
+            _ => &[],
+        }
+    }
+
+    /// The content of each of those updates, as far as the sender has given it.
+    pub fn users_contents(&self) -> &[Inline] {
+        match self {
+            Self::Consensus(
+                ToConsensus::Submit { update, .. }
+                | ToConsensus::Member { message: ToMember::Forward { update, .. }, .. },
+            ) => std::slice::from_ref(&update.content),
+            Self::Consensus(ToConsensus::Member {
+                message: ToMember::Propose { full_block, .. }, ..
+            }) => &full_block.contents,
             _ => &[],
         }
     }

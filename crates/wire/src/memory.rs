@@ -67,6 +67,7 @@ mod tests {
         assert_is_counted((VersionNumber(0), Record::PolicyOrder(Blob::default())));
         assert_is_counted(Setting::Quota(None));
         assert_is_counted(Blob::default());
+        assert_is_counted(crate::Inline::default());
         assert_is_counted((String::new(), Blob::default()));
     }
 }

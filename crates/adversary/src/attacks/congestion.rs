@@ -100,7 +100,7 @@ impl Congestion {
         let entry = Entry { signed: request.sign(writer), receipts: Vec::new() };
         let (reply_to, update) = (
             ReplyTo { tag: Tag(0), ring, epoch: committee.epoch, mark: None },
-            Update { entry, content: Blob::default() },
+            Update { entry, content: Default::default() },
         );
         let submit = ToConsensus::Submit { reply_to, update, intent: Intent::Order };
         ctx.own.for_machine.push((from, Message::Consensus(submit)));
@@ -112,7 +112,8 @@ impl Congestion {
         let (junk, header) = (self.junk.clone()?, ctx.observer.snapshot(ring)?.certificate.header.clone());
         let to = ctx.accomplices(ring).into_iter().chain(ctx.victims(ring)).next()?;
         let (hash, batch) = (header.hash(), Batch { view: View(0), entries: Vec::new() });
-        let full_blocks = vec![FullBlock { block: Arc::new(Block { header, batch }), contents: vec![junk] }];
+        let full_blocks =
+            vec![FullBlock { block: Arc::new(Block { header, batch }), contents: vec![junk.into()] }];
         ctx.tell_member(to, ring, ToMember::Fetched { header: hash, full_blocks });
         Some(())
     }

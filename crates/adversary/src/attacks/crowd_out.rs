@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use keel_machine::{Instant, Peer};
-use keel_proof::{Blob, Entry, Hash, Op, PublicKey, Request, RingId};
+use keel_proof::{Entry, Hash, Op, PublicKey, Request, RingId};
 use keel_wire::Message;
 use keel_wire::consensus::{ToConsensus, ToMember, Update};
 
@@ -107,6 +107,6 @@ impl CrowdOut {
             op: Op::Share { grants },
         };
         let entry = Entry { signed: request.sign(identity), receipts: Vec::new() };
-        Some(Update { entry, content: Blob::default() })
+        Some(Update { entry, content: Default::default() })
     }
 }

@@ -14,7 +14,7 @@ use std::time::Duration;
 use keel_execution::Rules;
 use keel_machine::Peer;
 use keel_proof::state::State;
-use keel_proof::{Blob, Claim, Hash, Header, Phase, Position, RingId, ServerId, View, VoteTarget};
+use keel_proof::{Claim, Hash, Header, Phase, Position, RingId, ServerId, View, VoteTarget};
 use keel_wire::Message;
 use keel_wire::consensus::{FullBlock, ToMember, ViewChange, Vote};
 
@@ -142,7 +142,7 @@ impl Equivocate {
                 && !draft.is_closed()
                 && let Ok(outcome) = draft.push(entry.clone())
             {
-                contents.push(if outcome.is_applied() { content.clone() } else { Blob::default() });
+                contents.push(if outcome.is_applied() { content.clone() } else { Default::default() });
             }
         }
         let (block, executed) = draft.finish().ok()?;

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use keel_machine::{Instant, Part, Peer};
 use keel_proof::balance::{Load, Measurement, Observation};
-use keel_proof::{Blob, Entry, Epoch, Op, Request, RingId};
+use keel_proof::{Entry, Epoch, Op, Request, RingId};
 use keel_wire::Message;
 use keel_wire::consensus::{ToMember, Update};
 use keel_wire::reply::Reply;
@@ -65,7 +65,7 @@ fn report_to_catalog(ctx: &mut Ctx) -> Option<()> {
         op: Op::Observe(Box::new(observation)),
     };
     let entry = Entry { signed: request.sign(&context.identity), receipts: Vec::new() };
-    let update = Update { entry, content: Blob::default() };
+    let update = Update { entry, content: Default::default() };
     for member in ctx.victims(RingId::CATALOG) {
         ctx.tell_member(
             member,

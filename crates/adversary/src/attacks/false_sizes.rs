@@ -7,7 +7,7 @@ use std::sync::Arc;
 use keel_machine::Peer;
 use keel_proof::content::Content;
 use keel_proof::limits::{BATCH_ENTRIES, REQUEST_LIFETIME};
-use keel_proof::{Blob, Condition, Entry, Epoch, Header, Key, Op, Phase, Request, RingId, View};
+use keel_proof::{Condition, Entry, Epoch, Header, Key, Op, Phase, Request, RingId, View};
 use keel_wire::consensus::{FullBlock, ToMember};
 use keel_wire::{FRAME_BYTES, Message};
 
@@ -78,5 +78,5 @@ fn block_beside(observer: &Observer, view: View, real: &Header) -> Option<FullBl
         draft.push(Entry { signed: request.sign(&context.identity), receipts: Vec::new() }).ok()?;
     }
     let block = Arc::new(draft.finish().ok()?.0);
-    Some(FullBlock { block, contents: vec![Blob::default(); saves as usize] })
+    Some(FullBlock { block, contents: vec![Default::default(); saves as usize] })
 }

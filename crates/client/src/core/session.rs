@@ -226,6 +226,9 @@ impl SignedUpdate {
     pub fn update(&self) -> Update {
         let entry =
             Entry { signed: self.shared.signed.clone(), receipts: self.shared.receipts.lock().clone() };
-        Update { entry, content: self.request().inline_content().and(self.chunk()).unwrap_or_default() }
+        Update {
+            entry,
+            content: self.request().inline_content().and(self.chunk()).unwrap_or_default().into(),
+        }
     }
 }

@@ -230,7 +230,7 @@ impl World {
         let (tag, reply) = match message {
             Message::Consensus(ToConsensus::Submit { reply_to, update, .. }) => {
                 let query = Query::Outcome(update.entry.signed.request.request_key());
-                self.chunks.insert(Hash::of_bytes(&update.content), update.content);
+                self.chunks.insert(Hash::of_bytes(&update.content), update.content.blob());
                 let answer = self.advance(reply_to.ring, Some(update.entry)).answer(&query);
                 (reply_to.tag, Reply::Answer { answer, freshness: None, slice: None })
             }

@@ -380,7 +380,7 @@ mod tests {
 
     #[test]
     fn the_rings_with_the_most_orphans_give_them_up_so_that_all_fit_in_one_bound() {
-        let contents = vec![Blob::default(); 100_000];
+        let contents = vec![Default::default(); 100_000];
         let mut all = [20, 20, 2].map(|count| {
             let mut orphans = Orphans::new(ORPHAN_BYTES);
             for block in (0..count).map(|height| block(height, Hash::default())) {
@@ -397,7 +397,7 @@ mod tests {
     fn a_liar_that_spreads_its_orphans_over_many_rings_pushes_out_no_honest_block() {
         let ring_with = |supplier, content: &Blob| {
             let (mut orphans, block) = (Orphans::new(ORPHAN_BYTES), block(1, Hash::default()));
-            let (hash, contents) = (block.header.hash(), vec![content.clone()]);
+            let (hash, contents) = (block.header.hash(), vec![content.clone().into()]);
             orphans.insert(hash, FullBlock { block, contents }, Origin::Proposed, supplier, false);
             orphans
         };
@@ -413,7 +413,7 @@ mod tests {
     fn a_block_that_we_held_before_is_never_dropped_for_room() {
         let (mut orphans, own) = (Orphans::new(ORPHAN_BYTES), block(1000, Hash::default()));
         orphans.insert_own(own.header.hash(), Arc::clone(&own), ME, true);
-        let contents = vec![Blob::from(vec![0; 1 << 20])];
+        let contents = vec![vec![0; 1 << 20].into()];
         for block in (1..100).map(|height| block(height, Hash::default())) {
             let hash = block.header.hash();
             orphans.insert(

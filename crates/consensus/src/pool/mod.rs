@@ -487,7 +487,7 @@ fn subtract<Key: Ord>(totals: &mut BTreeMap<Key, usize>, key: Key, amount: usize
 
 #[cfg(test)]
 mod tests {
-    use keel_proof::{Blob, ClusterId, Condition, Entry, Hash, Key, Op, ProjectId, Request, SecretKey};
+    use keel_proof::{ClusterId, Condition, Entry, Hash, Key, Op, ProjectId, Request, SecretKey};
 
     use super::*;
 
@@ -503,7 +503,7 @@ mod tests {
         let (signer, key) = (SecretKey::from_seed([1; 32]), Key::new(ProjectId(1), "a"));
         let (cluster, author) = (ClusterId::default(), signer.public());
         let signed = Request { cluster, author, expires: Time(0), nonce: 0, key, op }.sign(&signer);
-        Update { entry: Entry { signed, receipts: Vec::new() }, content: Blob::default() }
+        Update { entry: Entry { signed, receipts: Vec::new() }, content: Default::default() }
     }
 
     /// Queues the update under a new nonce, if there is room.

@@ -8,7 +8,8 @@ use std::sync::Arc;
 use keel_execution::{ENTRY_WEIGHT, Error, Executed, Rules, weight};
 use keel_machine::{Action, Peer, Pinned, RareEvent, Write};
 use keel_proof::content::{ChunkId, Content};
-use keel_proof::{Block, Hash, Header, Height, Invalid, RingId, ServerId, side_by_side};
+use keel_proof::{Block, Hash, Header, Height, Invalid, RingId, ServerId};
+use keel_wire::Inline;
 use keel_wire::consensus::FullBlock;
 
 use super::serve_blocks::FETCH_BYTES;
@@ -33,9 +34,6 @@ const LEAST_UNVOUCHED_WEIGHT: usize = 1024 * 1024;
 
 /// A job takes no more blocks once it has this weight, since the vote on its first block waits for its last.
 const JOB_WEIGHT: usize = 512 * ENTRY_WEIGHT;
-
-/// A heavy block's content is hashed beside its execution, in pieces of this many saves.
-const CONTENTS_A_THREAD: usize = 256;
 
 /// The result of executing one orphan.
 pub(crate) struct Checked {
@@ -209,7 +207,7 @@ impl Replica {
         pin(ctx, self.ring(), &self.blocks.last().header, &block, &executed);
         self.prefetch_upkeep(ctx, &executed);
         for (index, chunk, _) in saved_inline(&block, &executed) {
-            ctx.out.push(Action::Write(Write::Chunk(chunk, contents[index].clone())));
+            ctx.out.push(Action::Write(Write::Chunk(chunk, contents[index].blob())));
         }
         ctx.log(self.ring(), ReplicaRecord::Block(block.clone()));
         let tip = BlockId { height: block.header.height, hash };
@@ -303,19 +301,11 @@ fn check(
     orphan: &Orphan,
 ) -> Result<Executed, Error> {
     let FullBlock { block, contents } = &orphan.full_block;
-    let execute = || match orphan.origin {
+    let executed = match orphan.origin {
         Origin::Vouched => rules.replay(header, state, block),
         Origin::Proposed | Origin::Fetched => rules.check(header, state, block),
-    };
-    let contents = &contents[..contents.len().min(block.batch.entries.len())];
-    let hash_contents = || side_by_side::map(contents, CONTENTS_A_THREAD, &|bytes| Content::of_chunk(bytes));
-    let (executed, contents) = if contents.len() < CONTENTS_A_THREAD / 2 {
-        (execute(), hash_contents())
-    } else {
-        side_by_side::join(execute, hash_contents)
-    };
-    let executed = executed?;
-    let whole =
-        saved_inline(block, &executed).all(|(index, _, content)| contents.get(index) == Some(&content));
+    }?;
+    let whole = saved_inline(block, &executed)
+        .all(|(index, _, content)| contents.get(index).map(Inline::describe) == Some(content));
     if whole { Ok(executed) } else { Err(Invalid::Content.into()) }
 }

@@ -11,7 +11,7 @@
 use std::time::Duration;
 
 use keel_machine::Instant;
-use keel_proof::{Blob, Entry, Op, Request, RequestKey, ServerId, SiteId};
+use keel_proof::{Entry, Op, Request, RequestKey, ServerId, SiteId};
 use keel_wire::consensus::{ToMember, Update};
 
 use super::Replica;
@@ -254,7 +254,7 @@ impl Replica {
         let entry = Entry { signed: request.sign(&ctx.context.identity), receipts: Vec::new() };
         self.broadcast(
             ctx,
-            ToMember::Forward { update: Update { entry, content: Blob::default() }, guaranteed: true },
+            ToMember::Forward { update: Update { entry, content: Default::default() }, guaranteed: true },
         );
     }
 }

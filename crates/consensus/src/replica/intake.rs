@@ -266,8 +266,7 @@ impl Replica {
         self.rules(ctx).admit(&update.entry, ctx.now.time)?;
         match update.entry.signed.request.inline_content() {
             Some(content)
-                if content.size == update.content.len() as u64
-                    && content.root == Hash::of_bytes(&update.content) =>
+                if content.size == update.content.len() as u64 && content == update.content.describe() =>
             {
                 Ok(())
             }

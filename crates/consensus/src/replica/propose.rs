@@ -10,7 +10,7 @@ use keel_execution::{Draft, ENTRY_WEIGHT, Error, Executed};
 use keel_machine::{IDLE_BLOCK_INTERVAL, Instant, idle_block_interval};
 use keel_proof::limits::{BATCH_BYTES, INLINE_BYTES};
 use keel_proof::map::MissingNode;
-use keel_proof::{Blob, Epoch, RequestKey, Time, View};
+use keel_proof::{Epoch, RequestKey, Time, View};
 use keel_wire::consensus::{FullBlock, ToMember, Update};
 
 use super::{Output, Replica};
@@ -279,7 +279,7 @@ fn fill(mut draft: Draft, updates: Vec<(RequestKey, Update)>) -> Result<Filled, 
         }
         match draft.push(entry) {
             Ok(outcome) if outcome.is_applied() => contents.push(content),
-            Ok(_) => contents.push(Blob::default()),
+            Ok(_) => contents.push(Default::default()),
             Err(Error::Invalid(_)) => invalid.push(request),
             Err(Error::Missing(missing)) => return Err(missing),
         }

@@ -82,7 +82,10 @@ impl Replica {
     /// A block with its inline content, read back from the disk. Content that we lack is left empty.
     pub(super) fn full_block(&self, ctx: &Ctx, block: &Arc<Block>) -> FullBlock {
         let content = |entry| read_inline(&*ctx.context.disk, entry).unwrap_or_default();
-        FullBlock { block: block.clone(), contents: block.batch.entries.iter().map(content).collect() }
+        FullBlock {
+            block: block.clone(),
+            contents: block.batch.entries.iter().map(content).map(Into::into).collect(),
+        }
     }
 }
 

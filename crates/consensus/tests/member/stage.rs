@@ -368,7 +368,7 @@ impl Stage {
     }
 
     pub fn submit_as(&mut self, entry: Entry, intent: Intent) {
-        self.submit_update(Update { entry, content: Blob::default() }, intent);
+        self.submit_update(Update { entry, content: Default::default() }, intent);
     }
 
     pub fn submit_update(&mut self, update: Update, intent: Intent) {

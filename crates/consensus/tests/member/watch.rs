@@ -572,7 +572,7 @@ fn a_request_is_guaranteed_only_if_all_of_it_fits_in_the_share() {
             let mut request = stage.peers.entry(1, stage.now.time, save).signed.request;
             request.key = Key::new(request.key.project, "inline");
             let entry = Entry { signed: request.sign(&key("identity", 1)), receipts: Vec::new() };
-            stage.submit_update(Update { entry, content: bytes.clone() }, Intent::Order);
+            stage.submit_update(Update { entry, content: bytes.clone().into() }, Intent::Order);
         }
         assert_eq!(guaranteed_forwards(&stage), guaranteed);
     }
@@ -798,7 +798,7 @@ fn leading_with_a_full_window() -> Stage {
 }
 
 fn proposes_if_forwarded(stage: &mut Stage, entry: &Entry, guaranteed: bool) -> bool {
-    let update = Update { entry: entry.clone(), content: Blob::default() };
+    let update = Update { entry: entry.clone(), content: Default::default() };
     stage.hear(1, ToMember::Forward { update, guaranteed });
     stage.run_for(MOMENT);
     stage.said().any(|message| {

@@ -2,9 +2,9 @@
 
 use std::collections::BTreeMap;
 
-use keel_proof::{Blob, Entry, RequestKey};
-use keel_wire::Message;
+use keel_proof::{Entry, RequestKey};
 use keel_wire::consensus::{FullBlock, ToConsensus, ToMember};
+use keel_wire::{Inline, Message};
 
 use crate::check::VoteMonitor;
 
@@ -26,8 +26,8 @@ impl Copies {
     }
 }
 
-fn contents(message: &Message) -> Vec<(&Entry, &Blob)> {
-    fn of_full_block(full_block: &FullBlock) -> impl Iterator<Item = (&Entry, &Blob)> {
+fn contents(message: &Message) -> Vec<(&Entry, &Inline)> {
+    fn of_full_block(full_block: &FullBlock) -> impl Iterator<Item = (&Entry, &Inline)> {
         full_block.block.batch.entries.iter().zip(&full_block.contents)
     }
     match message {

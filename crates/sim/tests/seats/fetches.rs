@@ -181,6 +181,7 @@ fn a_prepared_chain_is_fetched_though_a_liar_sends_junk_under_its_headers() {
     for junk in [0, 3 << 20].map(|bytes| vec![Blob::from(vec![0; bytes]); 2]) {
         let shape = Shape { orphan_bytes: 4 << 20, ..Shape::tolerating(1) };
         let mut sim = Sim::new(1, shape, Detail::Faults);
+        let junk = Vec::from_iter(junk.into_iter().map(keel_wire::Inline::from));
         let liar = leave_a_long_chain_uncertified(&mut sim, 6);
         let answers = Rc::new(RefCell::new(Vec::new()));
         let (caught, mark) = (Rc::clone(&answers), junk.clone());

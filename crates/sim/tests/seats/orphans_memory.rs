@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use keel_proof::{Batch, Blob, Block, Condition, Epoch, Hash, Header, Height, RingId, ServerId, View};
+use keel_proof::{Batch, Block, Condition, Epoch, Hash, Header, Height, RingId, ServerId, View};
 use keel_sim::{Ask, Detail, Node, Shape, Sim, Told};
 use keel_wire::consensus::{FullBlock, ToConsensus, ToMember};
 use keel_wire::{FRAME_BYTES, Message};
@@ -25,7 +25,7 @@ fn megabytes_held_after_orphans() -> u64 {
             let height = Height(told.certificate.header.height.0 + 500 + nth);
             let header = Header { height, parent: Hash::default(), ..told.certificate.header.clone() };
             let block = Arc::new(Block { header, batch: Batch::default() });
-            let full_block = FullBlock { block, contents: vec![Blob::default(); 2_000_000] };
+            let full_block = FullBlock { block, contents: vec![Default::default(); 2_000_000] };
             let message = ToMember::Propose { view: View(0), full_block };
             let bytes =
                 borsh::to_vec(&Message::Consensus(ToConsensus::Member { ring, epoch: Epoch(0), message }))

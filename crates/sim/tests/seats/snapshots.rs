@@ -58,7 +58,8 @@ fn pass_on_changes(sim: &mut Sim) {
             let (cluster, author, expires) =
                 (sim.directory.cluster, identity.public(), START_TIME + sim.now() + secs(30));
             let signed = Request { cluster, author, expires, nonce: 0, key: z.clone(), op }.sign(&identity);
-            let update = Update { entry: Entry { signed, receipts: Vec::new() }, content: Blob::default() };
+            let update =
+                Update { entry: Entry { signed, receipts: Vec::new() }, content: Default::default() };
             let reply_to =
                 ReplyTo { tag: Tag(u64::MAX / 8), ring, epoch: sim.committee(ring).epoch, mark: None };
             sim.inject_from_user(

@@ -209,11 +209,11 @@ pub fn founding() -> Founding {
 }
 
 pub fn update() -> Update {
-    Update { entry: entry(), content: blob() }
+    Update { entry: entry(), content: blob().into() }
 }
 
 pub fn full_block() -> FullBlock {
-    FullBlock { block: block(), contents: vec![blob()] }
+    FullBlock { block: block(), contents: vec![blob().into()] }
 }
 
 pub fn vote() -> Vote {

@@ -247,7 +247,10 @@ impl Messages {
         let (cluster, author, key) =
             (self.directory.cluster, self.author.public(), Key::new(self.project, path));
         let request = Request { cluster, author, expires: expiry(), nonce: self.tag().0, key, op };
-        Update { entry: Entry { signed: request.sign(&self.author), receipts: Vec::new() }, content }
+        Update {
+            entry: Entry { signed: request.sign(&self.author), receipts: Vec::new() },
+            content: content.into(),
+        }
     }
 
     fn save(&mut self, size: usize) -> Update {

@@ -222,7 +222,7 @@ structures! {
 wholes! {
     bool, u8, u16, u64, String, Intent, PublicKey, Attestation, Blob, Block, ChunkId, Content, Cursor, Echo, Epoch, Era, Term, Evidence, Freshness, Hash, Header,
     Height, Holdings, ProvenOrder, NodeId, Delegation, ProjectId, Proof, Purpose, Query, QuorumCert, Receipt, Report, RequestKey, RingId,
-    Errand, keel_proof::Signature, BatchSignature, ServerId, SignedRequest, Slice, Span, EpochChange, Tag, Time, View, ViewChange, Vote,
+    Errand, keel_wire::Inline, keel_proof::Signature, BatchSignature, ServerId, SignedRequest, Slice, Span, EpochChange, Tag, Time, View, ViewChange, Vote,
 }
 
 /// A certificate is visited as its `QuorumCert`, so that the forger can put a lock in its place, and the reverse.
