@@ -16,7 +16,7 @@ use keel_machine::inbound::queue::{Queue, Run};
 pub(crate) struct Driver {
     pub part: Part,
     machine: Box<dyn Machine>,
-    world: Arc<World>,
+    pub world: Arc<World>,
     actions: Vec<Action>,
     /// The answers to actions that were done at once.
     answers: VecDeque<Input>,

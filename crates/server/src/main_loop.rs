@@ -22,6 +22,9 @@ pub(crate) const LOOP_THREAD: &str = "loop";
 /// How late a sleep may end on an idle machine.
 const TIMER_SLACK: Duration = Duration::from_micros(150);
 
+/// How often the other parts are woken for inputs that can wait. It needs no timer, since heartbeats bring passes.
+const ROUTINE_SPACING: Duration = Duration::from_millis(50);
+
 pub(crate) fn start(sockets: Sockets, driver: Driver, stop: mpsc::Sender<Error>) -> Result<(), Error> {
     let part = format!("{:?}", driver.part).to_lowercase();
     let life = move || {
@@ -34,6 +37,7 @@ pub(crate) fn start(sockets: Sockets, driver: Driver, stop: mpsc::Sender<Error>)
 fn run(mut sockets: Sockets, mut driver: Driver) {
     let (mut pace, clock) = (Pace::new(driver.part), Clock::start());
     let (mut next_pass, mut busy) = (Instant::now(), Duration::ZERO);
+    let mut next_routine = next_pass;
     loop {
         while sockets.rest(next_pass) {
             let woke = Instant::now();
@@ -51,6 +55,10 @@ fn run(mut sockets: Sockets, mut driver: Driver) {
         finish(&mut sockets, &mut driver);
         let run = driver.run(pace.for_clients());
         sockets.write();
+        if next_routine <= began {
+            next_routine = began + ROUTINE_SPACING;
+            driver.world.parts.wake_all();
+        }
 
         let (ended, of_clients) = (Instant::now(), sockets.take_time_of_clients() + run.of_clients);
         if let Some(tick) =

@@ -54,6 +54,19 @@ impl Parts {
         }
     }
 
+    /// Queues an input that is not worth a thread's waking. The part still gets it before any later input or poll.
+    pub fn post_quietly(&self, part: Part, input: Input) {
+        if let Some(inputs) = self.get(part) {
+            inputs.queue.lock().tell(input);
+        }
+    }
+
+    /// Wakes the threads that have any input, even one that was [posted quietly](Self::post_quietly).
+    pub fn wake_all(&self) {
+        let waiting = self.iter().filter(|inputs| inputs.queue.lock().has_work());
+        waiting.filter_map(|inputs| inputs.thread.get()).for_each(Thread::unpark);
+    }
+
     /// Wakes the parts that have new inputs. The loop takes its own at its next tick.
     pub fn wake(&self) {
         for inputs in self.iter().filter(|it| it.has_news.load(SeqCst) && it.has_news.swap(false, SeqCst)) {

@@ -6,7 +6,7 @@ use std::time::Duration;
 use keel_machine::admission::Admission;
 use keel_machine::{Action, Event, Input, Notice, Part, Peer, RareEvent};
 use keel_net::{Frame, Network};
-use keel_proof::{Invalid, RingId, ServerId};
+use keel_proof::{Block, Invalid, RingId, ServerId};
 use keel_store::Store;
 use keel_wire::consensus::ToConsensus;
 use keel_wire::{Lane, Message};
@@ -70,7 +70,11 @@ impl World {
                 if to == Part::Chunks {
                     self.propagation.observe(&event);
                 }
-                self.parts.post(to, Input::Event(event));
+                if to == Part::Chunks && is_routine(&event) {
+                    self.parts.post_quietly(to, Input::Event(event));
+                } else {
+                    self.parts.post(to, Input::Event(event));
+                }
             }
             Action::Write(write) => self.store.write(part, write),
             Action::Sync(ticket) => self.store.sync(part, ticket),
@@ -126,4 +130,12 @@ impl World {
             }
         }
     }
+}
+
+/// Whether the chunks part need only take note of this event, as it does of nearly every certificate.
+fn is_routine(event: &Event) -> bool {
+    let is_plain = |block: &Arc<Block>| {
+        block.header.handover.is_none() && block.batch.entries.iter().all(|entry| entry.receipts.is_empty())
+    };
+    matches!(event, Event::Certified { blocks, .. } if !blocks.is_empty() && blocks.iter().all(is_plain))
 }
