@@ -17,7 +17,7 @@ from primitives import blake3, decode_point, has_small_order, is_signed
 PAGE = Path(__file__).parent.parent / "docs" / "certificate.md"
 NUMBERS = {"u8": 1, "u16": 2, "u32": 4, "u64": 8, "u128": 16}
 ARRAYS = {"Hash": 32, "PublicKey": 32, "Signature": 64}
-FILES, HISTORY, PINNED = 1, 2, 12
+FILES, HISTORY, DELETED, PINNED = 1, 2, 11, 12
 
 
 class Invalid(Exception):
@@ -267,7 +267,7 @@ def look_up(answer, project, path, number=None):
         require(found, "the state has no such version")
         return decode("Version", found)
 
-    latest = version(path, FILES)
+    latest = version(path, FILES, DELETED)
     if number in (None, latest.number):
         return latest
     count = number % 10**9

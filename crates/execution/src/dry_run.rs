@@ -15,7 +15,7 @@ impl Rules {
     pub fn dry_run(&self, parent: &Header, state: &State, entry: &Entry) {
         let request = &entry.signed.request;
         let is_cheap = matches!(
-            request.op.unguarded(),
+            request.op.unguarded().plain(),
             Op::Save { .. }
                 | Op::Delete { .. }
                 | Op::Move(_)

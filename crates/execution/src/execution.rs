@@ -88,7 +88,7 @@ pub(crate) fn require(holds: bool, otherwise: Refusal) -> Step {
 /// operation applied, so no server can inflate the count.
 fn is_file_update(op: &Op) -> bool {
     matches!(
-        op,
+        op.plain(),
         Op::Save { .. } | Op::Delete { .. } | Op::Call(_) | Op::Move(_) | Op::Stage(_) | Op::Publish(_)
     )
 }
@@ -240,7 +240,8 @@ impl Execution {
     pub(crate) fn operate(&mut self, id: RequestId, request: &Request) -> Step<Outcome> {
         self.request = Some(id);
         require(!self.rules.postpones(&request.op), Refusal::Provisional)?;
-        match &request.op {
+        match request.op.plain() {
+            Op::Extending(_) => return Err(Refusal::Invalid.into()),
             Op::Save { condition, content, metadata } => {
                 self.authorize_write(request)?;
                 return self.write(id, request, Write::save(*condition, *content, metadata));
@@ -354,7 +355,7 @@ impl Execution {
     /// block that never reads the hashed state which it began with, as upkeep and splits do.
     pub(crate) fn can_defer_hashing_into(&self, next: &Block) -> Result<bool, MissingNode> {
         let is_plain = |entry: &Entry| {
-            matches!(entry.signed.request.op, Op::Save { .. } | Op::Delete { .. } | Op::Call(_))
+            matches!(entry.signed.request.op.plain(), Op::Save { .. } | Op::Delete { .. } | Op::Call(_))
         };
         Ok(self.successors.is_empty()
             && self.requeued.is_empty()

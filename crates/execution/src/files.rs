@@ -6,6 +6,7 @@ use keel_proof::{Condition, Metadata, Outcome, ProjectId, Refusal, Request, Requ
 use keel_proof::{Version, VersionNumber};
 
 use crate::execution::{Execution, Step};
+use crate::overlaps;
 
 /// What a request asks a file's next version to be.
 pub(crate) struct Write {
@@ -52,7 +53,8 @@ impl Execution {
             // The catalog's history shows who administered what, so no limit ever drops a version from it.
             self.state.add_version(key, previous.as_ref(), &version)?;
         } else {
-            self.supersede(key, previous.as_ref(), &version, upload.as_ref())?;
+            let overlap = overlaps::proven(request, previous.as_ref(), &version);
+            self.supersede(key, previous.as_ref(), &version, overlap, upload.as_ref())?;
         }
         Ok(Outcome::Saved(version.number))
     }

@@ -29,6 +29,7 @@ mod import;
 mod invitations;
 mod join;
 mod moves;
+mod overlaps;
 mod pins;
 mod project_changes;
 mod proven_order;

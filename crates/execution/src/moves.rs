@@ -39,7 +39,7 @@ impl Execution {
         }
         let (mut ledger, mut replacements) = (self.ledger(project)?, Vec::new());
         for (key, previous, version) in &writes {
-            replacements.push(self.plan_replacement(&mut ledger, key, previous.as_ref(), version)?);
+            replacements.push(self.plan_replacement(&mut ledger, key, previous.as_ref(), version, None)?);
         }
         self.apply_replacements(project, ledger, replacements)?;
         self.state.note_move(project, self.time)?;

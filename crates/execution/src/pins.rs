@@ -48,6 +48,7 @@ impl Execution {
             return Ok(None);
         }
         ledger.snapshots.unpin(&version);
+        self.uncount_old(&mut ledger, key, &version)?;
         self.ledgers.insert(key.project, ledger);
         self.release(SnapshotTotals::cost(&version));
         self.state.unpin(key, number).map(|()| Some(version))

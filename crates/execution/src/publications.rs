@@ -11,7 +11,7 @@ use keel_proof::limits::{OPEN_PUBLICATIONS, PUBLICATION_IDLE, PUBLISHED_CHANGES,
 use keel_proof::map::MissingNode;
 use keel_proof::publication::{Publication, Publish, Stage};
 use keel_proof::state::{Chore, ChoreKind, StagedChange};
-use keel_proof::{Key, Ledger, ProjectId, Refusal, Request, RequestId, Right, StackInfo};
+use keel_proof::{Key, Ledger, ProjectId, Refusal, Request, RequestId, Right, StackInfo, records};
 
 use crate::execution::{Execution, Step, require};
 
@@ -32,7 +32,16 @@ impl Execution {
         self.end_publications(project, &mut ledger, |it| is_replaced(it) || Some(it) == idlest)?;
 
         let (mut open, touched) = (self.state.publications(project)?, self.steady_time());
-        open.push(Publication { id, author, folder, touched, changes: 0, bytes: 0, record_bytes: 0 });
+        open.push(Publication {
+            id,
+            author,
+            folder,
+            touched,
+            changes: 0,
+            bytes: 0,
+            record_bytes: 0,
+            counted_records: 0,
+        });
         self.state.set_publications(project, &open)?;
         if !std::mem::replace(&mut ledger.is_publishing, true) {
             self.queue_check_of_publications(project)?;
@@ -55,7 +64,11 @@ impl Execution {
             publication.changes <= PUBLISHED_CHANGES && publication.record_bytes <= PUBLISHED_RECORD_BYTES;
         require(fits, Refusal::TooMuchToPublish)?;
         let before = self.ledger(project)?;
-        let ledger = Ledger { live_bytes: before.live_bytes.saturating_add(Ledger::cost(&staged)), ..before };
+        let mut ledger =
+            Ledger { live_bytes: before.live_bytes.saturating_add(Ledger::cost(&staged)), ..before };
+        let counted = records::of_staged(key.path.len(), &staged);
+        publication.counted_records += counted;
+        ledger.records.count(counted);
         self.require_room(project, &before, &ledger)?;
 
         self.state.stage(project, &publication, name, &staged)?;
@@ -76,15 +89,17 @@ impl Execution {
         require(changes.len() == publication.changes as usize, Refusal::Outdated)?;
         let (mut ledger, mut replacements) = (self.ledger(project)?, Vec::with_capacity(changes.len()));
         ledger.live_bytes = ledger.live_bytes.saturating_sub(publication.bytes);
+        ledger.records.uncount(publication.counted_records);
         for StagedChange { key, latest, staged } in &mut changes {
             // Rule T6: the new number would say that the bytes were stored in this era.
             require(staged.number.era() == publish.era, Refusal::Overtaken)?;
             staged.number = self.number_after(latest.as_ref())?;
             staged.stack = StackInfo::after(latest.as_ref(), ledger.settings.versioning);
             (staged.request, staged.time, staged.born) = (id, self.time, self.born());
-            replacements.push(self.plan_replacement(&mut ledger, key, latest.as_ref(), staged)?);
+            replacements.push(self.plan_replacement(&mut ledger, key, latest.as_ref(), staged, None)?);
         }
-        // The content counts already, so the quota refuses nothing from here on.
+        // All but deletes of absent files count already. Nothing may be refused after this.
+        self.require_room(project, &self.ledger(project)?, &ledger)?;
         self.state.unstage(project, &publication)?;
         self.state.set_publications(project, &others)?;
         self.apply_replacements(project, ledger, replacements)?;
@@ -117,6 +132,7 @@ impl Execution {
             if self.rules.committee.range.contains(&Key::new(project, &publication.folder)) {
                 self.state.unstage(project, publication)?;
                 ledger.live_bytes = ledger.live_bytes.saturating_sub(publication.bytes);
+                ledger.records.uncount(publication.counted_records);
                 self.release(publication.bytes);
             }
         }

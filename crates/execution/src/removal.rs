@@ -112,7 +112,7 @@ impl Execution {
         self.ledgers.insert(project, Ledger::default());
         self.state.clear_project(project)?;
         if self.follows(Ruleset::SECOND) {
-            self.state.clear_snapshots_and_publications(project)?;
+            self.state.clear_later_sections(project)?;
         }
         Ok(self.state.set_note(Note::Owners(project), &0_u64)?)
     }

@@ -10,9 +10,10 @@
 //! - A ledger is written once for each batch, however many of its project's files changed.
 
 use keel_proof::map::MissingNode;
+use keel_proof::overlap::Overlap;
 use keel_proof::state::Note;
 use keel_proof::upload::Upload;
-use keel_proof::{Key, Ledger, ProjectId, Refusal, Request, Right, Version, VersionNumber};
+use keel_proof::{Key, Ledger, ProjectId, Refusal, Request, Right, Ruleset, Version, VersionNumber, records};
 
 use crate::execution::{Execution, Step, require};
 
@@ -20,6 +21,7 @@ use crate::execution::{Execution, Step, require};
 /// refusal changes nothing.
 pub(crate) struct Replacement<'a> {
     key: &'a Key,
+    previous: Option<&'a Version>,
     version: &'a Version,
     /// The version that was the latest, if it goes into the history.
     kept: Option<&'a Version>,
@@ -29,6 +31,7 @@ pub(crate) struct Replacement<'a> {
     surplus: Option<Version>,
     /// The versions that would be dropped, if no snapshot had them.
     pinned: Vec<Version>,
+    overlaps: Vec<Overlap>,
     released_bytes: u64,
 }
 
@@ -40,10 +43,11 @@ impl Execution {
         key: &Key,
         previous: Option<&Version>,
         version: &Version,
+        overlap: Option<Overlap>,
         completes: Option<&Upload>,
     ) -> Step {
         let mut ledger = self.ledger(key.project)?;
-        let replacement = self.plan_replacement(&mut ledger, key, previous, version)?;
+        let replacement = self.plan_replacement(&mut ledger, key, previous, version, overlap)?;
         completes.iter().for_each(|upload| ledger.remove_upload(upload));
         self.apply_replacements(key.project, ledger, [replacement])?;
         if let Some(upload) = completes {
@@ -60,6 +64,7 @@ impl Execution {
         key: &'a Key,
         previous: Option<&'a Version>,
         version: &'a Version,
+        overlap: Option<Overlap>,
     ) -> Step<Replacement<'a>> {
         let keep_versions = ledger.settings.keep_versions;
         // A restoration is dropped, since the version that it stands for is in the history already.
@@ -79,8 +84,12 @@ impl Execution {
         ledger.replace_latest(previous, version);
         kept.iter().for_each(|kept| ledger.add_old(kept));
         surplus.iter().for_each(|surplus| ledger.remove_old(surplus));
-        let (mut pinned, mut released_bytes) = (Vec::new(), 0_u64);
-        for dropped in surplus.iter().chain(previous.filter(|_| kept.is_none())) {
+        let path = key.path.len();
+        let name = if version.is_of_first_rules() { 0 } else { records::of_entry(path) };
+        let aged = |previous| records::of_old(path, previous) - records::of_latest(path, previous);
+        ledger.records.count(previous.map_or(name, aged) + records::of_latest(path, version));
+        let (mut pinned, mut gone, mut released_bytes) = (Vec::new(), [None; 2], 0_u64);
+        for (dropped, gone) in surplus.iter().chain(previous.filter(|_| kept.is_none())).zip(&mut gone) {
             if self.is_in_a_snapshot(ledger, key, dropped)? {
                 ledger.snapshots.pin(dropped);
                 pinned.push(
@@ -88,9 +97,12 @@ impl Execution {
                 );
             } else if !dropped.is_restoration() {
                 released_bytes = released_bytes.saturating_add(dropped.size());
+                ledger.records.uncount(records::of_old(path, dropped));
+                *gone = Some(dropped.number);
             }
         }
-        Ok(Replacement { key, version, kept, restored, surplus, pinned, released_bytes })
+        let overlaps = self.plan_overlaps(ledger, key, overlap, gone.into_iter().flatten())?;
+        Ok(Replacement { key, previous, version, kept, restored, surplus, pinned, overlaps, released_bytes })
     }
 
     /// Applies all of the replacements that `ledger` counts, or none if together they exceed the quota.
@@ -103,8 +115,20 @@ impl Execution {
         self.require_room(project, &self.ledger(project)?, &ledger)?;
         let replacements = replacements.as_ref();
         self.note_writes(project, &mut ledger, replacements.iter().map(|it| it.key))?;
-        for Replacement { key, version, kept, restored, surplus, pinned, released_bytes } in replacements {
-            self.state.add_version(key, None, version)?;
+        for Replacement {
+            key,
+            previous,
+            version,
+            kept,
+            restored,
+            surplus,
+            pinned,
+            overlaps,
+            released_bytes,
+        } in replacements
+        {
+            self.state.replace_latest(key, *previous, version)?;
+            overlaps.iter().try_for_each(|overlap| self.state.set_overlap(key, overlap))?;
             restored.iter().try_for_each(|restored| self.state.set_old_version(key, restored))?;
             self.state.change_history(key, *kept, surplus.as_ref().map(|surplus| surplus.number))?;
             pinned.iter().try_for_each(|pinned| self.state.pin(key, pinned))?;
@@ -155,20 +179,41 @@ impl Execution {
     ) -> Result<Option<Version>, MissingNode> {
         let Some(version) = self.state.old_version(key, number)? else { return Ok(None) };
         let mut ledger = self.ledger(key.project)?;
+        let before = ledger.bytes();
         ledger.remove_old(&version);
         let mut released = version.size();
         if !self.rules.committee.range.contains(key) {
             // This key went to the other half of a split, which expires the version too. The freed room belongs to
             // that half.
-            self.shed_share(&mut ledger, key, Ledger::cost(&version))?;
+            ledger.records.uncount(records::of_old(key.path.len(), &version));
+            self.state.shed_overlap(&mut ledger, key, number)?;
+            let freed = if self.follows(Ruleset::SECOND) {
+                before.saturating_sub(ledger.bytes())
+            } else {
+                Ledger::cost(&version)
+            };
+            self.shed_share(&mut ledger, key, freed)?;
         } else if self.is_in_a_snapshot(&ledger, key, &version)? {
             ledger.snapshots.pin(&version);
             self.state.pin(key, &version)?;
             released = 0;
+        } else {
+            self.uncount_old(&mut ledger, key, &version)?;
         }
         self.ledgers.insert(key.project, ledger);
         self.release(released);
         self.state.change_history(key, None, Some(number)).map(|()| Some(version))
+    }
+
+    /// Rules W19 and W20, for an old or a pinned version that is no longer kept anywhere.
+    pub(crate) fn uncount_old(
+        &mut self,
+        ledger: &mut Ledger,
+        key: &Key,
+        version: &Version,
+    ) -> Result<(), MissingNode> {
+        ledger.records.uncount(records::of_old(key.path.len(), version));
+        self.end_overlaps(ledger, key, version)
     }
 
     pub(crate) fn ledger(&self, project: ProjectId) -> Result<Ledger, MissingNode> {

@@ -6,7 +6,7 @@
 //! replaced.
 
 use keel_proof::call::Effect;
-use keel_proof::{Outcome, Refusal, Request, RequestId, Right, Version, VersionNumber};
+use keel_proof::{Outcome, Refusal, Request, RequestId, Right, Version, VersionNumber, records};
 
 use crate::execution::{Execution, Step, require};
 use crate::files::conflict_with;
@@ -42,9 +42,11 @@ impl Execution {
         let restoration = old.iter().fold(restoration, Version::taken_from);
         let mut ledger = self.ledger(key.project)?;
         ledger.replace_latest(Some(latest), &restoration);
+        ledger.records.uncount(records::of_latest(key.path.len(), latest));
+        self.end_overlaps(&mut ledger, key, latest)?;
         self.note_writes(key.project, &mut ledger, [key].into_iter())?;
         self.ledgers.insert(key.project, ledger);
-        self.state.add_version(key, None, &restoration)?;
+        self.state.replace_latest(key, Some(latest), &restoration)?;
         if latest.is_restoration() {
             self.drop_old_version(key, latest.original_number())?;
         } else {

@@ -69,8 +69,8 @@ impl Execution {
         // A later ring may have an older one of this name, which the first ring has lost.
         self.forget_snapshot(project, &take.name)?;
         let id = SnapshotId { name: take.name.clone(), request: id };
-        self.state
-            .add_snapshot(project, &Snapshot { id, author: request.author, time, height: self.born() })?;
+        let (author, serial) = (request.author, self.state.serial()?);
+        self.state.add_snapshot(project, &Snapshot { id, author, time, height: self.born(), serial })?;
         let mut ledger = self.ledger(project)?;
         ledger.snapshots.count += 1;
         self.ledgers.insert(project, ledger);

@@ -1,7 +1,7 @@
 //! Rule E5: how a ring goes on to a later [`Ruleset`].
 
 use keel_proof::map::MissingNode;
-use keel_proof::{Committee, Epoch, Refusal, Request, Ruleset};
+use keel_proof::{Committee, Epoch, Refusal, Request, RingId, Ruleset};
 
 use crate::execution::{Execution, Step, require};
 
@@ -21,6 +21,9 @@ impl Execution {
     pub(crate) fn upgrade_to_second(&mut self) -> Result<(), MissingNode> {
         self.split_projects()?.into_iter().try_for_each(|project| self.forget_divisions(project))?;
         self.doubt_shares()?;
+        if self.parent.updates > 0 && self.rules.committee.ring != RingId::CATALOG {
+            self.queue_old_deletes(self.rules.committee.range.start.clone())?;
+        }
         Ok(())
     }
 }

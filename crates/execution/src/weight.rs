@@ -37,7 +37,7 @@ const PUBLISHED_SAVES: usize = 64;
 
 pub fn weight(entry: &Entry) -> usize {
     let request = &entry.signed.request;
-    let per_byte = match request.op {
+    let per_byte = match request.op.plain() {
         // Most of these requests' bytes are metadata, which is only stored.
         Op::Save { .. } | Op::Delete { .. } | Op::Call(_) | Op::Move(_) | Op::Stage(_) => 1,
         // The ring also notes when each key's right was decided.
@@ -47,7 +47,7 @@ pub fn weight(entry: &Entry) -> usize {
     let content = request.inline_content().map_or(0, |content| content.size as usize);
     let moved = if let Op::Move(moves) = &request.op { moves.len() } else { 0 };
     let published = if let Op::Publish(publish) = &request.op { publish.changes as usize } else { 0 };
-    let call = if let Op::Call(call) = &request.op { weight_of_call(call) } else { 0 };
+    let call = if let Op::Call(call) = request.op.plain() { weight_of_call(call) } else { 0 };
     ENTRY_WEIGHT
         + call
         + moved * MOVE_WEIGHT

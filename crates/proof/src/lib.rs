@@ -57,7 +57,8 @@ pub use files::request::{Condition, Entry, Op, Outcome, Refusal, Request, Reques
 pub use files::save_proof::{ProvenSave, SaveProof};
 pub use files::version::{Metadata, Restored, StackInfo, Version, Versioning};
 pub use files::{
-    call, citation, first_rules, guard, propagation, publication, removal, room, snapshot, upload,
+    call, citation, first_rules, guard, overlap, propagation, publication, records, removal, room, snapshot,
+    upload,
 };
 pub use ids::{
     ClusterId, Epoch, Era, Height, ProjectId, RequestId, RingId, Ruleset, ServerId, SiteId, Term,

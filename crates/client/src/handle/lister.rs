@@ -107,7 +107,7 @@ impl<'a> Lister<'a> {
         let header = &page.certificate.header;
         // An earlier state is one moment already.
         if self.user.earlier().is_none() {
-            self.fixed.get_or_insert_with(|| (Moment::of(header), header.range.clone()));
+            self.fixed.get_or_insert_with(|| (Moment::of(header, &page.proof), header.range.clone()));
         }
         self.has_read = true;
         self.in_doubt.take_if(|_| !page.items.is_empty());

@@ -5,8 +5,9 @@ use std::time::Duration;
 
 use keel_proof::call::Action;
 use keel_proof::catalog::{Fact, announcement_key};
+use keel_proof::limits::METADATA_BYTES;
 use keel_proof::room::{Account, GiveCredit, HoldRoom, PartName, Settling, ShowAccount, Standing};
-use keel_proof::{Found, Key, Ledger, Op, Outcome, ProjectId, Query, Refusal, Request};
+use keel_proof::{Found, Key, Ledger, Op, Outcome, ProjectId, Query, Refusal, Request, records};
 use tokio::time::{Instant, sleep};
 
 use super::User;
@@ -45,9 +46,11 @@ impl User {
     /// As [`Self::make_room_for`], and has the ring keep the room for this request (rule W12). Losing the room to another
     /// writer before that costs no successor, so this tries for as long as the project has the room.
     pub(super) async fn hold_room_for(&self, request: &Request) -> Result<bool, Error> {
+        let records =
+            self.ledger_at(&request.key, Recency::NEVER_BACKWARD).await.map_err(room_elsewhere)?.records;
+        let bytes = share_for(request)(&Ledger { records, ..Ledger::default() }) - records.counted();
         let hold = || {
-            let hold =
-                HoldRoom { request: request.request_key(), bytes: share_for(request)(&Ledger::default()) };
+            let hold = HoldRoom { request: request.request_key(), bytes };
             self.prepare(request.key.clone(), Op::HoldRoom(hold))
         };
         let (began, mut pause) = (Instant::now(), Duration::ZERO);
@@ -255,11 +258,20 @@ fn share_for(request: &Request) -> impl Fn(&Ledger) -> u64 {
         Op::Move(moves) => moves.iter().map(|moved| moved.content.size).fold(0, u64::saturating_add),
         _ => request.content().map_or(0, |content| content.size),
     };
+    let name_and_version =
+        |path: &str, metadata| records::of_entry(path.len()) + records::of_entry(path.len() + metadata);
+    let names = match &request.op {
+        Op::Move(moves) => moves.iter().map(|moved| name_and_version(&moved.to, METADATA_BYTES)).sum(),
+        _ => name_and_version(&request.key.path, request.metadata().map_or(0, records::metadata_bytes)),
+    };
+    let shared = request.common_start().zip(request.content()).map_or(0, |(start, new)| start.saving(new));
     let adds_record = matches!(&request.op, Op::Call(call)
         if matches!(call.action, Action::BeginUpload { .. } | Action::SavePart { .. }));
     move |ledger: &Ledger| {
-        let records = if adds_record { ledger.upload_records.saturating_add(1) } else { 0 };
-        ledger.bytes().saturating_add(bytes).max(Ledger::allowance_for_records(records))
+        let (records, mut after) =
+            (if adds_record { ledger.upload_records.saturating_add(1) } else { 0 }, *ledger);
+        after.records.count(if adds_record { 0 } else { names });
+        after.bytes().saturating_add(bytes.saturating_sub(shared)).max(Ledger::allowance_for_records(records))
     }
 }
 

@@ -128,6 +128,10 @@ impl Outgoing {
         self.0.bytes.len() as u64
     }
 
+    pub fn chunk(&self) -> &Chunk {
+        &self.0
+    }
+
     pub fn into_chunk(self) -> Chunk {
         self.0
     }

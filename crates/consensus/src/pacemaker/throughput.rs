@@ -57,7 +57,8 @@ impl Throughput {
 
 fn is_by_a_writer(Request { author, key, op, .. }: &Request, outcome: &Outcome, executed: &Executed) -> bool {
     // Only a writer gets these past a refusal, which spares nearly all requests the lookup.
-    let is_file_update = matches!(op, Op::Save { .. } | Op::Delete { .. } | Op::Call(_) | Op::Move(_));
+    let is_file_update =
+        matches!(op.plain(), Op::Save { .. } | Op::Delete { .. } | Op::Call(_) | Op::Move(_));
     is_file_update && !matches!(outcome, Outcome::Refused(_))
         || executed.state.is_writer(key.project, author) == Ok(true)
 }

@@ -5,7 +5,7 @@ use std::time::Duration;
 use keel_proof::content::Content;
 use keel_proof::limits::{OPEN_PUBLICATIONS, PUBLICATION_IDLE, PUBLISHED_CHANGES};
 use keel_proof::publication::{Publish, Stage};
-use keel_proof::state::{Bookmark, Moment};
+use keel_proof::state::Bookmark;
 use keel_proof::*;
 
 use crate::ring::*;
@@ -31,7 +31,7 @@ impl Ring {
         ring
     }
 
-    fn begin_publication(&mut self, author: u32, folder: &str) -> RequestId {
+    pub fn begin_publication(&mut self, author: u32, folder: &str) -> RequestId {
         let entry = self.entry(author, file(folder), Op::BeginPublication);
         let id = entry.signed.request.id();
         assert_eq!(self.submit(entry), DONE);
@@ -59,7 +59,7 @@ fn u3_nothing_shows_until_everything_does() {
     assert_eq!([2, 4].map(|count| ring.run(OWNER, file("d/"), publish(id, count))), [OUTDATED; 2]);
     assert_eq!((ring.present_files(), ring.counted().bytes()), (old, 33));
 
-    let (moment, updates) = (Moment::of(&ring.tip.header), ring.tip.header.updates);
+    let (moment, updates) = (ring.moment(), ring.tip.header.updates);
     assert_eq!([0, 1].map(|_| ring.run(OWNER, file("d/"), publish(id, 3))), [DONE, OVERTAKEN]);
     assert_eq!(ring.present_files(), sized(&[("d/a", 10), ("d/z", 20)]));
     assert_eq!((ring.numbers("d/a"), ring.counted().bytes(), ring.kept_contents().len()), (vec![2], 30, 2));

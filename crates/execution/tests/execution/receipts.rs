@@ -9,7 +9,7 @@ use crate::ring::*;
 const LARGE: Content = Content { size: INLINE_BYTES + 1, root: Hash([1; 32]), depth: 0 };
 
 /// Leases that end now.
-fn receipts(ring: &Ring, project: ProjectId, content: Content, servers: &[u32]) -> Vec<Receipt> {
+pub fn receipts(ring: &Ring, project: ProjectId, content: Content, servers: &[u32]) -> Vec<Receipt> {
     let (committee, expires) = (&ring.rules.committee, ring.time);
     let statement = committee.statement(Claim::Receipt { project, content, expires });
     let receipt = |n: &u32| Receipt {

@@ -79,7 +79,8 @@ fn a_version_is_kept_for_thirty_days_after_it_was_replaced_and_the_latest_for_ev
     assert_eq!(ring.numbers("a"), [3, 2]);
     (0..9).for_each(|_| ring.beat(100 * DAY));
     assert_eq!(ring.numbers("a"), [3]);
-    assert_eq!(ring.ledger(), Ledger { files: 1, live_bytes: 3, ..Ledger::default() });
+    let records = records::RecordBytes(2 * 129);
+    assert_eq!(ring.ledger(), Ledger { files: 1, live_bytes: 3, records, ..Ledger::default() });
     assert_eq!(ring.tip.state.released_bytes(), Ok(3));
 }
 
@@ -157,9 +158,7 @@ fn a_quota_counts_old_versions_and_never_stands_in_the_way_of_making_room() {
     assert_eq!([ring.put("b", 11), ring.put("b", 10)], [OVER_QUOTA, saved(1)]);
 }
 
-// Known issue K30.
 #[test]
-#[should_panic(expected = "a megabyte of names fits in a quota of 100 bytes")]
 fn a_quota_limits_the_room_that_empty_files_take() {
     let mut ring = Ring::configured(Settings { quota: Some(100), ..FOR_EVER });
     let is_refused = (0..1100).any(|number| ring.put(&format!("{number:01000}"), 0) == OVER_QUOTA);

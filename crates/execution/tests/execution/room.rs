@@ -123,15 +123,20 @@ fn the_halves_of_a_project_have_exactly_its_quota_between_them() {
 fn what_expires_in_both_halves_is_freed_once() {
     for recounts in [false, true] {
         let mut project = Project::of(Ring::holding(numbered(3000)));
-        project.set_quota(70_000);
+        project.set_quota(2_000_000);
         project.split("1000");
         if recounts {
-            project.set_quota(70_000);
+            project.set_quota(2_000_000);
         }
         project.keep_no_history();
         project.settle();
         project.shed();
         project.shed();
-        assert_eq!((project.stored(), project.free_room()), (15_000, Some(55_000)));
+        // The second ring's free 64 KiB of names become credit only in a recount.
+        let (stored, unclaimed) = (15_000 + 2 * 132 * 3000 - 2 * 65_536, if recounts { 0 } else { 65_536 });
+        assert_eq!(
+            (project.stored(), project.free_room()),
+            (stored, Some((2_000_000 - stored - unclaimed).into()))
+        );
     }
 }

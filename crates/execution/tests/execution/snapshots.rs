@@ -23,7 +23,7 @@ fn take(name: &str, era: Era) -> Op {
     Op::TakeSnapshot(TakeSnapshot { name: name.into(), eras: vec![(String::new(), era)] }.into())
 }
 
-fn roll_back(latest: u64, to: u64) -> Op {
+pub fn roll_back(latest: u64, to: u64) -> Op {
     let action = Action::RollBack { latest: VersionNumber(latest), to: VersionNumber(to) };
     Op::Call(Call { token: None, alias: None, action }.into())
 }
@@ -33,7 +33,7 @@ pub fn sized(files: &[(&str, usize)]) -> Files {
 }
 
 impl Ring {
-    fn snapshot(&mut self, name: &str) -> SnapshotId {
+    pub fn snapshot(&mut self, name: &str) -> SnapshotId {
         let entry = self.entry(OWNER, file(""), take(name, self.rules.committee.era));
         let request = entry.signed.request.id();
         assert_eq!(self.submit(entry), DONE);

@@ -73,6 +73,11 @@ impl Ring {
     }
 }
 
+/// What so many [`numbered`] files of [`Ring::holding`] count in one ring: two versions and a name each.
+pub fn counted_for(files: u64) -> u64 {
+    10 * files + records::RecordBytes(3 * 132 * files).counted()
+}
+
 pub fn numbered(files: usize) -> impl Iterator<Item = String> {
     (0..files).map(|number| format!("{number:04}"))
 }
@@ -104,7 +109,7 @@ fn each_half_sheds_the_other_a_little_at_a_time_and_counts_its_own() {
         assert!(half.counted().old_versions > files);
         half.idle(1);
         let Ledger { files: live, old_versions, .. } = half.counted();
-        assert_eq!((live, old_versions, half.counted().bytes()), (files, files, 10 * files));
+        assert_eq!((live, old_versions, half.counted().bytes()), (files, files, counted_for(files)));
         let (versions, _) = half.tip.state.contents(&everything, &Default::default(), 99_999).unwrap();
         assert_eq!(versions.len() as u64, 2 * files);
         let root = half.tip.header.root;
@@ -213,11 +218,13 @@ fn s6_a_project_that_may_not_be_cut_gets_a_ring_of_its_own() {
 #[test]
 fn the_halves_of_a_project_have_no_more_than_its_quota_between_them() {
     let mut lower = Ring::holding(numbered(3000));
-    let settings = vec![Setting::Quota(Some(30_020))];
+    // Each half has room for a name, two versions and ten bytes.
+    let room = 3 * 129 + 10;
+    let settings = vec![Setting::Quota(Some(counted_for(3000) + 2 * room))];
     assert_eq!(lower.run(OWNER, file(""), Op::Configure(settings)), DONE);
     assert_eq!(lower.split(Some("1000")), DONE);
     let mut upper = lower.child_ring();
-    for (half, path, held) in [(&mut lower, "0", 10_000), (&mut upper, "9", 20_000)] {
+    for (half, path, held) in [(&mut lower, "0", counted_for(1000)), (&mut upper, "9", counted_for(2000))] {
         let put = |half: &mut Ring, bytes| half.run(OWNER, file(path), save(Condition::Always, bytes));
         // Before it has shed the other half, and after.
         assert_eq!(put(half, b"123456"), Outcome::Saved(VersionNumber(1)));
@@ -225,7 +232,7 @@ fn the_halves_of_a_project_have_no_more_than_its_quota_between_them() {
         half.idle(3);
         assert_eq!(put(half, b"12345"), Outcome::Refused(Refusal::Quota));
         assert_eq!(put(half, b"1234"), Outcome::Saved(VersionNumber(2)));
-        assert_eq!((half.counted().bytes(), half.counted().allowance()), (held + 10, Some(held + 10)));
+        assert_eq!((half.counted().bytes(), half.counted().allowance()), (held + room, Some(held + room)));
     }
 }
 

@@ -7,6 +7,7 @@
 //! - Any range of a chunk verifies without the rest ([`Slice`]).
 
 mod build;
+mod common_start;
 mod distinct;
 mod index;
 mod slice;
@@ -19,6 +20,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use crate::{Blob, Hash, Invalid, ProjectId};
 
 pub use build::{Builder, split};
+pub use common_start::CommonStart;
 pub use distinct::{DistinctWalk, Visited};
 pub use index::{IndexSink, Indexer};
 pub use slice::{Slice, Slicer};

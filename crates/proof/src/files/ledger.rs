@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
+use crate::records::RecordBytes;
 use crate::room::{Share, Standing};
 use crate::snapshot::SnapshotTotals;
 use crate::upload::Upload;
@@ -99,11 +100,31 @@ pub struct Ledger {
     pub snapshots: SnapshotTotals,
     /// Whether the project may have an open publication. Only then does a save look for one.
     pub is_publishing: bool,
+    pub records: RecordBytes,
+    /// What the old and pinned versions share with their successors: the sum of the project's
+    /// [overlaps](crate::overlap::Overlap).
+    pub shared_bytes: u64,
 }
 
 /// The fields that a ledger has gained since the first rules.
 #[derive(Default, PartialEq)]
-struct Added(Option<Share>, (SnapshotTotals, bool));
+struct Added(Option<Share>, (SnapshotTotals, Counts));
+
+/// `is_publishing`, whose byte is that of an option, and then `records` and `shared_bytes`.
+#[derive(Clone, Copy, Default, PartialEq)]
+struct Counts(bool, (RecordBytes, u64));
+
+impl BorshSerialize for Counts {
+    fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
+        extension::write(&self.0.then_some(()), self.1, writer)
+    }
+}
+
+impl BorshDeserialize for Counts {
+    fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
+        extension::read::<(), _>(reader).map(|(flag, rest)| Self(flag.is_some(), rest))
+    }
+}
 
 impl BorshSerialize for Added {
     fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
@@ -122,7 +143,8 @@ impl BorshSerialize for Ledger {
         (self.settings, self.cap, self.removal_attempt, self.frozen).serialize(writer)?;
         (self.files, self.live_bytes, self.old_versions, self.old_bytes, self.upload_records)
             .serialize(writer)?;
-        extension::write(&self.next_sweep, Added(self.share, (self.snapshots, self.is_publishing)), writer)
+        let counts = Counts(self.is_publishing, (self.records, self.shared_bytes));
+        extension::write(&self.next_sweep, Added(self.share, (self.snapshots, counts)), writer)
     }
 }
 
@@ -131,7 +153,8 @@ impl BorshDeserialize for Ledger {
         let (settings, cap, removal_attempt, frozen) = BorshDeserialize::deserialize_reader(reader)?;
         let (files, live_bytes, old_versions, old_bytes, upload_records) =
             BorshDeserialize::deserialize_reader(reader)?;
-        let (next_sweep, Added(share, (snapshots, is_publishing))) = extension::read(reader)?;
+        let (next_sweep, Added(share, (snapshots, counts))) = extension::read(reader)?;
+        let Counts(is_publishing, (records, shared_bytes)) = counts;
         Ok(Self {
             settings,
             cap,
@@ -146,6 +169,8 @@ impl BorshDeserialize for Ledger {
             share,
             snapshots,
             is_publishing,
+            records,
+            shared_bytes,
         })
     }
 }
@@ -187,12 +212,19 @@ impl Ledger {
         Some(self.limit()?.max(self.bytes()))
     }
 
-    /// The sizes of all kept versions. Bytes that two of them share count twice.
+    /// What counts against the limit: the content, the names and the metadata.
     pub fn bytes(&self) -> u64 {
-        self.live_bytes.saturating_add(self.old_bytes).saturating_add(self.snapshots.pinned_bytes)
+        self.content_bytes().saturating_add(self.records.counted())
     }
 
-    /// What a version, or a part of an upload, counts towards the limit. Every sum in a ledger goes by this.
+    /// The sizes of all kept versions, less the starts that they have proved to share (rule W20).
+    pub fn content_bytes(&self) -> u64 {
+        let sizes =
+            self.live_bytes.saturating_add(self.old_bytes).saturating_add(self.snapshots.pinned_bytes);
+        sizes.saturating_sub(self.shared_bytes)
+    }
+
+    /// What a version, or a part of an upload, adds to the sums of sizes.
     pub fn cost(version: &Version) -> u64 {
         version.size()
     }
@@ -243,7 +275,7 @@ impl Ledger {
         previous.inspect(|previous| self.remove_latest(previous));
         self.files += files_in(version);
         self.live_bytes = self.live_bytes.saturating_add(Self::cost(version));
-        if restores_a_version(version) {
+        if version.restores_a_version() {
             self.remove_old(version);
         }
     }
@@ -251,7 +283,7 @@ impl Ledger {
     pub fn remove_latest(&mut self, version: &Version) {
         self.files = self.files.saturating_sub(files_in(version));
         self.live_bytes = self.live_bytes.saturating_sub(Self::cost(version));
-        if restores_a_version(version) {
+        if version.restores_a_version() {
             self.add_old(version);
         }
     }
@@ -279,6 +311,8 @@ impl Ledger {
         self.live_bytes = self.live_bytes.saturating_add(part.live_bytes);
         self.old_versions = self.old_versions.saturating_add(part.old_versions);
         self.old_bytes = self.old_bytes.saturating_add(part.old_bytes);
+        self.records.merge(part.records);
+        self.shared_bytes = self.shared_bytes.saturating_add(part.shared_bytes);
         let (sum, part) = (&mut self.snapshots, part.snapshots);
         sum.count = sum.count.max(part.count);
         sum.pinned_versions = sum.pinned_versions.saturating_add(part.pinned_versions);
@@ -298,8 +332,4 @@ impl Ledger {
 
 fn files_in(latest: &Version) -> u64 {
     u64::from(latest.content.is_some())
-}
-
-fn restores_a_version(latest: &Version) -> bool {
-    latest.stack.restores.is_some_and(|restored| restored.number.0 > 0)
 }

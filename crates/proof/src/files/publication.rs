@@ -21,6 +21,8 @@ pub struct Publication {
     pub bytes: u64,
     /// What publishing will write to the map. See [`crate::limits::PUBLISHED_RECORD_BYTES`].
     pub record_bytes: u64,
+    /// What its changes have added to [`crate::Ledger::records`].
+    pub counted_records: u64,
 }
 
 /// The next version of the request's file, once the publication is published.

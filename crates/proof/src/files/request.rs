@@ -17,8 +17,10 @@ use crate::first_rules::{GiveRoom, QuotaShares, TakeRoom};
 use crate::group::Membership;
 use crate::guard::Guarded;
 use crate::limits::{INLINE_BYTES, KEYRING_ENTRY_BYTES, METADATA_BYTES, PATH_BYTES};
+use crate::overlap::Extending;
 use crate::propagation::ProjectChange;
 use crate::publication::{Publish, Stage};
+use crate::records::metadata_bytes;
 use crate::removal::{FreezeProof, History, Settlement};
 use crate::room::{GiveCredit, HoldRoom, ShowAccount};
 use crate::snapshot::{self, Cite, TakeSnapshot};
@@ -177,6 +179,7 @@ pub enum Op {
     Publish(Publish),
     /// Ends a publication, and changes no file.
     AbandonPublication(RequestId),
+    Extending(Box<Extending>),
 }
 
 /// What must be true of a file for a save or a delete to apply. Otherwise the outcome is a conflict.
@@ -341,7 +344,8 @@ impl Op {
             | Self::BeginPublication
             | Self::Stage(_)
             | Self::Publish(_)
-            | Self::AbandonPublication(_) => Ruleset::SECOND..=Ruleset::NEWEST,
+            | Self::AbandonPublication(_)
+            | Self::Extending(_) => Ruleset::SECOND..=Ruleset::NEWEST,
             _ => Ruleset::FIRST..=Ruleset::NEWEST,
         }
     }
@@ -379,7 +383,7 @@ impl Request {
 
     /// The content that the request saves, if any.
     pub fn content(&self) -> Option<Content> {
-        match &self.op {
+        match self.op.plain() {
             Op::Save { content, .. } => Some(*content),
             Op::Call(call) => call.action.content(),
             Op::Stage(stage) => stage.content,
@@ -398,7 +402,7 @@ impl Request {
     }
 
     pub fn metadata(&self) -> Option<&Metadata> {
-        match &self.op {
+        match self.op.plain() {
             Op::Save { metadata, .. } => Some(metadata),
             Op::Call(call) => call.action.metadata(),
             Op::Stage(stage) => Some(&stage.metadata),
@@ -432,7 +436,7 @@ impl Request {
         {
             return Err(Invalid::Ruleset(ruleset));
         }
-        let needs_path = match &self.op {
+        let needs_path = match self.op.plain() {
             Op::Save { .. } | Op::Delete { .. } | Op::Stage(_) => true,
             Op::Call(call) => !matches!(call.action, Action::Configure(_) | Action::Recall | Action::Cancel),
             _ => false,
@@ -440,10 +444,10 @@ impl Request {
         if needs_path && self.key.path.is_empty() {
             return Err(Invalid::Malformed("a file needs a path"));
         }
-        if let Some(metadata) = self.metadata()
-            && metadata.iter().map(|(name, value)| 8 + name.len() + value.len()).sum::<usize>()
-                > METADATA_BYTES
-        {
+        if self.common_start().is_some() && self.large_content().is_none() {
+            return Err(Invalid::Malformed("only a save of large content extends a version"));
+        }
+        if self.metadata().is_some_and(|metadata| metadata_bytes(metadata) > METADATA_BYTES) {
             return Err(Invalid::Malformed("metadata may have at most 4096 bytes"));
         }
         if self.inline_content().is_some_and(|content| content.depth != 0) {

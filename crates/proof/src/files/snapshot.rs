@@ -30,6 +30,8 @@ pub struct Snapshot {
     pub time: Time,
     /// The snapshot has this ring's files as they were at the end of this block.
     pub height: Height,
+    /// The serial number of the map's root before that block (rule Q7).
+    pub serial: u64,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]

@@ -141,6 +141,15 @@ impl Version {
         self.stack.restores.is_some()
     }
 
+    /// Whether it is a restoration that stands for an old version, and not for the file's absence.
+    pub fn restores_a_version(&self) -> bool {
+        self.stack.restores.is_some_and(|restored| restored.number.0 > 0)
+    }
+
+    pub fn is_of_first_rules(&self) -> bool {
+        self.born == Height(0)
+    }
+
     /// For a restoration, the number of the version that it stands for. Otherwise this version's own number.
     pub fn original_number(&self) -> VersionNumber {
         self.stack.restores.map_or(self.number, |restored| restored.number)

@@ -27,11 +27,11 @@ impl State {
 
 impl Changes {
     pub fn latest(&self, key: &Key) -> Result<Option<Version>, MissingNode> {
-        self.map.get(&section(key.project, Part::Files), key.path.as_bytes())
+        super::latest::get(key.project, |section| self.map.get(section, key.path.as_bytes()))
     }
 
-    /// Makes `version` the file's latest. `previous` is the latest version so far, if that should move into the
-    /// file's history.
+    /// Makes `version` the file's latest, and leaves even a delete among the files. `previous` is the latest version so
+    /// far, if that should move into the file's history.
     pub fn add_version(
         &mut self,
         key: &Key,

@@ -21,12 +21,18 @@ pub enum ChoreKind {
     /// Drops the pinned versions that no snapshot has any more, from after this one.
     Unpin(Option<Reached>),
     EndIdlePublications,
+    /// Moves the first rules' deletes to the deleted names, from this path on, and then those of each later project.
+    MoveOldDeletes(String),
 }
 
 impl Chore {
     fn key(&self) -> Vec<u8> {
         let mut key = schema::sweep_key(self.due, self.project);
-        key.push(matches!(self.kind, ChoreKind::EndIdlePublications).into());
+        key.push(match self.kind {
+            ChoreKind::Unpin(_) => 0,
+            ChoreKind::EndIdlePublications => 1,
+            ChoreKind::MoveOldDeletes(_) => 2,
+        });
         key
     }
 }

@@ -59,10 +59,9 @@ impl State {
     ) -> Result<(Versions, Option<Bookmark>), MissingNode> {
         let mut versions = Vec::new();
         let rest = self.each_version(range, from, limit, |project, version, found_in, key| {
-            let latest =
-                String::from_utf8(key.to_vec()).ok().filter(|_| found_in == section(project, Part::Files));
-            let is_old = [Part::History, Part::Pinned].iter().any(|part| found_in == section(project, *part));
-            let old = path_in_history(key).filter(|_| is_old);
+            let is_in = |parts: [Part; 2]| parts.iter().any(|part| found_in == section(project, *part));
+            let latest = String::from_utf8(key.to_vec()).ok().filter(|_| is_in([Part::Files, Part::Deleted]));
+            let old = path_in_history(key).filter(|_| is_in([Part::History, Part::Pinned]));
             versions.extend(latest.or(old).map(|path| (Key::new(project, path), version)));
         })?;
         Ok((versions, rest))

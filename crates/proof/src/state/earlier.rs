@@ -16,7 +16,8 @@ pub(super) struct EarlierState {
 }
 
 enum End {
-    Height(Height),
+    /// With [`Snapshot::serial`](crate::snapshot::Snapshot::serial).
+    Height(Height, u64),
     Time(Time, Timeline),
 }
 
@@ -31,13 +32,18 @@ impl EarlierState {
                 End::Time(*time, long_values::get(map, RING, &encode(&Note::Timeline))?.unwrap_or_default())
             }
             At::Snapshot(id) => match snapshots::snapshot(map, project, &id.name)? {
-                Some(snapshot) if snapshot.id == *id => End::Height(snapshot.height),
+                Some(snapshot) if snapshot.id == *id => End::Height(snapshot.height, snapshot.serial),
                 _ => return Ok(None),
             },
         };
         let kept =
             [map.section(&section(project, Part::History))?, map.section(&section(project, Part::Pinned))?];
         Ok(Some(Self { end, kept }))
+    }
+
+    /// The serial number of a root that is no later than this state, if one is known.
+    pub fn serial(&self) -> Option<u64> {
+        if let End::Height(_, serial) = self.end { Some(serial) } else { None }
     }
 
     /// The file's version in this state, which may be a delete. After a look at the last but one, the search halves the
@@ -72,7 +78,7 @@ impl EarlierState {
     /// Whether the version may have been made after this state.
     fn precedes(&self, version: &Version) -> bool {
         match &self.end {
-            End::Height(height) => *height < version.born,
+            End::Height(height, _) => *height < version.born,
             End::Time(time, timeline) => time < timeline.true_time(version.time).end(),
         }
     }

@@ -11,7 +11,7 @@ use super::schema::{self, Note, Part, RING, section};
 use super::{Changes, State};
 use crate::map::{MissingNode, NodeSource};
 use crate::upload::Upload;
-use crate::{Key, KeyRange, Ledger, ProjectId, Ruleset, Version, encode};
+use crate::{Key, KeyRange, Ledger, ProjectId, Ruleset, Version, encode, records};
 
 /// The middle is sought among this many projects at most.
 const WEIGHED_PROJECTS: usize = 4096;
@@ -139,7 +139,8 @@ impl Changes {
         {
             let mut ledger = self.ledger(project)?;
             let before = ledger.bytes();
-            if name == section(project, Part::Files) {
+            self.shed_records(&mut ledger, project, name, key, &version)?;
+            if name == section(project, Part::Files) || name == section(project, Part::Deleted) {
                 ledger.remove_latest(&version);
                 self.map.remove(&section(project, Part::HistoryLengths), key)?;
             } else if name == section(project, Part::History) {
@@ -160,6 +161,30 @@ impl Changes {
             self.set_ledger(project, &ledger)?;
         }
         self.map.remove(name, key)
+    }
+
+    /// Rules W19 and W20, for a version that is being shed. A name of the first rules that has been written since is
+    /// uncounted though it never counted, which errs by less than that name takes.
+    fn shed_records(
+        &mut self,
+        ledger: &mut Ledger,
+        project: ProjectId,
+        name: &[u8],
+        key: &[u8],
+        version: &Version,
+    ) -> Result<(), MissingNode> {
+        let is_in = |parts: &[Part]| parts.iter().any(|part| name == section(project, *part));
+        if is_in(&[Part::Files, Part::Deleted]) && !version.is_of_first_rules() {
+            ledger.records.uncount(records::of_entry(key.len()) + records::of_latest(key.len(), version));
+        } else if is_in(&[Part::Staged]) {
+            ledger.records.uncount(records::of_staged(super::publications::path_length(key), version));
+        } else if is_in(&[Part::History, Part::Pinned])
+            && let Some(path) = schema::path_in_history(key)
+        {
+            ledger.records.uncount(records::of_old(path.len(), version));
+            self.shed_overlap(ledger, &Key { project, path }, version.number)?;
+        }
+        Ok(())
     }
 
     /// A key with about half of the range's files below it. A boundary between two projects is preferred if it is

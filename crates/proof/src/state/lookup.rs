@@ -1,6 +1,7 @@
 //! The answer to each query. The server that proves and the client that verifies both run this code.
 
 use super::earlier::{EarlierState, NotKept};
+use super::latest::{Paths, Walk, Wanted};
 use super::schema::{self, OUTCOMES, Part, RING, section};
 use super::{Moment, Note, Timeline, closure, keyring, long_values, propagation, rights, snapshots, uploads};
 use crate::limits::{PAGE_ITEMS, PAGE_PROOF_BYTES};
@@ -69,7 +70,7 @@ pub(super) fn answer(map: &mut Reader<impl Fetch>, range: &KeyRange, query: &Que
 }
 
 pub(super) fn latest(map: &mut Reader<impl Fetch>, key: &Key) -> Lookup<Option<Version>> {
-    map.get(&section(key.project, Part::Files), key.path.as_bytes())
+    super::latest::get(key.project, |section| map.get(section, key.path.as_bytes()))
 }
 
 pub(super) fn outcome(map: &mut Reader<impl Fetch>, request: &RequestKey) -> Lookup<Option<Outcome>> {
@@ -194,17 +195,14 @@ struct Listing<'a> {
 impl Listing<'_> {
     fn page(mut self, map: &mut Reader<impl Fetch>, from: &str, limit: u32) -> Lookup<Found> {
         let mut items = Vec::new();
-        let mut cursor = map.section(&section(self.prefix.project, Part::Files))?;
-        let mut item = cursor.seek(map, from.max(&self.prefix.path).as_bytes())?;
-        while let Some(file) = item {
-            let path = file.text()?;
-            if !self.covers(path) || self.end.is_some_and(|end| path >= end) {
-                break;
-            }
+        let paths = Paths { prefix: self.prefix, from, end: self.end };
+        let mut walk = Walk::new(map, paths, Wanted::All, self.deleted_names())?;
+        while let Some(path) = walk.place(map)? {
             if is_full(map, items.len(), limit) {
                 return Ok(Found::Page { items, next: Some(path.to_owned()) });
             }
-            let mut version: Option<Version> = Some(file.decode()?);
+            let Some((path, latest)) = walk.take(map)? else { continue };
+            let (path, mut version) = (&*path, Some(latest));
             if let Some(moment) = self.moment
                 && let Some(latest) = version.take_if(|latest| moment.precedes(latest))
             {
@@ -226,19 +224,14 @@ impl Listing<'_> {
                 }
             }
             let shown = version.filter(|version| version.content.is_some() || self.deleted);
-            item = match (shown, folder) {
+            match (shown, folder) {
                 (shown, Some(folder)) if shown.is_some() || may_have_existed => {
-                    // No path has the byte 255, so this is past all that the folder holds.
-                    let past = [folder.as_bytes(), &[u8::MAX]].concat();
                     items.push(Listed::Folder { path: folder.to_owned() });
-                    cursor.seek(map, &past)?
+                    walk.skip_to(past(folder));
                 }
-                (None, _) => cursor.next(map)?,
-                (Some(version), _) => {
-                    items.push(Listed::File { path: path.to_owned(), version });
-                    cursor.next(map)?
-                }
-            };
+                (None, _) => {}
+                (Some(version), _) => items.push(Listed::File { path: path.to_owned(), version }),
+            }
         }
         // A folder that goes on in the next ring is listed once.
         let next = match (self.end, items.last()) {
@@ -246,6 +239,17 @@ impl Listing<'_> {
             (end, _) => end.map(str::to_owned),
         };
         Ok(Found::Page { items, next: next.filter(|next| self.covers(next)) })
+    }
+
+    /// Rule Q7: the deleted names that the listing may show. A file of an earlier state may have been deleted since.
+    fn deleted_names(&self) -> Wanted {
+        match (self.moment, &self.earlier) {
+            _ if self.prefix.project == ProjectId::CATALOG => Wanted::None,
+            _ if self.deleted => Wanted::All,
+            (Some(moment), _) => Wanted::Since(moment.serial),
+            (_, Some(earlier)) => earlier.serial().map_or(Wanted::All, Wanted::Since),
+            (None, None) => Wanted::None,
+        }
     }
 
     fn covers(&self, path: &str) -> bool {

@@ -21,6 +21,11 @@ fn staged_key(publication: &Publication, name: &[u8]) -> Vec<u8> {
     [&schema::history_prefix(&publication.folder), &publication.id.0.0[..], name].concat()
 }
 
+/// The length of the path whose staged change has this key.
+pub(super) fn path_length(staged_key: &[u8]) -> usize {
+    staged_key.len().saturating_sub(1 + size_of::<crate::RequestId>())
+}
+
 impl Changes {
     pub fn publications(&self, project: ProjectId) -> Lookup<Vec<Publication>> {
         Ok(long_values::get(&mut &self.map, &section(project, Part::Publications), &[])?.unwrap_or_default())
@@ -50,6 +55,7 @@ impl Changes {
     pub fn staged_changes(&self, project: ProjectId, publication: &Publication) -> Lookup<Vec<StagedChange>> {
         let (mut reader, prefix) = (self.before().0.reader(), staged_key(publication, &[]));
         let mut files = reader.section(&section(project, Part::Files))?;
+        let mut deleted = reader.section(&section(project, Part::Deleted))?;
         let mut cursor = reader.section(&section(project, Part::Staged))?;
         let mut changes = Vec::with_capacity(publication.changes as usize);
         let mut item = cursor.seek(&mut reader, &prefix)?;
@@ -57,8 +63,11 @@ impl Changes {
             && let Some(name) = entry.key().strip_prefix(&prefix[..])
         {
             let key = Key::new(project, [&publication.folder, &*String::from_utf8_lossy(name)].concat());
-            let latest =
-                files.find(&mut reader, key.path.as_bytes())?.map(|file| file.decode()).transpose()?;
+            let latest = match files.find(&mut reader, key.path.as_bytes())? {
+                None => deleted.find(&mut reader, key.path.as_bytes())?,
+                found => found,
+            };
+            let latest = latest.map(|file| file.decode()).transpose()?;
             changes.push(StagedChange { key, latest, staged: entry.decode()? });
             item = cursor.next(&mut reader)?;
         }

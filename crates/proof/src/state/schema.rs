@@ -8,7 +8,9 @@
 //! | memberships | user | `Groups` |
 //! | a project's rights | user | `Right` |
 //! | a project's rights | nothing | `Closure`, if it has ever been closed |
-//! | a project's files | path | the latest `Version` |
+//! | a project's files | path | the latest `Version`, unless the next section has it |
+//! | a project's deleted names | path | the latest `Version`, which is a delete |
+//! | a project's overlaps | path, count | `Overlap` |
 //! | a project's history | path, falling count | an earlier `Version` |
 //! | a project's history lengths | path | how many versions the file's history has, unless none |
 //! | a project's ledger | nothing | `Ledger` |
@@ -102,16 +104,18 @@ pub(super) enum Part {
     Changes = 8,
     AppliedChanges = 9,
     Decisions = 10,
+    Deleted = 11,
     Pinned = 12,
     Staged = 13,
     Snapshots = 14,
     Publications = 15,
+    Overlaps = 16,
 }
 
 /// The parts whose values are versions, in the order in which the collector walks them. A version moves only to a later
-/// one, so the walk cannot miss it (rules N2 and U4).
-pub(super) const PARTS_WITH_VERSIONS: [Part; 5] =
-    [Part::Staged, Part::Files, Part::History, Part::UploadParts, Part::Pinned];
+/// one, so the walk cannot miss it (rules N2 and U4). Deletes may move back, but have no content.
+pub(super) const PARTS_WITH_VERSIONS: [Part; 6] =
+    [Part::Staged, Part::Files, Part::History, Part::UploadParts, Part::Pinned, Part::Deleted];
 
 impl Part {
     fn is_among(part: u8, parts: &[Self]) -> bool {
@@ -186,10 +190,12 @@ pub(super) fn project_of(section: &[u8]) -> Option<ProjectId> {
 /// Where a path's entries begin, if this is a section whose keys are in the order of the paths.
 pub(super) fn place_of(path: &str, section: &[u8]) -> Option<Vec<u8>> {
     match section.last().copied()? {
-        part if Part::is_among(part, &[Part::Files, Part::HistoryLengths]) => Some(path.into()),
+        part if Part::is_among(part, &[Part::Files, Part::Deleted, Part::HistoryLengths]) => {
+            Some(path.into())
+        }
         part if Part::is_among(
             part,
-            &[Part::History, Part::Uploads, Part::UploadParts, Part::Pinned, Part::Staged],
+            &[Part::History, Part::Uploads, Part::UploadParts, Part::Pinned, Part::Staged, Part::Overlaps],
         ) =>
         {
             Some(history_prefix(path))

@@ -34,6 +34,12 @@ impl Changes {
         self.map.get(&section(project, Part::Snapshots), &named(BY_NAME, name))
     }
 
+    /// The serial number of the map's root before this batch.
+    pub fn serial(&self) -> Lookup<u64> {
+        let mut reader = self.before().0.reader();
+        reader.section(schema::RING).map(|_| reader.serial())
+    }
+
     pub fn has_removed_snapshot(&self, project: ProjectId, name: &str) -> Lookup<bool> {
         Ok(self.map.get::<()>(&section(project, Part::Snapshots), &named(REMOVED, name))?.is_some())
     }

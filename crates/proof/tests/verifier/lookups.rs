@@ -274,7 +274,7 @@ fn deleted_files_cannot_make_a_page_costly() {
 }
 
 fn list_at(time: Time, delimiter: Option<&str>) -> Query {
-    let moment = Moment { time, height: Height(5) };
+    let moment = Moment { time, height: Height(5), serial: 0 };
     let (prefix, from, delimiter) = (file(""), String::new(), delimiter.map(Into::into));
     Query::ListAt { prefix, from, delimiter, deleted: false, limit: 99, moment }
 }

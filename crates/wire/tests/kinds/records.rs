@@ -115,6 +115,8 @@ fn requests(pins: &mut Pins) {
         })),
         Op::Publish(Publish { publication: RequestId(HASH), changes: 2, era: keel_proof::Era(3) }),
         Op::AbandonPublication(RequestId(HASH)),
+        Op::Save { condition: Condition::Always, content: CONTENT, metadata: metadata() }
+            .extending(keel_proof::content::CommonStart { old: CONTENT, indexes: vec![vec![1, 2].into()] }),
     ]);
     pins.variants([
         News::Revoked(USER),
@@ -165,7 +167,7 @@ fn requests(pins: &mut Pins) {
             delimiter: None,
             deleted: true,
             limit: 1,
-            moment: keel_proof::state::Moment { time: TIME, height: keel_proof::Height(7) },
+            moment: keel_proof::state::Moment { time: TIME, height: keel_proof::Height(7), serial: 8 },
         },
         Query::Standing(key(), USER),
         Query::RightUnderFirstRules(PROJECT, USER),
@@ -200,7 +202,7 @@ fn snapshot_id() -> SnapshotId {
 fn snapshots(pins: &mut Pins) {
     let (id, folder) = (RequestId(HASH), || "path/".to_owned());
     pins.variants([At::Time(TIME), At::Snapshot(snapshot_id())]);
-    pins.structure(Snapshot { id: snapshot_id(), author: USER, time: TIME, height: HEIGHT });
+    pins.structure(Snapshot { id: snapshot_id(), author: USER, time: TIME, height: HEIGHT, serial: 8 });
     pins.structure(Cited { taken: Time(1), author: USER, time: TIME, files: 2, digest: HASH });
     let totals =
         SnapshotTotals { count: 1, pinned_versions: 2, pinned_bytes: 3, written: HEIGHT, passes_due: 2 };
@@ -213,9 +215,17 @@ fn snapshots(pins: &mut Pins) {
         changes: 1,
         bytes: 2,
         record_bytes: 3,
+        counted_records: 4,
     });
+    let records = keel_proof::records::RecordBytes(1);
+    pins.line("Ledger+records", &Ledger { records, shared_bytes: 2, ..Ledger::default() });
+    pins.structure(keel_proof::overlap::Overlap { of: keel_proof::VersionNumber(1), with: NUMBER, bytes: 3 });
     pins.structure(Chore { due: TIME, project: PROJECT, kind: ChoreKind::EndIdlePublications });
-    pins.variants([ChoreKind::Unpin(None), ChoreKind::EndIdlePublications]);
+    pins.variants([
+        ChoreKind::Unpin(None),
+        ChoreKind::EndIdlePublications,
+        ChoreKind::MoveOldDeletes(folder()),
+    ]);
     pins.structure(Citation {
         founding: founding(),
         project: fact(),
@@ -316,6 +326,8 @@ fn state(pins: &mut Pins) {
     pins.structure(Ledger {
         snapshots: Default::default(),
         is_publishing: false,
+        records: Default::default(),
+        shared_bytes: 0,
         settings: SETTINGS,
         cap: Cap { bytes: Some(11), reserved: 12, order_expires: TIME },
         removal_attempt: 9,

@@ -93,7 +93,8 @@ pub async fn list(admin_ctx: &AdminCtx) -> Result<()> {
 
 fn line(project: &Project, ledger: &Ledger, founder: &Identity) -> Line {
     let Ledger { files, live_bytes, old_bytes, settings, cap, .. } = *ledger;
-    let (name, total, old) = (&project.name, size(ledger.bytes()), size(old_bytes));
+    let (name, total, old) =
+        (&project.name, size(ledger.bytes()), size(old_bytes.saturating_sub(ledger.shared_bytes)));
     let quota = quota_in_words(settings.quota, cap.bytes);
     Line {
         text: format!(

@@ -112,6 +112,7 @@ pub fn whole(parts: &[Certified<Ledger>]) -> Ledger {
 /// `parts` has a ledger for each of the project's rings.
 fn line(name: &str, parts: &[Certified<Ledger>]) -> Line {
     let Ledger { settings, cap, files, live_bytes, old_versions, old_bytes, snapshots, .. } = whole(parts);
+    let (record_bytes, shared_bytes) = (whole(parts).records.counted(), whole(parts).shared_bytes);
     let Settings { keep_seconds, keep_versions, quota, versioning, split_by_name, .. } = settings;
     let versioning = match versioning {
         Versioning::Never => "never enabled",
@@ -140,6 +141,16 @@ fn line(name: &str, parts: &[Certified<Ledger>]) -> Line {
         ("S3 versioning", versioning.into()),
         ("split by name", if split_by_name { "yes" } else { "no" }.into()),
     ];
+    if record_bytes > 0 {
+        rows.insert(2, ("names", format!("{} of names and metadata", show::size(record_bytes))));
+    }
+    if shared_bytes > 0 {
+        let shared = show::size(shared_bytes);
+        rows.insert(
+            2,
+            ("shared", format!("{shared} of old versions are the starts of later ones, and do not count")),
+        );
+    }
     if snapshots.count + snapshots.pinned_versions > 0 {
         let pinned = show::amount(snapshots.pinned_versions, "more version", snapshots.pinned_bytes);
         rows.insert(2, ("snapshots", format!("{}, keeping {pinned}", snapshots.count)));
@@ -168,6 +179,7 @@ fn line(name: &str, parts: &[Certified<Ledger>]) -> Line {
     let json = json!({
         "name": name, "files": files, "live_bytes": live_bytes, "old_versions": old_versions, "old_bytes": old_bytes,
         "snapshots": snapshots.count, "pinned_versions": snapshots.pinned_versions, "pinned_bytes": snapshots.pinned_bytes,
+        "record_bytes": record_bytes, "shared_bytes": shared_bytes, "used_bytes": whole(parts).bytes(),
         "keep_seconds": keep_seconds, "keep_versions": keep_versions, "quota": quota, "cap": cap.bytes, "room": room,
         "versioning": versioning, "split_by_name": split_by_name, "in_step": in_step && caps_agree, "frozen": frozen,
     });

@@ -34,6 +34,7 @@ async fn learns_nothing(attacker: &Attacker, user: &SecretKey, floor: Height) {
             deleted: true,
             limit: 9,
             moment: keel_proof::state::Moment {
+                serial: 0,
                 time: keel_proof::Time(u64::MAX),
                 height: Default::default(),
             },

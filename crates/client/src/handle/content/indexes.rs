@@ -39,9 +39,13 @@ impl User {
         if let Some(index) = cache.get(&(key.project, hash)) {
             return Ok(index);
         }
-        // A copy, since the answer may be a slice of a larger buffer.
-        let index = Blob::from(self.fetch_chunk(key, need).await?.0.to_vec());
-        cache.insert((key.project, hash), index.clone());
-        Ok(index)
+        Ok(self.keep_index(key, hash, &self.fetch_chunk(key, need).await?.0))
+    }
+
+    /// Caches a copy, since the index may be a slice of a larger buffer.
+    pub(super) fn keep_index(&self, key: &Key, hash: Hash, index: &[u8]) -> Blob {
+        let index = Blob::from(index.to_vec());
+        self.client.0.indexes.0.insert((key.project, hash), index.clone());
+        index
     }
 }

@@ -2,6 +2,7 @@
 
 mod download;
 mod draft;
+mod growth;
 mod indexes;
 mod join;
 mod sparse;

@@ -12,21 +12,21 @@ use bytes::Bytes;
 use futures_util::future::{Either, select};
 use futures_util::stream::FuturesUnordered;
 use futures_util::{FutureExt, StreamExt};
-use keel_proof::content::{CHUNK_BYTES, Content};
+use keel_proof::call::Action;
+use keel_proof::content::{CHUNK_BYTES, CommonStart, Content};
 use keel_proof::limits::INLINE_BYTES;
-use keel_proof::{Blob, Condition, Key, Metadata, Op, ProjectId, Receipt, Refusal, Right, Time};
+use keel_proof::{Blob, Condition, Key, Ledger, Metadata, Op, ProjectId, Receipt, Refusal, Right, Time};
 use keel_wire::reply::Declined;
 use tokio::io::{AsyncRead, AsyncReadExt};
 use tokio::sync::watch;
 use tokio_util::io::InspectReader;
 
+use super::growth::NewIndexes;
 use crate::core::{Direction, Done, Flight, Operation, Stored, Transfer};
 use crate::driver::Unspread;
 use crate::handle::updates::UPDATE_PATIENCE;
 use crate::private::encoder::{Builder, Encoder, Outgoing, Roots};
-use crate::{
-    Certified, Error, FailureReport, Md5, PrivacyError, Recency, ServerError, SignedUpdate, User, WHOLE,
-};
+use crate::{Error, FailureReport, Md5, PrivacyError, Recency, ServerError, SignedUpdate, User, WHOLE};
 
 /// The rate allowed for when waiting for receipts. A member that fell behind may still have to fetch the whole
 /// content.
@@ -55,6 +55,8 @@ pub struct Staged {
     receipts: Vec<Receipt>,
     /// When the staging began, in case the receipts must be renewed.
     began: Time,
+    /// Set if the content extends its file's latest version.
+    start: Option<Box<CommonStart>>,
 }
 
 impl Staged {
@@ -65,7 +67,7 @@ impl Staged {
         receipts: Vec<Receipt>,
         began: Time,
     ) -> Self {
-        Self { content: readers, stored, project, bytes, receipts, began }
+        Self { content: readers, stored, project, bytes, receipts, began, start: None }
     }
 
     pub(in crate::handle) fn roots(&self) -> Roots {
@@ -109,10 +111,15 @@ impl User {
         op: Op,
         staged: Staged,
     ) -> Result<SignedUpdate, Error> {
-        let Staged { project, bytes, receipts, began, .. } = staged;
+        let Staged { project, bytes, receipts, began, start, .. } = staged;
         if project != key.project && (project.is_private() || key.project.is_private()) {
             return Err(PrivacyError::Bypassed.into());
         }
+        let is_part = matches!(&op, Op::Call(call) if matches!(call.action, Action::SavePart { .. }));
+        let op = match start.filter(|_| self.mode.is_none() && !is_part) {
+            Some(start) => op.extending(*start),
+            None => op,
+        };
         let signed_update = self.sign(key, op, bytes)?;
         signed_update.set_receipts(receipts);
         signed_update.set_upload_began(began);
@@ -233,19 +240,27 @@ impl User {
             }
             stored == Stored::Retried
         };
-        let largest_save = |recency| self.largest_save(key, known_size.is_some(), recency);
-        let (mut read, mut room) = (0, largest_save(Recency::NEVER_BACKWARD).await);
+        let is_plain_save = known_size.is_some();
+        let ledger = self.ledger_if_prompt(key, Recency::NEVER_BACKWARD).await;
+        let (mut read, mut room, mut indexes) =
+            (0, largest_save(ledger, is_plain_save), NewIndexes::default());
         loop {
             read += buffer.len() as u64;
             let size = known_size.unwrap_or(0).max(read);
             if size > room {
-                room = largest_save(Recency::Fresh).await;
+                room = largest_save(self.ledger_if_prompt(key, Recency::Fresh).await, is_plain_save);
+                if size > room {
+                    // The save may share all of the version that it replaces.
+                    let old = self.extensible(key, Recency::NEVER_BACKWARD).await?;
+                    room = room.saturating_add(old.filter(|_| is_plain_save).map_or(0, |old| old.size));
+                }
                 if size > room {
                     return Err(Error::Refused(Refusal::Quota));
                 }
             }
             builder.push(&self.encoder(key.project).await?, &buffer, &mut chunks);
             buffer.clear();
+            indexes.note(&chunks);
             under_way.extend(chunks.drain(..).map(|chunk| put(&mut transfer, chunk)));
             // A source in memory is always ready, and hashing a whole window of it at once would hold up other
             // tasks.
@@ -261,6 +276,7 @@ impl User {
             }
         }
         let roots = builder.finish(&self.encoder(key.project).await?, &mut chunks);
+        indexes.note(&chunks);
         under_way.extend(chunks.into_iter().map(|chunk| put(&mut transfer, chunk)));
         let all_stored = async {
             while let Some(stored) = under_way.next().await {
@@ -272,26 +288,32 @@ impl User {
             unspread.closed().await;
             self.get_receipts(key, roots, began).await
         });
-        // The early request is made again if members may have given up on it while a chunk was late.
-        match select(pin!(all_stored), early).await {
-            Either::Left((Ok(false), early)) => return early.await,
-            Either::Right((Ok(staged), _)) => return Ok(staged),
-            Either::Left((all_stored, _)) => all_stored?,
-            Either::Right((Err(_), all_stored)) => all_stored.await?,
+        let staged = Box::pin(async {
+            // The early request is made again if members may have given up on it while a chunk was late.
+            match select(pin!(all_stored), early).await {
+                Either::Left((Ok(false), early)) => return early.await,
+                Either::Right((Ok(staged), _)) => return Ok(staged),
+                Either::Left((all_stored, _)) => all_stored?,
+                Either::Right((Err(_), all_stored)) => all_stored.await?,
+            };
+            self.get_receipts(key, roots, began).await
+        });
+        // Without a quota the proof only corrects a figure, so no save waits for it.
+        let has_quota = ledger.is_some_and(|ledger| ledger.limit().is_some());
+        let recency = if has_quota { Recency::Fresh } else { Recency::NEVER_BACKWARD };
+        let start =
+            Box::pin(self.common_start(key, roots.stored, &indexes, recency)).map(|start| start.ok()?);
+        let (staged, start) = match select(staged, start).await {
+            Either::Left((Ok(staged), start)) if has_quota => (staged, start.await),
+            Either::Left((staged, _)) => (staged?, None),
+            Either::Right((start, staged)) => (staged.await?, start),
         };
-        self.get_receipts(key, roots, began).await
+        Ok(Staged { start: start.map(Box::new), ..staged })
     }
 
-    /// The size above which the project's quota is sure to refuse a save. If that cannot be read, the members decide.
-    async fn largest_save(&self, key: &Key, is_plain_save: bool, recency: Recency) -> u64 {
-        let Ok(Ok(Certified { value: ledger, .. })) =
-            tokio::time::timeout(LEDGER_PATIENCE, Box::pin(self.ledger_at(key, recency))).await
-        else {
-            return u64::MAX;
-        };
-        // Without a limit on their number, a plain save drops no version.
-        let stays = if is_plain_save && ledger.settings.keep_versions.is_none() { ledger.bytes() } else { 0 };
-        ledger.largest_save().map_or(u64::MAX, |most| most - stays)
+    async fn ledger_if_prompt(&self, key: &Key, recency: Recency) -> Option<Ledger> {
+        let ledger = tokio::time::timeout(LEDGER_PATIENCE, Box::pin(self.ledger_at(key, recency))).await;
+        Some(ledger.ok()?.ok()?.value)
     }
 
     /// Stores one chunk on a quorum.
@@ -367,6 +389,15 @@ impl User {
         }
         error
     }
+}
+
+/// The size above which the project's quota is sure to refuse a save that extends nothing. If the ledger could not be
+/// read, the members decide.
+fn largest_save(ledger: Option<Ledger>, is_plain_save: bool) -> u64 {
+    let Some(ledger) = ledger else { return u64::MAX };
+    // Without a limit on their number, a plain save drops no version.
+    let stays = if is_plain_save && ledger.settings.keep_versions.is_none() { ledger.bytes() } else { 0 };
+    ledger.largest_save().map_or(u64::MAX, |most| most - stays)
 }
 
 /// Stages content again while most members say that they cannot get some of it. They may have lost their disks, or the
