@@ -367,3 +367,33 @@ async fn w14_saves_during_recounts_fill_a_quota_exactly() {
     tokio::join!(join_all([("a", 1000), ("g", 3000), ("z", 2000)].map(fill)), set_again);
     assert_eq!(owner.ledger(project, Recency::Fresh).await.unwrap().bytes(), 90_000);
 }
+
+#[test]
+fn w20_a_growing_file_fits_in_a_quota_that_two_copies_would_not() {
+    let cluster = Cluster::start();
+    let shell = Shell::new(&cluster);
+    for (name, option) in [("reef", ""), ("vault", "--private")] {
+        shell.script(&format!(
+            "keel project create {name} {option}; keel project set {name} --quota 35MB
+             head -c 20000000 /dev/urandom > log; head -c 20000000 /dev/urandom > other
+             for round in 1 2 3 4 5; do head -c 1000000 /dev/urandom >> log; keel cp log keel://{name}/log; done
+             echo end >> log; keel cp - keel://{name}/log < log; keel cat keel://{name}/log | cmp - log"
+        ));
+        let used = shell.json(&format!("project show {name}"), "used_bytes")[0].as_u64().unwrap();
+        assert!((25_000_000..31_000_000).contains(&used), "six versions count {used} bytes");
+        shell.fails(&format!("cp other keel://{name}/log"), 6, "quota");
+    }
+}
+
+#[test]
+fn w19_empty_files_fill_a_split_projects_quota_and_can_be_deleted() {
+    let cluster = Cluster::start();
+    let shell = Shell::new(&cluster);
+    shell.script(
+        "keel project create reef; keel project set reef --quota 40kB --keep-versions 0
+         keel admin split --at reef/m --yes; mkdir many more; (cd many; seq 100 479 | xargs touch; cd ../more; seq 100 | xargs touch)
+         keel cp -r many keel://reef/z",
+    );
+    shell.fails("cp -r more keel://reef/y", 6, "quota");
+    shell.script("keel rm -r keel://reef/z/; keel cp -r more keel://reef/y");
+}
