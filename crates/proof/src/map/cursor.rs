@@ -4,7 +4,6 @@ use std::sync::Arc;
 
 use borsh::BorshDeserialize;
 
-use super::node::place;
 use super::{Fetch, Link, MissingNode, Node};
 
 /// Reads one map, and keeps its place among the sections so that no node is fetched twice in a row.
@@ -193,9 +192,8 @@ impl Cursor {
         }
         for depth in 0.. {
             let (node, index) = &mut self.path[depth];
-            let (level, before) = (node.level(), *index);
-            *index = place(level, node.len(), |at| node.key(at), key);
-            if level == 0 || !enters(node) {
+            let before = std::mem::replace(index, node.place(key));
+            if node.level() == 0 || !enters(node) {
                 break;
             }
             if *index != before || depth + 1 == self.path.len() {

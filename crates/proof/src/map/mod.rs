@@ -94,7 +94,7 @@ impl Link {
     fn find(&self, fetch: &mut impl Fetch, key: &[u8]) -> Result<Option<(Arc<Node>, usize)>, MissingNode> {
         let mut node = fetch.fetch(self)?;
         loop {
-            let index = node::place(node.level(), node.len(), |at| node.key(at), key);
+            let index = node.place(key);
             if node.level() == 0 {
                 return Ok((index < node.len() && node.key(index) == key).then_some((node, index)));
             }

@@ -9,6 +9,8 @@
 //! and its values are its children's hashes. In a branch, each key is the least that its child may hold, and the
 //! first key is ignored.
 
+use std::cmp;
+use std::hint::black_box;
 use std::ops::Range;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, PoisonError, RwLock, RwLockReadGuard};
@@ -21,6 +23,7 @@ use crate::{Blob, Hash, Invalid};
 const DOMAIN: &[u8; 32] = b"keel/node/1\0\0\0\0\0\0\0\0\0\0\0\0\0\0\0\0\0\0\0\0\0";
 const HEADER_BYTES: usize = 10;
 const LENGTHS_BYTES: usize = 4;
+const CACHE_LINE_BYTES: usize = 64;
 
 pub struct Node {
     hash: Hash,
@@ -135,7 +138,32 @@ impl Node {
         if self.is_flushed() {
             return Some(Link::stored(hash));
         }
-        Some(Link { hash, held: self.held().get(index).cloned().flatten() })
+        Some(Link { hash, held: self.held().get(index).and_then(|child| child.as_ref().map(Self::share)) })
+    }
+
+    /// A clone that loads the node's fields [together](load_together) with its count of references.
+    #[inline]
+    fn share(self: &Arc<Self>) -> Arc<Self> {
+        black_box((self.hash.0[0], self.bytes.len(), self.offsets.at[0], self.is_flushed()));
+        Arc::clone(self)
+    }
+
+    /// Where `key` belongs in this node: see [`place`].
+    #[inline]
+    pub(super) fn place(&self, key: &[u8]) -> usize {
+        let held = (!self.is_flushed()).then(|| self.held());
+        load_together(self.offsets.at[..self.len()].iter().map(|at| self.bytes[*at as usize].into()));
+        load_together(
+            held.iter().flat_map(|held| held.iter().step_by(4)).map(|child| child.is_some().into()),
+        );
+        place(self.level(), self.len(), |at| self.key(at), key)
+    }
+
+    /// Loads all that a copy of the node will read, [together](load_together).
+    pub(super) fn load_whole(&self) {
+        let held = self.held();
+        load_together(self.bytes.iter().step_by(CACHE_LINE_BYTES).map(|byte| (*byte).into()));
+        load_together(held.iter().flatten().map(Arc::strong_count));
     }
 
     pub(super) fn held(&self) -> RwLockReadGuard<'_, Vec<Option<Arc<Node>>>> {
@@ -157,6 +185,21 @@ impl Node {
     pub(super) fn span(&self, index: usize) -> Range<u32> {
         self.offsets.at[index]..self.offsets.at[index + 1]
     }
+}
+
+impl Drop for Node {
+    fn drop(&mut self) {
+        let held = self.held.get_mut().unwrap_or_else(PoisonError::into_inner);
+        load_together(held.iter().flatten().map(Arc::strong_count));
+    }
+}
+
+/// Reads these values only to bring their memory into the processor's cache. Most nodes are not in it, and one miss takes
+/// longer than a whole search. A binary search, or a run of changes to counts of references, waits for each miss in turn.
+/// These reads do not depend on each other, so they wait at the same time.
+#[inline]
+fn load_together(values: impl Iterator<Item = usize>) {
+    black_box(values.fold(0, |all, value| all ^ value));
 }
 
 /// Makes a node that exists only in memory.
@@ -260,8 +303,36 @@ pub(super) fn place<'a>(level: u8, len: usize, key_at: impl Fn(usize) -> &'a [u8
     let (mut low, mut high) = (skipped, len);
     while low < high {
         let middle = low.midpoint(high);
-        let before = if level > 0 { key_at(middle) <= key } else { key_at(middle) < key };
+        let order = compare(key_at(middle), key);
+        let before = if level > 0 { order.is_le() } else { order.is_lt() };
         if before { low = middle + 1 } else { high = middle }
     }
     low - skipped
+}
+
+/// The order of two keys. Most are so short that a call to `memcmp` would cost more than the comparison.
+#[inline]
+fn compare(mut left: &[u8], mut right: &[u8]) -> cmp::Ordering {
+    while let (Some((one, left_rest)), Some((other, right_rest))) =
+        (left.split_first_chunk(), right.split_first_chunk())
+    {
+        if one != other {
+            return u64::from_be_bytes(*one).cmp(&u64::from_be_bytes(*other));
+        }
+        (left, right) = (left_rest, right_rest);
+    }
+    left.iter().cmp(right)
+}
+
+#[cfg(test)]
+mod tests {
+    use proptest::collection::vec;
+
+    proptest::proptest! {
+        #[test]
+        fn keys_compare_as_their_bytes_do(start in vec(0..=255u8, 0..20), ends in [vec(127..=128u8, 0..12), vec(127..=128u8, 0..12)]) {
+            let [left, right] = ends.map(|end| [&start[..], &end].concat());
+            assert_eq!(super::compare(&left, &right), left.cmp(&right));
+        }
+    }
 }

@@ -187,6 +187,7 @@ pub(super) enum Cut<'a> {
 
 impl Open {
     fn of(node: Arc<Node>) -> Self {
+        node.load_whole();
         let mut slots = Vec::with_capacity(node.len() + 1);
         let held = node.held();
         slots.extend((0..node.len()).map(|index| {
