@@ -12,7 +12,7 @@ use anyhow::Context;
 use clap::{CommandFactory, Parser, Subcommand};
 
 #[global_allocator]
-static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+static ALLOCATOR: keel_server::Recycling<mimalloc::MiMalloc> = keel_server::Recycling(mimalloc::MiMalloc);
 
 /// A file store that keeps saved work safe from lost sites and lying servers.
 #[derive(Parser)]

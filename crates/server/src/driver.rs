@@ -9,6 +9,7 @@ use keel_machine::admission::LONGEST_HANDLING;
 use keel_machine::{Action, Input, Machine, Part, RareEvent};
 use parking_lot::MutexGuard;
 
+use crate::allocator::recycle_on_this_thread;
 use crate::world::World;
 use keel_machine::inbound::pace::MOST_FOR_CLIENTS;
 use keel_machine::inbound::queue::{Queue, Run};
@@ -33,6 +34,7 @@ impl Driver {
 
     /// For a part that may wait for the disk, and so has a thread to itself.
     pub fn run_on_this_thread(mut self) -> ! {
+        recycle_on_this_thread();
         self.world.parts.get(self.part).map(|inputs| inputs.thread.set(thread::current()));
         loop {
             self.run(MOST_FOR_CLIENTS);

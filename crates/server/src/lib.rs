@@ -3,6 +3,7 @@
 //! A message's path, in one pass of the loop (`main_loop`): it is read, admitted (`intake`) and queued (`parts`), and its
 //! signatures are checked (`checks`). It is then handed to the machine (`driver`), whose actions are carried out (`world`).
 
+mod allocator;
 mod balancing;
 mod checks;
 mod claims;
@@ -24,6 +25,7 @@ mod signer;
 mod workers;
 mod world;
 
+pub use allocator::Recycling;
 pub use config::Config;
 pub use error::Error;
 pub use folder::Folder;

@@ -12,6 +12,7 @@ use keel_machine::{Event, Input};
 use keel_net::Sockets;
 
 use crate::Error;
+use crate::allocator::recycle_on_this_thread;
 use crate::clock::Clock;
 use crate::driver::Driver;
 use keel_machine::inbound::pace::Pace;
@@ -28,6 +29,7 @@ const ROUTINE_SPACING: Duration = Duration::from_millis(50);
 pub(crate) fn start(sockets: Sockets, driver: Driver, stop: mpsc::Sender<Error>) -> Result<(), Error> {
     let part = format!("{:?}", driver.part).to_lowercase();
     let life = move || {
+        recycle_on_this_thread();
         _ = catch_unwind(AssertUnwindSafe(|| run(sockets, driver)));
         _ = stop.send(Error::Panicked(part));
     };
