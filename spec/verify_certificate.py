@@ -187,7 +187,7 @@ def record_in(version):
     return decode("Record", labels[b"record"])
 
 
-def check_answer(start, epoch_changes, certificate):
+def check_answer(start, epoch_changes, certificate, has_orders=True):
     """Step 3. Returns the committees."""
     committees, child = [start], None
 
@@ -205,7 +205,7 @@ def check_answer(start, epoch_changes, certificate):
             ring, epoch = command.next.ring, max(command.next.epoch - 1, 0)
         if epoch >= committees[-1].epoch:
             turn_to(ring)
-            successor, *others = check_epoch_change(committees[-1], epoch_change)
+            successor, *others = check_epoch_change(committees[-1], epoch_change, has_orders)
             committees.append(successor)
             child = others[0] if others else None
     turn_to(certificate.header.ring)
@@ -277,15 +277,17 @@ def look_up(answer, project, path, number=None):
     return old
 
 
-def check_epoch_change(present, epoch_change):
+def check_epoch_change(present, epoch_change, has_orders):
     """Step 6. Returns the successors."""
     if epoch_change.variant == "Handover":
         successors = epoch_change.successors
         check_certificate(present, epoch_change.certificate)
         named = H("keel/successors/1", encode_list(successors))
         require(epoch_change.certificate.header.handover == named, "a handover names other successors")
-        split = epoch_change.split
+        split = epoch_change.order if len(successors) == 2 or not present.ruleset else None
         require(len(successors) == (2 if split else 1), "only an ordered split has two successors")
+        if present.ruleset and has_orders and not split:
+            check_what_changes(present, successors[0], epoch_change.order)
     else:
         command = check_proven_order(present, epoch_change.proven_order)
         require(command.variant == "Recover", "a recovery has some other order")
@@ -323,6 +325,38 @@ def check_epoch_change(present, epoch_change):
     return successors
 
 
+def check_what_changes(present: SimpleNamespace, first: SimpleNamespace, order: SimpleNamespace | None) -> None:
+    """Step 6, for a handover with one successor."""
+
+    def seats(members: list[SimpleNamespace]) -> list[tuple[int, int, bytes]]:
+        return [(it.server, it.site, it.identity) for it in members]
+
+    def anchor_of(committee: SimpleNamespace) -> tuple[int, bytes | None]:
+        return (committee.anchor.epoch, committee.anchor.digest) if committee.anchor else (0, None)
+
+    seating, appointment, anchor = present.recovered_from or present.seated, present.appointment, anchor_of(present)
+    has_its_seats = seats(first.members) == seats(present.members) and (first.recovered_from or first.seated) == seating
+    if order:
+        command = check_proven_order(present, order)
+        if command.variant == "ChangeMembers":
+            change, staying = command.member_change, {it.server: it for it in present.members}
+            is_ours = (change.ring, change.seating, getattr(change, "from")) == (present.ring, seating, [*staying])
+            may_resize = not order.decision or len(first.members) == len(present.members)
+            ordered = seats([staying.get(it.server, it) for it in change.to])
+            has_its_seats = is_ours and may_resize and seats(first.members) == ordered
+        elif command.variant == "MoveAnchor":
+            require(order.decision and command.ring == present.ring, "the order is not for this ring's anchor")
+            catalog = check_decision(present, order)
+            require(catalog.epoch > anchor[0], "an anchor moves back")
+            anchor = catalog.epoch, anchor_digest(order, catalog)
+        else:
+            check_rotations(present, order.founding_summary.administrators, [*order.rotations, order.order])
+            appointment = order_digest(order.order)
+    require(has_its_seats, "no order gives a handover's members their seats")
+    require(first.appointment == appointment, "no order appoints a handover's administrators")
+    require(anchor_of(first) == anchor, "nothing proves a handover's anchor")
+
+
 def check_split(present, command, lower, upper):
     is_ours = command.variant == "Split" and (command.split.ring, command.split.range) == (present.ring, present.range)
     require(is_ours, "the order is not for this split")
@@ -354,37 +388,46 @@ def check_halves(present, lower, upper):
         require(half.seated == (present.recovered_from or present.seated), "a split changes more than the range")
 
 
+def order_digest(order):
+    planned = encode_option(order.appointment) + little(order.planned, 8)
+    return H("keel/order/2", order.cluster + planned + order.command.raw)
+
+
+def anchor_digest(proven_order, catalog):
+    return H("keel/anchor/1", order_digest(proven_order.order) + catalog.raw)
+
+
+def check_order(present, administrators, order):
+    require(order.cluster == present.cluster and len(order.signatures) <= 64, "an order is malformed")
+    first = {it.key: it.signature for it in reversed(order.signatures) if it.key in administrators.keys}
+    require(len(first) >= max(administrators.threshold, 1), "too few administrators signed an order")
+    require(all(is_signed(key, order_digest(order), first[key]) for key in first), "an order's signature is wrong")
+
+
+def check_rotations(present, administrators, rotations):
+    """Returns the last administrators."""
+    for number, rotation in enumerate(rotations, 1):
+        check_order(present, administrators, rotation)
+        published = first_published(rotation, "Administrators")
+        require(published.replaces % 10**9 == number, "a change of administrators is out of place")
+        administrators = published.record.administrators
+        check_order(present, administrators, rotation)
+    return administrators
+
+
 def check_proven_order(present, proven_order):
     """Step 7. Returns the command."""
-
-    def digest(order):
-        planned = encode_option(order.appointment) + little(order.planned, 8)
-        return H("keel/order/2", order.cluster + planned + order.command.raw)
-
-    def check_order(administrators, order):
-        require(order.cluster == present.cluster and len(order.signatures) <= 64, "an order is malformed")
-        first = {it.key: it.signature for it in reversed(order.signatures) if it.key in administrators.keys}
-        require(len(first) >= max(administrators.threshold, 1), "too few administrators signed an order")
-        require(all(is_signed(key, digest(order), first[key]) for key in first), "an order's signature is wrong")
-
     cluster = H("keel/founding/1", proven_order.founding_summary.raw)
     require(cluster == present.cluster, "a proven order is from another cluster")
-    require(present.appointment in [None, *map(digest, proven_order.rotations)], "the administrators were replaced")
-    administrators = proven_order.founding_summary.administrators
-    for number, rotation in enumerate(proven_order.rotations, 1):
-        check_order(administrators, rotation)
-        published = first_published(rotation, "Administrators")
-        require(published.replaces == number, "a change of administrators is out of place")
-        administrators = published.record.administrators
-        check_order(administrators, rotation)
-    check_order(administrators, proven_order.order)
+    appointments = [None, *map(order_digest, proven_order.rotations)]
+    require(present.appointment in appointments, "the administrators were replaced")
+    administrators = check_rotations(present, proven_order.founding_summary.administrators, proven_order.rotations)
+    check_order(present, administrators, proven_order.order)
     named = [order.appointment for order in (*proven_order.rotations, proven_order.order)]
-    require(named == [None, *map(digest, proven_order.rotations)], "an order was signed under other administrators")
+    require(named == appointments, "an order was signed under other administrators")
     if proven_order.decision:
-        policy = first_published(proven_order.order, "Policy").record
-        require(policy.catalog.appointment == [None, *map(digest, proven_order.rotations)][-1], "the policy has lapsed")
-        require(len(proven_order.raw) <= 49152, "a proven order with a decision is too large")
-        return check_decision(policy, proven_order.decision)
+        check_decision(present, proven_order)
+        return proven_order.decision.command
     return proven_order.order.command
 
 
@@ -395,21 +438,38 @@ def first_published(order, variant):
     return matches[0]
 
 
-def check_decision(policy, decision):
-    require(not policy.paused and decision.command.variant == "Split", "the policy does not allow this")
-    epoch_changes = decode("[EpochChange]", decision.epoch_changes)
-    nested = [it.split if it.variant == "Handover" else it.proven_order.decision for it in epoch_changes]
-    require(not any(nested), "the catalog's own epochs rest on a split or a decision")
-    catalogs = check_answer(policy.catalog, epoch_changes, decision.certificate)
+def check_decision(present, proven_order):
+    """Returns the committee of the catalog that decided."""
+    policy, decision = first_published(proven_order.order, "Policy").record, proven_order.decision
+    command = decision.command
+    require(policy.catalog.appointment == proven_order.order.appointment, "the policy has lapsed")
+    require(len(proven_order.raw) <= 49152, "a proven order with a decision is too large")
+    is_allowed = not policy.paused and command.variant in ("Split", "ChangeMembers", "MoveAnchor")
+    require(is_allowed, "the policy does not allow this")
+    reader, start = Reader(decision.epoch_changes), policy.catalog
+    epoch_changes = reader.read("[EpochChange]")
+    if rest := reader.data[reader.at :]:
+        start = decode("Committee", rest)
+        anchor = present.anchor and (present.anchor.epoch, present.anchor.digest)
+        is_anchor = anchor == (start.epoch, anchor_digest(proven_order, start))
+        is_believed = is_anchor or (present.ring == 0 and start == present)
+        require(present.ruleset and is_believed, "a decision's proof begins at an unknown committee")
+    nested = [it.order if it.variant == "Handover" else it.proven_order.decision for it in epoch_changes]
+    require(not any(nested), "the catalog's own epochs come with an order or a decision")
+    catalogs = check_answer(start, epoch_changes, decision.certificate, has_orders=False)
     catalog = catalogs[-1]
     require(catalog.epoch == decision.certificate.header.epoch, "a decision is from a past epoch of the catalog")
     require(len(catalogs) == 1 + len(epoch_changes), "a decision holds epochs that it does not need")
-    branch, founded = divmod(decision.command.split.ring, 2**32)
+    if command.variant == "MoveAnchor":
+        return catalog
+    field = "split" if command.variant == "Split" else "member_change"
+    change = getattr(command, field)
+    branch, founded = divmod(change.ring, 2**32)
     path = f"balance/decisions/{founded}" + (f"-{branch:08x}" if branch else "")
     record = record_in(look_up(decision, 0, path.encode()))
-    is_open = record.variant == "Decision" and record.status == 0 and record.change.variant == "Split"
-    require(is_open and record.change.split == decision.command.split, "the catalog did not decide this")
-    return decision.command
+    is_open = record.variant == "Decision" and record.status == 0
+    require(is_open and getattr(record.change, field, None) == change, "the catalog did not decide this")
+    return catalog
 
 
 if __name__ == "__main__":

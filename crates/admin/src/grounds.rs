@@ -161,6 +161,7 @@ impl Grounds {
             | Command::Split(_)
             | Command::SetOwner(_)
             | Command::Reconcile(_)
+            | Command::MoveAnchor(_)
             | Command::SetCap(_) => Ok(()),
         }
     }
@@ -282,6 +283,7 @@ impl Check<'_> {
                 format!("that ring {ring} was handing over to these members")
             });
         }
+        proven(next.anchor == ended.anchor, || format!("that ring {ring} has this anchor"))?;
         let mut new = next.members.iter().filter(|member| !ended.members.contains(member));
         new.try_for_each(|member| self.voting_key(ring, member))
     }

@@ -5,7 +5,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use keel_client::Class;
-use keel_proof::{Command, Directory, Epoch, Op, Order, ProvenOrder, RingId, SecretKey, ServerId, Verifier};
+use keel_proof::{
+    Command, Directory, Epoch, EpochChange, Op, Order, ProvenOrder, RingId, SecretKey, ServerId, Verifier,
+};
 use keel_wire::admin::{Instruction, Report};
 use keel_wire::reply::Reply;
 
@@ -86,9 +88,7 @@ impl<T: Transport> Operator<T> {
         instruction: &Instruction,
     ) -> Result<BTreeMap<ServerId, Report>, Error> {
         let (mut reports, mut refusal) = (BTreeMap::new(), None);
-        for (server, heard) in
-            self.ask_each(servers, &Question::AdminOrder(Box::new(instruction.clone()))).await
-        {
+        for (server, heard) in self.ask_in_pages(servers, instruction).await {
             match heard.reply {
                 Reply::Report(report) => _ = reports.insert(server, *report),
                 Reply::Declined(why) => {
@@ -100,6 +100,33 @@ impl<T: Transport> Operator<T> {
             }
         }
         refusal.filter(|_| reports.is_empty()).map_or(Ok(reports), Err)
+    }
+
+    /// Rule E8: sends an instruction with the end of its chain, and all the pages to each server that declines that.
+    async fn ask_in_pages(&self, servers: &[ServerId], instruction: &Instruction) -> Vec<(ServerId, Heard)> {
+        let Instruction { ring, proven_order, epoch_changes, prepared } = instruction;
+        let with = |page: &[EpochChange]| {
+            let (proven_order, prepared) = (proven_order.clone(), prepared.clone());
+            Question::AdminOrder(
+                Instruction { ring: *ring, proven_order, epoch_changes: page.to_vec(), prepared }.into(),
+            )
+        };
+        let (last, mut rest) = (EpochChange::last_page(epoch_changes), &epoch_changes[..]);
+        let mut heard = self.ask_each(servers, &with(last)).await;
+        if last.len() == rest.len() {
+            return heard;
+        }
+        let has_declined = |(_, it): &&(ServerId, Heard)| matches!(it.reply, Reply::Declined(_));
+        let mut behind = Vec::from_iter(heard.iter().filter(has_declined).map(|(server, _)| *server));
+        while rest.len() > last.len() && !behind.is_empty() {
+            let page = EpochChange::first_page(rest);
+            behind =
+                self.ask_each(&behind, &with(page)).await.into_iter().map(|(server, _)| server).collect();
+            rest = &rest[page.len()..];
+        }
+        heard.retain(|it| !has_declined(&it));
+        heard.extend(self.ask_each(&behind, &with(last)).await);
+        heard
     }
 
     pub(crate) async fn ask_each(&self, servers: &[ServerId], question: &Question) -> Vec<(ServerId, Heard)> {

@@ -42,8 +42,6 @@ impl<T: Transport> Operator<T> {
             refuse("one half would have no keys")
         } else if survey.rings.contains_key(&ring.child_ring(&committee.range)) {
             refuse("the new ring's number is taken")
-        } else if surveyed.has_long_history() {
-            refuse("it has had so many epochs that the rest must be kept for repairs")
         } else if !surveyed.has_quorum() {
             Err(Error::NoQuorum(ring))
         } else {

@@ -127,13 +127,6 @@ impl Status {
         for text in mixed_versions(&servers) {
             judge.find(Severity::Fine, false, None, text);
         }
-        let long = Vec::from_iter(survey.long_histories());
-        if !long.is_empty() {
-            let names = directory.server_names(long);
-            let text =
-                format!("the rings of {names} have had so many epochs that balancing only repairs them");
-            judge.find(Severity::Degraded, true, None, text);
-        }
         let rings = survey
             .rings
             .values()
@@ -164,10 +157,6 @@ impl Status {
             None => (
                 Severity::Degraded,
                 "balancing has stopped, since the administrators have changed; run `keel admin balance set`",
-            ),
-            Some(_) if policy.is_due_for_renewal(&operator.user().client().catalog_epoch_changes()) => (
-                Severity::Degraded,
-                "the catalog has changed so often that balancing will stop; run `keel admin balance set`",
             ),
             Some(_) if policy.paused => {
                 (Severity::Fine, "balancing is paused; `keel admin balance resume` goes on")

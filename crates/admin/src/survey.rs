@@ -12,8 +12,7 @@ use keel_proof::{
     ServerId, VotingKeys,
 };
 use keel_proof::{Command, Order, SignedTestimony};
-use keel_proof::{Directory, EpochChange, ProvenOrder, Reservation, Verified, Verifier, View, encode};
-use keel_wire::FRAME_BYTES;
+use keel_proof::{Directory, EpochChange, ProvenOrder, Reservation, Verified, Verifier, View};
 use keel_wire::admin::{Activity, Doubt, Holdings, Inventory, Report, SeatReport};
 use keel_wire::reply::Reply;
 
@@ -272,13 +271,6 @@ impl RingSurvey {
 
     pub(crate) fn epoch_changes(&self) -> Vec<EpochChange> {
         self.epoch_chain.since(Epoch(0)).to_vec()
-    }
-
-    /// Whether the ring's epoch chain fills half of a frame. A new member is sent it whole, so the other half is reserved
-    /// for repairs and recoveries.
-    pub fn has_long_history(&self) -> bool {
-        self.epoch_chain.since(Epoch(0)).iter().map(|change| encode(change).len()).sum::<usize>()
-            > FRAME_BYTES / 2
     }
 
     /// The highest certificate that any server showed.

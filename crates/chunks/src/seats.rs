@@ -215,7 +215,7 @@ impl Seats {
         let snapshot = self.snapshots.get(&ring).ok_or(Declined::Behind(None))?;
         let (committee, header) = (snapshot.epoch_chain.committee(), &snapshot.certificate.header);
         if epoch < committee.epoch || !self.shares(self.me, ring, project) {
-            return Err(Declined::NotHere(snapshot.epoch_chain.since(epoch).to_vec()));
+            return Err(Declined::NotHere(snapshot.epoch_chain.page(epoch).to_vec()));
         }
         let behind = |_| Declined::Behind(Some(header.time));
         if snapshot.state.right(project, &user).map_err(behind)? < Some(Right::Write) {

@@ -4,12 +4,12 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use keel_machine::{Action, Peer};
-use keel_proof::{Epoch, Hash, ServerId};
+use keel_proof::{Hash, ServerId};
 use keel_wire::Message;
 use keel_wire::consensus::{Progress, ToConsensus, ToMember};
 
 use crate::ctx::Ctx;
-use crate::replicas::Replicas;
+use crate::replicas::{Replicas, Source};
 
 pub(crate) const SPACING: Duration = Duration::from_millis(100);
 
@@ -40,7 +40,8 @@ pub(crate) fn hear(ctx: &mut Ctx, replicas: &mut Replicas, from: ServerId, rings
     // The directory cannot prove that a child ring exists, so ask the sender for the ring's epoch chain.
     if let Some(ring) = unknown.filter(|ring| *ring != ring.founded()) {
         let message = ToMember::GetSyncInfo { nonce: Hash::default() };
-        let inquiry = ToConsensus::Member { ring, epoch: Epoch(0), message };
+        let inquiry =
+            ToConsensus::Member { ring, epoch: replicas.traced_by(Source::Primary(from), ring), message };
         ctx.out.push(Action::Send(Peer::Server(from), Message::Consensus(inquiry)));
     }
 }

@@ -20,7 +20,7 @@ use keel_wire::reply::{Declined, Reply};
 
 use crate::ctx::{Ctx, Prefetching, Shared};
 use crate::replica::{Opens, Output, Replica, check_order};
-use crate::replicas::Replicas;
+use crate::replicas::{Replicas, Source};
 use crate::signer::batch_signer::{Audience, BatchSigner, PendingSignature};
 use crate::signer::keyring::{Keyring, Seeds};
 use crate::steady_clock::SteadyClock;
@@ -190,7 +190,12 @@ impl Consensus {
             }
             (Peer::Server(server), ToConsensus::Member { ring, epoch, message }) => {
                 if let ToMember::SyncInfo(sync_info) = &message {
-                    self.replicas.open_child_ring_of_ours(ctx, ring, &sync_info.epoch_changes);
+                    self.replicas.open_child_ring(
+                        ctx,
+                        Source::Primary(server),
+                        ring,
+                        &sync_info.epoch_changes,
+                    );
                 }
                 let has_blocks = matches!(
                     message,
@@ -454,7 +459,12 @@ fn apply_order(ctx: &mut Ctx, replicas: &mut Replicas, instruction: Instruction,
         Err(why) => return Reply::Declined(Declined::Invalid(Epoch(0), why.to_string())),
         Ok(Opens::Nothing) => {}
         Ok(Opens::Replica) => {
-            replicas.open_child_ring(ctx, instruction.ring, &instruction.epoch_changes);
+            replicas.open_child_ring(
+                ctx,
+                Source::Order(instruction.ring),
+                instruction.ring,
+                &instruction.epoch_changes,
+            );
             replicas.open(ctx, instruction.ring);
         }
     }

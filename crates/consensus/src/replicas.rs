@@ -7,7 +7,7 @@ use std::collections::btree_map::Entry;
 use std::collections::{BTreeMap, BTreeSet};
 
 use keel_machine::{Context, Instant, Snapshot};
-use keel_proof::{Claimed, EpochChain, EpochChange, RingId, ServerId};
+use keel_proof::{Claimed, Epoch, EpochChain, EpochChange, RingId, ServerId};
 
 use crate::blocks::block_tree::trim_recent;
 use crate::blocks::orphans::trim_orphans;
@@ -24,6 +24,16 @@ pub(crate) struct Replicas {
     /// Each replica's deadline, as of its last poll.
     deadlines: BTreeMap<RingId, Instant>,
     soonest_first: BTreeSet<(Instant, RingId)>,
+    /// The first pages of the chains of child rings that have no replica yet.
+    traced: BTreeMap<Source, (RingId, EpochChain)>,
+}
+
+/// Who shows us a child ring's epoch chain. Each has room for one that is unfinished.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Source {
+    Primary(ServerId),
+    /// Whoever has an order that gives us a seat in this ring.
+    Order(RingId),
 }
 
 impl Replicas {
@@ -38,9 +48,9 @@ impl Replicas {
         let checkpointed = |snapshot: &Snapshot| {
             (snapshot.ring(), Replica::new(ctx, snapshot.epoch_chain.clone(), Some(snapshot)))
         };
-        let (touched, deadlines, soonest_first) = Default::default();
+        let (touched, deadlines, soonest_first, traced) = Default::default();
         let all = snapshots.iter().map(checkpointed).collect();
-        let mut replicas = Self { all, touched, deadlines, soonest_first };
+        let mut replicas = Self { all, touched, deadlines, soonest_first, traced };
         replicas.open_founded(ctx);
         // Replay parents before their children, since a child ring's log may build on a state that its parent's log
         // leads to.
@@ -134,29 +144,40 @@ impl Replicas {
         }
     }
 
-    /// Opens a replica of a child ring that we have not heard of, if these epoch changes prove that it exists.
-    pub fn open_child_ring(&mut self, ctx: &mut Ctx, ring: RingId, epoch_changes: &[EpochChange]) {
-        if let Entry::Vacant(vacant) = self.all.entry(ring)
-            && ring != ring.founded()
-            && let Ok(epoch_chain) = ctx.context.directory.trace(&ctx.context.verifier, ring, epoch_changes)
-        {
-            vacant.insert(Replica::new(ctx, epoch_chain, None)).log_and_pin(ctx);
-            self.touched.insert(ring);
-        }
-    }
-
-    /// Like [`Self::open_child_ring`], on another primary's word, and so only for a ring that this server has sat in. A
-    /// replica is never closed, so a liar could otherwise burden every primary with every ring.
-    pub fn open_child_ring_of_ours(&mut self, ctx: &mut Ctx, ring: RingId, epoch_changes: &[EpochChange]) {
+    /// Opens a replica of a child ring that we have not heard of, if these epoch changes prove that it exists. They may go
+    /// on from the last page of the same source (rule E8).
+    ///
+    /// On another primary's word, that is done only for a ring that this server has sat in. A replica is never closed, so a
+    /// liar could otherwise burden every primary with every ring.
+    pub fn open_child_ring(&mut self, ctx: &mut Ctx, from: Source, ring: RingId, page: &[EpochChange]) {
         let Context { me, directory, verifier, .. } = ctx.context;
-        let is_ours = |epoch_chain: EpochChain| {
+        if self.all.contains_key(&ring) || ring == ring.founded() {
+            return;
+        }
+        let traced = self.traced.remove(&from).filter(|(of, _)| *of == ring).map(|(_, chain)| chain);
+        let start = traced.or_else(|| directory.epoch_chain(ring.founded()));
+        let Some(traced) = start.and_then(|start| start.trace_page(verifier, page).ok()) else { return };
+        if EpochChange::is_full_page(page) {
+            self.traced.insert(from, (ring, traced));
+            return;
+        }
+        let is_ours = |epoch_chain: &EpochChain| {
             let mut committees = epoch_chain.committees().iter();
             committees.any(|committee| committee.ring == ring && committee.member(*me).is_ok())
         };
-        if !self.all.contains_key(&ring) && directory.trace(verifier, ring, epoch_changes).is_ok_and(is_ours)
+        if let Ok(epoch_chain) = traced.trace(verifier, ring, &[])
+            && (from == Source::Order(ring) || is_ours(&epoch_chain))
         {
-            self.open_child_ring(ctx, ring, epoch_changes);
+            self.all.entry(ring).or_insert(Replica::new(ctx, epoch_chain, None)).log_and_pin(ctx);
+            self.touched.insert(ring);
+            self.traced.retain(|_, (of, _)| *of != ring);
         }
+    }
+
+    /// The epoch up to which this source has shown the chain of a child ring that has no replica yet.
+    pub fn traced_by(&self, from: Source, ring: RingId) -> Epoch {
+        let traced = self.traced.get(&from).filter(|(of, _)| *of == ring);
+        traced.map_or(Epoch(0), |(_, epoch_chain)| epoch_chain.committee().epoch)
     }
 
     /// Rules S1 and S2: opens the child rings that replicas have learnt of, and gives them their first states.

@@ -10,7 +10,9 @@ use std::time::Duration;
 
 use keel_proof::catalog::{Record, rotation_key};
 use keel_proof::state::Note;
-use keel_proof::{Committee, Hash, Order, Refusal, Request, RequestId, RingId, Ruleset, Time, encode};
+use keel_proof::{
+    Committee, Hash, Order, ProvenOrder, Refusal, Request, RequestId, RingId, Ruleset, Time, encode,
+};
 
 use crate::catalog::fits;
 use crate::execution::{Execution, Step, require};
@@ -34,9 +36,10 @@ impl Execution {
         verdict.map_err(|_| Refusal::Denied)?;
         let next = Committee { appointment, ..current.successor(self.view) };
         let retired = [self.lately_retired()?, vec![(current.appointment, self.steady_time())]].concat();
-        self.state.set_note(Note::Retired, &retired)?;
-        self.successors.push(next);
-        Ok(())
+        let (last, earlier) = rotations.split_last().ok_or(Refusal::Denied)?;
+        let founding = self.rules.directory.founding.founding_summary();
+        self.hand_over(vec![next], &ProvenOrder::new(founding, earlier.to_vec(), last.clone()))?;
+        Ok(self.state.set_note(Note::Retired, &retired)?)
     }
 
     /// In a catalog that was recovered under these administrators, writes the records of theirs that it lacks. Until

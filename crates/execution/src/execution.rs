@@ -37,7 +37,7 @@ pub(crate) struct Execution {
     pub(crate) state: Changes,
     /// The next epoch's committees, once an entry has ended this epoch.
     pub(crate) successors: Vec<Committee>,
-    pub(crate) split: Option<Box<ProvenOrder>>,
+    pub(crate) order: Option<Box<ProvenOrder>>,
     /// The records of the layout that this batch has published, which [`Changes::layout`] does not list yet.
     pub(crate) amendments: Vec<Record>,
     /// The ledgers that this batch has changed. They are written to the state at its end.
@@ -148,7 +148,7 @@ impl Execution {
             timeline,
             state,
             successors: Vec::new(),
-            split: None,
+            order: None,
             amendments: Vec::new(),
             ledgers: BTreeMap::new(),
             requeued: BTreeSet::new(),
@@ -309,6 +309,7 @@ impl Execution {
             Op::Appoint(rotations) => self.appoint(id, request, rotations)?,
             Op::Join { proven_order, epoch, voting } => self.join(request, proven_order, *epoch, voting)?,
             Op::Observe(observation) => self.observe(id, request, observation)?,
+            Op::MoveAnchor(proven_order) => self.move_anchor(request, proven_order)?,
             Op::Split(proven_order) => self.split(request, proven_order)?,
         }
         Ok(Outcome::Saved(Default::default()))
@@ -394,7 +395,7 @@ impl Execution {
             state,
             outcomes: self.outcomes,
             successors: self.successors,
-            split: self.split,
+            order: self.order,
         })
     }
 }

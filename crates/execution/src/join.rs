@@ -76,8 +76,7 @@ impl Execution {
             next.member(current.leader(self.view).server).ok().or(first_to_stay).unwrap_or(&next.members[0]);
         let mut views = (0..next.members.len() as u64).map(|ahead| View(self.view.0.saturating_add(ahead)));
         next.first_view = views.find(|view| next.leader(*view) == leader).unwrap_or(self.view);
-        self.successors.push(next);
-        Ok(())
+        self.hand_over(vec![next], proven_order)
     }
 
     /// This server's entry in the next committee. `None` unless the server is a member already, or has lately asked

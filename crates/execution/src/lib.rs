@@ -78,14 +78,14 @@ pub struct Executed {
     pub outcomes: Vec<(RequestKey, Outcome)>,
     /// The committees that follow this header: one for a handover, two for a split, and otherwise none.
     pub successors: Vec<Committee>,
-    /// The administrators' order, if the handover is a split.
-    pub split: Option<Box<ProvenOrder>>,
+    /// The order that the handover carries (rule E6).
+    pub order: Option<Box<ProvenOrder>>,
 }
 
 impl Executed {
     /// For a header whose batch was not executed here.
     pub fn at(header: Header, state: State) -> Self {
-        Self { header, state, outcomes: Vec::new(), successors: Vec::new(), split: None }
+        Self { header, state, outcomes: Vec::new(), successors: Vec::new(), order: None }
     }
 
     /// The epoch change that this header's certificate makes, if the header is a handover.
@@ -93,7 +93,7 @@ impl Executed {
         (!self.successors.is_empty()).then(|| EpochChange::Handover {
             certificate: certificate.clone(),
             successors: self.successors.clone(),
-            split: self.split.clone(),
+            order: self.order.clone(),
         })
     }
 }

@@ -2,7 +2,10 @@
 //! administrators' policy.
 
 use keel_proof::state::Note;
-use keel_proof::{Command, Hash, ProjectId, ProvenOrder, Refusal, Request, RingId, SetCap, SetOwner, Time};
+use keel_proof::{
+    Command, Committee, Hash, ProjectId, ProvenOrder, Refusal, Request, RingId, Ruleset, SetCap, SetOwner,
+    Time,
+};
 
 use crate::execution::{Execution, Step, require};
 
@@ -56,7 +59,7 @@ impl Execution {
     /// Verifies a proven order, and returns its command.
     pub(crate) fn verify_proven_order<'a>(&self, proven_order: &'a ProvenOrder) -> Step<&'a Command> {
         let current = &*self.rules.committee;
-        let command = self.rules.verifier.proven_order(current.cluster, current.appointment, proven_order);
+        let command = self.rules.verifier.order_for(current, proven_order);
         let command = command.map_err(|_| Refusal::Denied)?.into_inner();
         // Rule O1. A ring takes an appointment only once the catalog has published it.
         require(proven_order.order.appointment == current.appointment, Refusal::Outdated)?;
@@ -70,6 +73,26 @@ impl Execution {
             require(proven_order.agrees_with(&known), Refusal::Outdated)?;
         }
         Ok(command)
+    }
+
+    /// Rule E6: ends the epoch under this order. Under the first rules, only a split's handover carried it.
+    pub(crate) fn hand_over(&mut self, successors: Vec<Committee>, order: &ProvenOrder) -> Step {
+        let is_carried = self.follows(Ruleset::SECOND);
+        // Anyone can pad an order with signatures, and a handover that fits in no request could never be announced.
+        require(!is_carried || order.fits_in_a_handover(), Refusal::Invalid)?;
+        self.order = (is_carried || successors.len() > 1).then(|| Box::new(order.clone()));
+        self.successors = successors;
+        Ok(())
+    }
+
+    /// Rule E7. The ring may know of later epochs of the catalog than this step reaches, so it cannot tell a fork. A member
+    /// asks only for a committee that it knows, and a decision must still pass through the one that the ring knows.
+    pub(crate) fn move_anchor(&mut self, request: &Request, proven_order: &ProvenOrder) -> Step {
+        self.member_who_signed(request)?;
+        let current = &*self.rules.committee;
+        self.rules.verifier.order_for(current, proven_order).map_err(|_| Refusal::Denied)?;
+        let anchor = Some(proven_order.anchor_after(current).map_err(|_| Refusal::Outdated)?);
+        self.hand_over(vec![Committee { anchor, ..current.successor(self.view) }], proven_order)
     }
 
     /// The time by which an order is judged, which never falls (rule H5). A decision bears only its policy's date.

@@ -25,8 +25,7 @@ impl Execution {
             Some(at) => at.clone(),
             None => self.choose_boundary(split, proven_order)?.ok_or(Refusal::Outdated)?,
         };
-        self.successors.extend(current.halves(&at, self.view).ok_or(Refusal::Invalid)?);
-        self.split = Some(Box::new(proven_order.clone()));
+        self.hand_over(current.halves(&at, self.view).ok_or(Refusal::Invalid)?.into(), proven_order)?;
         if !at.path.is_empty() {
             if self.follows(Ruleset::SECOND) { self.halve_credit(at.project)? } else { self.cut_shares(at)? }
         }

@@ -83,3 +83,10 @@ pub const MOVE_LIFETIME: Duration = Duration::from_secs(60 * 24 * 3600);
 
 /// The most members of a ring, which is f = 3.
 pub const RING_MEMBERS: usize = 10;
+
+/// A message's epoch changes end with the first that takes them to this size (rule E8).
+pub const EPOCH_PAGE_BYTES: usize = 1 << 20;
+
+/// The largest order that a handover carries. It must fit in the request that announces the handover, beside a
+/// certificate and two committees.
+pub const HANDOVER_ORDER_BYTES: usize = ENTRY_BYTES / 4 * 3;

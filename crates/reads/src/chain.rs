@@ -72,7 +72,7 @@ impl Chain {
         let is_needed =
             |it: &&EpochChange| it.ends().is_ok_and(|ended| ended < epoch_after(&certificate.header));
         let epoch_changes =
-            self.snapshot.epoch_chain.since(known).iter().take_while(is_needed).cloned().collect();
+            self.snapshot.epoch_chain.page(known).iter().take_while(is_needed).cloned().collect();
         Tip { epoch_changes, certificate: certificate.clone() }
     }
 
@@ -225,6 +225,19 @@ pub fn skips_epochs(known: &EpochChain, tip: &Tip) -> bool {
         }
     }
     epoch_after(&tip.certificate.header) > reached
+}
+
+/// Rule E8: extends `known` by a tip's full page, which need not reach its certificate. Returns whether that was news.
+pub fn take_page(
+    Context { verifier, .. }: &Context,
+    known: &mut EpochChain,
+    tip: &Tip,
+) -> Result<bool, Invalid> {
+    let (before, page) = (known.committee().epoch, &tip.epoch_changes);
+    if EpochChange::is_full_page(page) && page[0].needs()? <= before {
+        known.extend(verifier, page)?;
+    }
+    Ok(known.committee().epoch > before)
 }
 
 /// The order of headers. A recovery may go back in height, but only in a later epoch.

@@ -246,7 +246,7 @@ impl Mirror {
     /// Why a read cannot be served, if it cannot.
     fn admit(&self, ctx: &Ctx, known: Epoch) -> Option<Declined> {
         if !may_follow(ctx.topology, ctx.ring) && !ctx.topology.has_seat_in(self.epoch_chain.committee()) {
-            return Some(Declined::NotHere(self.epoch_chain.since(known).to_vec()));
+            return Some(Declined::NotHere(self.epoch_chain.page(known).to_vec()));
         }
         (!self.current).then_some(Declined::Behind(None))
     }

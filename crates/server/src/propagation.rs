@@ -3,7 +3,7 @@
 //! The job remembers nothing: what is left to do is the difference between a log and a watermark. It reads and
 //! submits as any client does, on a thread of its own. For each ring and each log it has at most one request under
 //! way, and while no project has split and the catalog has no news, it sends nothing. It also passes each ring to the
-//! administrators whom the catalog has published.
+//! administrators whom the catalog has published, and announces each of its epochs.
 
 mod recount;
 
@@ -36,7 +36,7 @@ const GLANCE: Duration = Duration::from_millis(20);
 /// How often a member looks for projects whose claims its ring lacks.
 const REGISTER_PERIOD: Duration = Duration::from_secs(30);
 
-/// For how many periods the members leave a change of administrators to its command.
+/// For how many periods the members leave a change of epoch to the command that may have caused it.
 const COMMANDS_TURN: usize = 2;
 
 pub(crate) struct Propagation {
@@ -63,15 +63,15 @@ struct Seat {
     continues_a_project: bool,
 }
 
-/// The two steps by which a ring passes to new administrators.
-enum Appointing {
-    /// End the epoch of the ring with this range.
+/// What a member does about its ring's epochs.
+enum EpochStep {
+    /// Pass the ring with this range to new administrators.
     Appoint(KeyRange),
-    /// Tell the catalog of the next epoch, so that no client follows the retired keys.
+    /// Tell the catalog of the newest epoch, so that no client follows retired keys.
     Announce(Vec<Op>),
 }
 
-impl Appointing {
+impl EpochStep {
     async fn take(self, user: &User) -> Result<(), keel_client::Error> {
         match self {
             Self::Appoint(range) => user.appoint(&range).await,
@@ -138,7 +138,7 @@ impl Propagation {
     /// Keeps some tasks for each ring, so that a log that cannot be read holds up no other.
     async fn run(self: Arc<Self>) {
         let mut tasks = BTreeMap::new();
-        tokio::spawn(Arc::clone(&self).follow_administrators(RingId::CATALOG));
+        tokio::spawn(Arc::clone(&self).tend_epochs(RingId::CATALOG));
         loop {
             let rings = Vec::from_iter(self.snapshots.lock().keys().copied());
             tasks.retain(|ring, _| rings.contains(ring));
@@ -150,7 +150,7 @@ impl Propagation {
                     set.spawn(Arc::clone(&self).follow_first_ring(ring));
                     set.spawn(Arc::clone(&self).settle_share(ring));
                     set.spawn(Arc::clone(&self).complete_register(ring));
-                    set.spawn(Arc::clone(&self).follow_administrators(ring));
+                    set.spawn(Arc::clone(&self).tend_epochs(ring));
                 }
             }
             sleep(PERIOD).await;
@@ -216,13 +216,13 @@ impl Propagation {
         }
     }
 
-    /// Completes a change of administrators whose command has died, or has missed this ring. The members take turns,
-    /// after the command has had its own.
-    async fn follow_administrators(self: Arc<Self>, ring: RingId) {
+    /// Completes a change of administrators whose command has died or has missed this ring, and announces each epoch. The
+    /// members take turns, after any command has had its own.
+    async fn tend_epochs(self: Arc<Self>, ring: RingId) {
         let mut periods = 0;
         loop {
             sleep(PERIOD).await;
-            let Some((place, step)) = self.step_towards_administrators(ring) else {
+            let Some((place, step)) = self.epoch_step(ring) else {
                 periods = 0;
                 continue;
             };
@@ -234,9 +234,9 @@ impl Propagation {
         }
     }
 
-    /// What is left to do if retired administrators still have a say in the ring, or a client could take a header of a
-    /// time that the ring has taken back. It comes with this member's place in the ring.
-    fn step_towards_administrators(&self, ring: RingId) -> Option<(usize, Appointing)> {
+    /// What is left to do if retired administrators still have a say in the ring, or the catalog lacks its epoch (rule E9).
+    /// It comes with this member's place in the ring.
+    fn epoch_step(&self, ring: RingId) -> Option<(usize, EpochStep)> {
         let directory = Arc::clone(&self.directory.lock());
         let snapshot = self.snapshots.lock().get(&ring).cloned();
         let epoch_chain = match ring {
@@ -246,17 +246,22 @@ impl Propagation {
         let (committee, me) = (epoch_chain.committee(), self.identity.public());
         let place = committee.members.iter().position(|member| member.identity == me)?;
         if directory.has_retired_administrators_of(committee) {
-            return Some((place, Appointing::Appoint(committee.range.clone())));
+            return Some((place, EpochStep::Appoint(committee.range.clone())));
         }
         let announced = directory.announcements.get(&ring).map_or(Epoch(0), |known| known.committee.epoch);
-        let Snapshot { certificate, state, .. } = snapshot?;
-        // Rule H7.
-        let has_fallen =
-            || state.timeline().is_ok_and(|timeline| timeline.has_span_after(certificate.header.time));
-        let is_due = certificate.header.epoch == committee.epoch
-            && (directory.has_retired_administrators_of(epoch_chain.committee_at(announced)?)
-                || announced < committee.epoch && has_fallen());
-        is_due.then(|| (place, Appointing::Announce(directory.unannounced(&epoch_chain))))
+        // The catalog must not send clients to an epoch that has yet to certify a header. A child ring that we have left
+        // has done so.
+        let has_certified = |it: &Snapshot| {
+            let header = &it.certificate.header;
+            (header.ring, header.epoch) == (it.ring(), it.epoch_chain.committee().epoch)
+        };
+        let has_begun =
+            |child: EpochChain| self.snapshots.lock().get(&child.ring()).is_none_or(has_certified);
+        let is_due = announced < committee.epoch
+            && has_certified(&snapshot?)
+            && !directory.has_displaced(committee)
+            && epoch_chain.child_rings(announced).all(has_begun);
+        is_due.then(|| (place, EpochStep::Announce(directory.unannounced(&epoch_chain))))
     }
 
     /// Whether the ring's watermark in its project's log moves past this number within a period.

@@ -8,7 +8,6 @@ use keel_admin::{Error as JobError, Halves, Limits, Survey};
 use keel_adversary::Attack;
 use keel_client::core::Recency;
 use keel_machine::RareEvent;
-use keel_proof::{BatchSignature, Certificate, Claim, Committee, EpochChange, Header, QuorumCert, Verifier};
 use keel_proof::{Condition, Found, Key, Listed, Outcome, RingId, ServerId, SiteId, VersionNumber};
 use keel_proof::{Epoch, Hash, Op, Phase, Setting, encode};
 use keel_sim::{Ask, CallId, Detail, Job, Node, Shape, Sim, Told, key};
@@ -381,39 +380,61 @@ fn a_liar_that_always_has_another_page_does_not_hold_up_a_survey() {
     assert_eq!(answered, Some(3));
 }
 
-#[test]
-fn a_ring_whose_epoch_chain_fills_half_of_a_frame_is_not_split() {
-    let mut sim = cluster(1, []);
-    let ring = split(&mut sim, RING, &"m".repeat(1000));
-    let job = sim.operate(async move |operator| {
-        let mut survey = operator.survey().await;
-        assert!(operator.plan_split(&survey, ring, None).is_ok());
-        assert!(survey.long_histories().is_empty());
-        let mut bytes = 0;
-        while bytes <= FRAME_BYTES / 2 {
-            let surveyed = survey.rings.get_mut(&ring).unwrap();
-            let handover = handover_of(surveyed.committee(), &surveyed.certificate().unwrap().header);
-            bytes += encode(&handover).len();
-            surveyed.epoch_chain.extend(&Verifier::default(), &[handover]).unwrap();
-        }
-        assert_eq!(survey.long_histories(), survey.rings[&ring].committee().servers().collect());
-        operator.plan_split(&survey, ring, None).map(drop)
-    });
-    let refusal = sim.finish(&job, JOB).unwrap().unwrap_err();
-    assert!(refusal.to_string().contains("so many epochs"), "{refusal}");
+/// Orders moves that keep the ring's members, each padded with signatures, until their handovers fill more than a frame.
+/// Nobody announces them.
+fn fill_a_frame_with_epochs(sim: &mut Sim, ring: RingId) {
+    use keel_proof::{Command, MemberChange, Order, ProvenOrder, Time, limits};
+    let mut bytes = 0;
+    while bytes <= FRAME_BYTES {
+        let old = sim.committee(ring).clone();
+        let (from, to) = (old.servers().collect(), old.next_members());
+        let change = MemberChange { ring, seating: old.seating(), from, to, expires: Time(u64::MAX) };
+        let mut order =
+            Order::new(old.cluster, Command::ChangeMembers(change)).signed_by(&key("administrator", 0));
+        order.signatures.resize(limits::ORDER_SIGNATURES, order.signatures[0]);
+        let proven_order = ProvenOrder::new(sim.directory.founding.founding_summary(), Vec::new(), order);
+        bytes += encode(&(&proven_order, &old)).len();
+        let instruction =
+            keel_wire::admin::Instruction { ring, proven_order, epoch_changes: Vec::new(), prepared: None };
+        let message = Message::Consensus(ToConsensus::AdminOrder(keel_wire::Tag(0), instruction.into()));
+        let is_done = (0..10).any(|_| {
+            sim.inject_from_user(3, old.members[0].server, message.clone());
+            sim.run_until(secs(1), |sim| sim.committee(ring).epoch > old.epoch)
+        });
+        assert!(is_done, "epoch {} does not end", old.epoch);
+        sim.run_for(Duration::from_millis(100));
+    }
 }
 
-/// A certified header like this one, which hands the ring over to the same members.
-fn handover_of(committee: &Committee, like: &Header) -> EpochChange {
-    let (view, phase) = (committee.first_view, Phase::Commit);
-    let successors = vec![committee.successor(view)];
-    let handover = Some(Header::digest_of_successors(&successors));
-    let header = Header { epoch: committee.epoch, handover, ..like.clone() };
-    let vote = committee.statement(Claim::Vote(phase, header.vote_target(view)));
-    let signed = |server: ServerId| (server, BatchSignature::alone(&key("voting", server.0), &vote));
-    let votes = committee.servers().take(3).map(signed).collect();
-    let certificate = Certificate(QuorumCert { phase, view, header, votes }.into());
-    EpochChange::Handover { certificate, successors, split: None }
+#[test]
+fn a_ring_whose_epoch_chain_outgrows_a_frame_takes_new_clients_members_and_followers() {
+    let mut sim = cluster(1, [3]);
+    let is_secondary = |server: &&keel_proof::Server| server.role == keel_proof::Role::Secondary;
+    let secondary = sim.directory.servers.values().find(is_secondary).unwrap().id;
+    sim.wipe(secondary);
+    fill_a_frame_with_epochs(&mut sim, RING);
+    let number = save(&mut sim, 1, "t", 100);
+    assert_eq!(read(&mut sim, 2, "t", Recency::Fresh).map(|(found, ..)| found), Some(number));
+
+    let child_ring = split(&mut sim, RING, "f");
+    sim.operate(async move |operator| {
+        let mut moves = operator.plan_replacement(&operator.survey().await, &[ServerId(3)])?;
+        moves.retain(|it| it.member_change.ring == child_ring);
+        operator.carry_out(&vec![key("administrator", 0)], &moves, |_| {}).await
+    });
+    let (joiner, at) = (sim.shape.spare(0), sim.now());
+    assert!(sim.run_until(JOB, |sim| sim.has_voted_since(joiner, at)));
+    let at = sim.now();
+    sim.wipe(joiner);
+    sim.start(joiner);
+    assert!(sim.run_until(secs(30), |sim| sim.has_voted_since(joiner, at)));
+    sim.kill(ServerId(2));
+    save(&mut sim, 0, "t", 100);
+
+    sim.start(secondary);
+    let height = sim.final_position(ServerId(0), RING).height;
+    assert!(sim.run_until(secs(60), |sim| sim.has_checkpoint(secondary, RING)), "nothing follows {height}");
+    assert_eq!(sim.check(), Ok(()));
 }
 
 /// The operator looks for each seat's epoch chain among all of a report's changes, so their number must be bounded.

@@ -7,11 +7,11 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use futures_util::future::{join, join_all, join4};
+use futures_util::future::{join, join_all, join3};
 use keel_client::{Pick, Recency, User};
-use keel_proof::balance::{Change, Decision, DecisionProof, Policy, Status};
+use keel_proof::balance::{Change, Decision, Policy, Status};
 use keel_proof::catalog::{Record, decision_key, in_runs, policy_order_key};
-use keel_proof::{Epoch, Op, Order, ProvenOrder, RingId};
+use keel_proof::{Command, Epoch, Op, Order, ProvenOrder, RingId};
 use keel_wire::admin::Instruction;
 
 use super::{Observer, decisions};
@@ -57,15 +57,14 @@ impl Balancer {
         );
         let (survey, holdings) = join(operator.survey(), operator.holdings(&primaries)).await;
         let observation = self.observer.observe(&operator.directory, (asked, &survey), &holdings);
-        let (reported, announced, carried, shown) = join4(
+        let (reported, carried, shown) = join3(
             operator.transport.submit(Op::Observe(Box::new(observation))),
-            self.announce(&survey),
             self.carry_out(policy, &survey),
             self.show_catalog(catalog.epoch, &survey),
         )
         .await;
         self.shown.extend(shown.into_iter().map(|ring| (ring, catalog.epoch)));
-        announced.and(carried).and(reported.map_err(Error::from))
+        carried.and(reported.map_err(Error::from))
     }
 
     /// Sends the catalog's epoch chain to the rings. A ring accepts decisions that are signed with the keys of any
@@ -89,50 +88,35 @@ impl Balancer {
         join_all(due.map(show)).await.into_iter().flatten().collect()
     }
 
-    /// Announces the rings' new epochs. That is also how the catalog learns that a decision has been carried out.
-    async fn announce(&self, survey: &Survey) -> Result<(), Error> {
-        let begun = survey.rings.values().filter(|ring| ring.has_certified());
-        // The catalog must not send clients to a child ring that has yet to certify a header.
-        let ready = begun.filter(|ring| {
-            let mut child_rings =
-                ring.epoch_chain.child_rings(self.operator.announced(ring.committee().ring));
-            child_rings.all(|child_ring| {
-                survey.rings.get(&child_ring.ring()).is_some_and(|surveyed| surveyed.has_certified())
-            })
-        });
-        join_all(ready.map(|ring| self.operator.announce(ring))).await.into_iter().collect()
-    }
-
     async fn carry_out(&self, policy: &Policy, survey: &Survey) -> Result<(), Error> {
         let all = decisions(self.operator.user(), Recency::NEVER_BACKWARD).await?;
         let open = all.into_iter().filter(|decision| decision.status == Status::Open && !policy.paused);
-        join_all(open.map(|decision| self.hand_out(policy, survey, decision))).await.into_iter().collect()
+        join_all(open.map(|decision| self.hand_out(survey, decision))).await.into_iter().collect()
     }
 
-    async fn hand_out(
-        &self,
-        policy: &Policy,
-        survey: &Survey,
-        Decision { change, .. }: Decision,
-    ) -> Result<(), Error> {
+    async fn hand_out(&self, survey: &Survey, Decision { change, .. }: Decision) -> Result<(), Error> {
         let (ring, now) = (change.ring(), self.operator.transport.now());
         let Some(surveyed) = survey.rings.get(&ring) else { return Ok(()) };
         let committee = surveyed.committee();
-        let servers: Vec<_> = match &change {
+        let mut servers: Vec<_> = match &change {
             Change::Split(split) if split.applies_to(committee, now) => committee.servers().collect(),
             Change::Seat(member_change) if member_change.applies_to(committee, now) => {
                 member_change.joiners().map(|joiner| joiner.server).collect()
             }
             _ => return Ok(()),
         };
-        let proven_order = self.proven_order(policy, change).await?;
+        let proven_order = self.proven_order(surveyed, change).await?;
+        if let Command::MoveAnchor(_) = proven_order.command() {
+            servers = committee.servers().collect();
+        }
         let instruction =
             Instruction { ring, proven_order, epoch_changes: surveyed.epoch_changes(), prepared: None };
         self.operator.instruct(&servers, &instruction).await.map(drop)
     }
 
-    /// The administrators' order for the policy, with the catalog's proof that it decided on this change.
-    async fn proven_order(&self, policy: &Policy, change: Change) -> Result<ProvenOrder, Error> {
+    /// The administrators' order for the policy, with the catalog's proof that it decided on this change. If that
+    /// proof is too long, this round only moves the ring's anchor.
+    async fn proven_order(&self, ring: &RingSurvey, change: Change) -> Result<ProvenOrder, Error> {
         let user = self.operator.user();
         let found = user.stat(&policy_order_key(), Pick::Latest, Recency::NEVER_BACKWARD).await?.value;
         let order = match found.and_then(|version| Record::from_metadata(&version.metadata)) {
@@ -140,10 +124,11 @@ impl Balancer {
             _ => None,
         };
         let order = order.ok_or_else(|| Error::Signing("the catalog has no signed policy".into()))?;
-        let mut answer = user.prove(decision_key(change.ring()), Recency::NEVER_BACKWARD).await?.answer;
-        let epochs = policy.catalog.epoch..answer.certificate.header.epoch;
-        answer.epoch_changes.retain(|change| change.ends().is_ok_and(|epoch| epochs.contains(&epoch)));
-        let decision = Some(Box::new(DecisionProof::new(change.into_command(), answer)));
-        Ok(ProvenOrder { decision, ..self.operator.proven_order(order)? })
+        let answer = user.prove(decision_key(change.ring()), Recency::NEVER_BACKWARD).await?.answer;
+        let next =
+            self.operator.proven_order(order)?.deciding(&ring.epoch_chain, change.into_command(), answer);
+        next.ok_or_else(|| {
+            Error::Signing("a decision's proof is too large; run `keel admin balance set`".into())
+        })
     }
 }

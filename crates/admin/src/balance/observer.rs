@@ -61,7 +61,7 @@ impl Observer {
                 .map(|server| server.id)
                 .filter(|id| survey.is_silent(*id) || cannot_vote(*id))
                 .collect(),
-            long_histories: survey.long_histories(),
+            long_histories: BTreeSet::new(),
         }
     }
 
@@ -76,12 +76,6 @@ impl Observer {
 }
 
 impl Survey {
-    /// The members of the rings that [have a long history](RingSurvey::has_long_history).
-    pub fn long_histories(&self) -> BTreeSet<ServerId> {
-        let long = self.rings.values().filter(|ring| ring.has_long_history());
-        long.flat_map(|ring| ring.committee().servers()).collect()
-    }
-
     /// Whether a server seems to be down. Missing a survey is not enough, because unknown clients share one budget
     /// at a server, and a flood could keep a live server from answering. Heartbeats go ahead of all clients'
     /// messages, so a quorum of some ring must have missed those too, or seen in them that the server is stuck.

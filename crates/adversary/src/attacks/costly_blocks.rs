@@ -101,7 +101,7 @@ fn forged_entries(ctx: &mut Ctx, parent: &Header) -> Option<Vec<Entry>> {
     let certificate =
         Certificate(Arc::new(QuorumCert { phase: genuine.phase, view: genuine.view, header, votes }));
     let op =
-        Op::FollowCatalog(vec![EpochChange::Handover { certificate, successors: Vec::new(), split: None }]);
+        Op::FollowCatalog(vec![EpochChange::Handover { certificate, successors: Vec::new(), order: None }]);
     let (author, expires) = (context.identity.public(), ctx.now.time + Duration::from_secs(100));
     let entry = |nonce| {
         let (cluster, key, op) = (parent.cluster, parent.range.start.clone(), op.clone());

@@ -390,3 +390,17 @@ fn the_catalog_grows_to_the_size_of_the_largest_ring() {
     succeeds(&mut cluster.order(&["rebalance"]));
     cluster.await_all_well();
 }
+
+#[test]
+fn e9_the_members_announce_an_epoch_that_no_command_caused() {
+    let mut cluster = Installation::running();
+    save_as_a_new_user(&cluster);
+    cluster.stop("d-1", Signal::KILL);
+    fs::remove_dir_all(cluster.path("d-1/data")).unwrap();
+    cluster.start("d-1");
+    let folder = keel_server::Folder::new(cluster.path("a-1"));
+    eventually("the catalog lists each ring's new key", || {
+        let directory = folder.directory().unwrap();
+        directory.announcements.len() == directory.rings.len() - 1
+    });
+}

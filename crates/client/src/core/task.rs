@@ -90,6 +90,11 @@ impl Ctx<'_> {
         // The epoch changes of another history need not fit ours.
         let is_of_another_era = answer.certificate.header.era != self.cluster_view.committee(ring).era;
         followed.map_err(|why| if is_of_another_era { ServerError::Retired } else { why })?;
+        // Rule E8. The next request names the epoch that this page has led to.
+        let is_unreached = answer.certificate.header.epoch > self.cluster_view.committee(ring).epoch;
+        if is_unreached && EpochChange::is_full_page(&answer.epoch_changes) {
+            return Err(ServerError::Declined(Declined::NotHere(Vec::new())));
+        }
         self.cluster_view.certificate(ring, known, &answer.certificate)
     }
 

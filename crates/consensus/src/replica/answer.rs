@@ -66,7 +66,7 @@ impl Replica {
         else {
             return;
         };
-        let epoch_changes = self.epoch_chain.since(waiter.reply_to.epoch).to_vec();
+        let epoch_changes = self.epoch_chain.page(waiter.reply_to.epoch).to_vec();
         let answer = Answer { epoch_changes, certificate: Certificate::clone(certificate), proof };
         ctx.reply(waiter.link, waiter.reply_to.tag, Reply::Answer { answer, freshness: None, slice: None });
     }
@@ -116,7 +116,7 @@ impl Replica {
 
     /// Tells a client that its request belongs elsewhere, with the epoch changes that it lacks.
     pub(super) fn redirect(&self, ctx: &mut Ctx, Waiter { link, reply_to, .. }: &Waiter) {
-        let epoch_changes = self.epoch_chain.since(reply_to.epoch).to_vec();
+        let epoch_changes = self.epoch_chain.page(reply_to.epoch).to_vec();
         ctx.reply(*link, reply_to.tag, Reply::Declined(Declined::NotHere(epoch_changes)));
     }
 }

@@ -285,7 +285,7 @@ impl Replica {
         self.pacemaker.on_sync(ctx.instant(), from);
         let sync_info = SyncInfo {
             nonce,
-            epoch_changes: self.epoch_chain.since(epoch).to_vec(),
+            epoch_changes: self.epoch_chain.page(epoch).to_vec(),
             certificate: self
                 .catch_up
                 .best
@@ -316,7 +316,16 @@ impl Replica {
         if from_epoch > self.pbft.committee().epoch {
             return Ok(());
         }
+        let before = self.pbft.committee().epoch;
         self.follow(ctx, &sync_info.epoch_changes)?;
+        // Rule E8. This is no answer yet, since the rest may be of epochs that we cannot check. R1 asks a follower again.
+        if EpochChange::is_full_page(&sync_info.epoch_changes) {
+            let is_primary = ctx.context.directory.primaries().any(|server| server.id == from);
+            if is_primary && self.pbft.committee().epoch > before {
+                self.send(ctx, from, ToMember::GetSyncInfo { nonce: Hash::default() });
+            }
+            return Ok(());
+        }
         self.look_for_lost_votes(ctx, epoch, &sync_info);
         for quorum in sync_info.certificate.iter().map(|certificate| &certificate.0).chain(&sync_info.lock) {
             self.on_unverified_quorum_cert(ctx, Arc::clone(quorum))?;

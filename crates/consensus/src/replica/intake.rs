@@ -336,6 +336,7 @@ fn needs_administrators(op: &Op) -> bool {
         | Op::FollowCatalog(_)
         | Op::Join { .. }
         | Op::Split(_)
+        | Op::MoveAnchor(_)
         | Op::Enrol(_) => true,
         Op::Import(fact) => fact.path.starts_with(USERS),
         _ => false,

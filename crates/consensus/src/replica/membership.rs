@@ -147,6 +147,7 @@ impl Replica {
         let applies = |proven_order: &ProvenOrder| {
             proven_order.member_change().is_some_and(|change| change.applies_to(committee, time))
                 && !proven_order.is_retired_by(committee.appointment)
+                && proven_order.is_anchored_in(committee)
         };
         let lapsed = self.membership.joining.as_ref().filter(|proven_order| !applies(proven_order));
         // The ring notes a request that waits for other joiners, whatever its order. And it may have ordered a request

@@ -31,8 +31,7 @@ pub(crate) enum Opens {
 /// this server a member may open a replica.
 pub(crate) fn check_order(ctx: &Ctx, instruction: &Instruction) -> Result<Opens, Invalid> {
     let Context { me, verifier, directory, .. } = ctx.context;
-    let command =
-        verifier.proven_order(directory.cluster, directory.appointment(), &instruction.proven_order)?;
+    let command = verifier.order_under(directory, directory.appointment(), &instruction.proven_order)?;
     let (ring, gives_us_a_seat) = match command.into_inner() {
         Command::ChangeMembers(member_change) => (
             member_change.ring,
@@ -41,7 +40,9 @@ pub(crate) fn check_order(ctx: &Ctx, instruction: &Instruction) -> Result<Opens,
         ),
         Command::Recover { next, .. } => (next.ring, next.member(*me).is_ok()),
         Command::Reserve(reservation) => (reservation.next.ring, false),
-        Command::Fence { ring, .. } | Command::Split(Split { ring, .. }) => (*ring, false),
+        Command::Fence { ring, .. } | Command::Split(Split { ring, .. }) | Command::MoveAnchor(ring) => {
+            (*ring, false)
+        }
         _ => return Err(Invalid::Malformed("the order is not for a ring")),
     };
     // A fence that was signed and never sent must not stop the ring months later.
@@ -63,7 +64,11 @@ impl Replica {
         let (verifier, directory) = (&ctx.context.verifier, &ctx.context.directory);
         // The ring may have heard of new administrators before the directory has.
         let known = self.pbft.committee().appointment;
-        let command = verifier.proven_order(directory.cluster, known, &proven_order)?.into_inner().clone();
+        let command = verifier.order_under(directory, known, &proven_order)?.into_inner().clone();
+        // Rule E8. The order comes again with the next page.
+        if EpochChange::is_full_page(&epoch_changes) {
+            return self.follow(ctx, &epoch_changes);
+        }
         if let Command::Recover { .. } = command {
             epoch_changes.push(EpochChange::Recovery(Box::new(proven_order.clone())));
         }
@@ -85,6 +90,11 @@ impl Replica {
             Command::Split(split) if split.ring == self.ring() => {
                 if self.is_member() && split.applies_to(self.pbft.committee(), ctx.now.time) {
                     self.ask_for_epoch(ctx, Op::Split(Box::new(proven_order)));
+                }
+            }
+            Command::MoveAnchor(_) => {
+                if self.is_member() && proven_order.anchor_after(self.pbft.committee()).is_ok() {
+                    self.ask_for_epoch(ctx, Op::MoveAnchor(Box::new(proven_order)));
                 }
             }
             Command::Fence { ring, epoch } if ring == self.ring() => self.fence(ctx, epoch, &proven_order),

@@ -50,8 +50,11 @@ fn m2_m3_a_leaver_keeps_its_data_and_key_until_the_next_epoch_has_a_header_and_a
     let [header] = stage.chain(0);
     let last = Header { handover: Some(Header::digest_of_successors(&successors)), ..header };
     let certificate = Certificate(stage.peers.quorum(&[0, 2, 3], Phase::Commit, 0, &last));
-    let epoch_changes =
-        vec![EpochChange::Handover { certificate: certificate.clone(), successors, split: None }];
+    let epoch_changes = vec![EpochChange::Handover {
+        certificate: certificate.clone(),
+        successors,
+        order: stage.peers.move_to(&next),
+    }];
     let has_first_key = |stage: &Stage| {
         let newest = stage.log.iter().map(|record| keys_in(record)).rfind(|keys| !keys.is_empty());
         newest.unwrap().iter().any(|held| held.public() == key("voting", 1).public())
@@ -182,7 +185,7 @@ fn e1_a_certificate_past_the_end_of_its_epoch_is_forgotten_once_that_end_is_know
     let [forged, certificate] =
         [forged, last].map(|header| Certificate(stage.peers.quorum(&[0, 2, 3], Phase::Commit, 0, &header)));
     stage.answer(&[0], SyncInfo { certificate: Some(forged), ..stage.sync_info() });
-    let handover = EpochChange::Handover { certificate: certificate.clone(), successors, split: None };
+    let handover = EpochChange::Handover { certificate: certificate.clone(), successors, order: None };
     stage.answer(&[2], SyncInfo { epoch_changes: vec![handover], ..stage.sync_info() });
     stage.hear(3, ToMember::GetSyncInfo { nonce: Default::default() });
     let shown = stage.said().rev().find_map(|message| match message {
@@ -209,7 +212,7 @@ fn show_a_handover_and_a_fork(is_thief_first: bool) {
     let last = Header { handover: Some(Header::digest_of_successors(&successors)), ..header };
     let [forged, certificate] =
         [&fork, &last].map(|header| Certificate(stage.peers.quorum(&[0, 2, 3], Phase::Commit, 0, header)));
-    let handover = EpochChange::Handover { certificate, successors, split: None };
+    let handover = EpochChange::Handover { certificate, successors, order: None };
     if is_thief_first {
         stage.answer(&[0], SyncInfo { certificate: Some(forged.clone()), ..stage.sync_info() });
     }

@@ -85,7 +85,7 @@ fn a_liar_is_convicted_again_in_a_later_epoch_and_only_once_in_each() {
     let successors = vec![next.clone()];
     let last = Header { handover: Some(Header::digest_of_successors(&successors)), ..headers[0].clone() };
     let certificate = Certificate(stage.peers.quorum(&[0, 1, 2], Commit, 0, &last));
-    let epoch_changes = vec![EpochChange::Handover { certificate, successors, split: None }];
+    let epoch_changes = vec![EpochChange::Handover { certificate, successors, order: None }];
     stage.answer(&[0], SyncInfo { epoch_changes, ..stage.sync_info() });
     stage.peers.rules.committee = next.into();
     vote_for_each(&mut stage, Epoch(1));

@@ -211,7 +211,7 @@ fn a_copy_from_a_fork_of_the_epochs_crashes_nobody() {
                 };
                 stage.peers.rules.committee = Arc::new(from.clone());
                 let certificate = Certificate(stage.peers.quorum(&[0, 1, 2], Phase::Commit, 0, &last));
-                EpochChange::Handover { certificate, successors, split: None }
+                EpochChange::Handover { certificate, successors, order: None }
             },
         );
     stage.answer(&[0], SyncInfo { epoch_changes: vec![to_ours], ..stage.sync_info() });

@@ -129,10 +129,10 @@ fn an_invalid_block_of_an_epoch_that_has_ended_is_not_blamed_on_the_next_epochs_
     // The next epoch has a view 0 too, which another member leads.
     let mut next = stage.peers.rules.committee.successor(View(0));
     next.members.swap(0, 1);
-    let successors = vec![next];
+    let (order, successors) = (stage.peers.move_to(&next), vec![next]);
     let last = Header { handover: Some(Header::digest_of_successors(&successors)), ..header };
     let certificate = Certificate(stage.peers.quorum(&[0, 1, 2], Commit, 0, &last));
-    let epoch_changes = vec![EpochChange::Handover { certificate, successors, split: None }];
+    let epoch_changes = vec![EpochChange::Handover { certificate, successors, order }];
     stage.answer(&[1], SyncInfo { epoch_changes, ..stage.sync_info() });
     assert!(stage.noticed(RareEvent::EnteredEpoch));
     stage.free_the_workers();

@@ -180,6 +180,15 @@ impl Peers {
         }))
     }
 
+    /// The order for a handover to these members.
+    pub fn move_to(&self, next: &keel_proof::Committee) -> Option<Box<ProvenOrder>> {
+        let (old, expires) = (&self.rules.committee, keel_proof::Time(u64::MAX));
+        let (ring, seating, from, to) =
+            (old.ring, old.seating(), old.servers().collect(), next.next_members());
+        let change = keel_proof::MemberChange { ring, seating, from, to, expires };
+        Some(self.proven_order(Command::ChangeMembers(change)).into())
+    }
+
     fn proven_order(&self, command: Command) -> ProvenOrder {
         let directory = &self.rules.directory;
         let order = Order::new(directory.cluster, command).signed_by(&key("administrator", 0));

@@ -246,7 +246,7 @@ fn r2_a_vote_that_was_signed_too_late_to_be_sent_does_not_look_lost() {
     let successors = vec![stage.peers.rules.committee.successor(View(0))];
     let last = Header { handover: Some(Header::digest_of_successors(&successors)), ..stage.child(&a2, 0) };
     let certificate = Certificate(stage.peers.quorum(&[0, 1, 2], Commit, 0, &last));
-    let epoch_changes = vec![EpochChange::Handover { certificate, successors, split: None }];
+    let epoch_changes = vec![EpochChange::Handover { certificate, successors, order: None }];
     stage.answer(&[0], SyncInfo { epoch_changes, ..empty.clone() });
     assert!(stage.noticed(RareEvent::EnteredEpoch));
     stage.actions.clear();

@@ -151,17 +151,3 @@ fn a_liar_that_is_never_replaced_cannot_take_a_rings_epoch_chain_past_a_frame() 
         assert!(bytes <= 8 << 20, "the epoch chain has outgrown a frame after {} weeks", voting - 100);
     }
 }
-
-// Known issue G3a.
-#[test]
-#[should_panic(expected = "the epoch chain has outgrown a frame")]
-fn no_number_of_repairs_takes_a_rings_epoch_chain_past_a_frame() {
-    let (mut ring, mut bytes) = (Ring::with_project(), 0);
-    for (repairs, server) in (0..20_000).zip([9, 3].into_iter().cycle()) {
-        let (proven_order, epoch) = (order_to_seat(&ring, server), ring.rules.committee.epoch);
-        let join = Op::Join { proven_order, epoch, voting: offer(100 + repairs, IDENTITY + server) };
-        assert_eq!(ring.run(IDENTITY + server, file(""), join), DONE);
-        bytes += ring.epoch_changes.drain(..).map(|change| encode(&change).len()).sum::<usize>();
-        assert!(bytes <= 8 << 20, "the epoch chain has outgrown a frame after {repairs} repairs");
-    }
-}

@@ -7,22 +7,12 @@ use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use crate::catalog::{Record, decision_key};
-use crate::limits::ENTRY_BYTES;
-use crate::{
-    Answer, Blob, Certificate, Command, Committee, Epoch, Found, Invalid, MemberChange, Query, RingId,
-    ServerId, Split,
-};
-use crate::{
-    EpochChain, EpochChange, Order, Proof, ProvenOrder, Time, Verified, Verifier, encode, extension,
-};
+pub use super::decision::DecisionProof;
+use crate::catalog::Record;
+use crate::{Command, Committee, Epoch, Invalid, MemberChange, RingId, ServerId, Split, Time, extension};
 
 /// The most rings in one [`Observation`], which must fit in a request.
 pub const OBSERVED_RINGS: usize = 1024;
-
-/// The largest size of a proven order that carries a decision. A split's proven order must fit in the request that
-/// announces the split, beside a certificate and two committees.
-const PROVEN_ORDER_BYTES: usize = ENTRY_BYTES / 4 * 3;
 
 /// The administrators' policy, under which the catalog splits rings and moves seats by itself.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -91,7 +81,7 @@ pub struct Observation {
     pub free_bytes: BTreeMap<ServerId, u64>,
     /// The primaries that did not answer, and that the other members of their rings do not hear either.
     pub silent: BTreeSet<ServerId>,
-    /// The members of the rings that have had so many epochs that the rest must be kept for repairs.
+    /// The members of the rings that are only to be repaired. Only Keel 0.1 reported any, and its blocks must replay.
     pub long_histories: BTreeSet<ServerId>,
 }
 
@@ -141,18 +131,6 @@ pub enum Status {
     Done,
     /// The decision expired, or some other change to the ring came first.
     Abandoned,
-}
-
-/// The catalog's proof that it decided on a command. It completes a [`crate::ProvenOrder`] whose order is a policy.
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub struct DecisionProof {
-    pub command: Command,
-    /// The catalog's epoch changes from [`Policy::catalog`] to the certificate's epoch. They are kept encoded, since a
-    /// epoch change may hold a proven order, and decoding must not nest without bound.
-    pub epoch_changes: Blob,
-    pub certificate: Certificate,
-    /// The Merkle proof that answers [`Query::Latest`] for the ring's decision record.
-    pub proof: Proof,
 }
 
 impl Default for Limits {
@@ -208,14 +186,6 @@ impl Policy {
             .iter()
             .find_map(|(_, record)| if let Record::Policy(policy) = record { Some(&**policy) } else { None })
     }
-
-    /// Whether the catalog's epoch changes since this policy fill half of a proven order. Once the administrators
-    /// sign the policy again, proofs no longer need those epoch changes.
-    pub fn is_due_for_renewal(&self, catalog: &[EpochChange]) -> bool {
-        let needed =
-            catalog.iter().filter(|change| change.ends().is_ok_and(|epoch| epoch >= self.catalog.epoch));
-        needed.map(|epoch_change| encode(epoch_change).len()).sum::<usize>() > PROVEN_ORDER_BYTES / 2
-    }
 }
 
 impl Change {
@@ -232,90 +202,6 @@ impl Change {
         }
     }
 }
-
-impl DecisionProof {
-    pub fn new(command: Command, Answer { epoch_changes, certificate, proof }: Answer) -> Self {
-        Self { command, epoch_changes: encode(&epoch_changes).into(), certificate, proof }
-    }
-
-    /// Whether one of this proof's epoch changes begins this epoch of the catalog, with these keys.
-    pub(crate) fn passes_through(&self, catalog: &Committee) -> bool {
-        let begins_it = |epoch_change: &EpochChange| match epoch_change {
-            EpochChange::Handover { successors, .. } => successors.contains(catalog),
-            EpochChange::Recovery(it) => {
-                matches!(it.command(), Command::Recover { next, .. } if **next == *catalog)
-            }
-        };
-        self.catalog_epoch_changes().is_ok_and(|all| all.iter().any(begins_it))
-    }
-
-    /// Whether these administrators ordered each of the catalog's recoveries in this proof.
-    pub(crate) fn stays_under(&self, appointment: Option<crate::Hash>) -> bool {
-        self.catalog_epoch_changes().is_ok_and(|all| {
-            all.iter().filter_map(EpochChange::recovery_order).all(|it| it.order.appointment == appointment)
-        })
-    }
-
-    /// Decodes the catalog's epoch changes. It refuses a split, or a recovery that carries a decision: the catalog
-    /// has neither, and verifying them could recurse without bound.
-    fn catalog_epoch_changes(&self) -> Result<Vec<EpochChange>, Invalid> {
-        let is_plain = |epoch_change: &EpochChange| match epoch_change {
-            EpochChange::Handover { split, .. } => split.is_none(),
-            EpochChange::Recovery(proven_order) => proven_order.decision.is_none(),
-        };
-        let epoch_changes = borsh::from_slice::<Vec<EpochChange>>(&self.epoch_changes).ok();
-        epoch_changes
-            .filter(|all| all.iter().all(is_plain))
-            .ok_or(Invalid::Malformed("these are not the catalog's epochs"))
-    }
-}
-
-impl Verifier {
-    /// Verifies that the catalog decided on a command under the policy that `order` publishes, and returns the
-    /// command. `order` and `decision` are both parts of `proven_order`.
-    pub(crate) fn decision<'a>(
-        &self,
-        proven_order: &ProvenOrder,
-        order: Verified<&Command>,
-        decision @ DecisionProof { command, .. }: &'a DecisionProof,
-    ) -> Result<Verified<&'a Command>, Invalid> {
-        let policy = Policy::published_by(order.into_inner()).filter(|policy| !policy.paused);
-        let policy = policy.ok_or(Invalid::Malformed("a decision rests on no policy"))?;
-        // Otherwise the administrators who were retired could recover the policy's committee.
-        if policy.catalog.appointment != proven_order.rotations.last().map(Order::digest) {
-            return Err(Invalid::Malformed("the policy lapsed when the administrators changed"));
-        }
-        let (Command::Split(Split { ring, .. }) | Command::ChangeMembers(MemberChange { ring, .. })) =
-            command
-        else {
-            return Err(Invalid::Malformed("a policy allows only splits and moves"));
-        };
-        let mut catalog = EpochChain::new(policy.catalog.clone().into());
-        let epoch_changes = decision.catalog_epoch_changes()?;
-        if encode(proven_order).len() > PROVEN_ORDER_BYTES {
-            return Err(Invalid::Malformed(
-                "the catalog has had too many epochs since the policy was signed",
-            ));
-        }
-        catalog.extend(self, &epoch_changes)?;
-        // An epoch chain skips an epoch change of an earlier epoch without verifying it, so such changes could be
-        // padding.
-        if catalog.since(policy.catalog.epoch).len() != epoch_changes.len() {
-            return Err(Invalid::Malformed("a decision's proof holds epochs that it does not need"));
-        }
-        let certificate = self.certificate(catalog.committee(), decision.certificate.clone())?;
-        let found = certificate.lookup(&Query::Latest(decision_key(*ring)), &decision.proof)?.into_inner();
-        let Found::Version(Some(version)) = found else { return Err(UNDECIDED) };
-        match Record::from_metadata(&version.metadata) {
-            Some(Record::Decision(decision)) if decision.status == Status::Open => {
-                (decision.change.into_command() == *command).then_some(Verified(command)).ok_or(UNDECIDED)
-            }
-            _ => Err(UNDECIDED),
-        }
-    }
-}
-
-const UNDECIDED: Invalid = Invalid::Malformed("the catalog did not decide this");
 
 /// The median of the figures that a ring's members report, or `None` if there are none. Of 2f+1 figures or more,
 /// the median lies between two honest figures.

@@ -194,7 +194,7 @@ impl Answer {
         let epoch = self.certificate.header.epoch;
         self.epoch_changes.retain(|change| change.ends().is_ok_and(|ended| ended < epoch));
         let mut runs = in_runs(std::mem::take(&mut self.epoch_changes));
-        self.epoch_changes = runs.pop().unwrap_or_default();
+        self.epoch_changes = runs.pop_if(|run| encode(run).len() <= ENTRY_BYTES / 2).unwrap_or_default();
         runs.into_iter().map(Op::FollowCatalog).collect()
     }
 }

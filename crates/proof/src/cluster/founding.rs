@@ -100,6 +100,7 @@ impl RingPlan {
             appointment: self.appointment,
             is_provisional: false,
             seated: None,
+            anchor: None,
             members: self.members.clone(),
         }
     }

@@ -3,6 +3,7 @@
 
 pub mod balance;
 pub mod catalog;
+mod decision;
 pub(crate) mod delegation;
 pub(crate) mod directory;
 pub(crate) mod document;

@@ -43,6 +43,9 @@ pub enum Command {
     SetCap(SetCap),
     Reserve(Box<Reservation>),
     Reconcile(Reconciliation),
+    /// Nobody signs this. It stands in a [`DecisionProof`](crate::balance::DecisionProof) that only proves a later committee
+    /// of the catalog to this ring (rule E7).
+    MoveAnchor(RingId),
 }
 
 /// Asks a fenced epoch's members to agree on its one successor, before the [`Command::Recover`] for it is sent (rule
@@ -257,7 +260,7 @@ impl Order {
             | Command::Split(Split { expires, .. })
             | Command::SetOwner(SetOwner { expires, .. })
             | Command::SetCap(SetCap { expires, .. }) => Some(*expires),
-            Command::Recover { .. } => None,
+            Command::Recover { .. } | Command::MoveAnchor(_) => None,
         }
     }
 

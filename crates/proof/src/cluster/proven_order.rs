@@ -14,6 +14,7 @@ use crate::{
     Administrators, ClusterId, Command, Committee, Hash, Header, Invalid, MemberChange, Order, Reservation,
     Verified, Verifier, VersionNumber,
 };
+use crate::{Anchor, Directory, Epoch, RingId, Ruleset};
 
 /// The founding document, with all but the administrators reduced to a hash.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -65,8 +66,30 @@ impl ProvenOrder {
             return true;
         };
         // A policy ends with its administrators, so others who have recovered the catalog decide nothing under it.
-        decision.stays_under(self.order.appointment)
-            && (*known == policy.catalog || decision.passes_through(known))
+        decision.stays_under(self.order.appointment) && decision.committees(policy).contains(known)
+    }
+
+    /// The committee of the catalog that this order's proof claims to lead to.
+    pub fn deciders(&self) -> Option<Committee> {
+        self.decision.as_ref()?.committees(Policy::published_by(&self.order.command)?).pop()
+    }
+
+    /// Rule E7: the anchor that this verified order gives the ring. It only moves on, so a ring has at most one such epoch
+    /// for each of the catalog's.
+    pub fn anchor_after(&self, current: &Committee) -> Result<Anchor, Invalid> {
+        let is_later = |it: &Committee| it.epoch > current.anchor.map_or(Epoch(0), |anchor| anchor.epoch);
+        let deciders = self.deciders().filter(|_| *self.command() == Command::MoveAnchor(current.ring));
+        let anchor = deciders.filter(is_later).map(|it| Anchor::new(&self.order, &it));
+        anchor.ok_or(Invalid::Malformed("the order does not move the ring's anchor on"))
+    }
+
+    /// Rule E7: whether this ring believes the committee at which the order's proof begins.
+    pub fn is_anchored_in(&self, ring: &Committee) -> bool {
+        self.decision.as_ref().and_then(|decision| decision.start()).is_none_or(|start| {
+            ring.ruleset > Ruleset::FIRST
+                && (ring.anchor == Some(Anchor::new(&self.order, &start))
+                    || ring.ring == RingId::CATALOG && *ring == start)
+        })
     }
 
     /// Whether a joiner that holds `held` should use this proven order instead. Anyone can hand out an old decision, which
@@ -124,6 +147,48 @@ impl Verifier {
         appointment: Option<Hash>,
         proven_order: &'a ProvenOrder,
     ) -> Result<Verified<&'a Command>, Invalid> {
+        let begins_at_policy = proven_order.decision.as_ref().is_none_or(|it| it.start().is_none());
+        self.anchored_order(cluster, appointment, proven_order, begins_at_policy)
+    }
+
+    /// As [`Self::proven_order`], for a ring with this committee. A decision's proof may begin at its anchor.
+    pub fn order_for<'a>(
+        &self,
+        ring: &Committee,
+        proven_order: &'a ProvenOrder,
+    ) -> Result<Verified<&'a Command>, Invalid> {
+        self.anchored_order(ring.cluster, ring.appointment, proven_order, proven_order.is_anchored_in(ring))
+    }
+
+    /// As [`Self::proven_order`], for a server that may not know the ring. A decision's proof may begin anywhere, if it
+    /// ends in a committee of the catalog that the server knows.
+    pub fn order_under<'a>(
+        &self,
+        directory: &Directory,
+        appointment: Option<Hash>,
+        proven_order: &'a ProvenOrder,
+    ) -> Result<Verified<&'a Command>, Invalid> {
+        let is_known =
+            proven_order.deciders().zip(directory.layouts().last()).is_some_and(|(theirs, ours)| {
+                ours.catalog().committee_at(theirs.epoch).is_some_and(|it| **it == theirs)
+            });
+        if is_known {
+            self.anchored_order(directory.cluster, appointment, proven_order, true)
+        } else {
+            self.proven_order(directory.cluster, appointment, proven_order)
+        }
+    }
+
+    fn anchored_order<'a>(
+        &self,
+        cluster: ClusterId,
+        appointment: Option<Hash>,
+        proven_order: &'a ProvenOrder,
+        is_anchored: bool,
+    ) -> Result<Verified<&'a Command>, Invalid> {
+        if !is_anchored {
+            return Err(Invalid::Malformed("a decision's proof begins at an unknown committee"));
+        }
         if proven_order.founding_summary.cluster() != cluster {
             return Err(Invalid::Cluster);
         }

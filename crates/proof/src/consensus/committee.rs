@@ -61,8 +61,24 @@ pub struct Committee {
     pub is_provisional: bool,
     /// What [`Self::seating`] was when the last handover ended. Read it through that method.
     pub seated: Option<Hash>,
+    /// A committee of the catalog that this ring's chain has proved. A decision's proof may begin there (rule E7).
+    pub anchor: Option<Anchor>,
     /// The home member first, and then the order in which the others lead.
     pub members: Vec<Member>,
+}
+
+/// Names one committee of the catalog, as proved from one policy.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Anchor {
+    pub epoch: Epoch,
+    pub digest: Hash,
+}
+
+impl Anchor {
+    /// The digest covers the order that published the policy, so a new policy voids every anchor.
+    pub fn new(policy: &crate::Order, catalog: &Committee) -> Self {
+        Self { epoch: catalog.epoch, digest: Hash::of("keel/anchor/1", &(policy.digest(), catalog)) }
+    }
 }
 
 impl BorshSerialize for Committee {
@@ -79,12 +95,14 @@ impl BorshSerialize for Committee {
             appointment,
             is_provisional,
             seated,
+            anchor,
             members,
         } = self;
         (cluster, ring, epoch, range, first_view).serialize(writer)?;
         extension::write(recovered_from, (*ruleset, *era), writer)?;
         extension::write(appointment, *is_provisional, writer)?;
-        (seated, members).serialize(writer)
+        extension::write(seated, *anchor, writer)?;
+        members.serialize(writer)
     }
 }
 
@@ -93,7 +111,8 @@ impl BorshDeserialize for Committee {
         let (cluster, ring, epoch, range, first_view) = BorshDeserialize::deserialize_reader(reader)?;
         let (recovered_from, (ruleset, era)) = extension::read(reader)?;
         let (appointment, is_provisional) = extension::read(reader)?;
-        let (seated, members) = BorshDeserialize::deserialize_reader(reader)?;
+        let (seated, anchor) = extension::read(reader)?;
+        let members = BorshDeserialize::deserialize_reader(reader)?;
         Ok(Self {
             cluster,
             ring,
@@ -106,6 +125,7 @@ impl BorshDeserialize for Committee {
             appointment,
             is_provisional,
             seated,
+            anchor,
             members,
         })
     }

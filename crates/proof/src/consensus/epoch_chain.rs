@@ -9,7 +9,7 @@ use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use crate::limits::RING_MEMBERS;
+use crate::limits::{EPOCH_PAGE_BYTES, RING_MEMBERS};
 use crate::{
     Certificate, Command, Committee, Epoch, Header, Height, Invalid, ProvenOrder, ServerId, Verified,
     Verifier,
@@ -23,8 +23,8 @@ pub enum EpochChange {
     Handover {
         certificate: Certificate,
         successors: Vec<Committee>,
-        /// For a split, the administrators' order.
-        split: Option<Box<ProvenOrder>>,
+        /// The order for whatever the members may not change by themselves (rule E6).
+        order: Option<Box<ProvenOrder>>,
     },
     /// The ring had no quorum, and the administrators named its last header and next members. If that header is a
     /// handover, their order takes the place of its certificate, and names the same first successor (rule F5).
@@ -40,6 +40,35 @@ pub struct EpochChain {
 }
 
 impl EpochChange {
+    /// Rule E8: as many of these as one message carries.
+    pub fn first_page(all: &[Self]) -> &[Self] {
+        let mut bytes = 0;
+        let fills_it = |it: &Self| {
+            bytes += it.size();
+            bytes >= EPOCH_PAGE_BYTES
+        };
+        all.iter().position(fills_it).map_or(all, |last| &all[..=last])
+    }
+
+    /// The newest of these that fit in a page without filling it.
+    pub fn last_page(all: &[Self]) -> &[Self] {
+        let mut bytes = 0;
+        let fills_it = |it: &Self| {
+            bytes += it.size();
+            bytes >= EPOCH_PAGE_BYTES
+        };
+        all.iter().rposition(fills_it).map_or(all, |before| &all[before + 1..])
+    }
+
+    /// Whether more may follow these, so that their receiver must ask again.
+    pub fn is_full_page(page: &[Self]) -> bool {
+        page.iter().map(Self::size).sum::<usize>() >= EPOCH_PAGE_BYTES
+    }
+
+    fn size(&self) -> usize {
+        borsh::object_length(self).expect("counting bytes cannot fail")
+    }
+
     /// The header that the old epoch ended in, and that the new one builds on.
     ///
     /// # Panics
@@ -273,18 +302,23 @@ impl EpochChain {
 
     /// Follows epoch changes through whichever splits lead to `ring`.
     pub fn trace(
-        mut self,
+        self,
         verifier: &Verifier,
         ring: RingId,
         epoch_changes: &[EpochChange],
     ) -> Result<Self, Invalid> {
+        self.trace_page(verifier, epoch_changes)?.turn_to(ring)
+    }
+
+    /// As [`Self::trace`], for epoch changes that may end in an ancestor of the ring.
+    pub fn trace_page(mut self, verifier: &Verifier, epoch_changes: &[EpochChange]) -> Result<Self, Invalid> {
         for epoch_change in epoch_changes {
             if epoch_change.ends()? >= self.committee().epoch {
                 self = self.turn_to(epoch_change.ring()?)?;
                 self.extend(verifier, std::slice::from_ref(epoch_change))?;
             }
         }
-        self.turn_to(ring)
+        Ok(self)
     }
 
     /// Returns this epoch chain if it is of `ring`. Otherwise returns the epoch chain of the child ring that the last
@@ -306,6 +340,11 @@ impl EpochChain {
     /// which this chain never had.
     pub fn since(&self, epoch: Epoch) -> &[EpochChange] {
         &self.epoch_changes[self.committees[1..].partition_point(|committee| committee.epoch <= epoch)..]
+    }
+
+    /// Rule E8: what one message tells a peer that knows this epoch.
+    pub fn page(&self, epoch: Epoch) -> &[EpochChange] {
+        EpochChange::first_page(self.since(epoch))
     }
 
     /// Verifies and appends the epoch changes that are new. If one is invalid, the epoch changes before it are kept.
@@ -346,16 +385,28 @@ impl Verifier {
         current: &Committee,
         epoch_change: &EpochChange,
     ) -> Result<Option<Verified<Committee>>, Invalid> {
+        let next = self.successor(current, epoch_change)?;
+        if let (Some(_), EpochChange::Handover { successors, order, .. }) = (&next, epoch_change) {
+            self.handover(current, successors, order.as_deref())?;
+        }
+        Ok(next.map(Verified))
+    }
+
+    /// As [`Self::epoch_change`], but believes a handover's signers about what they were ordered to do.
+    pub(crate) fn successor(
+        &self,
+        current: &Committee,
+        epoch_change: &EpochChange,
+    ) -> Result<Option<Committee>, Invalid> {
         if epoch_change.ends()? < current.epoch {
             return Ok(None);
         }
         let successors = match epoch_change {
-            EpochChange::Handover { certificate, successors, split } => {
+            EpochChange::Handover { certificate, successors, .. } => {
                 let certificate = self.certificate(current, certificate.clone())?;
                 if certificate.header.handover != Some(Header::digest_of_successors(successors)) {
                     return Err(Invalid::Malformed("a handover names other successors"));
                 }
-                self.check_ranges(current, successors, split.as_deref())?;
                 successors.as_slice()
             }
             EpochChange::Recovery(proven_order) => {
@@ -390,37 +441,6 @@ impl Verifier {
         if next.era.cmp(&current.era) != if begins_an_era { Ordering::Greater } else { Ordering::Equal } {
             return Err(Invalid::Malformed("a recovery must begin a later era, and nothing else may"));
         }
-        Ok(Some(Verified(next.clone())))
-    }
-
-    /// Checks the ranges of a handover's successors.
-    ///
-    /// ⚠ An attacker with 2f+1 keys of a ring can certify any handover. To keep that from harming other rings, the
-    /// successors together must have exactly this ring's range, and only the administrators may make a new ring.
-    fn check_ranges(
-        &self,
-        current: &Committee,
-        successors: &[Committee],
-        split: Option<&ProvenOrder>,
-    ) -> Result<(), Invalid> {
-        let flaw = match (successors, split) {
-            ([next], None) if (next.cluster, &next.range) == (current.cluster, &current.range) => {
-                return Ok(());
-            }
-            ([_, upper], Some(proven_order)) => {
-                let command =
-                    self.proven_order(current.cluster, current.appointment, proven_order)?.into_inner();
-                let halves = current.halves(&upper.range.start, upper.first_view);
-                if !matches!(command, Command::Split(split) if split.is_for(current)) {
-                    "the administrators did not order this split"
-                } else if halves.is_none_or(|halves| halves != successors) {
-                    "a split's halves do not make up its ring"
-                } else {
-                    return Ok(());
-                }
-            }
-            _ => "a handover must keep its ring's range, unless the administrators order a split",
-        };
-        Err(Invalid::Malformed(flaw))
+        Ok(Some(next.clone()))
     }
 }

@@ -5,6 +5,7 @@ pub(crate) mod cut;
 pub(crate) mod epoch_chain;
 pub(crate) mod evidence;
 pub(crate) mod fresh;
+mod handover;
 pub(crate) mod header;
 pub(crate) mod quorum_cert;
 pub(crate) mod receipt;

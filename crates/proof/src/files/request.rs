@@ -180,6 +180,8 @@ pub enum Op {
     /// Ends a publication, and changes no file.
     AbandonPublication(RequestId),
     Extending(Box<Extending>),
+    /// A member ends the epoch, to give the ring a later committee of the catalog as its anchor (rule E7).
+    MoveAnchor(Box<ProvenOrder>),
 }
 
 /// What must be true of a file for a save or a delete to apply. Otherwise the outcome is a conflict.
@@ -337,7 +339,9 @@ impl Op {
             Self::Call(call) if matches!(call.action, Action::CompleteFromPart { .. }) => {
                 Ruleset::SECOND..=Ruleset::NEWEST
             }
-            Self::GiveCredit(_) | Self::ShowAccount(_) => Ruleset::SECOND..=Ruleset::NEWEST,
+            Self::GiveCredit(_) | Self::ShowAccount(_) | Self::MoveAnchor(_) => {
+                Ruleset::SECOND..=Ruleset::NEWEST
+            }
             Self::TakeSnapshot(_)
             | Self::RemoveSnapshot(_)
             | Self::Cite(_)

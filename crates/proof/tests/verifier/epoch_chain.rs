@@ -14,7 +14,7 @@ fn epoch(number: u32) -> Committee {
 fn handover(from: &Committee, to: Committee) -> EpochChange {
     let successors = vec![to];
     let header = Header { handover: Some(Header::digest_of_successors(&successors)), ..header(from) };
-    EpochChange::Handover { certificate: certificate(from, header), successors, split: None }
+    EpochChange::Handover { certificate: certificate(from, header), successors, order: None }
 }
 
 /// Follows these epoch changes from the founders. Returns the epoch reached, and the error that stopped it, if any.
@@ -49,7 +49,7 @@ fn only_the_certified_successors_follow() {
         let forged = EpochChange::Handover {
             certificate: certificate(&epoch(0), header),
             successors: usurpers.clone(),
-            split: None,
+            order: None,
         };
         assert!(matches!(follow(&[forged]), (0, Err(Invalid::Malformed(_)))));
     }

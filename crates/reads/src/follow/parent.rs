@@ -20,7 +20,7 @@ use keel_proof::{Block, Epoch, EpochChain, Header, Height, ServerId};
 use keel_wire::reads::{Tip, ToMirror};
 
 use super::discovery::{Discovery, SUSPECT_AGE};
-use crate::chain::{progress, skips_epochs, verify_tip};
+use crate::chain::{progress, skips_epochs, take_page, verify_tip};
 use crate::ctx::Ctx;
 
 /// How often we renew our slot at the parent, and probe one peer.
@@ -343,7 +343,13 @@ impl Parent {
         }
         let late = self.ahead.extract_if(.., |_, peer_tip| ctx.passed(peer_tip.due)).next();
         let Some((peer, PeerTip { tip, .. })) = late else { return };
-        if tip.certificate.header.epoch < epoch_chain.committee().epoch || skips_epochs(epoch_chain, &tip) {
+        if tip.certificate.header.epoch < epoch_chain.committee().epoch {
+            return;
+        }
+        if skips_epochs(epoch_chain, &tip) {
+            if let Err(why) = take_page(&ctx.topology.context, epoch_chain, &tip) {
+                ctx.blame(peer, why);
+            }
             return;
         }
         match verify_tip(&ctx.topology.context, epoch_chain, tip) {

@@ -143,6 +143,6 @@ fn prove(
 ) -> Result<(Found, Answer), MissingNode> {
     let (found, mut proof) = snapshot.state.prove(&snapshot.certificate.header.range, query)?;
     snapshot.state.prove_past(&snapshot.certificate.header, marks, &mut proof)?;
-    let epoch_changes = snapshot.epoch_chain.since(epoch).to_vec();
+    let epoch_changes = snapshot.epoch_chain.page(epoch).to_vec();
     Ok((found, Answer { epoch_changes, certificate: (*snapshot.certificate).clone(), proof }))
 }

@@ -22,7 +22,7 @@ use keel_proof::content::ChunkId;
 use keel_proof::limits::QUERY_BYTES;
 use keel_proof::map::MissingNode;
 use keel_proof::state::MOST_MARKS;
-use keel_proof::{Delegation, Epoch, Freshness, Header, Height, Invalid, ProjectId, Query};
+use keel_proof::{Delegation, Epoch, EpochChange, Freshness, Header, Height, Invalid, ProjectId, Query};
 use keel_wire::Tag;
 use keel_wire::reads::{MOST_HELD_NODES, Read, Span};
 use keel_wire::reply::{Declined, Reply};
@@ -150,7 +150,9 @@ impl Reads {
             return ctx.decline(link, tag, Declined::Invalid(header.epoch, why.to_string()));
         }
         if !Query::Right(chunk.project, delegation.user).within(&header.range) {
-            return ctx.decline(link, tag, Declined::NotHere(snapshot.epoch_chain.since(Epoch(0)).to_vec()));
+            // The request does not name the client's epoch. It has just read a version, so it lacks only the newest.
+            let newest = EpochChange::last_page(snapshot.epoch_chain.since(Epoch(0)));
+            return ctx.decline(link, tag, Declined::NotHere(newest.to_vec()));
         }
         let mut to = Recipient { link, tag, account: Account::Strangers, patience: None };
         match denial(snapshot, Epoch(0), &[], chunk.project, &delegation.user) {
@@ -225,7 +227,7 @@ impl Reads {
     ) {
         let (context, read) = (&ctx.topology.context, &reader.read);
         if !read.query.within(&snapshot.certificate.header.range) {
-            let epoch_changes = snapshot.epoch_chain.since(read.epoch).to_vec();
+            let epoch_changes = snapshot.epoch_chain.page(read.epoch).to_vec();
             return reader.decline(ctx, Declined::NotHere(epoch_changes));
         }
         self.recent.expire(ctx.now.instant);

@@ -22,7 +22,7 @@ use keel_proof::{Blob, Epoch, EpochChain, Hash, Header, Height, Invalid, RingId,
 use keel_wire::admin::Copying;
 use keel_wire::reads::{Tip, ToMirror};
 
-use crate::chain::{epoch_after, progress, skips_epochs, verify_tip};
+use crate::chain::{epoch_after, progress, skips_epochs, take_page, verify_tip};
 use crate::ctx::Ctx;
 use crate::follow::Offence;
 use descent::{Base, Descent};
@@ -180,7 +180,11 @@ impl Transfer {
         let Stage::Choosing { silent, best, .. } = &mut self.stage else { return };
         let Some(at) = silent.iter().position(|source| *source == from) else { return };
         if skips_epochs(&self.epoch_chain, &tip) {
-            return;
+            return match take_page(&ctx.topology.context, &mut self.epoch_chain, &tip) {
+                Ok(true) => self.begin_round(ctx),
+                Ok(false) => {}
+                Err(why) => self.catch(ctx, from, why),
+            };
         }
         silent.swap_remove(at);
         let header = &tip.certificate.header;

@@ -133,7 +133,7 @@ fn one_liar_at_a_split(faults: usize, seed: u64) {
     };
     let (certificate, split) =
         (Certificate(Arc::new(quorum)), Some(proven_order(&sim, Command::Split(order))));
-    let split = EpochChange::Handover { certificate, successors, split };
+    let split = EpochChange::Handover { certificate, successors, order: split };
     for victim in honest {
         sim.forge(
             liar,

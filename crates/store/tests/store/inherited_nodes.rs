@@ -20,7 +20,7 @@ fn a_child_ring_keeps_its_state_through_restarts_when_its_parent_moves_on_or_is_
     let successors = epoch_chain.committee().halves(&key(1000), View(0)).unwrap().to_vec();
     let last = certify(epoch_chain.clone(), 2, &state, Some(Header::digest_of_successors(&successors)));
     let (certificate, split) = (last.certificate.clone().into_inner(), Some(server.order_split()));
-    let handover = EpochChange::Handover { certificate, successors, split };
+    let handover = EpochChange::Handover { certificate, successors, order: split };
     epoch_chain.extend(&Verifier::default(), &[handover]).unwrap();
     let child_ring = epoch_chain.child_rings(Epoch(0)).next().unwrap();
     let (ring, branch) = (child_ring.ring(), state.branch(running.store.disk().nodes(child_ring.ring())));

@@ -117,6 +117,7 @@ fn requests(pins: &mut Pins) {
         Op::AbandonPublication(RequestId(HASH)),
         Op::Save { condition: Condition::Always, content: CONTENT, metadata: metadata() }
             .extending(keel_proof::content::CommonStart { old: CONTENT, indexes: vec![vec![1, 2].into()] }),
+        Op::MoveAnchor(proven_order()),
     ]);
     pins.variants([
         News::Revoked(USER),
@@ -452,7 +453,9 @@ fn administration(pins: &mut Pins) {
                 versions: vec![None, Some(Record::Site(site()))],
             }],
         }),
+        Command::MoveAnchor(RING),
     ]);
+    pins.structure(keel_proof::Anchor { epoch: keel_proof::Epoch(3), digest: HASH });
     pins.structure(RegisteredProject {
         closed_in: Some(1),
         is_open: true,

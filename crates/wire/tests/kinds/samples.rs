@@ -115,6 +115,7 @@ pub fn committee() -> Committee {
         appointment: Some(HASH),
         is_provisional: false,
         seated: Some(HASH),
+        anchor: None,
         members,
         era: Default::default(),
         ruleset: keel_proof::Ruleset::FIRST,
@@ -122,7 +123,7 @@ pub fn committee() -> Committee {
 }
 
 pub fn epoch_changes() -> Vec<EpochChange> {
-    vec![EpochChange::Handover { certificate: certificate(), successors: vec![committee()], split: None }]
+    vec![EpochChange::Handover { certificate: certificate(), successors: vec![committee()], order: None }]
 }
 
 pub fn administrators() -> Administrators {

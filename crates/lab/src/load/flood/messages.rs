@@ -298,7 +298,7 @@ impl Messages {
     fn forged_epoch(&mut self) -> Update {
         let certificate =
             Certificate(self.forged_quorum(&Arc::clone(&self.directory.rings[&RingId::CATALOG])));
-        let handover = EpochChange::Handover { certificate, successors: Vec::new(), split: None };
+        let handover = EpochChange::Handover { certificate, successors: Vec::new(), order: None };
         self.update("", Op::FollowCatalog(vec![handover]), Blob::default())
     }
 
