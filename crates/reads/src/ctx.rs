@@ -33,6 +33,8 @@ pub struct Shared {
     pub liars: BanList,
     /// Whether one of them is new since the last poll.
     pub has_new_liar: bool,
+    /// Whether the reads part runs on the server's loop, and that is busy enough to have a [tick](keel_machine::Tick).
+    pub has_tick: bool,
     pub prefetches: Prefetches,
     last_ticket: Ticket,
 }

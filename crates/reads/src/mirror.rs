@@ -6,6 +6,7 @@
 //! The mirror is *current* only once that source has brought it up to date since the server started. Until then it
 //! answers no read and pushes to no child, and only a primary offers a state transfer, to another (rule M6).
 
+mod gathering;
 mod pushes;
 
 use std::sync::Arc;
@@ -213,7 +214,8 @@ impl Mirror {
 
 /// Requests from clients.
 impl Mirror {
-    pub fn on_read(&mut self, ctx: &mut Ctx, link: Link, read: Box<Read>) {
+    pub fn on_read(&mut self, ctx: &mut Ctx, link: Link, mut read: Box<Read>) {
+        self.catch_up_for(ctx, &mut read);
         self.count_read(ctx, link, read.tag, read.delegation.user, 0);
         match (self.admit(ctx, read.epoch), &self.chain) {
             (None, Some(chain)) => self.reads.on_read(ctx, &chain.snapshot, link, read),
@@ -367,6 +369,9 @@ impl Mirror {
 /// Messages from other servers.
 impl Mirror {
     pub fn on_message(&mut self, ctx: &mut Ctx, from: ServerId, message: ToMirror) {
+        if !matches!(message, ToMirror::Push(_) | ToMirror::FetchChunks(..) | ToMirror::Chunks(..)) {
+            self.catch_up(ctx);
+        }
         match message {
             ToMirror::Follow { held, mend, idle } => {
                 self.demand.insist(ctx.now.instant);
@@ -455,15 +460,13 @@ impl Mirror {
 impl Mirror {
     /// `budget_opens` is when the budget next allows serving a state transfer.
     pub fn deadline(&self, budget_opens: Instant) -> Option<Instant> {
-        if self.following.as_ref().is_some_and(|following| following.pushes.is_ready()) {
-            return Some(Instant::default());
-        }
         let parent = self.following.as_ref().filter(|_| self.transfer.is_none()).map(|f| f.parent.deadline());
         let feed = self.chain.as_ref().filter(|_| self.current).and_then(|chain| self.feed.deadline(chain));
         let transfer = self.transfer.as_ref().and_then(Transfer::deadline);
         [parent, feed, transfer, self.hosted_until, self.supply.deadline(budget_opens), self.reads.deadline()]
             .into_iter()
             .flatten()
+            .chain(self.following.as_ref().and_then(|following| following.pushes.deadline()))
             .min()
     }
 

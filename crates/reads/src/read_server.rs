@@ -291,6 +291,7 @@ impl ReadServer {
                     self.adopt(new, out);
                 }
             }
+            Event::Tick(tick) => self.shared.has_tick = !tick.length().is_zero(),
             Event::Stop => {
                 self.stopping = true;
                 self.for_each_mirror(now, out, |_| true, Mirror::on_stop);

@@ -94,6 +94,10 @@ impl Feed {
         }
     }
 
+    pub fn has_children(&self) -> bool {
+        !self.children.is_empty()
+    }
+
     fn has_free_slot(&self, ctx: &Ctx, server: ServerId) -> bool {
         let with_slots = || self.children.iter().filter(|(_, child)| child.slot_until.is_some());
         let site = ctx.topology.site_of(server);

@@ -128,6 +128,11 @@ impl Parent {
         self.server
     }
 
+    /// Whether the parent has yet to match another server's header, or to be asked for blocks again.
+    pub fn is_in_doubt(&self) -> bool {
+        self.resync || !self.ahead.is_empty()
+    }
+
     /// Asks the parent to resend the blocks past our header.
     pub fn resync(&mut self) {
         self.resync = true;

@@ -4,12 +4,14 @@
 //! While the disk is cold, dry runs on other threads first fetch the nodes for all the pushes that wait.
 
 use std::collections::VecDeque;
+use std::sync::Arc;
 
 use keel_execution::{ENTRY_WEIGHT, Error, weight};
-use keel_machine::{Action, Job};
+use keel_machine::{Action, Instant, Job};
 use keel_proof::{Block, Certificate, RingId, ServerId};
 use keel_wire::reads::Push;
 
+use super::gathering::{GATHERING, is_plain_after};
 use super::{CUT_OFF, Mirror};
 use crate::chain::{Chain, Pushed};
 use crate::ctx::Ctx;
@@ -17,6 +19,9 @@ use crate::follow::Offence;
 
 /// A push of more small saves than this, which take about 2 ms, runs as a job.
 const HEAVY_UPDATES: usize = 128;
+
+/// Gathering ends past this many, so that the next push seldom makes it heavy.
+const GATHERED_UPDATES: usize = 80;
 
 /// Once the pushes that wait take this much memory, later ones are dropped, and asked for again when there is room.
 const WAITING_BYTES: usize = 8 << 20;
@@ -30,6 +35,8 @@ pub struct Pushes {
     /// Whether a job or a prefetch is under way.
     is_busy: bool,
     has_dropped: bool,
+    /// Set while the only push that waits is being [gathered](super::gathering): until when, and its work so far.
+    gathering: Option<(Instant, usize)>,
 }
 
 /// The output of a push's job.
@@ -43,8 +50,33 @@ pub struct Checked {
 }
 
 impl Pushes {
-    pub fn is_ready(&self) -> bool {
-        !self.is_busy && (!self.waiting.is_empty() || self.has_dropped)
+    fn is_ready(&self) -> bool {
+        !self.is_busy && self.gathering.is_none() && (!self.waiting.is_empty() || self.has_dropped)
+    }
+
+    pub fn deadline(&self) -> Option<Instant> {
+        self.gathering.map(|(until, _)| until).or(self.is_ready().then(Instant::default))
+    }
+
+    pub fn gathered(&self) -> Option<&Push> {
+        self.gathering.and(self.waiting.front()).map(|(_, push)| push)
+    }
+
+    /// Queues a push, or joins it to the one that is being gathered. Together they stay light.
+    fn add(&mut self, from: ServerId, push: Push) {
+        let (bytes, gathering) = (held_bytes(&push), self.gathering.take());
+        if let (Some((until, updates)), Some((parent, gathered))) = (gathering, self.waiting.front_mut())
+            && *parent == from
+            && is_plain_after(&push, &gathered.tip.certificate.header)
+            && let updates @ ..=HEAVY_UPDATES = updates + work_of(&push.blocks)
+        {
+            self.bytes = self.bytes + bytes - bytes_beside_blocks(gathered);
+            gathered.blocks.extend(push.blocks);
+            (gathered.tip, self.gathering) = (push.tip, Some((until, updates)));
+        } else {
+            self.bytes += bytes;
+            self.waiting.push_back((from, push));
+        }
     }
 
     fn pop(&mut self) -> Option<(ServerId, Push)> {
@@ -60,16 +92,35 @@ impl Mirror {
         let pushes = &mut following.pushes;
         pushes.has_dropped |= pushes.bytes >= WAITING_BYTES;
         if !pushes.has_dropped {
-            pushes.bytes += held_bytes(&push);
-            pushes.waiting.push_back((from, push));
+            let is_first = ctx.shared.has_tick && !pushes.is_busy && pushes.waiting.is_empty();
+            let is_plain =
+                is_first && self.chain.as_ref().is_some_and(|it| is_plain_after(&push, it.header()));
+            // An idle ring's pushes are too far apart to share anything.
+            let has_saves = push.blocks.iter().any(|block| !block.batch.entries.is_empty());
+            let begun = (is_plain && has_saves).then(|| (ctx.next_beat(GATHERING), work_of(&push.blocks)));
+            pushes.add(from, push);
+            pushes.gathering = pushes.gathering.or(begun).filter(|(_, updates)| *updates <= GATHERED_UPDATES);
         }
         self.take_a_push(ctx);
     }
 
+    /// Begins on the pushes that have been gathered. Returns whether they are done.
+    pub(super) fn catch_up(&mut self, ctx: &mut Ctx) -> bool {
+        if self.following.as_mut().and_then(|following| following.pushes.gathering.take()).is_some() {
+            self.take_a_push(ctx);
+        }
+        self.following.as_ref().is_none_or(|following| !following.pushes.is_busy)
+    }
+
     /// Begins on the oldest push, if nothing is under way.
     pub(super) fn take_a_push(&mut self, ctx: &mut Ctx) {
-        let Some(following) = self.following.as_mut().filter(|it| it.pushes.is_ready()) else { return };
+        let may_gather = self.may_gather(ctx);
+        let Some(following) = &mut self.following else { return };
         let (context, pushes) = (&ctx.topology.context, &mut following.pushes);
+        pushes.gathering.take_if(|(until, _)| !may_gather || ctx.passed(*until));
+        if !pushes.is_ready() {
+            return;
+        }
         let chain = self.chain.as_ref().filter(|_| !self.damaged);
         if let Some(chain) = chain.filter(|_| pushes.prefetched == 0 && self.transfer.is_none())
             && context.disk.is_cold()
@@ -93,8 +144,7 @@ impl Mirror {
             return;
         };
         let new = push.blocks.iter().filter(|block| block.header.height > chain.header().height);
-        let (is_light, more) =
-            (new.map(|block| updates_in(block).max(1)).sum::<usize>() <= HEAVY_UPDATES, push.more);
+        let (is_light, more) = (work_of(new) <= HEAVY_UPDATES, push.more);
         if is_light && let Some(pushed) = context.disk.if_in_memory(|| chain.check(context, push.clone())) {
             return self.on_pushed(ctx, from, more, pushed);
         }
@@ -156,7 +206,14 @@ fn updates_in(block: &Block) -> usize {
     block.batch.entries.iter().map(|entry| weight(entry) / ENTRY_WEIGHT).sum()
 }
 
+fn work_of<'a>(blocks: impl IntoIterator<Item = &'a Arc<Block>>) -> usize {
+    blocks.into_iter().map(|block| updates_in(block).max(1)).sum()
+}
+
 fn held_bytes(push: &Push) -> usize {
-    let blocks = push.blocks.iter().map(|block| block.held_bytes()).sum::<usize>();
-    size_of::<Push>() + borsh::object_length(&push.tip).unwrap_or(0) + blocks
+    bytes_beside_blocks(push) + push.blocks.iter().map(|block| block.held_bytes()).sum::<usize>()
+}
+
+fn bytes_beside_blocks(push: &Push) -> usize {
+    size_of::<Push>() + borsh::object_length(&push.tip).unwrap_or(0)
 }

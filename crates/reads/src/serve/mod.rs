@@ -176,6 +176,10 @@ impl Reads {
         self.wanted.take().into_iter().chain(self.rounds.wanted.take()).min()
     }
 
+    pub fn awaits_a_header(&self) -> bool {
+        !self.held.is_empty() || self.rounds.readers() > 0
+    }
+
     pub fn on_advance(&mut self) {
         self.advanced = true;
     }

@@ -1,7 +1,7 @@
 //! A disk in memory, which insists that nodes come children first, and only after their state transfer has begun.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::sync::atomic::{AtomicUsize, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 use std::sync::{Arc, Mutex};
 
 use keel_machine::{Disk, Kept, Snapshot, Write};
@@ -21,6 +21,8 @@ pub struct MemoryDisk {
     pub lookups: AtomicUsize,
     /// The chunks that are never in memory.
     pub cold: Mutex<BTreeSet<ChunkId>>,
+    /// Whether every try at reading without waiting fails.
+    pub is_never_quick: AtomicBool,
     /// `Some` while no read may wait, where it says whether one was refused.
     refused: Mutex<Option<bool>>,
     waits: AtomicUsize,
@@ -76,7 +78,7 @@ impl Disk for MemoryDisk {
     fn without_waiting(&self, reads: &mut dyn FnMut()) -> bool {
         *self.refused.lock().unwrap() = Some(false);
         reads();
-        self.refused.lock().unwrap().take() == Some(false)
+        self.refused.lock().unwrap().take() == Some(false) && !self.is_never_quick.load(Ordering::Relaxed)
     }
 
     fn chunk(&self, id: &ChunkId) -> Option<Blob> {

@@ -4,6 +4,7 @@ mod copying;
 mod crowds;
 mod disk;
 mod following;
+mod gathering;
 mod ring;
 mod serving;
 mod slow_work;
