@@ -30,11 +30,9 @@ struct Seen {
 }
 
 impl FloorStore {
-    /// Fails if the profile cannot be read or written.
-    pub fn new(profile: Profile, user: User) -> Result<Arc<Self>, Error> {
-        profile.remember(&user)?;
+    pub fn new(profile: Profile, user: User) -> Arc<Self> {
         let (recalled, remembered, writing) = Default::default();
-        Ok(Arc::new(Self { profile, user, recalled, remembered, writing }))
+        Arc::new(Self { profile, user, recalled, remembered, writing })
     }
 
     /// Raises the user's floors to the profile's, and merges in what the profile knows of private projects.

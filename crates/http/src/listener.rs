@@ -18,6 +18,9 @@ use crate::tls::{Renewing, Tls};
 /// The most connections that are open at once. A further one displaces a stranger's, or else waits.
 const CONNECTIONS: usize = 1000;
 
+/// The size of a connection's buffer in each direction, and so the limit on a request's head.
+const BUFFER_BYTES: usize = 128 * 1024;
+
 /// How long a new connection has to show a user's credentials, while others wait for a place.
 const PROTECTED_FOR: Duration = Duration::from_secs(2);
 
@@ -62,7 +65,7 @@ impl Listener {
         B: Body<Data: Send, Error: Into<AnyError>> + Send + 'static,
     {
         let mut http = hyper::server::conn::http1::Builder::new();
-        http.timer(TokioTimer::new()).header_read_timeout(IDLE).max_headers(256);
+        http.timer(TokioTimer::new()).header_read_timeout(IDLE).max_headers(256).max_buf_size(BUFFER_BYTES);
         let mut places = Places::new(CONNECTIONS, PROTECTED_FOR);
         loop {
             let Ok((mut stream, _)) = self.socket.accept().await else {

@@ -1,13 +1,16 @@
-//! How a gateway is set up, and the session in which it acts for each of its users.
+//! How a gateway is set up, and the handle with which it acts for each of its users.
 
 use std::io;
 use std::net::SocketAddr;
-use std::sync::Arc;
 use std::time::Duration;
 
-use keel_client::{Client, Error, FloorStore, Profile, Recency, User};
+use keel::raw::{Handle, Settings};
+use keel_client::{Error, Profile, Recency};
 
-use crate::Tls;
+use crate::{Budget, Tls};
+
+/// The cache of verified bytes, for all users together.
+const CACHE_BYTES: u64 = 64 << 20;
 
 pub struct Options {
     pub listen: SocketAddr,
@@ -33,16 +36,16 @@ impl Default for Options {
 }
 
 impl Options {
-    /// A session on the gateway's `client` for the user of `profile`, and the store that keeps the session's floors
-    /// in that profile. This also gives the client a gateway's patience.
-    pub fn session(&self, client: &Client, profile: &Profile) -> Result<(User, Arc<FloorStore>), Error> {
-        if profile.directory().cluster != client.directory().cluster {
-            return Err(cannot_serve(profile, "it is a profile of another cluster"));
+    /// A handle and a budget for the user of each profile. They share the first one's connections, from its site.
+    pub fn connect(&self, profile: &Profile, others: &[Profile]) -> Result<Vec<(Handle, Budget)>, Error> {
+        let Self { recency, is_fresh_once, patience, .. } = *self;
+        let settings = Settings { recency, is_fresh_once, patience, cache_bytes: CACHE_BYTES };
+        let (first, budget) = (Handle::new(profile.clone(), settings)?.writable()?, Budget::default());
+        let mut users = vec![(first.clone(), budget.clone())];
+        for theirs in others {
+            users.push((first.beside(theirs.clone())?.writable()?, budget.for_another()));
         }
-        client.set_catalog_patience(self.patience);
-        let user = client.user(profile.key().clone());
-        let user = self.patience.map_or(user.clone(), |patience| user.with_patience(patience));
-        Ok((user.clone(), FloorStore::new(profile.clone(), user)?))
+        Ok(users)
     }
 }
 

@@ -40,7 +40,7 @@ pub enum ErrorKind {
     OutcomeUnknown,
     /// No answer could be verified, or a recovery has dropped what the user had seen.
     Unverified,
-    /// A fault on this machine. If the profile could not be written after an update, the update is saved all the same.
+    /// A fault on this machine. If the profile could not be written after an update, the update may be saved all the same.
     Local,
 }
 
@@ -68,6 +68,11 @@ impl Error {
         if let Cause::Unknown { request, .. } = *self.0 { Some(request) } else { None }
     }
 
+    /// The client's own error, for the users of [`crate::raw`].
+    pub fn as_raw(&self) -> &Cause {
+        &self.0
+    }
+
     pub(crate) fn invalid(why: &'static str) -> Self {
         Cause::Invalid(Invalid::Malformed(why)).into()
     }
@@ -80,6 +85,12 @@ impl Error {
 impl From<Cause> for Error {
     fn from(cause: Cause) -> Self {
         Self(Box::new(cause))
+    }
+}
+
+impl From<Error> for Cause {
+    fn from(error: Error) -> Self {
+        *error.0
     }
 }
 

@@ -34,6 +34,7 @@ mod error;
 mod handle;
 mod listing;
 mod project;
+pub mod raw;
 mod read_ahead;
 mod reader;
 mod writer;

@@ -3,11 +3,12 @@
 use keel_client::Lister;
 use keel_proof::Key;
 
-use crate::{Entry, Error, Keel, Result};
+use crate::raw::Handle;
+use crate::{Entry, Error, Result};
 
 /// A folder's entries, in the order of their paths. Each ring's part shows one moment, so a rename is never half shown.
 pub struct Listing {
-    keel: Keel,
+    keel: Handle,
     lister: Lister<'static>,
     /// The folder's own path, which is that of its marker.
     prefix: String,
@@ -17,8 +18,8 @@ pub struct Listing {
 }
 
 impl Listing {
-    pub(crate) fn new(keel: Keel, prefix: Key, delimiter: Option<&'static str>) -> Self {
-        let (user, recency) = keel.reader();
+    pub(crate) fn new(keel: Handle, prefix: Key, delimiter: Option<&'static str>) -> Self {
+        let (user, recency) = (&keel.reader, keel.recency);
         let mut lister = Lister::new(user, prefix.clone(), "", recency);
         lister.delimiter = delimiter;
         Self { keel, lister, exists: prefix.path.is_empty(), prefix: prefix.path, page: Default::default() }
@@ -32,7 +33,7 @@ impl Listing {
             }
             // A page that is dropped, or not remembered, must be read again.
             let mut lister = self.lister.clone();
-            let items = self.keel.remembering(async { Ok(lister.next().await?) }).await?;
+            let items = self.keel.remembering(lister.next()).await?;
             self.lister = lister;
             let Some(items) = items else {
                 let absent = || Error::not_found(format!("there is no folder {:?}", self.prefix));

@@ -5,22 +5,23 @@ pub mod exact;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use keel_client::{Attributes, Error as Cause, Kind, Lister, Pick, Recency, Ticket, WHOLE, is_plain_path};
+use keel_client::{Attributes, Error as Cause, Kind, Pick, Recency, Ticket, WHOLE, is_plain_path};
 use keel_proof::limits::{PAGE_ITEMS, PATH_BYTES};
 use keel_proof::{Condition, Document, Key, Move, Version, VersionNumber, catalog};
 
 use crate::entry::folder_prefix;
-use crate::{Entry, Error, Keel, Listing, Reader, Result, Saved, Writer};
+use crate::raw::{Handle, first_in};
+use crate::{Entry, Error, Listing, Reader, Result, Saved, Writer};
 
 /// A tree of files. Paths are relative to its top, with `/` between folders. Clones are cheap.
 #[derive(Clone)]
 pub struct Project {
-    keel: Keel,
+    keel: Handle,
     record: Arc<catalog::Project>,
 }
 
 impl Project {
-    pub(crate) fn new(keel: Keel, record: catalog::Project) -> Self {
+    pub(crate) fn new(keel: Handle, record: catalog::Project) -> Self {
         Self { keel, record: Arc::new(record) }
     }
 
@@ -31,12 +32,12 @@ impl Project {
 
     /// Whether this is a snapshot or an earlier time. Its files then never change.
     pub fn is_read_only(&self) -> bool {
-        self.keel.user().earlier().is_some()
+        self.keel.user.earlier().is_some()
     }
 
     /// The file, link or folder at this path. If a file and a folder have one name, a final slash picks the folder.
     pub async fn stat(&self, path: &str) -> Result<Entry> {
-        let ((user, recency), prefix) = (self.keel.reader(), folder_prefix(path));
+        let ((user, recency), prefix) = ((&self.keel.reader, self.keel.recency), folder_prefix(path));
         let find = async {
             if path != prefix
                 && let Some(version) = user.stat(&self.key(path)?, Pick::Latest, recency).await?.value
@@ -44,14 +45,11 @@ impl Project {
             {
                 return Ok(entry);
             }
-            // A folder's marker, if it has one, comes before all its files.
-            let mut lister = Lister::new(user, Key::new(self.record.id, &prefix), "", recency);
-            while let Some(items) = lister.next_of(1).await? {
-                if let Some(first) = items.into_iter().find_map(Entry::of_listed) {
-                    return Ok(if first.path == prefix { first } else { Entry::folder(prefix) });
-                }
+            match first_in(user, Key::new(self.record.id, &prefix), recency).await? {
+                Some(marker) if marker.path == prefix => Ok(marker),
+                None if !path.is_empty() => Err(self.no_file(path)),
+                _ => Ok(Entry::folder(prefix)),
             }
-            if path.is_empty() { Ok(Entry::folder(prefix)) } else { Err(self.no_file(path)) }
         };
         self.keel.remembering(find).await
     }
@@ -68,7 +66,7 @@ impl Project {
 
     /// The versions of a file that are kept, newest first. A delete is a version with no content.
     pub async fn history(&self, path: &str) -> Result<Vec<Version>> {
-        let ((user, mut recency), key) = (self.keel.reader(), self.key(path)?);
+        let ((user, mut recency), key) = ((&self.keel.reader, self.keel.recency), self.key(path)?);
         let read = async {
             let mut versions = Vec::<Version>::new();
             loop {
@@ -117,13 +115,13 @@ impl Project {
     /// Deletes a file, a link or a folder's marker, if the condition holds. Its history stays.
     pub async fn remove(&self, path: &str, condition: Condition) -> Result<Saved> {
         let key = self.key(path)?;
-        self.keel.remembering(async { Saved::of(self.keel.user().delete(&key, condition).await?) }).await
+        self.keel.remembering(async { Saved::of(self.keel.user.delete(&key, condition).await?) }).await
     }
 
     /// Moves a file or a link in one step, if the condition holds at `to`. Its history stays with the old path. If
     /// someone changes either path meanwhile, that is a conflict, and nothing moves.
     pub async fn rename(&self, from: &str, to: &str, condition: Condition) -> Result<Saved> {
-        let (user, source, target) = (self.keel.user(), self.key(from)?, self.key_to_save(to)?);
+        let (user, source, target) = (&self.keel.user, self.key(from)?, self.key_to_save(to)?);
         if from.ends_with('/') || to.ends_with('/') {
             return Err(Error::invalid("only a file or a link can be renamed in one step, and not a folder"));
         }
@@ -154,7 +152,7 @@ impl Project {
 
     /// The proof that a version was saved, as the text of a file that `keel certificate check` reads with no network.
     pub async fn certificate(&self, path: &str, version: VersionNumber) -> Result<String> {
-        let (user, key) = (self.keel.user(), self.key(path)?);
+        let (user, key) = (&self.keel.user, self.key(path)?);
         self.keel
             .remembering(async { Ok(user.save_proof(&self.record.name, &key, version).await?.to_text()) })
             .await
@@ -165,7 +163,7 @@ impl Project {
     pub async fn outcome(&self, path: &str, ticket: Ticket) -> Result<Option<Saved>> {
         let key = self.key(path)?;
         let ask = async {
-            match self.keel.user().recall(&key, ticket).await {
+            match self.keel.user.recall(&key, ticket).await {
                 Err(Cause::Expired) => Ok(None),
                 outcome => Saved::of(outcome?).map(Some),
             }
@@ -175,9 +173,8 @@ impl Project {
 
     /// A small file's bytes come in the same round trip as its version.
     async fn open_pick(&self, path: &str, pick: Pick) -> Result<Reader> {
-        let ((user, recency), key) = (self.keel.reader(), self.key(path)?);
-        let peek = async { Ok(user.peek(&key, pick, WHOLE, recency).await?.value) };
-        let (version, bytes) = self.keel.remembering(peek).await?;
+        let ((user, recency), key) = ((&self.keel.reader, self.keel.recency), self.key(path)?);
+        let (version, bytes) = self.keel.remembering(user.peek(&key, pick, WHOLE, recency)).await?.value;
         let content = version.as_ref().and_then(|version| version.content);
         let entry = version.and_then(|version| Entry::of_version(path.into(), version));
         match content.zip(entry) {

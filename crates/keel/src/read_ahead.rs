@@ -1,41 +1,149 @@
-//! A download that runs ahead of a reader who goes through a file in order.
+//! Downloads that run ahead of readers who go through a file in order.
+//!
+//! Such a download holds a window of chunks. So only a few run at once, and one ends when its reader pauses. A reader
+//! without one never waits for another: it fetches each block when it needs it.
+
+use std::io;
+use std::ops::Range;
+use std::pin::pin;
+use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::{Bytes, BytesMut};
-use keel_client::{Error, User};
+use futures_util::{Stream, sink, stream};
+use keel_client::Error;
 use keel_proof::Key;
-use keel_proof::content::{CHUNK_BYTES, Content};
-use tokio::io::{AsyncReadExt, DuplexStream};
+use keel_proof::content::Content;
+use tokio::sync::{Semaphore, mpsc};
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::cache::BLOCK_BYTES;
+use crate::raw::Handle;
 
-/// The rest of a file, a block at a time. The download's own window decides how far ahead it runs: that starts small,
-/// and grows only while blocks are taken and the link keeps up.
+/// How many downloads may run ahead at once, for all the users of one set of connections.
+const PLACES: usize = 32;
+
+/// A download ends once its reader has taken no block for this long.
+const PAUSE: Duration = Duration::from_secs(5);
+
+/// After a pause, this much is read before another download begins. A reader who pauses at every block would
+/// otherwise have a window fetched for each.
+const AFTER_A_PAUSE: u64 = 4 << 20;
+
+pub(crate) struct Places(Arc<Semaphore>);
+
+impl Default for Places {
+    fn default() -> Self {
+        Self(Arc::new(Semaphore::new(PLACES)))
+    }
+}
+
+/// Content, and the user who reads it.
+#[derive(Clone)]
+pub(crate) struct Source {
+    pub handle: Handle,
+    pub key: Key,
+    pub content: Content,
+}
+
+/// One reader's download, if it has one.
+#[derive(Default)]
 pub(crate) struct ReadAhead {
-    /// The number of the block that comes next.
-    pub next: u64,
-    size: u64,
-    pipe: DuplexStream,
-    download: AbortOnDropHandle<Result<(), Error>>,
+    download: Option<Download>,
+    /// No download begins in this range.
+    after_a_pause: Range<u64>,
+}
+
+struct Download {
+    /// The bytes that have not been taken.
+    rest: Range<u64>,
+    blocks: mpsc::Receiver<Bytes>,
+    task: AbortOnDropHandle<Result<(), Error>>,
+}
+
+impl Source {
+    pub async fn fetch(&self, range: Range<u64>) -> Result<Bytes, Error> {
+        self.handle.user.fetch(&self.key, self.content, range).await
+    }
+
+    pub fn stream(self, range: Range<u64>) -> impl Stream<Item = Result<Bytes, Error>> + Send {
+        stream::try_unfold((self, ReadAhead::default(), range), |(source, mut ahead, rest)| async move {
+            if rest.is_empty() {
+                return Ok(None);
+            }
+            let end = rest.end.min(rest.start.saturating_add(BLOCK_BYTES));
+            if ahead.position().is_none() && end < rest.end {
+                ahead.begin(&source, rest.clone());
+            }
+            let block = match ahead.take_block().await? {
+                Some(block) => block,
+                None => source.fetch(rest.start..end).await?,
+            };
+            Ok(Some((block, (source, ahead, end..rest.end))))
+        })
+    }
 }
 
 impl ReadAhead {
-    pub fn from_block(next: u64, user: User, key: Key, content: Content) -> Self {
-        let (pipe, sink) = tokio::io::duplex(CHUNK_BYTES as usize);
-        let download =
-            async move { user.download(&key, content, next * BLOCK_BYTES..content.size, sink).await };
-        Self { next, size: content.size, pipe, download: AbortOnDropHandle::new(tokio::spawn(download)) }
+    /// Where the download's next block begins.
+    pub fn position(&self) -> Option<u64> {
+        self.download.as_ref().map(|download| download.rest.start)
     }
 
-    /// The next block, which must exist. This takes `self`, so that a failed or dropped call ends the download, and no
-    /// later block can begin in the middle of this one.
-    pub async fn take_block(mut self) -> Result<(Bytes, Self), Error> {
-        let mut block = BytesMut::zeroed(BLOCK_BYTES.min(self.size - self.next * BLOCK_BYTES) as usize);
-        if let Err(cut_short) = self.pipe.read_exact(&mut block).await {
-            self.download.await.map_err(std::io::Error::from).map_err(Error::io("cannot read ahead"))??;
-            return Err(Error::io("cannot read ahead")(cut_short));
+    /// Ends any download, and begins one of this range if there is a place for it. Its own window decides how far ahead
+    /// it runs.
+    pub fn begin(&mut self, source: &Source, range: Range<u64>) {
+        self.download = None;
+        let place = Arc::clone(&source.handle.places().0).try_acquire_owned().ok();
+        let Some(place) = place.filter(|_| !self.after_a_pause.contains(&range.start)) else { return };
+        let ((sender, blocks), source, rest) = (mpsc::channel(1), source.clone(), range.clone());
+        let task = tokio::spawn(async move {
+            let _place = place;
+            let blocks = Blocks { sender, start: BytesMut::new(), left: range.end - range.start };
+            let sink = pin!(sink::unfold(blocks, Blocks::add));
+            source.handle.user.download_pieces(&source.key, source.content, range, sink).await
+        });
+        self.download = Some(Download { rest, blocks, task: AbortOnDropHandle::new(task) });
+    }
+
+    /// The block at [`Self::position`], or `None` if there is no download, or it has ended after a pause.
+    pub async fn take_block(&mut self) -> Result<Option<Bytes>, Error> {
+        let Some(mut download) = self.download.take() else { return Ok(None) };
+        if let Some(block) = download.blocks.recv().await {
+            download.rest.start += block.len() as u64;
+            self.download = Some(download).filter(|download| !download.rest.is_empty());
+            return Ok(Some(block));
         }
-        self.next += 1;
-        Ok((block.freeze(), self))
+        match download.task.await.map_err(io::Error::from).map_err(Error::io("cannot read ahead"))? {
+            Err(Error::Io { cause, .. }) if cause.kind() == io::ErrorKind::TimedOut => {}
+            ended => ended?,
+        }
+        self.after_a_pause = download.rest.start..download.rest.start.saturating_add(AFTER_A_PAUSE);
+        Ok(None)
+    }
+}
+
+/// Cuts a download's pieces into blocks. Each is a copy, since a slice would keep its whole chunk in memory.
+struct Blocks {
+    sender: mpsc::Sender<Bytes>,
+    start: BytesMut,
+    /// The bytes that have not been sent.
+    left: u64,
+}
+
+impl Blocks {
+    async fn add(mut self, mut piece: Bytes) -> io::Result<Self> {
+        while !piece.is_empty() && self.left > 0 {
+            let missing = BLOCK_BYTES.min(self.left) as usize - self.start.len();
+            let part = piece.split_to(missing.min(piece.len()));
+            self.start.reserve(missing);
+            self.start.extend_from_slice(&part);
+            if part.len() == missing {
+                self.left -= self.start.len() as u64;
+                let block = std::mem::take(&mut self.start).freeze();
+                self.sender.send_timeout(block, PAUSE).await.map_err(|_| io::ErrorKind::TimedOut)?;
+            }
+        }
+        Ok(self)
     }
 }

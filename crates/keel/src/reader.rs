@@ -8,8 +8,9 @@ use keel_proof::{Key, VersionNumber};
 use tokio::io::{AsyncWrite, AsyncWriteExt};
 
 use crate::cache::{BLOCK_BYTES, BlockId};
-use crate::read_ahead::ReadAhead;
-use crate::{Entry, Keel, Result};
+use crate::raw::Handle;
+use crate::read_ahead::{ReadAhead, Source};
+use crate::{Entry, Result};
 
 /// A read that skips at most this many blocks is still in order. Concurrent reads of one pass may overtake each other.
 const SKIPPED_BLOCKS: u64 = 16;
@@ -17,25 +18,33 @@ const SKIPPED_BLOCKS: u64 = 16;
 /// A reader is read ahead of once it has gone through this many bytes in order.
 const RUN_BYTES: u64 = 2 * BLOCK_BYTES;
 
+/// A download goes only this many times as far as its reader has come in order, so one who soon stops wastes little.
+const REACH: u64 = 16;
+
 /// One version of a file. Later saves change nothing that it reads, and no byte is returned before it is verified.
 ///
 /// It may be read from many tasks at once. Bytes that were read lately come from the cache, and reads in order are
 /// fetched ahead.
 pub struct Reader {
-    keel: Keel,
-    pub(crate) key: Key,
-    pub(crate) content: Content,
+    pub(crate) source: Source,
     entry: Entry,
     /// All the bytes of a small file.
     whole: Option<Bytes>,
     /// The bytes that the last reads have covered, each beginning where the one before ended.
     run: parking_lot::Mutex<Range<u64>>,
-    ahead: tokio::sync::Mutex<Option<ReadAhead>>,
+    ahead: tokio::sync::Mutex<ReadAhead>,
 }
 
 impl Reader {
-    pub(crate) fn new(keel: Keel, key: Key, content: Content, entry: Entry, whole: Option<Bytes>) -> Self {
-        Self { keel, key, content, entry, whole, run: Default::default(), ahead: Default::default() }
+    pub(crate) fn new(
+        handle: Handle,
+        key: Key,
+        content: Content,
+        entry: Entry,
+        whole: Option<Bytes>,
+    ) -> Self {
+        let source = Source { handle, key, content };
+        Self { source, entry, whole, run: Default::default(), ahead: Default::default() }
     }
 
     /// The version that is being read, with its size and attributes.
@@ -58,8 +67,8 @@ impl Reader {
             return Ok(Bytes::new());
         }
         let is_in_order = self.extend_run(&range);
-        if !is_in_order && !self.keel.cache().is_worth_keeping(range.end - range.start) {
-            return Ok(self.keel.user().fetch(&self.key, self.content, range).await?);
+        if !is_in_order && !self.source.handle.cache().is_worth_keeping(range.end - range.start) {
+            return Ok(self.source.fetch(range).await?);
         }
         let (mut number, end, mut parts) =
             (range.start / BLOCK_BYTES, range.end.div_ceil(BLOCK_BYTES), Vec::new());
@@ -78,7 +87,8 @@ impl Reader {
     pub async fn copy_to(&self, range: Range<u64>, mut sink: impl AsyncWrite + Unpin) -> Result<()> {
         let Range { start, end } = self.within(range);
         let Some(whole) = &self.whole else {
-            return Ok(self.keel.user().download(&self.key, self.content, start..end, sink).await?);
+            let Source { handle, key, content } = &self.source;
+            return Ok(handle.user.download(key, *content, start..end, sink).await?);
         };
         let write = async {
             sink.write_all(&whole[start as usize..end as usize]).await?;
@@ -88,7 +98,7 @@ impl Reader {
     }
 
     fn within(&self, Range { start, end }: Range<u64>) -> Range<u64> {
-        let end = end.min(self.content.size);
+        let end = end.min(self.source.content.size);
         start.min(end)..end
     }
 
@@ -103,7 +113,7 @@ impl Reader {
 
     /// One or more blocks from `first` on, and below `end`.
     async fn blocks_from(&self, first: u64, end: u64, is_in_order: bool) -> Result<Vec<Bytes>> {
-        let cache = self.keel.cache();
+        let cache = self.source.handle.cache();
         if let Some(block) = cache.get(&self.block_id(first)) {
             return Ok(vec![block]);
         }
@@ -112,7 +122,7 @@ impl Reader {
         }
         let end = (first + 1..end).find(|number| cache.get(&self.block_id(*number)).is_some()).unwrap_or(end);
         let range = first * BLOCK_BYTES..end.saturating_mul(BLOCK_BYTES);
-        let bytes = self.keel.user().fetch(&self.key, self.content, range).await?;
+        let bytes = self.source.fetch(range).await?;
         let blocks = Vec::from_iter(bytes.chunks(BLOCK_BYTES as usize).map(Bytes::copy_from_slice));
         (first..).zip(&blocks).for_each(|(number, block)| cache.insert(self.block_id(number), block.clone()));
         Ok(blocks)
@@ -120,28 +130,32 @@ impl Reader {
 
     /// Takes this block from the download that runs ahead, if that is near it or `may_start` allows a new one.
     async fn read_ahead_to(&self, number: u64, may_start: bool) -> Result<Option<Bytes>> {
-        let (cache, mut slot) = (self.keel.cache(), self.ahead.lock().await);
+        let (cache, mut ahead) = (self.source.handle.cache(), self.ahead.lock().await);
         // Whoever had the lock may have passed this block.
         if let Some(block) = cache.get(&self.block_id(number)) {
             return Ok(Some(block));
         }
-        let start =
-            || ReadAhead::from_block(number, self.keel.user().clone(), self.key.clone(), self.content);
-        let near = slot.take_if(|ahead| (ahead.next..=ahead.next + SKIPPED_BLOCKS).contains(&number));
-        let Some(mut ahead) = near.or_else(|| may_start.then(start)) else { return Ok(None) };
-        loop {
-            let (taken, block);
-            (taken, (block, ahead)) = (ahead.next, ahead.take_block().await?);
-            cache.insert(self.block_id(taken), block.clone());
-            if taken == number {
-                *slot = Some(ahead);
+        let start = number * BLOCK_BYTES;
+        let near = start.saturating_sub(SKIPPED_BLOCKS * BLOCK_BYTES)..=start;
+        if may_start && !ahead.position().is_some_and(|next| near.contains(&next)) {
+            let Range { start: first, end: last } = self.run.lock().clone();
+            let reach = (last - first).div_ceil(BLOCK_BYTES).saturating_mul(REACH * BLOCK_BYTES);
+            ahead.begin(&self.source, self.within(start..start.saturating_add(reach)));
+        }
+        while let Some(next) = ahead.position().filter(|next| near.contains(next))
+            && let Some(block) = ahead.take_block().await?
+        {
+            cache.insert(self.block_id(next / BLOCK_BYTES), block.clone());
+            if next == start {
                 return Ok(Some(block));
             }
         }
+        Ok(None)
     }
 
     fn block_id(&self, number: u64) -> BlockId {
-        BlockId { project: self.key.project, content: self.content, number }
+        let Source { handle, key, content } = &self.source;
+        BlockId { user: handle.user.key(), project: key.project, content: *content, number }
     }
 }
 

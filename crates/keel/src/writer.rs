@@ -9,13 +9,14 @@ use keel_proof::{Certificate, Condition, Key, Metadata, Outcome, VersionNumber};
 use tokio::io::{AsyncWriteExt, DuplexStream};
 use tokio_util::task::AbortOnDropHandle;
 
-use crate::{Error, Keel, Reader, Result};
+use crate::raw::Handle;
+use crate::{Error, Reader, Result};
 
 /// The next version of a file. Its bytes are uploaded as they are written, and nobody sees any of them before
 /// [`Self::commit`]. Dropping it changes no file.
 #[must_use = "nothing is saved without `commit`"]
 pub struct Writer {
-    keel: Keel,
+    keel: Handle,
     key: Key,
     condition: Condition,
     metadata: Metadata,
@@ -32,7 +33,7 @@ enum Upload {
     },
 }
 
-type Staging = AbortOnDropHandle<std::result::Result<(Staged, Md5), Cause>>;
+type Staging = AbortOnDropHandle<std::result::Result<(Staged, Metadata), Cause>>;
 
 /// An update that is saved.
 #[derive(Clone, Debug)]
@@ -52,7 +53,7 @@ impl Saved {
 }
 
 impl Writer {
-    pub(crate) fn new(keel: Keel, key: Key, condition: Condition) -> Self {
+    pub(crate) fn new(keel: Handle, key: Key, condition: Condition) -> Self {
         Self { keel, key, condition, metadata: Metadata::new(), upload: Some(Upload::Held(Vec::new())) }
     }
 
@@ -92,9 +93,9 @@ impl Writer {
             Upload::Streaming { mut pipe, staging } => {
                 // Staging ends at the end of its source. If it has failed already, it has the error.
                 _ = pipe.shutdown().await;
-                let (staged, md5) = finish(staging).await?;
-                self.metadata.extend(md5.into_label().await);
-                let (user, Self { key, condition, metadata, .. }) = (self.keel.user(), &self);
+                let (staged, labels) = finish(staging).await?;
+                self.metadata.extend(labels);
+                let (user, Self { key, condition, metadata, .. }) = (&self.keel.user, &self);
                 self.submit(user.prepare_staged(key, staged, *condition, metadata.clone())).await
             }
         }
@@ -108,13 +109,14 @@ impl Writer {
         let mut md5 = Md5::default();
         md5.update(&bytes);
         self.metadata.extend(md5.into_label().await);
-        self.submit(self.keel.user().prepare_save(&self.key, bytes, self.condition, self.metadata.clone()))
+        self.submit(self.keel.user.prepare_save(&self.key, bytes, self.condition, self.metadata.clone()))
             .await
     }
 
     /// The copy keeps its source's labels, and so its MD5. A link keeps the record of who chose its target.
-    pub(crate) async fn commit_copy(self, source: &Reader) -> Result<Saved> {
-        let (user, version) = (self.keel.user(), source.entry().version.as_ref());
+    pub(crate) async fn commit_copy(self, reader: &Reader) -> Result<Saved> {
+        let source = &reader.source;
+        let (user, version) = (&self.keel.user, reader.entry().version.as_ref());
         let mut metadata = version.map(|version| version.metadata.clone()).unwrap_or_default();
         user.label_copy(version.and_then(origin_of), source.content.size, &mut metadata);
         let staged = user.stage_copy(&source.key, source.content, &self.key).await?;
@@ -125,19 +127,14 @@ impl Writer {
         &self,
         prepare: impl Future<Output = std::result::Result<SignedUpdate, Cause>>,
     ) -> Result<Saved> {
-        self.keel.reader().0.begin_fresh_round(self.key.project);
-        self.keel.remembering(async { Saved::of(self.keel.user().submit(&prepare.await?).await?) }).await
+        self.keel.reader.begin_fresh_round(self.key.project);
+        self.keel.remembering(async { Saved::of(self.keel.user.submit(&prepare.await?).await?) }).await
     }
 
     fn start_staging(&self) -> (DuplexStream, Staging) {
         let (pipe, source) = tokio::io::duplex(CHUNK_BYTES as usize);
-        let (user, key) = (self.keel.user().clone(), self.key.clone());
-        let stage = async move {
-            let mut md5 = Md5::default();
-            let staged = user.stage(&key, md5.watch(source)).await?;
-            Ok((staged, md5))
-        };
-        (pipe, AbortOnDropHandle::new(tokio::spawn(stage)))
+        let (keel, key) = (self.keel.clone(), self.key.clone());
+        (pipe, AbortOnDropHandle::new(tokio::spawn(async move { keel.stage(&key, source).await })))
     }
 }
 
@@ -151,7 +148,7 @@ async fn feed(mut pipe: DuplexStream, staging: Staging, parts: [&[u8]; 2]) -> Re
     Ok(Upload::Streaming { pipe, staging })
 }
 
-async fn finish(staging: Staging) -> Result<(Staged, Md5)> {
+async fn finish(staging: Staging) -> Result<(Staged, Metadata)> {
     Ok(staging.await.map_err(io::Error::from).map_err(Cause::io("the upload has stopped"))??)
 }
 

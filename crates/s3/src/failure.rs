@@ -66,6 +66,12 @@ impl From<S3Error> for Failure {
     }
 }
 
+impl From<keel::Error> for Failure {
+    fn from(error: keel::Error) -> Self {
+        Error::from(error).into()
+    }
+}
+
 impl From<Error> for Failure {
     /// SDKs try again after a 503, which is right for an outage and for an outcome that is not known.
     fn from(error: Error) -> Self {

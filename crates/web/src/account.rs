@@ -1,12 +1,15 @@
 //! One user of the site, and the project or file that a request of theirs names.
 
+use std::ops::Deref;
 use std::sync::{Arc, OnceLock};
 
 use axum::extract::{FromRequestParts, Path, Query, Request, State};
 use axum::http::request::Parts;
 use axum::middleware::Next;
 use axum::response::Response;
-use keel_client::{Certified, Error, FloorStore, Pick, Recency, User};
+use keel::raw::Handle;
+use keel_client::{Certified, Error, Pick, Recency, User};
+use keel_http::Budget;
 use keel_proof::catalog::Project;
 use keel_proof::limits::PATH_BYTES;
 use keel_proof::{Key, Right, Version, VersionNumber};
@@ -18,9 +21,8 @@ use crate::links::{Links, ProjectLinks};
 use crate::monitor::Monitor;
 
 pub struct Account {
-    pub user: User,
-    pub floor_store: Arc<FloorStore>,
-    pub recency: Recency,
+    pub keel: Handle,
+    pub budget: Budget,
     pub credentials: Credentials,
     /// The name under which the user is enrolled, once it has been read from the catalog.
     pub name: OnceLock<String>,
@@ -46,6 +48,14 @@ struct TargetQuery {
     version: Option<u64>,
 }
 
+impl Deref for Account {
+    type Target = Handle;
+
+    fn deref(&self) -> &Handle {
+        &self.keel
+    }
+}
+
 impl Account {
     /// Reads the user's name from the catalog. If the catalog does not answer, the pages show no name.
     pub async fn learn_name(self: Arc<Self>) {
@@ -66,10 +76,7 @@ pub async fn never_backward(
     request: Request,
     next: Next,
 ) -> Result<Response> {
-    account.floor_store.recall()?;
-    let response = next.run(request).await;
-    account.floor_store.remember().await?;
-    Ok(response)
+    account.remembering(async { Ok(next.run(request).await) }).await
 }
 
 impl FromRequestParts<Arc<Account>> for Target {

@@ -4,18 +4,17 @@ use std::io;
 use std::ops::{Bound, Range};
 use std::sync::Arc;
 
-use axum::body::Body;
+use axum::body::{Body, HttpBody};
 use axum::extract::{Query, State};
 use axum::http::{HeaderMap, StatusCode, header};
 use axum::response::{IntoResponse, Response};
-use futures_util::{FutureExt, StreamExt, TryStreamExt, future};
+use futures_util::{FutureExt, TryStreamExt};
 use headers::{AcceptRanges, ContentLength, ContentRange, ETag, HeaderMapExt, IfRange};
-use keel_client::{Error, Md5, Pick, Recency, User};
-use keel_proof::content::Content;
-use keel_proof::{Document, Key, Metadata};
+use keel_client::{Error, Pick, Recency};
+use keel_proof::Document;
 use maud::Markup;
 use serde::Deserialize;
-use tokio_util::io::{ReaderStream, StreamReader};
+use tokio_util::io::StreamReader;
 
 use crate::account::{Account, Target};
 use crate::failure::{Failure, Result};
@@ -25,9 +24,6 @@ use crate::guard::CONTENT_POLICY;
 use crate::links::escape_name;
 use crate::pages;
 use crate::pages::image_type;
-
-/// How many bytes a download may be ahead of the browser.
-const BUFFER_BYTES: usize = 256 * 1024;
 
 const OPAQUE: &str = "application/octet-stream";
 
@@ -56,7 +52,8 @@ pub async fn download(target: Target, request: HeaderMap) -> Result<Response> {
     let part = wanted_range(&request, &tag, content.size);
     let range = part.clone().unwrap_or(0..content.size);
 
-    let body = verified_stream(target.user().clone(), target.key.clone(), content, range.clone());
+    // If the download fails, the body ends in an error, and the browser sees a broken transfer.
+    let body = Body::from_stream(target.account.stream(target.key.clone(), content, range.clone()));
     let mut response =
         attachment(pages::name_of(target.path()), image_type(target.path()).unwrap_or(OPAQUE), body);
     // The length tells a browser that a download was cut short, and the tag lets it resume.
@@ -84,19 +81,6 @@ fn wanted_range(request: &HeaderMap, tag: &ETag, size: u64) -> Option<Range<u64>
     (!range.is_empty()).then_some(range)
 }
 
-/// Streams verified bytes. If the download fails, the body ends in an error and the browser sees a broken
-/// transfer. If the browser leaves, the body is dropped, which ends the download.
-fn verified_stream(user: User, key: Key, content: Content, range: Range<u64>) -> Body {
-    let (sink, source) = tokio::io::duplex(BUFFER_BYTES);
-    let download = async move { user.download(&key, content, range, sink).await };
-    let failure =
-        download.into_stream().filter_map(|ended| future::ready(ended.err().map(io::Error::other).map(Err)));
-    Body::from_stream(futures_util::stream::select(
-        ReaderStream::with_capacity(source, BUFFER_BYTES),
-        failure,
-    ))
-}
-
 /// Tells the script which version an upload would replace: the latest version's number, whether that is a live
 /// file, and when it was saved. It fails if a new file of that name would clash with a folder.
 pub async fn latest(target: Target) -> Result<impl IntoResponse> {
@@ -116,12 +100,10 @@ pub async fn latest(target: Target) -> Result<impl IntoResponse> {
 /// Saves the request's body. A body that is cut short is an error, and saves nothing.
 pub async fn upload(target: Target, Query(seen): Query<Seen>, body: Body) -> Result<Markup> {
     let (user, key) = (target.user(), &target.key);
-    let mut md5 = Md5::default();
-    let bytes = body.into_data_stream().map_err(io::Error::other);
-    let staged = user.stage(key, md5.watch(StreamReader::new(bytes))).await?;
-    let request = user
-        .prepare_staged(key, staged, seen.condition(), Metadata::from_iter(md5.into_label().await))
-        .await?;
+    let _share = target.account.budget.for_upload(body.size_hint().upper()).await;
+    let bytes = StreamReader::new(body.into_data_stream().map_err(io::Error::other));
+    let (staged, labels) = target.account.stage(key, bytes).await?;
+    let request = user.prepare_staged(key, staged, seen.condition(), labels).await?;
     let outcome = user.submit(&request).await?;
     Ok(pages::receipt(&target, outcome.saved()?, &outcome))
 }

@@ -7,7 +7,7 @@ use axum::http::StatusCode;
 use axum::response::Redirect;
 use futures_util::future::try_join_all;
 use futures_util::{StreamExt, stream};
-use keel_client::{Lister, Paging, Pick, Recency};
+use keel_client::{Lister, Pick, Recency};
 use keel_proof::{Condition, Hash, Key, Listed, Outcome, VersionNumber};
 use serde::Deserialize;
 
@@ -119,15 +119,9 @@ pub async fn require_no_clash(target: &Target, path: &str) -> Result<()> {
         if found.is_some_and(|version| version.content.is_some()) { taken(name, "file") } else { Ok(()) }
     });
     let below = async {
-        let (inside, mut from) = (Key::new(project, format!("{path}/")), Some(String::new()));
-        while let Some(start) = from.filter(|_| !path.ends_with('/')) {
-            let page = user
-                .list(&inside, Paging { limit: 1, ..Paging::starting_at(&start) }, Recency::Fresh)
-                .await?;
-            if !page.items.is_empty() {
-                return taken(path, "folder");
-            }
-            from = page.value.next;
+        let inside = Key::new(project, format!("{path}/"));
+        if !path.ends_with('/') && keel::raw::first_in(user, inside, Recency::Fresh).await?.is_some() {
+            return taken(path, "folder");
         }
         Ok(())
     };

@@ -33,26 +33,19 @@ impl Site {
     /// a tokio runtime.
     pub fn start(profile: &Profile, others: &[Profile], options: &Options) -> Result<Self, Error> {
         let listener = Listener::bind(options.listen, options.tls.as_ref())?;
-        let client = profile.connect()?.client().clone();
+        let users = options.connect(profile, others)?;
+        let client = users[0].0.user.client().clone();
         // The monitor has a session of its own, so that its tests cause no writes to the profile.
         let monitor = Arc::new(Monitor::new(client.user(profile.key().clone())));
 
         let mut accounts = Vec::<Arc<Account>>::new();
-        for theirs in [profile].into_iter().chain(others) {
-            let (user, floor_store) = options.session(&client, theirs)?;
-            let credentials = Credentials::of(theirs, options.tls.is_some())?;
+        for (keel, budget) in users {
+            let credentials = Credentials::of(&keel.profile, options.tls.is_some())?;
             if accounts.iter().any(|other| other.credentials.token() == credentials.token()) {
-                return Err(cannot_serve(theirs, "an earlier profile has the same web.token"));
+                return Err(cannot_serve(&keel.profile, "an earlier profile has the same web.token"));
             }
             let (name, monitor) = (OnceLock::new(), Arc::clone(&monitor));
-            accounts.push(Arc::new(Account {
-                user,
-                floor_store,
-                recency: options.recency,
-                credentials,
-                name,
-                monitor,
-            }));
+            accounts.push(Arc::new(Account { keel, budget, credentials, name, monitor }));
         }
 
         let url = listener.url().to_owned();

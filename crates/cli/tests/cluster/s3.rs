@@ -1,5 +1,7 @@
 //! `keel s3`, asked by hand. The tests in `crates/s3/tests` use real S3 tools.
 
+mod memory;
+
 use std::io::{BufRead, BufReader, Read, Write};
 use std::net::TcpStream;
 use std::process::{Command, Stdio};
@@ -1046,9 +1048,7 @@ fn a_gateway_uses_no_huge_pages() {
     assert!(!status.contains("THP_enabled:\t1"), "the gateway may use huge pages");
 }
 
-// Known issue K33.
 #[test]
-#[should_panic(expected = "the gateway took")]
 fn unfinished_chunks_of_many_uploads_do_not_fill_the_gateways_memory() {
     let cluster = Cluster::start();
     let gateway = Gateway::start(&Shell::new(&cluster), "");

@@ -2,14 +2,12 @@
 //!
 //! They name a version or its content, so they need no fresh read to find it.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
 use futures_util::future::try_join_all;
 use futures_util::{StreamExt, TryStreamExt, stream};
-use keel_client::{
-    Attributes, Error as Cause, Feed, Kind, Lister, Md5, Pick, Recency, Staged, moves_that_fit, origin_of,
-};
+use keel_client::{Error as Cause, Feed, Kind, Lister, Pick, Recency, Staged, origin_of};
 use keel_proof::content::CHUNK_BYTES;
 pub use keel_proof::content::Content;
 use keel_proof::{Condition, Hash, Key, Metadata, Move, Right, Version, VersionNumber};
@@ -79,7 +77,7 @@ impl Exact {
 
     /// Differs for any other cluster, project or user, even if the project has the same name.
     pub fn identity(&self) -> [u8; 32] {
-        let user = self.project.keel.user();
+        let user = &self.project.keel.user;
         Hash::of("keel/identity/1", &(user.client().directory().cluster, self.project.record.id, user.key()))
             .0
     }
@@ -89,8 +87,7 @@ impl Exact {
     pub async fn list(&self, folder: &str, most: usize) -> Result<Option<Vec<Entry>>> {
         let (keel, prefix) = (&self.project.keel, Key::new(self.project.record.id, folder));
         let list = async {
-            let (mut lister, mut entries) =
-                (Lister::new(keel.reader().0, prefix, "", keel.reader().1), Vec::new());
+            let (mut lister, mut entries) = (Lister::new(&keel.reader, prefix, "", keel.recency), Vec::new());
             lister.delimiter = Some("/");
             while let Some(items) = lister.next_of((most - entries.len()).saturating_add(2)).await? {
                 entries.extend(items.into_iter().filter_map(Entry::of_listed).filter(|it| it.path != folder));
@@ -105,13 +102,13 @@ impl Exact {
 
     /// Whether the user has the right to write.
     pub async fn may_write(&self) -> Result<bool> {
-        let right = self.project.keel.user().right(self.project.record.id, Recency::NEVER_BACKWARD).await?;
+        let right = self.project.keel.user.right(self.project.record.id, Recency::NEVER_BACKWARD).await?;
         Ok(right.ok_or(Cause::Denied)? >= Right::Write)
     }
 
     /// Whether this user chose the version's bytes, and did not just copy, move or restore them.
     pub fn is_own(&self, version: &Version) -> bool {
-        origin_of(version) == Some(self.project.keel.user().key())
+        origin_of(version) == Some(self.project.keel.user.key())
     }
 
     /// Makes a fresh read of each ring that holds a part of this folder. Every later read then has all the saves that
@@ -119,7 +116,7 @@ impl Exact {
     pub async fn round(&self, folder: &str) -> Result<Round> {
         let (keel, id) = (&self.project.keel, self.project.record.id);
         let ask = |path: String| async move {
-            let ledger = keel.user().ledger_at(&Key::new(id, &path), keel.reader().1).await?;
+            let ledger = keel.user.ledger_at(&Key::new(id, &path), keel.recency).await?;
             Ok::<_, Error>((path, ledger))
         };
         let round = async {
@@ -153,7 +150,7 @@ impl Exact {
     /// `None` means that any may have been: at the first call, past `most` paths, and after a recovery or an error.
     pub async fn changes(&self, folder: &str, most: usize) -> Option<Vec<String>> {
         // A feed begins with a fresh read, which a site that is cut off cannot make.
-        if self.project.is_read_only() || self.project.keel.reader().1 != Recency::Fresh {
+        if self.project.is_read_only() || self.project.keel.recency != Recency::Fresh {
             return None;
         }
         let (earlier, mut paths) = (self.feed.lock().take(), Vec::new());
@@ -172,7 +169,7 @@ impl Exact {
                 }
             }
         }
-        let feed = Feed::from_now(self.project.keel.user(), Key::new(self.project.record.id, folder)).await;
+        let feed = Feed::from_now(&self.project.keel.user, Key::new(self.project.record.id, folder)).await;
         *self.feed.lock() = feed.ok();
         None
     }
@@ -180,28 +177,25 @@ impl Exact {
     /// The number of a path's latest version as the nearest server has it, and whether that is not a delete. It is 0 if
     /// there never was such a file.
     pub async fn latest(&self, path: &str) -> Result<(VersionNumber, bool)> {
-        let (user, key) = (self.project.keel.user(), self.project.key(path)?);
+        let (user, key) = (&self.project.keel.user, self.project.key(path)?);
         let latest = user.stat_stored(&key, Pick::Latest, Recency::NEVER_BACKWARD).await?.value;
         Ok(latest.map_or((VersionNumber(0), false), |version| (version.number, version.content.is_some())))
     }
 
     /// A reader of content that this path has or had. Nothing is sent. Its entry has no version.
     pub fn reader(&self, path: &str, content: Content) -> Reader {
-        let attributes = Attributes::bare(Kind::File);
-        let entry = Entry { path: path.into(), attributes, size: content.size, version: None };
-        Reader::new(self.project.keel.clone(), Key::new(self.project.record.id, path), content, entry, None)
+        self.project.keel.open(Key::new(self.project.record.id, path), content)
     }
 
     /// Uploads all of `source` for this path.
     pub async fn upload(&self, path: &str, source: impl AsyncRead + Unpin) -> Result<Upload> {
-        let (key, mut md5) = (self.project.key(path)?, Md5::default());
-        let staged = self.project.keel.user().stage(&key, md5.watch(source)).await?;
-        Ok(Upload { staged, labels: Metadata::from_iter(md5.into_label().await) })
+        let (staged, labels) = self.project.keel.stage(&self.project.key(path)?, source).await?;
+        Ok(Upload { staged, labels })
     }
 
     /// Prepares the content of `from` to be saved at `to`. If it is the latest there, it keeps its labels.
     pub async fn reuse(&self, from: &str, content: Content, to: &str) -> Result<Upload> {
-        let (user, from, to) = (self.project.keel.user(), self.project.key(from)?, self.project.key(to)?);
+        let (user, from, to) = (&self.project.keel.user, self.project.key(from)?, self.project.key(to)?);
         let (staged, latest) = tokio::try_join!(
             user.stage_copy(&from, content, &to),
             user.stat(&to, Pick::Latest, Recency::NEVER_BACKWARD)
@@ -221,7 +215,7 @@ impl Exact {
         parts: Vec<Part<impl AsyncRead + Unpin>>,
         to: &str,
     ) -> Result<Upload> {
-        let (user, from, to) = (self.project.keel.user(), &self.project.key(from)?, self.project.key(to)?);
+        let (user, from, to) = (&self.project.keel.user, &self.project.key(from)?, self.project.key(to)?);
         let stage = |part| async move {
             match part {
                 Part::Kept(range) => Ok((content, range)),
@@ -245,7 +239,7 @@ impl Exact {
         replaces: VersionNumber,
         more_labels: Metadata,
     ) -> Result<(VersionNumber, Content)> {
-        let (user, key, content) = (self.project.keel.user(), self.project.key(path)?, staged.content);
+        let (user, key, content) = (&self.project.keel.user, self.project.key(path)?, staged.content);
         labels.extend(more_labels);
         let save = async {
             let update = user.prepare_staged(&key, staged, Condition::Version(replaces), labels).await?;
@@ -256,28 +250,26 @@ impl Exact {
 
     /// Whether one ring holds both paths, as far as is known here.
     pub fn share_a_ring(&self, one: &str, other: &str) -> bool {
-        let ring = |path| self.project.keel.user().client().ring_of(&Key::new(self.project.record.id, path));
-        ring(one).ok() == ring(other).ok()
+        let [one, other] = [one, other].map(|path| Key::new(self.project.record.id, path));
+        self.project.keel.share_a_ring(&one, &other)
     }
 
     /// Moves files, and returns each one's new version. Each request moves up to 256 of one ring, or none of them. So
     /// after an error some may have moved, unless there was only one.
-    pub async fn rename(&self, mut files: &[Renaming]) -> Result<Vec<VersionNumber>> {
-        let mut requests = Vec::new();
-        while let Some(first) = files.first() {
-            let of_ring = files.iter().take_while(|file| self.share_a_ring(&first.from, &file.from));
-            let count = moves_that_fit(of_ring.map(|file| file.to_move(VersionNumber(0)))).max(1);
-            requests.push(self.project.keel.remembering(self.rename_together(&files[..count])));
-            files = &files[count..];
-        }
+    pub async fn rename(&self, files: &[Renaming]) -> Result<Vec<VersionNumber>> {
+        let (keel, as_move) = (&self.project.keel, |index: &usize| files[*index].to_move(VersionNumber(0)));
+        let steps = keel.steps(self.project.record.id, 0..files.len(), as_move)?;
+        let requests =
+            Vec::from_iter(steps.iter().map(|step| keel.remembering(self.rename_together(files, step))));
         let results: Vec<_> = stream::iter(requests).buffered(AT_ONCE).collect().await;
-        Ok(results.into_iter().collect::<Result<Vec<_>>>()?.concat())
+        let versions = results.into_iter().collect::<Result<Vec<_>>>()?.concat();
+        Ok(BTreeMap::from_iter(steps.concat().into_iter().zip(versions)).into_values().collect())
     }
 
-    async fn rename_together(&self, files: &[Renaming]) -> Result<Vec<VersionNumber>> {
-        let moves = try_join_all(files.iter().map(|file| self.prepare_move(file))).await?;
+    async fn rename_together(&self, files: &[Renaming], step: &[usize]) -> Result<Vec<VersionNumber>> {
+        let moves = try_join_all(step.iter().map(|index| self.prepare_move(&files[*index]))).await?;
         let replaced = Vec::from_iter(moves.iter().map(|(next, _)| next.replaces));
-        let outcome = self.project.keel.user().move_files(self.project.record.id, moves).await?;
+        let outcome = self.project.keel.user.move_files(self.project.record.id, moves).await?;
         outcome.saved()?;
         let era = outcome.certificate.header.era;
         Ok(Vec::from_iter(

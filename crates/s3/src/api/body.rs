@@ -2,15 +2,18 @@
 //! matches.
 
 use std::io;
+use std::sync::Arc;
 use std::time::Duration;
 
 use base64::prelude::{BASE64_STANDARD, Engine};
 use futures_util::{Stream, StreamExt, TryStreamExt, stream};
 use http::{Extensions, HeaderMap};
 use keel_client::{Error, Staged};
+use keel_http::{Budget, Share};
 use keel_proof::Key;
 use s3s::dto::StreamingBlob;
 use s3s::{TrailingHeaders, s3_error};
+use tokio::io::AsyncReadExt;
 use tokio::task::JoinSet;
 use tokio_util::io::StreamReader;
 
@@ -30,6 +33,7 @@ pub struct Body<'a> {
     pub headers: &'a HeaderMap,
     pub trailers: Option<TrailingHeaders>,
     pub extensions: Extensions,
+    pub budget: &'a Budget,
 }
 
 /// Marks a request whose length header is a placeholder that the gateway added.
@@ -40,6 +44,8 @@ pub struct Received {
     pub staged: Staged,
     pub etag: String,
     pub checksum: Option<Checksum>,
+    /// It must be kept until the save, with which a small object's bytes travel.
+    pub share: Arc<Share>,
 }
 
 impl Body<'_> {
@@ -66,6 +72,12 @@ impl Body<'_> {
         if promised.zip(wanted).is_some_and(|(promised, wanted)| promised != wanted) {
             fail!(InvalidRequest, "the checksum is not of the algorithm that was chosen");
         }
+        let length = self.length();
+        let share = match self.extensions.get() {
+            Some(taken) => Arc::clone(taken),
+            None => Arc::new(self.budget.for_upload(length.flatten()).await),
+        };
+        self.extensions.get().into_iter().for_each(|limit: &ChunkLimit| limit.charge_to(self.budget));
         let mut hashing = Hashing { idle: Some(Hasher::new(promised.or(wanted))), busy: JoinSet::new() };
         let bytes = with_idle_timeout(self.bytes.take())
             .inspect_ok(|_| self.extensions.get().into_iter().for_each(ChunkLimit::clear));
@@ -74,13 +86,14 @@ impl Body<'_> {
             hashing.begin(piece.clone()).await;
             Ok(Some((piece, (bytes, hashing))))
         });
-        let staged = bucket.user.stage(key, StreamReader::new(bytes.boxed())).await.map_err(body_failure)?;
+        // The share covers only the stated length. One more byte shows that the body is longer.
+        let source =
+            StreamReader::new(bytes.boxed()).take(length.flatten().unwrap_or(u64::MAX).saturating_add(1));
+        let staged = bucket.user.stage(key, source).await.map_err(body_failure)?;
         let (md5, checksum) = hashing.take().await.finish();
 
         // s3s does not notice a chunked body that ends early between two chunks, so the length is checked here.
-        let length = self.text("x-amz-decoded-content-length").or(self.text("content-length"));
-        let length = length.filter(|_| self.extensions.get::<UnknownLength>().is_none());
-        if length.is_some_and(|length| length.parse() != Ok(staged.content.size)) {
+        if length.is_some_and(|length| length != Some(staged.content.size)) {
             fail!(IncompleteBody, "the body is not as long as the request says");
         }
         if promised_md5.is_some_and(|promised| promised != md5) {
@@ -91,7 +104,13 @@ impl Body<'_> {
         {
             fail!(BadDigest, "the body does not match its {}", algorithm.header());
         }
-        Ok(Received { staged, etag: hex::encode(md5), checksum })
+        Ok(Received { staged, etag: hex::encode(md5), checksum, share })
+    }
+
+    /// The length that the request states, if it does. That in turn is `None` if it is no number.
+    fn length(&self) -> Option<Option<u64>> {
+        let length = self.text("x-amz-decoded-content-length").or(self.text("content-length"));
+        length.filter(|_| self.extensions.get::<UnknownLength>().is_none()).map(|length| length.parse().ok())
     }
 
     fn content_md5(&self) -> Result<Option<[u8; 16]>> {

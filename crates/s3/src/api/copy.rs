@@ -52,6 +52,7 @@ pub async fn copy_object(account: &Account, request: S3Request<CopyObjectInput>)
             let (source, is_of_a_version, is_earlier) = source(account, &input.copy_source, &headers).await?;
             let is_onto_itself = source.key == key && !is_of_a_version && !is_earlier;
             Underway::note(&extensions, source.content.size);
+            let _share = account.budget.for_upload(Some(source.content.size)).await;
             let labels = labels_of_copy(account, &input, &headers, &source, is_onto_itself).await?;
             let staged = bucket.user.stage_copy(&source.key, source.content, &key).await?;
             own = Some((labels.clone(), source.id));
@@ -131,6 +132,7 @@ pub async fn upload_part_copy(
         )?;
         let range = source_range(input.copy_source_range.as_deref(), source.content.size)?;
         Underway::note(&extensions, range.end - range.start);
+        let _share = account.budget.for_upload(Some(range.end - range.start)).await;
         let ranges = [(source.content, range.clone())];
         let ((md5, checksum), staged) = tokio::try_join!(
             digests(account, &source, range, upload.plan.algorithm),

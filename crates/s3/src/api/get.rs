@@ -6,21 +6,18 @@ use bytes::Bytes;
 use http::header::{CACHE_CONTROL, CONTENT_RANGE, CONTENT_TYPE, ETAG, EXPIRES, IF_RANGE, LAST_MODIFIED};
 use http::{HeaderMap, HeaderName, HeaderValue, StatusCode};
 use keel_client::{Pick, WHOLE};
+use keel_http::FREE_BYTES;
 use keel_proof::content::{CHUNK_BYTES, Content};
 use keel_proof::{Key, Time, Version, Versioning};
 use s3s::dto::{GetObjectInput, GetObjectOutput, GetObjectTaggingInput, GetObjectTaggingOutput};
-use s3s::dto::{HeadObjectInput, HeadObjectOutput, Range, StreamingBlob};
+use s3s::dto::{HeadObjectInput, HeadObjectOutput, Range};
 use s3s::{S3Error, S3Request, S3Response, s3_error};
-use tokio_util::io::ReaderStream;
 
 use super::multipart::part_number;
 use super::render;
 use super::render::Reply;
 use crate::bucket::{Account, Bucket, Conditions, Object, STANDARD_HEADERS, Verdict, VersionId};
 use crate::failure::{Failure, Result, fail};
-
-/// How much of a large object is buffered and handed to the connection at a time.
-const STREAM_BUFFER_BYTES: usize = 256 * 1024;
 
 /// A version of an object that is not a delete marker.
 pub struct Found {
@@ -46,11 +43,18 @@ struct ReadRequest<'a> {
 pub async fn get_object(account: &Account, request: S3Request<GetObjectInput>) -> Reply<GetObjectOutput> {
     let S3Request { input, headers, uri, .. } = &request;
     let bucket = account.bucket(&input.bucket).await?;
-    let asked = match input.range {
+    let mut asked = match input.range {
         Some(Range::Int { first, last }) => first..last.map_or(u64::MAX, |last| last.saturating_add(1)),
         _ => WHOLE,
     };
+    // An object of one chunk comes with its version, as far as it is asked for.
+    let share =
+        account.budget.answers.try_reserve(asked.end.saturating_sub(asked.start).min(CHUNK_BYTES) as usize);
+    if share.is_none() {
+        asked.end = asked.start.saturating_add(FREE_BYTES as u64);
+    }
     let found = find(bucket, &input.key, input.version_id.as_deref(), Some(asked.clone())).await?;
+    drop(share);
     let read = ReadRequest {
         headers,
         query: uri.query().unwrap_or_default(),
@@ -59,15 +63,10 @@ pub async fn get_object(account: &Account, request: S3Request<GetObjectInput>) -
     };
     let (range, headers) = read.prepare_reply(&found)?;
     let Found { key, content, bytes, .. } = found;
-    let body = match bytes.filter(|_| asked.start <= range.start && range.end <= asked.end) {
-        Some(bytes) => {
-            whole(bytes.slice((range.start - asked.start) as usize..(range.end - asked.start) as usize))
-        }
-        None if range.end - range.start <= CHUNK_BYTES => {
-            whole(bucket.user.fetch(&key, content, range).await?)
-        }
-        None => streamed(bucket, key, content, range),
-    };
+    let at_hand = bytes
+        .filter(|_| asked.start <= range.start && range.end <= asked.end)
+        .map(|bytes| bytes.slice((range.start - asked.start) as usize..(range.end - asked.start) as usize));
+    let body = account.body(key, content, range, at_hand).await?;
     let mut reply =
         S3Response::with_headers(GetObjectOutput { body: Some(body), ..Default::default() }, headers);
     reply.extensions.insert(super::xml::ObjectBody);
@@ -254,17 +253,6 @@ impl ReadRequest<'_> {
 
 fn http_date(time: Time) -> String {
     httpdate::fmt_http_date(render::system_time(time))
-}
-
-fn whole(bytes: Bytes) -> StreamingBlob {
-    s3s::Body::from(bytes).into()
-}
-
-/// Streams a large range. If the download fails, the body ends short of its length, and the connection is closed.
-fn streamed(bucket: Bucket<'_>, key: Key, content: Content, range: ops::Range<u64>) -> StreamingBlob {
-    let (user, (reader, writer)) = (bucket.user.clone(), tokio::io::duplex(STREAM_BUFFER_BYTES));
-    tokio::spawn(async move { user.download(&key, content, range, writer).await });
-    StreamingBlob::wrap(ReaderStream::with_capacity(reader, STREAM_BUFFER_BYTES))
 }
 
 /// Builds headers, and skips any name or value that HTTP does not allow.

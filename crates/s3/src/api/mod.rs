@@ -72,8 +72,11 @@ impl Api {
         let forwarded = request.extensions.get::<Forwarded>().map(|forwarded| &forwarded.access_key);
         let forwarded = forwarded.or(request.extensions.get::<Decoded>().map(|decoded| &decoded.access_key));
         let key = request.credentials.as_ref().map(|signer| &signer.access_key).or(forwarded);
-        let account = key.and_then(|key| self.0.get(key));
-        account.ok_or_else(|| s3_error!(AccessDenied, "this gateway has no such access key"))
+        self.account_of(key.map_or("", String::as_str))
+    }
+
+    pub fn account_of(&self, access_key: &str) -> S3Result<&Account> {
+        self.0.get(access_key).ok_or_else(|| s3_error!(AccessDenied, "this gateway has no such access key"))
     }
 }
 
@@ -86,7 +89,7 @@ macro_rules! operations {
                 XmlBody::check(&request).map_err(|failure| failure.0)?;
                 let (account, names) = (&self.account(&request)?.clone(), NamedBuckets::by(&request));
                 let answer = names.run(account, $module::$name(account, request));
-                account.serve(answer).await.map_err(|failure| failure.0)
+                account.remembering(answer).await.map_err(|failure| failure.0)
             })*
         }
     };

@@ -55,8 +55,8 @@ pub async fn upload_part(account: &Account, request: S3Request<UploadPartInput>)
         upload => upload,
     };
     let algorithm = upload.as_ref().ok().and_then(|upload| upload.plan.algorithm);
-    let body = Body { bytes: input.body, headers: &headers, trailers, extensions };
-    let Received { staged, etag, checksum } = body.stage(bucket, &key, algorithm).await?;
+    let body = Body { bytes: input.body, headers: &headers, trailers, extensions, budget: &account.budget };
+    let Received { staged, etag, checksum, share: _share } = body.stage(bucket, &key, algorithm).await?;
     let labels = Labels::default().with_digests(&etag, checksum.as_ref());
     let attempt = Attempt::of(&headers, &format!("part {} {number} {etag}", input.upload_id));
     let save = async { bucket.save_part(&upload?, number, staged, labels, attempt).await };

@@ -15,9 +15,10 @@ pub async fn put_object(account: &Account, request: S3Request<PutObjectInput>) -
     let (key, labels, conditions) =
         (bucket.key(&input.key), Labels::of_request(&headers)?, Conditions::of(&headers, "")?);
 
-    let body = Body { bytes: input.body, headers: &headers, trailers, extensions };
+    let body = Body { bytes: input.body, headers: &headers, trailers, extensions, budget: &account.budget };
     let algorithm = body.algorithm_or_default()?;
-    let Received { staged, etag, checksum } = body.stage(bucket, &key, Some(algorithm)).await?;
+    let Received { staged, etag, checksum, share: _share } =
+        body.stage(bucket, &key, Some(algorithm)).await?;
     let labels = labels.with_digests(&etag, checksum.as_ref());
     let (change, attempt) = (Change::Save { staged, labels, completes: None }, Attempt::of(&headers, &etag));
     let written =

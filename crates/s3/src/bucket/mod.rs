@@ -10,13 +10,17 @@ mod folders;
 mod history;
 mod labels;
 mod listing;
+mod reading;
 mod stack;
 mod uploads;
 mod write;
 
-use std::sync::{Arc, OnceLock};
+use std::ops::Deref;
+use std::sync::OnceLock;
 
-use keel_client::{FloorStore, Recency, User, name_at};
+use keel::raw::Handle;
+use keel_client::{Recency, User, name_at};
+use keel_http::Budget;
 use keel_proof::{Key, ProjectId, Time};
 
 use crate::failure::Result;
@@ -31,16 +35,14 @@ pub use write::{Change, ROUNDS, Written, contended};
 /// One user of the gateway.
 #[derive(Clone)]
 pub struct Account {
-    pub user: User,
-    pub recency: Recency,
+    keel: Handle,
+    pub budget: Budget,
+    readers: reading::Readers,
     /// The time of `keel s3 --at`.
     pub at: Option<Time>,
     /// The user who reads the earlier state that a request names. Each request has its own clone of the account, and names
     /// at most one such state: its bucket, or the source of its copy.
     earlier: OnceLock<User>,
-    floor_store: Arc<FloorStore>,
-    /// The same user, for requests that only read. A job's is fresh once.
-    pub reader: User,
 }
 
 #[derive(Clone, Copy)]
@@ -53,19 +55,17 @@ pub struct Bucket<'a> {
     pub recency: Recency,
 }
 
-impl Account {
-    pub fn new(user: User, floor_store: Arc<FloorStore>, recency: Recency, at: Option<Time>) -> Self {
-        Self { reader: user.clone(), user, recency, at, earlier: OnceLock::new(), floor_store }
-    }
+impl Deref for Account {
+    type Target = Handle;
 
-    /// ⚠ Runs a request between loading the floors from the user's profile and storing the new ones. So no answer
-    /// is older than what the user has seen through another program, and none is sent before the profile records
-    /// it.
-    pub async fn serve<T>(&self, request: impl Future<Output = Result<T>>) -> Result<T> {
-        self.floor_store.recall()?;
-        let answer = request.await;
-        self.floor_store.remember().await?;
-        answer
+    fn deref(&self) -> &Handle {
+        &self.keel
+    }
+}
+
+impl Account {
+    pub fn new(keel: Handle, budget: Budget, at: Option<Time>) -> Self {
+        Self { keel, budget, readers: Default::default(), at, earlier: OnceLock::new() }
     }
 
     /// The bucket of a request that only reads.

@@ -3,6 +3,7 @@
 //! A short body is read here, so that its length is known. For a long body, s3s is given a placeholder length,
 //! which it does not check.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::BytesMut;
@@ -40,8 +41,9 @@ pub(super) async fn supply(mut request: HttpRequest, early: &EarlyCheck) -> S3Re
         return Ok(request);
     }
     let is_unsigned = payload == b"UNSIGNED-PAYLOAD";
-    let (head, mut rest) = request.into_parts();
-    early.keep_if_signed(&head).await;
+    let (mut head, mut rest) = request.into_parts();
+    let share = early.keep_if_signed(&head).await.for_upload(None).await;
+    head.extensions.insert(Arc::new(share));
     let (mut request, mut start) = (HttpRequest::from_parts(head, Body::empty()), BytesMut::new());
     let deadline = tokio::time::Instant::now() + SHORT_BODY_TIME;
     while start.len() <= SHORT_BYTES {

@@ -39,7 +39,7 @@ pub use keys::AccessKey;
 pub use keys::REGION;
 use observe::{Observer, Visit};
 use quirks::Quirks;
-use xml_limit::{ReadFailure, Tags, XmlBudget};
+use xml_limit::{ReadFailure, Tags};
 
 const MOST_THREADS: usize = 8;
 
@@ -79,34 +79,28 @@ impl Gateway {
         let listener = Listener::bind(options.listen, options.tls.as_ref())?;
         gateway.url = listener.url().to_owned();
 
-        let client = profile.connect()?.client().clone();
-        let mut accounts = Vec::new();
-        for theirs in [profile].into_iter().chain(others) {
-            let (user, floor_store) = options.session(&client, theirs)?;
-            let key = AccessKey::of(theirs)?;
-            let mut account = Account::new(user, floor_store, options.recency, at);
-            if options.is_fresh_once {
-                account.reader = account.user.since_now();
-            }
-            accounts.push((key.id.clone(), account));
+        let (users, mut accounts) = (options.connect(profile, others)?, Vec::new());
+        let (client, of_strangers) = (users[0].0.user.client().clone(), users[0].1.for_another());
+        for (keel, budget) in users {
+            let key = AccessKey::of(&keel.profile)?;
+            accounts.push((key.id.clone(), Account::new(keel, budget, at)));
             gateway.keys.push(key);
         }
 
         let (api, mut config) = (Api::new(accounts), S3Config::default());
         config.xml_max_body_size = xml_limit::MOST_BYTES;
         let config = Arc::new(StaticConfigProvider::new(Arc::new(config)));
-        let budget = Arc::new(XmlBudget::new(gateway.keys.iter().map(|key| key.id.clone())));
         let builder = || {
             let mut service = S3ServiceBuilder::new(api.clone());
             service.set_config(config.clone());
             service.set_auth(keys::Secrets::of(&gateway.keys));
-            service.set_access(supported::Supported(budget.clone()));
+            service.set_access(supported::Supported(api.clone()));
             service.set_validation(supported::ProjectNames);
             service
         };
         let mut service = builder();
         service.set_route(detour::Detour(builder().build()));
-        let (service, early) = (service.build(), EarlyCheck::new(&gateway.keys));
+        let (service, early) = (service.build(), EarlyCheck::new(&gateway.keys, api, of_strangers));
         let chunked = ChunkedXml::new(&gateway.keys);
         let observer = Arc::clone(&gateway.observer);
         let answer =
@@ -224,7 +218,7 @@ async fn call(service: S3Service, chunked: &ChunkedXml, request: HttpRequest) ->
     };
     let (tags, xml) = (Tags::default(), request.extensions().get::<XmlBody>().cloned());
     let is_retry = Attempt::of(request.headers(), "").is_retry;
-    let length = XmlBudget::length(request.headers());
+    let length = xml_limit::length(request.headers());
     let sha256 = request.headers().get(X_AMZ_CONTENT_SHA256).and_then(|text| hex::decode(text).ok());
     let response = service.call(tags.watch(request, &unread)).await.ok();
     let is_refused = response.as_ref().is_some_and(|response| response.status() == StatusCode::BAD_REQUEST);

@@ -11,8 +11,8 @@ use s3s::access::{S3Access, S3AccessContext};
 use s3s::validation::NameValidation;
 
 use super::observe::Caller;
-use super::xml_limit::{MOST_BYTES, XmlBudget};
-use crate::api::{Decoded, Forwarded, UnknownLength, XmlBody};
+use super::xml_limit::{self, MOST_BYTES};
+use crate::api::{Api, Decoded, Forwarded, UnknownLength, XmlBody};
 use crate::checksum::Algorithm;
 use crate::failure::fail;
 
@@ -28,7 +28,7 @@ pub(super) const PRESIGNING: [&str; 8] = [
     "X-Amz-SignedHeaders",
 ];
 
-pub(super) struct Supported(pub Arc<XmlBudget>);
+pub(super) struct Supported(pub Api);
 
 #[async_trait::async_trait]
 impl S3Access for Supported {
@@ -55,12 +55,12 @@ impl S3Access for Supported {
                     "XML needs a Content-Length, or an x-amz-decoded-content-length if it is aws-chunked"
                 );
             }
-            let length = XmlBudget::length(request.headers());
+            let length = xml_limit::length(request.headers());
             // s3s would report this as its own failure.
             if length > MOST_BYTES && request.extensions_mut().get::<XmlBody>().is_some() {
                 fail!(MaxMessageLengthExceeded, "XML may have at most 8 MiB; send less in one request");
             }
-            let share = self.0.reserve(&key, length).await;
+            let share = xml_limit::reserve(&self.0.account_of(&key)?.budget, length).await;
             request.extensions_mut().insert(Arc::new(share));
         }
         Ok(())

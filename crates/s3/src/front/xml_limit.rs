@@ -2,7 +2,6 @@
 //!
 //! s3s parses a whole body before any operation sees it, and an element of 7 bytes can become 200 in memory.
 
-use std::collections::BTreeMap;
 use std::io;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::sync::{Arc, Mutex, PoisonError};
@@ -11,9 +10,9 @@ use std::time::Duration;
 use futures_util::{StreamExt, TryStreamExt, stream};
 use http::HeaderMap;
 use http::header::CONTENT_LENGTH;
+use keel_http::{Budget, Share};
 use s3s::HttpRequest;
 use s3s::dto::StreamingBlob;
-use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::time::{Instant, timeout_at};
 
 use crate::api::{XmlBody, unreadable};
@@ -26,11 +25,8 @@ const MOST_TAGS: usize = 125_000;
 /// How long a body may take from when it is first read, since it holds a share of the budget.
 const MOST_TIME: Duration = Duration::from_secs(60);
 
-/// The memory that all bodies may take. A body counts 32 times its size, or what the largest can take.
-const BUDGET_BYTES: usize = 192 << 20;
+/// In the budget, a body counts 32 times its size, or what the largest can take.
 const LARGEST_SHARE: usize = 48 << 20;
-/// A body of this size takes no share, so that small requests never wait for large ones.
-const FREE_BYTES: usize = 4096;
 
 /// Why a request's XML could not be read. s3s would only say that the gateway has failed.
 #[derive(Clone, Default)]
@@ -80,49 +76,12 @@ impl Tags {
     }
 }
 
-pub(super) struct XmlBudget {
-    all: Arc<Semaphore>,
-    /// Each access key may hold or wait for only half of the budget, so one user's slow bodies do not stop another's.
-    of_key: BTreeMap<String, Arc<Semaphore>>,
+/// The length that a request's headers promise.
+pub(super) fn length(headers: &HeaderMap) -> usize {
+    headers.get(CONTENT_LENGTH).and_then(|length| length.to_str().ok()?.parse().ok()).unwrap_or(0)
 }
 
-impl XmlBudget {
-    pub fn new(keys: impl IntoIterator<Item = String>) -> Self {
-        let budget = |bytes| Arc::new(Semaphore::new(bytes));
-        let of_key = keys.into_iter().map(|key| (key, budget(BUDGET_BYTES / 2))).collect();
-        Self { all: budget(BUDGET_BYTES), of_key }
-    }
-
-    /// The length that a request's headers promise.
-    pub fn length(headers: &HeaderMap) -> usize {
-        headers.get(CONTENT_LENGTH).and_then(|length| length.to_str().ok()?.parse().ok()).unwrap_or(0)
-    }
-
-    /// Waits for the share of a signed request whose body is about to be read. The request keeps it until it ends.
-    pub async fn reserve(&self, key: &str, length: usize) -> Vec<OwnedSemaphorePermit> {
-        let (share, mut permits) = (length.saturating_mul(32).min(LARGEST_SHARE) as u32, Vec::new());
-        if length > FREE_BYTES {
-            for budget in self.of_key.get(key).into_iter().chain([&self.all]) {
-                permits.extend(Arc::clone(budget).acquire_many_owned(share).await);
-            }
-        }
-        permits
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use futures_util::FutureExt;
-
-    use super::*;
-
-    #[test]
-    fn large_bodies_share_one_budget_of_which_no_user_takes_all() {
-        let budget = XmlBudget::new(["a", "b", "c"].map(String::from));
-        let ask = |key| Box::pin(budget.reserve(key, MOST_BYTES));
-        let mut asked = ["a", "a", "a", "a", "b", "b", "c"].map(ask);
-        let shares = asked.each_mut().map(FutureExt::now_or_never);
-        assert_eq!(shares.each_ref().map(Option::is_some), [true, true, false, false, true, true, false]);
-        assert!(budget.reserve("c", FREE_BYTES).now_or_never().is_some());
-    }
+/// Waits for the share of a signed request whose body is about to be read. The request keeps it until it ends.
+pub(super) async fn reserve(budget: &Budget, length: usize) -> Share {
+    budget.bodies.reserve(length.saturating_mul(32).min(LARGEST_SHARE)).await
 }

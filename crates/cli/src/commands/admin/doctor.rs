@@ -63,7 +63,7 @@ pub async fn run(args: &Args, options: &Options) -> Result<ExitCode> {
     }
     let (user, mut checks) = match &args.folder {
         Some(folder) => at_server(&Folder::new(folder))?,
-        None => (UserCtx::open(options)?.user, Vec::new()),
+        None => (UserCtx::open(options)?.user.clone(), Vec::new()),
     };
     let operator = Operator::remote(user);
     checks

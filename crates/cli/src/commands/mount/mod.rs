@@ -8,8 +8,8 @@ use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 
 use anyhow::{Context, Result};
-use keel::{ErrorKind, Freshness, Keel, Project};
-use keel_client::{Class, Profile};
+use keel::{Freshness, Keel, Project};
+use keel_client::Profile;
 use keel_mount::Message;
 
 use super::user::Options;
@@ -49,20 +49,7 @@ pub fn run(command: &Command, options: &Options) -> Result<ExitCode> {
     });
     // A thread may still be serving a folder that is in use.
     runtime.shutdown_background();
-    Ok(result.unwrap_or_else(|error| exit::report(Err(with_class(error)), options.json)))
-}
-
-/// Gives an error of the library its exit code.
-fn with_class(error: anyhow::Error) -> anyhow::Error {
-    let class = match error.downcast_ref().map(keel::Error::kind) {
-        Some(ErrorKind::Invalid) => Class::Usage,
-        Some(ErrorKind::NotFound) => Class::NotFound,
-        Some(ErrorKind::Denied) => Class::Denied,
-        Some(ErrorKind::Unavailable) => Class::Unavailable,
-        Some(ErrorKind::Unverified) => Class::Unverified,
-        _ => return error,
-    };
-    exit::Reworded { why: format!("{error:#}"), class }.into()
+    Ok(result.unwrap_or_else(|error| exit::report(Err(error), options.json)))
 }
 
 async fn open_project(name: &str, options: &Options) -> Result<Project> {

@@ -93,6 +93,7 @@ pub fn write_note(message: fmt::Arguments) {
 
 fn class(error: &anyhow::Error) -> Option<Class> {
     (error.downcast_ref().map(Error::class))
+        .or(error.downcast_ref().map(keel::Error::as_raw).map(Error::class))
         .or(error.downcast_ref().map(keel_admin::Error::class))
         .or(error.downcast_ref::<Reworded>().map(|reworded| reworded.class))
         .or(error.is::<Usage>().then_some(Class::Usage))

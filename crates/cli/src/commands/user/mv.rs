@@ -1,11 +1,9 @@
 //! `keel mv`
 
-use std::collections::BTreeMap;
-
 use anyhow::{Context, Result};
 use futures_util::stream::FuturesOrdered;
 use futures_util::{StreamExt, TryStreamExt, stream};
-use keel_client::{Certified, Error, Paging, Pick, Recency, moves_that_fit};
+use keel_client::{Certified, Error, Pick, Recency};
 use keel_proof::{Condition, Key, Move, Outcome, VersionNumber};
 
 use super::address::Address;
@@ -143,22 +141,13 @@ async fn pairs(
         usage(format!("{source} is a folder; use -r"))
     } else if to == *source {
         usage("the source and the destination are the same file")
-    } else if !destination.is_folder() && is_only_a_folder(user_ctx, &to).await? {
+    } else if !destination.is_folder()
+        && user_ctx.is_only_a_folder(&user_ctx.key(&to).await?, Recency::Fresh).await?
+    {
         usage(format!("{to} is a folder; to move the file into it, end the address with /"))
     } else {
         Ok(vec![(user_ctx.find(source, None).await?.0, to)])
     }
-}
-
-/// Whether there is a folder at this address, and no file. A disk cannot hold both.
-async fn is_only_a_folder(user_ctx: &UserCtx, address: &Address) -> Result<bool> {
-    let (user, key) = (&user_ctx.user, user_ctx.key(address).await?);
-    let folder = Key::new(key.project, address.join("").path);
-    let (inside, file) = tokio::try_join!(
-        user.list(&folder, Paging { limit: 1, ..Paging::starting_at("") }, Recency::Fresh),
-        user.stat_stored(&key, Pick::Latest, Recency::Fresh)
-    )?;
-    Ok(!inside.items.is_empty() && file.as_ref().is_none_or(|version| version.content.is_none()))
 }
 
 async fn look_at_destination(user_ctx: &UserCtx, file: Stored, to: Address, if_absent: bool) -> Result<Item> {
@@ -170,7 +159,7 @@ async fn look_at_destination(user_ctx: &UserCtx, file: Stored, to: Address, if_a
     }
     let to_key = user_ctx.key(&to).await?;
     let latest = user_ctx
-        .since_start
+        .reader
         .stat(&to_key, Pick::Latest, Recency::Fresh)
         .await
         .with_context(|| to.to_string())?
@@ -212,26 +201,12 @@ async fn ask_before_replacing(user_ctx: &UserCtx, args: &Args, items: &[Item]) -
 /// Divides the files into groups that each move in one request, and files that must be copied because their two
 /// names are in different rings or projects.
 fn divide(user_ctx: &UserCtx, items: Vec<Item>) -> Result<(Vec<Vec<Item>>, Vec<Item>)> {
-    let (client, mut by_ring, mut copies) =
-        (user_ctx.user.client(), BTreeMap::<_, Vec<Item>>::new(), Vec::new());
-    for item in items {
-        let (from, to) = (&item.file.key, &item.to_key);
-        match client.ring_of(from)? {
-            ring if from.project == to.project && ring == client.ring_of(to)? => {
-                by_ring.entry(ring).or_default().push(item)
-            }
-            _ => copies.push(item),
-        }
-    }
-    let mut requests = Vec::new();
-    for mut rest in by_ring.values().map(Vec::as_slice) {
-        while !rest.is_empty() {
-            let (first, later) = rest.split_at(moves_that_fit(rest.iter().map(Item::as_move)));
-            requests.push(first.to_vec());
-            rest = later;
-        }
-    }
-    Ok((requests, copies))
+    let (moves, copies): (Vec<_>, _) =
+        items.into_iter().partition(|item| user_ctx.share_a_ring(&item.file.key, &item.to_key));
+    let Some(project) = moves.first().map(|item| item.to_key.project) else {
+        return Ok((Vec::new(), copies));
+    };
+    Ok((user_ctx.steps(project, moves, Item::as_move)?, copies))
 }
 
 fn warn_unless_atomic(requests: usize, copies: usize) {

@@ -4,11 +4,13 @@
 //! the next command show something older.
 
 use std::collections::BTreeMap;
+use std::ops::Deref;
 use std::sync::{Mutex, PoisonError};
 use std::time::Duration;
 
 use anyhow::{Context, Result};
 use futures_util::{StreamExt, stream};
+use keel::raw::{Handle, Settings, directory_with_site};
 use keel_client::{Certified, Error, LeftBehind, Lister, Pick, Profile, Recency, User, split_name};
 use keel_proof::catalog::Project;
 use keel_proof::{Directory, Key, Listed, ProjectId, SiteId, Version, VersionNumber};
@@ -41,11 +43,8 @@ pub struct Options {
 }
 
 pub struct UserCtx {
-    pub profile: Profile,
-    pub user: User,
-    /// The same user, whose fresh reads need only have what was saved before the command began (rule Q6).
-    pub since_start: User,
-    pub recency: Recency,
+    /// Its fresh reads need only have what was saved before the command began (rule Q6).
+    keel: Handle,
     pub json: bool,
     /// The project that each name has meant in this command.
     projects: Mutex<BTreeMap<String, ProjectId>>,
@@ -64,14 +63,28 @@ impl Options {
     }
 }
 
+impl Deref for UserCtx {
+    type Target = Handle;
+
+    fn deref(&self) -> &Handle {
+        &self.keel
+    }
+}
+
 impl UserCtx {
     pub fn open(options: &Options) -> Result<Self> {
-        let profile = options.profile()?;
-        let user = profile.connect()?;
-        user.client().set_catalog_patience(options.timeout);
-        let user = options.timeout.map_or(user.clone(), |patience| user.with_patience(patience));
-        let (since_start, recency) = (user.since_now(), options.recency());
-        Ok(Self { profile, user, since_start, recency, json: options.json, projects: Mutex::default() })
+        // No command reads a byte twice.
+        let settings = Settings {
+            recency: options.recency(),
+            is_fresh_once: true,
+            patience: options.timeout,
+            cache_bytes: 0,
+        };
+        Ok(Self {
+            keel: Handle::new(options.profile()?, settings)?,
+            json: options.json,
+            projects: Mutex::default(),
+        })
     }
 
     pub async fn project(&self, name: &str) -> Result<Project> {
@@ -101,7 +114,7 @@ impl UserCtx {
     /// The key, and the user who reads the state that the address names.
     pub async fn reader(&self, address: &Address) -> Result<(User, Key)> {
         let key = self.remote(address).await?.key();
-        let reader = self.since_start.reader_of(key.project, &address.project).await;
+        let reader = self.reader.reader_of(key.project, &address.project).await;
         Ok((reader.with_context(|| address.to_string())?, key))
     }
 
@@ -252,14 +265,7 @@ pub fn site_named(directory: &Directory, name: &str) -> Result<SiteId> {
 /// Finds a site that has joined since the profile was made. It takes a thread of its own, since the caller may or may
 /// not be in a runtime.
 fn later_site(profile: &Profile, name: &str) -> Result<SiteId> {
-    let find = async {
-        let user = profile.connect()?;
-        if user.client().directory().site_named(name).is_none() {
-            user.client().refresh_layout().await?;
-            profile.remember(&user)?;
-        }
-        site_named(&user.client().directory(), name)
-    };
+    let find = async { site_named(&*directory_with_site(profile, name).await?, name) };
     let run = || tokio::runtime::Builder::new_current_thread().enable_all().build()?.block_on(find);
     std::thread::scope(|threads| threads.spawn(run).join())
         .unwrap_or_else(|panic| std::panic::resume_unwind(panic))

@@ -2,13 +2,15 @@
 
 use std::collections::HashSet;
 use std::fs::{self, File};
+use std::io;
 use std::ops::Range;
 use std::os::unix::fs::FileExt;
 use std::path::Path;
+use std::pin::pin;
 
 use bytes::Bytes;
 use futures_util::stream::FuturesOrdered;
-use futures_util::{FutureExt, StreamExt};
+use futures_util::{FutureExt, Sink, SinkExt, StreamExt, sink};
 use keel_machine::Instant;
 use keel_proof::content::{CHUNK_BYTES, Content, DistinctWalk, Need, Piece, Visited, Walk};
 use keel_proof::{Blob, Hash, Invalid, Key, VersionNumber};
@@ -35,7 +37,22 @@ impl User {
         key: &Key,
         content: Content,
         range: Range<u64>,
-        sink: impl AsyncWrite + Unpin,
+        mut sink: impl AsyncWrite + Unpin,
+    ) -> Result<(), Error> {
+        async fn write<Writer: AsyncWrite + Unpin>(mut writer: Writer, piece: Bytes) -> io::Result<Writer> {
+            writer.write_all(&piece).await.map(|()| writer)
+        }
+        self.download_pieces(key, content, range, pin!(sink::unfold(&mut sink, write))).await?;
+        sink.flush().await.map_err(Error::io("cannot write what was read"))
+    }
+
+    /// As [`Self::download`], and copies no byte. Each piece is a part of one chunk.
+    pub async fn download_pieces(
+        &self,
+        key: &Key,
+        content: Content,
+        range: Range<u64>,
+        sink: impl Sink<Bytes, Error = io::Error> + Unpin,
     ) -> Result<(), Error> {
         let (found, pieces) = mpsc::channel(PIECES_AHEAD);
         tokio::try_join!(self.walk(key, content, range, found), self.fetch_pieces(key, pieces, sink))
@@ -178,9 +195,8 @@ impl User {
         &self,
         key: &Key,
         mut pieces: mpsc::Receiver<Piece>,
-        mut sink: impl AsyncWrite + Unpin,
+        mut sink: impl Sink<Bytes, Error = io::Error> + Unpin,
     ) -> Result<(), Error> {
-        let unwritable = || Error::io("cannot write what was read");
         let (mut transfer, mut under_way) = (self.transfer(key, Direction::Down), FuturesOrdered::new());
         loop {
             tokio::select! {
@@ -192,9 +208,9 @@ impl User {
                 Some((flight, fetched)) = under_way.next() => {
                     let (bytes, arrived) = fetched?;
                     transfer.end(flight, arrived);
-                    sink.write_all(&bytes).await.map_err(unwritable())?;
+                    sink.send(bytes).await.map_err(Error::io("cannot write what was read"))?;
                 }
-                else => return sink.flush().await.map_err(unwritable()),
+                else => return Ok(()),
             }
         }
     }

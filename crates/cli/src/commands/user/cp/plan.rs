@@ -8,7 +8,7 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow};
-use keel_client::{Attributes, Error, Kind, Lister, Pick, Recency, printable};
+use keel_client::{Attributes, Error, Kind, Recency, printable};
 use keel_proof::Condition;
 use keel_sync::{Entry, Excludes, Exclusions, Listing, LocalPath, OutwardLink, Remote, Source, Stored};
 use rustix::fs::Mode;
@@ -268,15 +268,9 @@ fn names_a_folder(destination: &Place) -> Result<bool> {
 
 /// Whether Keel has a folder at this address, and no file. As with the system's `cp`, a file then goes into it.
 async fn is_only_a_folder(user_ctx: &UserCtx, address: &Address) -> Result<bool> {
-    let (to, user) = (user_ctx.remote_to_save(address).await?, &user_ctx.user);
-    let look = async {
-        // A page of deleted files is empty, and need not be the last.
-        let mut inside = Lister::new(user, to.join("").key(), "", Recency::NEVER_BACKWARD);
-        while inside.next_of(1).await.ok()??.is_empty() {}
-        let file = user.stat_stored(&to.key(), Pick::Latest, Recency::Fresh).await.ok()?.value;
-        Some(file.is_none_or(|file| file.content.is_none()))
-    };
-    Ok(tokio::time::timeout(FOLDER_PATIENCE, look).await == Ok(Some(true)))
+    let key = user_ctx.key_to_save(address).await?;
+    let look = user_ctx.is_only_a_folder(&key, Recency::NEVER_BACKWARD);
+    Ok(matches!(tokio::time::timeout(FOLDER_PATIENCE, look).await, Ok(Ok(true))))
 }
 
 /// `-r` copies what is in a folder, where the system's `cp` would copy the folder itself into one that exists. Into the

@@ -1,0 +1,173 @@
+//! The layer under [`Keel`](crate::Keel), for Keel's own programs: the command and the gateways.
+//!
+//! They show certificates, and speak S3's calls, so they work with the client's types and errors. Those may change with
+//! any release.
+
+mod moves;
+
+use std::io;
+use std::ops::Range;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures_util::Stream;
+use keel_client::{Attributes, Error, FloorStore, Kind, Lister, Md5, Pick, Profile, Recency, Staged, User};
+use keel_proof::content::Content;
+use keel_proof::{Directory, Key, Metadata};
+use tokio::io::AsyncRead;
+
+use crate::cache::Cache;
+use crate::read_ahead::{Places, Source};
+use crate::{Entry, Reader};
+
+/// One user's connections, floors and cache. Clones share all three.
+#[derive(Clone)]
+pub struct Handle {
+    /// The user's profile, at the site from which the user works.
+    pub profile: Arc<Profile>,
+    /// The user, for updates and for the reads on which those rest.
+    pub user: User,
+    /// The same user, for reads that are only shown. See [`Settings::is_fresh_once`].
+    pub reader: User,
+    /// How recent those reads must be.
+    pub recency: Recency,
+    shared: Arc<Shared>,
+    floors: Arc<FloorStore>,
+}
+
+/// What all the users of one set of connections share.
+struct Shared {
+    settings: Settings,
+    cache: Cache,
+    places: Places,
+}
+
+/// How to open a [`Handle`].
+#[derive(Clone, Copy)]
+pub struct Settings {
+    /// How recent a read must be.
+    pub recency: Recency,
+    /// Whether a fresh read need only have what was saved before the handle was made (rule Q6).
+    pub is_fresh_once: bool,
+    /// How long a request waits for the cluster. `None` means the client's default.
+    pub patience: Option<Duration>,
+    /// The most bytes of content that the cache holds.
+    pub cache_bytes: u64,
+}
+
+impl Handle {
+    /// Connections are made when they are first needed. It must be called within a tokio runtime.
+    pub fn new(profile: Profile, settings: Settings) -> Result<Self, Error> {
+        let user = profile.connect()?;
+        user.client().set_catalog_patience(settings.patience);
+        let shared = Shared { settings, cache: Cache::new(settings.cache_bytes), places: Places::default() };
+        Ok(Self::of(profile, user, Arc::new(shared)))
+    }
+
+    /// Another user on the same connections. The two share the cache's room, and none of its bytes.
+    pub fn beside(&self, profile: Profile) -> Result<Self, Error> {
+        if profile.directory().cluster != self.profile.directory().cluster {
+            let why = io::Error::other("it is a profile of another cluster");
+            return Err(Error::io(format!("cannot serve {}", profile.folder().display()))(why));
+        }
+        let user = self.user.client().user(profile.key().clone());
+        Ok(Self::of(profile, user, Arc::clone(&self.shared)))
+    }
+
+    fn of(profile: Profile, user: User, shared: Arc<Shared>) -> Self {
+        let Settings { recency, is_fresh_once, patience, .. } = shared.settings;
+        let user = patience.map_or(user.clone(), |patience| user.with_patience(patience));
+        let reader = if is_fresh_once { user.since_now() } else { user.clone() };
+        let floors = FloorStore::new(profile.clone(), user.clone());
+        Self { profile: Arc::new(profile), user, reader, recency, shared, floors }
+    }
+
+    /// Fails if the profile cannot be written. A program that runs for long asks at its start.
+    pub fn writable(self) -> Result<Self, Error> {
+        self.profile.remember(&self.user).map(|()| self)
+    }
+
+    /// ⚠ Runs a call between two exchanges with the profile. So it starts from all that the user's other programs have
+    /// seen, and they start from its answer. "Not found" and "conflict" are answers too.
+    pub async fn remembering<T, E: From<Error>>(
+        &self,
+        call: impl Future<Output = Result<T, E>>,
+    ) -> Result<T, E> {
+        self.floors.recall()?;
+        let answer = call.await;
+        self.floors.remember().await?;
+        answer
+    }
+
+    /// A reader of this content, whose entry has no version. Nothing is sent.
+    ///
+    /// ⚠ The cache checks no right. Open only what a read by this user has just shown.
+    pub fn open(&self, key: Key, content: Content) -> Reader {
+        let attributes = Attributes::bare(Kind::File);
+        let entry = Entry { path: key.path.clone(), attributes, size: content.size, version: None };
+        Reader::new(self.clone(), key, content, entry, None)
+    }
+
+    /// A range of this content, which must exist, past the cache. The stream ends at its first error. While nothing is
+    /// taken from it, it soon holds only one block.
+    pub fn stream(
+        &self,
+        key: Key,
+        content: Content,
+        range: Range<u64>,
+    ) -> impl Stream<Item = Result<Bytes, Error>> + Send + use<> {
+        Source { handle: self.clone(), key, content }.stream(range)
+    }
+
+    /// Uploads all of `source` for this key, and returns the labels that tell S3's tools its MD5.
+    pub async fn stage(
+        &self,
+        key: &Key,
+        source: impl AsyncRead + Unpin,
+    ) -> Result<(Staged, Metadata), Error> {
+        let mut md5 = Md5::default();
+        let staged = self.user.stage(key, md5.watch(source)).await?;
+        Ok((staged, Metadata::from_iter(md5.into_label().await)))
+    }
+
+    /// Whether there is a folder at this key as recently as asked, and no file now. A disk cannot hold both.
+    pub async fn is_only_a_folder(&self, key: &Key, recency: Recency) -> Result<bool, Error> {
+        let inside = Key::new(key.project, format!("{}/", key.path));
+        if first_in(&self.reader, inside, recency).await?.is_none() {
+            return Ok(false);
+        }
+        let file = self.user.stat_stored(key, Pick::Latest, Recency::Fresh).await?.value;
+        Ok(file.is_none_or(|file| file.content.is_none()))
+    }
+
+    pub(crate) fn cache(&self) -> &Cache {
+        &self.shared.cache
+    }
+
+    pub(crate) fn places(&self) -> &Places {
+        &self.shared.places
+    }
+}
+
+/// The first entry whose path has this prefix. A folder's marker, if it has one, comes before all its files.
+pub async fn first_in(user: &User, prefix: Key, recency: Recency) -> Result<Option<Entry>, Error> {
+    let mut lister = Lister::new(user, prefix, "", recency);
+    // A page of deleted files is empty, and need not be the last.
+    while let Some(items) = lister.next_of(1).await? {
+        if let Some(first) = items.into_iter().find_map(Entry::of_listed) {
+            return Ok(Some(first));
+        }
+    }
+    Ok(None)
+}
+
+/// A directory that has the site of this name, if there is one. The site may have joined since the profile was made.
+pub async fn directory_with_site(profile: &Profile, name: &str) -> Result<Arc<Directory>, Error> {
+    let user = profile.connect()?;
+    if user.client().directory().site_named(name).is_none() {
+        user.client().refresh_layout().await?;
+        profile.remember(&user)?;
+    }
+    Ok(user.client().directory())
+}
