@@ -45,6 +45,8 @@ Then come the problem, the options, the figures, and our wrong guesses. Those ar
 - [The mount](the-mount.md): a journal that is only appended to, exact conditions, and a new inode for each version
 - [A review of the mount](review-of-the-mount.md): seven faults that a model-made review found, and a way to get pending bytes out
 - [One small library](one-small-library.md): open files, a cache, and one fresh round for a job
+- [One budget for a gateway](one-budget-for-a-gateway.md): the gateways on the library, and downloads that never wait for memory
+- [Serving outsiders](serving-outsiders.md): a public gateway, and what tokens and certificates would have leaked
 - [Python, and jobs](python.md): surviving a fork, `keel run`, and hashing outside the lock
 - [The trees of secondaries](the-trees-of-secondaries.md): who follows whom
 - [Pushing or pulling content](pushing-or-pulling-content.md): we built both

@@ -1,6 +1,6 @@
 # K33: a stranger could take all connections of `keel web`
 
-**State:** narrowed
+**State:** fixed
 
 ## How it showed
 
@@ -39,7 +39,7 @@ Planted: `transfers-have-no-common-bound`.
 One window could also grow to 80 MiB, where P41 promises 60. It now stops at 58, which by arithmetic lowers the top rate over a path of 300 ms from 280 to 200 MB/s.
 The test is `one_transfer_holds_no_more_than_the_documents_say`. Planted: `transfer-holds-more-than-is-promised`. That bounded the window, and not the process: see [K33b](K33b.md).
 
-## Still open
+## The connections' own buffers
 
-Each connection also has buffers of its own: a few MiB, and up to 64 MiB of an `aws-chunked` body. Only the 1,000 connections bound their sum.
-`s3::unfinished_chunks_of_many_uploads_do_not_fill_the_gateways_memory` in `cli/tests/cluster` is expected to fail: eight such uploads took 479 MiB.
+Each connection also held a few MiB, and up to 64 MiB of an `aws-chunked` body. Only the 1,000 connections bounded their sum: eight such uploads took 479 MiB.
+They now share [one budget](../one-budget-for-a-gateway.md). The tests are `s3::unfinished_chunks_of_many_uploads_do_not_fill_the_gateways_memory`, which passes unchanged, and those in `cli/tests/cluster/s3/memory.rs`.

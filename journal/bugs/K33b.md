@@ -26,7 +26,7 @@ So a narrower window alone left no slack, and nor did the allocator's settings a
 ## Fix
 
 The last row. Each gateway has the allocator return freed pages at once, and refuses huge pages (`cli/src/commands/gateway.rs`). Each of its windows stops at 16 MiB (`http/src/options.rs`), and together they may still have 58.
-The first case now grows by 21, 19 and 17 MiB. `keel cp`, of which P41 does not speak, is as it was. A large chunk of an `aws-chunked` body is still [K33](K33.md#still-open).
+The first case now grows by 21, 19 and 17 MiB. `keel cp`, of which P41 does not speak, is as it was. A large chunk of an `aws-chunked` body was left to [K33](K33.md#the-connections-own-buffers).
 
 ## Cost
 

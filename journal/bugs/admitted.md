@@ -42,7 +42,7 @@ no design avoids, and matters that were closed. Q1 to Q12 were noticed while oth
 | K30 | Any writer can fill the disks, whatever the quota. | Narrowed: [K30](K30.md), with an expected failure. Fixed for unsaved uploads: [M7](M7.md). |
 | K31 | A primary's memory has no bound while its checkpoints are late. One reached 2.85 GiB. | Fixed: [K31](K31.md). That this was the cause there is not proven. |
 | K32 | A secondary passed its limit on memory, as frames grew when decoded. | Narrowed: [G2](G2.md). One that is set to 256 MiB can still pass that: [K32](K32.md). |
-| K33 | Nothing bounds the memory of all of a gateway's transfers together. A stranger can take all of `keel web`'s connections. | Narrowed: [K33](K33.md). The connections are fixed, and the transfers' windows have a common bound. Each connection's own buffers have none, which has an expected failure. |
+| K33 | Nothing bounds the memory of all of a gateway's transfers together. A stranger can take all of `keel web`'s connections. | Fixed: [K33](K33.md). |
 | K34 | Every report carried all past epochs, until it no longer fitted in a frame. | Narrowed: [G3](G3.md). The rest is the same as G3a. |
 | K35 | Balancing stops after about 25 epochs of the catalog, of which one liar can cause 20, unless the policy is set again. | Open, with a test: [K35](K35.md). |
 | K36 | Balancing makes an overload worse. One run made 129 decisions. | Open: [K36](K36.md). |

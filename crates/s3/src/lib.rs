@@ -7,8 +7,8 @@
 //! - `api` has S3's operations, each with its parameters, its reply and its errors.
 //! - `bucket` maps S3's concepts onto a project: objects, versions, conditions and unfinished uploads.
 //!
-//! The gateway's only state is its users' floors, which it keeps in their profiles. So any number of gateways may
-//! serve one bucket, and any may be killed.
+//! Beside a cache of verified bytes, the gateway's only state is its users' floors, which it keeps in their profiles.
+//! So any number of gateways may serve one bucket, and any may be killed.
 
 mod api;
 mod bucket;
@@ -16,7 +16,7 @@ mod checksum;
 mod failure;
 mod front;
 
-pub use front::{AccessKey, Gateway, REGION};
+pub use front::{AccessKey, Gateway, PublicFolder, REGION};
 pub use keel_http::{Options, Tls};
 
 /// The sizes of the parts that a version with this metadata was uploaded in, if the gateway noted them.

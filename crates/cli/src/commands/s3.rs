@@ -5,13 +5,13 @@ use std::process::ExitCode;
 
 use anstream::println;
 use anyhow::Result;
-use keel_s3::{AccessKey, Gateway};
+use keel_s3::{AccessKey, Gateway, PublicFolder};
 use serde_json::json;
 
 use super::gateway::GatewayArgs;
 use super::user::Options;
-use super::user::address::When;
-use crate::commands::user::exit::note;
+use super::user::address::{Address, When};
+use crate::commands::user::exit::{self, note};
 
 /// Serve your projects as S3 buckets, verifying every answer for the tools that cannot.
 ///
@@ -21,6 +21,7 @@ use crate::commands::user::exit::note;
   keel s3
   keel s3 --max-stale 30s
   keel s3 --at 7d                     # read-only, as it was a week ago
+  keel s3 --public keel://demo@paper-1/data --listen 0.0.0.0:8080
   KEEL_LOG=keel_s3=debug keel s3      # logs each request
   keel s3 --listen 0.0.0.0:9443 --tls-cert lab.pem --tls-key lab.key --user /srv/keel/ada")]
 pub struct Args {
@@ -30,6 +31,9 @@ pub struct Args {
     /// Serve Prometheus's metrics at /metrics on this address.
     #[arg(long, value_name = "ADDRESS")]
     metrics: Option<SocketAddr>,
+    /// Serve only this project, folder or snapshot, to anyone, read-only. May be repeated.
+    #[arg(long, value_name = "ADDRESS", conflicts_with_all = ["at", "users"])]
+    public: Vec<Address>,
     #[command(flatten)]
     when: When,
     #[command(flatten)]
@@ -37,14 +41,50 @@ pub struct Args {
 }
 
 pub fn run(args: &Args, options: &Options) -> Result<ExitCode> {
+    let started = if args.public.is_empty() { start(args, options) } else { start_public(args, options) };
+    let gateway = match started {
+        Ok(gateway) => gateway,
+        Err(error) => return Ok(exit::report(Err(error), options.json)),
+    };
+    note!("Serving S3 at {}. Press Ctrl-C to stop.", gateway.url());
+    // The gateway holds no state that a signal could lose, so it just runs until it is killed.
+    loop {
+        std::thread::park();
+    }
+}
+
+fn start_public(args: &Args, options: &Options) -> Result<Gateway> {
+    let settings = args.gateway.prepare(args.listen, options, "alter what readers get");
+    let folders =
+        Vec::from_iter(args.public.iter().map(|address| (address.project.clone(), address.join("").path)));
+    let (gateway, served) = Gateway::start_public(&options.profile()?, &folders, &settings)?;
+    serve_metrics(args, &gateway)?;
+    for PublicFolder { bucket, url, is_of_a_private_project } in served {
+        if is_of_a_private_project {
+            note!("keel: {bucket} is a private project, and this gateway decrypts the folder for anyone");
+        }
+        if options.json {
+            println!("{}", json!({ "endpoint": gateway.url(), "bucket": bucket, "url": url }));
+        } else {
+            println!("Anyone who can reach it may read {url}");
+        }
+    }
+    Ok(gateway)
+}
+
+fn serve_metrics(args: &Args, gateway: &Gateway) -> Result<()> {
+    if let Some(address) = args.metrics {
+        note!("Serving metrics at {}", gateway.serve_metrics(address)?);
+    }
+    Ok(())
+}
+
+fn start(args: &Args, options: &Options) -> Result<Gateway> {
     let settings = args.gateway.prepare(args.listen, options, "read and alter files");
     let profile = options.profile()?;
     let others = args.gateway.other_profiles()?;
     let gateway = Gateway::start_at(args.when.at, &profile, &others, &settings)?;
-    if let Some(address) = args.metrics {
-        note!("Serving metrics at {}", gateway.serve_metrics(address)?);
-    }
-
+    serve_metrics(args, &gateway)?;
     for (user, key) in [&profile].into_iter().chain(&others).zip(gateway.keys()) {
         if options.json {
             let environment: serde_json::Map<_, _> = gateway
@@ -57,11 +97,7 @@ pub fn run(args: &Args, options: &Options) -> Result<ExitCode> {
             println!("# For the user of {}:\n{}\n", user.folder().display(), what_to_paste(&gateway, key));
         }
     }
-    note!("Serving S3 at {}. Press Ctrl-C to stop.", gateway.url());
-    // The gateway holds no state that a signal could lose, so it just runs until it is killed.
-    loop {
-        std::thread::park();
-    }
+    Ok(gateway)
 }
 
 fn what_to_paste(gateway: &Gateway, key: &AccessKey) -> String {

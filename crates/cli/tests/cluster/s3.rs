@@ -1,6 +1,7 @@
 //! `keel s3`, asked by hand. The tests in `crates/s3/tests` use real S3 tools.
 
 mod memory;
+mod public;
 
 use std::io::{BufRead, BufReader, Read, Write};
 use std::net::TcpStream;

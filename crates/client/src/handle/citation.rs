@@ -51,7 +51,8 @@ impl User {
         until_sound(gather, |citation| self.verifier().citation(citation).map(drop)).await
     }
 
-    async fn cited(&self, snapshot: &str, folder: &Key) -> Result<Certified<Option<Cited>>, Error> {
+    /// What the ring has recorded of a folder of a snapshot, if an owner has cited it.
+    pub async fn cited(&self, snapshot: &str, folder: &Key) -> Result<Certified<Option<Cited>>, Error> {
         let Key { project, path: folder } = folder.clone();
         let query = Query::Cited { project, snapshot: snapshot.into(), folder };
         let (reading, provenance) = self.ask(&Key::new(project, ""), query, None, Recency::Fresh).await?;

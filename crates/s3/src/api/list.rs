@@ -42,7 +42,7 @@ pub async fn list_objects(
         names: Names::new(input.encoding_type.as_ref())?,
         owners: true,
     };
-    let page = list.page(bucket).await?;
+    let page = list.page(bucket, account.folder()).await?;
     Ok(S3Response::new(ListObjectsOutput {
         // S3 does not encode the prefix in this reply, and SDKs rely on that.
         prefix: Some(list.prefix.to_owned()),
@@ -77,7 +77,7 @@ pub async fn list_objects_v2(
         names: Names::new(input.encoding_type.as_ref())?,
         owners: input.fetch_owner == Some(true),
     };
-    let page = list.page(bucket).await?;
+    let page = list.page(bucket, account.folder()).await?;
     Ok(S3Response::new(ListObjectsV2Output {
         prefix: Some(list.names.of(list.prefix)),
         delimiter: list.names.of_some(list.delimiter),
@@ -96,8 +96,22 @@ pub async fn list_objects_v2(
 }
 
 impl ListRequest<'_> {
-    async fn page(&self, bucket: Bucket<'_>) -> Result<Page> {
-        let mut listing = Listing::new(bucket, bucket.key(self.prefix), &self.from.after);
+    /// The page, as if the bucket had nothing outside `folder`.
+    async fn page(&self, bucket: Bucket<'_>, folder: &str) -> Result<Page> {
+        if self.prefix.starts_with(folder) {
+            return self.page_of(bucket, self.prefix).await;
+        }
+        let Some(rest) = folder.strip_prefix(self.prefix) else { return Ok(Page::default()) };
+        let Some((_, below)) = self.delimiter.and_then(|delimiter| rest.split_once(delimiter)) else {
+            return self.page_of(bucket, folder).await;
+        };
+        let above = &folder[..folder.len() - below.len()];
+        let is_shown = self.size > 0 && above > self.from.after.as_str();
+        Ok(Page { folders: Vec::from_iter(is_shown.then(|| self.names.folder(above))), ..Page::default() })
+    }
+
+    async fn page_of(&self, bucket: Bucket<'_>, prefix: &str) -> Result<Page> {
+        let mut listing = Listing::new(bucket, bucket.key(prefix), &self.from.after);
         listing.resume(self.from.fixed.clone());
         (listing.delimiter, listing.wanted) = (self.delimiter, self.size as u32 + 1);
         let (mut page, mut last) = (Page::default(), None);

@@ -11,9 +11,11 @@ mod list;
 mod mistyped;
 mod multipart;
 mod named;
+mod public;
 mod put;
 mod render;
 mod resume;
+mod seal;
 mod unfinished;
 mod versions;
 mod xml;
@@ -30,6 +32,8 @@ pub use body::{UnknownLength, unreadable};
 pub use chunk_limit::ChunkLimit;
 pub use copy::Underway;
 use named::NamedBuckets;
+pub use public::PublicApi;
+pub use render::escaped;
 pub use xml::{XmlBody, escape_returns};
 
 /// The accounts, by their access key's id.

@@ -41,6 +41,11 @@ impl Resume {
         format!("{}{SEPARATOR}{}]", self.after, BASE64_URL_SAFE_NO_PAD.encode(checked))
     }
 
+    /// Whether a marker is more than a plain name.
+    pub fn has_a_moment(marker: &str) -> bool {
+        Self::of_marker(ProjectId::CATALOG, marker).after != marker
+    }
+
     /// Any marker that the gateway did not make is a plain name.
     pub fn of_marker(project: ProjectId, marker: &str) -> Self {
         let parse = || {

@@ -23,7 +23,7 @@ use keel_client::{Recency, User, name_at};
 use keel_http::Budget;
 use keel_proof::{Key, ProjectId, Time};
 
-use crate::failure::Result;
+use crate::failure::{Result, fail};
 pub use attempt::Attempt;
 pub use conditions::{Conditions, Verdict};
 pub use labels::{Labels, STANDARD_HEADERS};
@@ -40,6 +40,8 @@ pub struct Account {
     readers: reading::Readers,
     /// The time of `keel s3 --at`.
     pub at: Option<Time>,
+    /// The one folder that a public gateway serves through this account.
+    pub only: Option<Key>,
     /// The user who reads the earlier state that a request names. Each request has its own clone of the account, and names
     /// at most one such state: its bucket, or the source of its copy.
     earlier: OnceLock<User>,
@@ -65,7 +67,16 @@ impl Deref for Account {
 
 impl Account {
     pub fn new(keel: Handle, budget: Budget, at: Option<Time>) -> Self {
-        Self { keel, budget, readers: Default::default(), at, earlier: OnceLock::new() }
+        Self { keel, budget, readers: Default::default(), at, only: None, earlier: OnceLock::new() }
+    }
+
+    pub fn confined_to(&self, folder: Key) -> Self {
+        Self { only: Some(folder), ..self.clone() }
+    }
+
+    /// The start of every path that may be shown.
+    pub fn folder(&self) -> &str {
+        self.only.as_ref().map_or("", |folder| &folder.path)
     }
 
     /// The bucket of a request that only reads.
@@ -79,6 +90,9 @@ impl Account {
 
     async fn bucket_of<'a>(&'a self, user: &'a User, name: &'a str, recency: Recency) -> Result<Bucket<'a>> {
         let (reader, project) = user.open_project(&self.in_keel(name), recency).await?;
+        if self.only.as_ref().is_some_and(|folder| folder.project != project.id) {
+            fail!(NoSuchBucket, "another project has taken the name of the public one");
+        }
         let user = if reader.earlier().is_some() { self.earlier.get_or_init(|| reader) } else { user };
         Ok(Bucket { user, project: project.id, name, recency })
     }

@@ -8,6 +8,8 @@ mod keys;
 mod length;
 mod long_copy;
 mod observe;
+mod page;
+mod public;
 mod quirks;
 mod signed;
 mod supported;
@@ -28,7 +30,7 @@ use s3s::config::{S3Config, StaticConfigProvider};
 use s3s::header::{X_AMZ_CONTENT_SHA256, X_AMZ_COPY_SOURCE};
 use s3s::service::{S3Service, S3ServiceBuilder};
 use s3s::{Body, HttpRequest, HttpResponse, S3Result, s3_error};
-use tokio::runtime::Runtime;
+use tokio::runtime::{Handle, Runtime};
 
 use crate::api::{Api, ChunkLimit, Underway, XmlBody, escape_returns};
 use crate::bucket::{Account, Attempt};
@@ -38,6 +40,7 @@ use early::EarlyCheck;
 pub use keys::AccessKey;
 pub use keys::REGION;
 use observe::{Observer, Visit};
+pub use public::PublicFolder;
 use quirks::Quirks;
 use xml_limit::{ReadFailure, Tags};
 
@@ -64,21 +67,8 @@ impl Gateway {
         others: &[Profile],
         options: &Options,
     ) -> Result<Self, Error> {
-        let threads = thread::available_parallelism().map_or(1, usize::from).min(MOST_THREADS);
-        let runtime =
-            tokio::runtime::Builder::new_multi_thread().worker_threads(threads).enable_all().build();
-        let mut gateway = Self {
-            runtime: Some(runtime.map_err(Error::io("cannot start the gateway"))?),
-            url: String::new(),
-            keys: Vec::new(),
-            observer: Arc::new(Observer::new()),
-        };
-        let runtime = gateway.runtime.as_ref().expect("it was just put there").handle().clone();
+        let (mut gateway, runtime, listener) = Self::bind(options)?;
         let _inside = runtime.enter();
-
-        let listener = Listener::bind(options.listen, options.tls.as_ref())?;
-        gateway.url = listener.url().to_owned();
-
         let (users, mut accounts) = (options.connect(profile, others)?, Vec::new());
         let (client, of_strangers) = (users[0].0.user.client().clone(), users[0].1.for_another());
         for (keel, budget) in users {
@@ -108,6 +98,19 @@ impl Gateway {
         runtime.spawn(listener.serve(service_fn(answer)));
         runtime.spawn(async move { client.warm(&[]).await });
         Ok(gateway)
+    }
+
+    fn bind(options: &Options) -> Result<(Self, Handle, Listener), Error> {
+        let threads = thread::available_parallelism().map_or(1, usize::from).min(MOST_THREADS);
+        let runtime =
+            tokio::runtime::Builder::new_multi_thread().worker_threads(threads).enable_all().build();
+        let runtime = runtime.map_err(Error::io("cannot start the gateway"))?;
+        let (handle, observer) = (runtime.handle().clone(), Arc::new(Observer::new()));
+        let mut gateway = Self { runtime: Some(runtime), url: String::new(), keys: Vec::new(), observer };
+        let _inside = handle.enter();
+        let listener = Listener::bind(options.listen, options.tls.as_ref())?;
+        gateway.url = listener.url().to_owned();
+        Ok((gateway, handle.clone(), listener))
     }
 
     /// Serves Prometheus's metrics at another address, to anyone, and returns their URL. They name no user or file.

@@ -88,8 +88,12 @@ pub async fn run(args: &Args, options: &Options) -> Result<ExitCode> {
         trusts_links: args.trust_links,
     };
     let (mount, mut stop) = (Mount::start(project, wanted, say).await?, Stop::listen()?);
-    let help =
-        || format!("cannot mount at {}, which needs /dev/fuse and the package fuse3", folder.display());
+    let help = || {
+        format!(
+            "cannot mount at {}, which needs the package fuse3 and the right to open /dev/fuse",
+            folder.display()
+        )
+    };
     let session = mount.attach().with_context(help)?;
     let how = if mount.is_read_only() { ", read-only" } else { "" };
     note!("Mounted {address} at {0}{how}. `keel unmount {0}` ends that.", args.folder.display());
