@@ -28,6 +28,8 @@ pub enum Conflict {
     CannotKeep(String, String),
     #[error("nothing was changed, because {0}. --dry-run lists the changes, and --yes makes them")]
     Doubtful(Doubt),
+    #[error("some changes are held back, because {0}. Stop the watch, and a sync with --yes makes them")]
+    HeldInDoubt(Doubt),
     #[error(
         "nothing was deleted, because of the other errors; mend or --exclude those names, and sync again"
     )]

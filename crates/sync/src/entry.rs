@@ -33,7 +33,7 @@ pub struct LocalEntry {
     pub attributes: Attributes,
     pub stamp: Stamp,
     /// Whether the last change was over a tick before the stamp was taken, so that any later change shows.
-    is_settled: bool,
+    pub(crate) is_settled: bool,
     /// Whether it was listed in a file system that lives in memory. There a write through a mapping may leave the
     /// stamp as it was.
     pub(crate) is_in_memory: bool,

@@ -1,7 +1,7 @@
 //! Copies and syncs folders between a disk and Keel. It prints nothing: each call returns what it did.
 //!
 //! A [`Pair`] is two folders and the record of their last sync. It makes a [`Plan`] by comparing those three, and
-//! applies it. A program that watches a folder keeps the pair open, and repeats the last two calls.
+//! applies it. A [`Watch`] does that again for each change at the source.
 //!
 //! ```no_run
 //! use keel_sync::{Options, Pair, Remote, Session, Side};
@@ -26,11 +26,13 @@ mod done;
 mod download;
 mod entry;
 mod exclude;
+mod growing;
 mod jobs;
 mod listing;
 mod local;
 mod pace;
 mod pair;
+mod scope;
 mod stored;
 mod upload;
 
@@ -43,7 +45,7 @@ pub use exclude::{Excludes, Exclusions};
 pub use jobs::run_jobs;
 pub use listing::{Listing, Unstorable};
 pub use local::{Expect, Kept, LinkRule, LocalPath, OutwardLink, UntrustedLink};
-pub use pair::{Change, Options, Pair, Plan, Report, Side, Step};
+pub use pair::{Change, Options, Pair, Plan, Report, Round, Side, Step, Watch};
 pub use stored::{Session, Stored};
 pub use upload::{Source, upload};
 

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use anyhow::{Result, anyhow};
 
 use crate::local::Disks;
-use crate::{Entry, Excludes, Exclusions, LocalPath, OutwardLink, Remote, Session};
+use crate::{Entry, Excludes, Exclusions, LocalPath, OutwardLink, Remote, Session, Stored};
 
 /// The entries of a folder, by name. A name is a path from the top of the folder, and the top's own name is empty.
 /// A folder's name ends in a slash, so it sorts just before everything that the folder holds.
@@ -39,9 +39,17 @@ pub struct Unstorable {
 
 impl Listing {
     pub async fn of_keel(session: Session<'_>, folder: &Remote, excludes: &Excludes) -> Result<Self> {
+        Ok(Self::of_stored(session.files_in(folder).await?, folder, excludes))
+    }
+
+    pub(crate) fn of_stored(
+        files: impl IntoIterator<Item = Stored>,
+        folder: &Remote,
+        excludes: &Excludes,
+    ) -> Self {
         let (mut entries, mut excluded) =
             (BTreeMap::from([(String::new(), Entry::Implied)]), Exclusions::default());
-        for file in session.files_in(folder).await? {
+        for file in files {
             let name = file.address.name_in(&folder.address).to_owned();
             if excludes.leave_out(&name, &mut excluded) {
                 continue;
@@ -53,7 +61,7 @@ impl Listing {
             }
             entries.insert(name, Entry::Keel(file));
         }
-        Ok(Self { entries, excluded, ..Self::default() })
+        Self { entries, excluded, ..Self::default() }
     }
 
     /// S3 lets an object that is named like a folder hold bytes, which a disk does not. This takes each such object

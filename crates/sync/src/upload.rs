@@ -10,13 +10,18 @@ use keel_proof::{Condition, Key, Metadata, Outcome, VersionNumber};
 use tokio::io::AsyncRead;
 
 use crate::entry::write_back;
+use crate::growing::stage_start;
 use crate::{Copied, Done, Entry, LocalEntry, Remote, State, Stored, on_disk};
 
-const CHANGED: &str = "it changed while it was being read, so it was not saved; try again";
+#[derive(Debug, thiserror::Error)]
+#[error("it changed while it was being read, so it was not saved; try again")]
+pub(crate) struct Changed;
 
 pub enum Source {
     /// An entry that was found in a folder. A link is saved as a link.
     Local(LocalEntry),
+    /// As `Local`, but a file may grow while it is read. It is saved up to the size that it had at first.
+    Growing(LocalEntry),
     /// A path that the user named, so a link is followed. A pipe or a device has no size.
     Typed {
         path: PathBuf,
@@ -39,7 +44,7 @@ impl Source {
 
     pub fn size(&self) -> u64 {
         match self {
-            Self::Local(local) => local.stamp.size,
+            Self::Local(local) | Self::Growing(local) => local.stamp.size,
             Self::Typed { size, .. } => size.unwrap_or(u64::MAX),
             Self::Stream(_) => u64::MAX,
             Self::Keel(file) => file.content.size,
@@ -49,14 +54,21 @@ impl Source {
     /// Reads and stages the whole source, and returns what it held. Nothing is saved yet.
     async fn stage(&self, user: &User, key: &Key, md5: &mut Md5) -> Result<(Staged, State)> {
         let (staged, attributes) = match self {
-            Self::Local(listed) => return stage_local(user, key, listed, md5).await,
+            Self::Growing(listed) if listed.attributes.kind == Kind::File => {
+                let before = look_again(listed).await?;
+                write_back(before.path.to_path()).await?;
+                let staged = stage_start(user, key, &before, md5).await?;
+                let state = before.state(staged.content);
+                return Ok((staged, state));
+            }
+            Self::Local(listed) | Self::Growing(listed) => return stage_local(user, key, listed, md5).await,
             Self::Typed { path, .. } => {
                 let before = attributes_of(path);
                 if before.modified.is_some() {
                     write_back(path.clone()).await?;
                 }
                 let staged = user.stage_file(key, path, md5).await?;
-                ensure!(attributes_of(path) == before, CHANGED);
+                ensure!(attributes_of(path) == before, Changed);
                 (staged, before)
             }
             Self::Stream(open) => (user.stage(key, md5.watch(open())).await?, Attributes::bare(Kind::File)),
@@ -114,12 +126,7 @@ pub async fn upload(
 /// examined once more afterwards, to confirm that the bytes match the attributes, and were not read through a link
 /// that took the file's place.
 async fn stage_local(user: &User, key: &Key, listed: &LocalEntry, md5: &mut Md5) -> Result<(Staged, State)> {
-    let look = async || {
-        let path = listed.path.clone();
-        let entry = on_disk(move || LocalEntry::at(&path)).await;
-        let entry = entry.with_context(|| format!("cannot read {}", listed.path))?;
-        entry.filter(|entry| entry.attributes.kind == listed.attributes.kind).context(CHANGED)
-    };
+    let look = || look_again(listed);
     let (entry, staged) = match listed.attributes.kind {
         Kind::Folder => (listed.clone(), user.stage(key, tokio::io::empty()).await?),
         kind => {
@@ -131,12 +138,19 @@ async fn stage_local(user: &User, key: &Key, listed: &LocalEntry, md5: &mut Md5)
                     user.stage_file(key, &before.path.to_path(), md5).await?
                 }
             };
-            ensure!(look().await?.stamp == before.stamp, CHANGED);
+            ensure!(look().await?.stamp == before.stamp, Changed);
             (before, staged)
         }
     };
     let state = entry.state(staged.content);
     Ok((staged, state))
+}
+
+async fn look_again(listed: &LocalEntry) -> Result<LocalEntry> {
+    let path = listed.path.clone();
+    let entry = on_disk(move || LocalEntry::at(&path)).await;
+    let entry = entry.with_context(|| format!("cannot read {}", listed.path))?;
+    entry.filter(|entry| entry.attributes.kind == listed.attributes.kind).context(Changed)
 }
 
 /// The attributes of a regular file. A pipe or a device has none.

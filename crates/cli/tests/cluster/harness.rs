@@ -111,6 +111,11 @@ impl Cluster {
     /// `kill -9` of every process, and then a new demo on the same folder.
     pub fn crash_and_resume(&mut self) {
         self.kill_all();
+        self.resume();
+    }
+
+    /// A new demo on the same folder, once all the servers are killed.
+    pub fn resume(&mut self) {
         self.demo.signal(Signal::KILL);
         self.demo.0.wait().unwrap();
         self.demo = resume(self.folder());

@@ -2,6 +2,7 @@
 
 mod last_copy;
 mod three_way;
+mod watching;
 
 use std::fs;
 use std::io::{BufRead, BufReader};

@@ -13,5 +13,5 @@ pub use expect::{Expect, Fate};
 pub use kept::Kept;
 pub use links::{LinkRule, OutwardLink, UntrustedLink};
 pub use path::LocalPath;
-pub(crate) use spelling::respell;
+pub(crate) use spelling::{fold, respell};
 pub(crate) use walk::Disks;

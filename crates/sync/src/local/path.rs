@@ -123,6 +123,13 @@ impl LocalPath {
         reached.map_or_else(|| open_subfolder(folder, OsStr::new(".")), Ok)
     }
 
+    /// Whether the top's path still leads to the folder that this is anchored in, or both are missing.
+    pub(crate) fn is_in_place(&self) -> bool {
+        let anchored = self.open_top(false).ok().and_then(|top| rustix::fs::fstat(top).ok());
+        let named = rustix::fs::stat(Path::new(".").join(&self.top).join(".")).ok();
+        anchored.map(|it| (it.st_dev, it.st_ino)) == named.map(|it| (it.st_dev, it.st_ino))
+    }
+
     pub(super) fn open_folder(&self) -> Result<OwnedFd> {
         let (parent, name) = self.open_parent()?;
         open_subfolder(&parent, &name)

@@ -18,7 +18,7 @@ use crate::listing::split;
 use crate::{Entry, Listing, LocalEntry, LocalPath};
 
 /// One part of a name without its case, the form of its accents, and the dots and spaces at its end.
-pub(super) fn fold(part: &str) -> String {
+pub fn fold(part: &str) -> String {
     let part = Some(part.trim_end_matches(['.', ' '])).filter(|rest| !rest.is_empty()).unwrap_or(part);
     if part.is_ascii() {
         part.to_ascii_uppercase()

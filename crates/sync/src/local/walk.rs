@@ -1,7 +1,7 @@
 //! Lists a folder on this machine.
 
 use std::collections::BTreeMap;
-use std::ffi::OsStr;
+use std::ffi::{OsStr, OsString};
 use std::io;
 use std::os::fd::OwnedFd;
 use std::os::unix::ffi::{OsStrExt, OsStringExt};
@@ -10,13 +10,14 @@ use std::path::PathBuf;
 use anyhow::{Context, Result, ensure};
 use keel_client::{Draft, Error, Kind};
 use keel_proof::limits::PATH_BYTES;
-use rustix::fs::{Access, AtFlags, Dir, FileType, Stat};
+use rustix::fs::{Access, AtFlags, Dir, DirEntry, FileType, Stat};
 use rustix::io::Errno;
 
 use super::kept;
 use super::links::has_inward_form;
 use crate::entry::Special;
 use crate::listing::folders_above;
+use crate::scope::Scope;
 use crate::{Address, Entry, Excludes, Listing, LocalEntry, LocalPath, OutwardLink, Unstorable};
 
 /// The `statfs` types of tmpfs, ramfs and hugetlbfs.
@@ -57,6 +58,8 @@ struct Walk<'a> {
     in_keel: &'a Address,
     excludes: &'a Excludes,
     follows_links: bool,
+    scope: &'a Scope,
+    on_folder: &'a mut dyn FnMut(&str, &LocalPath),
 }
 
 impl Listing {
@@ -67,6 +70,18 @@ impl Listing {
         in_keel: &Address,
         excludes: &Excludes,
         follows_links: bool,
+    ) -> Result<Self> {
+        Self::of_local_part(path, in_keel, excludes, follows_links, &Scope::whole(), &mut |_, _| {})
+    }
+
+    /// As [`Self::of_local`], for a part of the folder. `on_folder` is called before each folder is read.
+    pub(crate) fn of_local_part(
+        path: &LocalPath,
+        in_keel: &Address,
+        excludes: &Excludes,
+        follows_links: bool,
+        scope: &Scope,
+        on_folder: &mut dyn FnMut(&str, &LocalPath),
     ) -> Result<Self> {
         let top = path.to_path();
         if !top.try_exists()? {
@@ -81,6 +96,8 @@ impl Listing {
             in_keel,
             excludes,
             follows_links,
+            scope,
+            on_folder,
         };
         let top = Folder { name: String::new(), path: path.clone(), disk: None, links: Vec::new() };
         walk.list(&top).with_context(|| format!("cannot list {path}"))?;
@@ -120,7 +137,11 @@ impl Walk<'_> {
     /// Adds a folder and the files and links in it, and notes its subfolders.
     fn list(&mut self, at: &Folder) -> Result<()> {
         let folder = at.path.open_folder()?;
-        let items: Vec<_> = Dir::read_from(&folder).and_then(Iterator::collect).map_err(io::Error::from)?;
+        (self.on_folder)(&at.name, &at.path);
+        let items = match self.scope.parts_in(&at.name) {
+            Some(parts) => parts_found(&folder, parts),
+            None => all_parts(&folder).map_err(io::Error::from)?,
+        };
         let stat = rustix::fs::fstat(&folder).map_err(io::Error::from)?;
         let known = at.disk.filter(|disk| disk.device == stat.st_dev);
         let disk = known.map_or_else(|| Disk::of(&folder, stat.st_dev), Ok)?;
@@ -128,14 +149,13 @@ impl Walk<'_> {
             self.listing.disks.0.insert(at.name.clone(), disk.id);
         }
         self.listing.entries.insert(at.name.clone(), Entry::Local(LocalEntry::of_stat(&at.path, &stat)?));
-        for item in &items {
-            let part = OsStr::from_bytes(rustix::fs::DirEntry::file_name(item).to_bytes());
+        for (part, kind) in &items {
             let text = part.to_string_lossy();
             if matches!(&*text, "." | "..") {
                 continue;
             }
             let (name, path) = (format!("{}{text}", at.name), at.path.join(part));
-            let kind = match item.file_type() {
+            let kind = match *kind {
                 FileType::Unknown => {
                     stat_in(&folder, part).map_or(FileType::Unknown, |it| FileType::from_raw_mode(it.st_mode))
                 }
@@ -172,7 +192,7 @@ impl Walk<'_> {
             let target = rustix::fs::readlinkat(folder, part, Vec::new()).map_err(io::Error::from)?;
             let link = OutwardLink {
                 path: entry.path.clone(),
-                target: std::ffi::OsString::from_vec(target.into_bytes()).into(),
+                target: OsString::from_vec(target.into_bytes()).into(),
             };
             if self.leads_out(at, &link) {
                 if self.follows_links {
@@ -247,6 +267,16 @@ impl Walk<'_> {
             may_hold_bytes: !why.is::<Special>(),
         });
     }
+}
+
+fn all_parts(folder: &OwnedFd) -> rustix::io::Result<Vec<(OsString, FileType)>> {
+    let part = |item: DirEntry| (OsStr::from_bytes(item.file_name().to_bytes()).into(), item.file_type());
+    Dir::read_from(folder)?.map(|item| item.map(part)).collect()
+}
+
+fn parts_found<'a>(folder: &OwnedFd, parts: impl Iterator<Item = &'a String>) -> Vec<(OsString, FileType)> {
+    let found = parts.filter(|part| stat_in(folder, part.as_ref()).err() != Some(Errno::NOENT));
+    found.map(|part| (part.into(), FileType::Unknown)).collect()
 }
 
 pub(super) fn stat_in(folder: &OwnedFd, name: &OsStr) -> rustix::io::Result<Stat> {

@@ -19,6 +19,11 @@ const OWNER_READ_WRITE: u32 = 0o600;
 const SET_GROUP: u32 = 0o2000;
 
 impl LocalPath {
+    pub(crate) fn open_to_read(&self) -> Result<File> {
+        let (folder, name) = self.open_parent()?;
+        Ok(open_file(&folder, &name)?)
+    }
+
     /// Opens the draft of a download to this path. Only its owner can read the draft until it gets its
     /// `attributes`. If those have no permissions, it later takes those of the file that it replaces, so a private
     /// file stays private.

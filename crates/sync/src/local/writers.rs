@@ -9,6 +9,7 @@ use std::os::unix::fs::PermissionsExt;
 use std::path::Path;
 
 use super::write::open_file;
+use crate::LocalPath;
 
 /// The `statfs` types of NFS, CIFS and SMB 2, which may refuse a lease on a file that nobody has open.
 const REMOTE: [u32; 3] = [0x6969, 0xff53_4d42, 0xfe53_4d42];
@@ -41,6 +42,13 @@ pub(super) fn find_writer(folder: &OwnedFd, name: &OsStr) -> Writer {
         return Writer::Unknown;
     }
     judge(&file, try_lease(&file))
+}
+
+impl LocalPath {
+    /// Whether the kernel says that no program has this file open to write.
+    pub(crate) fn is_closed(&self) -> bool {
+        self.open_parent().is_ok_and(|(folder, name)| hold_writers(&folder, &name).is_some())
+    }
 }
 
 fn judge(file: &File, lease: io::Result<()>) -> Writer {

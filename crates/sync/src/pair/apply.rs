@@ -11,11 +11,12 @@ use keel_proof::content::Content;
 use keel_proof::{Condition, Metadata};
 
 use super::judge::Action;
-use super::plan::{AT_ONCE, Plan, Removal, Subtrees, Update};
+use super::plan::{AT_ONCE, Plan, Removal, Update};
 use super::record::Agreed;
 use super::{Pair, Report, Step};
 use crate::listing::folders_above;
 use crate::local::Fate;
+use crate::scope::Subtrees;
 use crate::stored::is_in_history;
 use crate::{
     Conflict, Copied, Done, Entry, Expect, LinkRule, LocalChange, LocalPath, Remote, Source, Stored,
@@ -181,7 +182,10 @@ impl Applier<'_> {
             old.metadata.extend(source.attributes().to_labels());
             return Ok(Copied { source: source.state(content), ..save(Source::Keel(old)).await? });
         }
-        save(Source::of_entry(source).context("there is nothing to copy")?).await
+        match Source::of_entry(source).context("there is nothing to copy")? {
+            Source::Local(entry) if self.pair.is_watched => save(Source::Growing(entry)).await,
+            source => save(source).await,
+        }
     }
 
     async fn update_local(&self, Update { name, source, old, action }: Update) -> Result<Copied> {
@@ -189,6 +193,11 @@ impl Applier<'_> {
         let attributes = file.attributes();
         let path = self.local_path(&name, attributes.kind).with_context(|| file.address.to_string())?;
         let (Action::SetAttributes(content), Some(Entry::Local(old))) = (&action, &old) else {
+            if let Some(Entry::Local(old)) = old.clone().filter(|_| self.pair.is_watched) {
+                // Without the old bytes, the download only takes longer.
+                let size = file.content.size;
+                _ = on_disk(move || old.begin_draft_of_longer(size, attributes)).await;
+            }
             let left = if let Action::Copy(left) = action { left } else { None };
             return download(self.user(), file, path, self.expect(&name, old.as_ref(), left), &self.links)
                 .await;

@@ -4,15 +4,20 @@
 use std::collections::HashMap;
 
 use super::judge::Action;
-use super::plan::Plan;
+use super::plan::{Plan, Update};
 use super::record::Record;
 use crate::{Doubt, Entry};
 
 /// Fewer files than this are everyday work, even in a folder that has no more.
 const FEWEST: usize = 3;
 
-/// `files` is how many the destination has that a sync has copied.
-pub fn doubt(plan: &Plan, record: &Record, is_source_local: bool, files: usize) -> Option<Doubt> {
+/// `files` counts how many the destination has that a sync has copied.
+pub fn doubt(
+    plan: &Plan,
+    record: &Record,
+    is_source_local: bool,
+    files: impl Fn() -> usize,
+) -> Option<Doubt> {
     let removals = plan.obstacles.iter().chain(&plan.strays).filter(|removal| !removal.entry.is_folder());
     let was_elsewhere =
         |name: &&String| record.disk(name).is_some_and(|disk| plan.disks.of(name) != Some(disk));
@@ -28,12 +33,10 @@ pub fn doubt(plan: &Plan, record: &Record, is_source_local: bool, files: usize) 
     for update in
         plan.updates.iter().filter(|it| matches!(it.action, Action::Copy(_)) && !it.source.is_folder())
     {
-        let Some(old) = &update.old else {
+        if update.old.is_none() {
             *arrivals.entry(looks(&update.source)).or_default() += 1;
-            continue;
-        };
-        let times = update.source.attributes().modified.zip(old.attributes().modified);
-        dated_back += usize::from(times.is_some_and(|(new, old)| new < old));
+        }
+        dated_back += usize::from(is_dated_back(update));
     }
     let mut was_moved = |name: &str, entry: &Entry| {
         // The destination's time may be that of its copy.
@@ -43,5 +46,12 @@ pub fn doubt(plan: &Plan, record: &Record, is_source_local: bool, files: usize) 
     };
     let deleted = removals.filter(|removal| !was_moved(&removal.name, &removal.entry)).count();
     let undone = deleted + dated_back;
-    (undone >= FEWEST && 2 * undone > files).then_some(Doubt::Most { deleted, dated_back, files })
+    let files = (undone >= FEWEST).then(files)?;
+    (2 * undone > files).then_some(Doubt::Most { deleted, dated_back, files })
+}
+
+/// Whether this replaces a file's bytes with those of an earlier date.
+pub fn is_dated_back(Update { source, old, action, .. }: &Update) -> bool {
+    let times = source.attributes().modified.zip(old.as_ref().and_then(|old| old.attributes().modified));
+    matches!(action, Action::Copy(_)) && !source.is_folder() && times.is_some_and(|(new, old)| new < old)
 }

@@ -43,6 +43,7 @@ pub struct Judge<'a> {
     pub respects_deletes: bool,
     /// The spellings under which the record may know some names.
     pub respelt: BTreeMap<String, String>,
+    pub is_watched: bool,
     pub keeps_history: OnceCell<bool>,
 }
 
@@ -82,6 +83,9 @@ impl Judge<'_> {
             let era = self.era_with_bytes(old, last).await?;
             return Ok(era.map_or(Action::Copy(None), |_| Action::SetAttributes(content)));
         }
+        if self.only_extends(source, old, last).await? {
+            return Ok(Action::Copy(None));
+        }
         self.protect(last.is_none(), Conflict::Unseen)?;
         if let Some(last) = last.filter(|last| is_from_before(source, &last.source)) {
             self.protect(!self.was_only_later(name, &last.source).await?, Conflict::Dropped)?;
@@ -91,6 +95,18 @@ impl Judge<'_> {
         self.protect(left.is_none() && !was_dropped, Conflict::Changed)?;
         self.require_history(old).await?;
         Ok(Action::Copy(left))
+    }
+
+    /// Whether a watched file begins with all of a version in Keel that is longer than the recorded one. That is a save
+    /// of the growing file whose answer was lost, and to replace it loses no byte.
+    async fn only_extends(&self, source: &Entry, old: &Entry, last: Option<Agreed>) -> Result<bool> {
+        let (Entry::Local(local), Entry::Keel(file)) = (source, old) else { return Ok(false) };
+        let recorded = last.map(|last| last.destination.content.size);
+        Ok(self.is_watched
+            && [source, old].iter().all(|entry| entry.attributes().kind == Kind::File)
+            && Some(old.size()) > recorded
+            && old.size() < source.size()
+            && self.user.begins_file(&file.key, file.content, &local.path.to_path()).await?)
     }
 
     /// Whether a name that only the destination has may be deleted. Returns its content, if that is what the last sync

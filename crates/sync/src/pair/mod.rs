@@ -11,6 +11,7 @@ mod doubt;
 mod judge;
 mod plan;
 mod record;
+mod watch;
 
 use std::cell::RefCell;
 use std::path::PathBuf;
@@ -23,6 +24,7 @@ use apply::Applier;
 use judge::Action;
 pub use plan::{Change, Plan};
 use record::Record;
+pub use watch::{Round, Watch};
 
 /// How often the record is written. A sync that is killed forgets at most the copies of one such period.
 const FLUSH_EVERY: Duration = Duration::from_secs(1);
@@ -63,6 +65,8 @@ pub struct Pair<'a> {
     top: Option<LocalPath>,
     options: Options,
     record: RefCell<Record>,
+    /// Whether a [`Watch`] has it, so that its files may be growing.
+    is_watched: bool,
 }
 
 /// What a sync did.
@@ -105,7 +109,7 @@ impl<'a> Pair<'a> {
             (Side::Local(top), _) | (_, Side::Local(top)) => Some(LocalPath::anchored(top)?),
             _ => None,
         };
-        Ok(Self { session, source, destination, top, options, record })
+        Ok(Self { session, source, destination, top, options, record, is_watched: false })
     }
 
     /// Carries out the latest plan, unless it has a doubt. `on_job` is called as each of [`Plan::sizes`] ends.

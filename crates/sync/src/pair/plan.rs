@@ -7,12 +7,13 @@ use futures_util::{StreamExt, stream};
 use keel_client::{Draft, Error, printable};
 use keel_proof::content::Content;
 
-use super::doubt::doubt;
+use super::doubt::{doubt, is_dated_back};
 use super::judge::{Action, Judge};
 use super::record::Record;
 use super::{Options, Pair, Side};
 use crate::listing::{folders_above, split};
 use crate::local::Disks;
+use crate::scope::{Scope, Subtrees};
 use crate::{Conflict, Doubt, Entry, Exclusions, Listing, LocalPath, OutwardLink, Unstorable};
 
 pub const AT_ONCE: usize = 64;
@@ -71,18 +72,25 @@ pub struct Removal {
     pub left: Option<Content>,
 }
 
-/// A set of names, each of which stands for a file, or for a folder with all that it holds.
-#[derive(Default)]
-pub struct Subtrees(BTreeSet<String>);
-
 impl Pair<'_> {
     /// Lists both sides, and decides on each name. It changes neither side.
-    #[expect(clippy::await_holding_refcell_ref, reason = "nothing else can use the pair meanwhile")]
     pub async fn plan(&mut self) -> Result<Plan> {
-        let (options, record) = (&self.options, &*self.record.borrow());
         let (source, destination) = tokio::join!(self.list(&self.source), self.list(&self.destination));
         // A source that is missing is an error, never a reason to delete everything.
-        let (mut source, mut destination) = (source?, if_found(destination)?);
+        let (source, destination) = (source?, if_found(destination)?);
+        self.plan_of(source, destination, &Scope::whole(), &[]).await
+    }
+
+    /// Decides on each name in two listings of `scope`, but for the `unready` ones.
+    #[expect(clippy::await_holding_refcell_ref, reason = "nothing else can use the pair meanwhile")]
+    pub(super) async fn plan_of(
+        &mut self,
+        mut source: Listing,
+        mut destination: Option<Listing>,
+        scope: &Scope,
+        unready: &[String],
+    ) -> Result<Plan> {
+        let (options, record) = (&self.options, &*self.record.borrow());
         let mut plan = Plan::default();
         let respelt = match (&self.top, &self.source, &mut destination) {
             (Some(top), Side::Local(_), Some(in_keel)) => source.respell(top, in_keel),
@@ -97,17 +105,21 @@ impl Pair<'_> {
             destination: self.destination.remote(),
             respects_deletes: destination.is_some(),
             respelt,
+            is_watched: self.is_watched,
             keeps_history: Default::default(),
         };
         // A destination that is missing altogether is filled from scratch.
         plan.forgotten = match &destination {
-            Some(destination) => on_neither_side(&judge, &source, destination),
+            Some(destination) => on_neither_side(&judge, scope, &source, destination),
             None => record.names().cloned().collect(),
         };
         let mut destination = destination.unwrap_or_else(|| Listing {
             disks: self.top.as_ref().map(Disks::of_missing).unwrap_or_default(),
             ..Listing::default()
         });
+        for listing in [&mut source, &mut destination] {
+            unready.iter().for_each(|name| _ = listing.entries.remove(name));
+        }
         plan.take_findings(&mut source, &mut destination, judge.source.is_none());
         leave_top_alone(&self.destination, &mut source, &mut destination);
         if let Some(top) = self.top.as_ref().filter(|_| judge.destination.is_none()) {
@@ -116,7 +128,9 @@ impl Pair<'_> {
             plan.keep_one_kind(&mut source, &destination);
         }
         let is_copied = |(name, entry): &(&String, &Entry)| !entry.is_folder() && record.get(name).is_some();
-        let files = destination.entries.iter().filter(is_copied).count();
+        let listed = destination.entries.iter().filter(is_copied).count();
+        let is_file = |name: &&String| !name.is_empty() && !name.ends_with('/');
+        let files = || if scope.is_whole() { listed } else { record.names().filter(is_file).count() };
         plan.compare(&judge, source, destination).await;
         plan.is_idle = plan.finds_nothing_to_do(record);
         plan.is_unconditional = options.force && !plan.is_idle && judge.may_replace_in_keel().await?;
@@ -293,6 +307,17 @@ impl Plan {
         self.errors.push(Conflict::DeletesHeld.into());
     }
 
+    /// Takes out of the plan what its doubt is about, so that the rest can go ahead.
+    pub(super) fn hold_what_is_doubted(&mut self) {
+        let Some(doubt) = self.doubt.take() else { return };
+        self.errors.retain(|error| !matches!(error.downcast_ref(), Some(Conflict::Doubtful(_))));
+        let errors = self.errors.len();
+        self.hold_deletes();
+        self.errors.truncate(errors);
+        self.updates.retain(|update| !is_dated_back(update));
+        self.errors.push(Conflict::HeldInDoubt(doubt).into());
+    }
+
     fn add_abandoned_drafts(&mut self, drafts: Vec<(String, LocalPath)>) {
         let copies = self.updates.iter().filter(|update| matches!(update.action, Action::Copy(_)));
         let resumed: BTreeSet<_> = copies.map(|update| draft_name(&update.name)).collect();
@@ -333,19 +358,8 @@ impl Update {
     }
 }
 
-impl Subtrees {
-    pub fn insert(&mut self, name: &str) {
-        self.0.insert(name.trim_end_matches('/').into());
-    }
-
-    pub fn hold(&self, name: &str) -> bool {
-        !self.0.is_empty()
-            && folders_above(name).chain([name]).any(|name| self.0.contains(name.trim_end_matches('/')))
-    }
-}
-
 /// `None` if the folder is missing.
-fn if_found(listed: Result<Listing>) -> Result<Option<Listing>> {
+pub fn if_found<T>(listed: Result<T>) -> Result<Option<T>> {
     match listed {
         Err(error) if matches!(error.downcast_ref(), Some(Error::NotFound(_))) => Ok(None),
         listed => listed.map(Some),
@@ -373,7 +387,7 @@ fn forbids_deletes(error: &anyhow::Error) -> bool {
     }
 }
 
-fn on_neither_side(judge: &Judge, source: &Listing, destination: &Listing) -> Vec<String> {
+fn on_neither_side(judge: &Judge, scope: &Scope, source: &Listing, destination: &Listing) -> Vec<String> {
     // A name that the disk spells in another way is needed until the two sides agree under the new one.
     let needed = judge.respelt.iter().filter(|(name, _)| judge.record.get(name).is_none());
     let needed = BTreeSet::from_iter(needed.map(|(_, spelling)| spelling));
@@ -382,7 +396,7 @@ fn on_neither_side(judge: &Judge, source: &Listing, destination: &Listing) -> Ve
     };
     judge
         .record
-        .names()
+        .names_in(scope)
         .filter(|name| !is_listed(name) && !judge.options.excludes.cover(name))
         .cloned()
         .collect()

@@ -30,6 +30,7 @@ pub fn pack(tree: &Path, work: &Path, out: &Path) -> Result<()> {
         SERVER_UNIT.replace(" {name}", "").replace("{folder}", "/var/lib/keel"),
     )?;
     write(&units.join("keel-gateway@.service"), source("keel-gateway@.service")?)?;
+    write(&units.with_file_name("user").join("keel-sync@.service"), source("keel-sync@.service")?)?;
     for gateway in ["s3", "web"] {
         write(&work.join(format!("etc/keel/{gateway}.conf")), source(&format!("{gateway}.conf"))?)?;
     }

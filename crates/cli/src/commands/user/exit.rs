@@ -51,6 +51,10 @@ pub fn is_unavailable(error: &anyhow::Error) -> bool {
     class(error) == Some(Class::Unavailable)
 }
 
+pub fn is_unverified(error: &anyhow::Error) -> bool {
+    class(error) == Some(Class::Unverified)
+}
+
 pub fn is_conflict(error: &anyhow::Error) -> bool {
     class(error) == Some(Class::Conflict)
 }

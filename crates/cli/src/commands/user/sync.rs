@@ -1,9 +1,11 @@
 //! `keel sync`: the options and the words for [`keel_sync::Pair`].
 
+mod watching;
+
 use std::time::Duration;
 
 use anyhow::Result;
-use keel_sync::{Change, Kept, Options, Pair, Plan, Report, Side};
+use keel_sync::{Change, Kept, Options, Pair, Plan, Report, Side, Watch};
 use serde_json::json;
 
 use super::address::{Place, When};
@@ -29,7 +31,8 @@ local folder.
 Examples:
   keel sync results keel://demo/results
   keel sync keel://demo/results results
-  keel sync --delete --dry-run --exclude '*.tmp' --exclude .git . keel://demo/code"
+  keel sync --delete --dry-run --exclude '*.tmp' --exclude .git . keel://demo/code
+  keel sync --watch /data/scope keel://demo/scope"
 )]
 pub struct Args {
     /// A local folder, or keel://project/folder.
@@ -60,6 +63,16 @@ pub struct Args {
     /// Read every local file, even if the file system says that it has not changed.
     #[arg(short, long)]
     checksum: bool,
+    /// Go on until stopped, and carry over each change at the source.
+    #[arg(short, long, conflicts_with = "dry_run")]
+    watch: bool,
+    /// Save a local file that stays open this often, and no file more often.
+    #[arg(long, value_name = "TIME", default_value = "5s", value_parser = period, requires = "watch")]
+    every: Duration,
+    /// Compare all the files this often, to find what was written through NFS or mmap [default: from 1 minute to 1
+    /// hour, by the folder's size].
+    #[arg(long, value_name = "TIME", value_parser = period, requires = "watch")]
+    scan_every: Option<Duration>,
     #[command(flatten)]
     consent: Consent,
 }
@@ -75,6 +88,10 @@ pub async fn run(user_ctx: &UserCtx, args: &Args) -> Result<()> {
         if let Place::Keel(folder) = place {
             user_ctx.remote(folder).await?;
         }
+    }
+    if args.watch {
+        let watch = Watch::begin(pair, args.every, args.scan_every).await?;
+        return watching::run(user_ctx, watch, &options.excludes, is_upload).await;
     }
     let mut plan = pair.plan().await?;
     user_ctx.remember()?;
@@ -122,6 +139,13 @@ async fn sides(user_ctx: &UserCtx, args: &Args) -> Result<(Side, Side)> {
     let mut source = args.source.clone();
     args.when.put_into(source.in_keel())?;
     let (from, to) = match (&source, &args.destination) {
+        (Place::Keel(from), _) if args.watch && from.is_earlier() => {
+            return usage(format!("{from} never changes, so it cannot be watched"));
+        }
+        (Place::Local(from), Place::Keel(_)) if args.watch && !from.is_dir() => {
+            let why = format!("{}: there is no such local folder", from.display());
+            return Err(keel_client::Error::NotFound(why).into());
+        }
         (Place::Keel(from), Place::Keel(to)) if from.overlaps(to) => {
             return usage("neither folder may be inside the other");
         }
@@ -169,4 +193,10 @@ fn tell_kept(user_ctx: &UserCtx, Kept { path, files, bytes, .. }: &Kept) {
 /// As for a project's retention, a unit that people read in two ways is refused.
 fn age(text: &str) -> Result<Duration, String> {
     typed::retention(text).map(|limit| limit.0.map_or(Duration::MAX, Duration::from_secs))
+}
+
+fn period(text: &str) -> Result<Duration, String> {
+    Some(typed::wait(text)?)
+        .filter(|period| (0.1..=86_400.0).contains(&period.as_secs_f64()))
+        .ok_or_else(|| "give a time from 0.1s to 24h".into())
 }

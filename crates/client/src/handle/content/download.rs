@@ -80,8 +80,14 @@ impl User {
             let bytes = tokio::fs::read(path).await.map_err(failed())?;
             Ok(is_chunk(&mut self.past_encoders(key.project), bytes.into(), content.root))
         } else {
-            Ok(self.sound_length(key, content, &File::open(path).map_err(failed())?).await? == content.size)
+            self.begins_file(key, content, path).await
         }
+    }
+
+    /// Whether a local file begins with this content.
+    pub async fn begins_file(&self, key: &Key, content: Content, path: &Path) -> Result<bool, Error> {
+        let file = File::open(path).map_err(Error::io(format!("cannot read {}", path.display())))?;
+        Ok(self.sound_length(key, content, &file).await? == content.size)
     }
 
     /// Whether the servers keep every chunk of `content`, which was read from this version.

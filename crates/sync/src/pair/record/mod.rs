@@ -17,6 +17,7 @@ use keel_proof::{Hash, encode};
 use super::Side;
 use crate::listing::split;
 use crate::local::Disks;
+use crate::scope::Scope;
 use crate::{State, on_disk};
 
 mod unmarked;
@@ -28,6 +29,9 @@ const NAME_DOMAIN: &str = "sync record 2";
 /// A record begins with `MARK`, and then the number of its format and a line feed.
 const MARK: &[u8] = b"keel sync record ";
 const FORMAT: &[u8] = b"3\n";
+
+/// How many outdated changes a small record may gather before a running sync writes it anew.
+const SPARE_CHANGES: usize = 1000;
 
 const MACHINE_ID: &str = "/etc/machine-id";
 /// The `statfs` types of ext2 to ext4, XFS, Btrfs, ZFS, F2FS, tmpfs and overlayfs. Any other may be shared between
@@ -64,6 +68,8 @@ pub struct Record {
     pub disks: Disks,
     written: Changes,
     unwritten: Changes,
+    /// How many changes the file has, outdated ones too.
+    count: usize,
     /// Whether the file is missing, has a damaged end, or is mostly outdated.
     needs_rewrite: bool,
 }
@@ -110,6 +116,7 @@ impl Record {
             local_destination,
             disks: Disks::default(),
             needs_rewrite: marked.is_none() || !rest.is_empty() || count > 2 * written.len(),
+            count,
             written,
             unwritten: Changes::new(),
         })
@@ -131,6 +138,10 @@ impl Record {
 
     pub fn names(&self) -> impl Iterator<Item = &String> {
         self.written.iter().filter(|(_, noted)| noted.is_some()).map(|(name, _)| name)
+    }
+
+    pub fn names_in(&self, scope: &Scope) -> impl Iterator<Item = &String> {
+        scope.select(&self.written).into_iter().filter(|(_, noted)| noted.is_some()).map(|(name, _)| name)
     }
 
     /// Notes what the two sides now hold under this name. `None` forgets the name.
@@ -164,6 +175,8 @@ impl Record {
         self.written.extend(self.unwritten.clone());
         // After a write that fails part way, nothing may be appended.
         if std::mem::replace(&mut self.needs_rewrite, true) {
+            self.written.retain(|_, noted| noted.is_some());
+            self.count = self.written.len();
             let draft = self.path.with_extension("new");
             let mut file = File::create(&draft)?;
             file.write_all(&[MARK, FORMAT].concat())?;
@@ -172,8 +185,11 @@ impl Record {
             File::open(self.path.with_file_name(""))?.sync_all()?;
         } else if !self.unwritten.is_empty() {
             append(File::options().append(true).open(&self.path)?, &self.unwritten)?;
+            self.count += self.unwritten.len();
+            let forgotten = self.unwritten.iter().filter(|(_, noted)| noted.is_none());
+            forgotten.for_each(|(name, _)| _ = self.written.remove(name));
         }
-        self.needs_rewrite = false;
+        self.needs_rewrite = self.count > 2 * self.written.len() + SPARE_CHANGES;
         self.unwritten = Changes::default();
         Ok(())
     }
@@ -273,6 +289,24 @@ mod tests {
         };
         // A tmpfs, and a file system that is not known to be local.
         assert_eq!(["/dev/shm/not/made/yet", "/proc"].map(differs), [true, false]);
+    }
+
+    #[test]
+    fn a_record_that_stays_open_does_not_grow_with_names_that_come_and_go() {
+        let folder = tempfile::tempdir().unwrap();
+        let (path, mut sizes) = (folder.path().join("record"), Vec::new());
+        let mut record = load(&path, false).unwrap();
+        record.note("stays", agreed(b"here", b"there"));
+        for round in 0..12 {
+            for agreed in [agreed(b"here", b"there"), None] {
+                (0..SPARE_CHANGES / 4).for_each(|index| record.note(&format!("{round:02}/{index}"), agreed));
+                record.flush().unwrap();
+                sizes.push(fs::metadata(&path).unwrap().len());
+            }
+        }
+        assert!(sizes[12..].iter().max() <= sizes[..12].iter().max());
+        assert_eq!(record.written.len(), 1);
+        assert_eq!(Vec::from_iter(load(&path, false).unwrap().names()), ["stays"]);
     }
 
     #[test]

@@ -1,0 +1,219 @@
+//! `keel sync --watch`. Scans are a day apart, so that only notices and the feed can carry a change.
+
+use std::fs::{self, File};
+use std::io::Write;
+use std::os::unix::fs::FileExt;
+use std::sync::atomic::{AtomicBool, Ordering};
+
+use rustix::process::Signal;
+
+use super::{CHANGED, noise, text};
+use crate::harness::{Cluster, Process, eventually, succeeds};
+use crate::projects::Shell;
+
+/// Starts a watch, whose standard error goes to the file `log`, and waits for its first round.
+fn watch(shell: &Shell, log: &str, arguments: &str) -> Process {
+    let mut command = shell.command(&format!("sync --watch --scan-every 24h {arguments}"));
+    let [out, log_file] =
+        [format!("{log}.out"), log.into()].map(|name| File::create(shell.path(&name)).unwrap());
+    let watch = Process(command.stdout(out).stderr(log_file).spawn().unwrap());
+    says(shell, log, "watching for changes");
+    watch
+}
+
+#[track_caller]
+fn says(shell: &Shell, log: &str, words: &str) {
+    eventually(&format!("the watch says {words:?}"), || text(shell, log).contains(words));
+}
+
+fn stop(mut watch: Process) -> Option<i32> {
+    watch.signal(Signal::TERM);
+    watch.0.wait().unwrap().code()
+}
+
+fn in_keel(shell: &Shell, name: &str) -> Option<Vec<u8>> {
+    let output = shell.command(&format!("cat keel://demo/{name}")).output().unwrap();
+    output.status.success().then_some(output.stdout)
+}
+
+/// Returns once the watch of `a` has made a round that began after this call.
+fn pass_a_round(shell: &Shell, name: &str) {
+    shell.write(&format!("a/{name}"), "");
+    eventually("a new file is saved", || in_keel(shell, &format!("d/{name}")).is_some());
+}
+
+#[test]
+fn every_kind_of_change_goes_up_and_comes_down_elsewhere() {
+    let cluster = Cluster::start();
+    let shell = Shell::new(&cluster);
+    shell.script("mkdir -p a/old; for n in $(seq 12); do echo $n > a/old/$n; done");
+    let up = watch(&shell, "up", "--every 0.2 --delete --exclude *.tmp a keel://demo/d");
+    let down = watch(&shell, "down", "--delete keel://demo/d b");
+    let state = |top| {
+        shell.script(&format!(
+            "cd {top}; find . -mindepth 1 ! -name '*.tmp' -printf '%p %y %m %l\\n' | sort; grep -r --exclude '*.tmp' '' . | sort"
+        ))
+    };
+    for change in [
+        "echo new > old/new; echo no > old/x.tmp",
+        "mkdir -p x/y/z empty; echo deep > x/y/z/file",
+        "echo more >> x/y/z/file; chmod 600 old/1; chmod 700 x; ln -s old/2 link",
+        "mv x moved; echo after > moved/y/z/file",
+        "mkdir x; echo again > x/file; echo later > moved/y/other",
+        "rm -r moved; echo file > moved",
+        "rm old/3; mkdir old/3; echo inside > old/3/file; rmdir empty",
+        "mv old Old; echo saved > swap; mv swap Old/4",
+    ] {
+        shell.script(&format!("cd a; {change}"));
+        let wanted = state("a");
+        eventually(&format!("`{change}` has arrived"), || state("b") == wanted);
+    }
+    assert_eq!([stop(up), stop(down)], [Some(0); 2], "{}{}", text(&shell, "up"), text(&shell, "down"));
+    assert_eq!(shell.read("b/Old/x.tmp"), None);
+    assert!(shell.run("sync --delete --exclude *.tmp a keel://demo/d").contains("nothing to do"));
+}
+
+#[test]
+fn each_version_of_a_file_that_is_being_written_is_a_state_that_it_had() {
+    let cluster = Cluster::start();
+    let (shell, is_done) = (Shell::new(&cluster), AtomicBool::new(false));
+    shell.write("a/grows", noise(1, 3));
+    shell.write("a/turns", vec![0; 3_000_000]);
+    let up = watch(&shell, "up", "--every 0.2 a keel://demo/d");
+    let down = watch(&shell, "down", "keel://demo/d b");
+    let mut grows = File::options().append(true).open(shell.path("a/grows")).unwrap();
+    let turns = File::options().write(true).open(shell.path("a/turns")).unwrap();
+    let versions = |name| shell.json(&format!("log keel://demo/d/{name}"), "version");
+    std::thread::scope(|scope| {
+        scope.spawn(|| {
+            // In every state of `turns`, its start has the count that its end has, or the next.
+            for count in (1..150_000u64).take_while(|_| !is_done.load(Ordering::Relaxed)) {
+                grows.write_all(&count.to_le_bytes()).unwrap();
+                [0, 2_999_992].iter().for_each(|at| turns.write_all_at(&count.to_le_bytes(), *at).unwrap());
+                std::thread::sleep(std::time::Duration::from_millis(1));
+            }
+        });
+        eventually("the open file has five versions", || versions("grows").len() >= 5);
+        is_done.store(true, Ordering::Relaxed);
+    });
+    // The files are still open, and a stop saves them too.
+    assert_eq!([stop(up), stop(down)], [Some(0); 2], "{}{}", text(&shell, "up"), text(&shell, "down"));
+    shell.script("diff -r a b");
+    let read =
+        |name, version| shell.command(&format!("cat --version {version} keel://demo/d/{name}")).output();
+    for bytes in versions("grows").into_iter().map(|version| read("grows", version).unwrap().stdout) {
+        assert!(bytes.len() >= 3_000_000 && shell.read("a/grows").unwrap().starts_with(&bytes));
+    }
+    for bytes in versions("turns").into_iter().map(|version| read("turns", version).unwrap().stdout) {
+        let [start, end] = [0, 2_999_992].map(|at| u64::from_le_bytes(bytes[at..at + 8].try_into().unwrap()));
+        assert!(start == end || start == end + 1, "a version mixes the states {start} and {end}");
+    }
+}
+
+#[test]
+fn a_file_waits_for_its_close_and_the_lag_is_told() {
+    let cluster = Cluster::start();
+    let shell = Shell::new(&cluster);
+    shell.write("a/first", "");
+    let _up = watch(&shell, "up", "--json --every 1h a keel://demo/d");
+    let mut half = File::create(shell.path("a/half.csv")).unwrap();
+    half.write_all(b"a,b\n1,").unwrap();
+    pass_a_round(&shell, "second");
+    says(&shell, "up.out", r#""waiting":1"#);
+    assert_eq!(in_keel(&shell, "d/half.csv"), None);
+    half.write_all(b"2\n").unwrap();
+    drop(half);
+    eventually("the closed file is saved", || in_keel(&shell, "d/half.csv").is_some());
+    assert_eq!(shell.json("log keel://demo/d/half.csv", "size"), [8]);
+}
+
+#[test]
+fn a_conflict_or_a_doubt_holds_back_only_its_own_files() {
+    let cluster = Cluster::start();
+    let shell = Shell::new(&cluster);
+    shell.script("mkdir -p a/most; for n in $(seq 9); do echo $n > a/most/$n; done; echo mine > a/paper");
+    let _up = watch(&shell, "up", "--every 0.2 --delete a keel://demo/d");
+    shell.script("echo colleague | keel cp - keel://demo/d/paper; echo mine, and longer > a/paper");
+    says(&shell, "up", CHANGED);
+    shell.script("mv a/most away");
+    says(&shell, "up", "some changes are held back");
+    pass_a_round(&shell, "new");
+    assert_eq!(shell.run("cat keel://demo/d/paper keel://demo/d/most/9"), "colleague\n9\n");
+}
+
+#[test]
+fn a_download_keeps_local_work_and_stays_in_its_folder() {
+    let cluster = Cluster::start();
+    let shell = Shell::new(&cluster);
+    shell.script("echo one | keel cp - keel://demo/d/paper; echo safe > outside");
+    let _down = watch(&shell, "down", "--delete keel://demo/d b");
+    shell.script("echo work > b/paper; echo two | keel cp - keel://demo/d/paper");
+    says(&shell, "down", CHANGED);
+    let _forced = watch(&shell, "forced", "--delete --force --discard keel://demo/d c");
+    shell.script("echo evil | keel cp --yes - keel://demo/d/../outside");
+    says(&shell, "forced", "not safe as a local path");
+    shell.script("keel rm keel://demo/d/../outside; echo | keel cp - keel://demo/d/last");
+    eventually("the last file has come", || shell.read("b/last").and(shell.read("c/last")).is_some());
+    assert_eq!([text(&shell, "b/paper"), text(&shell, "outside")], ["work\n", "safe\n"]);
+}
+
+#[test]
+fn a_save_of_a_growing_file_that_the_record_missed_is_no_conflict_but_a_cut_is() {
+    let cluster = Cluster::start();
+    let shell = Shell::new(&cluster);
+    shell.script("mkdir a; printf 12 | tee a/log > a/cut; keel sync a keel://demo/d");
+    shell.script("printf 123 | keel cp - keel://demo/d/log; printf 1 | keel cp - keel://demo/d/cut");
+    shell.script("printf 34 | tee -a a/log >> a/cut");
+    let _up = watch(&shell, "up", "a keel://demo/d");
+    says(&shell, "up", &format!("cut: {CHANGED}"));
+    assert_eq!(shell.run("cat keel://demo/d/log keel://demo/d/cut"), "12341");
+}
+
+#[test]
+fn a_watch_rides_out_an_outage_and_a_split() {
+    let mut cluster = Cluster::start();
+    let folder = tempfile::tempdir().unwrap();
+    let (path, said) =
+        (|name| folder.path().join(name), |name| fs::read_to_string(folder.path().join(name)).unwrap());
+    fs::create_dir(path("a")).unwrap();
+    fs::write(path("a/before"), "1").unwrap();
+    let watches = [("up", "a", "keel://demo/d"), ("down", "keel://demo/d", "b")].map(|(log, from, to)| {
+        let mut command = cluster.keel(&["sync", "--watch", "--scan-every", "24h", from, to]);
+        command
+            .current_dir(&folder)
+            .stdout(std::process::Stdio::null())
+            .stderr(File::create(path(log)).unwrap());
+        let watch = Process(command.spawn().unwrap());
+        eventually("the watch has begun", || said(log).contains("watching"));
+        watch
+    });
+    cluster.kill_all();
+    fs::write(path("a/during"), "2").unwrap();
+    eventually("both have met the outage", || {
+        ["up", "down"].iter().all(|log| said(log).contains("still trying"))
+    });
+    cluster.resume();
+    eventually("both have seen its end", || {
+        ["up", "down"].iter().all(|log| said(log).contains("answer again"))
+    });
+    succeeds(&mut cluster.keel(&["admin", "split", "--at", "demo/d/m", "--yes"]));
+    fs::write(path("a/then"), "3").unwrap();
+    eventually("all have come", || ["b/before", "b/during", "b/then"].iter().all(|name| path(name).exists()));
+    assert_eq!(watches.map(stop), [Some(0); 2]);
+}
+
+#[test]
+fn a_watch_ends_when_its_folder_is_replaced_and_refuses_what_cannot_change() {
+    let cluster = Cluster::start();
+    let shell = Shell::new(&cluster);
+    shell.fails("sync --watch a keel://demo/d", 3, "no such local folder");
+    shell.write("a/only", "copy");
+    let mut up = watch(&shell, "up", "--delete a keel://demo/d");
+    shell.script("mv a away; mkdir a");
+    assert_eq!(up.0.wait().unwrap().code(), Some(1));
+    says(&shell, "up", "has been moved, removed or replaced");
+    assert_eq!(shell.run("cat keel://demo/d/only"), "copy");
+    shell.fails("sync --watch keel://demo@last/d b", 2, "never changes");
+    shell.fails("sync --watch --every 0 a keel://demo/d", 2, "from 0.1s to 24h");
+    shell.fails("sync --every 5s a keel://demo/d", 2, "--watch");
+}

@@ -1,0 +1,253 @@
+//! A sync that goes on. Each *round* is an ordinary sync of the names that have changed at the source, by the same
+//! rules. A *scan* is a round of all names, which finds what no notice told of.
+
+mod followed;
+mod notices;
+mod schedule;
+mod view;
+
+use std::time::{Duration, Instant};
+
+use anyhow::{Result, anyhow, ensure};
+use keel_client::{Kind, is_plain_path};
+
+use super::{Pair, Plan, Report};
+use crate::scope::Scope;
+use crate::upload::Changed;
+use crate::{Entry, Exclusions, Listing, LocalEntry, OutwardLink};
+use schedule::{Event, Names, Schedule, next_try};
+use view::{View, list_both};
+
+/// How often the kernel's notices are read.
+const LOOK_EVERY: Duration = Duration::from_millis(100);
+
+/// By default, scans are this many times as far apart as one takes, within the two bounds.
+const SCANS_APART: u32 = 300;
+const LEAST_BETWEEN_SCANS: Duration = Duration::from_secs(60);
+const MOST_BETWEEN_SCANS: Duration = Duration::from_secs(3600);
+
+pub struct Watch<'a> {
+    pair: Pair<'a>,
+    changes: Changes,
+    destination: View,
+    scan_every: Option<Duration>,
+}
+
+/// The source, and what is known to have changed there.
+struct Changes {
+    source: View,
+    schedule: Schedule,
+    next_scan: Instant,
+    /// Since when changes may be waiting that only a scan can find.
+    blind_since: Option<Instant>,
+}
+
+/// What a round did and found.
+#[derive(Default)]
+pub struct Round {
+    pub report: Report,
+    pub is_scan: bool,
+    /// Whether its one error is that of the whole round, and not of some file.
+    pub has_failed: bool,
+    /// How long its oldest change had waited when the round ended.
+    pub lag: Duration,
+    pub excluded: Exclusions,
+    pub outward_links: Vec<OutwardLink>,
+}
+
+impl<'a> Watch<'a> {
+    /// A local file that stays open is saved `every` so often, and none more often than that.
+    pub async fn begin(mut pair: Pair<'a>, every: Duration, scan_every: Option<Duration>) -> Result<Self> {
+        let (source, destination) = tokio::try_join!(
+            View::begin(&pair, &pair.source, true),
+            View::begin(&pair, &pair.destination, false)
+        )?;
+        pair.is_watched = true;
+        let now = Instant::now();
+        let changes =
+            Changes { source, schedule: Schedule::new(every), next_scan: now, blind_since: Some(now) };
+        Ok(Self { pair, changes, destination, scan_every })
+    }
+
+    /// Returns once a round is due. It may be dropped, or called again after an error, with nothing lost.
+    pub async fn wait(&mut self) -> Result<()> {
+        loop {
+            // A round follows an outage even if nothing has changed, which tells the caller that it is over.
+            let looked = self.changes.look().await;
+            looked
+                .inspect_err(|_| self.changes.schedule.note(String::new(), Event::Touched, Instant::now()))?;
+            if let Some(top) = &self.pair.top {
+                ensure!(top.is_in_place(), "{top} has been moved, removed or replaced; run the sync again");
+            }
+            let now = Instant::now();
+            if self.changes.next_scan <= now || self.changes.schedule.has_due(now) {
+                return Ok(());
+            }
+        }
+    }
+
+    /// In place of [`Self::wait`]: makes every change up to now due, even in a file that is still open.
+    pub async fn hurry(&mut self) -> Result<()> {
+        if let View::Keel(followed) = &mut self.changes.source {
+            followed.catch_up().await?;
+        }
+        self.changes.schedule.is_hurried = true;
+        self.changes.look().await
+    }
+
+    /// How many changed names are not synced yet, and how long the oldest change has waited.
+    pub fn backlog(&self) -> (usize, Duration) {
+        let oldest = self.changes.schedule.oldest().into_iter().chain(self.changes.blind_since).min();
+        (self.changes.schedule.len(), oldest.map(|since| since.elapsed()).unwrap_or_default())
+    }
+
+    /// Syncs what is due. Call it once [`Self::wait`] has succeeded. What fails is tried again in a later round, but a
+    /// conflict only when the source changes again, or in a scan.
+    pub async fn round(&mut self) -> Round {
+        let (began, changes) = (Instant::now(), &mut self.changes);
+        let (names, mut scope) = (changes.schedule.take_due(began), Scope::default());
+        let is_urgent = changes.schedule.is_hurried && changes.blind_since.is_some();
+        // ⚠ A hostile writer chooses the names in Keel, and one such as `..` must not be looked up on a disk.
+        if changes.next_scan <= began || is_urgent || !names.keys().all(|name| is_plain_path(name)) {
+            scope = Scope::whole();
+        } else {
+            names.keys().for_each(|name| scope.add(name));
+        }
+        let oldest = names.values().copied().chain(changes.blind_since).min().unwrap_or(began);
+        let mut round = Round::default();
+        let is_planned = match self.plan(&names, &mut scope).await {
+            Ok(plan) => {
+                let is_planned = plan.errors.iter().all(needs_the_user);
+                self.note_scan(&scope, began);
+                self.apply(plan, |name| names.get(name).copied().unwrap_or(oldest), &mut round).await;
+                is_planned
+            }
+            Err(error) => {
+                // A source that is missing needs no retry, since its first file will be a change.
+                round.has_failed = !matches!(error.downcast_ref(), Some(keel_client::Error::NotFound(_)));
+                self.note_scan(&scope, began);
+                round.report.errors.push(error);
+                !round.has_failed
+            }
+        };
+        if !is_planned {
+            self.changes.try_again(names, scope.is_whole().then_some(oldest));
+        }
+        Round { is_scan: scope.is_whole() && is_planned, lag: oldest.elapsed(), ..round }
+    }
+
+    async fn plan(&mut self, due: &Names, scope: &mut Scope) -> Result<Plan> {
+        if let View::Keel(followed) = &mut self.destination {
+            followed.catch_up().await?;
+            followed.changed.clear();
+        }
+        let (source, destination) =
+            list_both(&self.pair, [&mut self.changes.source, &mut self.destination], scope)?;
+        let unready = self.changes.unready(&source, due);
+        let mut plan = self.pair.plan_of(source, destination, scope, &unready).await?;
+        plan.hold_what_is_doubted();
+        Ok(plan)
+    }
+
+    async fn apply(&mut self, mut plan: Plan, since: impl Fn(&str) -> Instant, round: &mut Round) {
+        let Self { pair, changes, .. } = self;
+        (round.excluded, round.outward_links) =
+            (plan.excluded.clone(), std::mem::take(&mut plan.outward_links));
+        let planned = Names::from_iter(plan.changes().map(|(_, name)| (name.to_owned(), since(name))));
+        for update in
+            plan.updates.iter().filter(|update| update.is_change() && local_file(&update.source).is_some())
+        {
+            changes.schedule.rest(update.name.clone(), update.source.size(), Instant::now());
+        }
+        let errors_of_plan = plan.errors.len();
+        round.report = tokio::select! {
+            report = pair.apply(plan, || {}) => report,
+            never = changes.keep_looking() => never,
+        };
+        if round.report.errors.len() > errors_of_plan {
+            changes.try_again(planned, None);
+        }
+        round.report.errors.retain(|error| changes.schedule.is_hurried || !error.is::<Changed>());
+        if let View::Local(Some(notices)) = &mut changes.source
+            && std::mem::take(&mut notices.is_at_limit)
+        {
+            round.report.errors.push(anyhow!(
+                "some folders cannot be watched, so their changes wait for a scan; raise `sysctl fs.inotify.max_user_watches`"
+            ));
+        }
+    }
+
+    fn note_scan(&mut self, scope: &Scope, began: Instant) {
+        if scope.is_whole() {
+            let by_cost = (began.elapsed() * SCANS_APART).clamp(LEAST_BETWEEN_SCANS, MOST_BETWEEN_SCANS);
+            self.changes.next_scan = Instant::now() + self.scan_every.unwrap_or(by_cost);
+            self.changes.blind_since = None;
+        }
+    }
+}
+
+impl Changes {
+    /// Pauses, and then notes what has changed.
+    async fn look(&mut self) -> Result<()> {
+        match &mut self.source {
+            View::Keel(followed) => {
+                followed.feed.pause().await;
+                followed.read_round().await?;
+                for name in std::mem::take(&mut followed.changed) {
+                    self.schedule.note(name, Event::Finished, Instant::now());
+                }
+            }
+            View::Local(notices) => {
+                tokio::time::sleep(LOOK_EVERY).await;
+                let now = Instant::now();
+                let note = |name, event| self.schedule.note(name, event, now);
+                if notices.as_mut().map(|notices| notices.read(note)).transpose()? == Some(false) {
+                    self.next_scan = *self.blind_since.get_or_insert(now);
+                }
+            }
+        }
+        Ok(())
+    }
+
+    /// Runs beside a round, so that the kernel's queue does not fill. The next wait meets any error again.
+    async fn keep_looking(&mut self) -> Report {
+        loop {
+            _ = self.look().await;
+        }
+    }
+
+    /// The listed files whose turn has not come. One that may be open, and that no notice told of, now gets a turn.
+    fn unready(&mut self, source: &Listing, due: &Names) -> Vec<String> {
+        let mut unready = Vec::new();
+        for (name, file) in source.entries.iter().filter_map(|(name, entry)| Some((name, local_file(entry)?)))
+        {
+            let is_known = self.schedule.is_hurried || due.contains_key(name) || self.schedule.has(name);
+            if !is_known && !file.is_settled && !file.path.is_closed() {
+                self.schedule.note(name.clone(), Event::Written, Instant::now());
+            }
+            unready.extend(self.schedule.has(name).then(|| name.clone()));
+        }
+        unready
+    }
+
+    /// `scan` is given if a scan has failed, and says since when it is wanted.
+    fn try_again(&mut self, names: Names, scan: Option<Instant>) {
+        let now = Instant::now();
+        names.into_iter().for_each(|(name, since)| self.schedule.note(name, Event::Failed(now), since));
+        if let Some(since) = scan {
+            (self.next_scan, self.blind_since) = (next_try(since, now), Some(since));
+        }
+    }
+}
+
+fn local_file(entry: &Entry) -> Option<&LocalEntry> {
+    match entry {
+        Entry::Local(file) if file.attributes.kind == Kind::File => Some(file),
+        _ => None,
+    }
+}
+
+/// Whether this error of a plan stays until someone changes a file.
+fn needs_the_user(error: &anyhow::Error) -> bool {
+    !error.is::<keel_client::Error>() && !error.is::<std::io::Error>()
+}
