@@ -14,11 +14,13 @@ const AT_ONCE: usize = 1024;
 
 /// Runs the jobs, each of which comes with its file's size, and passes each result to `take`. Returns how many were
 /// given up because the cluster does not answer.
+///
+/// A job's state takes many kilobytes, so each is made only when its turn comes.
 pub async fn run_jobs<T>(
-    jobs: Vec<(u64, impl Future<Output = Result<T>>)>,
+    mut jobs: impl ExactSizeIterator<Item = (u64, impl Future<Output = Result<T>>)>,
     mut take: impl FnMut(Result<T>),
 ) -> usize {
-    let (mut jobs, mut under_way, mut pace) = (jobs.into_iter(), FuturesUnordered::new(), Pace::new());
+    let (mut under_way, mut pace) = (FuturesUnordered::new(), Pace::new());
     while !pace.is_hopeless() {
         while under_way.len() < AT_ONCE
             && pace.has_room()

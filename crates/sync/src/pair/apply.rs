@@ -88,7 +88,7 @@ impl Applier<'_> {
                 |error: &anyhow::Error| error.is::<UntrustedLink>() || is_conflict(error) && !is_new_here;
             self.update(update).await.inspect_err(|error| is_complete.update(|is| is && is_harmless(error)))
         };
-        let jobs = updates.into_iter().map(|update| (update.source.size(), job(update))).collect();
+        let jobs = updates.into_iter().map(|update| (update.source.size(), job(update)));
         let given_up =
             run_jobs(jobs, |result| self.count(result, &mut report.copied, &mut report.errors)).await;
         report.copied.undone += given_up;
@@ -235,7 +235,7 @@ impl Applier<'_> {
             done
         };
         let job = async |removal: Removal| Ok((removal.name.clone(), self.remove_file(removal).await?));
-        let jobs = others.into_iter().map(|removal| (0, job(removal))).collect();
+        let jobs = others.into_iter().map(|removal| (0, job(removal)));
         let given_up = run_jobs(jobs, |result| {
             self.count(result.map(&mut removed), &mut report.deleted, &mut report.errors)
         })

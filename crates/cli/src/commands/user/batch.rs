@@ -7,14 +7,14 @@ use super::progress::Progress;
 use super::show::Line;
 use super::user_ctx::UserCtx;
 
-/// Runs the jobs and reports on them. See [`Batch::run`] and [`Batch::summarize`].
+/// Runs jobs that move no bytes, and reports on them. See [`Batch::run`] and [`Batch::summarize`].
 pub async fn run(
     user_ctx: &UserCtx,
     did: &str,
-    jobs: Vec<(u64, impl Future<Output = Result<Line>>)>,
+    jobs: impl ExactSizeIterator<Item = impl Future<Output = Result<Line>>>,
 ) -> Result<()> {
     let mut batch = Batch::new(user_ctx);
-    batch.run(jobs).await;
+    batch.run(vec![0; jobs.len()], jobs).await;
     batch.summarize(did)?;
     batch.finish()
 }
@@ -34,10 +34,14 @@ impl<'a> Batch<'a> {
         Self { user_ctx, lines: Vec::new(), undone: 0, errors: Vec::new() }
     }
 
-    /// Runs the jobs. Each comes with its file's size.
-    pub async fn run(&mut self, jobs: Vec<(u64, impl Future<Output = Result<Line>>)>) {
-        let (progress, user_ctx) = (Progress::of(jobs.iter().map(|(size, _)| *size)), self.user_ctx);
-        let jobs = keel_sync::run_jobs(jobs, |result| {
+    /// Runs the jobs. `sizes` has the size of each one's file.
+    pub async fn run(
+        &mut self,
+        sizes: Vec<u64>,
+        jobs: impl ExactSizeIterator<Item = impl Future<Output = Result<Line>>>,
+    ) {
+        let (progress, user_ctx) = (Progress::of(sizes.iter().copied()), self.user_ctx);
+        let jobs = keel_sync::run_jobs(sizes.into_iter().zip(jobs), |result| {
             progress.count_one();
             self.add(result);
         });

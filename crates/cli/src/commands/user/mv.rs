@@ -105,14 +105,8 @@ pub async fn run(user_ctx: &UserCtx, args: &Args) -> Result<()> {
         batch.summarize("moved")?;
         return batch.finish();
     }
-    batch
-        .run(
-            copies
-                .into_iter()
-                .map(|item| (item.file.content.size, copy_and_delete(user_ctx, item)))
-                .collect(),
-        )
-        .await;
+    let sizes = copies.iter().map(|item| item.file.content.size).collect();
+    batch.run(sizes, copies.into_iter().map(|item| copy_and_delete(user_ctx, item))).await;
     for (marker, _) in markers {
         batch.add(rm::delete(user_ctx, &marker.address, Condition::Version(marker.number)).await);
     }

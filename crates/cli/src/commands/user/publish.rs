@@ -180,10 +180,9 @@ async fn stage(user_ctx: &UserCtx, stager: &User, changes: Vec<Difference>, to: 
             staged.map_err(as_unpublished).with_context(|| to.address.to_string())
         })
     };
-    let jobs = Vec::from_iter(changes.into_iter().map(job));
-    let (progress, (fail, mut failures)) =
-        (Progress::of(jobs.iter().map(|(size, _)| *size)), tokio::sync::mpsc::channel(1));
-    let all = keel_sync::run_jobs(jobs, |result| {
+    let sizes = changes.iter().map(|change| change.second.as_ref().map_or(0, |entry| entry.size()));
+    let (progress, (fail, mut failures)) = (Progress::of(sizes), tokio::sync::mpsc::channel(1));
+    let all = keel_sync::run_jobs(changes.into_iter().map(job), |result| {
         result.map_or_else(|error| _ = fail.try_send(error), |()| progress.count_one())
     });
     let first_failure = async {

@@ -95,8 +95,8 @@ async fn carry_out(
     if dry_run {
         return user_ctx.show(steps.iter().map(Step::describe));
     }
-    let jobs = steps.iter().map(|step| (step.old.as_ref().map_or(0, Version::size), step.apply(user_ctx)));
-    batch.run(jobs.collect()).await;
+    let sizes = steps.iter().map(|step| step.old.as_ref().map_or(0, Version::size)).collect();
+    batch.run(sizes, steps.iter().map(|step| step.apply(user_ctx))).await;
     batch.summarize(did)
 }
 

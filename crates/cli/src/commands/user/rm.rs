@@ -76,15 +76,11 @@ pub async fn run(user_ctx: &UserCtx, args: &Args) -> Result<()> {
             let amount = show::amount(sizes.len() as u64, "version", sizes.iter().sum());
             args.consent.ask(user_ctx, &format!("this erases for good: {amount}"), Script::IsTold)?;
         }
-        return batch::run(
-            user_ctx,
-            "erased",
-            files.iter().map(|(file, _)| (0, erase(user_ctx, file, number))).collect(),
-        )
-        .await;
+        return batch::run(user_ctx, "erased", files.iter().map(|(file, _)| erase(user_ctx, file, number)))
+            .await;
     }
-    let jobs = files.iter().map(|(file, condition)| (0, delete(user_ctx, file, *condition)));
-    batch::run(user_ctx, "deleted", jobs.collect()).await
+    let jobs = files.iter().map(|(file, condition)| delete(user_ctx, file, *condition));
+    batch::run(user_ctx, "deleted", jobs).await
 }
 
 /// Shows what the command would do, and fails where that would.

@@ -85,8 +85,8 @@ pub async fn run(user_ctx: &UserCtx, args: &Args) -> Result<()> {
         .into_iter()
         .partition(|copy| matches!(copy, Copy::Download(file, _) if file.is_anothers_link(&user_ctx.user)));
     for copies in [first, last] {
-        let job = |copy: Copy| (copy.size(), run_one(user_ctx, copy, &labels, &links));
-        batch.run(copies.into_iter().map(job).collect()).await;
+        let sizes = copies.iter().map(Copy::size).collect();
+        batch.run(sizes, copies.into_iter().map(|copy| run_one(user_ctx, copy, &labels, &links))).await;
     }
     for (path, attributes) in local_folders.iter().rev().filter(|(_, attributes)| attributes.mode.is_some()) {
         let finished = path.finish_folder(*attributes).with_context(|| format!("cannot change {path}"));
