@@ -3,10 +3,11 @@
 use std::path::PathBuf;
 
 use keel_client::{Certified, Kind};
-use keel_proof::{Outcome, VersionNumber};
+use keel_proof::{Outcome, Proof, VersionNumber};
 
 use crate::{Address, LocalPath, State};
 
+/// An outcome in here has its certificate, but no longer its proof.
 pub enum Done {
     Saved(Address, Certified<Outcome>),
     Deleted(Address, Certified<Outcome>),
@@ -36,4 +37,9 @@ pub struct Copied {
     pub done: Done,
     pub source: State,
     pub destination: State,
+}
+
+/// A proof takes kilobytes, and a command keeps every outcome until it ends.
+pub(crate) fn without_proof(outcome: Certified<Outcome>) -> Certified<Outcome> {
+    Certified { proof: Proof::default(), ..outcome }
 }

@@ -9,6 +9,7 @@ use keel_client::{Attributes, Kind, Md5, Staged, Timestamp, User};
 use keel_proof::{Condition, Key, Metadata, Outcome, VersionNumber};
 use tokio::io::AsyncRead;
 
+use crate::done::without_proof;
 use crate::entry::write_back;
 use crate::growing::stage_start;
 use crate::{Copied, Done, Entry, LocalEntry, Remote, State, Stored, on_disk};
@@ -119,7 +120,7 @@ pub async fn upload(
         return Ok(copied(Done::Exists(to.address.clone()), None));
     }
     let number = outcome.saved()?;
-    Ok(copied(Done::Saved(to.address.clone(), outcome), Some(number)))
+    Ok(copied(Done::Saved(to.address.clone(), without_proof(outcome)), Some(number)))
 }
 
 /// Stages a local entry. The listing may be hours old, so the file is examined again before it is read. It is

@@ -14,6 +14,7 @@ use super::judge::Action;
 use super::plan::{AT_ONCE, Plan, Removal, Update};
 use super::record::Agreed;
 use super::{Pair, Report, Step};
+use crate::done::without_proof;
 use crate::listing::folders_above;
 use crate::local::Fate;
 use crate::scope::Subtrees;
@@ -263,7 +264,7 @@ impl Applier<'_> {
                 if outcome.as_ref().is_ok_and(|it| matches!(it.value, keel_proof::Outcome::Absent(_))) {
                     return Ok(Done::Absent(file.address.clone()));
                 }
-                let outcome = outcome.and_then(|outcome| outcome.saved().map(|_| outcome));
+                let outcome = outcome.and_then(|outcome| outcome.saved().map(|_| without_proof(outcome)));
                 Ok(Done::Deleted(file.address.clone(), outcome.with_context(|| file.address.to_string())?))
             }
             Entry::Local(local) => {
