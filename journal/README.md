@@ -78,6 +78,7 @@ Then come the problem, the options, the figures, and our wrong guesses. Those ar
 **The disk**
 - [The Merkle map](the-merkle-map.md), and [the map on disk](the-map-on-disk.md): how wide a node is, and where it is kept
 - [A map larger than memory](a-map-larger-than-memory.md): dry runs on other threads, only while the disk is cold
+- [One budget for memory](one-budget-for-memory.md): what the allocator keeps, caches that give way, and places on disk
 - [The store](the-store.md), and [one file for a vote](one-file-for-a-vote.md): what a sync waits for
 - [Copying a state](copying-a-state.md): when the descent may stop, and when a chunk is given up
 - [Disks that seek](disks-that-seek.md): one bounded share for background reads, tables for packs, and the memory of checkpoints

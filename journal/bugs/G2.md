@@ -45,9 +45,8 @@ and were counted as 27,581. That space is never written, so the estimate was lef
 
 ## Still open
 
-One frame can take a small secondary about 100 MiB past its limit.
-The test `no_frame_takes_more_than_a_small_secondary_has_for_all_frames` in `net/src/accept/arriving.rs` is marked as expected to fail. It weighs the decoded message, and [K32](K32.md) weighs the process.
-Refusing the test's kind of message before it is decoded would pass the test and fix nothing, since a parent's push can carry such lists too. A client also decodes each reply before it is counted, with the same bound of 13 times.
+A secondary now stops decoding at a limit: see [K32](K32.md). A primary does not, since members send each other ranges of blocks and lists of requests that only the frame's size bounds. Each sender would have to cut those by their decoded size first.
+The test `no_frame_takes_more_than_a_small_primary_has_for_all_frames` in `net/src/accept/arriving.rs` is marked as expected to fail. A client also decodes each reply before it is counted, with the same bound of 13 times.
 
 ## The first script, run again
 

@@ -1,6 +1,6 @@
 # K73: memory grows under a steady load, and takes a small secondary past its limit
 
-**State:** open
+**State:** fixed
 
 ## How it showed
 
@@ -62,16 +62,14 @@ Nine saves of the second run got no answer. The errors that we read name overloa
 
 ## Fix
 
-None. We tried having the allocator give freed memory back at once (`MIMALLOC_PURGE_DELAY=0`), in one run of 50 s with the script's load. A secondary then took 82 MB after 98,000 saves, against 119 MB after 115,000.
-But it was still growing, and that leaves both tables unbounded, so it was not kept. Also making the allocator reuse its pages sooner gained nothing.
-A fix must take the places out of memory, size the table of cached chunks by `memory_bytes`, and allow for what the allocator keeps.
+See [one budget for memory](../one-budget-for-memory.md). Having the allocator give freed memory back at once (`MIMALLOC_PURGE_DELAY=0`) was tried first. A secondary then took 82 MB after 98,000 saves, against 119 MB after 115,000, and was still growing.
 
 The earlier runs also showed [K73a](K73a.md).
 
 ## Cost
 
-None.
+A server under 256 MiB uses a slower allocator, and a small secondary caches fewer small chunks.
 
 ## Tests
 
-`audit/bugs/K73.py` is expected to fail. It saves faster, and so takes a secondary past its limit in under a minute. It did so in three runs of five. In the other two, on a saturated disk, too few saves got through, and it said that it could not tell. No test has the primaries' growth.
+`small_servers_keep_to_their_memory_through_170_000_saves` in `lab/tests/processes/memory.rs` has the load of the script that showed the bug, and weighs the primaries too. `lab/soak.py` runs for hours.

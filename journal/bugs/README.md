@@ -18,7 +18,6 @@ was found while checking the fix of the bug before that letter. *Narrowed* means
 - [K24](K24.md): a lasting overload by a crowd of clients gets almost no save answered
 - [K26](K26.md): a member that copies slowly collects nothing
 - [K29](K29.md): relayed uploads, cold reads and pulls are not shared out among users
-- [K32](K32.md): lying servers take a small secondary past its limit on memory
 - [K35](K35.md): balancing stops after about 25 epochs of the catalog, unless its policy is set again
 - [K36](K36.md): balancing makes a sudden overload worse
 - [K39](K39.md): a ring that is taken over can harm the servers of other rings
@@ -27,7 +26,6 @@ was found while checking the fix of the bug before that letter. *Narrowed* means
 - [K60](K60.md): a recovery that must drop a save uses its number again
 - [K60q](K60q.md): two signatures of one update get a leader blamed at a recovery
 - [K67](K67.md): on starved machines, storms leave updates unanswered and reads failed
-- [K73](K73.md): memory grows under a steady load, and takes a small secondary past its limit
 - [K74](K74.md): on very slow processors, an idle cluster answers nothing
 - [K75](K75.md): slow reads of a map that is larger than memory get honest leaders replaced
 - [K76](K76.md): a test of S3 times out on a starved machine
@@ -252,6 +250,8 @@ was found while checking the fix of the bug before that letter. *Narrowed* means
 - [K60p](K60p.md): a listing by a project's id left out a ring that denied the user
 - [K60h](K60h.md): a gateway looked no name up after a recovery had dropped what it had seen of the catalog
 - [K60r](K60r.md): a project that was gone was listed as empty
+- [K32](K32.md): lying servers took a small secondary past its limit on memory
+- [K73](K73.md): memory grew under a steady load, and took a small secondary past its limit
 - [K73a](K73a.md): an index kept its first size when `memory_bytes` was lowered
 - [K73b](K73b.md): an index could stop flushing for good, and grow in memory
 - [K78](K78.md): the audit excused more unanswered updates than it had to, and had dropped a command that failed

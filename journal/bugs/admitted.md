@@ -41,8 +41,8 @@ no design avoids, and matters that were closed. Q1 to Q12 were noticed while oth
 | K29 | Relayed uploads, cold reads and the content that secondaries pull are not shared out among users. | Open: [K29](K29.md). Expected failure, for cold reads only: `one_readers_cold_lookups_leave_room_for_anothers` in `machine/src/prefetch.rs`. |
 | K30 | Any writer can fill the disks, whatever the quota. | Narrowed: [K30](K30.md), with an expected failure. Fixed for unsaved uploads: [M7](M7.md). |
 | K31 | A primary's memory has no bound while its checkpoints are late. One reached 2.85 GiB. | Fixed: [K31](K31.md). That this was the cause there is not proven. |
-| K32 | A secondary passed its limit on memory, as frames grew when decoded. | Narrowed: [G2](G2.md). One that is set to 256 MiB can still pass that: [K32](K32.md). |
 | K33 | Nothing bounds the memory of all of a gateway's transfers together. A stranger can take all of `keel web`'s connections. | Fixed: [K33](K33.md). |
+| K32 | A secondary passed its limit on memory, as frames grew when decoded. | Narrowed: [G2](G2.md). Fixed for secondaries: [K32](K32.md). |
 | K34 | Every report carried all past epochs, until it no longer fitted in a frame. | Narrowed: [G3](G3.md). The rest is the same as G3a. |
 | K35 | Balancing stops after about 25 epochs of the catalog, of which one liar can cause 20, unless the policy is set again. | Open, with a test: [K35](K35.md). |
 | K36 | Balancing makes an overload worse. One run made 129 decisions. | Open: [K36](K36.md). |
@@ -74,7 +74,7 @@ no design avoids, and matters that were closed. Q1 to Q12 were noticed while oth
 | K70 | Single saves and S3 calls took from 16 to 39 s under faults. | Open: [K67](K67.md), with an expected failure for saves that wait as long under faults. The first records are gone, so their cause may have been another. No test has the S3 calls. |
 | K71 | Many reads failed in runs that passed. | Open: [K67](K67.md), with an expected failure. |
 | K72 | The lab saw 47 changes of view in 22 s under two lying followers, and slow leaders cost more than their bar in some seeds. | Narrowed: [K72](K72.md), with an expected failure. The changes of view did not show again. |
-| K73 | Two members gained 40 to 50 MiB in twelve minutes. No server on record has run for an hour. | Open: [K73](K73.md), with an expected failure. In 67 minutes of a heavy load, secondaries that were set to 100 MB reached 212 MiB, and primaries' resident memory had not levelled off. The test shows the secondaries only. |
+| K73 | Two members gained 40 to 50 MiB in twelve minutes. No server on record has run for an hour. | Fixed: [K73](K73.md). |
 | K74 | On a slow virtual machine, an idle cluster kept changing leaders and answered nothing. | Open: [K74](K74.md), with an expected failure. |
 | K75 | With ten million files, saves stalled for 1.6 s, and 20 leaders were replaced during the preload. | Open: [K75](K75.md), with an expected failure for the changes of leader. Ten million files were not tried again. |
 | K76 | `test_a_counter_is_exact_while_leaders_die` times out on a starved machine. | Open: [K76](K76.md), with an expected failure. A patient client gets 503 there too, even with no fault. No count was wrong. |

@@ -20,6 +20,8 @@ pub struct Listing {
 }
 
 impl Listing {
+    pub const BYTES_PER_CHUNK: usize = size_of::<u32>();
+
     pub fn new(salt: Hash) -> Self {
         Self { salt, runs: BTreeMap::new() }
     }

@@ -3,7 +3,7 @@
 use std::num::NonZero;
 use std::time::Duration;
 
-/// The durations and rates of the background work. The simulator shortens them.
+/// The durations, rates and memory of the background work. The simulator shortens them.
 #[derive(Clone, Copy, Debug)]
 pub struct Periods {
     /// How long a chunk of an unfinished upload is kept, by the ring's time. An upload must finish, or be resumed,
@@ -26,6 +26,9 @@ pub struct Periods {
     /// How old a version must be, by the ring's time, before members are challenged for it. Its content needs time
     /// to reach every member.
     pub spread: Duration,
+    /// The memory for the marks of all reconciliations, and as much again for their lists of kept chunks. With less, a
+    /// pass spares more garbage until the next, and looks up more chunks one by one.
+    pub pass_bytes: usize,
 }
 
 impl Default for Periods {
@@ -39,6 +42,7 @@ impl Default for Periods {
             refill_bytes_per_second: NonZero::new(1_500_000_000).expect("it is not zero"),
             challenge: Duration::from_secs(1),
             spread: Duration::from_secs(600),
+            pass_bytes: 64 << 20,
         }
     }
 }

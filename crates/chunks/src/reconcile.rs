@@ -54,7 +54,7 @@ const LISTED: usize = 2048;
 /// How often a pass that has found chunks missing reports how far it has come.
 const REPORT_EVERY: Duration = Duration::from_secs(1);
 
-/// How many passes may be under way at once, so that a long pass holds up no other ring. Each takes up to 16 MiB.
+/// How many passes may be under way at once, so that a long pass holds up no other ring.
 const PASSES: usize = 4;
 
 /// A pass earns this many extra steps for each update that its ring certifies meanwhile. A version costs three
@@ -121,8 +121,10 @@ struct Pass {
     bookmark: Option<Bookmark>,
     /// The content that has moved since the present walk began.
     moved: BTreeSet<(ProjectId, Content)>,
-    /// The last chunk that was listed. `None` once all have been.
+    /// The last chunk that was listed. `None` once all have been, or there is no memory for more.
     listed_to: Option<ChunkId>,
+    /// The memory of the listing.
+    listed_bytes: usize,
     read: Option<Aside<Read>>,
     /// The files that were saved while a piece of the walk was being read, with their sizes.
     saved_meanwhile: Vec<(Key, u64)>,
@@ -147,11 +149,12 @@ enum Read {
 
 type Contents = Vec<(ProjectId, Content)>;
 
-/// The marked chunks, as a Bloom filter of 2^27 bits with one hash function. A false positive only spares a chunk
+/// The marked chunks, as a Bloom filter of up to 2^27 bits with one hash function. A false positive only spares a chunk
 /// until a later pass, which uses another salt.
 struct Needed {
     salt: Hash,
-    pages: BTreeMap<[u8; 2], [u8; 256]>,
+    most_pages: usize,
+    pages: BTreeMap<usize, Box<[u8; 256]>>,
 }
 
 impl Reconciler {
@@ -274,7 +277,10 @@ impl Reconciler {
             let pass = self.begin(now, ring, ctx, scrub);
             self.passes.extend(pass);
         }
-        for pass in std::mem::take(&mut self.passes) {
+        let may_list =
+            self.passes.iter().map(|pass| pass.listed_bytes).sum::<usize>() < self.periods.pass_bytes;
+        for mut pass in std::mem::take(&mut self.passes) {
+            pass.listed_to.take_if(|_| !may_list);
             self.advance(now, pass, ctx, scrub, out);
         }
     }
@@ -390,11 +396,16 @@ impl Reconciler {
             bookmark: Some(Bookmark::default()),
             moved: BTreeSet::new(),
             listed_to: is_due.then_some(start),
+            listed_bytes: 0,
             read: None,
             saved_meanwhile: Vec::new(),
             refill,
             progress: (now, 0, None),
-            needed: Needed { salt: self.salt, pages: BTreeMap::new() },
+            needed: Needed {
+                salt: self.salt,
+                most_pages: (self.periods.pass_bytes / PASSES / 256).max(1),
+                pages: BTreeMap::new(),
+            },
             found: Inventory { epoch: ctx.seats.get(ring)?.epoch(), read_back, ..Inventory::default() },
             by_size: BySize::default(),
             swept_to: Some(start),
@@ -497,8 +508,9 @@ impl Pass {
             Some(Read::Listed(page)) => {
                 self.refill.survey.iter_mut().for_each(|survey| survey.listing.add(&page));
                 let range = &snapshot.epoch_chain.committee().range;
-                self.listed_to =
-                    page.get(LISTED - 1).map(|(last, _)| *last).filter(|last| range.meets(last.project));
+                let last = page.get(LISTED - 1).map(|(last, _)| *last);
+                self.listed_to = self.listed_to.and(last).filter(|last| range.meets(last.project));
+                self.listed_bytes += page.len() * Listing::BYTES_PER_CHUNK;
             }
             Some(Read::Piece(piece)) => self.on_piece(piece),
             Some(Read::Swept(page)) if !self.in_doubt => self.sweep(&page, snapshot, ctx, out),
@@ -584,7 +596,7 @@ impl Pass {
 impl Needed {
     fn insert(&mut self, chunk: &ChunkId) {
         let (page, byte, bit) = self.place(chunk);
-        self.pages.entry(page).or_insert([0; 256])[byte] |= bit;
+        self.pages.entry(page).or_insert_with(|| [0; 256].into())[byte] |= bit;
     }
 
     fn contains(&self, chunk: &ChunkId) -> bool {
@@ -592,8 +604,8 @@ impl Needed {
         self.pages.get(&page).is_some_and(|page| page[byte] & bit != 0)
     }
 
-    fn place(&self, chunk: &ChunkId) -> ([u8; 2], usize, u8) {
+    fn place(&self, chunk: &ChunkId) -> (usize, usize, u8) {
         let [a, b, byte, bit, ..] = Hash::of("keel/needed/1", &(self.salt, chunk)).0;
-        ([a, b], byte.into(), 1 << (bit % 8))
+        (usize::from(u16::from_le_bytes([a, b])) % self.most_pages, byte.into(), 1 << (bit % 8))
     }
 }

@@ -25,6 +25,9 @@ use crate::periods::Periods;
 const LEAST_STEP_BYTES: u64 = 16 * 1024 * 1024 / 20;
 const STEP_ENTRIES: usize = 256;
 
+/// Each node of the map takes a read of the device to itself, which costs as much as this many times its bytes in a pack.
+const NODE_COST: u64 = 32;
+
 /// The delay before the first step, so that the scrub does not compete with startup.
 const AFTER_START: Duration = Duration::from_secs(5);
 /// How often the position is stored.
@@ -151,7 +154,7 @@ impl Scrub {
                 let later =
                     ctx.seats.rings().find(|other| *other > ring).map(|ring| (ring, Bookmark::default()));
                 let next = rest.map(|rest| (ring, rest)).or(later);
-                (next.map_or(START, |(ring, from)| Position::Map(ring, from)), bytes as u64)
+                (next.map_or(START, |(ring, from)| Position::Map(ring, from)), bytes as u64 * NODE_COST)
             }
         };
         self.pace(bytes, self.periods.scrub_bytes_per_second.get());

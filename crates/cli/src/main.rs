@@ -12,7 +12,7 @@ use anyhow::Context;
 use clap::{CommandFactory, Parser, Subcommand};
 
 #[global_allocator]
-static ALLOCATOR: keel_server::Recycling<mimalloc::MiMalloc> = keel_server::Recycling(mimalloc::MiMalloc);
+static ALLOCATOR: keel_server::Recycling<keel_server::Heap> = keel_server::Recycling(keel_server::Heap);
 
 /// A file store that keeps saved work safe from lost sites and lying servers.
 #[derive(Parser)]

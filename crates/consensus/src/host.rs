@@ -47,6 +47,8 @@ pub struct Consensus {
     shared: Shared,
     replicas: Replicas,
     checkpoints: Checkpoints,
+    /// See [`Self::keeping_final`].
+    final_bytes: usize,
     clock: SteadyClock,
     /// When [`LOG_CHECK`] ends.
     checked_by: Instant,
@@ -90,6 +92,7 @@ impl Consensus {
             checked_by: now.instant + LOG_CHECK,
             replicas,
             checkpoints,
+            final_bytes: crate::blocks::block_tree::ALL_RECENT_WEIGHT,
             clock: SteadyClock::new(now),
             timers: Timers::new(now.instant),
             key_is_new,
@@ -110,6 +113,17 @@ impl Consensus {
     pub fn keeping_orphans(mut self, bytes: usize) -> Self {
         self.shared.orphan_bytes = bytes;
         self.replicas.iter_mut().for_each(|replica| replica.set_room_for_orphans(bytes));
+        self
+    }
+
+    /// The final blocks that all rings keep for members that are behind may take this many bytes.
+    pub fn keeping_final(self, final_bytes: usize) -> Self {
+        Self { final_bytes, ..self }
+    }
+
+    /// Takes a checkpoint after this many updates at the latest.
+    pub fn storing_after(mut self, updates: u64) -> Self {
+        self.checkpoints.limit_updates(updates);
         self
     }
 
@@ -306,7 +320,7 @@ impl Consensus {
         }
         self.replicas.pass_on_child_starts(ctx, &mut self.checkpoints.child_states);
         self.checkpoints.tick(ctx, &self.replicas);
-        self.replicas.trim_recent_blocks();
+        self.replicas.trim_recent_blocks(self.final_bytes);
         *ctx.unvouched = self.replicas.unvouched_by_leader();
         if self.replicas.have_retired(ctx) {
             // Erase the keys. If they were stolen later, they could make an old epoch pass for the current one.

@@ -212,8 +212,8 @@ impl Replicas {
     }
 
     /// Bounds the memory of all the replicas' recent blocks together.
-    pub fn trim_recent_blocks(&mut self) {
-        trim_recent(self.iter_mut().map(Replica::blocks_mut).collect());
+    pub fn trim_recent_blocks(&mut self, most: usize) {
+        trim_recent(self.iter_mut().map(Replica::blocks_mut).collect(), most);
     }
 
     /// Bounds the memory of all the replicas' orphans together.

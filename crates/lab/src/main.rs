@@ -9,7 +9,7 @@ use keel_lab::{check, cluster, report};
 
 /// The same allocator as in `keel`, so that the lab's servers perform like those that ship.
 #[global_allocator]
-static ALLOCATOR: keel_server::Recycling<mimalloc::MiMalloc> = keel_server::Recycling(mimalloc::MiMalloc);
+static ALLOCATOR: keel_server::Recycling<keel_server::Heap> = keel_server::Recycling(keel_server::Heap);
 
 /// Runs Keel under load and attack, and checks its promises.
 #[derive(Parser)]

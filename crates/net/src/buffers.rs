@@ -12,10 +12,12 @@ pub struct Buffers {
     pub client_frame: usize,
     /// For the frames that wait to be written to one lane of one server.
     pub unsent: usize,
+    /// Whether a frame is decoded however much it grows. Members send each other lists that only the frame bounds.
+    pub takes_any_message: bool,
 }
 
 impl Default for Buffers {
     fn default() -> Self {
-        Self { arriving: 128 << 20, client_frame: FRAME_BYTES, unsent: 128 << 20 }
+        Self { arriving: 128 << 20, client_frame: FRAME_BYTES, unsent: 128 << 20, takes_any_message: true }
     }
 }

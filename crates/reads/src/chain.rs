@@ -13,6 +13,7 @@ use keel_proof::{
     Block, Certificate, Committee, Epoch, EpochChain, EpochChange, Hash, Header, Height, Invalid, Verified,
 };
 use keel_wire::reads::{Push, Tip};
+use keel_wire::{BLOCK_MEMORY, PUSH_MEMORY};
 
 /// How long blocks are kept: long enough to resend a lost push, or to bring a copied state up to the present.
 const WINDOW: Duration = Duration::from_secs(15);
@@ -21,6 +22,10 @@ const WINDOW_BYTES: usize = 32 << 20;
 /// A push grows to `PUSH_BYTES`, and then to the end of its segment. The two limits together must fit in a frame.
 const PUSH_BYTES: usize = 512 << 10;
 const SEGMENT_BYTES: usize = 6 << 20;
+
+/// The same for the decoded push, which a child refuses beyond [`PUSH_MEMORY`]. A segment may take [`BLOCK_MEMORY`], and
+/// the tip has the rest.
+const PUSH_DECODED: usize = (PUSH_MEMORY - BLOCK_MEMORY) / 2;
 
 pub struct Chain {
     pub snapshot: Snapshot,
@@ -32,8 +37,9 @@ pub struct Chain {
 /// One or more consecutive blocks, and the certificate of the last.
 struct Segment {
     arrived: Instant,
-    /// The blocks' size on the wire, and in memory.
+    /// The blocks' size on the wire, by a decoder's count, and in memory.
     bytes: usize,
+    decoded_bytes: usize,
     held_bytes: usize,
     blocks: Vec<Arc<Block>>,
     certificate: Certificate,
@@ -84,13 +90,22 @@ impl Chain {
             Some(first) => first.header.parent == self.header().hash(),
             None => snapshot.certificate.header == *self.header(),
         };
-        if !builds_on_ours || bytes > SEGMENT_BYTES {
+        let decoded_bytes = keel_wire::memory_bytes(&blocks);
+        let fits = bytes <= SEGMENT_BYTES && decoded_bytes <= BLOCK_MEMORY;
+        if !builds_on_ours || !fits {
             self.forget_blocks();
         }
-        if !blocks.is_empty() && bytes <= SEGMENT_BYTES {
+        if !blocks.is_empty() && fits {
             let certificate = (*snapshot.certificate).clone();
             let held_bytes = blocks.iter().map(|block| block.held_bytes()).sum();
-            self.window.push_back(Segment { arrived: now, bytes, held_bytes, blocks, certificate });
+            self.window.push_back(Segment {
+                arrived: now,
+                bytes,
+                decoded_bytes,
+                held_bytes,
+                blocks,
+                certificate,
+            });
             self.window_bytes += held_bytes;
         }
         while let Some(oldest) = self.window.front()
@@ -122,10 +137,12 @@ impl Chain {
         let (mut blocks, mut bytes, mut certificate) = (Vec::new(), 0, &*self.snapshot.certificate);
         if let Some(held) = held.filter(reaches) {
             let first = self.window.partition_point(|segment| segment.certificate.header.height <= held);
+            let mut decoded_bytes = 0;
             for segment in self.window.range(first..) {
                 blocks.extend(segment.blocks.iter().filter(|block| block.header.height > held).cloned());
                 bytes += segment.bytes;
-                if bytes >= PUSH_BYTES {
+                decoded_bytes += segment.decoded_bytes;
+                if bytes >= PUSH_BYTES || decoded_bytes >= PUSH_DECODED {
                     certificate = &segment.certificate;
                     break;
                 }

@@ -170,6 +170,7 @@ impl Config {
             lease: Duration::from_secs(self.upload_minutes.max(10).saturating_mul(60)),
             scrub_bytes_per_second: self.scrub_bytes_per_second,
             refill_bytes_per_second: self.refill_bytes_per_second,
+            pass_bytes: self.memory(Role::Primary).passes,
             ..Periods::default()
         }
     }

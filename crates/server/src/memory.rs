@@ -1,15 +1,14 @@
 //! How a server divides the memory that its operator gives it.
 //!
-//! A secondary's shares add up to less than the total, so it stays within its limit. A primary's shares only size
-//! its caches and queues, since it must hold whatever it has yet to certify and store, and must accept every user
-//! who saves.
+//! Each share bounds one kind of work. A secondary's add up to less than the total. A primary's add up to more, since
+//! they are seldom full together, and the [governor](crate::governor) takes any excess from the store's caches.
 
 use keel_net::Buffers;
 use keel_proof::Role;
 
 const MIB: u64 = 1 << 20;
 
-/// What a secondary needs before it caches anything: the program, its threads, its links to other servers, its
+/// What a server needs before it caches anything: the program, its threads, its links to other servers, its
 /// cache of verified signatures, and the changes since its last checkpoint.
 const BASE: u64 = 64 * MIB;
 /// The least that a secondary divides into shares, however little memory it is given.
@@ -27,8 +26,13 @@ const READ_BYTES: usize = 16 * 1024;
 /// The least memory at which huge pages are used. They save a little CPU, and waste about 40 MB.
 const HUGE_PAGES_FROM: u64 = 512 * MIB;
 
+/// The least memory at which the [faster allocator](crate::heap) is used.
+const FAST_ALLOCATOR_FROM: u64 = 256 * MIB;
+
 /// The shares, in bytes except for `clients` and `unstored_updates`.
 pub(crate) struct Shares {
+    /// The whole budget.
+    pub all: u64,
     /// For the store's caches and buffers.
     pub store: u64,
     /// For the replies that clients have not yet read.
@@ -38,7 +42,11 @@ pub(crate) struct Shares {
     pub queue: usize,
     /// For recent blocks. Their real memory may be up to twice this.
     pub blocks: usize,
-    /// How many small saves the followed rings may hold in memory before a checkpoint.
+    /// For the final blocks that a member keeps for others. They include `blocks`.
+    pub final_blocks: usize,
+    /// See [`keel_chunks::Periods::pass_bytes`].
+    pub passes: usize,
+    /// How many small saves the rings may hold in memory before a checkpoint.
     pub unstored_updates: usize,
     /// How many clients may be connected.
     pub clients: usize,
@@ -49,32 +57,53 @@ pub(crate) struct Shares {
 }
 
 impl Shares {
+    /// How many updates a primary executes while one checkpoint is being stored (rule X5).
+    pub fn late_updates(&self) -> u64 {
+        keel_consensus::UNSTORED_UPDATES.min(4 * self.unstored_updates as u64)
+    }
+
+    pub fn is_small(&self) -> bool {
+        self.all < FAST_ALLOCATOR_FROM
+    }
+
     pub fn of(memory: u64, role: Role) -> Self {
         let size = |bytes| usize::try_from(bytes).unwrap_or(usize::MAX);
         match role {
-            Role::Primary => Self {
-                store: memory / 8 * 3,
-                replies: size(memory / 4),
-                queue: size(memory / 16),
-                blocks: size(memory / 8),
-                unstored_updates: usize::MAX,
-                clients: size(memory / CLIENT_BYTES),
-                buffers: Buffers::default(),
-                huge_pages: true,
-            },
+            Role::Primary => {
+                // The base is a small part of a large budget, and half of the smallest.
+                let part = memory.min((memory.saturating_sub(BASE).max(LEAST) / 15).saturating_mul(16)) / 16;
+                let frames = size((2 * part).max(LEAST));
+                Self {
+                    all: memory,
+                    store: 6 * part,
+                    replies: size(4 * part),
+                    queue: size(part),
+                    blocks: size(2 * part),
+                    final_blocks: size(3 * part),
+                    passes: size(part),
+                    unstored_updates: size(5 * part / 2 / UPDATE_BYTES),
+                    clients: size(16 * part / CLIENT_BYTES),
+                    buffers: Buffers { arriving: frames, unsent: frames, ..Buffers::default() },
+                    huge_pages: memory >= HUGE_PAGES_FROM,
+                }
+            }
             Role::Secondary => {
                 let part = memory.saturating_sub(BASE).max(LEAST) / 64;
                 Self {
+                    all: memory,
                     store: 24 * part,
                     replies: size(8 * part),
                     queue: size(2 * part),
                     blocks: size(3 * part),
+                    final_blocks: 0,
+                    passes: 0,
                     unstored_updates: size((LEAST / 4 + 8 * part) / UPDATE_BYTES),
                     clients: size(12 * part / CLIENT_BYTES),
                     buffers: Buffers {
                         arriving: size(8 * part),
                         client_frame: READ_BYTES,
                         unsent: size((4 * part).max(LEAST)),
+                        takes_any_message: false,
                     },
                     huge_pages: memory >= HUGE_PAGES_FROM,
                 }

@@ -17,6 +17,7 @@ use crate::balancing::Balancing;
 use crate::checks::Checks;
 use crate::clock::Clock;
 use crate::driver::Driver;
+use crate::governor::Governor;
 use crate::intake::Intake;
 use crate::memory::Shares;
 use crate::monitor::Monitor;
@@ -103,7 +104,8 @@ impl Server {
         let address = listener.to_string();
         drop(entered);
 
-        let metrics = Arc::new(Metrics::new(Arc::clone(&network), scrapes.is_some()));
+        let governor = Governor::start(memory.all, Arc::clone(&store))?;
+        let metrics = Arc::new(Metrics::new(Arc::clone(&network), governor, scrapes.is_some()));
         let context = Context {
             me: me.id,
             identity,
@@ -194,6 +196,9 @@ fn fit_the_process(memory: &Shares) -> usize {
     if !memory.huge_pages {
         refuse_huge_pages();
     }
+    if memory.is_small() {
+        crate::heap::become_frugal();
+    }
     // A quarter of the open files is kept for the disk and for other servers.
     memory.clients.min(usize::try_from(raise_file_limit() / 4 * 3).unwrap_or(usize::MAX))
 }
@@ -217,10 +222,15 @@ fn machine(
     recovered: &Recovered,
     now: Now,
 ) -> Box<dyn Machine> {
+    let memory = config.memory(context.directory.servers[&context.me].role);
     match part {
-        Part::Consensus => Box::new(keel_consensus::Consensus::new(context, recovered, now)),
+        Part::Consensus => Box::new(
+            keel_consensus::Consensus::new(context, recovered, now)
+                .keeping_final(memory.final_blocks)
+                .storing_after(memory.unstored_updates as u64)
+                .keeping_unstored(memory.late_updates()),
+        ),
         Part::Reads => {
-            let memory = config.memory(context.directory.servers[&context.me].role);
             let read_server = keel_reads::ReadServer::new(context, recovered, now);
             Box::new(read_server.keeping(memory.blocks).storing_after(memory.unstored_updates))
         }

@@ -13,7 +13,8 @@ pub struct Config {
     pub content_folders: Vec<PathBuf>,
     /// The most that evictable content may take, on disk and in memory together.
     pub cache_bytes: u64,
-    /// For caches and write buffers: half for Merkle nodes, a quarter each for content and the index.
+    /// For caches and write buffers: half for Merkle nodes, a quarter each for content and the index. The list of
+    /// the chunks that are cached on disk may take half as much again.
     pub memory_bytes: u64,
     /// How long an old state can still be read after a checkpoint has replaced it. The period is cut short if such
     /// states take much space.

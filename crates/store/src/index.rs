@@ -108,6 +108,13 @@ impl Index {
         Ok(Self { folder, device, database, entries, memtable_bytes })
     }
 
+    pub fn memory_bytes(&self) -> u64 {
+        let tree = &self.entries.tree;
+        let pinned = tree.pinned_filter_size() + tree.pinned_block_index_size();
+        // A table in memory takes about twice what the library counts.
+        self.database.cache_size() + 2 * self.database.write_buffer_size() + pinned as u64
+    }
+
     pub fn get<V: BorshDeserialize>(&self, table: Table, key: &impl BorshSerialize) -> Option<V> {
         self.try_get(table, key).ok()?
     }

@@ -31,6 +31,7 @@ mod error;
 mod format;
 mod index;
 mod inherited_nodes;
+mod memory;
 mod nodes;
 mod owner;
 mod pack_writer;
@@ -58,6 +59,7 @@ pub use config::Config;
 pub use device::space_under;
 pub use error::Error;
 pub use format::FORMAT as FOLDER_FORMAT;
+pub use memory::Memory;
 pub use pack_writer::Job;
 
 use background::Chore;
@@ -87,6 +89,7 @@ pub struct Store {
     background_reader: Readers,
     /// Each part's queue of writes.
     queues: Vec<(Part, Arc<Queue<Job>>)>,
+    queue_bytes: u64,
     /// Dropping these senders stops the compactor, and the sweep of the cache.
     running: Vec<mpsc::Sender<()>>,
     threads: Vec<thread::JoinHandle<()>>,
@@ -145,6 +148,7 @@ impl Store {
             bulk_readers,
             background_reader,
             queues: Vec::new(),
+            queue_bytes: config.memory_bytes / 4,
             running: Vec::new(),
             threads: Vec::new(),
             _lock,
@@ -160,6 +164,15 @@ impl Store {
 
     pub fn disk(&self) -> Arc<dyn Disk> {
         self.shared.clone()
+    }
+
+    pub fn memory(&self) -> Memory {
+        self.shared.memory()
+    }
+
+    /// Holds the caches of nodes and of content to this size together, if that is less than their shares.
+    pub fn limit_caches(&self, bytes: u64) {
+        self.shared.limit_caches(bytes);
     }
 
     /// Makes a write readable, and queues it. This blocks only if the part is tens of megabytes ahead of the disk.
@@ -265,7 +278,7 @@ impl Store {
             }
             let (wal_writer, queue) = (
                 WalThread::new(Arc::clone(&self.shared), log, tally, Arc::clone(&pack_writer)),
-                Arc::new(Queue::new()),
+                Arc::new(Queue::within(self.queue_bytes)),
             );
             self.queues.extend([(Part::Chunks, chunks), (Part::Consensus, Arc::clone(&queue))]);
             self.spawn("store-log".into(), move |_| {
@@ -302,8 +315,10 @@ impl Store {
         part: Part,
         chores: &mpsc::SyncSender<Chore>,
     ) -> io::Result<Arc<Queue<Job>>> {
-        let (pack_writer, queue) =
-            (PackWriter::new(part, Arc::clone(&self.shared), chores.clone()), Arc::new(Queue::new()));
+        let (pack_writer, queue) = (
+            PackWriter::new(part, Arc::clone(&self.shared), chores.clone()),
+            Arc::new(Queue::within(self.queue_bytes)),
+        );
         let jobs = Arc::clone(&queue);
         self.spawn(format!("store-{part:?}"), move |_| pack_writer.run(&jobs).inspect_err(|_| jobs.close()))?;
         Ok(queue)

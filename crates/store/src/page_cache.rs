@@ -127,6 +127,10 @@ pub fn open_for_random_reads(path: &Path) -> io::Result<File> {
     File::open(path).inspect(os::advise_random_reads)
 }
 
+pub fn advise_random_reads(file: &File) {
+    os::advise_random_reads(file);
+}
+
 /// Makes each later read fetch only its own pages. The kernel otherwise reads many as one, and they fail as one.
 pub fn read_page_by_page(file: &File) -> io::Result<()> {
     os::advise_random_reads(file);

@@ -8,12 +8,14 @@ use parking_lot::{Condvar, Mutex};
 /// The thread is woken once this many bytes are queued, or sooner for an urgent job.
 const WAKE_BYTES: usize = 256 << 10;
 
-/// Once this many bytes are waiting to be written, the machine blocks.
+/// Once this many bytes are waiting to be written, the machine blocks. A store with little memory blocks it sooner.
 const FULL_BYTES: usize = 64 << 20;
+const LEAST_FULL_BYTES: usize = 12 << 20;
 
 pub struct Queue<T> {
     state: Mutex<State<T>>,
     changed: Condvar,
+    full_bytes: usize,
 }
 
 struct State<T> {
@@ -30,25 +32,30 @@ struct State<T> {
 impl<T> Queue<T> {
     pub fn new() -> Self {
         let state = State { jobs: Vec::new(), queued_bytes: 0, taken_bytes: 0, due: false, closed: false };
-        Self { state: Mutex::new(state), changed: Condvar::new() }
+        Self { state: Mutex::new(state), changed: Condvar::new(), full_bytes: FULL_BYTES }
+    }
+
+    pub fn within(bytes: u64) -> Self {
+        Self { full_bytes: (bytes as usize).clamp(LEAST_FULL_BYTES, FULL_BYTES), ..Self::new() }
     }
 
     /// Whether the writing thread is so far behind that optional work should be dropped.
     pub fn is_busy(&self) -> bool {
         let state = self.state.lock();
-        state.queued_bytes + state.taken_bytes >= FULL_BYTES / 2
+        state.queued_bytes + state.taken_bytes >= self.full_bytes / 2
     }
 
     /// Adds a job, and blocks while the queue is full. An `urgent` job wakes the thread at once. A closed queue
     /// drops the job.
     pub fn push(&self, job: T, bytes: usize, urgent: bool) {
         let mut state = self.state.lock();
-        self.changed.wait_while(&mut state, |s| !s.closed && s.queued_bytes + s.taken_bytes >= FULL_BYTES);
+        self.changed
+            .wait_while(&mut state, |s| !s.closed && s.queued_bytes + s.taken_bytes >= self.full_bytes);
         if !state.closed {
             state.jobs.push(job);
             state.queued_bytes += bytes;
-            state.due |= urgent || state.queued_bytes >= WAKE_BYTES;
-            if state.due {
+            if !state.due && (urgent || state.queued_bytes >= WAKE_BYTES) {
+                state.due = true;
                 self.changed.notify_all();
             }
         }

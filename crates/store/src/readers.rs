@@ -1,12 +1,13 @@
 //! A pool of threads for one class of prefetch. Each thread blocks on one read, so together they keep the device's
 //! queue full.
 //!
-//! A thread is started only when all the others are busy, so a server whose data fits in memory has none.
+//! A thread is started only when all the others are busy, so a server whose data fits in memory has none. It ends once
+//! it has been idle for a while, since the allocator keeps a megabyte or two for each thread.
 
 use std::collections::VecDeque;
 use std::sync::Arc;
 use std::thread::{self, JoinHandle};
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use keel_machine::{Disk, Lookup};
 use parking_lot::{Condvar, Mutex, MutexGuard};
@@ -18,6 +19,8 @@ pub const BULK_THREADS: usize = 4;
 /// After each lookup, the one background thread rests this many times as long as that took. So all background work
 /// together takes at most a third of a disk's time, and another read waits behind at most one of its reads.
 pub const REST_PER_WORK: u32 = 2;
+
+const LONGEST_IDLE: Duration = Duration::from_secs(5);
 
 pub struct Readers {
     name: &'static str,
@@ -37,6 +40,8 @@ struct State {
     /// Oldest first.
     lookups: VecDeque<(Lookup, Arc<OnFinish>)>,
     threads: Vec<JoinHandle<()>>,
+    /// How many of `threads` still take lookups.
+    running: usize,
     is_closed: bool,
 }
 
@@ -65,13 +70,16 @@ impl Readers {
         let mut state = self.pool.state.lock();
         state.lookups.extend(lookups.into_iter().map(|lookup| (lookup, Arc::clone(&finished))));
         for _ in 0..count.min(self.most_threads) {
-            if !self.pool.queued.notify_one() && state.threads.len() < self.most_threads {
+            if !self.pool.queued.notify_one() && state.running < self.most_threads {
                 let pool = Arc::clone(&self.pool);
-                state.threads.extend(thread::Builder::new().name(self.name.into()).spawn(move || pool.run()));
+                let started = thread::Builder::new().name(self.name.into()).spawn(move || pool.run());
+                state.running += usize::from(started.is_ok());
+                state.threads.retain(|thread| !thread.is_finished());
+                state.threads.extend(started);
             }
         }
         // A machine may be waiting for the lookups' results, so they run even if no thread could be started.
-        if state.threads.is_empty() {
+        if state.running == 0 {
             state.lookups.drain(..).for_each(|(lookup, _)| lookup.run(&*self.pool.disk));
         }
     }
@@ -119,8 +127,14 @@ impl Pool {
                         );
                     }
                 }
-                None => self.queued.wait(&mut state),
+                None if self.queued.wait_for(&mut state, LONGEST_IDLE).timed_out()
+                    && state.lookups.is_empty() =>
+                {
+                    break;
+                }
+                None => {}
             }
         }
+        state.running -= 1;
     }
 }

@@ -33,6 +33,7 @@ pub struct Shared {
     pub cache: Cache,
     pub cache_sweep: Option<CacheSweep>,
     pub hot: Hot,
+    pub hot_bytes: u64,
     pub nodes: Arc<Nodes>,
     pub report: Box<dyn Fn(Completion) + Send + Sync>,
     page_cache: Arc<PageCache>,
@@ -57,7 +58,8 @@ impl Shared {
             device::remove_folder(&folder.join("cache"))?;
         }
         let cache_bytes = config.cache_bytes - config.hot_bytes();
-        let cache = Cache::open(folder.join("cache"), cache_bytes, Arc::clone(&page_cache))?;
+        let cache =
+            Cache::open(folder.join("cache"), cache_bytes, config.memory_bytes / 2, Arc::clone(&page_cache))?;
         let index = Index::open(folder.join("index"), device, config.memory_bytes / 4)?;
         let kept = Arc::new(Kept::open(folders, device, Arc::clone(&page_cache), index.clone())?);
         let nodes =
@@ -72,6 +74,7 @@ impl Shared {
             cache,
             cache_sweep: (config.role == Role::Secondary).then(CacheSweep::default),
             hot: chunks::hot(config.hot_bytes()),
+            hot_bytes: config.hot_bytes(),
             nodes: Arc::new(nodes),
             report,
             page_cache,

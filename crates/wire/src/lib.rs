@@ -24,7 +24,7 @@ use chunks::{Step, ToChunks, Transfer};
 use consensus::{ToConsensus, ToMember};
 pub use inline::Inline;
 pub use lane::Lane;
-pub use memory::memory_bytes;
+pub use memory::{BLOCK_MEMORY, PUSH_MEMORY, memory_bytes};
 use reads::{ToMirror, ToReads};
 use reply::Reply;
 pub use tag::Tag;

@@ -3,13 +3,19 @@
 
 use std::io;
 
-use borsh::BorshSerialize;
+use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::Message;
 
 /// What one field is taken to need besides its bytes. Every item of a list has a field or more, and none is much
 /// larger in memory than this allows for.
 const FIELD_BYTES: usize = 48;
+
+/// No valid block takes more. A batch's weight is limited, and no entry takes over 49 bytes for 32 of its weight.
+pub const BLOCK_MEMORY: usize = 19 << 20;
+
+/// No honest message to a secondary takes more. The largest is a push that ends in the largest block.
+pub const PUSH_MEMORY: usize = 24 << 20;
 
 /// Adds up the fields of an encoding, of which each is one write.
 struct Estimate(usize);
@@ -37,7 +43,31 @@ pub fn memory_bytes(decoded: &impl BorshSerialize) -> usize {
     decoded.serialize(&mut estimate).map_or(usize::MAX, |()| estimate.0)
 }
 
+/// Counts as [`Estimate`] does, while a frame is decoded, and fails once that has used up its room.
+struct Metered<'a> {
+    rest: &'a [u8],
+    room: Option<usize>,
+}
+
+impl io::Read for Metered<'_> {
+    fn read(&mut self, field: &mut [u8]) -> io::Result<usize> {
+        let length = self.rest.read(field)?;
+        self.room = self.room.and_then(|room| room.checked_sub(FIELD_BYTES + length));
+        self.room.map(|_| length).ok_or_else(|| io::ErrorKind::OutOfMemory.into())
+    }
+}
+
 impl Message {
+    /// Decodes a frame, but stops with `None` as soon as the message takes more memory than this.
+    pub fn decode_within(body: &[u8], memory_bytes: usize) -> io::Result<Option<Box<Self>>> {
+        if body.len() <= memory_bytes / (FIELD_BYTES + 1) {
+            return borsh::from_slice(body).map(Some);
+        }
+        let mut reader = Metered { rest: body, room: Some(memory_bytes) };
+        let message = Box::try_from_reader(&mut reader);
+        reader.room.map(|_| message).transpose()
+    }
+
     /// See [`memory_bytes`].
     pub fn memory_bytes(&self) -> usize {
         memory_bytes(self)
@@ -60,6 +90,17 @@ mod tests {
         item.serialize(&mut estimate).unwrap();
         assert!(size_of::<T>() <= estimate.0, "{} bytes count as {}", size_of::<T>(), estimate.0);
         assert!(size_of::<T>() <= MOST_GROWTH * encode(&item).len(), "it grows to {} bytes", size_of::<T>());
+    }
+
+    #[test]
+    fn a_message_decodes_in_its_own_memory_and_not_in_half() {
+        let nodes = vec![(keel_proof::Hash::default(), Blob::from(vec![7; 30])); 1000];
+        let message = crate::reads::ToMirror::Nodes { root: Default::default(), nodes };
+        let message = Message::Reads(crate::reads::ToReads::Mirror { ring: keel_proof::RingId(1), message });
+        let (body, memory) = (encode(&message), message.memory_bytes() + FIELD_BYTES);
+        assert!(Message::decode_within(&body, memory).unwrap() == Some(message.into()));
+        assert!(Message::decode_within(&body, memory / 2).unwrap().is_none());
+        assert!(Message::decode_within(&[&body[..], &[0]].concat(), 2 * memory).is_err());
     }
 
     #[test]

@@ -41,6 +41,8 @@ pub(crate) struct Checkpoints {
     /// How many updates the last checkpoint had, and after how many the next is taken.
     last_updates: u64,
     next_updates: u64,
+    /// [`UPDATES`], or fewer on a server with little memory.
+    most_updates: u64,
     /// The ticket of the checkpoint whose completion lets us forget the records before the mark.
     marked: Option<Ticket>,
     /// The first states of new child rings. They are stored at once, since a child ring has no log from which to
@@ -61,12 +63,18 @@ impl Checkpoints {
             updates: 0,
             last_updates: 0,
             next_updates: UPDATES,
+            most_updates: UPDATES,
             marked: None,
             child_states: Vec::new(),
             due: Some(now + PERIOD * u32::from(phase) / 256),
             storing: Vec::new(),
             most_unstored: UNSTORED_UPDATES,
         }
+    }
+
+    pub fn limit_updates(&mut self, updates: u64) {
+        self.most_updates = self.most_updates.min(updates);
+        self.next_updates = self.most_updates;
     }
 
     /// Starts a checkpoint if one is due.
@@ -117,7 +125,8 @@ impl Checkpoints {
         let tell = |(ring, time)| Action::Tell(Part::Chunks, Event::Checkpointed(ring, time));
         ctx.out.extend(self.storing.drain(..).map(tell));
         self.due = Some(ctx.instant() + PERIOD);
-        self.next_updates = updates_that_fit(self.last_updates, ctx.context.disk.checkpoint_percent());
+        self.next_updates =
+            updates_that_fit(self.last_updates, ctx.context.disk.checkpoint_percent()).min(self.most_updates);
     }
 }
 

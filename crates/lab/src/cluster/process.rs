@@ -68,6 +68,11 @@ impl Process {
             listen: Some(server.listen_address(setup)),
             sign_ms: setup.workload.cluster.sign_ms.ceil() as u64,
             sync_ms: setup.workload.cluster.sync_ms.ceil() as u64,
+            metrics: setup
+                .workload
+                .cluster
+                .first_metrics_port
+                .map(|first| format!("127.0.0.1:{}", u64::from(first) + u64::from(server.id.0))),
             ..Config::default()
         };
         if server.role == Role::Secondary {

@@ -3,6 +3,7 @@
 mod balancing;
 mod bench;
 mod floods;
+mod memory;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs;

@@ -7,7 +7,8 @@
 //! A few sponsors together can use up the budget of all users. So each user may have one frame at a time, of up to the
 //! size of a save, outside the shared budgets. That frame holds a *pass*.
 //!
-//! A frame that takes more memory once it is decoded draws that too, and waits for it undecoded.
+//! A frame that takes more memory once it is decoded draws that too, and waits for it undecoded. A secondary stops
+//! decoding a frame that alone outgrows all its budget, and closes the link.
 
 use std::collections::HashMap;
 use std::collections::hash_map::Entry;
@@ -16,10 +17,10 @@ use std::sync::Arc;
 
 use keel_machine::admission::Account;
 use keel_proof::content::CHUNK_BYTES;
-use keel_wire::{Lane, Message};
+use keel_wire::{Lane, Message, PUSH_MEMORY};
 use parking_lot::Mutex;
 
-use crate::{LinkError, frame};
+use crate::{Buffers, LinkError, frame};
 
 /// What any connection may buffer without a reservation. It counts as part of the connection's fixed cost.
 pub(super) const FREE_BYTES: usize = 8 * 1024;
@@ -47,6 +48,8 @@ pub(super) struct Source {
 
 pub(super) struct Arriving {
     bytes: usize,
+    /// The most that one decoded message may take.
+    message_bytes: usize,
     /// How much of each budget is in use. None is zero.
     used: Mutex<HashMap<Draft, usize>>,
 }
@@ -87,7 +90,12 @@ pub(super) struct Reservation {
 
 impl Arriving {
     pub fn new(bytes: usize) -> Self {
-        Self { bytes, used: Mutex::default() }
+        Self { bytes, message_bytes: bytes.max(PUSH_MEMORY), used: Mutex::default() }
+    }
+
+    pub fn of(buffers: &Buffers) -> Self {
+        let arriving = Self::new(buffers.arriving);
+        if buffers.takes_any_message { Self { message_bytes: usize::MAX, ..arriving } } else { arriving }
     }
 
     /// The budgets that a frame of this size draws on, narrowest first, with their sizes.
@@ -134,7 +142,9 @@ impl Reservation {
         let (message, memory_bytes) = match self.decoded_bytes {
             Some(bytes) => (None, bytes),
             None => {
-                let message = frame::decode::<Box<Message>>(body)?;
+                let message = Message::decode_within(body, self.arriving.message_bytes)
+                    .map_err(|_| LinkError::Garbage)?
+                    .ok_or(LinkError::Oversized(body.len()))?;
                 let bytes = message.memory_bytes();
                 (Some(message), bytes)
             }
@@ -294,7 +304,10 @@ mod tests {
     fn take(arriving: &Arc<Arriving>, body: &[u8], account: Account) -> Option<(Box<Message>, Frame)> {
         let mut frame = Frame::new(arriving, source(account));
         frame.read(body.len(), body.len(), account).then_some(())?;
-        Some((frame.0.decode(body, || account).unwrap()?.0, frame))
+        match frame.0.decode(body, || account) {
+            Err(LinkError::Oversized(_)) => None,
+            decoded => Some((decoded.unwrap()?.0, frame)),
+        }
     }
 
     #[test]
@@ -366,12 +379,8 @@ mod tests {
         assert!(take(&arriving, &body, USER).is_some());
     }
 
-    // Known issue G2.
-    #[test]
-    #[should_panic(expected = "one frame holds")]
-    fn no_frame_takes_more_than_a_small_secondary_has_for_all_frames() {
-        // This is the budget of a secondary that is set to 256 MiB.
-        let (budget, liar) = (24 * MIB, Account::Server(ServerId(1)));
+    /// A frame, and the memory that it takes once decoded.
+    fn frame_that_grows() -> (Vec<u8>, usize) {
         let records = vec![(VersionNumber(0), Record::PolicyOrder(Blob::default())); 600_000];
         let held = size_of_val(&records[..]);
         let order = Order::new(ClusterId::default(), Command::Publish(records));
@@ -382,8 +391,25 @@ mod tests {
             Instruction { ring: RingId(1), proven_order, epoch_changes: Vec::new(), prepared: None };
         let body = encode(&Message::Consensus(ToConsensus::AdminOrder(Tag(0), instruction.into())));
         assert!(body.len() <= FRAME_BYTES);
+        (body, held)
+    }
 
+    #[test]
+    fn no_frame_takes_more_than_a_small_secondary_has_for_all_frames() {
+        // This is the budget of a secondary that is set to 256 MiB.
+        let (budget, liar) = (24 * MIB, Account::Server(ServerId(1)));
+        let (body, held) = frame_that_grows();
         let is_taken = take(&with_memory(budget), &body, liar).is_some();
+        assert!(!is_taken || held <= budget, "one frame holds {} MiB", held / MIB);
+    }
+
+    // Known issue G2.
+    #[test]
+    #[should_panic(expected = "one frame holds")]
+    fn no_frame_takes_more_than_a_small_primary_has_for_all_frames() {
+        let (budget, (body, held)) = (24 * MIB, frame_that_grows());
+        let arriving = Arc::new(Arriving::of(&Buffers { arriving: budget, ..Buffers::default() }));
+        let is_taken = take(&arriving, &body, Account::Server(ServerId(1))).is_some();
         assert!(!is_taken || held <= budget, "one frame holds {} MiB", held / MIB);
     }
 

@@ -79,7 +79,7 @@ impl Acceptor {
         wan: Option<Arc<dyn Wan>>,
         inbox: Arc<dyn Inbox>,
     ) -> Self {
-        let (arriving, meter) = (Arc::new(Arriving::new(buffers.arriving)), Arc::clone(endpoint.meter()));
+        let (arriving, meter) = (Arc::new(Arriving::of(&buffers)), Arc::clone(endpoint.meter()));
         Self {
             tls: endpoint.credentials.acceptor(),
             names: Arc::clone(&endpoint.names),

@@ -452,3 +452,29 @@ fn a_follower_that_leaves_two_parents_in_a_row_asks_the_third_at_once() {
     world.run(ms(20));
     assert_eq!(asked(&world), 2);
 }
+
+/// Labels are what grows most for its weight. The blocks wait behind a lost link, so that a push could take several.
+#[test]
+fn blocks_that_grow_most_when_decoded_come_in_pushes_that_a_secondary_decodes() {
+    let mut world = World::new(4);
+    let names =
+        (0..409u32).map(|nth| String::from_iter([nth / 26, nth % 26].map(|it| char::from(b'a' + it as u8))));
+    let metadata = Metadata::from_iter(names.map(|name| (name, Blob::default())));
+    let op = Op::Save { condition: Condition::Always, content: content::Content::of_chunk(&[]), metadata };
+    world.meddler = Box::new(|_, _, _| None);
+    for saves in [110, 162, 162] {
+        let save =
+            |nth| world.entry(&crate::ring::key("owner", 0), world.file(&format!("{nth}")), op.clone());
+        let entries = Vec::from_iter((0..saves).map(save));
+        world.certify(entries);
+        world.run(ms(10));
+    }
+    world.sent.clear();
+    world.silence(&[]);
+    world.run_busy(ms(4000));
+    assert!(world.is_current(world.ranked(HOME)[1]));
+    assert!(!world.traffic().any(|(.., sent)| matches!(sent, ToMirror::Pin(_))));
+    let largest = world.sent.iter().map(|(.., message)| message).max_by_key(|it| it.memory_bytes()).unwrap();
+    assert!((12 << 20..keel_wire::BLOCK_MEMORY).contains(&largest.memory_bytes()));
+    assert!(Message::decode_within(&encode(largest), keel_wire::PUSH_MEMORY).unwrap().is_some());
+}

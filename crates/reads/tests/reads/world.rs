@@ -197,7 +197,7 @@ impl World {
         Key::new(self.project, path)
     }
 
-    fn entry(&mut self, author: &SecretKey, key: Key, op: Op) -> Entry {
+    pub fn entry(&mut self, author: &SecretKey, key: Key, op: Op) -> Entry {
         let (cluster, expires) = (self.directory.cluster, self.now().time + ms(60_000));
         let request = Request { cluster, author: author.public(), expires, nonce: self.next(), key, op };
         Entry { signed: request.sign(author), receipts: Vec::new() }

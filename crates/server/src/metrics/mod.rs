@@ -1,5 +1,6 @@
 //! What a server counts while it runs, and which of those events it logs.
 
+mod memory;
 mod waits;
 
 use std::sync::Arc;
@@ -15,6 +16,7 @@ use prometheus_client::metrics::gauge::ConstGauge;
 use prometheus_client::registry::Registry;
 
 use self::waits::Waits;
+use crate::governor::Governor;
 
 /// This many events of each kind are logged, and after that only the 128th, the 256th and so on, so that no peer can
 /// fill the disk with logs.
@@ -25,6 +27,7 @@ pub(crate) type Labelled<M> = Family<[(&'static str, String); 1], M>;
 
 pub struct Metrics {
     network: Arc<Network>,
+    governor: Arc<Governor>,
     views: Counter,
     misbehaved: Counter,
     bad_requests: Counter,
@@ -37,9 +40,10 @@ pub struct Metrics {
 }
 
 impl Metrics {
-    pub(crate) fn new(network: Arc<Network>, is_scraped: bool) -> Self {
+    pub(crate) fn new(network: Arc<Network>, governor: Arc<Governor>, is_scraped: bool) -> Self {
         let metrics = Self {
             network,
+            governor,
             views: Counter::default(),
             misbehaved: Counter::default(),
             bad_requests: Counter::default(),
@@ -134,6 +138,7 @@ impl Metrics {
         let failed_challenges = AlwaysListed(self.failed_challenges.clone());
         page.register("failed_challenges", "Chunks that another member could not show", failed_challenges);
         page.register("events", "Things that seldom happen in a healthy ring", self.events.clone());
+        memory::register(&self.governor, page);
         self.waits.iter().for_each(|waits| waits.register(page));
     }
 }

@@ -8,7 +8,7 @@
 //! damage on the disk in between, a checksum kept in memory is enough, and takes a tenth of the time. After a
 //! restart, the first read of each chunk checks the hash.
 
-use std::collections::{HashMap, HashSet, VecDeque};
+use std::collections::{BTreeMap, HashMap, HashSet, VecDeque};
 use std::fs::{self, File};
 use std::hash::{BuildHasher, RandomState};
 use std::io;
@@ -30,12 +30,14 @@ use crate::page_cache::{self, PageCache};
 const PACKS: u64 = 16;
 const PACK_BYTES: u64 = 1 << 30;
 
-/// Even an empty chunk counts as this many bytes, which bounds the number of entries in memory.
-const LEAST_CHARGE: u64 = 4096;
+/// The memory that the cache needs for each chunk on disk.
+const MEMORY_PER_CHUNK: u64 = 104;
+const LEAST_CHUNKS: u64 = 4096;
 
 pub struct Cache {
     folder: PathBuf,
     capacity: u64,
+    most_chunks: u64,
     page_cache: Arc<PageCache>,
     /// Entries are keyed by a 64-bit hash of the chunk's id. A collision is detected by the label in the pack.
     hasher: RandomState,
@@ -49,7 +51,8 @@ pub type Position = (u64, u64);
 #[derive(Default)]
 struct Contents {
     queued: HashMap<ChunkId, Blob>,
-    entries: HashMap<u64, Entry>,
+    /// A tree, since a hash table takes thrice its memory while it grows, and stalls every reader.
+    entries: BTreeMap<u64, Entry>,
     readers: HashMap<u64, Arc<File>>,
     end: Position,
 }
@@ -83,15 +86,24 @@ struct Pack {
 }
 
 impl Cache {
-    pub fn open(folder: PathBuf, capacity: u64, page_cache: Arc<PageCache>) -> io::Result<Self> {
+    /// The cache takes at most `capacity` bytes of the disk, and `memory_bytes` for its list of chunks.
+    pub fn open(
+        folder: PathBuf,
+        capacity: u64,
+        memory_bytes: u64,
+        page_cache: Arc<PageCache>,
+    ) -> io::Result<Self> {
         fs::create_dir_all(&folder)?;
         let mut numbers = device::numbers_in(&folder)?;
         numbers.sort_unstable();
         let (contents, queue) = Default::default();
-        let cache = Self { folder, capacity, page_cache, hasher: RandomState::new(), contents, queue };
+        let most_chunks = (memory_bytes / MEMORY_PER_CHUNK).max(LEAST_CHUNKS);
+        let cache =
+            Self { folder, capacity, most_chunks, page_cache, hasher: RandomState::new(), contents, queue };
         let mut queue = PackQueue::default();
-        numbers.into_iter().try_for_each(|number| cache.recover(&mut queue, number))?;
-        cache.shrink(&mut queue)?;
+        for number in numbers {
+            cache.recover(&mut queue, number).and_then(|()| cache.shrink(&mut queue))?;
+        }
         Ok(Self { queue: queue.into(), ..cache })
     }
 
@@ -118,6 +130,10 @@ impl Cache {
 
     pub fn key(&self, id: &ChunkId) -> u64 {
         self.hasher.hash_one(id)
+    }
+
+    pub fn memory_bytes(&self) -> u64 {
+        self.contents.lock().entries.len() as u64 * MEMORY_PER_CHUNK
     }
 
     pub fn end(&self) -> Position {
@@ -192,7 +208,9 @@ impl Cache {
     }
 
     fn shrink(&self, queue: &mut PackQueue) -> io::Result<()> {
-        while queue.packs.iter().map(|pack| pack.charge).sum::<u64>() > self.capacity {
+        while queue.packs.iter().map(|pack| pack.charge).sum::<u64>() > self.capacity
+            || queue.packs.iter().map(|pack| pack.keys.len() as u64).sum::<u64>() > self.most_chunks
+        {
             self.evict(queue)?;
         }
         Ok(())
@@ -207,7 +225,11 @@ impl Cache {
         writer.flush()?;
         self.enter(queue, id, place, Some(crc32_iscsi(bytes)));
         queue.written.push((*id, place));
-        if queue.packs.back().is_some_and(|pack| pack.charge < (self.capacity / PACKS).min(PACK_BYTES)) {
+        let has_room = |pack: &Pack| {
+            pack.charge < (self.capacity / PACKS).min(PACK_BYTES)
+                && (pack.keys.len() as u64) < self.most_chunks / PACKS
+        };
+        if queue.packs.back().is_some_and(has_room) {
             queue.writer = Some(writer);
         } else {
             self.table(writer.number).append(0, writer.length, &std::mem::take(&mut queue.written));
@@ -223,7 +245,7 @@ impl Cache {
         contents.end = (place.pack, place.end());
         let pack = queue.packs.back_mut().expect("a chunk has its pack");
         pack.keys.push(key);
-        pack.charge += (place.end() - u64::from(place.offset) + ENTRY_BYTES).max(LEAST_CHARGE);
+        pack.charge += place.end() - u64::from(place.offset) + ENTRY_BYTES;
     }
 
     fn create_pack(&self, queue: &mut PackQueue) -> io::Result<Writer> {

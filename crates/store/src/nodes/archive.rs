@@ -1,9 +1,8 @@
-//! One ring's nodes on disk: a folder of segments, and an in-memory index with the place of every node.
+//! One ring's nodes on disk: a folder of segments, and the [place](super::places) of every node.
 //!
-//! So reading a node takes one read, and storing one writes little but the node's own bytes. A place takes about 30
-//! bytes of memory, and a node holds about eight versions.
+//! So reading a node takes one read of a segment, and storing one writes little but the node's own bytes.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::fs::{self, File};
 use std::io;
 use std::path::PathBuf;
@@ -12,8 +11,9 @@ use std::sync::atomic::{AtomicU32, Ordering};
 
 use keel_proof::Hash;
 use keel_proof::map::Node;
-use parking_lot::{Mutex, RwLock};
+use parking_lot::Mutex;
 
+use super::places::{Place, Places};
 use super::segment::{self, Label, Table, Tag, Writer};
 use crate::device::{self, Device};
 use crate::page_cache::{self, PageCache};
@@ -28,9 +28,6 @@ pub const STRETCH_BYTES: u32 = 256 << 10;
 
 const OPEN_SEGMENTS: usize = 256;
 
-/// How many places are added or removed under one hold of the lock, for which readers wait.
-const PLACES_AT_ONCE: usize = 128;
-
 /// What all of a server's archives share. No two segments have the same number.
 pub struct Files {
     device: Device,
@@ -42,8 +39,7 @@ pub struct Files {
 pub struct Archive {
     folder: PathBuf,
     files: Arc<Files>,
-    /// Each node's label, with the number of its segment.
-    places: RwLock<BTreeSet<(Label, u32)>>,
+    pub places: Places,
     /// The closed segments.
     segments: Mutex<BTreeMap<u32, Segment>>,
     writer: Mutex<Option<Writer>>,
@@ -76,18 +72,27 @@ impl Archive {
         Self { folder, files, places, segments, writer }
     }
 
-    pub fn open(folder: PathBuf, files: Arc<Files>) -> io::Result<Self> {
-        let (archive, mut places) = (Self::empty(folder, files), Vec::new());
+    /// Keeps about `places_bytes` of places in memory, at most.
+    pub fn open(folder: PathBuf, files: Arc<Files>, places_bytes: u64) -> io::Result<Self> {
+        let archive = Self::empty(folder, files);
         for number in
             device::numbers_in(&archive.folder)?.into_iter().filter_map(|number| number.try_into().ok())
         {
             let table = archive.table(number)?;
-            places.extend(table.labels.iter().map(|label| (*label, number)));
+            archive.places.add(&table.labels, number);
+            if archive.places.unspilled_bytes() > places_bytes {
+                archive.spill_places();
+            }
             archive.list(number, &table);
             archive.files.last_number.fetch_max(number, Ordering::Relaxed);
         }
-        *archive.places.write() = places.into_iter().collect();
         Ok(archive)
+    }
+
+    /// Returns whether it could. A full disk must not keep a server from starting, so a failure only costs memory.
+    pub fn spill_places(&self) -> bool {
+        let warn = |error: &_| tracing::warn!("the list of the map's nodes stays in memory: {error}");
+        self.places.spill(&self.folder, &self.files.page_cache).inspect_err(warn).is_ok()
     }
 
     pub fn read(&self, hash: &Hash) -> Option<Node> {
@@ -116,7 +121,7 @@ impl Archive {
         };
         let mut damaged = self.places_of(Tag::of(hash));
         damaged.retain(|place| seems_damaged(place) && seems_damaged(place));
-        damaged.iter().for_each(|place| _ = self.places.write().remove(place));
+        damaged.iter().for_each(|place| self.places.remove_damaged(*place));
         !damaged.is_empty()
     }
 
@@ -135,9 +140,7 @@ impl Archive {
             none => none.insert(self.create_segment()?),
         };
         let number = writer.number;
-        for labels in writer.append(&new)?.chunks(PLACES_AT_ONCE) {
-            self.places.write().extend(labels.iter().map(|label| (*label, number)));
-        }
+        self.places.add(writer.append(&new)?, number);
         if u64::from(writer.table.length)
             >= (self.bytes() / SEGMENTS).clamp(LEAST_SEGMENT_BYTES, MOST_SEGMENT_BYTES)
         {
@@ -221,10 +224,7 @@ impl Archive {
     /// Deletes a segment. Returns the tags of the nodes that are now in no segment.
     pub fn delete(&self, number: u32) -> io::Result<Vec<Tag>> {
         let Table { labels, .. } = self.table(number)?;
-        for labels in labels.chunks(PLACES_AT_ONCE) {
-            let mut places = self.places.write();
-            labels.iter().for_each(|label| _ = places.remove(&(*label, number)));
-        }
+        self.places.remove_segment(&labels, number);
         self.segments.lock().remove(&number);
         segment::remove(&self.path(number))?;
         self.files.readers.remove(&number);
@@ -233,7 +233,7 @@ impl Archive {
 
     pub fn delete_all(&self) -> io::Result<()> {
         let mut writer = self.writer.lock();
-        let _places = std::mem::take(&mut *self.places.write());
+        self.places.clear();
         let closed = std::mem::take(&mut *self.segments.lock()).into_keys();
         closed
             .chain(writer.take().map(|writer| writer.number))
@@ -254,9 +254,8 @@ impl Archive {
         places.filter_map(read).find(|node| node.hash() == *hash)
     }
 
-    fn places_of(&self, tag: Tag) -> Vec<(Label, u32)> {
-        let first = (Label { tag, offset: 0, size: 0 }, 0);
-        self.places.read().range(first..).take_while(|(label, _)| label.tag == tag).copied().collect()
+    fn places_of(&self, tag: Tag) -> Vec<Place> {
+        self.places.of(tag, &self.files.page_cache)
     }
 
     fn create_segment(&self) -> io::Result<Writer> {

@@ -42,6 +42,9 @@ const ROUND_CHECKPOINTS: u64 = 360;
 /// A step moves about as many bytes as its checkpoint wrote, and at least this many.
 const LEAST_STEP_BYTES: usize = 4 << 20;
 
+/// The live nodes of a segment are read and written again in lots of about this size.
+const HELD_BYTES: usize = 2 << 20;
+
 /// One ring's collector. Clones share it.
 #[derive(Clone, Default)]
 pub struct Collector(Arc<Mutex<Progress>>);
@@ -183,15 +186,19 @@ impl Progress {
 
     /// Retires a segment, and appends its live nodes again. Returns their size.
     fn retire(&mut self, archive: &Archive, number: u32, quota: usize) -> io::Result<usize> {
-        let (mut live, mut nodes) = (archive.retire(number)?, Vec::new());
+        let (mut live, mut nodes, mut moved) = (archive.retire(number)?, Vec::new(), 0);
         live.retain(|label| self.is_live(label.tag));
         for stretch in
             live.chunk_by(|label, next| label.offset / STRETCH_BYTES == next.offset / STRETCH_BYTES)
         {
             nodes.extend(archive.read_together(stretch, number)?.into_iter().map(Arc::new));
+            if size_of_all(&nodes) >= HELD_BYTES {
+                moved += size_of_all(&nodes);
+                write_paced(archive, &std::mem::take(&mut nodes), quota, |_| ())?;
+            }
         }
         write_paced(archive, &nodes, quota, |_| ())?;
         self.retired.push_back((number, Instant::now(), self.checkpoints));
-        Ok(size_of_all(&nodes))
+        Ok(moved + size_of_all(&nodes))
     }
 }

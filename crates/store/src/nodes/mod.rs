@@ -3,6 +3,8 @@
 
 mod archive;
 mod collector;
+mod places;
+mod run;
 mod segment;
 
 use std::collections::{HashMap, HashSet};
@@ -36,6 +38,9 @@ const LONGEST_WRITE: Duration = Duration::from_secs(2);
 /// and never less than that share.
 const WAITING_ONE_IN: u64 = 3;
 
+/// The nodes' places may take this much more, as a part of the memory for nodes. The rest of them are on disk.
+const PLACES_ONE_IN: u64 = 6;
+
 /// A node's key. If two rings have a node in common, each stores its own copy.
 type Name = (RingId, Hash);
 
@@ -47,6 +52,8 @@ pub struct Nodes {
     memory_bytes: u64,
     /// The memory of the last checkpoint's new nodes.
     waiting_bytes: AtomicU64,
+    /// See [`Self::limit_cache`].
+    cache_limit: Mutex<u64>,
     /// Nodes that were copied from a peer, and are not yet in an archive.
     queued: Mutex<HashMap<Name, Blob>>,
     /// For each child ring, the ancestors that hold the nodes which it has not copied yet: see
@@ -103,31 +110,73 @@ impl Nodes {
     ) -> io::Result<Self> {
         fs::create_dir_all(&folder)?;
         let files = Arc::new(Files::new(device, page_cache));
-        let open = |ring| {
-            let archive = Archive::open(device::numbered(&folder, ring), Arc::clone(&files))?;
-            Ok((RingId(ring), Arc::new(archive)))
-        };
-        let archives =
-            RwLock::new(device::numbers_in(&folder)?.into_iter().map(open).collect::<io::Result<_>>()?);
         let mut options = quick_cache::OptionsBuilder::new();
+        // A node that is larger than a shard is never admitted, and the cache may be cut to a fraction of its share.
+        options.shards((memory_bytes >> 21).clamp(1, 128) as usize);
         options.weight_capacity(memory_bytes).estimated_items_capacity((memory_bytes >> 11) as usize);
         let options =
             options.hot_allocation(crate::config::HOT_SHARE).build().expect("both capacities are given");
         let decoded = Cache::with_options(options, BySize, Default::default(), Default::default());
-        let (waiting_bytes, queued, ancestors, left, deleting, copied) = Default::default();
-        Ok(Self {
+        let (archives, waiting_bytes, queued, ancestors, left, deleting, copied) = Default::default();
+        let nodes = Self {
             folder,
             files,
             archives,
             decoded,
             memory_bytes,
             waiting_bytes,
+            cache_limit: u64::MAX.into(),
             queued,
             ancestors,
             left,
             deleting,
             copied,
-        })
+        };
+        for ring in device::numbers_in(&nodes.folder)? {
+            let (folder, files) = (device::numbered(&nodes.folder, ring), Arc::clone(&nodes.files));
+            let archive = Archive::open(folder, files, memory_bytes / PLACES_ONE_IN)?;
+            nodes.archives.write().insert(RingId(ring), archive.into());
+            nodes.fit_places();
+        }
+        Ok(nodes)
+    }
+
+    /// Spills the places of whichever archive has the most in memory, until all of them fit.
+    fn fit_places(&self) {
+        let archives = Vec::from_iter(self.archives.read().values().cloned());
+        let unspilled = |archive: &Arc<Archive>| archive.places.unspilled_bytes();
+        while archives.iter().map(unspilled).sum::<u64>() > self.memory_bytes / PLACES_ONE_IN
+            && archives.iter().max_by_key(|it| unspilled(it)).is_some_and(|largest| largest.spill_places())
+        {
+        }
+    }
+
+    pub fn places_bytes(&self) -> u64 {
+        self.archives.read().values().map(|archive| archive.places.memory_bytes()).sum()
+    }
+
+    pub fn cached_bytes(&self) -> u64 {
+        self.decoded.weight()
+    }
+
+    pub fn waiting_bytes(&self) -> u64 {
+        self.waiting_bytes.load(Ordering::Relaxed)
+    }
+
+    /// Holds the cache to this size, if that is less than its share.
+    pub fn limit_cache(&self, bytes: u64) {
+        *self.cache_limit.lock() = bytes;
+        self.resize_cache();
+    }
+
+    fn resize_cache(&self) {
+        let limit = self.cache_limit.lock();
+        let left = self.memory_bytes.saturating_sub(self.waiting_bytes());
+        let bytes = left.max(self.memory_bytes / WAITING_ONE_IN).min(*limit);
+        // The library rounds a capacity up to a multiple of its shards.
+        if self.decoded.capacity().abs_diff(bytes) >= self.decoded.num_shards() as u64 {
+            self.decoded.set_capacity(bytes);
+        }
     }
 
     pub fn source(self: &Arc<Self>, ring: RingId) -> Arc<dyn NodeSource> {
@@ -173,6 +222,7 @@ impl Nodes {
     pub fn insert_queued(&self, ring: RingId, nodes: &[(Hash, Blob)]) -> io::Result<()> {
         let decoded = nodes.iter().filter_map(|(_, bytes)| Node::decode(bytes.clone()).ok());
         self.archive(ring).append(&Vec::from_iter(decoded.map(Arc::new)))?;
+        self.fit_places();
         let mut queued = self.queued.lock();
         nodes.iter().for_each(|(hash, _)| drop(queued.remove(&(ring, *hash))));
         Ok(())
@@ -187,13 +237,12 @@ impl Nodes {
     pub fn charge<'a>(&self, waiting: impl Iterator<Item = &'a Arc<Node>>) {
         let bytes = waiting.map(memory_of).sum();
         self.waiting_bytes.store(bytes, Ordering::Relaxed);
-        self.decoded
-            .set_capacity(self.memory_bytes.saturating_sub(bytes).max(self.memory_bytes / WAITING_ONE_IN));
+        self.resize_cache();
     }
 
     /// See [`keel_machine::Disk::checkpoint_percent`].
     pub fn waiting_percent(&self) -> u64 {
-        self.waiting_bytes.load(Ordering::Relaxed) * WAITING_ONE_IN * 100 / self.memory_bytes.max(1)
+        self.waiting_bytes() * WAITING_ONE_IN * 100 / self.memory_bytes.max(1)
     }
 
     /// Stores a map's new nodes durably, children first, so that the map can drop them from memory. Returns their
@@ -204,6 +253,7 @@ impl Nodes {
             self.decoded.insert((ring, node.hash()), Arc::clone(node));
             node.mark_flushed();
         })?;
+        self.fit_places();
         Ok(bytes)
     }
 

@@ -22,7 +22,7 @@ const FRAME_BYTES: usize = 12;
 
 /// The first 8 bytes of a node's hash. Two nodes may share a tag, so a tag only says where to look.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
-pub struct Tag([u8; 8]);
+pub struct Tag(pub [u8; 8]);
 
 /// Where one node is in a segment.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]

@@ -79,3 +79,16 @@ fn what_no_version_has_any_more_is_erased_from_the_cache_and_nothing_else() {
     wait_until(|| !erased.iter().any(has) && !erased.iter().any(is_on_disk));
     assert!(kept.iter().chain([&later]).all(has));
 }
+
+#[test]
+fn the_cache_lists_no_more_chunks_than_its_memory_allows() {
+    let mut server = secondary();
+    (server.config.cache_bytes, server.config.memory_bytes) = (1 << 30, 1 << 20);
+    let running = server.start();
+    (0..20_000)
+        .map(|nth| chunk(nth, 50))
+        .for_each(|(id, bytes)| running.store.write(Part::Reads, Write::Cache(id, bytes)));
+    running.sync(Part::Reads);
+    let has = |nth| running.store.disk().chunk(&chunk(nth, 50).0).is_some();
+    assert!(running.store.memory().cache_entries <= 1 << 19 && (16_000..20_000).all(has));
+}

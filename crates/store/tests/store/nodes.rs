@@ -293,3 +293,22 @@ fn the_nodes_of_a_checkpoint_are_charged_to_the_cache() {
     );
     assert_eq!(running.store.disk().checkpoint_percent(), waiting * 300 / (8 << 20));
 }
+
+#[test]
+fn the_places_of_a_large_map_stay_out_of_memory_and_the_caches_give_way() {
+    let mut server = Server::new(Role::Secondary);
+    server.config.memory_bytes = 256 << 10;
+    let mut running = server.start();
+    let state = saved(&State::empty(running.store.disk().nodes(RING)), 0..40_000);
+    let (root, nodes) = (state.root(), state.map().unflushed().len() as u64);
+    running.checkpoint(server.certify(1, &state));
+    drop(state);
+    for _ in 0..2 {
+        assert!(nodes > 2000 && running.store.memory().node_places < 24 << 10);
+        assert!(size_of_state(&running, root).is_some() && running.store.memory().map_cache > 20_000);
+        running.store.limit_caches(20_000);
+        assert!(size_of_state(&running, root).is_some() && running.store.memory().map_cache <= 20_000);
+        drop(running);
+        running = server.start();
+    }
+}

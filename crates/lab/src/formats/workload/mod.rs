@@ -53,6 +53,8 @@ pub struct Cluster {
     pub secondary_memory_bytes: Option<u64>,
     /// Each primary's `memory_bytes`.
     pub primary_memory_bytes: Option<u64>,
+    /// Server n serves its metrics on loopback, at this port plus n.
+    pub first_metrics_port: Option<u16>,
     /// Each server's data is dropped from the page cache this often, as if the machine had little memory to spare.
     pub drop_page_cache_ms: Option<u64>,
     /// Each server appends every message that it admits to the file `received` in its folder.
@@ -221,6 +223,7 @@ impl Default for Cluster {
             secondaries_per_site: 2,
             secondary_memory_bytes: None,
             primary_memory_bytes: None,
+            first_metrics_port: None,
             drop_page_cache_ms: None,
             record_messages: false,
             sign_ms: 0.0,
