@@ -108,7 +108,7 @@ def send(cluster, user, servers, *messages):
 
 def submit(cluster, author, ring, key, op):
     request = cluster + public(author) + micros(60) + os.urandom(8) + key + op
-    return b"\0\0" + u64(1) + u64(ring) + u64(0) + b"\0" + request + author.sign(digest(b"keel/request/1", request)) + bytes(9)
+    return b"\0\0" + u64(1) + u64(ring) + u64(0) + b"\0" + request + author.sign(digest(b"keel/request/1", request)) + bytes(9) + b"\xff\xff"
 
 
 def voting_key(server, wanted):

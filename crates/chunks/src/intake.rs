@@ -222,7 +222,7 @@ impl Intake {
         let mine: usize =
             self.offers.iter().filter(|it| it.upload.user == offer.upload.user).map(hashes).sum();
         if mine >= OFFERED.each || self.offers.iter().map(hashes).sum::<usize>() >= OFFERED.all {
-            return Err(Declined::Busy);
+            return Err(Declined::BUSY);
         }
         self.offers.push(offer);
         Ok(())
@@ -254,7 +254,7 @@ impl Intake {
         for chunk in wanted.into_iter().map(|hash| upload.chunk(hash)) {
             let mine = self.watches_by_user.get(&upload.user).copied().unwrap_or(0);
             if mine >= WATCHES.each || all >= WATCHES.all || !ctx.want(now, ring, chunk, source) {
-                return Err(Declined::Busy);
+                return Err(Declined::BUSY);
             }
             ctx.fetcher.expect(chunk);
             if let Entry::Vacant(watch) = self.watches.entry(chunk).or_default().entry(upload.client) {
@@ -303,7 +303,7 @@ impl Intake {
         if mine >= RECEIPT_REQUESTS.each
             || self.receipt_requests.len() + self.unsynced.len() >= RECEIPT_REQUESTS.all
         {
-            return Err(Declined::Busy);
+            return Err(Declined::BUSY);
         }
         let Upload { ring, project, .. } = *upload;
         let expires = ctx.receipt_end(ring);
@@ -419,7 +419,7 @@ impl Intake {
                 Err(_) if matches!(client.0, Peer::Server(_)) => {}
                 Err(failure) => out.push(client.reply(Reply::Declined(match failure {
                     Failure::Unavailable => Declined::NoContent,
-                    Failure::Busy => Declined::Busy,
+                    Failure::Busy => Declined::BUSY,
                     Failure::Full => Declined::Full,
                     Failure::OverQuota => Declined::OverQuota,
                     Failure::Malformed(why) => ctx.seats.invalid(request.gathering.ring, why),

@@ -14,6 +14,12 @@ pub enum Error {
     /// The update may still apply. Submit it again, or recall it with the ticket.
     #[error("not known to be saved, and it may yet apply (request {request}): {report}")]
     Unknown { request: Ticket, report: FailureReport },
+    /// The update was sent to no server, so it applies only if it is submitted again.
+    #[error("not saved: the ring is too busy to take the update, which was not sent; try again later")]
+    NotSent,
+    /// As `NotSent`, where the ring has not answered the updates ahead of this one.
+    #[error("not saved: the update was not sent, since the ring has not answered earlier ones: {0}")]
+    Stalled(FailureReport),
     /// A certificate shows that the request expired before the ring ordered it, or came while the ring lacked credit.
     #[error(
         "the request expired, or found no credit in its ring, and will never apply; it is safe to make a new one"
@@ -218,6 +224,8 @@ impl Error {
             | Self::RoomElsewhere(_)
             | Self::Recounting
             | Self::Refused(Refusal::Frozen | Refusal::Provisional)
+            | Self::NotSent
+            | Self::Stalled(_)
             | Self::NotStored(_)
             | Self::KeepsMoving
             | Self::ClocksDiffer

@@ -167,15 +167,17 @@ impl Consensus {
     fn on_message(&mut self, now: Now, from: Peer, message: ToConsensus, out: &mut Vec<Action>) {
         let ctx = &mut self.shared.ctx(now, out);
         match (from, message) {
-            (Peer::Client(link), ToConsensus::Submit { reply_to, update, intent }) => {
+            (Peer::Client(link), ToConsensus::Submit { reply_to, update, intent, patience_ms }) => {
                 match self.replicas.get_mut(reply_to.ring) {
-                    Some(replica) => replica.on_submit(ctx, link, reply_to, update, intent),
+                    Some(replica) => replica.on_submit(ctx, link, reply_to, update, intent, patience_ms),
                     None => ctx.reply(link, reply_to.tag, NOT_HERE),
                 }
             }
-            (Peer::Client(link), ToConsensus::Offer { reply_to, request, author }) => {
+            (Peer::Client(link), ToConsensus::Offer { reply_to, request, author, project, patience_ms }) => {
                 match self.replicas.get_mut(reply_to.ring) {
-                    Some(replica) => replica.on_offer(ctx, link, reply_to, request, author),
+                    Some(replica) => {
+                        replica.on_offer(ctx, link, reply_to, request, (project, author), patience_ms)
+                    }
                     None => ctx.reply(link, reply_to.tag, NOT_HERE),
                 }
             }

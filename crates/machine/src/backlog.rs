@@ -3,8 +3,7 @@
 //! In a standing queue (one that never drains), the oldest read is the one that its client has most likely sent to
 //! another server by now. Served oldest first, every read would be late, and the clients' retries would keep the
 //! queue long. So a standing queue serves the newest read first, and drops a read whose client has stopped waiting.
-//! Other messages keep their order. Of those, a client's word about an update is dropped once the client has sent it
-//! again or is about to. Otherwise an overloaded server would handle only what nobody still waits for.
+//! Other messages keep their order. Of those, an update is dropped once its caller has stopped waiting.
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -17,25 +16,22 @@ use crate::Instant;
 /// A queue counts as standing once its oldest message has waited this long, which is when clients begin to hedge.
 const STANDING: Duration = Duration::from_millis(40);
 
-/// How long a client's update, or its retry, may wait.
-const UPDATE_PATIENCE: Duration = Duration::from_secs(3);
-
 /// How long a message is worth keeping.
 #[derive(Clone, Copy)]
 pub enum Patience {
     Endless,
     /// As long as its reader waits. Reads may be handled out of order.
     Read(Duration),
-    /// For `UPDATE_PATIENCE`. These keep their order, since a retry that passed its update would get the content sent twice.
-    Update,
+    /// As long as its caller waits. These keep their order, since a retry that passed its update would get the content sent twice.
+    Update(Duration),
 }
 
 impl Patience {
     pub fn of(message: &Message) -> Self {
         match message {
             Message::Consensus(
-                ToConsensus::Submit { .. } | ToConsensus::Offer { .. } | ToConsensus::Await { .. },
-            ) => Self::Update,
+                ToConsensus::Submit { patience_ms, .. } | ToConsensus::Offer { patience_ms, .. },
+            ) => Self::Update(Duration::from_millis((*patience_ms).into())),
             other => other.patience().into(),
         }
     }
@@ -95,15 +91,14 @@ impl<Item> Waiting<Item> {
     fn is_stale(&self, now: Instant) -> bool {
         match self.patience {
             Patience::Endless => false,
-            Patience::Read(patience) => now.since(self.arrived) > patience,
-            Patience::Update => now.since(self.arrived) > UPDATE_PATIENCE,
+            Patience::Read(patience) | Patience::Update(patience) => now.since(self.arrived) > patience,
         }
     }
 }
 
 #[cfg(test)]
 mod tests {
-    use keel_proof::{Epoch, Hash, PublicKey, RequestId, RequestKey, RingId, Time};
+    use keel_proof::{Epoch, Hash, ProjectId, PublicKey, RequestId, RequestKey, RingId, Time};
     use keel_wire::Tag;
     use keel_wire::consensus::ReplyTo;
 
@@ -136,7 +131,13 @@ mod tests {
     fn at_four_times_the_load_an_update_waits_for_seconds_at_most_and_is_not_overtaken() {
         let reply_to = ReplyTo { tag: Tag(0), ring: RingId(1), epoch: Epoch(0), mark: None };
         let request = RequestKey { expires: Time(0), id: RequestId(Hash::default()) };
-        let retry = ToConsensus::Offer { reply_to, request, author: PublicKey([0; 32]) };
+        let retry = ToConsensus::Offer {
+            reply_to,
+            request,
+            author: PublicKey([0; 32]),
+            project: ProjectId(1),
+            patience_ms: 3000,
+        };
         let (waits, left) = waits(4, Patience::of(&Message::Consensus(retry)));
         assert!(waits.is_sorted() && waits.last() == Some(&3000), "{:?}", waits.last());
         assert!(left < 4 * 3100);

@@ -142,6 +142,8 @@ pub enum Notice {
     Recognised { link: Link, user: KnownUser },
     /// The catalog has revoked these keys.
     Revoked(Vec<PublicKey>),
+    /// A ring that is short of room has made room for this many requests. `None` once it is short no longer.
+    Room(RingId, Option<usize>),
     /// Another member could not show a chunk that it must keep. Its disk may be to blame.
     FailedChallenge(RingId, ServerId),
     /// This member began a view. It may not be allowed to vote yet, for example while it catches up.

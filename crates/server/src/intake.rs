@@ -29,7 +29,7 @@ impl Inbox for Intake {
             // Admission's lock keeps other threads from taking the room meanwhile.
             (Ok(()), Some(inputs)) => {
                 world.metrics.on_message(peer, message);
-                let content = if message.users_entries().is_empty() {
+                let content = if !admission.checks_ahead(message) {
                     Content::Ready(arrival.message)
                 } else {
                     let message = Arc::from(arrival.message);

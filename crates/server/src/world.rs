@@ -86,7 +86,7 @@ impl World {
             Action::Notice(Notice::Catalog { epoch_chain, end_of_news }) => {
                 self.propagation.set_catalog(epoch_chain, end_of_news)
             }
-            Action::Notice(Notice::Recognised { .. } | Notice::Revoked(_)) => {}
+            Action::Notice(Notice::Recognised { .. } | Notice::Revoked(_) | Notice::Room(..)) => {}
             Action::Notice(notice) => {
                 if matches!(notice, Notice::FirstVote(RingId::CATALOG, _)) {
                     self.balancing.start();

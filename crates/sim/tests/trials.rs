@@ -271,7 +271,12 @@ fn submit_once(sim: &mut Sim, to: &[ServerId], nonces: Range<u64>) {
         let delete =
             session.prepare(START_TIME + sim.now(), nonce, sim.file("a"), op, Blob::default()).unwrap();
         for member in to {
-            let submit = ToConsensus::Submit { reply_to, update: delete.update(), intent: Intent::Order };
+            let submit = ToConsensus::Submit {
+                reply_to,
+                update: delete.update(),
+                intent: Intent::Order,
+                patience_ms: u16::MAX,
+            };
             sim.inject_from_user(0, *member, Message::Consensus(submit));
         }
     }
@@ -294,7 +299,8 @@ fn a_writers_flood_of_half_a_link_delays_no_other_users_save_by_a_second() {
         for (nonce, member) in (0..).zip(sim.members(RING)) {
             let (now, file) = (START_TIME + sim.now(), sim.file("flood"));
             let update = session.prepare(now, nonce, file, op.clone(), bytes.clone()).unwrap().update();
-            let submit = ToConsensus::Submit { reply_to, update, intent: Intent::Order };
+            let submit =
+                ToConsensus::Submit { reply_to, update, intent: Intent::Order, patience_ms: u16::MAX };
             sim.inject_from_user(0, member, Message::Consensus(submit));
         }
         if tick % 10 == 0 {
@@ -633,9 +639,7 @@ fn reads_are_answered_once_power_cuts_on_starved_processors_are_over() {
 }
 
 /// These are the faults of the audit's `pause-f2`.
-// Known issue K69.
 #[test]
-#[should_panic(expected = "saves waited for longer than the pause")]
 fn no_save_waits_out_a_pause_of_two_leaders_on_starved_processors() {
     let mut load = SteadyLoad::on_slow_processors(2, 170, 15, 20);
     load.run(3);

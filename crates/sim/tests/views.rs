@@ -436,13 +436,12 @@ fn begin_a_save(sim: &mut Sim, user: usize) -> CallId {
     sim.ask(user, Ask::Save(file, vec![1].into(), Condition::Always))
 }
 
-/// The first retry in an overload comes within 4 s, and the second no sooner than after 6 s.
 #[track_caller]
-fn assert_is_answered_at_the_first_retry(sim: &mut Sim, call: CallId) {
+fn assert_is_answered_soon(sim: &mut Sim, call: CallId) {
     let began = sim.history.call(call).began.at;
     assert!(sim.wait(call).outcome().is_some());
     let took = sim.now() - began;
-    assert!((Duration::from_secs(2)..Duration::from_secs(5)).contains(&took), "{took:?}");
+    assert!(took < Duration::from_secs(5), "{took:?}");
 }
 
 #[test]
@@ -452,7 +451,7 @@ fn a_witness_answers_a_save_whose_outcome_the_client_has_missed() {
     let call = begin_a_save(&mut sim, 0);
     sim.run_for(Duration::from_secs(1));
     sim.reconnect();
-    assert_is_answered_at_the_first_retry(&mut sim, call);
+    assert_is_answered_soon(&mut sim, call);
 }
 
 #[test]
@@ -461,7 +460,7 @@ fn a_client_whose_own_member_leads_and_ignores_it_asks_a_witness_for_the_outcome
     let leader = sim.leader(RING);
     sim.cut(&[Node::User(leader.0 as usize)], &[Node::Server(leader)]);
     let call = begin_a_save(&mut sim, leader.0 as usize);
-    assert_is_answered_at_the_first_retry(&mut sim, call);
+    assert_is_answered_soon(&mut sim, call);
 }
 
 #[test]
@@ -477,9 +476,7 @@ fn a_lost_save_does_not_sit_out_an_overloads_pause_once_a_later_save_is_prompt()
     }
 }
 
-// Known issue G4f.
 #[test]
-#[should_panic(expected = "the save waited")]
 fn a_leader_that_ignores_a_client_costs_it_little_once_an_overload_is_over() {
     let mut sim = after_a_moments_overload();
     sim.cut(&[Node::User(0)], &[Node::Server(sim.leader(RING))]);
@@ -487,9 +484,7 @@ fn a_leader_that_ignores_a_client_costs_it_little_once_an_overload_is_over() {
     assert!(took < Duration::from_secs(1), "the save waited {took:?}");
 }
 
-// Known issue G4g.
 #[test]
-#[should_panic(expected = "the save waited")]
 fn a_save_that_an_overloaded_leader_kept_is_soon_asked_for_again_if_its_answer_is_lost() {
     let mut sim = Sim::new(0, Shape::tolerating(1), Detail::Nothing);
     sim.run_for(Duration::from_secs(2));
@@ -522,9 +517,7 @@ fn slow_saves_that_the_leader_has_room_for_do_not_hold_back_a_later_copy() {
     assert_all_are_answered(sim);
 }
 
-// Known issue G4c.
 #[test]
-#[should_panic(expected = "saves failed")]
 fn an_idle_ring_whose_round_trips_are_four_seconds_late_takes_two_saves_a_second() {
     let mut sim = Sim::new(0, Shape::tolerating(1), Detail::Nothing);
     sim.run_for(Duration::from_secs(2));

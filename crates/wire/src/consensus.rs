@@ -6,7 +6,8 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use keel_proof::state::Mark;
 use keel_proof::{BatchSignature, EpochChange, Evidence, ProvenOrder, PublicKey, ServerId, SiteId, View};
 use keel_proof::{
-    Block, Certificate, Entry, Epoch, Hash, Height, Phase, Proof, QuorumCert, RequestKey, RingId, VoteTarget,
+    Block, Certificate, Entry, Epoch, Hash, Height, Phase, ProjectId, Proof, QuorumCert, RequestKey, RingId,
+    VoteTarget,
 };
 
 use crate::Inline;
@@ -16,8 +17,8 @@ use crate::{Lane, Tag};
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum ToConsensus {
-    /// From a client: an update, with its content.
-    Submit { reply_to: ReplyTo, update: Update, intent: Intent },
+    /// From a client: an update, with its content. Its caller waits for `patience_ms` more, and no queue keeps it longer.
+    Submit { reply_to: ReplyTo, update: Update, intent: Intent, patience_ms: u16 },
     /// From a client: answer once this request has a certified outcome. With `early`, also send the
     /// commit vote as it is cast, so that a client with no member nearby can assemble the certificate.
     Await { reply_to: ReplyTo, request: RequestKey, early: bool },
@@ -34,7 +35,7 @@ pub enum ToConsensus {
     AdminOrder(Tag, Box<Instruction>),
     /// From a client: answer as for `Await`, and if you lack this author's request, say whether you have room for
     /// it. A retry takes this form, so that content is sent again only when a member asks for it.
-    Offer { reply_to: ReplyTo, request: RequestKey, author: PublicKey },
+    Offer { reply_to: ReplyTo, request: RequestKey, author: PublicKey, project: ProjectId, patience_ms: u16 },
     /// From an operator: a later page of the answer to `GetStatus`.
     GetMoreStatus(Tag, Cursor),
     /// From a follower, in answer to a SYNC: its highest certificate, and the firm reservation that it was left (rule R1).

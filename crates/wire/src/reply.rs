@@ -1,5 +1,7 @@
 //! What servers send to clients. A client believes only what it can verify, and takes the rest as advice.
 
+use std::time::Duration;
+
 use borsh::{BorshDeserialize, BorshSerialize};
 use keel_proof::content::Slice;
 use keel_proof::{
@@ -55,13 +57,49 @@ pub enum Reply {
     Crowded(RingId),
     /// The answers to several updates, each with its own tag. The reply's tag is ignored.
     Outcomes(Outcomes),
+    /// Advice: the sender holds the update, whose outcome will be late.
+    Kept(Wait),
+}
+
+/// What a server that is short of room tells a client.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Wait {
+    retry_ms: u16,
+    full_ms: u16,
+}
+
+/// A time as messages carry it. One of over 65 s is cut to that.
+pub fn millis(time: Duration) -> u16 {
+    time.as_millis().try_into().unwrap_or(u16::MAX)
+}
+
+impl Wait {
+    pub fn new(retry: Duration, full_for: Duration) -> Self {
+        Self { retry_ms: millis(retry), full_ms: millis(full_for) }
+    }
+
+    /// Asking the sender again is useless for this long.
+    pub fn retry(self) -> Duration {
+        Duration::from_millis(self.retry_ms.into())
+    }
+
+    /// How long the sender has been short of room.
+    pub fn full_for(self) -> Duration {
+        Duration::from_millis(self.full_ms.into())
+    }
+}
+
+impl Declined {
+    /// The refusal of a request that another server may take at once, such as a read.
+    pub const BUSY: Self = Self::Busy(Wait { retry_ms: 0, full_ms: 0 });
 }
 
 /// A server's reason for giving no answer. It is not proven, and is never a request's outcome.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, thiserror::Error)]
 pub enum Declined {
+    /// The sender has no room, and has not kept the request.
     #[error("is busy")]
-    Busy,
+    Busy(Wait),
     /// It gives the time of the newest header that the server holds, if any.
     #[error("is behind the ring")]
     Behind(Option<Time>),
@@ -82,19 +120,10 @@ pub enum Declined {
     /// In answer to an `Offer`: the sender does not have the update, and has room for it.
     #[error("has not been sent the update")]
     Lacking,
-    /// From the leader or a witness, which has kept the update: the leader says that it has a backlog.
-    #[error("says that the leader is busy")]
-    LeaderIsBusy,
     #[error(
         "holds more unsaved uploads than the project's quota, and drops them after two minutes without any"
     )]
     OverQuota,
-    /// The sender has kept the update, and is overloaded by its own measurements. Asking again would only add to that.
-    #[error("is overloaded")]
-    Overloaded,
-    /// As `Overloaded`, but the sender has not kept the update.
-    #[error("is too busy to take the update; try again later")]
-    TurnedAway,
     /// The sender has not kept the update, which must wait until the ring has reopened (rule W16).
     #[error(
         "has not finished a recovery; if that lasts, ask an administrator to run `keel admin recover` again"

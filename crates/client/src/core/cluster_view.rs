@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use keel_machine::Instant;
 use keel_machine::flow::BanList;
+use keel_machine::flow::credit::Credit;
 use keel_proof::{Certificate, Committee, Directory, Epoch, EpochChain, Hash, Invalid, Key, RingId};
 use keel_proof::{EpochChange, Header, Member, ProjectId, ServerId, SiteId, Verified, Verifier, View};
 
@@ -16,10 +17,10 @@ use super::read::overtaken::Overtaken;
 use super::read::proof_cache::ProofCache;
 use super::read::route::Route;
 use super::read::unpushed::Unpushed;
-use super::save::window::UpdateWindow;
+use super::save::probes::Probes;
 use super::save::witnesses::Witnesses;
 use super::servers::Servers;
-use crate::{Error, ServerError};
+use crate::{Error, FailureReport, ServerError};
 
 /// After a server is caught lying, it is asked only as a last resort for this long.
 const SHUN: Duration = Duration::from_secs(60);
@@ -50,19 +51,18 @@ pub struct ClusterView {
     pub(crate) save_slack: Slack,
     /// Whether a file of several chunks may be pushed. Only tests turn this off, to reach the chain with a small file.
     pub may_push: bool,
+    /// Whether the client's calls come from callers who know nothing of each other, so that many updates are not one copy.
+    pub is_gateway: bool,
     pub(super) overtaken: Overtaken,
     /// Members that recently delayed an upload. They still receive chunks, but are not asked to relay any.
     pub(crate) poor_relays: BanList,
     pub(crate) detours: BTreeMap<RingId, Detours>,
     pub(crate) uplink: Transit,
     pub(crate) downlink: Transit,
-    /// The rings whose [`UpdateWindow`] may now have room for a queued update.
-    pub(super) windows_to_check: Vec<RingId>,
+    /// The rings whose [`Credit`] may now have room for a queued update.
+    pub(super) credit_to_check: Vec<RingId>,
     /// The rings whose leader has changed. The core tells their open updates.
     pub(super) new_leaders: Vec<RingId>,
-    /// For each update whose outcome the open updates are yet to hear of: its ring, and when it was last tried. The ring
-    /// is `None` if the outcome has ended an overload, since other rings may have the same members.
-    pub(super) answered_tries: Vec<(Option<RingId>, Instant)>,
 }
 
 /// What the client knows of one ring.
@@ -74,12 +74,11 @@ pub(crate) struct Ring {
     view: View,
     /// The network delay of a save from our site under the current leader.
     pub save_time: Duration,
-    pub update_window: UpdateWindow,
+    pub credit: Credit,
     pub push_window: PushWindow,
-    /// The members that recently replied "busy". They get an update's id first, and its content only if they ask.
-    pub busy: BanList,
-    /// The members that recently confirmed that the leader is busy.
-    pub say_leader_is_busy: BanList,
+    pub probes: Probes,
+    /// What the members said when one last lacked a quorum, unless an update has had its outcome since.
+    pub last_failure: Option<FailureReport>,
     pub witnesses: Witnesses,
     pub unpushed: Unpushed,
     /// The last certificate verified, with its committee. The next answer often carries the same certificate.
@@ -103,14 +102,14 @@ impl ClusterView {
             proofs: ProofCache::default(),
             save_slack: Slack::for_saves(),
             may_push: true,
+            is_gateway: false,
             overtaken: Overtaken::default(),
             poor_relays: BanList::default(),
             detours: BTreeMap::new(),
             uplink: Transit::default(),
             downlink: Transit::default(),
-            windows_to_check: Vec::new(),
+            credit_to_check: Vec::new(),
             new_leaders: Vec::new(),
-            answered_tries: Vec::new(),
         };
         cluster_view.amend(directory);
         cluster_view
@@ -118,13 +117,6 @@ impl ClusterView {
 
     pub fn directory(&self) -> &Arc<Directory> {
         &self.directory
-    }
-
-    /// Whether f+1 of the ring's members, and so at least one honest member, have lately said that they are overloaded.
-    pub(crate) fn is_overloaded(&self, now: Instant, ring: RingId) -> bool {
-        let committee = self.committee(ring);
-        let overloaded = committee.servers().filter(|member| self.servers.overloaded.contains(now, *member));
-        overloaded.count() > committee.faults()
     }
 
     pub fn site(&self) -> SiteId {
@@ -166,10 +158,8 @@ impl ClusterView {
             let is_new_or_contradicted =
                 self.rings.get(&id).is_none_or(|known| known.disowned && !agrees(known));
             if is_new_or_contradicted {
-                let update_window =
-                    self.rings.remove(&id).map(|known| known.update_window).unwrap_or_default();
-                let (first_view, mut ring) =
-                    (first.first_view, Ring { update_window, ..Ring::new(epoch_chain) });
+                let credit = self.rings.remove(&id).map(|known| known.credit).unwrap_or_default();
+                let (first_view, mut ring) = (first.first_view, Ring { credit, ..Ring::new(epoch_chain) });
                 ring.lead(first_view, &self.directory, self.site);
                 self.rings.insert(id, ring);
             }
@@ -388,10 +378,10 @@ impl Ring {
             disowned: false,
             view: View(0),
             save_time: Duration::ZERO,
-            update_window: UpdateWindow::default(),
+            credit: Credit::default(),
             push_window: PushWindow::default(),
-            busy: BanList::default(),
-            say_leader_is_busy: BanList::default(),
+            probes: Probes::default(),
+            last_failure: None,
             witnesses: Witnesses::default(),
             unpushed: Unpushed::default(),
             checked: None,
@@ -418,20 +408,11 @@ impl Ring {
         self.committee().leader(self.view).server
     }
 
-    /// Whether f+1 members say that the leader is busy. The leader is usually one of them. If fewer were enough,
-    /// faulty members could make us hold back our updates.
-    pub fn leader_is_known_to_be_busy(&self, now: Instant) -> bool {
-        let members = self.committee().servers();
-        members.filter(|member| self.say_leader_is_busy.contains(now, *member)).count()
-            > self.committee().faults()
-    }
-
     /// Moves to `view` if it is newer, and recomputes `save_time`.
     fn lead(&mut self, view: View, directory: &Directory, site: SiteId) {
         if view > self.view {
-            // The update window keeps its width. If all clients sent their backlog now, it would fill the new leader's link.
+            // The credit stays as it is. If all clients sent their backlog now, it would fill the new leader's link.
             self.view = view;
-            (self.busy, self.say_leader_is_busy) = Default::default();
         }
         let committee = self.epoch_chain.committee();
         self.save_time =

@@ -41,7 +41,6 @@ use owed::Owed;
 use read::query::Read;
 use save::introduction::Introductions;
 pub use save::introduction::{INTRODUCTION, introduction};
-use save::queued::QueuedUpdate;
 use save::update::Update;
 pub use session::{Session, SignedUpdate};
 use task::{Ctx, Step, Task};
@@ -49,10 +48,6 @@ use task::{Ctx, Step, Task};
 /// An operation that takes this long may be asking members that have all been replaced, so the layout is read
 /// again.
 const CHECK_LAYOUT_AFTER: Duration = Duration::from_secs(2);
-
-/// The same, while the ring's members say that they are overloaded. That explains the wait, and every client's reads of
-/// the layout would add to it.
-const CHECK_LAYOUT_IN_AN_OVERLOAD_AFTER: Duration = Duration::from_secs(15);
 
 /// The open operations of one client, and their timers.
 pub struct Core {
@@ -71,8 +66,6 @@ struct Pending {
     ring: RingId,
     task: Box<dyn Task>,
     timer: Instant,
-    /// For an update that holds a place in its ring's update window, the bytes that it holds there.
-    admitted: Option<usize>,
     owed: Owed,
 }
 
@@ -118,7 +111,7 @@ impl Core {
             Ok((ring, task)) => {
                 self.timers.insert((call.deadline, tag));
                 let (timer, owed) = (call.deadline, Owed::default());
-                self.pending.insert(tag, Pending { timer, call, ring, task, admitted: None, owed });
+                self.pending.insert(tag, Pending { timer, call, ring, task, owed });
                 self.run(now, tag, out, |task, ctx| task.advance(ctx));
             }
             Err(error) => out.push(Output::Finished(call.tag, Err(error))),
@@ -126,30 +119,15 @@ impl Core {
     }
 
     /// Runs after each input. It restarts the operations that a split has moved, tells updates of a new leader, and
-    /// sends the queued updates for which their ring's window now has room.
+    /// sends the updates that now have credit.
     fn admit(&mut self, now: Now, out: &mut Vec<Output>) {
         self.reroute(now, out);
         self.tell_of_new_leaders(now, out);
-        self.tell_of_answered_tries(now, out);
-        while let Some(&ring) = self.cluster_view.windows_to_check.last() {
-            let Some((tag, bytes)) = self.cluster_view.ring(ring).update_window.admit() else {
-                self.cluster_view.windows_to_check.pop();
-                continue;
-            };
-            let Some(Pending {
-                call: Call { session, operation: Operation::Update(signed_update), deadline, .. },
-                task,
-                admitted,
-                ..
-            }) = self.pending.get_mut(&tag).filter(|pending| !pending.call.is_nearly_over(now.instant))
-            else {
-                self.cluster_view.ring(ring).update_window.left(bytes);
-                continue;
-            };
-            let ctx = &mut Ctx { now, tag, deadline: *deadline, cluster_view: &mut self.cluster_view, out };
-            (*task, *admitted) =
-                (Box::new(Update::new(ctx, session.clone(), signed_update.clone(), ring)), Some(bytes));
-            self.run(now, tag, out, |task, ctx| task.advance(ctx));
+        while let Some(&ring) = self.cluster_view.credit_to_check.last() {
+            match self.cluster_view.ring(ring).credit.grant(now.instant) {
+                Some(tag) => self.run(now, tag, out, |task, ctx| task.on_credit(ctx)),
+                None => _ = self.cluster_view.credit_to_check.pop(),
+            }
         }
     }
 
@@ -162,22 +140,7 @@ impl Core {
                     None
                 });
             }
-            self.cluster_view.windows_to_check.push(ring);
-        }
-    }
-
-    fn tell_of_answered_tries(&mut self, now: Now, out: &mut Vec<Output>) {
-        while let Some((ring, tried)) = self.cluster_view.answered_tries.pop() {
-            let is_told = |other| {
-                ring.map_or_else(|| !self.cluster_view.is_overloaded(now.instant, other), |it| it == other)
-            };
-            let open = self.pending.iter().filter(|(_, it)| it.admitted.is_some() && is_told(it.ring));
-            for tag in Vec::from_iter(open.map(|(tag, _)| *tag)) {
-                self.run(now, tag, out, |task, ctx| {
-                    task.on_answered_try(ctx, tried);
-                    None
-                });
-            }
+            self.cluster_view.credit_to_check.push(ring);
         }
     }
 
@@ -188,13 +151,7 @@ impl Core {
                 Some(content) => Box::new(Save::new(ctx, session, signed_update, content)?),
                 None => {
                     let ring = ctx.cluster_view.ring_of(&signed_update.request().key)?;
-                    let (user, bytes) = (
-                        signed_update.request().author,
-                        signed_update.chunk().map_or(0, |chunk| chunk.len()),
-                    );
-                    ctx.cluster_view.ring(ring).update_window.queue(user, ctx.tag, bytes);
-                    ctx.cluster_view.windows_to_check.push(ring);
-                    Box::new(QueuedUpdate::new(ctx.now.instant, signed_update, ring))
+                    Box::new(Update::new(ctx, session, signed_update, ring))
                 }
             },
             Operation::PutChunk { key, chunk } => Box::new(PutChunk::new(ctx, session, &key, chunk)?),
@@ -221,17 +178,16 @@ impl Core {
         self.end(self.rerouted.get(&tag).copied().unwrap_or(tag));
     }
 
-    /// Removes a task, and frees its place in the update window.
+    /// Removes a task, and gives its credit back.
     fn end(&mut self, tag: Tag) -> Option<Call> {
-        let Pending { call, ring, timer, admitted, .. } = self.pending.remove(&tag)?;
+        let Pending { call, ring, timer, .. } = self.pending.remove(&tag)?;
         self.timers.remove(&(timer, tag));
         self.rerouted.remove(&call.tag);
         self.cluster_view.uplink.end_all(tag);
         self.cluster_view.downlink.end_all(tag);
         self.cluster_view.ring(ring).push_window.end(tag);
-        if let Some(bytes) = admitted {
-            self.cluster_view.ring(ring).update_window.left(bytes);
-            self.cluster_view.windows_to_check.push(ring);
+        if self.cluster_view.ring(ring).credit.end(tag) {
+            self.cluster_view.credit_to_check.push(ring);
         }
         Some(call)
     }
@@ -303,12 +259,15 @@ impl Core {
     pub fn poll(&mut self, now: Now, out: &mut Vec<Output>) {
         let due: Vec<Tag> = self.timers.range(..=(now.instant, Tag(u64::MAX))).map(|(_, tag)| *tag).collect();
         for tag in due {
-            let Pending { call, ring, .. } = &self.pending[&tag];
-            let is_overloaded = self.cluster_view.is_overloaded(now.instant, *ring);
-            let after = if is_overloaded { CHECK_LAYOUT_IN_AN_OVERLOAD_AFTER } else { CHECK_LAYOUT_AFTER };
-            if now.instant.since(call.began) > after && self.next_layout_check <= now.instant {
-                self.next_layout_check = now.instant + after;
-                out.push(Output::LayoutOutdated);
+            let Pending { call, task, .. } = &self.pending[&tag];
+            let (age, deadline) = (now.instant.since(call.began), call.deadline);
+            if age > CHECK_LAYOUT_AFTER && self.next_layout_check <= now.instant {
+                // Every client's reads of the layout would add to an overload. But members that have left may be lying.
+                let ctx = &mut Ctx { now, tag, deadline, cluster_view: &mut self.cluster_view, out };
+                if age > deadline.since(now.instant) || !task.is_held_up(ctx) {
+                    self.next_layout_check = now.instant + CHECK_LAYOUT_AFTER;
+                    out.push(Output::LayoutOutdated);
+                }
             }
             if self.pending[&tag].call.deadline <= now.instant {
                 self.run(now, tag, out, |task, ctx| Some(Err(task.give_up(ctx))));
@@ -321,7 +280,7 @@ impl Core {
 
     /// When to poll next.
     pub fn deadline(&self) -> Option<Instant> {
-        let admission = self.cluster_view.windows_to_check.first().map(|_| Instant::default());
+        let admission = self.cluster_view.credit_to_check.first().map(|_| Instant::default());
         admission.or(self.timers.first().map(|(at, _)| *at))
     }
 
@@ -336,10 +295,9 @@ impl Core {
         let Some(pending) = self.pending.get_mut(&tag) else { return };
         let (first, deadline) = (out.len(), pending.call.deadline);
         let was_spreading = pending.task.is_spreading();
-        let result = step(
-            &mut *pending.task,
-            &mut Ctx { now, tag, deadline, cluster_view: &mut self.cluster_view, out },
-        );
+        let ctx = &mut Ctx { now, tag, deadline, cluster_view: &mut self.cluster_view, out };
+        let result = step(&mut *pending.task, ctx);
+        pending.call.deadline = ctx.deadline;
         pending.owed.add(&out[first..]);
         if !was_spreading && pending.task.is_spreading() {
             out.push(Output::Spreading(pending.call.tag));

@@ -108,11 +108,3 @@ pub(crate) struct Call {
     pub began: Instant,
     pub deadline: Instant,
 }
-
-impl Call {
-    /// Whether less than a sixteenth of the timeout is left. Such an update is not sent. Otherwise, in a long
-    /// overload, the ring would work only on updates that time out before their answers arrive.
-    pub fn is_nearly_over(&self, now: Instant) -> bool {
-        self.deadline.since(now) < self.deadline.since(self.began) / 16
-    }
-}

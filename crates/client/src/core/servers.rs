@@ -20,8 +20,6 @@ pub(crate) struct Servers {
     /// How many lies each server was caught in.
     pub lies: BTreeMap<ServerId, u64>,
     pub shunned: BanList,
-    /// The servers that have lately said that they are overloaded.
-    pub overloaded: BanList,
     /// The members that have lately said that they have too many reads.
     pub crowded: BanList,
 }

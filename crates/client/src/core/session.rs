@@ -1,6 +1,7 @@
 //! One user of a client: the user's key, the delegation for the client's links, and the user's floors.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use keel_proof::content::Content;
@@ -51,6 +52,8 @@ struct Signed {
     receipts: Mutex<Vec<Receipt>>,
     /// When the upload of that content began, or else when the update was signed.
     upload_began: Mutex<Time>,
+    /// Whether any call may have sent the request to a server.
+    was_sent: AtomicBool,
 }
 
 impl Session {
@@ -123,7 +126,10 @@ impl Session {
         }
         let (key, signed) = (request.request_key(), request.sign(&self.0.key));
         let (receipts, upload_began) = (Mutex::default(), Mutex::new(time));
-        Ok(SignedUpdate { key, shared: Arc::new(Signed { signed, bytes, receipts, upload_began }) })
+        Ok(SignedUpdate {
+            key,
+            shared: Arc::new(Signed { signed, bytes, receipts, upload_began, was_sent: false.into() }),
+        })
     }
 
     /// A new request for the same update as `refused`. Its nonce comes from the refused request's id, so every call
@@ -134,7 +140,11 @@ impl Session {
         let (key, signed) = (request.request_key(), request.sign(&self.0.key));
         let (bytes, receipts) = (refused.shared.bytes.clone(), refused.shared.receipts.lock().clone());
         let (receipts, upload_began) = (Mutex::new(receipts), Mutex::new(refused.upload_began()));
-        SignedUpdate { key, shared: Arc::new(Signed { signed, bytes, receipts, upload_began }) }
+        // An earlier call may have made and sent the same successor.
+        SignedUpdate {
+            key,
+            shared: Arc::new(Signed { signed, bytes, receipts, upload_began, was_sent: true.into() }),
+        }
     }
 
     pub fn floors(&self) -> Floors {
@@ -223,7 +233,13 @@ impl SignedUpdate {
         Some(self.shared.bytes.clone()).filter(|bytes| !bytes.is_empty())
     }
 
+    pub(crate) fn was_sent(&self) -> bool {
+        self.shared.was_sent.load(Ordering::SeqCst)
+    }
+
+    /// The update as it is sent. This is the only way to its signature, so from now on it may apply.
     pub fn update(&self) -> Update {
+        self.shared.was_sent.store(true, Ordering::SeqCst);
         let entry =
             Entry { signed: self.shared.signed.clone(), receipts: self.shared.receipts.lock().clone() };
         Update {

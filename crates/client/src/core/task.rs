@@ -31,9 +31,18 @@ pub(crate) trait Task: Send {
     /// The ring of this task has a new leader.
     fn on_new_leader(&mut self, _: &mut Ctx) {}
 
-    /// An update that was last tried at that time has its outcome. Called only if that has ended an overload, or if the
-    /// update shares a throttled window with this task.
-    fn on_answered_try(&mut self, _: &mut Ctx, _: Instant) {}
+    /// The task's update has credit, and may be sent.
+    fn on_credit(&mut self, _: &mut Ctx) -> Step {
+        None
+    }
+
+    /// The task has ended, and another takes its tag.
+    fn on_replaced(&mut self, _: &mut Ctx) {}
+
+    /// Whether the ring's members have said why the task is slow.
+    fn is_held_up(&self, _: &mut Ctx) -> bool {
+        false
+    }
 
     /// Whether the task's chunk has reached the entry member, and the others have been told of it.
     fn is_spreading(&self) -> bool {
@@ -49,7 +58,7 @@ pub(crate) trait Task: Send {
 pub(crate) struct Ctx<'a> {
     pub now: Now,
     pub tag: Tag,
-    /// When the operation times out.
+    /// When the operation times out. A task may put it off.
     pub deadline: Instant,
     pub cluster_view: &'a mut ClusterView,
     pub out: &'a mut Vec<Output>,

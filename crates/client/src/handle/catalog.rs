@@ -315,6 +315,12 @@ impl Client {
         }
     }
 
+    /// Says that this client's calls come from callers who know nothing of each other. If a ring is overloaded, each update
+    /// then fails at once, however many are open. Otherwise many open updates count as one copy, which waits.
+    pub fn act_as_gateway(&self) {
+        self.driver().cluster_view(|cluster_view| cluster_view.is_gateway = true);
+    }
+
     /// Sets how long a lookup in the catalog may take. All users share those, so [`User::with_patience`] does not apply.
     pub fn set_catalog_patience(&self, patience: Option<Duration>) {
         *lock(&self.0.visitor_patience) = patience;

@@ -3,22 +3,22 @@ use std::time::Duration;
 use keel_client::core::{Done, Operation};
 use keel_client::{Error, SignedUpdate};
 use keel_proof::*;
+use keel_wire::Message;
 use keel_wire::consensus::{Intent, ToConsensus};
 use keel_wire::reply::{Declined, Reply};
-use keel_wire::{Message, Tag};
 
 use crate::ring::{FAR, HOME, Moment, Ring, batch_signature, owner, save_op};
 use crate::stage::{PATIENCE, Stage, is_introduction};
 
-const MEMBERS: [u32; 4] = [0, 10, 20, 30];
-const LEADER: ServerId = ServerId(0);
+pub const MEMBERS: [u32; 4] = [0, 10, 20, 30];
+pub const LEADER: ServerId = ServerId(0);
 
 /// Who was sent what.
 #[derive(Debug, Default, PartialEq)]
-struct Sent {
-    submits: Vec<u32>,
-    witnesses: Vec<u32>,
-    offers: Vec<u32>,
+pub struct Sent {
+    pub submits: Vec<u32>,
+    pub witnesses: Vec<u32>,
+    pub offers: Vec<u32>,
     awaits: Vec<u32>,
     early: Vec<u32>,
 }
@@ -27,7 +27,7 @@ fn submits(servers: &[u32]) -> Sent {
     Sent { submits: servers.to_vec(), ..Sent::default() }
 }
 
-fn witnessed(leader: u32, witness: u32) -> Sent {
+pub fn witnessed(leader: u32, witness: u32) -> Sent {
     Sent { witnesses: vec![witness], ..submits(&[leader]) }
 }
 
@@ -40,7 +40,7 @@ impl Stage {
     }
 
     /// Every message must be about this one request: a retry never signs anew.
-    fn told(&mut self, prepared: &SignedUpdate) -> Sent {
+    pub fn told(&mut self, prepared: &SignedUpdate) -> Sent {
         let mut sent = Sent::default();
         for (server, message) in self.sent() {
             let (list, key) = match message {
@@ -63,7 +63,7 @@ impl Stage {
         sent
     }
 
-    fn first_sends(&mut self, ring: &Ring) -> Sent {
+    pub fn first_sends(&mut self, ring: &Ring) -> Sent {
         let prepared = self.save(ring);
         self.told(&prepared)
     }
@@ -237,7 +237,7 @@ fn busy_is_retried_and_does_not_stop_the_clock() {
     let mut stage = Stage::new(&ring, HOME, owner());
     let prepared = stage.save(&ring);
     stage.sent();
-    stage.reply(LEADER, Reply::Declined(Declined::Busy));
+    stage.reply(LEADER, Reply::Declined(Declined::BUSY));
     assert_eq!(stage.told(&prepared), Sent::default());
     let (mut others_told, mut rounds) = (Vec::new(), 0);
     while !others_told.contains(&20) {
@@ -246,285 +246,13 @@ fn busy_is_retried_and_does_not_stop_the_clock() {
         let sent = stage.told(&prepared);
         assert!(sent.offers.contains(&0) && !sent.submits.contains(&0), "{sent:?}");
         others_told.extend(sent.submits);
-        stage.reply(LEADER, Reply::Declined(Declined::Busy));
+        stage.reply(LEADER, Reply::Declined(Declined::BUSY));
         rounds += 1;
     }
     assert_eq!(rounds, 2, "\"busy\" neither adds a retry nor puts one off");
     assert!(
         matches!(stage.wait_for_the_end(), Error::Unknown { request, .. } if request == prepared.ticket())
     );
-}
-
-#[test]
-fn it_takes_f_plus_one_members_word_that_the_leader_is_busy_to_stop_a_save_from_spreading() {
-    let [leader, witness] = [LEADER, ServerId(10)].map(|member| (member, Declined::LeaderIsBusy));
-    for (replies, further_members) in [
-        (vec![leader.clone()], 2),
-        (vec![witness.clone()], 2),
-        (vec![leader, witness.clone()], 1),
-        (vec![(LEADER, Declined::Busy), witness], 1),
-    ] {
-        let ring = Ring::new();
-        let mut stage = Stage::new(&ring, HOME, owner());
-        let (prepared, mut given_to) = (stage.save(&ring), Vec::new());
-        stage.sent();
-        for _ in 0..50 {
-            for (member, word) in &replies {
-                stage.reply(*member, Reply::Declined(word.clone()));
-            }
-            stage.pass_time(Duration::from_millis(100));
-            given_to.extend(stage.told(&prepared).submits);
-        }
-        assert_eq!(given_to.len(), further_members, "{replies:?}: {given_to:?}");
-    }
-}
-
-/// Lets this long pass, in which these members answer all that they are sent in this way. Returns what was sent.
-fn declined_for(
-    stage: &mut Stage,
-    members: &[u32],
-    word: &Declined,
-    time: Duration,
-) -> Vec<(ServerId, Message)> {
-    let (until, mut all) = (stage.now.instant + time, Vec::new());
-    while stage.now.instant < until {
-        for (to, message) in stage.sent() {
-            if members.contains(&to.0) {
-                stage.reply(to, Reply::Declined(word.clone()));
-            }
-            all.push((to, message));
-        }
-        stage.pass_time(Duration::from_millis(100));
-    }
-    all
-}
-
-#[test]
-fn a_save_that_overloaded_members_have_queued_is_not_offered_to_them_again() {
-    let ring = Ring::new();
-    let mut stage = Stage::new(&ring, HOME, owner());
-    stage.save(&ring);
-    let sent = declined_for(&mut stage, &MEMBERS, &Declined::Overloaded, Duration::from_secs(4));
-    assert_eq!(Vec::from_iter(sent.iter().map(|(to, _)| to.0)), [0, 10]);
-}
-
-#[test]
-fn it_takes_f_plus_one_overloaded_members_to_put_off_a_saves_witness_and_then_only_for_seconds() {
-    for (members, is_put_off) in [(&[0][..], false), (&[0, 10], true)] {
-        let ring = Ring::new();
-        let mut stage = Stage::new(&ring, HOME, owner());
-        stage.save(&ring);
-        declined_for(&mut stage, members, &Declined::Overloaded, Duration::from_millis(100));
-        let prepared = stage.save(&ring);
-        assert_eq!(stage.told(&prepared), if is_put_off { submits(&[0]) } else { witnessed(0, 10) });
-        if is_put_off {
-            stage.reply(LEADER, Reply::Declined(Declined::Overloaded));
-            assert!((Duration::from_secs(2)..Duration::from_secs(4)).contains(&stage.wait()));
-            assert_eq!(stage.told(&prepared), Sent { witnesses: vec![10], ..Sent::default() });
-        }
-    }
-}
-
-#[test]
-fn an_overload_is_over_when_a_save_is_prompt_and_not_when_the_members_fall_silent() {
-    let mut ring = Ring::new();
-    let mut stage = Stage::new(&ring, HOME, owner());
-    stage.save(&ring);
-    declined_for(&mut stage, &MEMBERS, &Declined::Overloaded, Duration::from_millis(100));
-    stage.pass_time(Duration::from_secs(15));
-    let prepared = stage.save(&ring);
-    assert_eq!(stage.told(&prepared), submits(&[0]));
-    let moment = order(&mut ring, &stage, &prepared);
-    stage.reply(LEADER, answer(&moment, &prepared));
-    assert_eq!(stage.first_sends(&ring), witnessed(0, 10));
-}
-
-#[test]
-fn a_save_fails_before_its_timeout_only_if_the_leader_and_f_others_go_on_turning_it_away() {
-    for (members, fails) in [(&[0][..], false), (&[10, 20, 30], false), (&MEMBERS, true)] {
-        let ring = Ring::new();
-        let mut stage = Stage::new(&ring, HOME, owner());
-        stage.save(&ring);
-        declined_for(&mut stage, members, &Declined::TurnedAway, Duration::from_secs(4));
-        assert!(stage.result().is_none());
-        declined_for(&mut stage, members, &Declined::TurnedAway, Duration::from_millis(5500));
-        let error = stage.result().map(|result| result.unwrap_err().to_string());
-        assert_eq!(error.is_some_and(|error| error.contains("too busy to take the update")), fails);
-    }
-}
-
-#[test]
-fn in_an_overload_a_client_keeps_its_saves_to_itself_while_the_leader_does_not_even_reply() {
-    for leader_replies in [true, false] {
-        let ring = Ring::new();
-        let mut stage = Stage::new(&ring, HOME, owner());
-        stage.save(&ring);
-        declined_for(&mut stage, &MEMBERS, &Declined::Overloaded, Duration::from_millis(100));
-        let prepared = stage.save(&ring);
-        let members = &MEMBERS[usize::from(!leader_replies)..];
-        declined_for(&mut stage, members, &Declined::Overloaded, Duration::from_secs(5));
-        stage.start_another(Operation::Update(prepared));
-        assert_eq!(stage.sent().is_empty(), !leader_replies);
-    }
-}
-
-#[test]
-fn only_the_leaders_late_word_that_it_kept_the_first_copy_undoes_a_throttling() {
-    let (kept, refused) = (Declined::Overloaded, Declined::TurnedAway);
-    for (from, word, opens) in
-        [(LEADER, &kept, true), (LEADER, &refused, false), (ServerId(10), &kept, false)]
-    {
-        let ring = Ring::new();
-        let mut stage = Stage::new(&ring, HOME, owner());
-        stage.save(&ring);
-        declined_for(&mut stage, &MEMBERS, &kept, Duration::from_millis(100));
-        let (prepared, late) = (stage.save(&ring), stage.tag);
-        declined_for(&mut stage, &[], &kept, Duration::from_secs(4));
-        stage.sent();
-        stage.start_another(Operation::Update(prepared.clone()));
-        stage.tag = late;
-        stage.reply(from, Reply::Declined(word.clone()));
-        assert_eq!(stage.told(&prepared).submits.len(), usize::from(opens));
-    }
-}
-
-#[test]
-fn a_save_that_a_witness_turned_away_does_not_show_that_an_overload_is_over() {
-    for is_turned_away in [false, true] {
-        let mut ring = Ring::new();
-        let mut stage = Stage::new(&ring, HOME, owner());
-        stage.save(&ring);
-        declined_for(&mut stage, &MEMBERS, &Declined::Overloaded, Duration::from_millis(100));
-        stage.core.cancel(stage.tag);
-        let prepared = stage.save(&ring);
-        stage.wait();
-        if is_turned_away {
-            stage.reply(ServerId(10), Reply::Declined(Declined::TurnedAway));
-        }
-        let moment = order(&mut ring, &stage, &prepared);
-        stage.reply(LEADER, answer(&moment, &prepared));
-        stage.sent();
-        assert_eq!(stage.first_sends(&ring), if is_turned_away { submits(&[0]) } else { witnessed(0, 10) });
-    }
-}
-
-#[test]
-fn a_throttled_client_offers_an_overtaken_save_to_the_leader_once() {
-    let mut ring = Ring::new();
-    let mut stage = Stage::new(&ring, HOME, owner());
-    stage.save(&ring);
-    declined_for(&mut stage, &MEMBERS, &Declined::Overloaded, Duration::from_millis(100));
-    let prepared = stage.save(&ring);
-    (0..2).for_each(|_| stage.start_another(Operation::Update(prepared.clone())));
-    stage.sent();
-    // The leader is silent, and the witness keeps each save at its first retry.
-    let retried = [(); 3].map(|()| {
-        stage.wait();
-        let Message::Consensus(ToConsensus::Submit { reply_to, .. }) = stage.sent()[0].1 else { panic!() };
-        stage.tag = reply_to.tag;
-        stage.reply(ServerId(10), Reply::Declined(Declined::Overloaded));
-        reply_to.tag
-    });
-    let moment = order(&mut ring, &stage, &prepared);
-    for (tag, offers) in [(retried[1], vec![0]), (retried[2], vec![])] {
-        stage.tag = tag;
-        stage.reply(ServerId(10), answer(&moment, &prepared));
-        assert_eq!(stage.told(&prepared), Sent { offers, ..Sent::default() });
-    }
-}
-
-#[test]
-fn a_client_that_has_no_save_left_open_is_throttled_no_longer() {
-    let ring = Ring::new();
-    let mut stage = Stage::new(&ring, HOME, owner());
-    let prepared = stage.save(&ring);
-    declined_for(&mut stage, &MEMBERS[1..], &Declined::Overloaded, Duration::from_secs(9));
-    stage.wait_for_the_end();
-    stage.sent();
-    (0..20).for_each(|_| stage.start_another(Operation::Update(prepared.clone())));
-    let sent = stage.told(&prepared);
-    assert_eq!((sent.submits.len(), sent.witnesses.len()), (20, 0));
-}
-
-#[test]
-fn a_throttled_window_widens_while_the_leader_keeps_its_saves_however_slow_they_are() {
-    let mut ring = Ring::new();
-    let mut stage = Stage::new(&ring, HOME, owner());
-    let prepared = stage.save(&ring);
-    declined_for(&mut stage, &MEMBERS[1..], &Declined::Overloaded, Duration::from_secs(9));
-    let tags = [(); 4].map(|()| {
-        stage.start_another(Operation::Update(prepared.clone()));
-        stage.tag
-    });
-    // The first save times out, and the next takes its place.
-    stage.tag = tags[0];
-    let sent = declined_for(&mut stage, &MEMBERS, &Declined::Overloaded, Duration::from_secs(6));
-    assert_eq!(sent.iter().filter(|(to, _)| *to == LEADER).count(), 1);
-    let moment = order(&mut ring, &stage, &prepared);
-    stage.reply(LEADER, answer(&moment, &prepared));
-    assert_eq!(stage.told(&prepared).submits.len(), 2);
-}
-
-#[test]
-fn a_copy_of_many_files_waits_for_members_that_turn_it_away() {
-    let ring = Ring::new();
-    let mut stage = Stage::new(&ring, HOME, owner());
-    let prepared = stage.save(&ring);
-    (0..20).for_each(|_| stage.start_another(Operation::Update(prepared.clone())));
-    declined_for(&mut stage, &MEMBERS, &Declined::TurnedAway, Duration::from_millis(9500));
-    assert!(stage.result().is_none());
-}
-
-#[test]
-fn the_last_file_of_a_copy_waits_for_members_that_turn_it_away() {
-    let ring = Ring::new();
-    let mut stage = Stage::new(&ring, HOME, owner());
-    let prepared = stage.save(&ring);
-    for _ in 0..20 {
-        stage.start_another(Operation::Update(prepared.clone()));
-    }
-    (0..stage.tag.0).for_each(|earlier| stage.core.cancel(Tag(earlier)));
-    declined_for(&mut stage, &MEMBERS, &Declined::TurnedAway, Duration::from_millis(9500));
-    assert!(stage.result().is_none());
-}
-
-#[test]
-fn a_save_that_times_out_at_a_busy_leader_says_so() {
-    let ring = Ring::new();
-    let mut stage = Stage::new(&ring, HOME, owner());
-    stage.save(&ring);
-    stage.reply(ServerId(10), Reply::Declined(Declined::LeaderIsBusy));
-    let error = stage.wait_for_the_end().to_string();
-    assert!(error.contains("server10 at site1 says that the leader is busy"), "{error}");
-}
-
-#[test]
-fn a_save_that_times_out_unsent_behind_others_says_that_the_leader_is_busy() {
-    let ring = Ring::new();
-    let mut stage = Stage::new(&ring, HOME, owner());
-    let prepared = stage.save(&ring);
-    let first = stage.tag;
-    while !stage.sent().is_empty() {
-        stage.start_another(Operation::Update(prepared.clone()));
-    }
-    let queued = std::mem::replace(&mut stage.tag, first);
-    stage.pass_time(PATIENCE - Duration::from_millis(100));
-    stage.reply(ServerId(10), Reply::Declined(Declined::LeaderIsBusy));
-    (first.0..queued.0).for_each(|open| stage.core.cancel(Tag(open)));
-    let error = stage.wait_for_the_end().to_string();
-    assert!(error.contains("server10 at site1 says that the leader is busy"), "{error}");
-}
-
-#[test]
-fn a_leader_that_is_busy_is_sent_no_content_unasked_for_a_while() {
-    let ring = Ring::new();
-    let mut stage = Stage::new(&ring, HOME, owner());
-    stage.save(&ring);
-    [0, 10].into_iter().for_each(|member| stage.reply(ServerId(member), Reply::Declined(Declined::Busy)));
-    assert_eq!(stage.first_sends(&ring), Sent { offers: vec![0], witnesses: vec![10], ..Sent::default() });
-    stage.core.cancel(stage.tag);
-    stage.pass_time(Duration::from_secs(6));
-    assert_eq!(stage.first_sends(&ring), witnessed(0, 10));
 }
 
 #[test]

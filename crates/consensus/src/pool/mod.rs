@@ -1,7 +1,7 @@
 //! The pool: the valid requests that a member holds and has not yet seen certified.
 //!
-//! The leader takes requests from a fair queue, so a flood delays only the user who sends it. The pool is bounded,
-//! and when it fills up, the users who hold most of it are turned away first. An owner can make any number of
+//! The leader takes requests from a fair queue, so a flood delays only the user who sends it. When the pool's
+//! [`Room`] runs out, the users who hold most of it are refused first. An owner can make any number of
 //! users, so the queue and its room are divided among [sponsors](KnownUser::sponsor) first, and then among each
 //! sponsor's users.
 
@@ -9,15 +9,15 @@ pub(crate) mod pacer;
 pub(crate) mod waiters;
 pub(crate) mod window;
 
-use std::collections::btree_map::Entry;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 use keel_execution::{ENTRY_WEIGHT, Rules, weight};
 use keel_machine::admission::KnownUser;
+use keel_machine::flow::credit::{QUEUE_TIME, Room};
 use keel_machine::{GroupFairQueue, Instant};
 use keel_proof::limits::CLOCK_TOLERANCE;
-use keel_proof::{PublicKey, RequestKey, ServerId, Time};
+use keel_proof::{RequestKey, ServerId, Time};
 use keel_wire::consensus::Update;
 
 const POOL_BYTES: usize = 96 * 1024 * 1024;
@@ -25,9 +25,7 @@ const POOL_BYTES: usize = 96 * 1024 * 1024;
 /// The memory that a request takes beyond its encoding.
 const OVERHEAD_BYTES: usize = 2048;
 
-/// The length of the leader's queue beyond which it turns away users who are over their share. A request that is
-/// turned away has cost its bytes and its signature check for nothing, so the queue is long enough for the backlog
-/// of a short outage.
+/// The most requests that a leader queues of those that it asks the members for.
 const QUEUE: usize = 4096;
 
 /// A leader that gives up the lead sends its queue to the next leader only if the queue is shorter than this.
@@ -36,9 +34,6 @@ const LONG_QUEUE: usize = 256;
 
 /// A sponsor's users are *heavy* while they have this much weight in the pool, queued or in flight.
 const HEAVY: usize = 256 * ENTRY_WEIGHT;
-
-/// A user who has this many requests in the pool is the first to find it full.
-const MANY_REQUESTS: usize = 32;
 
 /// A member guarantees at most this many requests of one account at a time (rule L2).
 const GUARANTEED_EACH: usize = 2;
@@ -58,13 +53,6 @@ const PROMOTE_AFTER: Duration = Duration::from_secs(2);
 
 /// The least time between two searches for a request to promote.
 const PROMOTION_SPACING: Duration = Duration::from_millis(100);
-
-/// An overloaded member takes no more from a user whose oldest request has waited this long (rule L10).
-const BACKLOGGED_AFTER: Duration = Duration::from_secs(2);
-
-/// An overloaded member drops a best-effort request that has waited this long. That is half of a client's patience, and
-/// a client that still waits offers the request again.
-const STALE_AFTER: Duration = Duration::from_secs(15);
 
 /// Whose share of the ring a request uses.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -94,6 +82,8 @@ pub(crate) struct Pending {
     /// The size of the request and its content when encoded.
     pub wire_bytes: usize,
     arrived: Instant,
+    /// When its last caller stops waiting. `None` if a member has sent it, which may time the leader on it.
+    wanted_until: Option<Instant>,
     /// When we first told the present leader of this request. No excuse resets it.
     waits_since: Option<Instant>,
     /// When we began to time the present leader on this request.
@@ -110,8 +100,12 @@ pub(crate) struct Pending {
 pub(crate) struct Pool {
     requests: BTreeMap<RequestKey, Box<Pending>>,
     bytes: usize,
-    /// Each author's requests, by their arrival.
-    by_author: BTreeMap<PublicKey, BTreeSet<(Instant, RequestKey)>>,
+    pub room: Room,
+    /// Whether admission has been told that the room is short.
+    pub is_said_to_be_short: bool,
+    /// The weight in the pool of each account.
+    weights_of_accounts: BTreeMap<Account, usize>,
+    weight: usize,
     next_shedding: Instant,
     /// The weight in the pool of each [group](Account::group).
     weights: BTreeMap<Account, usize>,
@@ -163,10 +157,6 @@ impl Pending {
         self.guarantor.is_some()
     }
 
-    fn author(&self) -> PublicKey {
-        self.update.entry.signed.request.author
-    }
-
     fn bytes(&self) -> usize {
         OVERHEAD_BYTES + self.wire_bytes
     }
@@ -185,9 +175,21 @@ impl Pool {
         self.requests.keys().copied().collect()
     }
 
-    /// Whether the pool can take a request. A full queue still has room for a user who holds little of it, and
-    /// beyond that for a group that holds little. An eighth of the pool is reserved for guaranteed requests.
-    pub fn has_room(&self, account: &Account, weight: usize, class: Class) -> bool {
+    /// Rule L10: whether the pool can take a request. `is_repeated` if its client has asked before.
+    pub fn has_room(&self, account: &Account, weight: usize, class: Class, is_repeated: bool) -> bool {
+        let has_credit = || {
+            let limit = self.room.limit(is_repeated);
+            self.weight + weight <= limit
+                || holds_little(&self.weights_of_accounts, account, weight, limit)
+                || holds_little(&self.weights, &account.group(), 0, limit)
+        };
+        self.has_memory(account, weight, class)
+            && (class == Class::Guaranteed || !self.room.is_short() || has_credit())
+    }
+
+    /// Whether a request fits in memory. The last eighth is for guaranteed requests, the sixteenth before that for groups
+    /// that hold little, and the one before that for users who do.
+    pub fn has_memory(&self, account: &Account, weight: usize, class: Class) -> bool {
         if class == Class::Guaranteed && account.can_be_guaranteed(weight) {
             return self.bytes < POOL_BYTES;
         }
@@ -195,55 +197,34 @@ impl Pool {
             let used = self.weight_of_group(account);
             return (used == 0 || used + weight <= STRANGERS_WEIGHT) && self.bytes < POOL_BYTES / 2;
         }
-        let (queued, group_share) = (self.queue.len(), QUEUE / (2 * self.queue.groups().max(1)));
-        let group = self.queue.group(&account.group());
-        let is_light_user = group.is_none_or(|group| group.len_of(account) <= group_share / group.senders());
-        let is_light_group = group.is_none_or(|group| group.len() <= group_share);
-        (queued < QUEUE || is_light_user && queued < 2 * QUEUE || is_light_group && queued < 3 * QUEUE)
-            && self.bytes < self.bytes_open_to(account)
-    }
-
-    /// How full the pool may be for this account to add to it. This goes by what the account holds in the pool, since
-    /// only a leader has a queue, and large saves fill the pool long before they fill that.
-    fn bytes_open_to(&self, account: &Account) -> usize {
-        let holds_many = matches!(account, Account::User(user)
-            if self.by_author.get(&user.key).is_some_and(|requests| requests.len() >= MANY_REQUESTS));
-        match (holds_many, self.is_heavy(account)) {
-            (true, _) => POOL_BYTES * 3 / 4,
-            (false, true) => POOL_BYTES * 13 / 16,
-            (false, false) => POOL_BYTES * 7 / 8,
+        match 16 * self.bytes / POOL_BYTES {
+            ..12 => true,
+            12 => holds_little(&self.weights_of_accounts, account, 0, self.weight),
+            13 => holds_little(&self.weights, &account.group(), 0, self.weight),
+            _ => false,
         }
     }
 
-    /// Whether this author's earlier requests have waited for so long that a further one would only lengthen the queue.
-    pub fn is_backlogged(&self, now: Instant, author: &PublicKey) -> bool {
-        let oldest = self.by_author.get(author).and_then(BTreeSet::first);
-        oldest.is_some_and(|(arrived, _)| now.since(*arrived) >= BACKLOGGED_AFTER)
+    /// Says until when the caller of a request that has just come waits.
+    pub fn set_patience(&mut self, request: &RequestKey, until: Option<Instant>) {
+        self.requests.entry(*request).and_modify(|pending| pending.wanted_until = until);
     }
 
-    /// Whether the pool is small, and none of this author's old requests waits to be proposed. If we lead, the ring is then
-    /// slow rather than full, and a further request would not wait any longer.
-    pub fn is_keeping_up_with(&self, now: Instant, author: &PublicKey) -> bool {
-        let requests = self.by_author.get(author).into_iter().flatten();
-        let mut old = requests.take_while(|(arrived, _)| now.since(*arrived) >= BACKLOGGED_AFTER);
-        self.requests.len() < LONG_QUEUE
-            && !old.any(|(_, request)| self.get(request).is_some_and(|pending| pending.is_queued))
+    /// Says until when a further caller waits for a request.
+    pub fn extend_patience(&mut self, request: &RequestKey, until: Option<Instant>) {
+        if let Some(pending) = self.requests.get_mut(request) {
+            pending.wanted_until = pending.wanted_until.zip(until).map(|(old, new)| old.max(new));
+        }
+    }
+
+    /// Removes a request that has its outcome, and returns how long it was held.
+    pub fn settle(&mut self, now: Instant, request: &RequestKey) -> Option<Duration> {
+        self.take(request).map(|pending| now.since(pending.arrived))
     }
 
     /// Whether the account of a member's identity key has room for a request of this weight.
     pub fn has_room_for_member(&self, account: &Account, weight: usize) -> bool {
         self.weight_of_group(account) + weight <= MEMBERS_WEIGHT
-    }
-
-    /// The account of an author of whom we know only the key. The sponsor is known only if the author has something
-    /// queued.
-    pub fn account_of_author(&self, author: PublicKey) -> Account {
-        let under = |sponsor| Account::User(KnownUser { key: author, sponsor });
-        let queued = self.queue.iter().find_map(|(group, users)| match group {
-            Account::User(group) => Some(under(group.sponsor)).filter(|account| users.len_of(account) > 0),
-            Account::Administrators | Account::Strangers => None,
-        });
-        queued.unwrap_or(under(author))
     }
 
     pub fn insert(&mut self, now: Instant, request: RequestKey, update: Update, account: Account) {
@@ -255,6 +236,7 @@ impl Pool {
             account,
             weight,
             arrived: now,
+            wanted_until: None,
             waits_since: None,
             forwarded: None,
             is_sent: false,
@@ -263,25 +245,28 @@ impl Pool {
         };
         self.bytes += pending.bytes();
         *self.weights.entry(account.group()).or_default() += weight;
-        self.by_author.entry(pending.author()).or_default().insert((now, request));
+        *self.weights_of_accounts.entry(account).or_default() += weight;
+        self.weight += weight;
+        self.room.observe(now, self.weight);
         self.requests.insert(request, Box::new(pending));
     }
 
     pub fn remove(&mut self, request: &RequestKey) {
-        let Some(pending) = self.requests.remove(request) else { return };
+        self.take(request);
+    }
+
+    fn take(&mut self, request: &RequestKey) -> Option<Box<Pending>> {
+        let pending = self.requests.remove(request)?;
         self.bytes -= pending.bytes();
-        if let Entry::Occupied(mut requests) = self.by_author.entry(pending.author()) {
-            requests.get_mut().remove(&(pending.arrived, *request));
-            if requests.get().is_empty() {
-                requests.remove();
-            }
-        }
+        self.weight -= pending.weight;
+        subtract(&mut self.weights_of_accounts, pending.account, pending.weight);
         subtract(&mut self.weights, pending.account.group(), pending.weight);
         if let Some(guarantor) = pending.guarantor {
             subtract(&mut self.guaranteed_by, guarantor, pending.weight);
             subtract(&mut self.guarantees_by, guarantor, 1);
             subtract(&mut self.guaranteed_to, pending.account, 1);
         }
+        Some(pending)
     }
 
     pub fn drop_expired(&mut self, time: Time) {
@@ -292,19 +277,20 @@ impl Pool {
         }
     }
 
-    /// Rule L10: drops the best-effort requests whose clients may have given up. It looks once a second.
-    pub fn drop_stale(&mut self, now: Instant) {
+    /// Rule L10: drops the best-effort requests whose callers have stopped waiting. It looks once a second.
+    pub fn drop_unwanted(&mut self, now: Instant) {
         if self.next_shedding <= now {
-            self.next_shedding = now + Duration::from_secs(1);
-            let is_stale = |pending: &Pending| {
+            self.next_shedding = now + QUEUE_TIME;
+            let is_unwanted = |pending: &Pending| {
                 let may_drop = !pending.is_guaranteed() && pending.account != Account::Administrators;
-                may_drop && now.since(pending.arrived) >= STALE_AFTER
+                may_drop && pending.wanted_until.is_some_and(|until| until < now)
             };
-            let stale = self.requests.iter().filter(|(_, pending)| is_stale(pending));
-            Vec::from_iter(stale.map(|(request, _)| *request))
+            let unwanted = self.requests.iter().filter(|(_, pending)| is_unwanted(pending));
+            Vec::from_iter(unwanted.map(|(request, _)| *request))
                 .iter()
                 .for_each(|request| self.remove(request));
         }
+        self.room.observe(now, self.weight);
     }
 
     /// Forgets the queues, the guarantees and what was forwarded, because there is a new leader.
@@ -477,6 +463,11 @@ impl Pool {
     }
 }
 
+/// Whether an account, with `more`, would hold less than half of an equal share of `all`.
+fn holds_little(weights: &BTreeMap<Account, usize>, account: &Account, more: usize, all: usize) -> bool {
+    2 * (weights.get(account).unwrap_or(&0) + more) * weights.len() < all
+}
+
 /// Subtracts from a total, and removes the entry at zero so that the map stays no larger than the pool.
 fn subtract<Key: Ord>(totals: &mut BTreeMap<Key, usize>, key: Key, amount: usize) {
     let total = totals.remove(&key).unwrap_or(amount) - amount;
@@ -487,7 +478,7 @@ fn subtract<Key: Ord>(totals: &mut BTreeMap<Key, usize>, key: Key, amount: usize
 
 #[cfg(test)]
 mod tests {
-    use keel_proof::{ClusterId, Condition, Entry, Hash, Key, Op, ProjectId, Request, SecretKey};
+    use keel_proof::{ClusterId, Condition, Entry, Hash, Key, Op, ProjectId, PublicKey, Request, SecretKey};
 
     use super::*;
 
@@ -510,7 +501,7 @@ mod tests {
     fn submit(pool: &mut Pool, update: &mut Update, account: Account) -> Option<RequestKey> {
         update.entry.signed.request.nonce += 1;
         let request = update.entry.signed.request.request_key();
-        pool.has_room(&account, weight(&update.entry), Class::BestEffort).then(|| {
+        pool.has_room(&account, weight(&update.entry), Class::BestEffort, false).then(|| {
             pool.insert(Instant::default(), request, update.clone(), account);
             pool.enqueue(request);
             request
@@ -545,14 +536,14 @@ mod tests {
                 let request = &mut large.entry.signed.request;
                 (request.author, request.nonce) = (flooder.key, nonce.into());
                 let (request, account) = (request.request_key(), Account::User(flooder));
-                if pool.has_room(&account, ENTRY_WEIGHT, Class::BestEffort) {
+                if pool.has_room(&account, ENTRY_WEIGHT, Class::BestEffort, false) {
                     pool.insert(Instant::default(), request, large.clone(), account);
                     if leads {
                         pool.enqueue(request);
                     }
                 }
             }
-            let has_room = pool.has_room(&user(0, others_sponsor), ENTRY_WEIGHT, Class::BestEffort);
+            let has_room = pool.has_room(&user(0, others_sponsor), ENTRY_WEIGHT, Class::BestEffort, false);
             assert!(has_room, "a flood under {keys} keys shuts another user out");
         }
     }

@@ -6,7 +6,8 @@ use keel_machine::Link;
 use keel_proof::{RequestKey, Time};
 use keel_wire::consensus::ReplyTo;
 
-/// At this many waiters, those of the connection with the most are dropped. That client will ask again.
+/// At this many waiters, each connection that has its share or more loses its older half, which mostly wait for
+/// requests that were refused. A client that still waits will ask again.
 const WAITERS: usize = 50_000;
 
 /// A caller may send a request again while its first call is open. This many such calls of one connection are answered.
@@ -29,10 +30,12 @@ pub(crate) struct Waiters {
 
 impl Waiters {
     pub fn add(&mut self, request: RequestKey, waiter: Waiter) {
-        if self.count >= WAITERS
-            && let Some((&greediest, _)) = self.by_link.iter().max_by_key(|(_, requests)| requests.len())
-        {
-            self.drop_link(greediest);
+        if self.count >= WAITERS {
+            let share = self.by_link.values().map(BTreeSet::len).sum::<usize>() / self.by_link.len();
+            let greedy = self.by_link.iter().filter(|(_, requests)| requests.len() >= share);
+            for (link, count) in Vec::from_iter(greedy.map(|(link, requests)| (*link, requests.len()))) {
+                self.drop_oldest(link, count.div_ceil(2));
+            }
         }
         let waiters = self.by_request.entry(request).or_insert_with(|| Vec::with_capacity(1));
         let is_full = waiters.iter().filter(|known| known.link == waiter.link).count() >= CALLS_A_LINK;
@@ -66,7 +69,13 @@ impl Waiters {
     }
 
     pub fn drop_link(&mut self, link: Link) {
-        for request in self.by_link.remove(&link).unwrap_or_default() {
+        self.drop_oldest(link, usize::MAX);
+        self.by_link.remove(&link);
+    }
+
+    fn drop_oldest(&mut self, link: Link, count: usize) {
+        let Some(requests) = self.by_link.get_mut(&link) else { return };
+        for request in std::iter::from_fn(|| requests.pop_first()).take(count) {
             let waiters = self.by_request.get_mut(&request).expect("the two indexes agree");
             self.count -= waiters.extract_if(.., |waiter| waiter.link == link).count();
             if waiters.is_empty() {

@@ -113,7 +113,8 @@ impl Replica {
             self.turnout.on_certificate(ctx.instant(), self.pbft.committee());
         }
         let entries = finals.iter().flat_map(|held| &held.block.batch.entries);
-        self.on_final_header_moved(ctx, entries.map(keel_execution::weight).sum());
+        let weight = entries.map(keel_execution::weight).sum();
+        self.on_final_header_moved(ctx, weight);
         if let Some(handover) = self.blocks.last().handover(certificate) {
             self.enter_epoch(ctx, &[handover])
                 .expect("we executed this handover, and verified its certificate");
@@ -132,7 +133,11 @@ impl Replica {
                 );
             }
         }
-        self.settle(ctx, finals.iter().flat_map(|held| &held.executed.outcomes).map(|(request, _)| *request));
+        self.settle(
+            ctx,
+            finals.iter().flat_map(|held| &held.executed.outcomes).map(|(request, _)| *request),
+            weight,
+        );
         self.publish(ctx, finals.into_iter().map(|held| held.block).collect());
     }
 

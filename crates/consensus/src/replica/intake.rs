@@ -4,10 +4,12 @@
 //! If we lead, it is queued for a block, and otherwise it is passed on to the leader (see `forward`).
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use keel_execution::{ENTRY_WEIGHT, weight};
-use keel_machine::Link;
 use keel_machine::admission::KnownUser;
+use keel_machine::flow::credit::QUEUE_TIME;
+use keel_machine::{Action, Instant, Link, Notice};
 use keel_proof::catalog::USERS;
 use keel_proof::limits::{CLOCK_TOLERANCE, REQUEST_LIFETIME};
 use keel_proof::{
@@ -38,8 +40,23 @@ pub(super) struct Writers {
 /// Where a request came from.
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Source {
-    Client(Intent),
+    /// With the time at which the caller stops waiting, and whether it has asked before.
+    Client {
+        intent: Intent,
+        until: Instant,
+        is_repeated: bool,
+    },
     Member(Class),
+}
+
+impl Source {
+    fn client(ctx: &Ctx, intent: Intent, patience_ms: u16, is_repeated: bool) -> Self {
+        Self::Client { intent, until: ctx.instant() + Duration::from_millis(patience_ms.into()), is_repeated }
+    }
+
+    fn until(self) -> Option<Instant> {
+        if let Self::Client { until, .. } = self { Some(until) } else { None }
+    }
 }
 
 impl Replica {
@@ -51,11 +68,22 @@ impl Replica {
         reply_to: ReplyTo,
         update: Update,
         intent: Intent,
+        patience_ms: u16,
     ) {
         let (request, committee) = (update.entry.signed.request.request_key(), self.pbft.committee());
         let waiter = Waiter { link, reply_to, early: false };
         if reply_to.epoch < committee.epoch && !committee.range.contains(&update.entry.signed.request.key) {
             return self.redirect(ctx, &waiter);
+        }
+        let is_short = self.pool.room.is_short();
+        let is_repeated = is_short && self.waiters.of(&request).iter().any(|waiter| waiter.link == link);
+        let source = Source::client(ctx, intent, patience_ms, is_repeated);
+        let Request { author, key, op, .. } = &update.entry.signed.request;
+        if is_short
+            && !needs_administrators(op)
+            && let Err(refusal) = self.check_room_unsigned(ctx, request, (key.project, *author), source)
+        {
+            return ctx.reply(link, reply_to.tag, Reply::Declined(refusal));
         }
         let is_open = match intent {
             Intent::Witness(_) | Intent::Forward if !self.is_decided(&request) => self.is_member(),
@@ -63,48 +91,77 @@ impl Replica {
             Intent::Order | Intent::Witness(_) | Intent::Forward => self.wait(ctx, request, waiter),
         };
         if is_open {
-            let refusal = self.take_in(ctx, request, update, Source::Client(intent)).err();
-            if let Some(declined) = refusal.or(self.backlog_notice(ctx)) {
-                ctx.reply(link, reply_to.tag, Reply::Declined(declined));
+            match self.take_in(ctx, request, update, source) {
+                Err(refusal) => ctx.reply(link, reply_to.tag, Reply::Declined(refusal)),
+                Ok(()) if self.pool.room.is_slow() => {
+                    ctx.reply(link, reply_to.tag, self.word_of_keeping(ctx))
+                }
+                Ok(()) => {}
             }
         }
     }
 
-    /// Handles a client's retry, which names a request without its content. `author` is only the client's claim,
-    /// and decides only whether we ask for the request.
+    /// Handles a client's retry, which names a request without its content. Its project and author are only the client's
+    /// `claim`, and decide only whether we ask for the request.
     pub fn on_offer(
         &mut self,
         ctx: &mut Ctx,
         link: Link,
         reply_to: ReplyTo,
         request: RequestKey,
-        author: PublicKey,
+        claim: (ProjectId, PublicKey),
+        patience_ms: u16,
     ) {
         if !self.wait(ctx, request, Waiter { link, reply_to, early: false }) {
             return;
         }
-        let declined = if self.pool.get(&request).is_none() {
-            let account = self.pool.account_of_author(author);
-            let room = self.check_room(ctx, &author, &account, ENTRY_WEIGHT, Source::Client(Intent::Order));
-            Some(room.err().unwrap_or(Declined::Lacking))
+        let source = Source::client(ctx, Intent::Order, patience_ms, true);
+        let reply = if self.pool.get(&request).is_none() {
+            let room = self.check_room_unsigned(ctx, request, claim, source);
+            Reply::Declined(room.err().unwrap_or(Declined::Lacking))
         } else {
+            self.pool.extend_patience(&request, source.until());
             if self.pbft.leader() != self.me {
                 self.forward_and_relay(ctx, request);
             }
-            self.backlog_notice(ctx)
+            self.word_of_keeping(ctx)
         };
-        if let Some(declined) = declined {
-            ctx.reply(link, reply_to.tag, Reply::Declined(declined));
+        ctx.reply(link, reply_to.tag, reply);
+    }
+
+    /// What to tell a client whose request we hold.
+    fn word_of_keeping(&self, ctx: &Ctx) -> Reply {
+        if self.lacks_a_quorum(ctx) {
+            Reply::Declined(Declined::NoQuorum)
+        } else {
+            Reply::Kept(self.pool.room.estimate())
         }
     }
 
-    /// What to tell a client whose request we hold, if we are overloaded or the leader is busy. A client believes
-    /// either only if f+1 members say so.
-    fn backlog_notice(&self, ctx: &Ctx) -> Option<Declined> {
-        if self.pacemaker.is_overloaded() {
-            return Some(Declined::Overloaded);
+    fn lacks_a_quorum(&self, ctx: &Ctx) -> bool {
+        let peers = self.pacemaker.peers();
+        let is_heard = |member: &ServerId| {
+            peers.last_fit(*member).is_some_and(|at| ctx.instant().since(at) < 2 * QUEUE_TIME)
+        };
+        1 + self.others().filter(is_heard).count() < self.pbft.committee().quorum()
+    }
+
+    /// Rule L10: blocks of this weight are certified, with those of our requests that had waited for these times.
+    pub(super) fn make_room(&mut self, ctx: &mut Ctx, weight: usize, waits: &[Duration]) {
+        let round = self.pacemaker.save_time(&self.pacemaker_ctx(ctx));
+        let mean = waits.iter().sum::<Duration>().checked_div(waits.len() as u32);
+        self.pool.room.on_certified(ctx.instant(), weight, round, mean);
+        self.tell_of_room(ctx, waits.len());
+    }
+
+    /// Tells admission how many more requests are worth a check of their signatures.
+    fn tell_of_room(&mut self, ctx: &mut Ctx, freed: usize) {
+        let is_short = self.pool.room.is_short();
+        if std::mem::replace(&mut self.pool.is_said_to_be_short, is_short) != is_short
+            || is_short && freed > 0
+        {
+            ctx.out.push(Action::Notice(Notice::Room(self.ring(), is_short.then_some(freed))));
         }
-        (self.is_busy(ctx.instant()) || self.pacemaker.leader_is_busy()).then_some(Declined::LeaderIsBusy)
     }
 
     pub fn on_await(
@@ -171,6 +228,7 @@ impl Replica {
         update: Update,
         source: Source,
     ) -> Result<(), Declined> {
+        self.pool.extend_patience(&request, source.until());
         // A pooled request is replaced only by a copy with renewed receipts, and only if the old copy is about to
         // become invalid.
         match self.pool.get(&request) {
@@ -184,13 +242,14 @@ impl Replica {
             return Err(Declined::Provisional);
         }
         let account = self.account_of(ctx, &update.entry);
-        self.check_room(ctx, &update.entry.signed.request.author, &account, weight(&update.entry), source)?;
+        let needs_guarantee =
+            self.check_room(ctx, &account, weight(&update.entry), source)? == Class::Guaranteed;
         // If our disk is nearly full, refuse content from clients, but accept it when another member relays it. So
         // if every disk is full, no member times the leader on a request that the leader must refuse. An exhausted
         // disk takes no save at all, since we store what is in the pool whenever we come to lead, and even an empty file
         // adds its name and metadata to the state (rule X3).
         let leads = self.pbft.leader() == self.me;
-        let may_refuse = leads || matches!(source, Source::Client(_));
+        let may_refuse = leads || matches!(source, Source::Client { .. });
         let is_save = update.entry.signed.request.content().is_some();
         if may_refuse && !update.content.is_empty() && ctx.context.disk.nearly_full()
             || is_save && ctx.context.disk.is_exhausted()
@@ -198,11 +257,13 @@ impl Replica {
             return Err(Declined::Full);
         }
         self.pool.insert(ctx.instant(), request, update, account);
+        self.pool.set_patience(&request, source.until());
         match source {
             _ if leads => self.pool.enqueue(request),
-            Source::Client(Intent::Witness(site)) => self.hold_as_witness(ctx, request, site),
-            Source::Client(Intent::Order) => self.forward_and_relay(ctx, request),
-            Source::Client(Intent::Forward) => _ = self.forward(ctx, request),
+            Source::Client { .. } if needs_guarantee => self.forward_and_relay(ctx, request),
+            Source::Client { intent: Intent::Witness(site), .. } => self.hold_as_witness(ctx, request, site),
+            Source::Client { intent: Intent::Order, .. } => self.forward_and_relay(ctx, request),
+            Source::Client { intent: Intent::Forward, .. } => _ = self.forward(ctx, request),
             Source::Member(_) => {
                 let was_neglected = self.forward(ctx, request);
                 self.pacemaker.on_witnessed(was_neglected);
@@ -235,30 +296,55 @@ impl Replica {
         }
     }
 
-    /// Checks that the pool has room for a request. In an overload it has none for a client's best-effort request whose
-    /// author already has a backlog here, unless we lead and that is only waiting for votes (rule L10).
+    /// Checks that there is room for a writer's new request, before its signature is checked. A false claim to be another
+    /// author gains only that check. Anyone else's account depends on what the request would do, so it passes.
+    fn check_room_unsigned(
+        &mut self,
+        ctx: &Ctx,
+        request: RequestKey,
+        (project, author): (ProjectId, PublicKey),
+        source: Source,
+    ) -> Result<(), Declined> {
+        let Some(writer) = self.writer(project, author) else { return Ok(()) };
+        let refusal = self.check_room(ctx, &Account::User(writer), ENTRY_WEIGHT, source).err();
+        let is_new = || self.is_member() && self.pool.get(&request).is_none() && !self.is_decided(&request);
+        refusal.filter(|_| is_new()).map_or(Ok(()), Err)
+    }
+
+    /// Rule L10: checks that the pool has room for a request, and returns the class that it must have for that.
     fn check_room(
         &self,
         ctx: &Ctx,
-        author: &PublicKey,
         account: &Account,
         weight: usize,
         source: Source,
-    ) -> Result<(), Declined> {
-        let class = match source {
-            _ if self.pbft.leader() != self.me => self.class_to_forward(ctx, account, weight),
-            Source::Client(_) => Class::BestEffort,
-            Source::Member(class) => class,
+    ) -> Result<Class, Declined> {
+        let (pool, leads) = (&self.pool, self.pbft.leader() == self.me);
+        let has_room = match source {
+            Source::Client { is_repeated, .. } => {
+                pool.has_room(account, weight, Class::BestEffort, is_repeated)
+            }
+            // The member times us on it, and only a queue excuses us.
+            Source::Member(_) if leads && !pool.any_queued() => {
+                pool.has_memory(account, weight, Class::BestEffort)
+            }
+            Source::Member(_) => pool.has_room(account, weight, Class::BestEffort, true),
         };
-        let has_room = self.pool.has_room(account, weight, class);
-        if !self.pacemaker.is_overloaded() {
-            return has_room.then_some(()).ok_or(Declined::Busy);
+        if has_room {
+            return Ok(Class::BestEffort);
         }
-        let is_shed = class == Class::BestEffort
-            && matches!(source, Source::Client(_))
-            && self.pool.is_backlogged(ctx.instant(), author)
-            && !(self.pbft.leader() == self.me && self.pool.is_keeping_up_with(ctx.instant(), author));
-        (has_room && !is_shed).then_some(()).ok_or(Declined::TurnedAway)
+        let class = match source {
+            Source::Member(class) if leads => class,
+            // A witness that is full still takes a few, so that a leader cannot shut a client out unseen.
+            Source::Client { .. } if leads || pool.guarantees_by(self.me) >= GUARANTEES_OF_ANY_WEIGHT => {
+                Class::BestEffort
+            }
+            _ => self.class_to_forward(ctx, account, weight),
+        };
+        if class == Class::Guaranteed && pool.has_memory(account, weight, class) {
+            return Ok(class);
+        }
+        Err(if self.lacks_a_quorum(ctx) { Declined::NoQuorum } else { Declined::Busy(pool.room.refusal()) })
     }
 
     /// Checks that the request is valid, and that its inline content matches the request's hash.
@@ -317,9 +403,8 @@ impl Replica {
         let expired = ctx.now.time - CLOCK_TOLERANCE;
         self.pool.drop_expired(expired);
         self.waiters.drop_expired(expired);
-        if self.pacemaker.is_overloaded() {
-            self.pool.drop_stale(ctx.instant());
-        }
+        self.pool.drop_unwanted(ctx.instant());
+        self.tell_of_room(ctx, 0);
         self.promote_starved(ctx);
     }
 }

@@ -33,6 +33,8 @@ pub const MOMENT: Duration = Duration::from_millis(300);
 pub struct Stage {
     pub peers: Peers,
     pub now: Now,
+    /// How long the caller of each request waits.
+    pub patience_ms: u16,
     /// The vote log. The next field says how many of its records would survive a power cut.
     pub log: Vec<Blob>,
     synced: usize,
@@ -151,6 +153,7 @@ impl Stage {
             sync: None,
             peers,
             now,
+            patience_ms: u16::MAX,
             log,
             me,
         }
@@ -373,7 +376,7 @@ impl Stage {
 
     pub fn submit_update(&mut self, update: Update, intent: Intent) {
         let reply_to = ReplyTo { tag: Tag(0), ring: RING, epoch: Epoch(0), mark: None };
-        self.ask(ToConsensus::Submit { reply_to, update, intent });
+        self.ask(ToConsensus::Submit { reply_to, update, intent, patience_ms: self.patience_ms });
     }
 
     /// Sends an order, and returns the activity that the member then reports.

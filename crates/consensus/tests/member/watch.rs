@@ -15,13 +15,12 @@ use keel_proof::{
 use keel_proof::{Key, OfferedKey, Op, Order, Receipt, ServerId, SiteId, VersionNumber, View};
 use keel_wire::Message;
 use keel_wire::consensus::{Echo, Intent, Progress, SyncInfo, ToConsensus, ToMember, Update};
-use keel_wire::reply::{Declined, Reply};
 
 use crate::peers::{RING, SPARE, futile, key};
 use crate::stage::{MOMENT, Stage};
 
 /// A member whose grace period after its start is over.
-fn settled() -> (Stage, Header) {
+pub fn settled() -> (Stage, Header) {
     let mut stage = Stage::new(3);
     let mut tip = stage.block_of(&stage.peers.genesis.clone(), 0, vec![stage.peers.enrolment()]);
     certify(&mut stage, &tip);
@@ -30,7 +29,7 @@ fn settled() -> (Stage, Header) {
 }
 
 /// The leader gets blocks of its own requests certified, on time.
-fn lead(stage: &mut Stage, tip: &mut Header, time: Duration) {
+pub fn lead(stage: &mut Stage, tip: &mut Header, time: Duration) {
     let until = stage.now.time + time;
     while stage.now.time < until {
         *tip = stage.child(tip, 0);
@@ -55,7 +54,7 @@ fn certify(stage: &mut Stage, tip: &Header) {
     }
 }
 
-fn request(stage: &mut Stage) -> Entry {
+pub fn request(stage: &mut Stage) -> Entry {
     stage.peers.entry(1, stage.now.time, futile())
 }
 
@@ -718,29 +717,6 @@ fn overloaded() -> (Stage, Header) {
     (stage, tip)
 }
 
-/// Submits a request, and returns the member's reply.
-fn reply_to(stage: &mut Stage, entry: Entry) -> Option<Declined> {
-    stage.actions.clear();
-    stage.submit(entry);
-    stage.actions.iter().find_map(|action| match action {
-        Action::Send(_, Message::Reply(_, Reply::Declined(declined))) => Some(declined.clone()),
-        _ => None,
-    })
-}
-
-#[test]
-fn an_overload_takes_the_members_own_measurement_and_the_word_of_f_plus_1_others() {
-    for (is_delayed, say_so, is_overloaded) in
-        [(true, vec![0], false), (false, vec![0, 1, 2], false), (true, vec![1, 2], true)]
-    {
-        let (mut stage, mut tip) = settled();
-        stage.say_delayed = say_so;
-        lead_with_delay(&mut stage, &mut tip, is_delayed, Duration::from_secs(1));
-        let entry = request(&mut stage);
-        assert_eq!(reply_to(&mut stage, entry), is_overloaded.then_some(Declined::Overloaded));
-    }
-}
-
 #[test]
 fn an_overloaded_member_gives_a_censor_five_seconds_and_no_more() {
     let (mut stage, mut tip) = overloaded();
@@ -762,32 +738,8 @@ fn a_leader_may_be_busy_with_little_work_only_until_the_members_overload_has_fad
     assert_eq!(stage.complaint(), Some(View(1)));
 }
 
-#[test]
-fn an_overloaded_member_turns_away_only_a_user_whose_requests_have_waited() {
-    let (mut stage, mut tip) = overloaded();
-    for _ in 0..5 {
-        let entry = request(&mut stage);
-        assert_eq!(reply_to(&mut stage, entry), Some(Declined::Overloaded));
-    }
-    lead_with_delay(&mut stage, &mut tip, true, Duration::from_secs(3));
-    let [same_users, anothers] = [1, 2].map(|author| stage.peers.entry(author, stage.now.time, futile()));
-    assert_eq!(reply_to(&mut stage, same_users), Some(Declined::TurnedAway));
-    assert_eq!(reply_to(&mut stage, anothers), Some(Declined::Overloaded));
-}
-
-#[test]
-fn an_overloaded_member_does_not_forward_what_nobody_may_still_wait_for() {
-    let (mut stage, mut tip) = overloaded();
-    let requests = [(); 5].map(|()| request(&mut stage));
-    requests.iter().for_each(|entry| stage.submit(entry.clone()));
-    lead_with_delay(&mut stage, &mut tip, true, Duration::from_secs(17));
-    stage.actions.clear();
-    stage.hear(0, ToMember::Wanted(requests.map(|entry| entry.signed.request.request_key()).to_vec()));
-    assert_eq!(stage.said().filter(|said| matches!(said, ToMember::Forward { .. })).count(), 0);
-}
-
 /// The member leads, and nobody votes.
-fn leading_with_a_full_window() -> Stage {
+pub fn leading_with_a_full_window() -> Stage {
     let mut stage = Stage::leading_users();
     for _ in 0..500 {
         let entry = request(&mut stage);
@@ -814,20 +766,6 @@ fn a_guaranteed_request_needs_no_room_in_flight() {
         proposes_if_forwarded(&mut stage, &entry, guaranteed)
     });
     assert_eq!(proposed, [false, true]);
-}
-
-/// A client counts the leader among the f+1 members that must say that the leader is busy.
-#[test]
-fn a_busy_leader_tells_the_client_whose_request_it_keeps() {
-    let mut stage = leading_with_a_full_window();
-    stage.run_for(MOMENT);
-    stage.actions.clear();
-    let entry = request(&mut stage);
-    stage.submit(entry);
-    assert!(stage.actions.iter().any(|action| matches!(
-        action,
-        Action::Send(_, Message::Reply(_, Reply::Declined(Declined::LeaderIsBusy)))
-    )));
 }
 
 /// No time passes, so the leader cannot know yet that it is busy.

@@ -5,9 +5,10 @@
 //! - `keel-chunks`, between members, follows the delay of small messages on the same path, so that votes never queue
 //!   behind chunks.
 //! - A leader's, in `keel-consensus`, is computed from the time that blocks take and the members' deadline.
-//! - A client's window of updates counts requests, and narrows only on the word of f+1 members.
+//! - A client's [`credit`] counts requests, and narrows only on the word of f+1 members.
 
 mod ban_list;
+pub mod credit;
 pub(crate) mod fair_queue;
 pub(crate) mod hedges;
 pub(crate) mod peer_health;

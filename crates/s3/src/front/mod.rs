@@ -71,6 +71,7 @@ impl Gateway {
         let _inside = runtime.enter();
         let (users, mut accounts) = (options.connect(profile, others)?, Vec::new());
         let (client, of_strangers) = (users[0].0.user.client().clone(), users[0].1.for_another());
+        client.act_as_gateway();
         for (keel, budget) in users {
             let key = AccessKey::of(&keel.profile)?;
             accounts.push((key.id.clone(), Account::new(keel, budget, at)));

@@ -52,7 +52,12 @@ impl Flood {
             sim.inject_from_user(
                 0,
                 to,
-                Message::Consensus(ToConsensus::Submit { reply_to, update, intent: Intent::Order }),
+                Message::Consensus(ToConsensus::Submit {
+                    reply_to,
+                    update,
+                    intent: Intent::Order,
+                    patience_ms: u16::MAX,
+                }),
             );
         }
         WAVE_INTERVAL

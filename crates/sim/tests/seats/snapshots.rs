@@ -65,7 +65,12 @@ fn pass_on_changes(sim: &mut Sim) {
             sim.inject_from_user(
                 2,
                 member,
-                Message::Consensus(ToConsensus::Submit { reply_to, update, intent: Intent::Order }),
+                Message::Consensus(ToConsensus::Submit {
+                    reply_to,
+                    update,
+                    intent: Intent::Order,
+                    patience_ms: u16::MAX,
+                }),
             );
         }
         sim.run_for(secs(2));

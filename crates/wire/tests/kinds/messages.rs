@@ -19,7 +19,7 @@ pub fn pin(pins: &mut Pins) {
         Message::Consensus(ToConsensus::GetStatus(TAG)),
         Message::Reads(ToReads::GetStatus(TAG)),
         Message::Chunks(ToChunks::Response(TAG, Response::NotYet)),
-        Message::Reply(TAG, Reply::Declined(Declined::Busy)),
+        Message::Reply(TAG, Reply::Declined(Declined::BUSY)),
     ]);
     pins.variants([Lane::Votes, Lane::Batches, Lane::Bulk]);
     to_ring(pins);
@@ -51,6 +51,7 @@ fn to_ring(pins: &mut Pins) {
             reply_to: REPLY_TO,
             update: update(),
             intent: Intent::Witness(keel_proof::SiteId(3)),
+            patience_ms: u16::MAX,
         },
         ToConsensus::Await { reply_to: REPLY_TO, request: REQUEST, early: true },
         ToConsensus::Attest { ring: RING, nonce: HASH },
@@ -58,7 +59,13 @@ fn to_ring(pins: &mut Pins) {
         ToConsensus::Heartbeat(vec![progress], Echo { mine: 7, yours: Some(8) }),
         ToConsensus::GetStatus(TAG),
         ToConsensus::AdminOrder(TAG, Box::new(instruction)),
-        ToConsensus::Offer { reply_to: REPLY_TO, request: REQUEST, author: keel_proof::PublicKey([5; 32]) },
+        ToConsensus::Offer {
+            reply_to: REPLY_TO,
+            request: REQUEST,
+            author: keel_proof::PublicKey([5; 32]),
+            project: keel_proof::ProjectId(6),
+            patience_ms: 7,
+        },
         ToConsensus::GetMoreStatus(TAG, Cursor::Seat(RING)),
         ToConsensus::Followed {
             ring: RING,
@@ -193,7 +200,7 @@ fn replies(pins: &mut Pins) {
         Reply::Slice(Slice(blob())),
         Reply::HeldChunks { held: vec![HASH], lacking: vec![CLUSTER.0] },
         Reply::Receipt(receipt()),
-        Reply::Declined(Declined::Busy),
+        Reply::Declined(Declined::BUSY),
         Reply::Report(Box::new(report())),
         Reply::Holdings(holdings()),
         Reply::Abridged {
@@ -207,9 +214,13 @@ fn replies(pins: &mut Pins) {
             nodes: Proof(vec![blob()]),
             proofs: vec![(TAG, vec![0])],
         }),
+        Reply::Kept(keel_wire::reply::Wait::new(
+            std::time::Duration::from_millis(1),
+            std::time::Duration::from_millis(2),
+        )),
     ]);
     pins.variants([
-        Declined::Busy,
+        Declined::BUSY,
         Declined::Behind(Some(TIME)),
         Declined::NoQuorum,
         Declined::NotHere(epoch_changes()),
@@ -218,10 +229,7 @@ fn replies(pins: &mut Pins) {
         Declined::NotWriter,
         Declined::Invalid(EPOCH, "why".into()),
         Declined::Lacking,
-        Declined::LeaderIsBusy,
         Declined::OverQuota,
-        Declined::Overloaded,
-        Declined::TurnedAway,
         Declined::Provisional,
     ]);
     use Activity::*;

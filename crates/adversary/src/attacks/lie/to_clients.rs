@@ -81,6 +81,7 @@ pub(super) fn forge(ctx: &mut Ctx, question: Option<Question>, reply: &mut Reply
             | Reply::Declined(_)
             | Reply::Report(_)
             | Reply::Holdings(_)
+            | Reply::Kept(_)
             | Reply::Crowded(_),
             _,
         ) => {}

@@ -46,6 +46,7 @@ impl Save {
             Err(_) if !self.is_getting_receipts && self.renewals < RENEWALS => self.renewals += 1,
             result => return Some(result.map_err(|error| self.unknown_if_submitted(error))),
         }
+        self.phase.on_replaced(ctx);
         self.is_getting_receipts = !self.is_getting_receipts;
         match phase(
             ctx,
@@ -124,6 +125,14 @@ impl Task for Save {
     fn lost(&mut self, ctx: &mut Ctx, server: ServerId) -> Step {
         let step = self.phase.lost(ctx, server);
         self.follow(ctx, step)
+    }
+
+    fn on_credit(&mut self, ctx: &mut Ctx) -> Step {
+        self.phase.on_credit(ctx)
+    }
+
+    fn is_held_up(&self, ctx: &mut Ctx) -> bool {
+        self.phase.is_held_up(ctx)
     }
 
     fn wake(&self) -> Instant {

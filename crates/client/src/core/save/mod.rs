@@ -1,8 +1,7 @@
 //! An update, from the signed request to its certified outcome. Start with [`update`].
 
 pub(crate) mod introduction;
-pub(crate) mod queued;
+pub(crate) mod probes;
 pub(crate) mod tally;
 pub(crate) mod update;
-pub(crate) mod window;
 pub(crate) mod witnesses;

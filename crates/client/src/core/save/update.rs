@@ -5,10 +5,12 @@
 //! retry sends the update to one more member, and offers only its id to the members that were told before. So a
 //! member is sent the content once, and again only if it asks.
 //!
-//! While f+1 members say that they are overloaded, an update goes to the leader alone at first, and its retries are far
-//! apart (rule L10). Otherwise a backlog would make the work that keeps it from clearing.
+//! An update is sent only with [credit](keel_machine::flow::credit). One that begins in an overload, and finds no room,
+//! fails early (rule L10). Any other waits for as long as its caller does.
 
-use std::collections::{BTreeMap, BTreeSet};
+mod credit;
+
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -17,41 +19,22 @@ use keel_proof::state::Past;
 use keel_proof::{Certificate, Epoch, Found, Invalid, Outcome, Proof, Query, RingId, ServerId, Verified};
 use keel_wire::Message;
 use keel_wire::consensus::{Intent, ReplyTo, ToConsensus};
-use keel_wire::reply::{Declined, Reply};
+use keel_wire::reply::{Declined, Reply, millis};
 
 use super::tally::{Tally, Vote};
 use crate::core::operation::Done;
 use crate::core::read::query::proof_of;
 use crate::core::session::{Session, SignedUpdate};
 use crate::core::task::{Ctx, ServerErrors, Step, Task};
-use crate::{Certified, Error, ServerError};
+use crate::{Certified, Error, FailureReport, ServerError};
 
 /// The pause after the first retry, and the longest pause. Jitter shortens each pause by up to half.
 const FIRST_PAUSE: Duration = Duration::from_secs(1);
 const LONGEST_PAUSE: Duration = Duration::from_secs(3);
 
-/// For this long after a member has replied "busy", it is offered each update's id before it is sent the content.
-const BUSY_FOR: Duration = Duration::from_secs(5);
-
-/// How long a member's report that the leader is busy stays valid.
-const CONFIRMED_FOR: Duration = Duration::from_secs(1);
-
-/// How long a member's report that it is overloaded stays valid, unless an update is answered in good time. It is long,
-/// since the worse an overload is, the less the client hears.
-const OVERLOADED_FOR: Duration = Duration::from_secs(30);
-
-/// An update that takes less than this beyond the network's time, with no word of an overload, shows that it has ended.
-const PROMPT: Duration = Duration::from_millis(400);
-
-/// The pause before the first retry in an overload, and the longest pause.
-const FIRST_PAUSE_IN_AN_OVERLOAD: Duration = Duration::from_secs(4);
-const LONGEST_PAUSE_IN_AN_OVERLOAD: Duration = Duration::from_secs(8);
-
-/// An overloaded member that has kept the update is not offered it again for this long.
-const KEPT_FOR: Duration = Duration::from_secs(8);
-
-/// An update that is still turned away after this long fails, without waiting for its timeout.
-const BUSY_AFTER: Duration = Duration::from_secs(5);
+/// A ring counts as overloaded once it has been full for this part of a caller's patience. And an update is not sent in
+/// the last such part, since its answer would come too late.
+const PARTS_OF_PATIENCE: u32 = 10;
 
 /// An outcome, and what its proof shows of the headers before it.
 type Proven = (Certified<Outcome>, Past);
@@ -63,59 +46,69 @@ pub(crate) struct Update {
     /// The newest epoch known when the update began, and the epoch in which the update was last sent.
     known: Epoch,
     sent_in: Option<Epoch>,
+    /// When the caller asked, and for how long it waits.
+    asked: Instant,
+    patience: Duration,
+    /// When the update was first sent.
     began: Instant,
     /// How long the update should take on the configured network.
     network: Duration,
+    standing: Standing,
     /// The members that were sent or offered the update.
-    told: BTreeSet<ServerId>,
-    /// The members that were offered the id. Each may ask for the content once for each offer.
-    offered: BTreeSet<ServerId>,
-    /// The members that have been asked to send the outcome with the update or its offer, which a witness is not.
-    answering: BTreeSet<ServerId>,
-    /// When each overloaded member last said that it has kept the update.
-    kept: BTreeMap<ServerId, Instant>,
-    /// When an overload's first retry went round a leader that had not replied.
-    bypassed_leader: Option<Instant>,
-    /// Whether a retry in an overload has found that the leader was silent, or had not kept the update.
-    has_narrowed_window: bool,
-    /// When the last retry throttled the window, if it did.
-    throttled: Option<Instant>,
+    told: BTreeMap<ServerId, Told>,
     /// Whether the client has had many updates open beside this one. The last of a copy's updates end with few.
     is_one_of_many: bool,
     /// Whether the caller answers a rejection by gathering new receipts, and submitting the request again.
     can_renew: bool,
-    last_try: Instant,
     next_try: Instant,
-    /// Whether the next try is an overload's long pause away, and the leader has not been offered the update meanwhile.
-    is_pausing_long: bool,
     retries: u32,
     tally: Tally,
     server_errors: ServerErrors,
 }
 
+/// Whether an update has credit.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Standing {
+    /// It is new, or was refused, and will ask at its next try.
+    Without,
+    InLine,
+    Granted,
+    /// A refusal has withdrawn its credit, and it stays open until the leader refuses it too.
+    Withdrawn,
+}
+
+/// What has passed between an update and one member.
+#[derive(Default)]
+struct Told {
+    /// When the member was last sent the update or its id.
+    at: Instant,
+    /// Whether it may ask for the content, which it may once for each offer.
+    is_offered: bool,
+    /// Whether it has been asked for the outcome along with the update or its id, which a witness is not at first.
+    answers: bool,
+    /// Whether it has kept the update, if it has said, and the time before which it is not asked again.
+    has_kept: Option<bool>,
+    quiet_until: Instant,
+}
+
 impl Update {
     pub fn new(ctx: &mut Ctx, session: Session, signed_update: SignedUpdate, ring: RingId) -> Self {
-        let (now, network) = (ctx.now.instant, ctx.cluster_view.ring(ring).save_time);
+        let now = ctx.now.instant;
         Self {
             session,
             signed_update,
             ring,
             known: ctx.cluster_view.committee(ring).epoch,
             sent_in: None,
+            asked: now,
+            patience: ctx.deadline.since(now),
             began: now,
-            network,
-            told: BTreeSet::new(),
-            offered: BTreeSet::new(),
-            answering: BTreeSet::new(),
-            kept: BTreeMap::new(),
-            bypassed_leader: None,
-            has_narrowed_window: false,
-            throttled: None,
-            is_one_of_many: !ctx.cluster_view.ring(ring).update_window.has_few_open(),
+            network: Duration::ZERO,
+            standing: Standing::Without,
+            told: BTreeMap::new(),
+            is_one_of_many: false,
             can_renew: false,
-            last_try: now,
-            next_try: now + network + ctx.cluster_view.save_slack.allowed(),
-            is_pausing_long: false,
+            next_try: now,
             retries: 0,
             tally: Tally::default(),
             server_errors: ServerErrors::default(),
@@ -132,8 +125,7 @@ impl Update {
     fn begin(&mut self, ctx: &mut Ctx) {
         let leader = ctx.cluster_view.ring(self.ring).leader();
         self.told.clear();
-        self.kept.clear();
-        self.tell(ctx, leader);
+        self.submit(ctx, leader, Intent::Order);
         let can_reach_leader = ctx.cluster_view.is_usable(ctx.now.instant, leader);
         let leaders_seat = ctx.cluster_view.committee(self.ring).member(leader);
         let intent = if !can_reach_leader {
@@ -145,14 +137,8 @@ impl Update {
         } else {
             Intent::Witness(ctx.cluster_view.site())
         };
-        if can_reach_leader && ctx.cluster_view.is_overloaded(ctx.now.instant, self.ring) {
-            self.next_try = ctx.back_off(FIRST_PAUSE_IN_AN_OVERLOAD, 0, LONGEST_PAUSE_IN_AN_OVERLOAD);
-            self.is_pausing_long = true;
-        } else {
-            for witness in self.witnesses(ctx) {
-                self.told.insert(witness);
-                self.submit(ctx, witness, intent);
-            }
+        for witness in self.witnesses(ctx) {
+            self.submit(ctx, witness, intent);
         }
         match self.local_member(ctx) {
             Some(local_member) if local_member == leader => {}
@@ -172,7 +158,7 @@ impl Update {
     fn untold(&self, ctx: &Ctx) -> Vec<ServerId> {
         let cluster_view = &*ctx.cluster_view;
         let members = cluster_view.committee(self.ring).members.iter();
-        let mut untold = Vec::from_iter(members.filter(|member| !self.told.contains(&member.server)));
+        let mut untold = Vec::from_iter(members.filter(|member| !self.told.contains_key(&member.server)));
         untold.sort_by_cached_key(|member| {
             let delay = cluster_view.directory().delay(cluster_view.site(), member.site);
             (!cluster_view.is_usable(ctx.now.instant, member.server), delay)
@@ -182,139 +168,33 @@ impl Update {
 
     /// Rule L1: the update is late, so offers it again by its id, and perhaps adds a witness.
     fn retry(&mut self, ctx: &mut Ctx) {
-        let (now, ring) = (ctx.now.instant, ctx.cluster_view.ring(self.ring));
+        let (now, is_held_up) = (ctx.now.instant, self.is_held_up(ctx));
+        let ring = ctx.cluster_view.ring(self.ring);
         ring.witnesses.on_late(now, self.began);
-        let (leader, leader_is_busy) = (ring.leader(), ring.leader_is_known_to_be_busy(now));
-        if leader_is_busy && self.retries > 0 {
-            ring.update_window.narrow(now, self.began);
-        }
         // If the delay is on our link or the leader's, more copies only add to it. So no member is added at the
-        // first retry if there are f witnesses, nor while the leader is busy and there are f+1.
-        let (witnesses, faults) = (self.told.len() - 1, ring.committee().faults());
-        let has_enough_witnesses =
-            self.retries == 0 && witnesses >= faults || leader_is_busy && witnesses > faults;
-        for member in self.told.clone() {
-            self.offer_again(ctx, member);
+        // first retry if there are f witnesses, nor while f+1 members ask us to wait.
+        let (leader, witnesses, faults) = (ring.leader(), self.told.len() - 1, ring.committee().faults());
+        let has_enough_witnesses = self.retries == 0 && witnesses >= faults || is_held_up;
+        let mut is_due = |member, told: &Told| match told.answers {
+            true => told.quiet_until <= now && ring.probes.may_ask_again(now, member, told.at),
+            false => told.quiet_until <= now || !is_held_up,
+        };
+        let due = self.told.iter().filter(|(member, told)| is_due(**member, told));
+        for member in Vec::from_iter(due.map(|(member, _)| *member)) {
+            self.offer(ctx, member);
         }
-        if !self.told.contains(&leader) {
-            self.tell(ctx, leader);
+        if !self.told.contains_key(&leader) {
+            self.submit(ctx, leader, Intent::Order);
         } else if !has_enough_witnesses {
-            self.tell_another(ctx);
+            self.tell_another(ctx, Intent::Order);
         }
         self.next_try = ctx.back_off(FIRST_PAUSE, self.retries, LONGEST_PAUSE);
         self.retries += 1;
     }
 
-    /// Rule L10: the retry in an overload. The leader may be lying all the same, so the first retry brings in f witnesses,
-    /// and the second one more. From then on, they take turns to be offered the update again.
-    fn retry_in_an_overload(&mut self, ctx: &mut Ctx) {
-        let (now, ring) = (ctx.now.instant, ctx.cluster_view.ring(self.ring));
-        let (leader, faults) = (ring.leader(), ring.committee().faults());
-        // A leader that has kept the update has room for it, however slow the ring is.
-        if self.server_errors.of(leader).is_none() {
-            self.throttled = ring.update_window.throttle(now, self.began).then_some(now);
-            self.bypassed_leader.get_or_insert(now);
-            self.has_narrowed_window = true;
-        } else if !self.kept.contains_key(&leader) {
-            ring.update_window.narrow(now, self.began);
-            self.has_narrowed_window = true;
-        }
-        if !self.told.contains(&leader) {
-            self.tell(ctx, leader);
-        } else if self.retries > 0 || self.was_turned_away_by(leader) {
-            self.offer_again(ctx, leader);
-        }
-        let witnesses = Vec::from_iter(self.told.iter().copied().filter(|member| *member != leader));
-        if self.retries > 0 && !witnesses.is_empty() {
-            self.offer_again(ctx, witnesses[self.retries as usize % witnesses.len()]);
-        }
-        let wanted = (1 + faults + usize::from(self.retries > 0)).saturating_sub(self.told.len());
-        for witness in self.untold(ctx).into_iter().take(wanted) {
-            self.told.insert(witness);
-            if self.was_turned_away_by(leader) {
-                self.offer(ctx, witness);
-            } else {
-                self.submit(ctx, witness, Intent::Witness(ctx.cluster_view.site()));
-            }
-        }
-        // If the silent leader is our own member, nobody else has been asked for the outcome, and the next retry is far off.
-        if self.retries == 0
-            && self.server_errors.of(leader).is_none()
-            && self.local_member(ctx) == Some(leader)
-            && self.answering.iter().all(|member| *member == leader)
-            && let Some(&witness) = self.told.iter().find(|member| **member != leader)
-        {
-            self.ask_for_outcome(ctx, witness, false);
-        }
-        self.retries += 1;
-        self.next_try = ctx.back_off(FIRST_PAUSE_IN_AN_OVERLOAD, self.retries, LONGEST_PAUSE_IN_AN_OVERLOAD);
-        self.is_pausing_long = true;
-    }
-
-    /// Offers the update to a member that was told before, unless that has lately said that the update is in its queue.
-    fn offer_again(&mut self, ctx: &mut Ctx, member: ServerId) {
-        let is_queued = self.kept.get(&member).is_some_and(|at| ctx.now.instant.since(*at) < KEPT_FOR);
-        if !is_queued || self.retries > 1 && !self.answering.contains(&member) {
-            self.offer(ctx, member);
-        }
-    }
-
-    fn was_turned_away_by(&self, member: ServerId) -> bool {
-        self.server_errors.of(member) == Some(&ServerError::Declined(Declined::TurnedAway))
-    }
-
-    /// Handles an overloaded member's word. Once the leader and f others have turned a retry away, the user is told so.
-    /// A client with many updates open goes on, since its window then holds its load back. So does an upload, which would
-    /// cost more to repeat than to finish.
-    fn on_overloaded(&mut self, ctx: &mut Ctx, from: ServerId, declined: Declined) -> Step {
-        if !self.told.contains(&from) {
-            return None;
-        }
-        let now = ctx.now.instant;
-        ctx.cluster_view.servers.overloaded.ban(now, from, OVERLOADED_FOR);
-        if declined == Declined::Overloaded {
-            self.kept.insert(from, now);
-            self.take_back_throttling(ctx, from);
-        } else {
-            self.kept.remove(&from);
-            ctx.cluster_view.ring(self.ring).busy.ban(now, from, BUSY_FOR);
-        }
-        self.server_errors.note(ctx, from, ServerError::Declined(declined));
-        let ring = ctx.cluster_view.ring(self.ring);
-        let refusals = self.told.iter().filter(|member| self.was_turned_away_by(**member)).count();
-        let is_refused = self.was_turned_away_by(ring.leader()) && refusals > ring.committee().faults();
-        self.is_one_of_many |= !ring.update_window.has_few_open();
-        let is_cheap_to_repeat = !self.is_one_of_many && !self.signed_update.has_receipts();
-        (is_refused && is_cheap_to_repeat && now.since(self.began) >= BUSY_AFTER)
-            .then(|| Err(self.give_up(ctx)))
-    }
-
-    /// Handles a member's word that it has kept the update. The first retry sends a silent leader nothing, so until the
-    /// second this answers the first copy. The leader then had room, and only the way there and back was slow.
-    fn take_back_throttling(&mut self, ctx: &mut Ctx, from: ServerId) {
-        let ring = ctx.cluster_view.ring(self.ring);
-        if from == ring.leader() && self.retries == 1 && self.server_errors.of(from).is_none() {
-            self.has_narrowed_window = false;
-            if let Some(throttled) = self.throttled.take() {
-                ring.update_window.restore(throttled);
-                ctx.cluster_view.windows_to_check.push(self.ring);
-            }
-        }
-    }
-
-    fn tell_another(&mut self, ctx: &mut Ctx) {
+    fn tell_another(&mut self, ctx: &mut Ctx, intent: Intent) {
         if let Some(&member) = self.untold(ctx).first() {
-            self.tell(ctx, member);
-        }
-    }
-
-    /// Asks a member to get the update ordered. A busy member is sent only the id.
-    fn tell(&mut self, ctx: &mut Ctx, member: ServerId) {
-        self.told.insert(member);
-        if ctx.cluster_view.ring(self.ring).busy.contains(ctx.now.instant, member) {
-            self.offer(ctx, member);
-        } else {
-            self.submit(ctx, member, Intent::Order);
+            self.submit(ctx, member, intent);
         }
     }
 
@@ -333,27 +213,30 @@ impl Update {
     }
 
     fn submit(&mut self, ctx: &mut Ctx, server: ServerId, intent: Intent) {
+        self.note_told(ctx, server).answers |= intent == Intent::Order;
         let (update, reply_to) = (self.signed_update.update(), self.reply_to(ctx));
-        self.sent_in = Some(reply_to.epoch);
-        if intent == Intent::Order {
-            self.answering.insert(server);
-        }
-        ctx.send(server, Message::Consensus(ToConsensus::Submit { reply_to, update, intent }));
+        let patience_ms = millis(ctx.deadline.since(ctx.now.instant));
+        ctx.send(server, Message::Consensus(ToConsensus::Submit { reply_to, update, intent, patience_ms }));
     }
 
     fn offer(&mut self, ctx: &mut Ctx, server: ServerId) {
-        let (reply_to, request) = (self.reply_to(ctx), self.signed_update.request_key());
-        self.sent_in = Some(reply_to.epoch);
-        self.offered.insert(server);
-        self.answering.insert(server);
-        ctx.send(
-            server,
-            Message::Consensus(ToConsensus::Offer {
-                reply_to,
-                request,
-                author: self.signed_update.request().author,
-            }),
-        );
+        let told = self.note_told(ctx, server);
+        (told.is_offered, told.answers) = (true, true);
+        let offer = ToConsensus::Offer {
+            reply_to: self.reply_to(ctx),
+            request: self.signed_update.request_key(),
+            author: self.signed_update.request().author,
+            project: self.signed_update.request().key.project,
+            patience_ms: millis(ctx.deadline.since(ctx.now.instant)),
+        };
+        ctx.send(server, Message::Consensus(offer));
+    }
+
+    fn note_told(&mut self, ctx: &Ctx, server: ServerId) -> &mut Told {
+        self.sent_in = Some(ctx.cluster_view.committee(self.ring).epoch);
+        let told = self.told.entry(server).or_default();
+        (told.at, told.has_kept) = (ctx.now.instant, None);
+        told
     }
 
     /// Asks a member to send the outcome. With `early`, the member sends its own commit vote first.
@@ -424,42 +307,15 @@ impl Update {
         }
     }
 
-    /// Whether the ring was prompt once the witnesses had the update, and fewer than f of them spoke of an overload. The
-    /// wait was then the leader's own doing. Otherwise a leader that ignores the client could keep its window at one update.
-    fn was_prompt_by_way_of_witnesses(&self, ctx: &mut Ctx) -> bool {
-        let ring = ctx.cluster_view.ring(self.ring);
-        let witnesses = self.told.iter().filter(|member| **member != ring.leader());
-        let overloaded = witnesses.filter(|it| self.kept.contains_key(it) || self.was_turned_away_by(**it));
-        self.bypassed_leader.is_some_and(|at| ctx.now.instant.since(at + self.network * 2) < PROMPT)
-            && overloaded.count() < ring.committee().faults()
-    }
-
     /// Ends the task: records how long the update took, and raises the user's floor (rule Q2).
     fn finish(&self, ctx: &mut Ctx, (outcome, past): Proven) -> Step {
         let now = ctx.now.instant;
         let excess = now.since(self.began + self.network);
         ctx.cluster_view.save_slack.observe(excess);
-        let was_overloaded = ctx.cluster_view.is_overloaded(now, self.ring);
-        if excess < PROMPT && self.kept.is_empty() || self.was_prompt_by_way_of_witnesses(ctx) {
-            for member in Arc::clone(ctx.cluster_view.committee(self.ring)).servers() {
-                ctx.cluster_view.servers.overloaded.lift(member);
-            }
-        }
-        let is_overloaded = ctx.cluster_view.is_overloaded(now, self.ring);
-        if was_overloaded && !is_overloaded {
-            ctx.cluster_view.answered_tries.push((None, self.last_try));
-        } else if ctx.cluster_view.ring(self.ring).update_window.is_throttled() {
-            ctx.cluster_view.answered_tries.push((Some(self.ring), self.last_try));
-        }
         let ring = ctx.cluster_view.ring(self.ring);
-        if !is_overloaded {
-            ring.update_window.end_throttling();
-        }
-        let was_held_up =
-            if is_overloaded { self.has_narrowed_window } else { ring.leader_is_known_to_be_busy(now) };
-        if !was_held_up {
-            ring.update_window.answered();
-        }
+        ring.credit.on_outcome(now);
+        ring.last_failure = None;
+        ring.probes.on_reached(outcome.server, self.began);
         ring.unpushed.note(now, &outcome.certificate.header);
         // A floor that is lost stays beside the new one, so the user's next read still reports it.
         self.session.saw(&outcome.certificate.header, &past);
@@ -469,29 +325,17 @@ impl Update {
     /// Responds to a reply that is not an outcome.
     fn work_around(&mut self, ctx: &mut Ctx, from: ServerId, server_error: ServerError) -> Step {
         if server_error == ServerError::Declined(Declined::Lacking) {
-            if self.offered.remove(&from) {
+            if self.told.get_mut(&from).is_some_and(|told| std::mem::take(&mut told.is_offered)) {
+                ctx.cluster_view.ring(self.ring).probes.on_reached(from, self.told[&from].at);
                 self.submit(ctx, from, Intent::Order);
             }
             return None;
         }
-        if server_error == ServerError::Declined(Declined::LeaderIsBusy) {
-            ctx.cluster_view.ring(self.ring).say_leader_is_busy.ban(ctx.now.instant, from, CONFIRMED_FOR);
-            if self.server_errors.of(from).is_none() {
-                self.server_errors.note(ctx, from, server_error);
-            }
-            return None;
-        }
-        if let ServerError::Declined(declined @ (Declined::Overloaded | Declined::TurnedAway)) = server_error
-        {
-            return self.on_overloaded(ctx, from, declined);
-        }
-        let is_busy = server_error == ServerError::Declined(Declined::Busy);
         let is_news = matches!(
             self.server_errors.of(from),
-            None | Some(ServerError::Declined(
-                Declined::Busy | Declined::LeaderIsBusy | Declined::Overloaded | Declined::TurnedAway
-            ))
+            None | Some(ServerError::Declined(Declined::Busy(_) | Declined::NoQuorum))
         );
+        let word = if let ServerError::Declined(word) = &server_error { Some(word.clone()) } else { None };
         self.server_errors.note(ctx, from, server_error);
         let committee = ctx.cluster_view.committee(self.ring);
         let said = committee.servers().filter_map(|member| self.server_errors.of(member));
@@ -501,18 +345,24 @@ impl Update {
         }
         if self.sent_in < Some(committee.epoch) {
             self.begin(ctx);
-        } else if !self.told.contains(&from) {
+        } else if !self.told.contains_key(&from) {
             // Ignore a server that we did not ask. Any number of servers outside the ring may be lying.
-        } else if is_busy {
-            let (now, ring) = (ctx.now.instant, ctx.cluster_view.ring(self.ring));
-            ring.busy.ban(now, from, BUSY_FOR);
-            if from == ring.leader() {
-                ring.say_leader_is_busy.ban(now, from, CONFIRMED_FOR);
-            }
+        } else if let Some(Declined::Busy(wait)) = word {
+            return self.on_refused(ctx, from, wait);
+        } else if word == Some(Declined::NoQuorum) {
+            ctx.cluster_view.ring(self.ring).last_failure = Some(self.report(ctx));
         } else if is_news {
-            self.tell_another(ctx);
+            self.tell_another(ctx, Intent::Order);
         }
         None
+    }
+
+    fn report(&self, ctx: &Ctx) -> FailureReport {
+        let committee = ctx.cluster_view.committee(self.ring);
+        let awaited = committee.servers().filter(|server| !self.tally.has_voted(*server));
+        let mut report = self.server_errors.report(ctx.cluster_view, awaited);
+        report.signatures = Some((self.tally.best(), committee.quorum())).filter(|(found, _)| *found > 0);
+        report
     }
 }
 
@@ -524,18 +374,40 @@ fn rejects(server_error: &ServerError, epoch: Epoch) -> bool {
 
 impl Task for Update {
     fn advance(&mut self, ctx: &mut Ctx) -> Step {
-        (self.last_try, self.is_pausing_long) = (ctx.now.instant, false);
-        if self.sent_in.is_none() {
-            self.begin(ctx);
-        } else if ctx.cluster_view.is_overloaded(ctx.now.instant, self.ring) {
-            self.retry_in_an_overload(ctx);
-        } else {
+        if matches!(self.standing, Standing::Without | Standing::InLine) {
+            return self.wait_for_credit(ctx);
+        }
+        self.retry(ctx);
+        None
+    }
+
+    fn on_credit(&mut self, ctx: &mut Ctx) -> Step {
+        let now = ctx.now.instant;
+        self.standing = Standing::Granted;
+        self.stop_the_clock(ctx);
+        if self.sent_in.is_some() {
             self.retry(ctx);
+        } else if ctx.deadline.since(now) < self.patience / PARTS_OF_PATIENCE {
+            return Some(Err(self.give_up(ctx)));
+        } else {
+            (self.began, self.network) = (now, ctx.cluster_view.ring(self.ring).save_time);
+            self.known = ctx.cluster_view.committee(self.ring).epoch;
+            self.next_try = now + self.network + ctx.cluster_view.save_slack.allowed();
+            self.begin(ctx);
         }
         None
     }
 
+    fn on_replaced(&mut self, ctx: &mut Ctx) {
+        self.give_credit_back(ctx);
+    }
+
     fn hear(&mut self, ctx: &mut Ctx, from: ServerId, reply: Reply) -> Step {
+        self.sent_in?;
+        if let Reply::Kept(wait) = reply {
+            self.note_word(ctx, from, wait, true);
+            return None;
+        }
         match self.judge(ctx, from, reply) {
             Ok(outcome) => self.finish(ctx, outcome?),
             Err(server_error) => self.work_around(ctx, from, server_error),
@@ -543,37 +415,46 @@ impl Task for Update {
     }
 
     fn lost(&mut self, ctx: &mut Ctx, server: ServerId) -> Step {
-        self.kept.remove(&server);
-        if self.retries == 0 && ctx.cluster_view.ring(self.ring).leader() == server {
-            self.tell_another(ctx);
+        let (told, ring) = (self.told.get_mut(&server)?, ctx.cluster_view.ring(self.ring));
+        (told.has_kept, told.quiet_until) = (None, Instant::default());
+        ring.probes.on_reached(server, ctx.now.instant);
+        if self.retries == 0 && ring.leader() == server {
+            self.tell_another(ctx, Intent::Order);
         }
         None
     }
 
     /// A witness may already have forwarded the update, so the new leader is offered only the id.
     fn on_new_leader(&mut self, ctx: &mut Ctx) {
-        let leader = ctx.cluster_view.ring(self.ring).leader();
-        self.told.insert(leader);
-        self.offer(ctx, leader);
+        if matches!(self.standing, Standing::Granted | Standing::Withdrawn) {
+            let leader = ctx.cluster_view.ring(self.ring).leader();
+            self.offer(ctx, leader);
+        }
     }
 
-    /// Rule L10. The update or its answer may have been lost, and it holds a place in the window. A long pause is cut short
-    /// only once, and by one small message.
-    fn on_answered_try(&mut self, ctx: &mut Ctx, tried: Instant) {
-        if self.last_try < tried && std::mem::take(&mut self.is_pausing_long) {
-            self.on_new_leader(ctx);
-        }
+    fn is_held_up(&self, ctx: &mut Ctx) -> bool {
+        let (now, ring) = (ctx.now.instant, ctx.cluster_view.ring(self.ring));
+        let is_quiet = |told: &&Told| now < told.quiet_until;
+        let quiet = self.told.values().filter(is_quiet).count();
+        ring.credit.is_full(now) && (quiet >= ring.committee().faults() || self.told.is_empty())
+            || self.told.get(&ring.leader()).filter(is_quiet).is_some() && quiet > ring.committee().faults()
     }
 
     fn wake(&self) -> Instant {
         self.next_try
     }
 
+    /// ⚠ An update that any server was sent may apply, however many members have refused it.
     fn give_up(&mut self, ctx: &mut Ctx) -> Error {
-        let committee = ctx.cluster_view.committee(self.ring);
-        let awaited = committee.servers().filter(|server| !self.tally.has_voted(*server));
-        let mut report = self.server_errors.report(ctx.cluster_view, awaited);
-        report.signatures = Some((self.tally.best(), committee.quorum())).filter(|(found, _)| *found > 0);
-        Error::Unknown { request: self.signed_update.ticket(), report }
+        let (report, ring) = (self.report(ctx), ctx.cluster_view.ring(self.ring));
+        let is_full = ring.credit.is_full(ctx.now.instant) || ring.credit.last_outcome > self.asked;
+        let failure = ring.last_failure.clone().filter(|_| self.sent_in.is_none());
+        match (self.signed_update.was_sent(), failure) {
+            (true, failure) => {
+                Error::Unknown { request: self.signed_update.ticket(), report: failure.unwrap_or(report) }
+            }
+            (false, None) if is_full => Error::NotSent,
+            (false, failure) => Error::Stalled(failure.unwrap_or(report)),
+        }
     }
 }

@@ -419,7 +419,7 @@ fn are_mostly_just_late(report: &FailureReport) -> bool {
     let late = report.servers.iter().filter(|said| {
         matches!(
             said.server_error,
-            ServerError::Silent | ServerError::Declined(Declined::NoContent | Declined::Busy)
+            ServerError::Silent | ServerError::Declined(Declined::NoContent | Declined::Busy(_))
         )
     });
     2 * late.count() > report.servers.len()

@@ -240,6 +240,7 @@ impl Messages {
             update: make(self),
             reply_to: self.reply_to(self.ring.ring),
             intent: Intent::Order,
+            patience_ms: u16::MAX,
         })
     }
 

@@ -25,7 +25,7 @@ use keel_wire::consensus::{
 use keel_wire::outcomes::Outcomes;
 use keel_wire::reads::Floor;
 use keel_wire::reads::{Held, Purpose, Push, Read, Span, Tip, ToMirror, ToReads};
-use keel_wire::reply::{Declined, Reply};
+use keel_wire::reply::{Declined, Reply, Wait};
 use keel_wire::{Message, Tag};
 
 /// How many items of a list are visited, at most.
@@ -114,8 +114,8 @@ macro_rules! wholes {
 kinds! {
     Message { Consensus(message), Reads(message), Chunks(message), Reply(tag, reply) }
     ToConsensus {
-        Submit { reply_to, update, intent },
-        Offer { reply_to, request, author },
+        Submit { reply_to, update, intent, patience_ms },
+        Offer { reply_to, request, author, project, patience_ms },
         Await { reply_to, request, early },
         Attest { ring, nonce },
         Member { ring, epoch, message },
@@ -193,8 +193,9 @@ kinds! {
         Abridged { certificate, proof, slice },
         Crowded(ring),
         Outcomes(outcomes),
+        Kept(wait),
     }
-    Declined { Busy, Lacking, LeaderIsBusy, Behind(time), NoQuorum, NotHere(epoch_changes), NoContent, Full, OverQuota, Overloaded, TurnedAway, Provisional, NotWriter, Invalid(epoch, why) }
+    Declined { Busy(wait), Lacking, Behind(time), NoQuorum, NotHere(epoch_changes), NoContent, Full, OverQuota, Provisional, NotWriter, Invalid(epoch, why) }
 }
 
 structures! {
@@ -220,7 +221,7 @@ structures! {
 }
 
 wholes! {
-    bool, u8, u16, u64, String, Intent, PublicKey, Attestation, Blob, Block, ChunkId, Content, Cursor, Echo, Epoch, Era, Term, Evidence, Freshness, Hash, Header,
+    bool, u8, u16, u64, String, Wait, Intent, PublicKey, Attestation, Blob, Block, ChunkId, Content, Cursor, Echo, Epoch, Era, Term, Evidence, Freshness, Hash, Header,
     Height, Holdings, ProvenOrder, NodeId, Delegation, ProjectId, Proof, Purpose, Query, QuorumCert, Receipt, Report, RequestKey, RingId,
     Errand, keel_wire::Inline, keel_proof::Signature, BatchSignature, ServerId, SignedRequest, Slice, Span, EpochChange, Tag, Time, View, ViewChange, Vote,
 }

@@ -1,0 +1,141 @@
+//! A client's side of credit: how many updates it may have open with one ring. The rest wait, and users take turns.
+//!
+//! A connection begins with credit, so its first update costs no round trip. An outcome gives its update's credit back,
+//! with some more. A refusal takes it away, but only while f+1 members refuse. Otherwise faulty members could hold a client
+//! back where no honest member sees it.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
+
+use foldhash::HashMap;
+use keel_proof::{PublicKey, ServerId};
+use keel_wire::Tag;
+use keel_wire::reply::Wait;
+
+use super::QUEUE_TIME;
+use crate::{FairQueue, Instant};
+
+const FIRST_CREDIT: usize = 4096;
+
+/// While the ring is full, it takes this many outcomes to earn credit for one more update.
+const OUTCOMES_FOR_ONE_MORE: usize = 8;
+
+/// The most content in the open updates. This is half of what a connection queues before it drops messages.
+const MOST_BYTES: usize = 32 << 20;
+
+#[derive(Default)]
+pub struct Credit {
+    /// How many updates may be open. `None` stands for [`FIRST_CREDIT`].
+    updates: Option<usize>,
+    outcomes: usize,
+    pub last_outcome: Instant,
+    /// The bytes of content of each open update, and of each that waits.
+    open: HashMap<u64, usize>,
+    waiting: HashMap<u64, usize>,
+    open_bytes: usize,
+    /// The order of those that wait. Updates that were refused go first. Either may still name updates that have ended.
+    again: VecDeque<Tag>,
+    turns: FairQueue<PublicKey, Tag>,
+    /// For each member that has refused an update: since when it has been full, and when it last said so.
+    refusals: BTreeMap<ServerId, (Instant, Instant)>,
+    /// The same, as far as f+1 of them agree.
+    full: Option<(Instant, Instant)>,
+    /// With no credit left, one update may go at this time.
+    next_probe: Instant,
+}
+
+impl Credit {
+    /// Puts a new update in line.
+    pub fn ask(&mut self, now: Instant, user: PublicKey, tag: Tag, bytes: usize) {
+        if self.waiting.is_empty() {
+            (self.again, self.turns) = Default::default();
+            let is_full = self.is_full(now);
+            self.updates.take_if(|updates| !is_full && *updates < FIRST_CREDIT);
+        }
+        self.waiting.insert(tag.0, bytes);
+        self.turns.push(user, tag);
+    }
+
+    /// Puts a refused update in line again.
+    pub fn ask_again(&mut self, tag: Tag, bytes: usize) {
+        self.waiting.insert(tag.0, bytes);
+        self.again.push_back(tag);
+    }
+
+    pub fn has_room(&self, now: Instant) -> bool {
+        let updates = self.updates.unwrap_or(FIRST_CREDIT).max(usize::from(self.next_probe <= now));
+        self.open.len() < updates && self.open_bytes < MOST_BYTES
+    }
+
+    /// When there will be room without any update ending first, if ever.
+    pub fn opens(&self, now: Instant) -> Option<Instant> {
+        Some(self.next_probe).filter(|at| now < *at && self.updates == Some(0))
+    }
+
+    /// The next update that may be sent. It counts as open until it [ends](Self::end).
+    pub fn grant(&mut self, now: Instant) -> Option<Tag> {
+        while self.has_room(now) {
+            let tag = self.again.pop_front().or_else(|| Some(self.turns.pop()?.1))?;
+            if let Some(bytes) = self.waiting.remove(&tag.0) {
+                self.open.insert(tag.0, bytes);
+                self.open_bytes += bytes;
+                return Some(tag);
+            }
+        }
+        None
+    }
+
+    /// Forgets an update. Returns whether it was open.
+    pub fn end(&mut self, tag: Tag) -> bool {
+        self.waiting.remove(&tag.0);
+        self.open.remove(&tag.0).inspect(|bytes| self.open_bytes -= bytes).is_some()
+    }
+
+    /// How many updates are open or wait.
+    pub fn wanted(&self) -> usize {
+        self.open.len() + self.waiting.len()
+    }
+
+    pub fn on_outcome(&mut self, now: Instant) {
+        (self.outcomes, self.last_outcome) = (self.outcomes + 1, now);
+        let updates = self.updates.unwrap_or(FIRST_CREDIT);
+        let has_earned = !self.is_full(now) || self.outcomes.is_multiple_of(OUTCOMES_FOR_ONE_MORE);
+        if updates == 0 || has_earned && self.open.len() > updates / 2 {
+            self.updates = Some(updates + 1);
+        }
+    }
+
+    /// Notes a member's refusal, in a ring that tolerates this many faults.
+    pub fn on_refusal(&mut self, now: Instant, member: ServerId, wait: Wait, faults: usize) {
+        self.refusals.retain(|_, (_, said)| is_believed(now, *said));
+        self.refusals.insert(member, (Instant(now.0.saturating_sub(wait.full_for())), now));
+        let (mut since, mut said): (Vec<_>, Vec<_>) = self.refusals.values().copied().unzip();
+        since.sort_unstable();
+        said.sort_unstable();
+        self.full = since.get(faults).copied().zip(said.into_iter().nth_back(faults));
+    }
+
+    /// Whether f+1 members, and so an honest one, have lately refused an update.
+    pub fn is_full(&self, now: Instant) -> bool {
+        self.full.is_some_and(|(_, said)| is_believed(now, said))
+    }
+
+    /// Whether the ring had been full for this long at that moment, and still is.
+    pub fn was_full_for(&self, now: Instant, time: Duration, at: Instant) -> bool {
+        self.is_full(now) && self.full.is_some_and(|(since, said)| since + time <= at.min(said))
+    }
+
+    /// Takes a refused update's credit away, if the ring is full. Returns whether it is.
+    pub fn withdraw(&mut self, now: Instant, wait: Wait) -> bool {
+        let is_full = self.is_full(now);
+        if is_full {
+            self.updates = Some(self.updates.unwrap_or(FIRST_CREDIT).min(self.open.len()).saturating_sub(1));
+            self.next_probe = now + wait.retry().min(QUEUE_TIME);
+        }
+        is_full
+    }
+}
+
+fn is_believed(now: Instant, said: Instant) -> bool {
+    now.since(said) < 3 * QUEUE_TIME
+}

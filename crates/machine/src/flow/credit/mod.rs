@@ -1,0 +1,16 @@
+//! Credit: how many updates may be on their way to a ring's blocks (rule L10 of `docs/leaders.md`).
+//!
+//! A member has [`Room`] for about a second of what its ring has lately certified, and refuses the rest with a
+//! [`Wait`](keel_wire::reply::Wait). A client's [`Credit`] follows those refusals, so a backlog waits in the client, where
+//! it costs the ring nothing.
+
+mod client;
+mod member;
+
+use std::time::Duration;
+
+pub use client::Credit;
+pub use member::Room;
+
+/// How long a leader's queue takes to certify. The other times in this module are multiples of it.
+pub const QUEUE_TIME: Duration = Duration::from_secs(1);
