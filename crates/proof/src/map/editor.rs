@@ -41,14 +41,15 @@ impl Editor {
         let mut nodes = &*self.base.nodes;
         match self.sections.reach(section) {
             Reached::Sealed(table) => {
-                root_of(table, nodes, section)?.map_or(Ok(None), |root| root.get(&mut nodes, key))
+                root_of(&table, nodes, section)?.map_or(Ok(None), |root| root.get(&mut nodes, key))
             }
+            Reached::SealedChild(root) => root.get(&mut nodes, key),
             Reached::Child(tree) => match tree.reach(key) {
                 Reached::Sealed(link) => link.get(&mut nodes, key),
                 Reached::Value(value) => {
                     borsh::from_slice(value).map(Some).map_err(|_| MissingNode(self.base.root()))
                 }
-                Reached::Absent | Reached::Child(_) => Ok(None),
+                Reached::Absent | Reached::Child(_) | Reached::SealedChild(_) => Ok(None),
             },
             Reached::Absent | Reached::Value(_) => Ok(None),
         }
@@ -64,9 +65,10 @@ impl Editor {
         let nodes = &*self.base.nodes;
         let last = match self.sections.reach(section) {
             Reached::Sealed(link) => {
-                let root = root_of(link, nodes, section)?;
+                let root = root_of(&link, nodes, section)?;
                 root.map_or(Ok(None), |root| Tree::Sealed(root).last_before(nodes, past))?
             }
+            Reached::SealedChild(root) => Tree::Sealed(root).last_before(nodes, past)?,
             Reached::Child(tree) => tree.last_before(nodes, past)?,
             Reached::Absent | Reached::Value(_) => None,
         };

@@ -242,6 +242,13 @@ impl Builder {
         self.held.push(child.held);
     }
 
+    /// Adds an entry whose child has not changed.
+    #[inline]
+    pub(super) fn push_held(&mut self, entry: &[u8], child: Option<Arc<Node>>) {
+        self.push(entry);
+        self.held.push(child);
+    }
+
     pub(super) fn finish(self) -> Node {
         let Self { bytes, offsets, held } = self;
         Node { hash: hash(&bytes), bytes: bytes.into(), offsets, held: held.into(), flushed: false.into() }

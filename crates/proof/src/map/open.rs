@@ -20,7 +20,7 @@ type Sibling = (Vec<u8>, Open);
 /// A tree or subtree under change.
 pub(super) enum Tree {
     Sealed(Link),
-    Open(Box<Open>),
+    Open(Open),
 }
 
 #[derive(Default)]
@@ -38,9 +38,10 @@ pub(super) struct Open {
 struct Slot {
     /// The entry's range in the base's bytes, or in the added bytes. A child's hash in it may be out of date.
     entry: Range<u32>,
-    is_added: bool,
-    /// `None` for a value.
-    child: Option<Tree>,
+    /// The entry's index in the base, unless it was added.
+    in_base: Option<u8>,
+    /// `None` for a value, and for a child of the base that no change has reached. Most children are such.
+    child: Option<Box<Tree>>,
 }
 
 /// What a key is set to.
@@ -54,32 +55,52 @@ pub(super) enum Reached<'a> {
     Absent,
     Value(&'a [u8]),
     Child(&'a Tree),
-    Sealed(&'a Link),
+    /// The key's own subtree, which is sealed.
+    SealedChild(Link),
+    /// A sealed subtree that may have the key.
+    Sealed(Link),
 }
 
 impl Slot {
     #[inline]
     fn bytes<'a>(&self, base: &'a [u8], added: &'a [u8]) -> &'a [u8] {
-        &(if self.is_added { added } else { base })[self.entry.start as usize..self.entry.end as usize]
+        &(if self.in_base.is_some() { base } else { added })
+            [self.entry.start as usize..self.entry.end as usize]
     }
 
-    fn below(&mut self) -> &mut Tree {
-        self.child.as_mut().expect("a branch holds children")
+    /// The child as it is in the base. `None` for a value.
+    fn link(&self, base: Option<&Node>) -> Option<Link> {
+        base?.link(self.in_base?.into())
+    }
+
+    fn take_child(&mut self, base: Option<&Node>) -> Box<Tree> {
+        let sealed = |link| Box::new(Tree::Sealed(link));
+        self.child.take().or_else(|| self.link(base).map(sealed)).expect("a branch holds children")
+    }
+
+    fn is_open(&self) -> bool {
+        matches!(self.child.as_deref(), Some(Tree::Open(_)))
     }
 }
 
 impl Tree {
     pub(super) fn reach(&self, key: &[u8]) -> Reached<'_> {
         let node = match self {
-            Self::Sealed(link) => return Reached::Sealed(link),
+            Self::Sealed(link) => return Reached::Sealed(link.clone()),
             Self::Open(node) => node,
         };
         let index = node.place(key);
-        match node.slots.get(index).and_then(|slot| slot.child.as_ref()) {
+        if node.level == 0 && !node.holds(index, key) {
+            return Reached::Absent;
+        }
+        match &node.slots[index].child {
             Some(child) if node.level > 0 => child.reach(key),
-            _ if !node.holds(index, key) => Reached::Absent,
             Some(child) => Reached::Child(child),
-            None => Reached::Value(key_and_value(node.entry(index)).1),
+            None => match node.slots[index].link(node.base.as_deref()) {
+                Some(link) if node.level > 0 => Reached::Sealed(link),
+                Some(link) => Reached::SealedChild(link),
+                None => Reached::Value(key_and_value(node.entry(index)).1),
+            },
         }
     }
 
@@ -91,15 +112,18 @@ impl Tree {
     ) -> Result<Option<Vec<u8>>, MissingNode> {
         let node = match self {
             Self::Sealed(link) => &Open::of(link.load(nodes)?),
-            Self::Open(node) => &**node,
+            Self::Open(node) => node,
         };
         let index = node.place(key);
         if node.level == 0 {
             return Ok(index.checked_sub(1).map(|last| node.entry(last).to_vec()));
         }
         // No node below the root is empty, so this looks into two children at most.
-        let children = node.slots[..=index].iter().rev().filter_map(|slot| slot.child.as_ref());
-        children.map(|child| child.last_before(nodes, key)).find_map(Result::transpose).transpose()
+        let last_below = |slot: &Slot| match &slot.child {
+            Some(child) => child.last_before(nodes, key).transpose(),
+            None => Self::Sealed(slot.link(node.base.as_deref())?).last_before(nodes, key).transpose(),
+        };
+        node.slots[..=index].iter().rev().find_map(last_below).transpose()
     }
 
     /// Opens the nodes on the path to a key, and returns the key's subtree. In the table of sections, that is a
@@ -112,9 +136,12 @@ impl Tree {
         let node = self.open(nodes)?;
         let index = node.place(key);
         if node.level > 0 {
-            return node.slots[index].below().nested(nodes, key);
+            return node.below(index).nested(nodes, key);
         }
-        Ok(if node.holds(index, key) { node.slots[index].child.as_mut() } else { None })
+        let has_child = |slot: &Slot| {
+            slot.child.is_some() || node.base.as_ref().is_some_and(|base| base.section().is_empty())
+        };
+        Ok((node.holds(index, key) && has_child(&node.slots[index])).then(|| node.below(index)))
     }
 
     pub(super) fn insert(
@@ -142,16 +169,17 @@ impl Tree {
             && root.level > 0
             && root.slots.len() < 2
         {
-            *self = root.slots.pop().and_then(|only| only.child).unwrap_or(Self::Open(Box::default()));
+            *self = match root.slots.pop() {
+                Some(mut only) => *only.take_child(root.base.as_deref()),
+                None => Self::Open(Open::default()),
+            };
         }
         Ok(())
     }
 
     /// Gives serial numbers after `last` to the nodes that were opened since the last call, children first.
     pub(super) fn number(&mut self, last: &mut u64) {
-        if let Self::Open(node) = self
-            && let Open { serial: serial @ None, slots, .. } = &mut **node
-        {
+        if let Self::Open(Open { serial: serial @ None, slots, .. }) = self {
             slots.iter_mut().filter_map(|slot| slot.child.as_mut()).for_each(|child| child.number(last));
             *last += 1;
             *serial = Some(*last);
@@ -170,7 +198,7 @@ impl Tree {
 
     fn open(&mut self, nodes: &dyn NodeSource) -> Result<&mut Open, MissingNode> {
         if let Self::Sealed(link) = self {
-            *self = Self::Open(Box::new(Open::of(link.load(nodes)?)));
+            *self = Self::Open(Open::of(link.load(nodes)?));
         }
         let Self::Open(node) = self else { unreachable!("it was just opened") };
         node.serial = None;
@@ -189,33 +217,28 @@ impl Open {
     fn of(node: Arc<Node>) -> Self {
         node.load_whole();
         let mut slots = Vec::with_capacity(node.len() + 1);
-        let held = node.held();
-        slots.extend((0..node.len()).map(|index| {
-            Slot {
-                entry: node.span(index),
-                is_added: false,
-                child: node
-                    .child_hash(index)
-                    .map(|hash| Tree::Sealed(Link { hash, held: held.get(index).cloned().flatten() })),
-            }
-        }));
-        drop(held);
+        let slot = |index: u8| Slot { entry: node.span(index.into()), in_base: Some(index), child: None };
+        slots.extend((0..node.len() as u8).map(slot));
         Self { level: node.level(), serial: None, base: Some(node), added: Vec::new(), slots }
     }
 
+    fn below(&mut self, index: usize) -> &mut Tree {
+        let child = self.slots[index].take_child(self.base.as_deref());
+        self.slots[index].child.insert(child)
+    }
+
     fn seal(&mut self, section: &[u8], is_large: bool) -> Node {
-        let Self { level, serial, ref base, ref added, ref mut slots } = *self;
-        let base = base.as_ref().map_or(&[][..], |base| base.bytes());
+        let Self { level, serial, base: ref opened_from, ref added, ref mut slots } = *self;
+        let base = opened_from.as_ref().map_or(&[][..], |base| base.bytes());
         let seal_child = |slot: &mut Slot| {
-            if matches!(slot.child, Some(Tree::Open(_))) {
+            if slot.is_open() {
                 let section = if level == 0 { key_and_value(slot.bytes(base, added)).0 } else { section };
-                slot.below().seal(section, is_large);
+                slot.child.iter_mut().for_each(|child| _ = child.seal(section, is_large));
             }
         };
         // A section's lower branches are too little work for another thread.
         if is_large && (section.is_empty() || level > 2) {
-            let mut open =
-                Vec::from_iter(slots.iter_mut().filter(|slot| matches!(slot.child, Some(Tree::Open(_)))));
+            let mut open = Vec::from_iter(slots.iter_mut().filter(|slot| slot.is_open()));
             side_by_side::for_each(&mut open, &|slot| seal_child(slot));
         } else {
             slots.iter_mut().for_each(seal_child);
@@ -224,12 +247,16 @@ impl Open {
         let entry_bytes = slots.iter().map(|slot| slot.entry.len()).sum();
         let serial = serial.expect("the nodes are numbered");
         let mut node = Builder::new(level, serial, section, (slots.len(), entry_bytes));
+        let held = opened_from.as_ref().filter(|base| base.section().is_empty()).map(|base| base.held());
         for slot in slots.drain(..) {
             let entry = slot.bytes(base, added);
-            match slot.child {
-                None => node.push(entry),
-                Some(Tree::Sealed(link)) => node.push_child(entry, link),
-                Some(Tree::Open(_)) => unreachable!("the children were just sealed"),
+            match (slot.child.map(|child| *child), held.as_ref().zip(slot.in_base)) {
+                (Some(Tree::Sealed(link)), _) => node.push_child(entry, link),
+                (Some(Tree::Open(_)), _) => unreachable!("the children were just sealed"),
+                (None, Some((held, index))) => {
+                    node.push_held(entry, held.get(usize::from(index)).cloned().flatten())
+                }
+                (None, None) => node.push(entry),
             }
         }
         node.finish()
@@ -239,9 +266,9 @@ impl Open {
     fn slot(&mut self, key: &[u8], value: Value) -> Slot {
         let (value, child) = match value {
             Value::Bytes(value) => (value, None),
-            Value::Child(child) => (&[0; size_of::<Hash>()][..], Some(Tree::Open(Box::new(child)))),
+            Value::Child(child) => (&[0; size_of::<Hash>()][..], Some(Box::new(Tree::Open(child)))),
         };
-        Slot { entry: append_entry(&mut self.added, key, value), is_added: true, child }
+        Slot { entry: append_entry(&mut self.added, key, value), in_base: None, child }
     }
 
     #[inline]
@@ -271,9 +298,7 @@ impl Open {
     ) -> Result<Option<Sibling>, MissingNode> {
         let index = self.place(key);
         if self.level > 0 {
-            if let Some((separator, right)) =
-                self.slots[index].below().open(nodes)?.insert(nodes, key, value)?
-            {
+            if let Some((separator, right)) = self.below(index).open(nodes)?.insert(nodes, key, value)? {
                 let slot = self.slot(&separator, Value::Child(right));
                 self.slots.insert(index + 1, slot);
             }
@@ -300,7 +325,7 @@ impl Open {
         let mut right = Self { level: self.level, base: self.base.clone(), ..Self::default() };
         right.slots.reserve(FANOUT + 1);
         right.slots.extend(self.slots.drain(middle..));
-        for slot in right.slots.iter_mut().filter(|slot| slot.is_added) {
+        for slot in right.slots.iter_mut().filter(|slot| slot.in_base.is_none()) {
             let (key, value) = key_and_value(slot.bytes(&[], &self.added));
             slot.entry = append_entry(&mut right.added, key, value);
         }
@@ -333,7 +358,7 @@ impl Open {
         key: &[u8],
         cut: Cut,
     ) -> Result<(), MissingNode> {
-        let child = self.slots[index].below().open(nodes)?;
+        let child = self.below(index).open(nodes)?;
         child.remove(nodes, key, cut)?;
         if child.slots.is_empty() {
             self.slots.remove(index);
