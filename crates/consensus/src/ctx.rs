@@ -26,7 +26,7 @@ use crate::wal::record::{Record, ReplicaRecord};
 const UNKNOWN_DELAY: Duration = Duration::from_millis(60);
 
 /// The weight from which a block goes to a worker, which is about half a millisecond of execution. For less, waking
-/// two threads would cost more than it saves.
+/// two threads would cost more than it saves. A busy server [keeps more](keel_machine::Tick::patience).
 pub const OFFLOAD_WEIGHT: usize = 32 * ENTRY_WEIGHT;
 
 /// Work that waits for a prefetch.
@@ -121,7 +121,7 @@ impl Shared {
             suspects: &mut self.suspects,
             tick: self.tick,
             prefetcher: &mut self.prefetcher,
-            offload_weight: self.offload_weight,
+            offload_weight: self.offload_weight.saturating_mul(self.tick.patience()),
             orphan_bytes: self.orphan_bytes,
             unvouched: &mut self.unvouched,
             waits_for_checkpoint: &mut self.waits_for_checkpoint,

@@ -67,7 +67,7 @@ pub use dry_run::has_upkeep;
 use execution::Execution;
 pub use join::READY_FOR;
 pub use terms::LONGEST_GAP;
-pub use weight::{ENTRY_WEIGHT, weight};
+pub use weight::{ENTRY_WEIGHT, weight, weight_of_execution};
 
 /// A header, with the state that it names.
 #[derive(Clone)]

@@ -31,8 +31,8 @@ const TOKEN_WEIGHT: usize = ENTRY_WEIGHT / 2;
 /// 250 small saves.
 const WEIGHT_PER_BYTE: usize = 32;
 
-/// A publication weighs as many saves as it has changes, up to this many. That has its block executed off the thread
-/// that the server's rings share. More would fill the leader's window, and hold up other projects for a whole round.
+/// A publication weighs as many saves as it has changes, up to this many. More would fill the leader's window, and hold
+/// up other projects for a whole round.
 const PUBLISHED_SAVES: usize = 64;
 
 pub fn weight(entry: &Entry) -> usize {
@@ -56,6 +56,13 @@ pub fn weight(entry: &Entry) -> usize {
         + request.metadata().map_or(0, |metadata| metadata.len() * LABEL_WEIGHT)
         + encoded_size(entry) * per_byte
         + entry.receipts.len() * RECEIPT_WEIGHT
+}
+
+/// The [`weight`], with every change of a publication counted. It decides which thread executes the entry.
+pub fn weight_of_execution(entry: &Entry) -> usize {
+    let published =
+        if let Op::Publish(publish) = &entry.signed.request.op { publish.changes as usize } else { 0 };
+    weight(entry) + published.saturating_sub(PUBLISHED_SAVES) * ENTRY_WEIGHT
 }
 
 /// What a call costs beyond a save.

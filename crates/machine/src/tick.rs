@@ -18,6 +18,10 @@ const LONGEST: Duration = Duration::from_millis(4);
 const TICKS_A_BLOCK: u32 = 3;
 const LONGEST_FOR_A_BLOCK: Duration = Duration::from_millis(40);
 
+/// About how long a piece of work may take before an idle loop hands it to another thread.
+const IDLE_PATIENCE: Duration = Duration::from_micros(500);
+const MOST_PATIENCE: usize = 4;
+
 /// The load is measured over this long, and each measurement moves the average by a quarter.
 const PERIOD: Duration = Duration::from_millis(25);
 
@@ -36,6 +40,12 @@ impl Tick {
     /// The least time between two small blocks of one ring.
     pub fn block_spacing(self) -> Duration {
         (self.unbounded() * TICKS_A_BLOCK).min(LONGEST_FOR_A_BLOCK)
+    }
+
+    /// How many times as much work the loop does itself, before it hands any to another thread, as when it is idle. The
+    /// other thread's result would wait for a core, and then for the next pass.
+    pub fn patience(self) -> usize {
+        (1 + self.length().div_duration_f64(IDLE_PATIENCE) as usize).min(MOST_PATIENCE)
     }
 
     fn unbounded(self) -> Duration {

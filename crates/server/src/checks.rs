@@ -26,6 +26,10 @@ use keel_machine::inbound::queue::Payer;
 /// The size of a full batch, which takes a millisecond. A larger one would save little.
 const BATCH_SIGNATURES: usize = 32;
 
+/// The loop checks this many signatures of a pass itself, if no more than a batch are from clients. Waking checkers for
+/// fewer would have their blocks miss the pass.
+const OWN_SIGNATURES: usize = 3 * BATCH_SIGNATURES;
+
 /// How long a group's signatures are checked apart after a bad one, since that spoils its whole batch.
 const SUSPICION: Duration = Duration::from_secs(60);
 
@@ -52,6 +56,8 @@ struct Unchecked {
     /// The queue with which the next batch begins.
     first: usize,
     signatures: usize,
+    /// How many of those are from clients.
+    of_clients: usize,
     suspects: BanList<Account>,
 }
 
@@ -75,13 +81,13 @@ impl Checks {
         self.state.lock().unchecked.push(payer, message, message.users_entries().len());
     }
 
-    /// Checks what waits if that is no more than a batch, unless the calling thread `is_full`. Otherwise the checkers do.
+    /// Checks what waits if that is [little](OWN_SIGNATURES), unless the calling thread `is_full`. Otherwise the checkers do.
     pub fn flush(&self, world: &Arc<World>, is_full: bool) {
         let mut state = self.state.lock();
         match state.unchecked.signatures.div_ceil(BATCH_SIGNATURES) {
             0 => {}
-            1 if !is_full => {
-                let batch = state.unchecked.take(world.clock.instant());
+            _ if !is_full && state.unchecked.is_little() => {
+                let batch = state.unchecked.take_up_to(world.clock.instant(), OWN_SIGNATURES);
                 drop(state);
                 self.check(world, batch);
             }
@@ -144,15 +150,25 @@ impl Unchecked {
             self.queues[queue].push_costing(payer.account.group(), payer.account, piece, cost);
         }
         self.signatures += count;
+        self.of_clients += queue * count;
+    }
+
+    fn is_little(&self) -> bool {
+        self.signatures <= OWN_SIGNATURES && self.of_clients <= BATCH_SIGNATURES
     }
 
     fn take(&mut self, now: Instant) -> Batch {
+        self.take_up_to(now, BATCH_SIGNATURES)
+    }
+
+    fn take_up_to(&mut self, now: Instant, most: usize) -> Batch {
         let (mut batch, mut signatures) = (Batch::new(), 0);
         for queue in [self.first, 1 - self.first] {
-            while signatures < BATCH_SIGNATURES
+            while signatures < most
                 && let Some((account, piece)) = self.queues[queue].pop()
             {
                 signatures += piece.entries.len();
+                self.of_clients -= queue * piece.entries.len();
                 let is_apart = piece.payer.is_limited || self.suspects.contains(now, account.group());
                 batch.entry(is_apart.then_some(piece.payer.peer)).or_default().push(piece);
             }
@@ -223,6 +239,18 @@ mod tests {
             assert!((10..=2 * BATCH_SIGNATURES + 10).contains(&checked_until(&mut unchecked, modest)));
             assert_eq!(Arc::strong_count(&message), 1);
         }
+    }
+
+    #[test]
+    fn the_loop_checks_a_few_blocks_itself_and_no_flood_of_clients() {
+        let (mut unchecked, message) = (Unchecked::default(), Arc::new(heartbeat()));
+        unchecked.push(server(1), &message, 2 * BATCH_SIGNATURES - 1);
+        (0..BATCH_SIGNATURES).for_each(|_| unchecked.push(user(2, 0), &message, 1));
+        assert!(unchecked.is_little());
+        unchecked.push(user(2, 0), &message, 1);
+        assert!(!unchecked.is_little());
+        unchecked.take_up_to(Instant::default(), OWN_SIGNATURES);
+        assert_eq!((unchecked.signatures, unchecked.of_clients), (0, 0));
     }
 
     #[test]

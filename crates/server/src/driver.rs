@@ -107,6 +107,10 @@ impl Driver {
     fn perform(&mut self) {
         let Self { part, machine, world, actions, answers, is_unpolled, .. } = self;
         loop {
+            // A ring's worker is idle until it has its next job, which depends on no other action.
+            for job in actions.extract_if(.., |action| matches!(action, Action::Compute(_))) {
+                world.perform(*part, job);
+            }
             answers.extend(actions.drain(..).filter_map(|action| world.perform(*part, action)));
             let Some(input) = answers.pop_front() else { return };
             world.metrics.on_input(*part, &input);

@@ -5,7 +5,7 @@
 
 use std::sync::Arc;
 
-use keel_execution::{ENTRY_WEIGHT, Error, Executed, Rules, weight};
+use keel_execution::{ENTRY_WEIGHT, Error, Executed, Rules, weight_of_execution};
 use keel_machine::{Action, Peer, Pinned, RareEvent, Write};
 use keel_proof::content::{ChunkId, Content};
 use keel_proof::{Block, Hash, Header, Height, Invalid, RingId, ServerId};
@@ -20,7 +20,7 @@ use crate::blocks::orphans::{Origin, Orphan};
 use crate::ctx::Ctx;
 use crate::wal::record::ReplicaRecord;
 
-/// In one poll, a replica stops executing after this many entries and blocks. All of a server's replicas may have
+/// In one poll, an idle server's replica stops executing after this many entries and blocks. All of a server's replicas may have
 /// blocks waiting, and every vote waits until all of them have been polled.
 const WORK_PER_POLL: usize = 32;
 
@@ -77,7 +77,7 @@ impl Replica {
             self.agree(ctx, |pbft, ctx| pbft.prepare(ctx));
         }
         let mut work = 0;
-        while work < WORK_PER_POLL
+        while work < WORK_PER_POLL * ctx.tick.patience()
             && self.job.is_none()
             && let Some((hash, orphan)) = self.next_to_execute(ctx)
         {
@@ -278,7 +278,7 @@ pub(super) fn pin(ctx: &mut Ctx, ring: RingId, last: &Header, block: &Block, exe
 }
 
 fn weight_of(orphan: &Orphan) -> usize {
-    ENTRY_WEIGHT + orphan.full_block.block.batch.entries.iter().map(weight).sum::<usize>()
+    ENTRY_WEIGHT + orphan.full_block.block.batch.entries.iter().map(weight_of_execution).sum::<usize>()
 }
 
 /// Executes a chain of blocks, each the child of the one before. It stops executing at the first failure.

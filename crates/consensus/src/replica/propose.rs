@@ -177,12 +177,13 @@ impl Replica {
             proposer.backlog_since = is_full.then(|| proposer.backlog_since.unwrap_or(now));
         }
         let (draft, epoch) = (rules.draft(&base.header, &base.state, view, time), rules.committee.epoch);
+        let cost = updates.iter().map(|(_, update)| keel_execution::weight_of_execution(&update.entry)).sum();
         let work = move || {
             let requests = updates.iter().map(|(request, _)| *request).collect();
             let result = fill(draft, updates);
             Box::new(Drafted { epoch, view, parent, requests, weight, result })
         };
-        if let Some(drafted) = self.compute(ctx, weight.all, Vec::new(), work, Output::Drafted) {
+        if let Some(drafted) = self.compute(ctx, cost, Vec::new(), work, Output::Drafted) {
             self.on_drafted(ctx, *drafted);
         }
     }

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use keel_consensus::OFFLOAD_WEIGHT;
 use keel_execution::ENTRY_WEIGHT;
-use keel_machine::{Action, Event, Input, Notice, RareEvent};
+use keel_machine::{Action, Event, Input, Notice, RareEvent, Tick};
 use keel_proof::Phase::{Commit, Prepare};
 use keel_proof::{Certificate, EpochChange, Hash, Header, View};
 use keel_wire::consensus::{SyncInfo, ToMember};
@@ -34,6 +34,18 @@ fn a_member_votes_while_a_block_is_executed_and_does_not_fetch_that_block() {
     assert!(!stage.said().any(|message| matches!(message, ToMember::Fetch { .. })));
     stage.free_the_workers();
     assert!(stage.prepared(0, &b));
+}
+
+#[test]
+fn a_busy_loop_executes_a_block_itself_unless_that_is_far_heavier() {
+    for (times, expected) in [(1, 0), (4, 1)] {
+        let mut stage = Stage::new(3);
+        stage.handle(Input::Event(Event::Tick(Tick { busy_percent: 70 })));
+        let genesis = stage.peers.genesis.clone();
+        let header = stage.block_of(&genesis, 0, vec![futile(); times * HEAVY_ENTRIES]);
+        stage.propose(0, &header);
+        assert_eq!((jobs(&stage), stage.prepared(0, &header)), (expected, true));
+    }
 }
 
 #[test]
