@@ -4,9 +4,12 @@
 //!
 //! The map is in memory, and no signature is checked, so a save's share is overstated. Each figure is the median of nine.
 
+mod common;
+
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+use common::{key, rules};
 use keel_execution::{Executed, Rules};
 use keel_proof::content::Content;
 use keel_proof::limits::PUBLISHED_CHANGES;
@@ -27,10 +30,6 @@ struct Ring {
     tip: Executed,
 }
 
-fn key(number: u32) -> SecretKey {
-    SecretKey::from_seed(Hash::of("example", &number).0)
-}
-
 fn file(path: impl Into<String>) -> Key {
     Key::new(ProjectId::first_in(RingId(1)), path)
 }
@@ -49,32 +48,7 @@ fn labels() -> Metadata {
 impl Ring {
     fn new() -> Self {
         let (owner, nodes) = (key(9).public(), Arc::new(MemoryNodes::default()));
-        let member = |n| Member {
-            server: ServerId(n),
-            site: SiteId(n as u16),
-            identity: key(n).public(),
-            voting: key(n + 4).public(),
-        };
-        let plan = |ring| RingPlan {
-            ring: RingId(ring),
-            appointment: None,
-            ruleset: Ruleset::NEWEST,
-            members: (0..4).map(member).collect(),
-        };
-        let founding = Founding {
-            name: "example".into(),
-            time: Time(1 << 50),
-            administrators: Administrators { keys: [owner].into(), threshold: 1 },
-            sites: Vec::new(),
-            servers: Vec::new(),
-            rings: [0, 1].map(plan).into(),
-        };
-        let directory = Arc::new(Directory::new(founding).expect("the founding is sound"));
-        let rules = Rules {
-            committee: directory.rings[&RingId(1)].clone(),
-            directory,
-            verifier: Verifier::default(),
-        };
+        let rules = rules(owner);
         let mut tip = rules.genesis(nodes.clone());
         let version = Version {
             number: VersionNumber(1),
