@@ -11,7 +11,6 @@ pub mod extension;
 mod files;
 pub mod limits;
 pub mod map;
-pub mod side_by_side;
 pub mod state;
 
 mod blob;

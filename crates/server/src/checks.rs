@@ -104,6 +104,7 @@ impl Checks {
     }
 
     fn check_for_ever(&self, world: &World) {
+        crate::allocator::recycle_on_this_thread();
         loop {
             let mut state = self.state.lock();
             state.idle_threads += 1;

@@ -34,7 +34,7 @@ impl Workers {
     fn start_thread(&self) -> mpsc::Sender<(Part, Job)> {
         let ((queue, jobs), parts) = (mpsc::channel::<(Part, Job)>(), Arc::clone(&self.parts));
         let run_all = move || {
-            keel_proof::side_by_side::allow_on_this_thread();
+            crate::allocator::recycle_on_this_thread();
             for (part, job) in jobs {
                 parts.tell(part, Input::Computed(job.run()));
             }

@@ -7,9 +7,6 @@ use super::open::{Cut, Open, Reached, Tree, Value};
 use super::{Link, Map, MissingNode, NodeSource};
 use crate::Work;
 
-/// From this many insertions, hashing takes longer than waking other threads does.
-const LARGE_CHANGE: usize = 512;
-
 /// A map with changes that are not hashed yet. The final root depends on the changes and their order, and never on
 /// what was read.
 pub(crate) struct Editor {
@@ -17,7 +14,6 @@ pub(crate) struct Editor {
     sections: Tree,
     /// The serial number that was given out last, if any has been.
     serial: Option<u64>,
-    insertions: usize,
     /// The buffer in which each value is encoded.
     value: Vec<u8>,
 }
@@ -28,7 +24,6 @@ impl Editor {
             base: base.clone(),
             sections: Tree::Sealed(base.root.clone()),
             serial: None,
-            insertions: 0,
             value: Vec::new(),
         }
     }
@@ -89,7 +84,6 @@ impl Editor {
         Work::count(|work| work.map_edits += 1);
         let nodes = &*self.base.nodes;
         if let Some(tree) = self.sections.nested(nodes, section)? {
-            self.insertions += 1;
             self.value.clear();
             value.serialize(&mut self.value).expect("writing to memory cannot fail");
             return tree.insert(nodes, key, Value::Bytes(&self.value));
@@ -136,10 +130,7 @@ impl Editor {
             return Ok(self.base);
         }
         self.number()?;
-        Ok(Map {
-            root: self.sections.seal(&[], self.insertions >= LARGE_CHANGE).clone(),
-            nodes: self.base.nodes,
-        })
+        Ok(Map { root: self.sections.seal(), nodes: self.base.nodes })
     }
 
     fn cut(&mut self, section: &[u8], key: &[u8], cut: Cut) -> Result<(), MissingNode> {

@@ -17,6 +17,7 @@ mod place;
 mod source;
 #[cfg(test)]
 mod tests;
+mod unhashed;
 
 use std::sync::Arc;
 

@@ -20,7 +20,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use super::{FANOUT, Link};
 use crate::{Blob, Hash, Invalid};
 
-const DOMAIN: &[u8; 32] = b"keel/node/1\0\0\0\0\0\0\0\0\0\0\0\0\0\0\0\0\0\0\0\0\0";
+pub(super) const DOMAIN: &[u8; 32] = b"keel/node/1\0\0\0\0\0\0\0\0\0\0\0\0\0\0\0\0\0\0\0\0\0";
 const HEADER_BYTES: usize = 10;
 const LENGTHS_BYTES: usize = 4;
 const CACHE_LINE_BYTES: usize = 64;
@@ -159,11 +159,16 @@ impl Node {
         place(self.level(), self.len(), |at| self.key(at), key)
     }
 
-    /// Loads all that a copy of the node will read, [together](load_together).
-    pub(super) fn load_whole(&self) {
-        let held = self.held();
+    /// Loads the node's bytes [together](load_together).
+    pub(super) fn load_bytes(&self) {
         load_together(self.bytes.iter().step_by(CACHE_LINE_BYTES).map(|byte| (*byte).into()));
+    }
+
+    /// The held children, with their counts of references loaded [together](load_together).
+    pub(super) fn held_to_share(&self) -> RwLockReadGuard<'_, Vec<Option<Arc<Node>>>> {
+        let held = self.held();
         load_together(held.iter().flatten().map(Arc::strong_count));
+        held
     }
 
     pub(super) fn held(&self) -> RwLockReadGuard<'_, Vec<Option<Arc<Node>>>> {
@@ -234,24 +239,31 @@ impl Builder {
         self.offsets.at[usize::from(self.offsets.entries)] = offset(&self.bytes);
     }
 
-    /// Adds an entry, with this child's hash in place of its value.
+    /// Adds an entry that ends in a child's hash.
     #[inline]
-    pub(super) fn push_child(&mut self, entry: &[u8], child: Link) {
+    pub(super) fn push_child(&mut self, entry: &[u8], held: Option<Arc<Node>>) {
         self.push(entry);
-        *self.bytes.last_chunk_mut().expect("the entry ends in a hash") = child.hash.0;
-        self.held.push(child.held);
+        self.held.push(held);
     }
 
-    /// Adds an entry whose child has not changed.
-    #[inline]
-    pub(super) fn push_held(&mut self, entry: &[u8], child: Option<Arc<Node>>) {
-        self.push(entry);
-        self.held.push(child);
+    pub(super) fn set_child(&mut self, index: usize, child: Link) {
+        let entry_and_before = &mut self.bytes[..self.offsets.at[index + 1] as usize];
+        *entry_and_before.last_chunk_mut().expect("the entry ends in a hash") = child.hash.0;
+        self.held[index] = child.held;
+    }
+
+    pub(super) fn bytes(&self) -> &[u8] {
+        &self.bytes
     }
 
     pub(super) fn finish(self) -> Node {
+        let hash = hash(&self.bytes);
+        self.with_hash(hash)
+    }
+
+    pub(super) fn with_hash(self, hash: Hash) -> Node {
         let Self { bytes, offsets, held } = self;
-        Node { hash: hash(&bytes), bytes: bytes.into(), offsets, held: held.into(), flushed: false.into() }
+        Node { hash, bytes: bytes.into(), offsets, held: held.into(), flushed: false.into() }
     }
 }
 

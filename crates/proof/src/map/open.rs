@@ -8,8 +8,9 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use super::node::{Builder, append_entry, key_and_value, place};
+use super::unhashed::{Ticket, Unhashed};
 use super::{FANOUT, Link, MissingNode, Node, NodeSource};
-use crate::{Hash, side_by_side};
+use crate::Hash;
 
 /// A leaf splits past this size, since every proof carries a whole leaf.
 const LEAF_BYTES: usize = 2048;
@@ -76,10 +77,6 @@ impl Slot {
     fn take_child(&mut self, base: Option<&Node>) -> Box<Tree> {
         let sealed = |link| Box::new(Tree::Sealed(link));
         self.child.take().or_else(|| self.link(base).map(sealed)).expect("a branch holds children")
-    }
-
-    fn is_open(&self) -> bool {
-        matches!(self.child.as_deref(), Some(Tree::Open(_)))
     }
 }
 
@@ -186,14 +183,16 @@ impl Tree {
         }
     }
 
-    /// Hashes the open nodes, once they are numbered. `section` is empty for the table of sections. If the change
-    /// `is_large`, its sections are hashed [side by side](side_by_side).
-    pub(super) fn seal(&mut self, section: &[u8], is_large: bool) -> &Link {
-        if let Self::Open(node) = self {
-            *self = Self::Sealed(Link::to(node.seal(section, is_large)));
+    /// Hashes the open nodes of the table of sections and all below it, once they are numbered.
+    pub(super) fn seal(self) -> Link {
+        match self {
+            Self::Sealed(link) => link,
+            Self::Open(root) => {
+                let mut unhashed = Unhashed::default();
+                root.lay_out(&[], &mut unhashed);
+                unhashed.hash()
+            }
         }
-        let Self::Sealed(link) = self else { unreachable!("it was just sealed") };
-        link
     }
 
     fn open(&mut self, nodes: &dyn NodeSource) -> Result<&mut Open, MissingNode> {
@@ -215,7 +214,7 @@ pub(super) enum Cut<'a> {
 
 impl Open {
     fn of(node: Arc<Node>) -> Self {
-        node.load_whole();
+        node.load_bytes();
         let mut slots = Vec::with_capacity(node.len() + 1);
         let slot = |index: u8| Slot { entry: node.span(index.into()), in_base: Some(index), child: None };
         slots.extend((0..node.len() as u8).map(slot));
@@ -227,39 +226,33 @@ impl Open {
         self.slots[index].child.insert(child)
     }
 
-    fn seal(&mut self, section: &[u8], is_large: bool) -> Node {
-        let Self { level, serial, base: ref opened_from, ref added, ref mut slots } = *self;
+    /// Writes the bytes of this node and of the open nodes below it. `section` is empty in the table of sections.
+    fn lay_out(self, section: &[u8], unhashed: &mut Unhashed) -> Ticket {
+        let Self { level, serial, base: opened_from, added, slots } = self;
         let base = opened_from.as_ref().map_or(&[][..], |base| base.bytes());
-        let seal_child = |slot: &mut Slot| {
-            if slot.is_open() {
-                let section = if level == 0 { key_and_value(slot.bytes(base, added)).0 } else { section };
-                slot.child.iter_mut().for_each(|child| _ = child.seal(section, is_large));
-            }
-        };
-        // A section's lower branches are too little work for another thread.
-        if is_large && (section.is_empty() || level > 2) {
-            let mut open = Vec::from_iter(slots.iter_mut().filter(|slot| slot.is_open()));
-            side_by_side::for_each(&mut open, &|slot| seal_child(slot));
-        } else {
-            slots.iter_mut().for_each(seal_child);
+        let size = (slots.len(), slots.iter().map(|slot| slot.entry.len()).sum());
+        let name = if level == 0 { section } else { &[] };
+        let mut node = Builder::new(level, serial.expect("the nodes are numbered"), name, size);
+        if !name.is_empty() {
+            slots.iter().for_each(|slot| node.push(slot.bytes(base, &added)));
+            return unhashed.add(node, &[]);
         }
-        let section = if level == 0 { section } else { &[] };
-        let entry_bytes = slots.iter().map(|slot| slot.entry.len()).sum();
-        let serial = serial.expect("the nodes are numbered");
-        let mut node = Builder::new(level, serial, section, (slots.len(), entry_bytes));
-        let held = opened_from.as_ref().filter(|base| base.section().is_empty()).map(|base| base.held());
-        for slot in slots.drain(..) {
-            let entry = slot.bytes(base, added);
-            match (slot.child.map(|child| *child), held.as_ref().zip(slot.in_base)) {
-                (Some(Tree::Sealed(link)), _) => node.push_child(entry, link),
-                (Some(Tree::Open(_)), _) => unreachable!("the children were just sealed"),
-                (None, Some((held, index))) => {
-                    node.push_held(entry, held.get(usize::from(index)).cloned().flatten())
-                }
-                (None, None) => node.push(entry),
+        let held = opened_from.as_ref().map(|base| base.held_to_share());
+        for slot in &slots {
+            let unchanged = held.as_ref().zip(slot.in_base).filter(|_| slot.child.is_none());
+            let child = unchanged.and_then(|(held, index)| held.get(usize::from(index))?.clone());
+            node.push_child(slot.bytes(base, &added), child);
+        }
+        drop(held);
+        let mut children = Vec::new();
+        for (index, slot) in slots.into_iter().enumerate().filter(|(_, slot)| slot.child.is_some()) {
+            let section = if level == 0 { key_and_value(slot.bytes(base, &added)).0 } else { section };
+            match *slot.child.expect("the others were left out") {
+                Tree::Sealed(link) => node.set_child(index, link),
+                Tree::Open(child) => children.push((index, child.lay_out(section, unhashed))),
             }
         }
-        node.finish()
+        unhashed.add(node, &children)
     }
 
     /// Appends an entry's bytes, and returns a slot for the caller to insert.

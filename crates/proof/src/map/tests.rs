@@ -264,15 +264,15 @@ fn a_run_of_batches_ends_in_the_same_root_whether_or_not_each_is_hashed() {
 }
 
 #[test]
-fn a_large_change_has_the_same_root_on_one_thread_and_on_several() {
-    let root = || {
-        let mut editor = Editor::new(&Map::empty(Arc::new(MemoryNodes::default())));
-        for number in 1..20_000_u32 {
-            editor.insert(&[number.trailing_zeros() as u8], &Hash::of("key", &number).0, &number).unwrap();
-        }
-        editor.finish().unwrap().root()
-    };
-    let in_order = root();
-    crate::side_by_side::allow_on_this_thread();
-    assert_eq!(root(), in_order);
+fn each_node_of_a_large_change_has_the_hash_of_its_bytes_and_its_parent_names_that() {
+    let mut editor = Editor::new(&Map::empty(Arc::new(MemoryNodes::default())));
+    for number in 1..20_000_u32 {
+        editor.insert(&[number.trailing_zeros() as u8], &Hash::of("key", &number).0, &number).unwrap();
+    }
+    let (map, mut unnamed) = (editor.finish().unwrap(), std::collections::BTreeSet::new());
+    for node in map.unflushed() {
+        assert!(node.children().all(|child| unnamed.remove(&child)));
+        unnamed.insert(Node::decode(node.bytes().clone()).unwrap().hash());
+    }
+    assert_eq!(unnamed, [map.root()].into());
 }
