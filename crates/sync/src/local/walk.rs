@@ -151,6 +151,7 @@ impl Walk<'_> {
         self.listing.entries.insert(at.name.clone(), Entry::Local(LocalEntry::of_stat(&at.path, &stat)?));
         for (part, kind) in &items {
             let text = part.to_string_lossy();
+            // ⚠ A scope can have these too, since a hostile writer chooses the names in Keel.
             if matches!(&*text, "." | "..") {
                 continue;
             }

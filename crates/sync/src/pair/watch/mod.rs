@@ -9,7 +9,7 @@ mod view;
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, anyhow, ensure};
-use keel_client::{Kind, is_plain_path};
+use keel_client::Kind;
 
 use super::{Pair, Plan, Report};
 use crate::scope::Scope;
@@ -107,8 +107,7 @@ impl<'a> Watch<'a> {
         let (began, changes) = (Instant::now(), &mut self.changes);
         let (names, mut scope) = (changes.schedule.take_due(began), Scope::default());
         let is_urgent = changes.schedule.is_hurried && changes.blind_since.is_some();
-        // ⚠ A hostile writer chooses the names in Keel, and one such as `..` must not be looked up on a disk.
-        if changes.next_scan <= began || is_urgent || !names.keys().all(|name| is_plain_path(name)) {
+        if changes.next_scan <= began || is_urgent {
             scope = Scope::whole();
         } else {
             names.keys().for_each(|name| scope.add(name));
