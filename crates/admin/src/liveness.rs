@@ -85,7 +85,7 @@ impl<T: Transport> Operator<T> {
     /// make. It takes until the slowest ring's next header, or [`STOPPED_AFTER`] if a ring has stopped.
     ///
     /// A ring in which a quorum say that they can vote gets up to three times as long. Overloaded members are slow to
-    /// replace a leader (rule L10), and the operator would be told to recover a ring that needs no recovery.
+    /// replace a leader (rule L4), and the operator would be told to recover a ring that needs no recovery.
     pub async fn survey_and_watch(&self) -> Survey {
         let first = self.survey().await;
         let rings = Vec::from_iter(first.rings.keys().copied());

@@ -31,7 +31,8 @@ pub const OFFLOAD_WEIGHT: usize = 32 * ENTRY_WEIGHT;
 
 /// Work that waits for a prefetch.
 pub(crate) enum Prefetching {
-    Message(Peer, Box<ToConsensus>),
+    /// With the time when it came.
+    Message(Peer, Box<ToConsensus>, Instant),
     Orphan(RingId, Hash),
     /// Nothing waits for upkeep.
     Upkeep,
@@ -43,7 +44,7 @@ pub(crate) struct Ctx<'a> {
     pub context: &'a Context,
     pub batch_signer: &'a mut BatchSigner,
     pub fences: &'a mut Fences,
-    pub delay: &'a MeasuredDelay,
+    pub delay: &'a mut MeasuredDelay,
     pub throughput: &'a mut Throughput,
     pub liars: &'a mut BanList,
     pub suspects: &'a mut BanList,
@@ -115,7 +116,7 @@ impl Shared {
             context: &self.context,
             batch_signer: &mut self.batch_signer,
             fences: &mut self.fences,
-            delay: &self.delay,
+            delay: &mut self.delay,
             throughput: &mut self.throughput,
             liars: &mut self.liars,
             suspects: &mut self.suspects,

@@ -1,7 +1,6 @@
 //! Heartbeats. One message tells another primary of our progress in every ring that we share with it.
 
 use std::collections::BTreeMap;
-use std::time::Duration;
 
 use keel_machine::{Action, Peer};
 use keel_proof::{Hash, ServerId};
@@ -10,8 +9,6 @@ use keel_wire::consensus::{Progress, ToConsensus, ToMember};
 
 use crate::ctx::Ctx;
 use crate::replicas::{Replicas, Source};
-
-pub(crate) const SPACING: Duration = Duration::from_millis(100);
 
 pub(crate) fn send(ctx: &mut Ctx, replicas: &Replicas) {
     let mut heartbeats = BTreeMap::<ServerId, Vec<Progress>>::new();

@@ -29,10 +29,6 @@ use crate::wal::checkpoint::Checkpoints;
 use crate::wal::record::Log;
 use crate::{heartbeat, report};
 
-/// If a timer or a sync is this late, this server has stalled, and restarts its timers for the leaders (rule L7). A
-/// shorter lag only adds to the measured delay.
-const OWN_STALL: Duration = Duration::from_millis(200);
-
 /// How long a stopping server stays up after it has stepped down, so that the requests which reached it can be
 /// forwarded and answered.
 const LINGER: Duration = Duration::from_millis(700);
@@ -148,15 +144,28 @@ impl Consensus {
             return self.on_message(now, from, message, out);
         }
         let bytes = borsh::object_length(&message).unwrap_or(0);
-        let refused =
-            ctx.prefetcher.start(Prefetching::Message(from, message.into()), bytes, lookups, ctx.out);
+        let refused = ctx.prefetcher.start(
+            Prefetching::Message(from, message.into(), now.instant),
+            bytes,
+            lookups,
+            ctx.out,
+        );
         self.resume(now, refused, out);
     }
 
     /// Goes on with work that was set aside for a prefetch.
     fn resume(&mut self, now: Now, work: Option<Prefetching>, out: &mut Vec<Action>) {
         match work {
-            Some(Prefetching::Message(from, message)) => self.on_message(now, from, *message, out),
+            Some(Prefetching::Message(from, message, came)) => {
+                // One request's lookup shows how slow our disk is. A fetch is as large as its sender likes.
+                if !matches!(
+                    *message,
+                    ToConsensus::Member { message: ToMember::Fetch { .. } | ToMember::FetchRange { .. }, .. }
+                ) {
+                    self.shared.delay.lag(now.instant, now.instant.since(came));
+                }
+                self.on_message(now, from, *message, out)
+            }
             Some(Prefetching::Orphan(ring, hash)) => {
                 self.replicas.visit(ring, |replica| replica.on_orphan_prefetched(hash))
             }
@@ -313,12 +322,13 @@ impl Consensus {
         let sync_due = batch_signer.unsynced_since().map(|since| since + context.sync_time * 2);
         let lag = now.instant.since(sync_due.unwrap_or(now.instant).min(self.timers.due()));
         delay.lag(now.instant, lag);
+        delay.disk_lag(now.instant, self.timers.due().since(sync_due.unwrap_or(now.instant)));
         let ctx = &mut self.shared.ctx(now, out);
         if self.checked_by <= now.instant {
             ctx.unchecked.clear();
         }
         for replica in self.replicas.iter_mut() {
-            replica.tick(ctx, lag > OWN_STALL);
+            replica.tick(ctx);
         }
         self.replicas.pass_on_child_starts(ctx, &mut self.checkpoints.child_states);
         self.checkpoints.tick(ctx, &self.replicas);
@@ -393,7 +403,7 @@ impl Machine for Consensus {
             Input::Message(..) => {}
             Input::Gone(link) => {
                 let is_theirs =
-                    |work: &_| matches!(work, Prefetching::Message(from, _) if *from == Peer::Client(link));
+                    |work: &_| matches!(work, Prefetching::Message(from, ..) if *from == Peer::Client(link));
                 self.shared.prefetcher.cancel(is_theirs);
                 self.replicas.iter_mut().for_each(|replica| replica.on_gone(link));
             }

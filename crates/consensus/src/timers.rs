@@ -7,7 +7,8 @@ use std::time::Duration;
 
 use keel_machine::{Instant, Now};
 
-use crate::heartbeat;
+/// The time between two heartbeats.
+pub(crate) const HEARTBEAT: Duration = Duration::from_millis(100);
 
 /// How often the timers run while a ring is not settled.
 const UNSETTLED: Duration = Duration::from_millis(50);
@@ -39,9 +40,9 @@ impl Timers {
         let is_beat = self.next_heartbeat <= now.instant;
         if is_beat {
             // The two clocks drift, so this run may be a little before its tenth.
-            let early = heartbeat::SPACING / 20;
-            let past = Duration::from_micros((now.time + early).0 % heartbeat::SPACING.as_micros() as u64);
-            self.next_heartbeat = now.instant + (heartbeat::SPACING + early - past);
+            let early = HEARTBEAT / 20;
+            let past = Duration::from_micros((now.time + early).0 % HEARTBEAT.as_micros() as u64);
+            self.next_heartbeat = now.instant + (HEARTBEAT + early - past);
         }
         is_beat
     }

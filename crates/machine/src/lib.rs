@@ -39,7 +39,6 @@ pub use crate::flow::fair_queue::{FairQueue, GroupFairQueue};
 pub use crate::flow::hedges::{HedgeTimer, Hedges};
 pub use crate::flow::peer_health::PeerHealth;
 pub use crate::flow::rota::Rota;
-pub use crate::flow::windowed_max::WindowedMax;
 pub use action::{Action, Part, Pinned, PrefetchClass, Ticket, Write};
 pub use backlog::{Backlog, Next, Patience};
 pub use clock::{Instant, Now};

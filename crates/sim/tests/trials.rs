@@ -53,10 +53,8 @@ fn so_does_one_that_searches_rashly() {
     (0..2).for_each(|seed| meets_its_bar("slow, searching rashly", seed, 15));
 }
 
-/// About one seed in 100 misses the bar. If a change moves these, `sim trials rashly --seeds 300` finds others.
-// Known issue K72.
+/// These seeds once missed the bar. `sim trials rashly --seeds 300` tries more.
 #[test]
-#[should_panic(expected = "excess")]
 fn a_rash_leader_is_held_to_the_bar_in_every_seed() {
     [42, 261, 282, 292].into_iter().for_each(|seed| meets_its_bar("slow, searching rashly", seed, 15));
 }
@@ -160,9 +158,7 @@ fn a_long_overload_of_slow_processors_replaces_no_leader() {
     assert!(trial.run("tokyo", 0, Detail::Nothing).leaders_replaced == 0, "an honest leader was replaced");
 }
 
-// Known issue G5a.
 #[test]
-#[should_panic(expected = "an honest leader was replaced")]
 fn a_crowds_burst_on_one_ring_behind_a_narrow_link_replaces_no_leader() {
     let links = Capacity { primary_mbit_s: Some(25), ..Capacity::default() };
     let (load, burst) =
@@ -610,9 +606,7 @@ fn calls_are_answered_once_power_cuts_on_fast_processors_are_over() {
 /// Only some runs lose a call, so one alone would pass or fail by chance.
 const STARVED_SLOWDOWNS: Range<u32> = 250..262;
 
-// Known issue K67.
 #[test]
-#[should_panic(expected = "saves got no answer")]
 fn saves_are_answered_once_power_cuts_on_starved_processors_are_over() {
     for slowdown in STARVED_SLOWDOWNS {
         let count = unanswered(&power_cuts(slowdown)[1].saves);
@@ -628,9 +622,7 @@ fn power_cuts_on_starved_processors_delay_no_answer_by_16_s() {
     assert!(*longest < 16 * SECOND, "a save waited for {longest:?}");
 }
 
-// Known issue K71.
 #[test]
-#[should_panic(expected = "reads failed")]
 fn reads_are_answered_once_power_cuts_on_starved_processors_are_over() {
     for slowdown in STARVED_SLOWDOWNS {
         let count = unanswered(&power_cuts(slowdown)[1].reads);
@@ -657,9 +649,7 @@ fn no_save_waits_out_a_pause_of_two_leaders_on_starved_processors() {
 }
 
 /// The map outgrows the page cache, and every member's disk is equally slow, so no other leader could do better.
-// Known issue K75.
 #[test]
-#[should_panic(expected = "an honest leader was replaced")]
 fn a_preload_onto_slow_and_cold_disks_replaces_no_leader() {
     let shape =
         Shape { cold_disks: Some(Duration::from_millis(200)), ..Shape::tidewater_tolerating(1, "tokyo") };

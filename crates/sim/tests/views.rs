@@ -308,7 +308,7 @@ fn a_member_that_keeps_stalling_still_complains_of_a_dead_leader() {
     assert_eq!(sim.check(), Ok(()));
 }
 
-/// The slow network strains the members, which adds 4 s to each deadline, and their stalls restart their timers.
+/// The slow network and the members' stalls both lengthen each deadline.
 #[test]
 fn strained_members_that_keep_stalling_still_replace_a_dead_leader() {
     let mut sim = Sim::new(0, Shape::tolerating(1), Detail::Nothing);
@@ -333,11 +333,8 @@ fn strained_members_that_keep_stalling_still_replace_a_dead_leader() {
     assert_eq!(sim.check(), Ok(()));
 }
 
-// Known issue K43.
 #[test]
-#[should_panic(expected = "an honest leader was replaced")]
 fn a_copy_behind_links_of_15_mbit_s_replaces_no_leader() {
-    // The bug shows in about one run of five.
     (0..20).for_each(copy_behind_links_of_15_mbit_s);
 }
 
@@ -357,9 +354,7 @@ fn a_ring_settles_on_a_leader_though_its_network_is_far_slower_than_configured()
     settles_on_a_leader(Duration::from_millis(1200));
 }
 
-// Known issue K41.
 #[test]
-#[should_panic(expected = "leaders keep changing")]
 fn a_ring_settles_on_a_leader_though_its_network_is_slower_than_any_overload_excuses() {
     settles_on_a_leader(Duration::from_millis(2500));
 }
@@ -536,10 +531,8 @@ fn a_ring_that_is_slow_and_idle_takes_two_saves_a_second() {
 }
 
 /// Five idle rings take a fifth of a consensus thread that is 256 times slower than usual, and so should take
-/// four fifths of this one. But whatever is late makes more work, until no time is left.
-// Known issue K74.
+/// four fifths of this one. Whatever is late must then make no more work.
 #[test]
-#[should_panic(expected = "an idle cluster has no time for a save")]
 fn an_idle_cluster_saves_on_processors_that_can_carry_its_idle_work() {
     assert!(saves_when_slowed_by(256));
     assert!(saves_when_slowed_by(1024), "an idle cluster has no time for a save");

@@ -203,8 +203,6 @@ pub struct Progress {
     pub fit: bool,
     /// Whether the member leads, and has more requests than it can propose.
     pub busy: bool,
-    /// Whether the member's link has lately been too narrow for its proposals, in this ring or another.
-    pub link_is_full: bool,
     /// The delay that the member measures, and so allows the leader on each save (rule L4).
     pub delay_ms: u16,
     /// The member has synced the content of every version that was saved before this epoch (rule M3).

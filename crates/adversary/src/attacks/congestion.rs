@@ -1,6 +1,6 @@
 //! Leaders that use a full link as an excuse for delay.
 //!
-//! Both attacks report that the leader is busy and that its link is full. Both fill their blocks with requests of
+//! Both attacks report that the leader is busy. Both fill their blocks with requests of
 //! a user who colludes, so that the members measure a high load. `ImitateCongestion` then delays its rings as a searching
 //! [`SlowLeader`] does. `FillOwnLink` sends its accomplices junk as fast as its link will take it.
 
@@ -45,7 +45,7 @@ impl Behaviour for Congestion {
         }
         if let Message::Consensus(ToConsensus::Heartbeat(rings, _)) = &mut message {
             for progress in rings.iter_mut().filter(|progress| ctx.observer.leads(progress.ring)) {
-                (progress.busy, progress.link_is_full) = (true, true);
+                progress.busy = true;
             }
         }
         self.slow.outgoing(ctx, to, message)

@@ -1,7 +1,7 @@
 //! What a leader must do, and by when: rules L4 to L7 of `docs/leaders.md`.
 //!
-//! Every duty's deadline has the same form: the time when the duty began, plus what it costs on the configured
-//! network, plus [`SLACK`], plus our [measured delay](super::delay). A leader that is past a deadline spends its
+//! Every duty has one deadline: the time when the duty began, plus what it costs on the configured network, plus
+//! [`SLACK`], plus the [delay that the members measure](super::delay). A leader that is past a deadline spends its
 //! [`Grace`], and once the grace is gone we complain. The leader's duties are:
 //!
 //! - to send heartbeats;
@@ -16,25 +16,21 @@ use std::time::Duration;
 
 use keel_execution::Rules;
 use keel_machine::flow::RateLimit;
-use keel_machine::{Instant, RareEvent};
+use keel_machine::{Instant, LinkProbe, RareEvent};
 use keel_proof::{RequestKey, Time};
 
+use super::delay::Lateness;
 use super::grace::Grace;
 use super::next_leader::SUSPECTED_FOR;
 use super::peers::SILENCE;
 use super::relay_turns::RelayTurns;
-use super::strain::Strain;
-use super::{Ctx, Effect, Pacemaker};
-use crate::heartbeat;
+use super::{Ctx, Effect, MOST_DELAY_TO_FILL, Pacemaker};
 use crate::pool::{Class, Pool};
+use crate::timers::HEARTBEAT;
 
 /// The time allowed for batching, scheduling, and the queue that a leader's window permits. A faulty leader can add
 /// this much to every save without being replaced.
 pub(crate) const SLACK: Duration = Duration::from_millis(60);
-
-/// The slack for a leader that has more load than it can carry, and is working hard. Such a leader sometimes sends
-/// too much and loses packets, which costs a round trip.
-const SLACK_UNDER_LOAD: Duration = Duration::from_millis(180);
 
 /// The grace for missed duties: its size, and the rate at which it is earned back. Any server stalls now and then.
 /// With this rate a leader can be late for 1/200 of the time, which is too little to reach the 99th percentile of
@@ -45,35 +41,20 @@ const HICCUP_GRACE: (Duration, u32) = (Duration::from_millis(160), 200);
 /// warm up. It is earned back at 1/20 of the time.
 const BACKLOG_GRACE: (Duration, u32) = (Duration::from_millis(2500), 20);
 
-/// Extra grace for a new leader. It rises by one step for every f+1 leaders that failed in a row, since one of
-/// those was honest, and the deadlines must be too tight. The cap is low because the next f leaders may be faulty,
-/// and each use all of it.
-const BACKOFFS: [Duration; 3] =
-    [Duration::from_millis(400), Duration::from_millis(1200), Duration::from_millis(2800)];
+/// A new leader is not judged for this long, for every f+1 leaders that have failed in a row. One of those was honest, so
+/// something delays the ring that the members do not measure. There is no cap, so some view is long enough in the end.
+const BACKOFF: Duration = Duration::from_millis(400);
 
-/// The count of failed leaders is reset once a leader has certified blocks for this long without being late.
+/// The backoff ends once a leader has certified blocks for this long without being late.
 const PROVEN_AFTER: Duration = Duration::from_millis(750);
-
-/// A new leader cannot save its extra grace for later: it ends this long after the first certificate.
-const EXTRA_GRACE_LASTS: Duration = Duration::from_secs(2);
 
 /// How long after our own start no deadline runs, since the other servers may start a little later. A member that has
 /// already waited for them under rule R1 gives no more.
 const START_GRACE: Duration = Duration::from_millis(1500);
 
-/// A faulty leader can make its members' heartbeats so rare that they never seem to be in touch with a quorum, and
-/// so never judge it. So once nothing has been certified for `NO_PROGRESS`, it is enough to have heard a quorum within
-/// `LONG_SILENCE`. The two differ by more than the spacing of heartbeats, so a quorum that is really lost causes no
-/// complaint.
-const NO_PROGRESS: Duration = Duration::from_secs(5);
-const LONG_SILENCE: Duration = Duration::from_secs(3);
-
 /// A relayed request costs two messages for each member, so a member relays only this many new requests a second,
 /// and as many overdue requests.
-const RELAYS_PER_SECOND: u64 = 5;
-
-/// In an overload every leader neglects requests, so a relay then counts as this many.
-const RELAY_COST_IN_AN_OVERLOAD: u64 = 10;
+const RELAYS_PER_SECOND: u32 = 5;
 
 /// How often a member reminds the leader of its waiting requests, while one is overdue and the leader is not busy.
 const REMINDERS_PER_SECOND: u64 = 2;
@@ -92,21 +73,17 @@ pub(crate) struct Requests<'a> {
 
 /// The timers and grace with which a member judges its leader.
 pub(super) struct Clocks {
-    /// No duty counts as having begun before this time. It moves forward when we ourselves were stalled or cut off
-    /// (rule L7).
-    restarted: Instant,
-    /// What `restarted` was before the last stall moved it.
-    restarted_before: Instant,
-    /// Limits how often `restarted` moves, since a faulty leader can cause our stalls: twice in a row, and then
-    /// once in 5 s.
-    restarts: RateLimit<5000>,
-    /// Whether we have stalled or been cut off since we last judged the leader.
-    is_interrupted: bool,
+    /// No duty counts as having begun before this time, which is a little after our start.
+    started: Instant,
+    /// How late a quorum's heartbeats have been.
+    silence: Lateness,
+    /// What the members' measurements add to a save, as of the last check.
+    delay: Duration,
+    our_link: Option<LinkProbe>,
     /// When a block last became final in this view. `None` until one has.
     last_certified: Option<Instant>,
     /// How long after that the next block may be proposed.
     block_interval: Duration,
-    first_certified: Option<Instant>,
     view_entered: Instant,
     /// The guaranteed requests that we are timing, each with the time when we forwarded it, oldest first.
     guaranteed: VecDeque<(Instant, RequestKey)>,
@@ -135,13 +112,12 @@ pub(super) struct Clocks {
 impl Clocks {
     pub fn new(now: Instant) -> Self {
         Self {
-            restarted: now,
-            restarted_before: now,
-            restarts: RateLimit::default(),
-            is_interrupted: false,
+            started: now,
+            silence: Lateness::default(),
+            delay: Duration::ZERO,
+            our_link: None,
             last_certified: Some(now),
             block_interval: keel_machine::IDLE_BLOCK_INTERVAL,
-            first_certified: None,
             view_entered: now,
             guaranteed: VecDeque::new(),
             best_effort: VecDeque::new(),
@@ -159,43 +135,30 @@ impl Clocks {
         }
     }
 
-    /// After an interruption, judges the leader as soon as any heartbeat arrives. A quorum may be back in touch,
-    /// and a member that keeps stalling might never see that at a tick.
-    pub fn on_heartbeat(&mut self, now: Instant) {
-        if self.is_interrupted {
-            self.next_check = Some(now);
-        }
-    }
-
     pub fn check_now(&mut self, now: Instant) {
         self.next_check = Some(now);
     }
 
     pub fn on_caught_up(&mut self, now: Instant, has_waited: bool) {
-        self.restarted = if has_waited { now } else { now + START_GRACE };
+        self.started = if has_waited { now } else { now + START_GRACE };
     }
 
     /// Sets the grace for the next leader. A negligent leader is one that was running and did not serve. Its
-    /// successor may be its accomplice, and so gets no fresh grace unless a backoff applies.
+    /// successor may be its accomplice, and so gets no fresh grace until f+1 have failed.
     pub fn on_leader_failed(&mut self, faults: usize, was_negligent: bool) {
         self.failed_leaders = self.failed_leaders.saturating_add(1);
-        let backoff = BACKOFFS.into_iter().take(self.failed_leaders / (faults + 1)).next_back();
-        if backoff.is_some() || !was_negligent {
+        if self.failed_leaders > faults || !was_negligent {
             self.hiccup_grace.refill();
         }
-        self.hiccup_grace.take_back_extra();
-        self.hiccup_grace.add_extra(backoff.unwrap_or_default());
     }
 
     pub fn forget_failures(&mut self) {
         self.failed_leaders = 0;
-        self.hiccup_grace.take_back_extra();
     }
 
     pub fn on_entered_view(&mut self, now: Instant) {
         self.view_entered = now;
         self.last_certified = None;
-        self.first_certified = None;
         self.on_time_since = None;
         self.backlog_grace.refill();
         self.forget_requests();
@@ -214,14 +177,15 @@ impl Clocks {
         if now.since(*self.on_time_since.get_or_insert(now)) >= PROVEN_AFTER {
             self.forget_failures();
         }
-        if now.since(*self.first_certified.get_or_insert(now)) >= EXTRA_GRACE_LASTS {
-            self.hiccup_grace.take_back_extra();
-        }
+    }
+
+    pub fn has_certified(&self) -> bool {
+        self.last_certified.is_some()
     }
 
     /// How long we have been in this view without an interruption.
     pub fn undisturbed_for(&self, now: Instant) -> Duration {
-        now.since(self.restarted.max(self.view_entered))
+        now.since(self.started.max(self.view_entered)).saturating_sub(self.delay)
     }
 
     fn timed(&mut self, class: Class) -> &mut VecDeque<(Instant, RequestKey)> {
@@ -257,7 +221,7 @@ impl Pacemaker {
 
     /// Whether a request that the leader neglected may be relayed to all members now. If so, the relay is counted.
     pub fn take_sample(&mut self, now: Instant) -> bool {
-        take_relay(&mut self.clocks.samples, now, self.strain)
+        take_relay(&mut self.clocks.samples, now, self.clocks.delay)
     }
 
     /// When to [`Self::check_leader`] next, besides at each tick.
@@ -265,19 +229,21 @@ impl Pacemaker {
         self.clocks.next_check
     }
 
-    /// Checks the leader against its deadlines, and complains if we want another view for any reason. `stalled`
-    /// says that this server itself has just been unable to run.
-    pub fn check_leader(&mut self, ctx: &mut Ctx, requests: &Requests, stalled: bool) {
+    /// Checks the leader against its deadlines, and complains if we want another view for any reason.
+    pub fn check_leader(&mut self, ctx: &mut Ctx, requests: &Requests) {
         self.clocks.next_check = None;
-        self.strain.measure(ctx.now, ctx.delay.on_a_save(ctx.now, &self.committee), self.reported_delay());
+        self.measure_delay(ctx);
         if !ctx.may_vote {
             return self.clocks.forget_requests();
         }
-        self.repeat_view_change(ctx);
-        if !self.can_judge(ctx, stalled) {
+        self.repeat_last_word(ctx);
+        if self.is_changing_view_alone() {
+            self.clocks.view_entered = ctx.now;
             return;
         }
-        if self.should_resign(ctx) {
+        // A change of view that is no leader's fault can wait for a quorum.
+        let has_quorum = ctx.now.since(self.last_heard_a_quorum(ctx.now)) <= SILENCE;
+        if self.should_resign(ctx, has_quorum) {
             ctx.effects.push(Effect::Rare(RareEvent::Resigned));
             self.complain(ctx, self.view.next());
         } else if let Some(reason) = self.reason_to_complain(ctx, requests) {
@@ -286,44 +252,55 @@ impl Pacemaker {
             }
             ctx.effects.push(Effect::Suspect(self.leader(), SUSPECTED_FOR));
             self.complain(ctx, self.next_good_view(ctx));
-        } else if let Some(view) =
-            [self.view_for_strays(ctx), self.home_view(ctx), self.carried_view].into_iter().flatten().min()
+        } else if has_quorum
+            && let Some(view) = [self.view_for_strays(ctx), self.home_view(ctx), self.carried_view]
+                .into_iter()
+                .flatten()
+                .min()
         {
             self.complain(ctx, view);
         }
     }
 
-    /// Rule L7: whether the leader can be judged now. No leader can make progress without a quorum, and a member
-    /// that was stalled cannot tell what the leader did meanwhile. After an interruption, this restarts the timers.
-    fn can_judge(&mut self, ctx: &Ctx, stalled: bool) -> bool {
+    /// Rule L7. No leader can make progress without a quorum, so a quorum's silence is a delay like any other. While
+    /// it lasts, each deadline recedes faster than time passes.
+    fn measure_delay(&mut self, ctx: &Ctx) {
         let now = ctx.now;
-        if self.is_changing_view_alone() {
-            self.clocks.view_entered = now;
-            return false;
-        }
-        let has_quorum = self.has_heard_a_quorum_within(now, SILENCE);
-        self.clocks.is_interrupted |= stalled || !has_quorum;
-        if has_quorum && std::mem::take(&mut self.clocks.is_interrupted) && self.clocks.restarts.is_open(now)
+        self.clocks
+            .silence
+            .note(now, now.since(self.last_heard_a_quorum(now).max(self.clocks.started) + HEARTBEAT));
+        let own = ctx.delay.on_a_save(now, &self.committee);
+        self.clocks.delay = own.max(self.reported_delay(now)).max(self.clocks.silence.lately(now));
+        // Large blocks would queue on our own link as its padding did, so we could do no better than a leader that sends them.
+        let our_link = ctx.context.tcp_feedback.probe(self.others(), self.committee.faults());
+        self.clocks.our_link = our_link;
+        if let Some(link) = our_link
+            && ctx.throughput.effort(now, self.leader(), our_link) >= 1.0
         {
-            self.clocks.restarts.spend(now, 5, 1);
-            self.clocks.restarted_before = self.clocks.restarted;
-            // If everyone was interrupted, the leader has a backlog and cold connections.
-            self.clocks.restarted = self.clocks.restarted.max(now + self.save_time(ctx));
+            self.clocks.delay += link.queueing.min(HEARTBEAT) * 2;
         }
-        let has_no_progress =
-            now.since(self.clocks.last_certified.unwrap_or(self.clocks.view_entered)) > NO_PROGRESS;
-        has_quorum || has_no_progress && self.has_heard_a_quorum_within(now, LONG_SILENCE)
     }
 
-    fn has_heard_a_quorum_within(&self, now: Instant, period: Duration) -> bool {
-        let heard = self.others().filter(|member| self.peers.was_fit_within(now, *member, period));
-        1 + heard.count() >= self.committee.quorum()
+    /// Since this time, we have heard from enough fit members to make a quorum with us.
+    pub fn last_heard_a_quorum(&self, now: Instant) -> Instant {
+        let mut times =
+            Vec::from_iter(self.others().filter_map(|member| self.peers.last_fit(member)).chain([now]));
+        times.sort_unstable();
+        times.into_iter().nth_back(self.committee.quorum() - 1).unwrap_or_default()
     }
 
-    /// Whether we lead a view in which we cannot propose, or are about to stop. A leader that is stopping goes on
-    /// proposing until the view has changed.
-    fn should_resign(&self, ctx: &Ctx) -> bool {
-        self.leader() == self.me && !self.is_changing_view && (!ctx.is_proposing || ctx.is_stopping)
+    /// Whether we lead a view in which we cannot propose, or are about to stop, or know ourselves slow. A leader that can
+    /// goes on proposing until the view has changed.
+    fn should_resign(&self, ctx: &Ctx, has_quorum: bool) -> bool {
+        self.leader() == self.me
+            && !self.is_changing_view
+            && (has_quorum && (!ctx.is_proposing || ctx.is_stopping) || self.is_slow_alone(ctx))
+    }
+
+    /// Rule L6: whether an honest member complains of us, and we lag far more than the others, so that another would do better.
+    fn is_slow_alone(&self, ctx: &Ctx) -> bool {
+        ctx.delay.on_a_save(ctx.now, &self.committee) > MOST_DELAY_TO_FILL + self.reported_delay(ctx.now) * 2
+            && self.complainers(ctx.now).count() > self.committee.faults()
     }
 
     /// The reason to complain about the leader, if there is one.
@@ -337,29 +314,27 @@ impl Pacemaker {
         let missed_duty = self.missed_duty(ctx, requests);
         let is_throttling = self.is_throttling(ctx, requests);
         let is_seconded = self.should_second(ctx.now).then_some(RareEvent::ComplainedWithOthers);
-        missed_duty.or(is_throttling.then_some(RareEvent::ComplainedLowThroughput)).or(is_seconded)
+        let backoff = BACKOFF * (self.clocks.failed_leaders / (self.committee.faults() + 1)) as u32;
+        let fault = missed_duty.or(is_throttling.then_some(RareEvent::ComplainedLowThroughput));
+        fault
+            .filter(|_| backoff.is_zero() || self.deadline(self.clocks.view_entered, backoff) < ctx.now)
+            .or(is_seconded)
     }
 
     /// Rule L4: the deadline of a duty that began at `began`, and takes `cost` on the configured network.
-    ///
-    /// Only the first restart of a duty's timer renews the allowance for strain. If each did, the deadline would always
-    /// lie beyond the next restart, and a strained member that keeps stalling would never complain.
-    fn deadline(&self, ctx: &Ctx, began: Instant, cost: Duration) -> Instant {
-        let Clocks { restarted, restarted_before, .. } = self.clocks;
-        let renewed = if began < restarted_before { restarted_before } else { began.max(restarted) };
-        (renewed + self.strain.allowance()).max(restarted)
-            + cost
-            + self.slack(ctx)
-            + ctx.delay.on_a_save(ctx.now, &self.committee)
+    fn deadline(&self, began: Instant, cost: Duration) -> Instant {
+        began.max(self.clocks.started) + cost + self.allowance()
     }
 
-    fn slack(&self, ctx: &Ctx) -> Duration {
-        let is_overloaded = self.leader_is_busy() || self.peers.says_link_is_full(self.leader());
-        if is_overloaded && ctx.throughput.is_working_hard(ctx.now, self.leader()) {
-            SLACK_UNDER_LOAD
-        } else {
-            SLACK
-        }
+    /// What a deadline allows beyond the network's time. A short delay is a hiccup, which a save meets once. Beyond the spacing
+    /// of heartbeats it is a standing queue, in which a save also waits for the block before its own.
+    fn allowance(&self) -> Duration {
+        SLACK + self.clocks.delay + self.clocks.delay.saturating_sub(HEARTBEAT)
+    }
+
+    /// How long a leader may let requests gather for a block, and still be well within its deadlines.
+    pub fn time_to_gather(&self) -> Duration {
+        self.allowance() / 3
     }
 
     /// Charges the leader's grace for its most overdue duty. Returns the reason to complain if the grace is gone,
@@ -368,11 +343,11 @@ impl Pacemaker {
         let (now, save_time) = (ctx.now, self.save_time(ctx));
         let last_heartbeat =
             if self.leader() == self.me { Some(now) } else { self.peers.last_fit(self.leader()) };
-        let heartbeat = self.deadline(ctx, last_heartbeat.unwrap_or_default(), heartbeat::SPACING * 2);
+        let heartbeat = self.deadline(last_heartbeat.unwrap_or_default(), HEARTBEAT * 2);
         let block = match self.clocks.last_certified {
-            Some(last) => self.deadline(ctx, last, self.clocks.block_interval + save_time),
+            Some(last) => self.deadline(last, self.clocks.block_interval + save_time),
             // A view change adds two one-way delays to the four of a save.
-            None => self.deadline(ctx, self.clocks.view_entered, save_time * 3 / 2),
+            None => self.deadline(self.clocks.view_entered, save_time * 3 / 2),
         };
         let request = self.oldest_deadline(ctx, requests, Class::Guaranteed);
         let duties = [
@@ -395,11 +370,10 @@ impl Pacemaker {
         None
     }
 
-    /// Rule L5: whether the leader has had a backlog for too long without working hard. While we are overloaded
-    /// ourselves, no leader could work hard (rule L10).
+    /// Rule L5: whether the leader has had a backlog for too long without working hard.
     fn is_throttling(&mut self, ctx: &mut Ctx, requests: &Requests) -> bool {
         let now = ctx.now;
-        let is_excused = ctx.throughput.is_working_hard(now, self.leader()) || self.is_overloaded();
+        let is_excused = self.is_working_hard(ctx);
         if is_excused {
             self.clocks.backlog_grace.refill();
             self.excuse_overdue(ctx);
@@ -411,6 +385,13 @@ impl Pacemaker {
         let behind_by = if self.leader_is_busy() { Duration::MAX } else { overdue_by };
         self.clocks.backlog_grace.spend(now, if is_excused { Duration::ZERO } else { behind_by });
         !behind_by.is_zero() && self.clocks.backlog_grace.left().is_zero()
+    }
+
+    /// Rule L5: whether the leader does as much as we could expect of another. That is less as the members' delay grows,
+    /// and nothing once that delay fills its window.
+    pub fn is_working_hard(&self, ctx: &Ctx) -> bool {
+        let owed = 1.0 - self.clocks.delay.div_duration_f64(MOST_DELAY_TO_FILL);
+        ctx.throughput.effort(ctx.now, self.leader(), self.clocks.our_link) >= owed
     }
 
     /// Sends the leader the ids of our waiting best-effort requests again. The leader may have been busy the first
@@ -428,7 +409,7 @@ impl Pacemaker {
     fn excuse_overdue(&mut self, ctx: &mut Ctx) {
         let cost = self.save_time(ctx);
         while let Some(&(forwarded, request)) = self.clocks.best_effort.front()
-            && self.deadline(ctx, forwarded, cost) < ctx.now
+            && self.deadline(forwarded, cost) < ctx.now
         {
             self.clocks.best_effort.pop_front();
             ctx.effects.push(Effect::StopTiming(request));
@@ -446,7 +427,7 @@ impl Pacemaker {
             if let Some(pending) =
                 requests.pool.get(&request).filter(|pending| pending.forwarded == Some(forwarded))
             {
-                let deadline = self.deadline(ctx, forwarded, cost);
+                let deadline = self.deadline(forwarded, cost);
                 if ctx.now <= deadline {
                     return Some(deadline);
                 }
@@ -454,7 +435,7 @@ impl Pacemaker {
                     if class == Class::Guaranteed && ctx.now.since(deadline) >= CENSORED_AFTER {
                         self.clocks.censored = Some((request, ctx.now));
                     }
-                    if take_relay(&mut self.clocks.overdue_relays, ctx.now, self.strain)
+                    if take_relay(&mut self.clocks.overdue_relays, ctx.now, self.clocks.delay)
                         && let Some(request) = self.next_to_relay(ctx, requests.pool, class)
                     {
                         ctx.effects.push(Effect::Relay(request));
@@ -474,7 +455,7 @@ impl Pacemaker {
             Class::BestEffort => &self.clocks.best_effort,
         };
         let cost = self.save_time(ctx);
-        let overdue = timed.partition_point(|(forwarded, _)| self.deadline(ctx, *forwarded, cost) < ctx.now);
+        let overdue = timed.partition_point(|(forwarded, _)| self.deadline(*forwarded, cost) < ctx.now);
         self.clocks.relay_turns.take(ctx.now, pool, timed.range(..overdue))
     }
 
@@ -494,14 +475,12 @@ impl Pacemaker {
     }
 }
 
-fn take_relay(limit: &mut RateLimit<0>, now: Instant, strain: Strain) -> bool {
+/// In a slow ring every leader neglects requests, and relays would only add to the load. So they are further apart by the
+/// members' delay, up to ten times as far.
+fn take_relay(limit: &mut RateLimit<0>, now: Instant, delay: Duration) -> bool {
     let is_open = limit.is_open(now);
     if is_open {
-        limit.spend(
-            now,
-            if strain.is_overloaded() { RELAY_COST_IN_AN_OVERLOAD } else { 1 },
-            RELAYS_PER_SECOND,
-        );
+        limit.spend(now, 1 + (delay * RELAYS_PER_SECOND).as_secs().min(9), RELAYS_PER_SECOND.into());
     }
     is_open
 }

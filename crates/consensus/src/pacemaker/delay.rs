@@ -1,27 +1,60 @@
 //! How much slower this server and the network are than configured, by this server's own measurements. That much
 //! delay is not held against a leader (rule L4). It has two parts:
 //!
-//! - Our own lag: how late our timers and our votes are. A ring can be no faster than its quorum. So when a ring is
-//!   short of cores or disks, some of the members whose complaints are needed will measure that.
+//! - Our own lag: how late our timers and our votes are, and how long our workers and our disk's reads take. A ring can be
+//!   no faster than its quorum. So when a ring is short of cores or disks, some of the members whose complaints are
+//!   needed will measure that.
 //! - The network's delay: how late the echoes of our heartbeats are. Heartbeats queue wherever votes do. We take
 //!   the (f+1)th worst path, so neither the leader's own link nor f liars can raise the figure.
+//!
+//! There is no cap. Whatever an honest member measures, f liars could make the ring wait for that member anyway.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use keel_machine::{Instant, WindowedMax};
+use keel_machine::Instant;
 use keel_proof::{Committee, ServerId};
 use keel_wire::consensus::Echo;
 
-/// The most delay that a leader is allowed, whatever is measured.
-const MOST: Duration = Duration::from_secs(1);
+/// The least time for which a lateness is remembered, which outlasts the saves that it delayed.
+const MEMORY: Duration = Duration::from_millis(400);
 
-/// Lateness is remembered for long enough to outlast the saves that it delayed.
-type Lateness = WindowedMax<400>;
+/// The worst of the recent latenesses of something. A long delay leaves a backlog, so it is remembered up to three times as long.
+#[derive(Clone, Copy, Default)]
+pub(super) struct Lateness {
+    period_ends: Instant,
+    this: Duration,
+    last: Duration,
+}
+
+impl Lateness {
+    pub fn note(&mut self, now: Instant, lateness: Duration) {
+        *self = self.at(now);
+        self.this = self.this.max(lateness);
+    }
+
+    pub fn lately(self, now: Instant) -> Duration {
+        let Self { this, last, .. } = self.at(now);
+        this.max(last)
+    }
+
+    fn at(self, now: Instant) -> Self {
+        let period_ends = self.period_ends + MEMORY + self.this.min(2 * MEMORY);
+        if now < self.period_ends {
+            self
+        } else if now < period_ends {
+            Self { period_ends, this: Duration::ZERO, last: self.this }
+        } else {
+            Self { period_ends: now + MEMORY, ..Self::default() }
+        }
+    }
+}
 
 #[derive(Default)]
 pub(crate) struct MeasuredDelay {
     own: Lateness,
+    /// The part of our own lag that is the disk's.
+    disk: Lateness,
     /// What we measure of the round trip to each other primary.
     paths: BTreeMap<ServerId, Path>,
 }
@@ -37,6 +70,11 @@ impl MeasuredDelay {
     /// Records that one of our timers or votes was this late.
     pub fn lag(&mut self, now: Instant, lateness: Duration) {
         self.own.note(now, lateness);
+    }
+
+    /// Records that a sync is this much later than our timers are.
+    pub fn disk_lag(&mut self, now: Instant, lateness: Duration) {
+        self.disk.note(now, lateness);
     }
 
     /// The clock readings for a heartbeat to this peer: our own, and the peer's last reading plus the time since it
@@ -55,9 +93,9 @@ impl MeasuredDelay {
         }
     }
 
-    /// What our own lag adds to a save.
-    pub fn own_lag_on_a_save(&self, now: Instant) -> Duration {
-        self.own.lately(now) * 2
+    /// Whether our syncs alone delay a save by more than a leader may fill its window for.
+    pub fn disk_is_full(&self, now: Instant) -> bool {
+        self.disk.lately(now) * 2 > super::MOST_DELAY_TO_FILL
     }
 
     /// What the delay may add to a save, which takes two votes and two round trips.
@@ -66,7 +104,7 @@ impl MeasuredDelay {
         let mut paths: Vec<_> = heard.map(|path| path.lateness.lately(now)).collect();
         paths.sort_unstable();
         let network = paths.into_iter().nth_back(committee.faults()).unwrap_or_default();
-        ((self.own.lately(now) + network) * 2).min(MOST)
+        (self.own.lately(now) + network) * 2
     }
 }
 

@@ -46,13 +46,4 @@ impl Grace {
         self.left = self.full;
         self.was_late = false;
     }
-
-    /// Adds grace beyond the full amount. Extra grace is not earned back once it is spent.
-    pub fn add_extra(&mut self, extra: Duration) {
-        self.left += extra;
-    }
-
-    pub fn take_back_extra(&mut self) {
-        self.left = self.left.min(self.full);
-    }
 }

@@ -1,10 +1,10 @@
 //! The liveness rules: when a member complains about its leader, which view it asks for, and when it leaves its
-//! view. `docs/leaders.md` states the policy, as rules L1 to L10.
+//! view. `docs/leaders.md` states the policy, as rules L1 to L9.
 //!
 //! The pacemaker cannot touch the vote state, so nothing here affects safety. It is told of each change of view,
 //! and answers with [`Effect`]s.
 //!
-//! - [`deadline`] says what a leader must do, and by when. It uses the [`delay`] that we measure, our [`strain`],
+//! - [`deadline`] says what a leader must do, and by when. It uses the [`delay`] that we measure,
 //!   the leader's [`grace`], and the leader's [`throughput`].
 //! - [`next_leader`] picks the view to ask for.
 //! - [`view_sync`] counts complaints (rule V1), and keeps the members in one view.
@@ -16,7 +16,6 @@ mod grace;
 mod next_leader;
 mod peers;
 mod relay_turns;
-mod strain;
 mod throughput;
 mod view_sync;
 
@@ -34,13 +33,12 @@ use self::deadline::Clocks;
 pub(crate) use self::deadline::Requests;
 pub(crate) use self::delay::MeasuredDelay;
 pub(crate) use self::peers::Peers;
-use self::strain::Strain;
 pub(crate) use self::throughput::Throughput;
 use self::view_sync::ViewSync;
 use crate::rate::Rate;
 
 /// The least weight of requests that a member may have guaranteed at a time (rule L2): eight saves of 4 KiB.
-const LEAST_GUARANTEED: usize = 96 * 1024;
+pub(crate) const LEAST_GUARANTEED: usize = 96 * 1024;
 
 /// The most measured delay that a leader adds to its expected block time. The members soon forget a delay that they
 /// have measured, so a leader must not rely on much of it.
@@ -57,7 +55,6 @@ pub(crate) struct Pacemaker {
     save_time: OnceCell<Duration>,
     peers: Peers,
     clocks: Clocks,
-    strain: Strain,
     /// The weight a second that this ring has lately certified.
     rate: Rate,
     view_sync: ViewSync,
@@ -98,8 +95,8 @@ pub(crate) enum Effect {
     Complain(View),
     /// Leave the present view for this one (rule V1).
     EnterView(View),
-    /// Send our VIEW-CHANGE again, since the view has still not begun.
-    RepeatViewChange,
+    /// Send our VIEW-CHANGE or our votes again, since the view has still certified nothing.
+    Repeat,
     /// Add this leader to [`Ctx::suspects`] for this long.
     Suspect(ServerId, Duration),
     /// Forward this request to every member, so that they all time the leader with it.
@@ -124,7 +121,6 @@ impl Pacemaker {
             save_time: OnceCell::new(),
             peers: Peers::default(),
             clocks: Clocks::new(now),
-            strain: Strain::default(),
             rate: Rate::default(),
             view_sync: ViewSync::default(),
             deposed: BanList::default(),
@@ -138,7 +134,6 @@ impl Pacemaker {
     pub fn inherit(&mut self, parent: &Self) {
         self.peers = parent.peers.for_child_ring();
         self.deposed = parent.deposed.clone();
-        self.strain = parent.strain;
     }
 
     /// Moves to a new epoch.
@@ -153,7 +148,7 @@ impl Pacemaker {
         self.carried_view = None;
         self.leader_resigned = false;
         self.view_sync.on_epoch();
-        // The epoch may begin under a leader that was deposed. That leader must not get the extra grace that was
+        // The epoch may begin under a leader that was deposed. That leader must not get the backoff that was
         // meant for its successor.
         self.clocks.forget_failures();
     }
@@ -176,12 +171,6 @@ impl Pacemaker {
     /// Called when the member has caught up after its start, and may vote from now on.
     pub fn on_caught_up(&mut self, now: Instant, has_waited: bool) {
         self.clocks.on_caught_up(now, has_waited);
-    }
-
-    /// Whether we lead, and give the lead to the leader of the `next` view of our own will.
-    pub fn gives_up_lead_willingly(&self, ctx: &Ctx, next: View) -> bool {
-        let is_willing = ctx.is_stopping || self.home_view(ctx) == Some(next);
-        self.leader() == self.me && self.committee.leader(next).server != self.me && is_willing
     }
 
     /// Called when the member has left its view for `view`, whatever the cause. Returns whether that deposed the
@@ -225,7 +214,6 @@ impl Pacemaker {
         let is_member = self.committee.member(from).is_ok();
         if is_member || progress.epoch > self.committee.epoch {
             self.peers.hear(ctx.now, from, progress, our_height);
-            self.clocks.on_heartbeat(ctx.now);
         }
         if is_member && progress.epoch == self.committee.epoch {
             self.on_member_entered(ctx, from, progress.view);
@@ -236,11 +224,6 @@ impl Pacemaker {
     /// member.
     pub fn on_sync(&mut self, now: Instant, from: ServerId) {
         self.peers.welcome(now, from);
-    }
-
-    /// Rule L10: whether we ourselves are overloaded, whatever the leader says.
-    pub fn is_overloaded(&self) -> bool {
-        self.strain.is_overloaded()
     }
 
     pub fn leader_is_busy(&self) -> bool {
@@ -257,25 +240,14 @@ impl Pacemaker {
     /// How long the members expect one of our blocks to take if we lead, before any slack. It includes the delay
     /// that they report.
     pub fn expected_block_time(&self, ctx: &Ctx) -> Duration {
-        self.save_time(ctx) + self.reported_delay().min(MOST_DELAY_TO_FILL)
+        self.save_time(ctx) + self.reported_delay(ctx.now).min(MOST_DELAY_TO_FILL)
     }
 
     /// The (f+1)th highest delay that the other members report, which at least one honest member measures.
-    fn reported_delay(&self) -> Duration {
-        let mut delays = Vec::from_iter(self.others().map(|member| self.peers.delay_of(member)));
+    fn reported_delay(&self, now: Instant) -> Duration {
+        let mut delays = Vec::from_iter(self.others().map(|member| self.peers.delay_of(now, member)));
         delays.sort_unstable();
         delays.into_iter().nth_back(self.committee.faults()).unwrap_or_default()
-    }
-
-    /// Like [`Self::expected_block_time`], for the window that limits heavy users. It allows for only half of this
-    /// server's lag.
-    ///
-    /// The heavy users may be causing the lag, and allowing for all of the lag would let it grow. But the lag may have
-    /// another cause. It is the worst of late, so about half of it delays every block, and allowing for none would then
-    /// close the window a little with each block, until the heavy users starved.
-    pub fn expected_block_time_for_heavy_users(&self, ctx: &Ctx) -> Duration {
-        let discount = ctx.delay.own_lag_on_a_save(ctx.now) / 2;
-        self.expected_block_time(ctx).saturating_sub(discount).max(self.save_time(ctx))
     }
 
     pub fn peers(&self) -> &Peers {

@@ -98,12 +98,11 @@ impl Peers {
         self.heard.get(&server).is_some_and(|heard| heard.latest.busy)
     }
 
-    pub fn says_link_is_full(&self, server: ServerId) -> bool {
-        self.heard.get(&server).is_some_and(|heard| heard.latest.link_is_full)
-    }
-
-    pub fn delay_of(&self, server: ServerId) -> Duration {
-        Duration::from_millis(self.heard.get(&server).map_or(0, |heard| heard.latest.delay_ms.into()))
+    /// The delay that the server last reported. A slow server reports seldom, so the report counts for that much longer.
+    pub fn delay_of(&self, now: Instant, server: ServerId) -> Duration {
+        let Some(heard) = self.heard.get(&server) else { return Duration::ZERO };
+        let delay = Duration::from_millis(heard.latest.delay_ms.into());
+        delay * u32::from(now.since(heard.at) <= SILENCE + delay)
     }
 
     /// The epoch before which this server says that it has all the ring's content. An old heartbeat does not count.
@@ -115,10 +114,6 @@ impl Peers {
 
     pub fn last_fit(&self, server: ServerId) -> Option<Instant> {
         self.heard.get(&server)?.fit.map(|(_, last)| last)
-    }
-
-    pub fn was_fit_within(&self, now: Instant, server: ServerId, period: Duration) -> bool {
-        self.last_fit(server).is_some_and(|last| now.since(last) <= period)
     }
 
     /// How long the server has been fit, if it is fit now.

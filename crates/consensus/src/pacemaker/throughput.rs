@@ -2,20 +2,22 @@
 //! busy from a leader that only says so (rule L5).
 //!
 //! A leader is *working hard* if it certifies [`AMPLE_WEIGHT`] a second. On a link too narrow for that, it is
-//! enough that its blocks come to nine tenths of its pacer's [least rate](LEAST_RATE). Only the requests of
+//! enough that its blocks come to [`AMPLE_BYTES`], or to half of what our own link has shown. Only the requests of
 //! users who may write count, since a leader can make up any others.
 
 use std::collections::BTreeMap;
 
 use keel_execution::Executed;
-use keel_machine::Instant;
+use keel_machine::{Instant, LinkProbe};
 use keel_proof::{Block, Entry, Op, Outcome, Request, ServerId};
 
-use crate::pool::pacer::LEAST_RATE;
 use crate::rate::Rate;
 
 /// About 700 saves of 4 KiB, which any server's processors can do in a second.
 const AMPLE_WEIGHT: f64 = 8.0 * 1024.0 * 1024.0;
+
+/// 18 Mbit/s, to all members together.
+const AMPLE_BYTES: f64 = 2_250_000.0;
 
 #[derive(Default)]
 pub(crate) struct Throughput {
@@ -48,9 +50,11 @@ impl Throughput {
         }
     }
 
-    pub fn is_working_hard(&self, now: Instant, leader: ServerId) -> bool {
-        self.leaders.get(&leader).is_some_and(|work| {
-            work.weight.per_second(now) >= AMPLE_WEIGHT || work.bytes.per_second(now) >= LEAST_RATE * 0.9
+    /// The leader's work, as a multiple of hard work.
+    pub fn effort(&self, now: Instant, leader: ServerId, our_link: Option<LinkProbe>) -> f64 {
+        let ample_bytes = our_link.map_or(f64::MAX, |link| link.bytes_per_s as f64 / 2.0).min(AMPLE_BYTES);
+        self.leaders.get(&leader).map_or(0.0, |work| {
+            (work.weight.per_second(now) / AMPLE_WEIGHT).max(work.bytes.per_second(now) / ample_bytes)
         })
     }
 }

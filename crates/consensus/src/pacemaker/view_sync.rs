@@ -23,11 +23,8 @@ use super::{Ctx, Effect, Pacemaker};
 /// How long a complaint counts.
 const COMPLAINT_LIFE: Duration = Duration::from_millis(1500);
 
-/// How often a member repeats its complaint.
-const COMPLAINT_SPACING: Duration = Duration::from_millis(200);
-
-/// A VIEW-CHANGE is sent again this often until the view begins.
-const VIEW_CHANGE_SPACING: Duration = Duration::from_millis(300);
+/// How often a member says again what may have been lost: its complaint, and its last word in a view that has certified nothing.
+const REPEAT_AFTER: Duration = Duration::from_millis(200);
 
 /// A member counts as a stray only after this long. Before that, it may just be the first to enter a view that all
 /// are about to enter.
@@ -48,7 +45,7 @@ pub(super) struct ViewSync {
     complaints: BTreeMap<ServerId, (View, Instant)>,
     /// The highest view that each member says it has entered.
     entered: BTreeMap<ServerId, View>,
-    next_view_change: Instant,
+    next_repeat: Instant,
     /// Since when there have been strays.
     strays_since: Option<Instant>,
     /// The members that have been taken in as strays before. An honest member can stray twice in one bad spell, so
@@ -68,7 +65,7 @@ impl ViewSync {
     pub fn on_entered_view(&mut self, now: Instant, me: ServerId, view: View) {
         self.discontent = (Duration::ZERO, now);
         self.entered.insert(me, view);
-        self.next_view_change = now + VIEW_CHANGE_SPACING;
+        self.next_repeat = now + REPEAT_AFTER;
     }
 
     fn entered(&self, member: ServerId) -> View {
@@ -124,7 +121,7 @@ impl Pacemaker {
     /// Asks for this view, unless we have only just complained.
     pub(super) fn complain(&mut self, ctx: &mut Ctx, view: View) {
         let last = self.view_sync.complaints.get(&self.me);
-        if last.is_none_or(|(asked, at)| *asked <= self.view || ctx.now.since(*at) >= COMPLAINT_SPACING) {
+        if last.is_none_or(|(asked, at)| *asked <= self.view || ctx.now.since(*at) >= REPEAT_AFTER) {
             ctx.effects.push(Effect::Complain(view));
             self.on_complaint(ctx, self.me, view);
         }
@@ -132,6 +129,11 @@ impl Pacemaker {
 
     pub(super) fn is_complaining(&self, now: Instant) -> bool {
         self.view_sync.complaint(now, self.me) > self.view
+    }
+
+    /// The other members that have lately complained of the present leader.
+    pub(super) fn complainers(&self, now: Instant) -> impl Iterator<Item = ServerId> + '_ {
+        self.others().filter(move |member| self.view_sync.complaint(now, *member) > self.view)
     }
 
     pub fn on_starved(&mut self, now: Instant, from: ServerId) {
@@ -142,21 +144,21 @@ impl Pacemaker {
     /// its place by serving just one honest member. A leader that is only a little late for them is not worth a change of
     /// view, so they must also be starved.
     pub(super) fn should_second(&mut self, now: Instant) -> bool {
-        let complaining = self.others().filter(|member| self.view_sync.complaint(now, *member) > self.view);
         let is_starved = |member: &ServerId| {
             self.view_sync.starved.get(member).is_some_and(|at| now.since(*at) <= COMPLAINT_LIFE)
         };
-        let is_honest = complaining.filter(is_starved).count() > self.committee.faults();
+        let is_honest = self.complainers(now).filter(is_starved).count() > self.committee.faults();
         let ViewSync { discontent: (total, as_of), .. } = &mut self.view_sync;
         let passed = now.since(std::mem::replace(as_of, now)).min(COMPLAINT_LIFE);
         *total = if is_honest { *total + passed } else { total.saturating_sub(passed / DISCONTENT_FADES) };
         is_honest && *total >= SECOND_AFTER && self.leader() != self.me
     }
 
-    pub(super) fn repeat_view_change(&mut self, ctx: &mut Ctx) {
-        if self.is_changing_view && self.view_sync.next_view_change <= ctx.now {
-            self.view_sync.next_view_change = ctx.now + VIEW_CHANGE_SPACING;
-            ctx.effects.push(Effect::RepeatViewChange);
+    pub(super) fn repeat_last_word(&mut self, ctx: &mut Ctx) {
+        if (self.is_changing_view || !self.clocks.has_certified()) && self.view_sync.next_repeat <= ctx.now {
+            let delay = ctx.delay.on_a_save(ctx.now, &self.committee).min(COMPLAINT_LIFE);
+            self.view_sync.next_repeat = ctx.now + REPEAT_AFTER + delay;
+            ctx.effects.push(Effect::Repeat);
         }
     }
 

@@ -59,6 +59,8 @@ pub(crate) struct Pbft {
     /// The quorums that have become complete since the last poll, and are not verified yet.
     complete: Vec<(Phase, VoteTarget)>,
     view_changes: ViewChanges,
+    /// The last vote of each phase that we have sent.
+    last_votes: BTreeMap<Phase, Vote>,
 }
 
 /// The part of a member's state that limits which votes it may still cast. It is synced to the vote log before each
@@ -145,6 +147,7 @@ impl Pbft {
             tally: Tally::default(),
             complete: Vec::new(),
             view_changes: ViewChanges::default(),
+            last_votes: BTreeMap::new(),
         }
     }
 
@@ -193,6 +196,7 @@ impl Pbft {
             Claim::Vote(phase, vote_target) => {
                 let vote = Vote { phase, vote_target, batch_signature };
                 ctx.effects.messages.push((Recipient::AllMembers, ToMember::Vote(vote.clone())));
+                self.last_votes.insert(phase, vote.clone());
                 self.on_vote(ctx, self.me, vote);
                 // A sync ends between two polls, and clients may be waiting for this vote alone.
                 if self.complete.last() == Some(&(Phase::Commit, vote_target)) {
@@ -202,6 +206,15 @@ impl Pbft {
             Claim::ViewChange { view, lock } => self.on_view_change_signed(ctx, view, lock, batch_signature),
             claim => unreachable!("{claim:?} is no statement of PBFT's"),
         }
+    }
+
+    /// Sends our last word in this view again, in case it was lost: our VIEW-CHANGE, or our votes once the view has begun.
+    pub fn repeat(&self, ctx: &mut Ctx) {
+        if self.is_changing_view() {
+            return self.send_view_change(ctx);
+        }
+        let votes = self.last_votes.values().filter(|vote| vote.vote_target.position.view == self.view());
+        ctx.effects.messages.extend(votes.map(|vote| (Recipient::AllMembers, ToMember::Vote(vote.clone()))));
     }
 
     fn may_vote(&self, ctx: &Ctx) -> bool {

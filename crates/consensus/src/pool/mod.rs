@@ -32,9 +32,6 @@ const QUEUE: usize = 4096;
 /// With a longer queue, a leader also asks the members for no more requests. A pool that is shorter than this is small.
 const LONG_QUEUE: usize = 256;
 
-/// A sponsor's users are *heavy* while they have this much weight in the pool, queued or in flight.
-const HEAVY: usize = 256 * ENTRY_WEIGHT;
-
 /// A member guarantees at most this many requests of one account at a time (rule L2).
 const GUARANTEED_EACH: usize = 2;
 
@@ -113,8 +110,9 @@ pub(crate) struct Pool {
     guaranteed_by: BTreeMap<ServerId, usize>,
     /// How many requests each member has guaranteed.
     guarantees_by: BTreeMap<ServerId, usize>,
-    /// The request that we last promoted and when, and when we may look for the next.
-    promoted: Option<(RequestKey, Instant)>,
+    /// The promoted requests that may still wait, when we last promoted any, and when we may look for more.
+    promoted: Vec<RequestKey>,
+    last_promotion: Option<Instant>,
     next_promotion: Instant,
     /// When each account and each group last had a request promoted, for as long as the group has any in the pool.
     last_promoted: BTreeMap<Account, Instant>,
@@ -304,7 +302,7 @@ impl Pool {
         }
         self.guaranteed_by.clear();
         self.guarantees_by.clear();
-        self.promoted = None;
+        (self.promoted, self.last_promotion) = Default::default();
         self.guaranteed_to.clear();
         self.queue = GroupFairQueue::default();
         self.urgent.clear();
@@ -319,13 +317,13 @@ impl Pool {
         }
     }
 
-    /// Rule L8: picks a best-effort request that has waited too long, unless the last one is still waiting. Groups take
+    /// Rule L8: picks the best-effort requests that have waited too long, until the promoted ones weigh `room`. Groups take
     /// turns, and so do the accounts in a group, so a leader's accomplices cannot keep the turn to themselves.
-    pub fn promote(&mut self, now: Instant) -> Option<RequestKey> {
-        if now < self.next_promotion
-            || self.promoted.is_some_and(|(last, _)| self.requests.contains_key(&last))
-        {
-            return None;
+    pub fn promote(&mut self, now: Instant, room: usize) -> Vec<RequestKey> {
+        self.promoted.retain(|request| self.requests.contains_key(request));
+        let mut used: usize = self.promoted.iter().map(|request| self.requests[request].weight).sum();
+        if now < self.next_promotion || used >= room {
+            return Vec::new();
         }
         self.next_promotion = now + PROMOTION_SPACING;
         self.last_promoted.retain(|account, _| self.weights.contains_key(&account.group()));
@@ -335,20 +333,30 @@ impl Pool {
                 && pending.account.can_be_guaranteed(pending.weight)
         };
         let last = |account| self.last_promoted.get(&account).copied();
-        let due = self.requests.iter_mut().filter(|(_, pending)| is_due(pending));
-        let (request, pending) =
-            due.min_by_key(|(_, it)| (last(it.account.group()), last(it.account), it.waits_since))?;
-        // The leader may have turned away an earlier copy.
-        pending.is_sent = false;
-        self.last_promoted.extend([(pending.account.group(), now), (pending.account, now)]);
-        self.promoted = Some((*request, now));
-        Some(*request)
+        let mut due = Vec::from_iter(self.requests.iter_mut().filter(|(_, pending)| is_due(pending)));
+        due.sort_by_cached_key(|(_, it)| (last(it.account.group()), last(it.account), it.waits_since));
+        let (mut turns, before) = (GroupFairQueue::default(), self.promoted.len());
+        for (request, pending) in due {
+            let Pending { account, weight, .. } = **pending;
+            turns.push_costing(account.group(), account, (request, pending), weight);
+        }
+        while used < room
+            && let Some((account, (request, pending))) = turns.pop()
+        {
+            // The leader may have turned away an earlier copy.
+            pending.is_sent = false;
+            used += pending.weight;
+            self.last_promoted.extend([(account.group(), now), (account, now)]);
+            self.promoted.push(*request);
+            self.last_promotion = Some(now);
+        }
+        self.promoted[before..].to_vec()
     }
 
     /// Whether we have lately had to promote a request, or still wait for one that we promoted.
     pub fn is_starved(&self, now: Instant) -> bool {
-        self.promoted
-            .is_some_and(|(last, at)| now.since(at) < PROMOTE_AFTER || self.requests.contains_key(&last))
+        self.last_promotion.is_some_and(|at| now.since(at) < PROMOTE_AFTER)
+            || self.promoted.iter().any(|request| self.requests.contains_key(request))
     }
 
     /// Lets a best-effort request be forwarded again. The leader may have turned it away, so its content may be
@@ -405,13 +413,10 @@ impl Pool {
         self.queue.push_costing(pending.account.group(), pending.account, request, pending.weight);
     }
 
-    /// The next request to propose: a guaranteed request first, and otherwise the next in the fair queue. Heavy
-    /// users are skipped unless `with_heavy` is set.
-    pub fn dequeue(&mut self, with_heavy: bool) -> Option<RequestKey> {
-        let is_eligible =
-            |group: &Account| with_heavy || self.weights.get(group).is_none_or(|weight| *weight < HEAVY);
+    /// The next request to propose: a guaranteed request first, and otherwise the next in the fair queue.
+    pub fn dequeue(&mut self) -> Option<RequestKey> {
         loop {
-            let in_turn = || self.queue.pop_from(is_eligible).map(|(_, request)| request);
+            let in_turn = || self.queue.pop().map(|(_, request)| request);
             let request = self.urgent.pop_front().or_else(in_turn)?;
             if self.requests.get_mut(&request).is_some_and(|pending| std::mem::take(&mut pending.is_queued)) {
                 return Some(request);
@@ -425,14 +430,6 @@ impl Pool {
 
     pub fn any_queued(&self) -> bool {
         !self.queue.is_empty()
-    }
-
-    pub fn any_light_queued(&self) -> bool {
-        self.queue.iter().any(|(group, _)| !self.is_heavy(group))
-    }
-
-    pub fn is_heavy(&self, account: &Account) -> bool {
-        self.weight_of_group(account) >= HEAVY
     }
 
     fn weight_of_group(&self, account: &Account) -> usize {
@@ -513,7 +510,7 @@ mod tests {
         let (mut pool, mut delete) = (Pool::default(), update(Op::Delete { condition: Condition::Always }));
         (1..10_000).for_each(|guest| _ = submit(&mut pool, &mut delete, user(guest, 1)));
         let request = submit(&mut pool, &mut delete, user(0, 2)).unwrap();
-        assert!((0..2).any(|_| pool.dequeue(true) == Some(request)));
+        assert!((0..2).any(|_| pool.dequeue() == Some(request)));
     }
 
     #[test]
@@ -521,7 +518,7 @@ mod tests {
         let (mut pool, mut delete) = (Pool::default(), update(Op::Delete { condition: Condition::Always }));
         while submit(&mut pool, &mut delete, user(1, 1)).is_some() {}
         let request = submit(&mut pool, &mut delete, user(0, 1)).unwrap();
-        assert!((0..2).any(|_| pool.dequeue(true) == Some(request)));
+        assert!((0..2).any(|_| pool.dequeue() == Some(request)));
     }
 
     #[test]
@@ -569,21 +566,10 @@ mod tests {
                 pool.mark_forwarded(now, &request);
                 request
             }));
-        assert_eq!(pool.promote(now), None);
-        assert_eq!(pool.promote(now + PROMOTE_AFTER), Some(requests[0]));
-        assert_eq!(pool.promote(now + PROMOTE_AFTER * 2), None);
+        assert_eq!(pool.promote(now, 1), []);
+        assert_eq!(pool.promote(now + PROMOTE_AFTER, 1), [requests[0]]);
+        assert_eq!(pool.promote(now + PROMOTE_AFTER * 2, 1), []);
         pool.remove(&requests[0]);
-        assert_eq!(pool.promote(now + PROMOTE_AFTER * 2), Some(requests[99]));
-    }
-
-    #[test]
-    fn a_light_user_goes_on_while_heavy_users_wait() {
-        let (mut pool, mut delete) = (Pool::default(), update(Op::Delete { condition: Condition::Always }));
-        (1..300).for_each(|guest| _ = submit(&mut pool, &mut delete, user(guest, 1)));
-        (1..290).for_each(|_| _ = pool.dequeue(true));
-        assert!(!pool.any_light_queued());
-        let request = submit(&mut pool, &mut delete, user(0, 2));
-        assert_eq!([pool.dequeue(false), pool.dequeue(false)], [request, None]);
-        assert!(pool.dequeue(true).is_some());
+        assert_eq!(pool.promote(now + PROMOTE_AFTER * 2, 1), [requests[99]]);
     }
 }

@@ -15,9 +15,9 @@ use keel_machine::{Instant, LinkProbe};
 
 use crate::rate::Rate;
 
-/// In bytes a second, to all members together: 100 Mbit/s and 20 Mbit/s.
+/// In bytes a second, to all members together: 100 Mbit/s and 2 Mbit/s.
 const FIRST_RATE: f64 = 12_500_000.0;
-pub(crate) const LEAST_RATE: f64 = 2_500_000.0;
+const LEAST_RATE: f64 = 250_000.0;
 
 /// A longer queueing delay than this means that the link is full.
 const FULL_AT: Duration = Duration::from_millis(15);
@@ -166,9 +166,10 @@ impl Pacer {
     fn end_period(&mut self, now: Instant, delivered_bytes: u64) {
         let ended =
             std::mem::replace(&mut self.current, Period { began: now, delivered_bytes, ..Period::default() });
-        self.recent.push_back(ended);
+        // On a narrow link one block can take longer than the whole span.
         self.recent.retain(|period| now.since(period.began) <= SPAN);
-        let Some(oldest) = self.recent.front() else { return };
+        self.recent.push_back(ended);
+        let oldest = self.recent[0];
         let seconds = now.since(oldest.began).max(SPAN * 2 / 3).as_secs_f64();
         let proposed = self.recent.iter().map(|period| period.proposed_bytes).sum::<f64>() / seconds;
         let delivered = (delivered_bytes - oldest.delivered_bytes) as f64 / seconds;

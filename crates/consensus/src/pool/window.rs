@@ -1,10 +1,12 @@
-//! The window: how much weight a leader may have in flight. It follows the time that blocks take, as in FAST TCP.
+//! The window: how much weight a leader may have in flight, and in how many blocks (rule L3).
 //!
-//! The [pacer](super::pacer) keeps the leader within the capacity of its link, and the window keeps it within that
-//! of the members' processors and disks. Any more would only queue inside the members, where every user and every
-//! vote waits alike, and would make the leader look slow. So the leader aims for blocks to take a *target* time,
-//! which is within its members' deadline. An overload then queues in the pool, where users have fair shares, and
-//! beyond that at the clients.
+//! Weight that the members cannot take at once would only queue inside them, where every user waits alike. So the leader
+//! aims for blocks to take a *target* time, as in FAST TCP. An overload then queues in the pool, where users have fair
+//! shares, and beyond that at the clients.
+//!
+//! A link or a disk pays by the byte, so the window closes for one that is full. A processor pays mostly by the block, and
+//! a small window would only leave it less to show for the same work. So for any other delay the window stays open for
+//! [`AMPLE`], and the blocks get fewer.
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -16,8 +18,14 @@ use keel_proof::Height;
 const LEAST: usize = 128 * 1024;
 const MOST: usize = 128 * 1024 * 1024;
 
-/// The least size at the start of a view or an epoch: room for a burst of 250 saves of 4 KiB.
-const FIRST: usize = 3 * 1024 * 1024;
+/// The least size while no link or disk is full: 250 saves of 4 KiB, which cost far more than their few blocks do.
+pub(crate) const AMPLE: usize = 3 * 1024 * 1024;
+
+/// A full window holds at least this many blocks, so that it frees evenly, and a light user waits little.
+const LEAST_BLOCKS: usize = 4;
+
+/// About this many blocks are in flight beyond those that are on time, however late they are.
+const LATE_BLOCKS: u32 = 3;
 
 /// The queueing that the window aims for. It leaves most of the members' slack for mistakes.
 const QUEUEING: Duration = Duration::from_millis(30);
@@ -33,7 +41,6 @@ pub(crate) struct Window {
     /// How long a block takes when none of our own work is queued ahead of it. If that is more than the members
     /// allow, a smaller window would not help.
     quickest: Option<Duration>,
-    last_took: Duration,
 }
 
 struct InFlight {
@@ -51,8 +58,8 @@ impl Window {
     /// carry that load, and as much again has waited for the view or the epoch to begin.
     pub fn for_load(weight_per_second: f64, expected: Duration) -> Self {
         let in_flight = weight_per_second * (expected + QUEUEING).as_secs_f64();
-        let size = ((in_flight * GROWTH) as usize).clamp(FIRST, MOST);
-        Self { size, blocks: VecDeque::new(), weight: 0, quickest: None, last_took: Duration::ZERO }
+        let size = ((in_flight * GROWTH) as usize).clamp(AMPLE, MOST);
+        Self { size, blocks: VecDeque::new(), weight: 0, quickest: None }
     }
 
     pub fn on_proposed(&mut self, now: Instant, height: Height, weight: usize) {
@@ -67,18 +74,18 @@ impl Window {
     }
 
     /// Adjusts the size for the blocks up to this height. `expected` is the time that the members allow a block,
-    /// before any slack.
-    pub fn on_certified(&mut self, now: Instant, height: Height, expected: Duration) {
+    /// before any slack. `is_full` says whether our link or our disk is.
+    pub fn on_certified(&mut self, now: Instant, height: Height, expected: Duration, is_full: bool) {
+        let least = if is_full { LEAST } else { AMPLE.min(self.size + self.size / 8) };
         while let Some(block) = self.blocks.pop_front_if(|block| block.height <= height) {
             self.weight -= block.weight;
             let took = now.since(block.proposed);
-            self.last_took = took;
             self.learn_quickest(took, expected);
             // Each block moves the size by its share of the load, so the blocks of one round trip move it all the
             // way.
             let (size, wanted) = (self.size as f64, self.wanted_size(&block, took, expected) as f64);
             let share = block.weight as f64 / block.load.max(1) as f64;
-            self.size = ((size + (wanted - size) * share) as usize).clamp(LEAST, MOST);
+            self.size = ((size + (wanted - size) * share) as usize).clamp(least, MOST);
         }
     }
 
@@ -105,14 +112,18 @@ impl Window {
         self.quickest = Some(took.min(self.quickest.unwrap_or(expected) + rise));
     }
 
-    /// The weight that the next block may have. Small blocks free the window evenly, so a light user waits little.
+    /// The weight that the next block may have.
     pub fn room(&self) -> usize {
-        self.size.saturating_sub(self.weight).min(self.size / 8)
+        self.size.saturating_sub(self.weight).min(self.size / LEAST_BLOCKS)
     }
 
-    /// How long the newest certified block took.
-    pub fn last_took(&self) -> Duration {
-        self.last_took
+    /// The time from the newest block to the next, unless the oldest is certified first. It is a part of the time by which
+    /// the oldest is late, so it grows with any delay, and ends with it.
+    pub fn spacing(&self, on_time: Duration) -> Duration {
+        let Some((oldest, newest)) = self.blocks.front().zip(self.blocks.back()) else {
+            return Duration::ZERO;
+        };
+        newest.proposed.since(oldest.proposed + on_time) / (LATE_BLOCKS - 1)
     }
 
     pub fn blocks(&self) -> usize {
@@ -145,7 +156,7 @@ mod tests {
         let (mut carried, mut longest) = (0, Duration::ZERO);
         for now in (0..20_000).map(|ms| Instant(Duration::from_millis(ms))) {
             while let Some((_, height, proposed)) = arrivals.pop_front_if(|(due, ..)| *due <= now) {
-                window.on_certified(now, height, expected);
+                window.on_certified(now, height, expected, true);
                 if now.0.as_secs() >= 10 {
                     (carried, longest) = (carried + BLOCK, longest.max(now.since(proposed)));
                 }
@@ -167,6 +178,20 @@ mod tests {
             assert!(carried > per_second * 9 / 10, "{carried} of {per_second}");
             assert!(longest < BASE + QUEUEING * 2, "{longest:?} at {per_second}");
         }
+    }
+
+    #[test]
+    fn late_blocks_close_the_window_only_if_a_link_or_a_disk_is_full() {
+        let sizes = [false, true].map(|is_full| {
+            let (mut window, mut now) = (Window::for_load(0.0, BASE), Instant::default());
+            for height in (1..10).map(Height) {
+                window.on_proposed(now, height, window.size);
+                now = now + 10 * BASE;
+                window.on_certified(now, height, BASE, is_full);
+            }
+            window.size
+        });
+        assert_eq!(sizes, [AMPLE, LEAST]);
     }
 
     #[test]

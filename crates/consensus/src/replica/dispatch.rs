@@ -195,7 +195,7 @@ impl Replica {
         self.release_held(ctx);
         self.announce_neglected(ctx);
         if self.pacemaker.next_check().is_some_and(|due| due <= ctx.instant()) {
-            self.check_leader(ctx, false);
+            self.check_leader(ctx);
         }
     }
 
@@ -222,8 +222,8 @@ impl Replica {
                 || self.restart.is_done() && !self.pbft.is_changing_view() && !self.lacks_a_block())
     }
 
-    /// Runs the periodic work. `stalled` says that this server itself has just been unable to run.
-    pub fn tick(&mut self, ctx: &mut Ctx, stalled: bool) {
+    /// Runs the periodic work.
+    pub fn tick(&mut self, ctx: &mut Ctx) {
         self.tick_restart(ctx);
         self.tick_membership(ctx);
         self.tick_catch_up(ctx);
@@ -234,11 +234,12 @@ impl Replica {
             self.tick_upgrade(ctx);
         }
         self.agree(ctx, |pbft, ctx| pbft.continue_view_change(ctx));
-        self.check_leader(ctx, stalled);
+        self.check_leader(ctx);
     }
 
     pub fn on_computed(&mut self, ctx: &mut Ctx, output: Output) {
         let job = self.job.take().expect("only a running job has an output");
+        ctx.delay.lag(ctx.now.instant, job.lag(ctx.now.instant));
         match output {
             Output::Checked(blocks) if job.is_on_replaced_state => {
                 blocks.into_iter().for_each(|block| self.put_back(block));

@@ -61,9 +61,7 @@ impl Replica {
     }
 
     fn on_entered_view(&mut self, ctx: &mut Ctx, view: View) {
-        if self.pacemaker.gives_up_lead_willingly(&self.pacemaker_ctx(ctx), view) {
-            self.send_ahead(ctx);
-        }
+        self.send_ahead(ctx);
         if self.pacemaker.on_entered_view(&self.pacemaker_ctx(ctx), view) {
             ctx.rare(self.ring(), RareEvent::DeposedLeader);
         }

@@ -16,7 +16,8 @@ use keel_wire::consensus::{ToMember, Update};
 
 use super::Replica;
 use crate::ctx::Ctx;
-use crate::pool::{Account, Class};
+use crate::pacemaker::LEAST_GUARANTEED;
+use crate::pool::{Account, Class, Pending};
 
 /// A witness waits for as long as a request takes to come by way of the leader, and this much more for the leader's
 /// next block.
@@ -89,8 +90,8 @@ impl Replica {
             self.time_proposed(ctx, request);
             return false;
         }
-        let (account, class) =
-            (pending.account, self.class_to_forward(ctx, &pending.account, pending.weight));
+        let class = self.class_to_forward(ctx, &pending.account, pending.weight);
+        let is_owed_room = self.is_owed_room(pending);
         match class {
             Class::Guaranteed => {
                 self.pool.guarantee(request, self.me);
@@ -99,20 +100,30 @@ impl Replica {
             Class::BestEffort => self.pool.unannounced.push(request),
         }
         self.pool.mark_forwarded(ctx.instant(), &request);
-        // A leader need not find room for a stranger's best-effort request, so that is not timed.
-        if class == Class::Guaranteed || account != Account::Strangers {
+        if class == Class::Guaranteed || is_owed_room {
             self.pacemaker.on_forwarded(ctx.instant(), request, class);
         }
         true
     }
 
-    /// Rule L8: guarantees one request beyond our share, which has waited too long. Otherwise a leader that keeps our
-    /// share full, and works hard for an accomplice, could hold it back for ever.
+    /// Whether a leader must find room for this request even if it is not guaranteed. It need not for a stranger's, nor for that
+    /// of a member who may not write, which could otherwise fill its small account at the leader and show us other requests.
+    fn is_owed_room(&self, pending: &Pending) -> bool {
+        let Request { author, key, .. } = &pending.update.entry.signed.request;
+        let is_member = self.pbft.committee().members.iter().any(|member| member.identity == *author);
+        pending.account != Account::Strangers
+            && (!is_member || self.blocks.last().state.is_writer(key.project, author) == Ok(true))
+    }
+
+    /// Rule L8: guarantees requests that have waited too long, with half as much again as our share. Otherwise a leader that
+    /// keeps our share full, and works hard for an accomplice, could hold them back for ever. The harder it works, the more
+    /// of them it owes.
     pub(super) fn promote_starved(&mut self, ctx: &mut Ctx) {
-        if self.pbft.leader() != self.me
-            && let Some(request) = self.pool.promote(ctx.instant())
-        {
-            self.promote(ctx, request);
+        if self.pbft.leader() != self.me && !self.pool.is_empty() {
+            let share = self.pacemaker.guaranteed_share(&self.pacemaker_ctx(ctx));
+            for request in self.pool.promote(ctx.instant(), 1 + (share - LEAST_GUARANTEED) / 2) {
+                self.promote(ctx, request);
+            }
         }
     }
 
@@ -212,15 +223,19 @@ impl Replica {
         }
     }
 
-    /// Sends our pool to the next leader, when we resign or give way to the home member. That leader can then put
-    /// these requests in its first block, a round trip sooner. They are forwarded again when the view begins, so a
-    /// long queue is left until then.
+    /// Sends our oldest requests to the leader of the view that we enter, who can then put them in its first block, a round
+    /// trip or two sooner. Its link must bear them, so they weigh no more than the ring has lately certified in a second. All
+    /// are forwarded again when the view begins.
     pub(super) fn send_ahead(&self, ctx: &mut Ctx) {
-        if !self.pool.has_a_long_queue() {
-            for pending in self.pool.keys().iter().filter_map(|request| self.pool.get(request)) {
-                let forward = ToMember::Forward { update: pending.update.clone(), guaranteed: false };
-                self.send(ctx, self.pbft.leader(), forward);
-            }
+        if self.pbft.leader() == self.me || self.pacemaker.leader_is_busy() || self.is_busy(ctx.instant()) {
+            return;
+        }
+        let mut room = self.certified_weight.per_second(ctx.instant()) as usize + LEAST_GUARANTEED;
+        for pending in self.pool.keys().iter().filter_map(|request| self.pool.get(request)) {
+            let Some(left) = room.checked_sub(pending.weight) else { return };
+            room = left;
+            let forward = ToMember::Forward { update: pending.update.clone(), guaranteed: false };
+            self.send(ctx, self.pbft.leader(), forward);
         }
     }
 

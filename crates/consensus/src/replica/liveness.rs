@@ -25,12 +25,11 @@ impl Replica {
         self.with_pacemaker(ctx, |pacemaker, ctx| pacemaker.on_heartbeat(ctx, from, progress, height));
     }
 
-    /// Has the pacemaker check the leader against its deadlines. `stalled` says that this server itself has just
-    /// been unable to run.
-    pub(super) fn check_leader(&mut self, ctx: &mut Ctx, stalled: bool) {
+    /// Has the pacemaker check the leader against its deadlines.
+    pub(super) fn check_leader(&mut self, ctx: &mut Ctx) {
         let mut pacemaker_ctx = self.pacemaker_ctx(ctx);
         let requests = Requests { pool: &self.pool, rules: self.rules(ctx), time: ctx.now.time };
-        self.pacemaker.check_leader(&mut pacemaker_ctx, &requests, stalled);
+        self.pacemaker.check_leader(&mut pacemaker_ctx, &requests);
         let effects = pacemaker_ctx.effects;
         self.apply_pacemaker_effects(ctx, effects);
     }
@@ -54,7 +53,7 @@ impl Replica {
                     self.agree(ctx, |pbft, ctx| pbft.enter_view(ctx, view));
                 }
                 Effect::EnterView(_) => {}
-                Effect::RepeatViewChange => self.agree(ctx, |pbft, ctx| pbft.send_view_change(ctx)),
+                Effect::Repeat => self.agree(ctx, |pbft, ctx| pbft.repeat(ctx)),
                 Effect::Suspect(leader, term) => ctx.suspects.ban(ctx.now.instant, leader, term),
                 Effect::Relay(request) => self.relay(ctx, request),
                 Effect::Forget(request) => self.pool.remove(&request),

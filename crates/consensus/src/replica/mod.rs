@@ -142,8 +142,12 @@ impl Replica {
             certified: self.blocks.height(),
             fit: self.may_vote(ctx) && !self.catch_up.is_copying() && !self.membership.stopping,
             busy: self.is_busy(ctx.instant()),
-            link_is_full: ctx.pacer.limit(ctx.instant()).is_some(),
-            delay_ms: ctx.delay.on_a_save(ctx.instant(), self.pbft.committee()).as_millis() as u16,
+            delay_ms: ctx
+                .delay
+                .on_a_save(ctx.instant(), self.pbft.committee())
+                .as_millis()
+                .try_into()
+                .unwrap_or(u16::MAX),
             has_content_before: self.membership.inventory.and_then(|found| found.has_content_before()),
         }
     }

@@ -3,19 +3,32 @@
 //! So rings execute in parallel, and votes do not wait for execution. A replica has one job at a time. Anything may
 //! happen while the job runs, so `execute` and `propose` check again that its output still applies.
 
-use keel_machine::{Action, Job};
+use std::time::Duration;
+
+use keel_machine::{Action, Instant, Job};
 use keel_proof::Hash;
 
 use super::Replica;
 use super::execute::Checked;
 use super::propose::Drafted;
 use crate::ctx::Ctx;
+use crate::pool::window::AMPLE;
 
 /// The replica's job that is under way.
 pub(super) struct RunningJob {
     /// The blocks that the job executes, which are neither orphans nor held meanwhile.
     blocks: Vec<Hash>,
     pub is_on_replaced_state: bool,
+    began: Instant,
+    weight: usize,
+}
+
+impl RunningJob {
+    /// How long the job has taken, with its wait for a worker (rule L4). A leader chooses what its blocks weigh, so only
+    /// the time for the weight of a least window counts.
+    pub fn lag(&self, now: Instant) -> Duration {
+        now.since(self.began).mul_f64(AMPLE as f64 / self.weight.max(AMPLE) as f64)
+    }
 }
 
 pub(crate) enum Output {
@@ -37,7 +50,7 @@ impl Replica {
         if weight < ctx.offload_weight {
             return Some(work());
         }
-        self.job = Some(RunningJob { blocks, is_on_replaced_state: false });
+        self.job = Some(RunningJob { blocks, is_on_replaced_state: false, began: ctx.instant(), weight });
         let ring = self.ring();
         ctx.out.push(Action::Compute(Job::new(ring, move || (ring, as_output(work())))));
         None

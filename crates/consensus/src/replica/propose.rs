@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use keel_execution::{Draft, ENTRY_WEIGHT, Error, Executed};
 use keel_machine::{IDLE_BLOCK_INTERVAL, Instant, idle_block_interval};
-use keel_proof::limits::{BATCH_BYTES, INLINE_BYTES};
+use keel_proof::limits::BATCH_BYTES;
 use keel_proof::map::MissingNode;
 use keel_proof::{Epoch, RequestKey, Time, View};
 use keel_wire::consensus::{FullBlock, ToMember, Update};
@@ -18,10 +18,6 @@ use crate::blocks::BlockId;
 use crate::ctx::Ctx;
 use crate::pbft::PIPELINE_DEPTH;
 use crate::pool::pacer::Feedback;
-
-/// How often the leader proposes an empty block while earlier blocks are late. A later block's certificate makes up
-/// for any votes that were lost (rule C3).
-const LATE_SPACING: Duration = Duration::from_millis(100);
 
 /// This many blocks past the last certificate, a leader proposes only one block in its view, and waits for that
 /// block's certificate. Members keep every prepared block in memory (rule H4), and a ring that prepares and never
@@ -36,11 +32,6 @@ const BLOCK_BYTES: usize = BATCH_BYTES / 8 * 7;
 /// This many requests cost far more than their block does, so waiting for more would save nothing.
 const LARGE_BLOCK: usize = 128;
 
-/// However little room a window has, a block may take this much. So a window that closes makes blocks fewer, and not
-/// smaller, which is what busy processors need. A link or a disk must bear as many bytes from one save anyway.
-const LEAST_ROOM: usize = 48 * ENTRY_WEIGHT;
-const LEAST_ROOM_BYTES: usize = INLINE_BYTES as usize;
-
 /// A queue that has not drained for this long is more than a burst.
 const STANDING_BACKLOG: Duration = Duration::from_millis(50);
 
@@ -51,8 +42,6 @@ const BUSY_FOR: Duration = Duration::from_millis(300);
 #[derive(Clone, Copy, Default)]
 struct Weights {
     all: usize,
-    /// The part that belongs to *heavy* users, whose sponsor has a large backlog. They have a window of their own.
-    heavy: usize,
     /// The bytes that the requests take on the wire to one member.
     bytes: usize,
 }
@@ -93,20 +82,19 @@ impl Replica {
         if parent.height.0 > self.blocks.height().0 + MOST_UNCERTIFIED {
             return None;
         }
-        let any_ready =
-            self.pool.any_queued() && proposer.heavy_window.room() > 0 || self.pool.any_light_queued();
-        if any_ready && proposer.window.room() > 0 || self.pool.any_urgent() {
-            let is_large = self.pool.queued() >= LARGE_BLOCK;
-            return Some(if is_large {
-                proposer.next_block
-            } else {
-                proposer.next_block.max(proposer.next_small_block)
-            });
+        if self.pool.any_queued() && proposer.window.room() > 0 || self.pool.any_urgent() {
+            if self.pool.queued() >= LARGE_BLOCK || proposer.backlog_since.is_some() {
+                return Some(proposer.next_block);
+            }
+            return Some(
+                proposer.next_block.max(proposer.next_small_block).max(last + proposer.late_spacing()),
+            );
         }
+        // While blocks are late, empty ones follow them. A later certificate makes up for any votes that were lost (rule C3).
         let late = proposer
             .window
             .late_from(proposer.expected, proposer.last_needed)
-            .map(|late| late.max(last + LATE_SPACING));
+            .map(|late| late.max(last + proposer.configured.max(proposer.late_spacing() * 2)));
         Some(late.map_or(proposer.next_idle_block, |late| late.min(proposer.next_idle_block)))
     }
 
@@ -119,10 +107,10 @@ impl Replica {
         }
     }
 
-    /// Starts the next block if it is due, and notes whether we are overloaded.
+    /// Starts the next block if it is due, and notes whether we have a backlog.
     pub(super) fn propose(&mut self, ctx: &mut Ctx) {
         self.draft_if_due(ctx);
-        if self.is_overloaded(ctx)
+        if self.has_a_backlog(ctx)
             && let Some(proposer) = &mut self.proposer
         {
             proposer.busy_until = ctx.instant() + BUSY_FOR;
@@ -142,11 +130,12 @@ impl Replica {
     /// Whether to say that we are busy (rule L3). A queue that waits only for the pacer counts only once we are
     /// working hard. Members depose a leader that says it is busy without hard work, and on a narrow link a client
     /// could cause a standing queue with a few saves now and then.
-    fn is_overloaded(&self, ctx: &Ctx) -> bool {
+    fn has_a_backlog(&self, ctx: &Ctx) -> bool {
         let Some(proposer) = self.proposer.as_ref().filter(|_| self.pool.any_queued()) else { return false };
         let now = ctx.instant();
         let queue_stands = proposer.backlog_since.is_some_and(|since| now.since(since) > STANDING_BACKLOG);
-        proposer.window.room() == 0 || queue_stands && ctx.throughput.is_working_hard(now, self.me)
+        proposer.window.room() == 0
+            || queue_stands && self.pacemaker.is_working_hard(&self.pacemaker_ctx(ctx))
     }
 
     /// Takes requests from the queue, and starts to execute them as the next block.
@@ -158,7 +147,6 @@ impl Replica {
         let bytes = BLOCK_BYTES.min(ctx.pacer.block_bytes(spacing) / followers);
         let (updates, weight) = self.take_updates(Weights {
             all: proposer.window.room(),
-            heavy: proposer.heavy_window.room(),
             bytes: if *ctx.waits_for_checkpoint { 0 } else { bytes },
         });
         let (now, is_full) = (ctx.instant(), self.pool.any_queued());
@@ -172,7 +160,10 @@ impl Replica {
             }
             proposer.last_proposal = Some(now);
             proposer.next_block = now + proposer.least_spacing();
-            proposer.next_small_block = if is_full { now } else { now + spacing };
+            proposer.next_small_block = now + spacing;
+            // If our link makes the blocks late, larger ones would only overflow it.
+            proposer.most_late_spacing =
+                self.pacemaker.time_to_gather() * u32::from(ctx.pacer.limit(now).is_none());
             proposer.next_idle_block = now + until_idle_block(time, interval);
             proposer.backlog_since = is_full.then(|| proposer.backlog_since.unwrap_or(now));
         }
@@ -192,20 +183,14 @@ impl Replica {
     /// of them.
     fn take_updates(&mut self, room: Weights) -> (Vec<(RequestKey, Update)>, Weights) {
         let (mut updates, mut weight) = (Vec::new(), Weights::default());
-        let fits = |taken, room, so_far: Weights| {
-            taken < room || room > 0 && so_far.all < LEAST_ROOM && so_far.bytes < LEAST_ROOM_BYTES
-        };
         while weight.all < BLOCK_WEIGHT
             && weight.bytes < room.bytes
-            && (fits(weight.all, room.all, weight) || self.pool.any_urgent())
-            && let Some(request) = self.pool.dequeue(fits(weight.heavy, room.heavy, weight))
+            && (weight.all < room.all || self.pool.any_urgent())
+            && let Some(request) = self.pool.dequeue()
         {
             let pending = self.pool.get(&request).expect("only a pooled request is dequeued");
             weight.all += pending.weight;
             weight.bytes += pending.wire_bytes;
-            if self.pool.is_heavy(&pending.account) {
-                weight.heavy += pending.weight;
-            }
             updates.push((request, pending.update.clone()));
         }
         (updates, weight)
@@ -233,7 +218,6 @@ impl Replica {
             proposer.tip = tip;
             proposer.next_block = proposer.next_block.max(paced);
             proposer.window.on_proposed(ctx.instant(), tip.height, drafted.weight.all);
-            proposer.heavy_window.on_proposed(ctx.instant(), tip.height, drafted.weight.heavy);
         }
         self.pbft.note_proposal(tip);
         self.hold(ctx, tip.hash, full_block, executed, false);

@@ -13,10 +13,6 @@ use crate::pool::window::Window;
 /// A ring has at most about this many blocks in flight on the configured network, however fast its processors are.
 const BLOCKS_IN_FLIGHT: u32 = 64;
 
-/// Late blocks are spaced by this part of their lateness, so the spacing adds little to a wait that is long already.
-const PART_OF_LATENESS: u32 = 4;
-const MOST_SPACING: Duration = Duration::from_millis(125);
-
 /// The leader's state in one view.
 pub(super) struct Proposer {
     /// The last block that we proposed, or the view's base.
@@ -32,9 +28,8 @@ pub(super) struct Proposer {
     /// blocks up to here calls for an extra empty block. Otherwise a slow ring would never fall idle.
     pub last_needed: Height,
     pub window: Window,
-    /// A second window, in which the requests of [heavy](crate::pool::Pool::is_heavy) users need room as well. It
-    /// closes first when processors are short, and so leaves `window` open for everyone else.
-    pub heavy_window: Window,
+    /// The most that a block waits because earlier ones are late.
+    pub most_late_spacing: Duration,
     /// The time that the members allow a block, before any slack.
     pub expected: Duration,
     /// What a block takes on the configured network.
@@ -50,20 +45,22 @@ impl Proposer {
         self.configured / BLOCKS_IN_FLIGHT
     }
 
-    /// The time from a block that empties the queue to the next small one (rule L3). A block costs the members much the same
-    /// whatever it holds. So blocks get larger and fewer as our own loop fills, and as the members fall behind. If our
-    /// link makes the blocks late, larger ones would only overflow it.
+    /// The time from a block that empties the queue to the next small one, while blocks are on time (rule L3). A block costs
+    /// much the same whatever it holds, so blocks get larger and fewer as our own loop fills.
     pub fn spacing(&self, ctx: &Ctx) -> Duration {
-        let link_is_free = ctx.pacer.limit(ctx.instant()).is_none();
-        let lateness = self.window.last_took().saturating_sub(self.configured) * u32::from(link_is_free);
-        self.least_spacing().max(ctx.tick.block_spacing()).max(lateness / PART_OF_LATENESS).min(MOST_SPACING)
+        self.least_spacing().max(ctx.tick.block_spacing())
+    }
+
+    /// The same, while the members fall behind.
+    pub fn late_spacing(&self) -> Duration {
+        self.window.spacing(self.configured).min(self.most_late_spacing)
     }
 }
 
 impl Replica {
     pub(super) fn take_the_lead(&mut self, ctx: &Ctx, base: BlockId) {
         let expected = self.pacemaker.expected_block_time(&self.pacemaker_ctx(ctx));
-        let window = || Window::for_load(self.certified_weight.per_second(ctx.instant()), expected);
+        let window = Window::for_load(self.certified_weight.per_second(ctx.instant()), expected);
         self.proposer = Some(Proposer {
             tip: base,
             last_proposal: None,
@@ -71,8 +68,8 @@ impl Replica {
             next_small_block: ctx.instant(),
             next_idle_block: ctx.instant(),
             last_needed: base.height.next(),
-            window: window(),
-            heavy_window: window(),
+            window,
+            most_late_spacing: Duration::ZERO,
             expected,
             configured: self.pacemaker.save_time(&self.pacemaker_ctx(ctx)),
             backlog_since: None,
@@ -85,12 +82,8 @@ impl Replica {
             let (now, pacemaker_ctx) = (ctx.instant(), self.pacemaker_ctx(ctx));
             proposer.expected = self.pacemaker.expected_block_time(&pacemaker_ctx);
             proposer.configured = self.pacemaker.save_time(&pacemaker_ctx);
-            proposer.window.on_certified(now, height, proposer.expected);
-            proposer.heavy_window.on_certified(
-                now,
-                height,
-                self.pacemaker.expected_block_time_for_heavy_users(&pacemaker_ctx),
-            );
+            let is_full = ctx.pacer.limit(now).is_some() || ctx.delay.disk_is_full(now);
+            proposer.window.on_certified(now, height, proposer.expected, is_full);
             self.proposer = Some(proposer);
         }
     }

@@ -68,7 +68,6 @@ fn m2_m3_a_leaver_keeps_its_data_and_key_until_the_next_epoch_has_a_header_and_a
         certified: last.height,
         fit: true,
         busy: false,
-        link_is_full: false,
         delay_ms: 0,
         has_content_before: Some(epoch),
     };
@@ -166,7 +165,6 @@ fn a_view_change_that_ends_its_epoch_does_not_count_in_the_next() {
             certified,
             fit: true,
             busy: false,
-            link_is_full: false,
             delay_ms: 0,
             has_content_before: None,
         },

@@ -87,7 +87,6 @@ fn a_secondary_cannot_draw_a_members_inquiries() {
         certified: Height(9),
         fit: true,
         busy: false,
-        link_is_full: false,
         delay_ms: 0,
         has_content_before: None,
     };

@@ -185,7 +185,6 @@ impl Stage {
                 certified,
                 fit: true,
                 busy: self.all_say_busy,
-                link_is_full: false,
                 delay_ms: 0,
                 has_content_before: None,
             };

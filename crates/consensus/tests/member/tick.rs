@@ -73,3 +73,20 @@ fn a_leader_proposes_at_once_unless_its_loop_is_busy() {
         assert_eq!(stage.said().filter(has_entries).count(), blocks);
     }
 }
+
+/// The others measure a delay of a second, and have certified only the first block.
+#[test]
+fn late_blocks_get_larger_and_fewer() {
+    let (mut stage, gap) = (Stage::leading_users(), Duration::from_millis(10));
+    stage.say_delayed = vec![1, 2];
+    for _ in 0..150 {
+        stage.run_in_steps(gap, gap);
+        let entry = stage.peers.entry(0, stage.now.time, futile());
+        stage.submit(entry);
+    }
+    let sizes = Vec::from_iter(stage.said().filter_map(|said| match said {
+        ToMember::Propose { full_block, .. } => Some(full_block.contents.len()),
+        _ => None,
+    }));
+    assert!(sizes.len() < 50 && sizes.last() > Some(&20), "{sizes:?}");
+}

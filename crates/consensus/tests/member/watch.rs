@@ -78,7 +78,6 @@ fn a_stray_is_taken_in_only_under_a_leader_that_is_fit() {
             certified: tip.height,
             fit,
             busy: false,
-            link_is_full: false,
             delay_ms: 0,
             has_content_before: None,
         };
@@ -317,9 +316,7 @@ fn no_hard_work_lets_a_leader_hold_a_request_back_for_long() {
     assert!((Duration::from_secs(2)..Duration::from_secs(3)).contains(&time), "{time:?}");
 }
 
-// Known issue K25.
 #[test]
-#[should_panic(expected = "the leader keeps its place while saves wait")]
 fn a_leader_whose_accomplice_fills_the_share_cannot_serve_only_what_is_guaranteed() {
     let (mut stage, mut tip) = settled();
     stage.all_say_busy = true;
@@ -478,7 +475,6 @@ fn a_member_complains_of_a_silent_leader_if_a_quorum_is_heard_only_in_turns() {
             certified: tip.height,
             fit: true,
             busy: false,
-            link_is_full: false,
             delay_ms: 0,
             has_content_before: None,
         };
@@ -643,7 +639,7 @@ fn neither_a_member_nor_a_stranger_can_make_a_leader_busy_with_junk() {
 }
 
 #[test]
-fn saying_busy_earns_a_leader_more_slack_only_while_it_works_hard() {
+fn neither_saying_busy_nor_working_hard_earns_a_leader_more_time() {
     let time_to_complain = |says_busy, entries_a_block| {
         let (mut stage, mut tip) = settled();
         stage.all_say_busy = says_busy;
@@ -662,23 +658,29 @@ fn saying_busy_earns_a_leader_more_slack_only_while_it_works_hard() {
         stage.now.instant.since(began)
     };
     let usual = time_to_complain(false, 1);
-    assert_eq!([time_to_complain(true, 1), time_to_complain(false, 50)], [usual; 2]);
-    assert!(time_to_complain(true, 50) >= usual + Duration::from_millis(100));
+    assert_eq!(
+        [time_to_complain(true, 1), time_to_complain(false, 50), time_to_complain(true, 50)],
+        [usual; 3]
+    );
 }
 
-/// How long the leader can censor a request before the member complains, while these members' echoes are seconds
-/// late.
-fn time_to_complain(late_echoes: &[u32]) -> Duration {
+/// These members' heartbeats echo the member's clock this late.
+fn echo_late(stage: &mut Stage, members: &[u32], lateness: Duration) {
+    let yours = Some(stage.now.instant.0.saturating_sub(lateness).as_micros() as u64);
+    for member in members {
+        stage.receive(*member, ToConsensus::Heartbeat(Vec::new(), Echo { mine: u64::MAX, yours }));
+    }
+}
+
+/// How long the leader can censor a request before the member complains, while some members' echoes take this long, and some
+/// members say that they measure a delay of a second.
+fn time_to_complain(late_echoes: &[u32], echoes_take: Duration, say_delayed: &[u32]) -> Duration {
     let (mut stage, mut tip) = settled();
     let (censored, began) = (request(&mut stage), stage.now.instant);
+    stage.say_delayed = say_delayed.to_vec();
     stage.submit(censored);
-    while stage.complaint().is_none() && stage.now.instant.since(began) < Duration::from_secs(3) {
-        for member in late_echoes {
-            stage.receive(
-                *member,
-                ToConsensus::Heartbeat(Vec::new(), Echo { mine: u64::MAX, yours: Some(0) }),
-            );
-        }
+    while stage.complaint().is_none() && stage.now.instant.since(began) < Duration::from_secs(10) {
+        echo_late(&mut stage, late_echoes, echoes_take);
         tip = stage.child(&tip, 0);
         certify(&mut stage, &tip);
         stage.run_for(MOMENT / 3);
@@ -688,21 +690,31 @@ fn time_to_complain(late_echoes: &[u32]) -> Duration {
 
 #[test]
 fn f_liars_cannot_stretch_the_bound_with_their_echoes() {
-    assert_eq!(time_to_complain(&[0]), time_to_complain(&[]));
+    assert_eq!(time_to_complain(&[0], Duration::MAX, &[]), time_to_complain(&[], Duration::ZERO, &[]));
 }
 
 #[test]
-fn no_measurement_stretches_the_bound_by_more_than_a_second() {
-    assert_eq!(time_to_complain(&[0, 1, 2]), time_to_complain(&[]) + Duration::from_secs(1));
+fn the_word_of_f_members_does_not_stretch_the_bound_and_that_of_one_more_does() {
+    let [usual, of_f, of_more] =
+        [&[][..], &[0], &[0, 1]].map(|say| time_to_complain(&[], Duration::ZERO, say));
+    assert_eq!(of_f, usual);
+    assert!((Duration::from_secs(1)..=Duration::from_secs(2)).contains(&(of_more - usual)), "{of_more:?}");
 }
 
-/// For this long, the leader certifies only blocks of its own. With `is_delayed`, every echo is seconds late.
+/// A save takes two round trips, and may wait for the block before its own.
+#[test]
+fn a_slow_network_gives_a_censor_four_round_trips_and_no_more() {
+    let usual = time_to_complain(&[], Duration::ZERO, &[]);
+    for round_trip in [250, 1250].map(Duration::from_millis) {
+        let more = time_to_complain(&[0, 1, 2], round_trip, &[]) - usual;
+        assert!((round_trip..=round_trip * 4).contains(&more), "{more:?} for {round_trip:?}");
+    }
+}
+
+/// For this long, the leader certifies only blocks of its own. With `is_delayed`, every echo takes a second.
 fn lead_with_delay(stage: &mut Stage, tip: &mut Header, is_delayed: bool, time: Duration) {
     for _ in 0..time.div_duration_f64(MOMENT / 3) as u32 {
-        for member in stage.others().into_iter().filter(|_| is_delayed) {
-            stage
-                .receive(member, ToConsensus::Heartbeat(Vec::new(), Echo { mine: u64::MAX, yours: Some(0) }));
-        }
+        echo_late(stage, if is_delayed { &[0, 1, 2] } else { &[] }, Duration::from_secs(1));
         *tip = stage.child(tip, 0);
         certify(stage, tip);
         stage.run_for(MOMENT / 3);
@@ -718,23 +730,13 @@ fn overloaded() -> (Stage, Header) {
 }
 
 #[test]
-fn an_overloaded_member_gives_a_censor_five_seconds_and_no_more() {
-    let (mut stage, mut tip) = overloaded();
-    let censored = request(&mut stage);
-    stage.submit(censored);
-    lead_with_delay(&mut stage, &mut tip, true, Duration::from_secs(5));
-    assert_eq!(stage.complaint(), None);
-    lead_with_delay(&mut stage, &mut tip, true, Duration::from_secs(1));
-    assert_eq!(stage.complaint(), Some(View(1)));
-}
-
-#[test]
 fn a_leader_may_be_busy_with_little_work_only_until_the_members_overload_has_faded() {
     let (mut stage, mut tip) = overloaded();
     stage.all_say_busy = true;
     lead_with_delay(&mut stage, &mut tip, true, Duration::from_secs(10));
     assert_eq!(stage.complaint(), None);
-    lead_with_delay(&mut stage, &mut tip, false, Duration::from_secs(12));
+    stage.say_delayed.clear();
+    lead_with_delay(&mut stage, &mut tip, false, Duration::from_secs(6));
     assert_eq!(stage.complaint(), Some(View(1)));
 }
 
@@ -805,4 +807,17 @@ fn a_witness_names_what_the_leader_neglects_and_sends_it_once_if_asked() {
         stage.hear(reply_to, ToMember::Wanted(named.clone()));
     }
     assert_eq!(stage.said().filter(|said| matches!(said, ToMember::Forward { .. })).count(), 3);
+}
+
+/// The member leads, and nobody votes. The others have no delay of their own.
+#[test]
+fn a_leader_that_lags_alone_hands_over_once_an_honest_member_complains() {
+    for (step_ms, complainers, hands_over) in
+        [(50, &[1, 2][..], false), (400, &[1], false), (400, &[1, 2], true)]
+    {
+        let (mut stage, step) = (Stage::leading_users(), Duration::from_millis(step_ms));
+        complainers.iter().for_each(|member| stage.hear(*member, ToMember::Complain(View(1))));
+        stage.run_in_steps(Duration::from_millis(400), step);
+        assert_eq!(stage.complaint().is_some(), hands_over, "{step:?}, {complainers:?}");
+    }
 }

@@ -15,7 +15,6 @@ pub(crate) mod peer_health;
 mod rate_limit;
 pub(crate) mod rota;
 mod window;
-pub(crate) mod windowed_max;
 
 pub use ban_list::{Ban, BanList, LIAR_BAN};
 pub use rate_limit::RateLimit;

@@ -59,7 +59,6 @@ fn after_a_forged_past(forges: bool) -> Sim {
         certified: Height(0),
         fit: false,
         busy: false,
-        link_is_full: false,
         delay_ms: 0,
         has_content_before: None,
     };

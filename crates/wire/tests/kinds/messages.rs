@@ -36,7 +36,6 @@ fn to_ring(pins: &mut Pins) {
         certified: HEIGHT,
         fit: true,
         busy: false,
-        link_is_full: false,
         delay_ms: 9,
         has_content_before: Some(Epoch(1)),
     };

@@ -313,7 +313,6 @@ impl Messages {
             certified,
             fit: true,
             busy: true,
-            link_is_full: false,
             delay_ms: 0,
             has_content_before: None,
         };
