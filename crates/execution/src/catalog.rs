@@ -98,8 +98,7 @@ impl Execution {
         let command = self.command_of(&administrators, order)?;
         require(matches!(command, Command::Publish(_) | Command::Reconcile(_)), Refusal::Invalid)?;
         // The catalog's own committee takes an appointment only later, so the records decide.
-        let mut directory = self.published_directory()?;
-        require(order.appointment == directory.appointment(), Refusal::Outdated)?;
+        require(order.appointment == Directory::appointment_in(self.published_layout()?), Refusal::Outdated)?;
         let time = self.timeline.latest_since(order.planned, self.time);
         require(!order.has_expired(time), Refusal::Outdated)?;
         let records = match command {
@@ -109,11 +108,16 @@ impl Execution {
         };
         let keys: BTreeSet<Key> = records.iter().map(|(_, record)| record.key()).collect();
         require(keys.len() == records.len(), Refusal::Invalid)?;
-        self.check_addresses(&directory, order, time, records)?;
+        // Every server executes this, and making a directory takes time for each of them. Most orders only enrol a user.
+        let is_of_layout = keys.iter().any(|key| key.path.starts_with(LAYOUT));
+        let mut directory = is_of_layout.then(|| self.published_directory()).transpose()?;
+        directory.iter().try_for_each(|directory| self.check_addresses(directory, order, time, records))?;
         for (replaces, record) in records {
             self.check_publication(order, time, *replaces, record)?;
-            require(self.fits_layout(&directory, record)?, Refusal::Invalid)?;
-            directory.amend(record.clone());
+            if let Some(directory) = &mut directory {
+                require(self.fits_layout(directory, record)?, Refusal::Invalid)?;
+                directory.amend(record.clone());
+            }
         }
         let rotation = records.iter().find(|(_, record)| matches!(record, Record::Administrators(_)));
         let rotation = rotation.map(|(replaces, _)| Record::Rotation {
@@ -314,9 +318,12 @@ impl Execution {
     pub(crate) fn published_directory(&self) -> Step<Directory> {
         let mut directory =
             Directory::new((*self.rules.directory.founding).clone()).expect("the founding was checked");
-        let records = self.state.layout()?.into_iter().chain(self.amendments.iter().cloned());
-        records.for_each(|record| directory.amend(record));
+        self.published_layout()?.for_each(|record| directory.amend(record));
         Ok(directory)
+    }
+
+    fn published_layout(&self) -> Step<impl Iterator<Item = Record>> {
+        Ok(self.state.layout()?.into_iter().chain(self.amendments.iter().cloned()))
     }
 
     /// Whether a record agrees with the other records of the layout, which may have changed since it was planned.

@@ -138,3 +138,15 @@ fn a_call_cannot_smuggle_a_record_in() {
     assert_eq!(create_project(&mut catalog, OWNER, owned_by(OWNER, "enrolled")), saved(1));
     assert_eq!(catalog.run(OWNER, forged.key(), call), DENIED);
 }
+
+/// Every server executes an order, so work that grows with the cluster would grow with its square.
+#[test]
+fn enrolling_a_user_does_not_go_through_the_founding_document() {
+    let site = Record::Site(Site { id: SiteId(9), name: "x".into(), round_trips_ms: Vec::new() });
+    let [enrolling, amending] = [user(STRANGER, false), site].map(|record| {
+        let mut catalog = Ring::catalog();
+        Work::of(|| assert_eq!(catalog.publish(&[(0, record)]), DONE)).bytes_hashed
+    });
+    let founding = encode(&*Ring::catalog().rules.directory.founding).len() as u64;
+    assert!(enrolling + founding < amending, "{enrolling} + {founding} against {amending}");
+}

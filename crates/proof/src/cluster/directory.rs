@@ -230,6 +230,17 @@ impl Directory {
         self.rotations.values().last().map(Order::digest)
     }
 
+    /// The [`Self::appointment`] of a new directory that these records have amended.
+    pub fn appointment_in(records: impl Iterator<Item = Record>) -> Option<Hash> {
+        let rotations = records.filter_map(|record| match record {
+            Record::Rotation { generation, order } => {
+                Some((generation, borsh::from_slice::<Order>(&order).ok()?))
+            }
+            _ => None,
+        });
+        rotations.max_by_key(|(generation, _)| *generation).map(|(_, order)| order.digest())
+    }
+
     /// The nominations that the present administrators have published. Any of them may have been confirmed (rule O4).
     pub fn open_nominations(&self) -> impl Iterator<Item = &Nomination> {
         self.amendments.values().filter_map(|record| match record {
