@@ -16,7 +16,12 @@ pub(crate) struct Editor {
     serial: Option<u64>,
     /// The buffer in which each value is encoded.
     value: Vec<u8>,
+    is_watched: IsWatched,
+    has_written_watched: bool,
 }
+
+/// Takes a section, and the key that is written. That is `None` if it may be any.
+type IsWatched = fn(&[u8], Option<&[u8]>) -> bool;
 
 impl Editor {
     pub(crate) fn new(base: &Map) -> Self {
@@ -25,7 +30,17 @@ impl Editor {
             sections: Tree::Sealed(base.root.clone()),
             serial: None,
             value: Vec::new(),
+            is_watched: |_, _| false,
+            has_written_watched: false,
         }
+    }
+
+    pub(crate) fn watching(self, is_watched: IsWatched) -> Self {
+        Self { is_watched, ..self }
+    }
+
+    pub(crate) fn has_written_watched(&self) -> bool {
+        self.has_written_watched
     }
 
     pub(crate) fn get<T: BorshDeserialize>(
@@ -81,6 +96,7 @@ impl Editor {
         value: &impl BorshSerialize,
     ) -> Result<(), MissingNode> {
         assert!(!section.is_empty(), "a section needs a name");
+        self.has_written_watched |= (self.is_watched)(section, Some(key));
         Work::count(|work| work.map_edits += 1);
         let nodes = &*self.base.nodes;
         if let Some(tree) = self.sections.nested(nodes, section)? {
@@ -112,6 +128,7 @@ impl Editor {
     }
 
     pub(crate) fn remove_section(&mut self, section: &[u8]) -> Result<(), MissingNode> {
+        self.has_written_watched |= (self.is_watched)(section, None);
         self.sections.remove(&*self.base.nodes, section, Cut::At)
     }
 
@@ -134,6 +151,7 @@ impl Editor {
     }
 
     fn cut(&mut self, section: &[u8], key: &[u8], cut: Cut) -> Result<(), MissingNode> {
+        self.has_written_watched |= (self.is_watched)(section, (cut == Cut::At).then_some(key));
         Work::count(|work| work.map_edits += 1);
         let nodes: &dyn NodeSource = &*self.base.nodes;
         self.sections.nested(nodes, section)?.map_or(Ok(()), |tree| tree.remove(nodes, key, cut))

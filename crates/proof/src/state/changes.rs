@@ -4,7 +4,7 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use super::schema::{self, Note, OUTCOMES, Part, REVOKED, RING, section};
-use super::{State, long_values};
+use super::{State, known_rights, long_values};
 use crate::catalog::Record;
 use crate::map::{Editor, MissingNode};
 use crate::{Key, Outcome, ProjectId, PublicKey, RequestKey, Right, Takeover, Time, Version, encode};
@@ -21,7 +21,11 @@ pub struct Changes {
 
 impl State {
     pub fn change(&self) -> Changes {
-        Changes { base: self.clone(), carried: false, map: Editor::new(&self.0) }
+        Changes {
+            base: self.clone(),
+            carried: false,
+            map: Editor::new(&self.0).watching(known_rights::depend_on),
+        }
     }
 }
 
@@ -142,6 +146,7 @@ impl Changes {
 
     /// Hashes what changed.
     pub fn finish(self) -> Result<State, MissingNode> {
-        self.map.finish().map(State)
+        let known_rights = if self.map.has_written_watched() { Default::default() } else { self.base.1 };
+        Ok(State(self.map.finish()?, known_rights))
     }
 }

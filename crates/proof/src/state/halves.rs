@@ -45,7 +45,7 @@ struct Surplus {
 impl State {
     /// The same state for a child ring, whose nodes go to `nodes`.
     pub fn branch(&self, nodes: Arc<dyn NodeSource>) -> Self {
-        Self(self.0.branch(nodes))
+        Self(self.0.branch(nodes), Arc::default())
     }
 
     /// The bounds of what lies within the range, among the keys of one of a project's sections.

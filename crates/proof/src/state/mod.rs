@@ -10,6 +10,7 @@ mod feed;
 mod first_rules;
 mod halves;
 mod keyring;
+mod known_rights;
 mod latest;
 mod long_values;
 mod lookup;
@@ -49,16 +50,16 @@ pub use upkeep::{Reached, Sweep};
 
 /// One immutable version of the state. Clones are cheap, and may be read from any thread.
 #[derive(Clone)]
-pub struct State(Map);
+pub struct State(Map, Arc<known_rights::KnownRights>);
 
 impl State {
     pub fn empty(nodes: Arc<dyn NodeSource>) -> Self {
-        Self(Map::empty(nodes))
+        Self(Map::empty(nodes), Arc::default())
     }
 
     /// The state with this root, whose nodes are all in `nodes`.
     pub fn stored(root: Hash, nodes: Arc<dyn NodeSource>) -> Self {
-        Self(Map::stored(root, nodes))
+        Self(Map::stored(root, nodes), Arc::default())
     }
 
     pub fn root(&self) -> Hash {
@@ -124,7 +125,9 @@ impl State {
 
     /// The enrolled user who founded the project. `None` for the catalog, and for no such project.
     pub fn founder(&self, project: ProjectId) -> Result<Option<PublicKey>, MissingNode> {
-        self.0.reader().get(schema::RING, &crate::encode(&Note::Founder(project)))
+        self.1
+            .founders
+            .get_or(project, || self.0.reader().get(schema::RING, &crate::encode(&Note::Founder(project))))
     }
 
     /// Whether the user may write to the project. In the catalog, an enrolled user may, to found projects.
@@ -140,7 +143,7 @@ impl State {
     /// The user's right in the project. `None` if the user has no right or is revoked, or if there is no such
     /// project. Anyone may read the catalog.
     pub fn right(&self, project: ProjectId, user: &PublicKey) -> Result<Option<Right>, MissingNode> {
-        rights::right(&mut self.0.reader(), project, user)
+        self.1.rights.get_or((project, *user), || rights::right(&mut self.0.reader(), project, user))
     }
 }
 

@@ -81,7 +81,12 @@ impl Changes {
     /// The user's right in the project. `None` if the user has no right or is revoked, or if there is no such
     /// project.
     pub fn right(&self, project: ProjectId, user: &PublicKey) -> Result<Option<Right>, MissingNode> {
-        right(&mut &self.map, project, user)
+        let look_up = || right(&mut &self.map, project, user);
+        if self.map.has_written_watched() {
+            look_up()
+        } else {
+            self.base.1.rights.get_or((project, *user), look_up)
+        }
     }
 
     /// Ends every membership that the catalog has not shown the ring in this epoch or a later one.
