@@ -220,6 +220,11 @@ fn harmless_version(claimed: &str) -> String {
 impl Survey {
     /// How many more members may fail before the ring stops saving.
     pub fn spare_faults(&self, ring: &RingSurvey) -> isize {
+        self.spare_without(ring, &[])
+    }
+
+    /// As [`Self::spare_faults`], once these servers have stopped. Below zero, the ring has no quorum.
+    pub fn spare_without(&self, ring: &RingSurvey, stopped: &[ServerId]) -> isize {
         let is_current = |server: &ServerId| {
             let shown = ring.seats.get(server).and_then(|seat| seat.certificate.as_ref());
             shown
@@ -231,7 +236,8 @@ impl Survey {
         };
         let is_sound = |server: &ServerId| !ring.evidence.contains_key(server) && !ring.is_absent(*server);
         let committee = ring.committee();
-        committee.servers().filter(votes).filter(is_sound).count() as isize - committee.quorum() as isize
+        let running = committee.servers().filter(|server| !stopped.contains(server));
+        running.filter(votes).filter(is_sound).count() as isize - committee.quorum() as isize
     }
 
     /// Whether this member answered just before it heard of a handover that another has just seen. The answers of a

@@ -191,13 +191,51 @@ fn idle_connections_do_not_block_the_health_page() {
 }
 
 #[test]
+fn a_site_may_stop_only_while_the_others_make_a_quorum() {
+    let mut cluster = Installation::running();
+    let ask = |cluster: &Installation, names: &[&str]| {
+        cluster.keel("ann", &[&["admin", "ok-to-stop"], names].concat())
+    };
+    eventually("all vote", || {
+        ["a", "b"].iter().all(|site| ask(&cluster, &[site]).output().unwrap().status.success())
+    });
+    let answer =
+        |cluster: &Installation, names: &[&str]| ask(cluster, names).output().unwrap().status.code().unwrap();
+    assert_eq!([answer(&cluster, &["a", "b-1"]), answer(&cluster, &["nowhere"])], [8, 2]);
+    cluster.stop("a-1", Signal::KILL);
+    assert_eq!([answer(&cluster, &["b"]), answer(&cluster, &["a"])], [8, 0]);
+    save_as_a_new_user(&cluster);
+}
+
+#[test]
+fn the_targets_for_prometheus_are_the_catalogs_servers() {
+    let cluster = Installation::running();
+    let targets = |more: &[&str]| {
+        let text = succeeds(&mut cluster.keel("ann", &[&["admin", "targets"], more].concat()));
+        serde_json::from_str::<Vec<serde_json::Value>>(&text).unwrap()
+    };
+    let names = Vec::from_iter(targets(&[]).into_iter().map(|target| target["labels"]["instance"].clone()));
+    assert_eq!(names, ["a-1", "b-1", "c-1", "d-1"]);
+    let [target] = &targets(&["b", "--port", "9"])[..] else { panic!("the site has one server") };
+    assert_eq!(target["labels"], serde_json::json!({ "instance": "b-1", "site": "b", "role": "primary" }));
+    let address: std::net::SocketAddr = target["targets"][0].as_str().unwrap().parse().unwrap();
+    assert!(address.ip().is_loopback() && address.port() == 9);
+}
+
+#[test]
 fn status_health_and_metrics_follow_a_restart_and_an_outage() {
     let mut cluster = Installation::running();
     eventually("it is healthy", || cluster.get("a-1", "/health").starts_with("HTTP/1.1 200"));
     let metrics = cluster.get("a-1", "/metrics");
-    let alerts =
-        include_str!("../../../../deploy/alerts.yml").split(|it: char| it != '_' && !it.is_alphanumeric());
-    for name in alerts.filter(|word| word.starts_with("keel_")) {
+    let alerts = concat!(
+        include_str!("../../../../deploy/alerts.yml"),
+        include_str!("../../../../deploy/dashboard.json")
+    )
+    .split(|it: char| it != '_' && !it.is_alphanumeric());
+    for name in alerts
+        .filter(|word| word.starts_with("keel_"))
+        .map(|name| name.trim_end_matches("_bucket").trim_end_matches("_count"))
+    {
         assert!(metrics.contains(&format!("# TYPE {name} ")), "an alert needs {name}");
     }
     let version = env!("CARGO_PKG_VERSION");

@@ -75,7 +75,7 @@ fn lay_out(binary: &Path, tree: &Path) -> Result<()> {
     }
     let documents = tree.join("share/doc/keel");
     copy_tree(&root().join("docs"), &documents.join("docs"))?;
-    for name in ["CHANGELOG.md", "LICENSE", "README.md", "deploy/alerts.yml"] {
+    for name in ["CHANGELOG.md", "LICENSE", "README.md", "deploy/alerts.yml", "deploy/dashboard.json"] {
         write(&documents.join(name), fs::read(root().join(name))?)?;
     }
     Ok(())

@@ -19,6 +19,7 @@ mod install;
 mod keyring;
 mod link;
 mod login;
+mod ok_to_stop;
 mod projects;
 mod reconcile;
 mod recover;
@@ -26,6 +27,7 @@ mod seats;
 mod signing;
 mod split;
 mod status;
+mod targets;
 mod unit;
 mod users;
 mod words;
@@ -62,6 +64,8 @@ pub enum Job {
     /// Publish the sites and servers that are new in the cluster's file, and changed addresses and round trips.
     Add(install::Files),
     Remove(install::Remove),
+    OkToStop(ok_to_stop::Args),
+    Targets(targets::Args),
     Invite(users::Invite),
     /// List everyone who is enrolled.
     Users,
@@ -95,21 +99,23 @@ pub fn run(command: &Command, options: &Options) -> Result<ExitCode> {
             Command::BackUpKey(args) => login::back_up(args, options).await?,
             Command::Status(args) => return status::run(args, options).await,
             Command::Doctor(args) => return doctor::run(args, options).await,
-            Command::Admin { job, signing } => administer(job, signing, options).await?,
+            Command::Admin { job, signing } => return administer(job, signing, options).await,
         }
         Ok(ExitCode::SUCCESS)
     });
     Ok(result.unwrap_or_else(|error| exit::report(Err(error), options.json)))
 }
 
-async fn administer(job: &Job, signing: &Signing, options: &Options) -> Result<()> {
+async fn administer(job: &Job, signing: &Signing, options: &Options) -> Result<ExitCode> {
     let admin_ctx = || AdminCtx::open(options, signing);
-    match job {
+    let done = match job {
         Job::Keygen(args) => keyring::keygen(args),
         Job::Prepare(args) => install::prepare(args),
         Job::Init(args) => install::init(args),
         Job::Add(args) => install::add(&admin_ctx().await?, args).await,
         Job::Remove(args) => install::remove(&admin_ctx().await?, args).await,
+        Job::OkToStop(args) => return ok_to_stop::run(&admin_ctx().await?, args).await,
+        Job::Targets(args) => targets::run(&admin_ctx().await?, args),
         Job::Invite(args) => users::invite(&admin_ctx().await?, args).await,
         Job::Users => users::list(&admin_ctx().await?).await,
         Job::Revoke(args) => users::revoke(&admin_ctx().await?, args).await,
@@ -127,5 +133,6 @@ async fn administer(job: &Job, signing: &Signing, options: &Options) -> Result<(
         Job::Announce => seats::announce(&admin_ctx().await?).await,
         Job::Recover(args) => recover::run(&admin_ctx().await?, args).await,
         Job::Evidence(command) => evidence::run(command, admin_ctx).await,
-    }
+    };
+    done.map(|()| ExitCode::SUCCESS)
 }
