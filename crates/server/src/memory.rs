@@ -44,6 +44,8 @@ pub(crate) struct Shares {
     pub blocks: usize,
     /// For the final blocks that a member keeps for others. They include `blocks`.
     pub final_blocks: usize,
+    /// For one ring's blocks that wait to be executed, as they are on the wire.
+    pub orphans: usize,
     /// See [`keel_chunks::Periods::pass_bytes`].
     pub passes: usize,
     /// How many small saves the rings may hold in memory before a checkpoint.
@@ -71,7 +73,7 @@ impl Shares {
         match role {
             Role::Primary => {
                 // The base is a small part of a large budget, and half of the smallest.
-                let part = memory.min((memory.saturating_sub(BASE).max(LEAST) / 15).saturating_mul(16)) / 16;
+                let part = (memory.saturating_sub(BASE) / 15).min(memory / 16).max(BASE / 15);
                 let frames = size((2 * part).max(LEAST));
                 Self {
                     all: memory,
@@ -80,6 +82,7 @@ impl Shares {
                     queue: size(part),
                     blocks: size(2 * part),
                     final_blocks: size(3 * part),
+                    orphans: size(part).min(keel_consensus::ORPHAN_BYTES),
                     passes: size(part),
                     unstored_updates: size(5 * part / 2 / UPDATE_BYTES),
                     clients: size(16 * part / CLIENT_BYTES),
@@ -96,6 +99,7 @@ impl Shares {
                     queue: size(2 * part),
                     blocks: size(3 * part),
                     final_blocks: 0,
+                    orphans: 0,
                     passes: 0,
                     unstored_updates: size((LEAST / 4 + 8 * part) / UPDATE_BYTES),
                     clients: size(12 * part / CLIENT_BYTES),
@@ -115,6 +119,15 @@ impl Shares {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_primarys_blocks_follow_its_memory() {
+        let blocks = |memory| {
+            let Shares { orphans, final_blocks, .. } = Shares::of(memory, Role::Primary);
+            [orphans >> 20, final_blocks >> 20]
+        };
+        assert_eq!([128 * MIB, 1024 * MIB].map(blocks), [[4, 12], [64, 192]]);
+    }
 
     #[test]
     fn a_secondarys_shares_leave_an_eighth_to_spare() {

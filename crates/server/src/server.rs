@@ -227,6 +227,7 @@ fn machine(
         Part::Consensus => Box::new(
             keel_consensus::Consensus::new(context, recovered, now)
                 .keeping_final(memory.final_blocks)
+                .keeping_orphans(memory.orphans)
                 .storing_after(memory.unstored_updates as u64)
                 .keeping_unstored(memory.late_updates()),
         ),

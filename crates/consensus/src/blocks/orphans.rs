@@ -17,6 +17,9 @@ pub const ORPHAN_BYTES: usize = 64 * 1024 * 1024;
 /// block many times larger in memory than on the wire.
 const ALL_ORPHANS_MEMORY: usize = 256 * 1024 * 1024;
 
+/// That bound shrinks with each ring's room, but not below this, which holds the largest valid block.
+const LEAST_ORPHANS_MEMORY: usize = keel_wire::BLOCK_MEMORY / 2 * 3;
+
 pub(crate) struct Orphan {
     pub full_block: FullBlock,
     pub origin: Origin,
@@ -62,7 +65,7 @@ pub(crate) enum Origin {
 
 #[derive(Default)]
 pub(crate) struct Orphans {
-    /// [`ORPHAN_BYTES`], except in the simulator.
+    /// [`ORPHAN_BYTES`], except on a server with little memory, and in the simulator.
     pub room: usize,
     by_hash: BTreeMap<Hash, Orphan>,
     /// Pairs of a parent's hash and its child's, to find the children of a block that has just been executed.
@@ -98,7 +101,9 @@ pub(crate) fn trim_orphans<'a>(all: impl Iterator<Item = &'a mut Orphans>) {
     for (supplier, memory) in all.iter().flat_map(|orphans| &orphans.memory) {
         *totals.entry(*supplier).or_default() += memory;
     }
-    while totals.values().sum::<usize>() > ALL_ORPHANS_MEMORY
+    let room = all.first().map_or(0, |orphans| orphans.room.min(ORPHAN_BYTES));
+    let most = (room * (ALL_ORPHANS_MEMORY / ORPHAN_BYTES)).max(LEAST_ORPHANS_MEMORY);
+    while totals.values().sum::<usize>() > most
         && let Some((supplier, total)) = totals.iter_mut().max_by_key(|(_, total)| **total)
         && let Some(largest) = all.iter_mut().max_by_key(|orphans| orphans.memory.get(supplier).copied())
         && let Some(dropped) = largest.drop_last_of(*supplier)

@@ -125,8 +125,10 @@ impl Checkpoints {
         let tell = |(ring, time)| Action::Tell(Part::Chunks, Event::Checkpointed(ring, time));
         ctx.out.extend(self.storing.drain(..).map(tell));
         self.due = Some(ctx.instant() + PERIOD);
+        // Both bounds shrink with the memory.
+        let smaller = UPDATES.div_ceil(self.most_updates);
         self.next_updates =
-            updates_that_fit(self.last_updates, ctx.context.disk.checkpoint_percent()).min(self.most_updates);
+            updates_that_fit(self.last_updates * smaller, ctx.context.disk.checkpoint_percent()) / smaller;
     }
 }
 

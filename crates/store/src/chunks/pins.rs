@@ -4,7 +4,7 @@
 //! Every save pins a chunk, so pins are kept only in memory, and cost one insert. After a restart, the consensus
 //! part pins again whatever it finds in its log, before the chunks part hears of the ring.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, HashSet};
 
 use keel_machine::Pinned;
 use keel_proof::content::ChunkId;
@@ -19,7 +19,7 @@ pub struct Pins(BTreeMap<(RingId, u64), Span>);
 #[derive(Clone, Default)]
 struct Span {
     /// The first 8 bytes of each pinned chunk's hash. A collision only spares another chunk a little longer.
-    chunks: BTreeSet<u64>,
+    chunks: HashSet<u64>,
     ranges: Vec<KeyRange>,
 }
 
