@@ -142,6 +142,7 @@ impl ChunkServer {
             Event::Doubts(_)
             | Event::Damaged(_)
             | Event::Held(_)
+            | Event::Stranded(..)
             | Event::Refilled(..)
             | Event::Repairing(..) => {}
         }

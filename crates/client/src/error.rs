@@ -52,7 +52,7 @@ pub enum Error {
     /// The content did not reach a quorum, so the update was not submitted.
     #[error("not saved: too few of the ring's members took the content: {0}")]
     NotStored(FailureReport),
-    #[error("no server gave an answer in time: {0}")]
+    #[error("no server gave an answer in time{cause}: {report}", cause = .0.cause(), report = .0)]
     Unavailable(FailureReport),
     /// A listing of several pages could have shown half of a move.
     #[error(
@@ -322,6 +322,18 @@ impl FailureReport {
             )
         });
         if liars > faults && !explained { Error::Unverified(self) } else { Error::Unavailable(self) }
+    }
+}
+
+impl FailureReport {
+    /// Only a fresh read is refused for want of a quorum.
+    fn cause(&self) -> &'static str {
+        let says_so = |entry: &ServerReport| entry.server_error == ServerError::Declined(Declined::NoQuorum);
+        if self.servers.iter().any(says_so) {
+            ", since the ring has no quorum within reach (--newest reads what can still be proved)"
+        } else {
+            ""
+        }
     }
 }
 

@@ -43,6 +43,9 @@ pub enum Freshness {
     SinceOpen,
     /// It is at most this old. That needs no other site, so it works at one that is cut off.
     Within(Duration),
+    /// As `Always` if a quorum answers soon. Otherwise it is the newest that any server in reach can prove, and
+    /// [`Keel::age`] says how old that is.
+    Newest,
 }
 
 impl Default for Options {
@@ -71,6 +74,7 @@ impl Keel {
         }
         let recency = match options.freshness {
             Freshness::Always | Freshness::SinceOpen => Recency::Fresh,
+            Freshness::Newest => Recency::Newest,
             Freshness::Within(age) => Recency::Within(age),
         };
         let (is_fresh_once, Options { timeout: patience, cache_bytes, .. }) =
@@ -78,6 +82,11 @@ impl Keel {
         Ok(Self(
             Handle::new(profile, Settings { recency, is_fresh_once, patience, cache_bytes })?.writable()?,
         ))
+    }
+
+    /// Under [`Freshness::Newest`], how old the oldest state is that answers now come from. `None` while they are fresh.
+    pub fn age(&self) -> Option<Duration> {
+        self.0.user.client().age_of_newest()
     }
 
     /// The project that this name means to the user. If that project was removed and someone else has taken the name,

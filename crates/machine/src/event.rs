@@ -63,8 +63,11 @@ pub enum Event {
     /// no blocks.
     Certified { snapshot: Snapshot, blocks: Vec<Arc<Block>> },
     /// Consensus to reads, in place of `Certified` until it has caught up after a start (rule R1): this state is final,
-    /// and may be old. Other members may copy it, but no reader may be answered from it.
+    /// and may be old. Other members may copy it, but readers get it only under `Stranded`.
     Held(Snapshot),
+    /// Consensus to reads: whether plain reads are to be answered from the held state, since no quorum has let this member
+    /// catch up (rule R4).
+    Stranded(RingId, bool),
     /// Consensus to chunks: the ring's state as of this time is checkpointed, so no restart needs an earlier block.
     Checkpointed(RingId, Time),
     /// Consensus to reads: this member is too far behind to catch up by fetching blocks. Copy a recent state from
@@ -154,6 +157,6 @@ pub enum Notice {
     Catalog { epoch_chain: EpochChain, end_of_news: u64 },
     /// Something that seldom happens in a healthy ring.
     Rare(RingId, RareEvent),
-    /// After [`Event::Stop`]: this server leads no ring, and nothing waits on it.
+    /// After [`Event::Stop`]: this server leads no ring, and nothing waits on it. A secondary has stored its states.
     SteppedDown,
 }

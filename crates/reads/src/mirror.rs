@@ -4,7 +4,8 @@
 //! another server, which pushes the final blocks to each of its *children*.
 //!
 //! The mirror is *current* only once that source has brought it up to date since the server started. Until then it
-//! answers no read and pushes to no child, and only a primary offers a state transfer, to another (rule M6).
+//! pushes to no child, and only a primary offers a state transfer, to another (rule M6). It answers no read either,
+//! except for plain reads on a member that is *stranded* without a quorum (rule R4).
 
 mod gathering;
 mod pushes;
@@ -60,6 +61,7 @@ pub struct Mirror {
     current: bool,
     /// The consensus part's final state while that part has not caught up, if it is newer than `chain`.
     held: Option<Chain>,
+    is_stranded: bool,
     /// Whether the chain's state came from a parent, so that our consensus part has never seen it.
     is_followed: bool,
     /// Whether our disk has lost a node of the chain's state.
@@ -103,6 +105,7 @@ impl Mirror {
             chain: recovered.cloned().map(Chain::new),
             current: false,
             held: None,
+            is_stranded: false,
             is_followed: false,
             damaged: false,
             following: None,
@@ -119,7 +122,7 @@ impl Mirror {
         }
     }
 
-    /// The state that readers may be given.
+    /// The state, if it is current.
     pub fn served(&self) -> Option<&Snapshot> {
         self.chain.as_ref().filter(|_| self.current).map(|chain| &chain.snapshot)
     }
@@ -217,14 +220,17 @@ impl Mirror {
     pub fn on_read(&mut self, ctx: &mut Ctx, link: Link, mut read: Box<Read>) {
         self.catch_up_for(ctx, &mut read);
         self.count_read(ctx, link, read.tag, read.delegation.user, 0);
-        match (self.admit(ctx, read.epoch), &self.chain) {
+        match (self.admit(ctx, read.epoch), newest(self.current, &self.held, &self.chain)) {
+            (None, _) if !self.current && read.nonce.is_some() => {
+                ctx.decline(link, read.tag, Declined::NoQuorum)
+            }
             (None, Some(chain)) => self.reads.on_read(ctx, &chain.snapshot, link, read),
             (why, _) => ctx.decline(link, read.tag, why.unwrap_or(Declined::Behind(None))),
         }
     }
 
     pub fn on_cold_read(&mut self, ctx: &mut Ctx, read: ColdRead) {
-        match self.chain.as_ref().filter(|_| self.current) {
+        match newest(self.current, &self.held, &self.chain).filter(|_| self.is_readable()) {
             Some(chain) => self.reads.on_cold_read(ctx, &chain.snapshot, read),
             None => read.reader.decline(ctx, Declined::Behind(None)),
         }
@@ -233,7 +239,7 @@ impl Mirror {
     pub fn on_chunk_read(&mut self, ctx: &mut Ctx, link: Link, read: ChunkRead) {
         let bytes = read.span.end.saturating_sub(read.span.start).min(CHUNK_BYTES);
         self.count_read(ctx, link, read.tag, read.delegation.user, bytes);
-        match (self.admit(ctx, Epoch(0)), &self.chain) {
+        match (self.admit(ctx, Epoch(0)), newest(self.current, &self.held, &self.chain)) {
             (None, Some(chain)) => self.reads.on_chunk_read(ctx, &chain.snapshot, link, read),
             (why, _) => ctx.decline(link, read.tag, why.unwrap_or(Declined::Behind(None))),
         }
@@ -250,7 +256,11 @@ impl Mirror {
         if !may_follow(ctx.topology, ctx.ring) && !ctx.topology.has_seat_in(self.epoch_chain.committee()) {
             return Some(Declined::NotHere(self.epoch_chain.page(known).to_vec()));
         }
-        (!self.current).then_some(Declined::Behind(None))
+        (!self.is_readable()).then_some(Declined::Behind(None))
+    }
+
+    fn is_readable(&self) -> bool {
+        self.current || self.is_stranded && !self.damaged
     }
 
     pub fn on_attested(&mut self, from: ServerId, epoch: Epoch, nonce: Hash, attestation: Attestation) {
@@ -274,6 +284,10 @@ impl Mirror {
         if self.chain.as_ref().is_none_or(|chain| progress(chain.header()) < progress(header)) {
             self.held = Some(Chain::new(snapshot));
         }
+    }
+
+    pub fn on_stranded(&mut self, is_stranded: bool) {
+        self.is_stranded = is_stranded;
     }
 
     /// Consensus is too far behind to catch up by blocks, or its state is damaged. Starts a state transfer.
@@ -416,8 +430,15 @@ impl Mirror {
         }
     }
 
+    /// A follower stores its state, or it would come back with an older header than its readers have seen.
     pub fn on_stop(&mut self, ctx: &mut Ctx) {
         self.feed.bid_farewell(ctx);
+        if let (Some(following), Some(chain)) = (&mut self.following, &self.chain)
+            && !self.damaged
+            && self.transfer.is_none()
+        {
+            following.storing = Some(ctx.checkpoint(chain.snapshot.clone()));
+        }
     }
 
     fn on_copy_message(&mut self, ctx: &mut Ctx, from: ServerId, message: ToMirror) {
@@ -550,6 +571,11 @@ impl Mirror {
             }
         }
     }
+}
+
+/// The chain that reads are answered from, if the mirror is readable.
+fn newest<'a>(is_current: bool, held: &'a Option<Chain>, chain: &'a Option<Chain>) -> Option<&'a Chain> {
+    held.as_ref().filter(|_| !is_current).or(chain.as_ref())
 }
 
 /// Whether this server may follow the ring from a parent. A primary holds only its own rings, and the catalog.

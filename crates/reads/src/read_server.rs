@@ -7,7 +7,7 @@ use keel_machine::admission::KnownUser;
 use keel_machine::{
     Action, Context, Event, Input, Instant, Link, Machine, Notice, Now, Part, Peer, Recovered, Ticket,
 };
-use keel_proof::{Delegation, Directory, EpochChain, Query, RingId};
+use keel_proof::{Delegation, Directory, EpochChain, Query, RingId, Role};
 use keel_wire::Message;
 use keel_wire::admin::Holdings;
 use keel_wire::consensus::ToConsensus;
@@ -41,8 +41,10 @@ pub struct ReadServer {
     /// Whether the last poll left pages of the catalog's log unread. An idle server would otherwise take minutes over a
     /// long log.
     has_more_news: bool,
-    /// A server that is about to stop takes no new followers.
+    /// A server that is about to stop takes no new followers, and no pushes.
     stopping: bool,
+    /// Whether this is a stopping secondary that has yet to say that its states are stored.
+    is_storing: bool,
 }
 
 impl ReadServer {
@@ -58,6 +60,7 @@ impl ReadServer {
             spent_last: RingId::CATALOG,
             has_more_news: false,
             stopping: false,
+            is_storing: false,
         };
         for snapshot in &recovered.snapshots {
             let mirror = Mirror::new(snapshot.epoch_chain.clone(), Some(snapshot));
@@ -229,6 +232,7 @@ impl ReadServer {
             (Peer::Server(from), ToReads::Mirror { message: ToMirror::Follow { .. }, .. }) if stopping => {
                 ctx.send(from, ToMirror::Farewell);
             }
+            (_, ToReads::Mirror { message: ToMirror::Push(_), .. }) if stopping => {}
             (Peer::Server(from), ToReads::Mirror { message, .. }) => {
                 mirror.on_message(&mut ctx, from, message)
             }
@@ -256,6 +260,9 @@ impl ReadServer {
                 }
             }
             Event::Held(snapshot) => self.add_mirror(&snapshot.epoch_chain).on_held(snapshot),
+            Event::Stranded(ring, is_stranded) => {
+                self.mirrors.get_mut(&ring).into_iter().for_each(|mirror| mirror.on_stranded(is_stranded))
+            }
             Event::Behind { epoch_chain, damaged, from_anyone } => {
                 self.add_mirror(&epoch_chain);
                 if let Some((mirror, mut ctx)) = self.mirror_and_ctx(now, epoch_chain.ring(), out) {
@@ -293,7 +300,7 @@ impl ReadServer {
             }
             Event::Tick(tick) => self.shared.has_tick = !tick.length().is_zero(),
             Event::Stop => {
-                self.stopping = true;
+                (self.stopping, self.is_storing) = (true, self.topology.role == Role::Secondary);
                 self.for_each_mirror(now, out, |_| true, Mirror::on_stop);
             }
             _ => {}
@@ -382,6 +389,11 @@ impl Machine for ReadServer {
         }
         self.shared.answers.poll(now.instant, &self.topology.context.tcp_feedback, out);
         self.mirrors.trim_blocks(self.block_bytes);
+        if self.is_storing && self.mirrors.iter().all(|(_, it)| it.is_copying() || !it.awaits_a_checkpoint())
+        {
+            self.is_storing = false;
+            out.push(Action::Notice(Notice::SteppedDown));
+        }
     }
 
     fn deadline(&self) -> Option<Instant> {

@@ -172,6 +172,9 @@ impl Server {
             world.parts.tell(Part::Reads, Input::Event(Event::Stop));
             if world.parts.get(Part::Consensus).is_none() {
                 sleep(FAREWELL).await;
+                if timeout(STEP_DOWN, world.stepped_down.notified()).await.is_err() {
+                    tracing::warn!("could not store the newest state of every ring in time");
+                }
             } else {
                 world.parts.tell(Part::Consensus, Input::Event(Event::Stop));
                 if timeout(STEP_DOWN, world.stepped_down.notified()).await.is_err() {

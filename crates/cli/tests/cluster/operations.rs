@@ -442,3 +442,22 @@ fn e9_the_members_announce_an_epoch_that_no_command_caused() {
         directory.announcements.len() == directory.rings.len() - 1
     });
 }
+
+#[test]
+fn a_site_that_restarts_without_a_quorum_serves_its_newest_state_and_tells_the_age() {
+    let mut cluster = Installation::running();
+    let text = save_as_a_new_user(&cluster);
+    assert!(succeeds(&mut cluster.keel("una", &["stat", "--newest", FILE])).contains("fresh"));
+    // This takes a new certificate, so her site then has all that she has seen.
+    cluster.await_all_well();
+    ["b-1", "c-1", "d-1", "a-1"].into_iter().for_each(|name| _ = cluster.stop(name, Signal::KILL));
+    cluster.start("a-1");
+    let output = cluster.keel("una", &["cat", "--newest", "--timeout", "60", FILE]).output().unwrap();
+    let said = String::from_utf8_lossy(&output.stderr);
+    assert!(
+        output.stdout == text.as_bytes() && said.contains("the newest state that could be proved is"),
+        "{said}"
+    );
+    let refusal = cluster.keel("una", &["cat", "--timeout", "5", FILE]).output().unwrap();
+    assert!(String::from_utf8_lossy(&refusal.stderr).contains("the ring has no quorum"), "{refusal:?}");
+}

@@ -159,6 +159,9 @@ impl Core {
                 Box::new(GetReceipts::new(ctx, session, &key, content, began, None)?)
             }
             Operation::Fetch { key, need } => Box::new(Fetch::hedged_request(ctx, session, &key, need)?),
+            Operation::Read { query, span, recency: Recency::Newest } => {
+                Box::new(read::newest::Newest::new(ctx, session, reroute::key_of(&query)?, query, span)?)
+            }
             Operation::Read { query, span, recency } => {
                 Box::new(Read::hedged_request(ctx, session, reroute::key_of(&query)?, query, span, recency)?)
             }

@@ -52,6 +52,9 @@ pub enum Recency {
     Fresh,
     /// The answer's header was stamped at most this long before the read began.
     Within(Duration),
+    /// Fresh if a quorum answers soon, and otherwise the newest that any server in reach can prove (rule Q8). The answer's
+    /// age is zero only if it is fresh.
+    Newest,
 }
 
 impl Recency {

@@ -17,6 +17,7 @@ mod lister;
 mod losses;
 mod moves;
 mod names;
+mod newest;
 mod past;
 mod people;
 mod private;
@@ -87,6 +88,7 @@ struct Shared {
     /// The name of every project that the catalog has shown, even if the name now belongs to another project.
     names: Mutex<BTreeMap<ProjectId, String>>,
     confirmation: Confirmation,
+    searches: newest::Searches,
     windows: Windows,
     indexes: content::Indexes,
     snapshot_ids: snapshots::SnapshotIds,
@@ -143,6 +145,7 @@ impl Client {
             records: Mutex::default(),
             names: Mutex::default(),
             confirmation: Confirmation::default(),
+            searches: Default::default(),
             windows: Windows::default(),
             indexes: Default::default(),
             snapshot_ids: Default::default(),

@@ -74,7 +74,7 @@ impl User {
         if let Some(project) = meant() {
             let key = Key::new(project.id, "");
             match self.recency_for(&key, recency) {
-                Recency::Fresh => _ = self.try_to_confirm(&key, name).await,
+                Recency::Fresh | Recency::Newest => _ = self.try_to_confirm(&key, name).await,
                 recency => self.glance_at_name(project.id, name, recency).await,
             }
         }

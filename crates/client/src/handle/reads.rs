@@ -243,10 +243,15 @@ impl User {
         }
         let start = self.start.as_ref().filter(|_| Start::applies_to(&query) && recency == Recency::Fresh);
         let recency = if start.is_some_and(|it| it.covers(key)) { Recency::NEVER_BACKWARD } else { recency };
+        let searches = &self.client.0.searches;
+        let recency = if recency == Recency::Newest { searches.recency_for(key) } else { recency };
         let done = self.run(key, Operation::Read { query, span, recency }, READ_PATIENCE).await?;
         let Done::Read(reading) = done else { unreachable!("a read ends in a reading") };
         if let Some(start) = start.filter(|_| recency == Recency::Fresh) {
             start.cover(&reading.certificate.header.range);
+        }
+        if recency == Recency::Newest {
+            searches.note(&reading);
         }
         Ok(reading.split())
     }

@@ -14,7 +14,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
-use keel_machine::{Action, Instant, RareEvent};
+use keel_machine::{Action, Event, Instant, Part, RareEvent};
 use keel_proof::{
     BatchSignature, Block, Claim, Epoch, Hash, Height, Member, Op, Phase, Position, ProvenOrder, ServerId,
     Time, View,
@@ -26,6 +26,7 @@ use keel_wire::reads::ToReads;
 use super::Replica;
 use super::execute::{pin, saved_inline};
 use super::roll_call::{Roll, RollCall};
+use crate::LOG_CHECK;
 use crate::blocks::BlockId;
 use crate::blocks::block_tree::Held;
 use crate::ctx::Ctx;
@@ -53,6 +54,9 @@ pub(super) struct Restart {
     is_whole: bool,
     /// When this replica was opened.
     opened: Time,
+    /// From when the reads part may serve our state although we have not caught up, and whether it does (rule R4).
+    stranded_at: Instant,
+    is_stranded: bool,
     /// The lowest and the highest place of the statements that we have signed since the start.
     signed: Option<(Place, Place)>,
     /// The members that had not answered when we went on without them. They are asked until they do (rule R2).
@@ -86,6 +90,8 @@ impl Restart {
             last_in_touch: None,
             is_whole: false,
             opened: ctx.now.time,
+            stranded_at: ctx.instant() + LOG_CHECK,
+            is_stranded: false,
             signed: None,
             unheard: BTreeSet::new(),
             has_waited: false,
@@ -300,10 +306,23 @@ impl Replica {
             self.finish_restart(ctx);
             self.resume(ctx);
         }
+        self.tell_if_stranded(ctx);
         let is_due = self.has_had_answers() && self.restart.next_try <= ctx.instant();
         if is_due && !self.holds_the_rings_key(ctx) {
             self.restart.next_try = ctx.instant() + EPOCH_REPEAT;
             if self.is_member() { self.ask_for_new_key(ctx) } else { self.ask_to_join(ctx) }
+        }
+    }
+
+    /// Rule R4. A member without its key has an old or empty disk, as far as anyone can tell (rule R2).
+    fn tell_if_stranded(&mut self, ctx: &mut Ctx) {
+        let last = &self.blocks.last().header;
+        let is_stranded = !self.restart.is_done()
+            && self.restart.stranded_at <= ctx.instant()
+            && self.holds_the_rings_key(ctx)
+            && !self.epoch_chain.has_lost(last.epoch, last.height);
+        if std::mem::replace(&mut self.restart.is_stranded, is_stranded) != is_stranded {
+            ctx.out.push(Action::Tell(Part::Reads, Event::Stranded(self.ring(), is_stranded)));
         }
     }
 

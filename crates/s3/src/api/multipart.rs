@@ -143,13 +143,15 @@ impl Completion<'_> {
         };
         *own = Some(labels.clone());
         let change = match (&parts[..], recency) {
-            (&[Part { number, saved_by, .. }], Recency::Within(_)) => Change::CompleteFromPart {
-                staged,
-                labels,
-                upload: upload.id,
-                number: part_number(number)?,
-                saved_by,
-            },
+            (&[Part { number, saved_by, .. }], Recency::Within(_) | Recency::Newest) => {
+                Change::CompleteFromPart {
+                    staged,
+                    labels,
+                    upload: upload.id,
+                    number: part_number(number)?,
+                    saved_by,
+                }
+            }
             _ => Change::Save { staged, labels, completes: Some(upload.id) },
         };
         let Some(read) = parts.iter().filter_map(|part| part.labels.copied_over()).min() else {

@@ -5,6 +5,7 @@ mod announced_handover;
 mod backdating_leader;
 mod catalog_joiner_ahead;
 mod catalog_lost_handover;
+mod cut_off;
 mod fetches;
 mod full_disks;
 mod leavers;

@@ -57,6 +57,7 @@ async fn open_project(name: &str, options: &Options) -> Result<Project> {
     (wanted.site, wanted.timeout) = (options.site.clone(), options.timeout);
     wanted.freshness = match options.recency() {
         keel_client::Recency::Within(age) => Freshness::Within(age),
+        keel_client::Recency::Newest => Freshness::Newest,
         keel_client::Recency::Fresh => Freshness::SinceOpen,
     };
     Ok(Keel::open_with(wanted).await?.project(name).await?)

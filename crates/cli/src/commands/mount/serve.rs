@@ -59,7 +59,7 @@ pub async fn run(args: &Args, options: &Options) -> Result<ExitCode> {
     if args.background && std::env::var_os(DETACHED).is_none() {
         return start_detached();
     } else if args.fresh && options.recency() != Recency::Fresh {
-        return usage("give either --fresh or --max-stale");
+        return usage("give either --fresh or --max-stale or --newest");
     }
     // The journal outlives a crash. A mount that went on without one of its tasks would hang, or stop saving.
     let report = std::panic::take_hook();

@@ -26,6 +26,8 @@ pub async fn run(user_ctx: &UserCtx, args: &Args) -> Result<()> {
     let version = found.as_ref().expect("it was found");
     let (directory, header) = (user_ctx.user.client().directory(), &found.certificate.header);
     let age = found.age.as_secs_f64();
+    let is_fresh =
+        user_ctx.recency == Recency::Fresh || user_ctx.recency == Recency::Newest && found.age.is_zero();
     let kind = file.attributes().kind;
     let author = &user_ctx.user.identities([version.author]).await[&version.author];
     let mut rows = vec![
@@ -39,7 +41,7 @@ pub async fn run(user_ctx: &UserCtx, args: &Args) -> Result<()> {
         ("header", format!("ring {}, epoch {}, height {}", header.ring, header.epoch, header.height)),
         (
             "answer",
-            if user_ctx.recency == Recency::Fresh && !args.address.is_earlier() {
+            if is_fresh && !args.address.is_earlier() {
                 "fresh".into()
             } else {
                 format!("at most {age:.1} s old")

@@ -34,6 +34,9 @@ pub struct Options {
     /// Take what the nearest server has, if it is at most this old (30, 30s, 5m). Reads are fresh without it.
     #[arg(long, global = true, value_name = "TIME", value_parser = typed::wait)]
     max_stale: Option<Duration>,
+    /// If no quorum answers, take the newest state that any server can prove, and say how old it is.
+    #[arg(long, global = true, conflicts_with = "max_stale")]
+    newest: bool,
     /// Give up on a request after this long [default: 10s for a read, 30s for an update].
     #[arg(long, global = true, value_name = "TIME", value_parser = typed::wait)]
     pub timeout: Option<Duration>,
@@ -59,7 +62,7 @@ impl Options {
     }
 
     pub fn recency(&self) -> Recency {
-        self.max_stale.map_or(Recency::Fresh, Recency::Within)
+        self.max_stale.map_or(if self.newest { Recency::Newest } else { Recency::Fresh }, Recency::Within)
     }
 }
 

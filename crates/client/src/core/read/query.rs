@@ -71,9 +71,22 @@ impl Read {
         span: Option<Span>,
         recency: Recency,
     ) -> Result<HedgedRequest<Self>, Error> {
+        let read = Self::new(ctx, session, key, query, span, recency)?;
+        let (ring, is_fresh) = (read.ring, read.nonce.is_some());
+        Ok(HedgedRequest::new(read, ring, is_fresh))
+    }
+
+    pub fn new(
+        ctx: &mut Ctx,
+        session: Session,
+        key: Key,
+        query: Query,
+        span: Option<Span>,
+        recency: Recency,
+    ) -> Result<Self, Error> {
         let ring = ctx.cluster_view.ring_of(&key)?;
         let (not_before, not_after, nonce) = match recency {
-            Recency::Fresh => (Time(0), Time(u64::MAX), Some(ctx.cluster_view.draw())),
+            Recency::Fresh | Recency::Newest => (Time(0), Time(u64::MAX), Some(ctx.cluster_view.draw())),
             Recency::Within(max_stale) => {
                 (ctx.now.time - max_stale, ctx.now.time + max_stale.max(LEAP), None)
             }
@@ -92,7 +105,7 @@ impl Read {
             || highest
                 .as_ref()
                 .is_some_and(|it| unpushed.contains(ctx.now.instant, (it.era, it.mark.height)));
-        let read = Self {
+        Ok(Self {
             session,
             ring,
             key,
@@ -111,8 +124,7 @@ impl Read {
             nonce,
             cached,
             is_for_member,
-        };
-        Ok(HedgedRequest::new(read, ring, nonce.is_some()))
+        })
     }
 
     /// Checks an answer against rules Q1, Q2, Q4 and S5. `left_out` are the cached nodes that its proof may omit.

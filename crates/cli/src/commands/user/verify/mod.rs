@@ -51,7 +51,7 @@ pub struct Args {
 pub async fn run(user_ctx: &UserCtx, args: &Args) -> Result<()> {
     let address = &args.address;
     if user_ctx.recency != Recency::Fresh {
-        return usage("verify needs a fresh answer, so it does not take --max-stale");
+        return usage("verify needs a fresh answer, so it does not take --max-stale or --newest");
     }
     args.picking.check(args.recursive, args.local.is_some())?;
     let (excludes, mut outward_links) = (args.picking.excludes()?, Vec::new());

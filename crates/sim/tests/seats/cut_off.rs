@@ -1,0 +1,98 @@
+//! Rules R4 and Q8: what can be read of a ring that has no quorum.
+
+use keel_client::core::Recency;
+use keel_proof::{ServerId, SiteId};
+use keel_sim::{Ask, Detail, Node, Shape, Sim, Told};
+
+use crate::{LARGE, cluster, read, save, secs};
+
+const ANY_AGE: Recency = Recency::NEVER_BACKWARD;
+
+fn without_secondaries() -> Sim {
+    Sim::new(1, Shape { secondaries: Vec::new(), ..Shape::tolerating(1) }, Detail::Faults)
+}
+
+#[test]
+fn r4_a_member_that_restarts_alone_answers_plain_reads_and_nothing_else() {
+    for size in [100, LARGE] {
+        let mut sim = without_secondaries();
+        save(&mut sim, 0, size);
+        sim.run_for(secs(2));
+        (0..4).for_each(|id| sim.cut_power(ServerId(id)));
+        let restart = sim.now();
+        sim.start(ServerId(0));
+        assert_eq!(read(&mut sim, 0, ANY_AGE).unwrap().1.len(), size);
+        let refusal = read(&mut sim, 0, Recency::Fresh).unwrap_err().to_string();
+        assert!(refusal.contains("the ring has no quorum"), "{refusal}");
+        assert!(read(&mut sim, 0, Recency::Within(secs(5))).is_err());
+        assert!(!sim.has_voted_since(ServerId(0), restart));
+        assert_eq!(sim.check(), Ok(()));
+    }
+}
+
+/// Server 0 comes back alone, with a disk that lacks the save which user 0 has seen.
+fn restored_alone(is_marked: bool) -> Sim {
+    let mut sim = without_secondaries();
+    save(&mut sim, 0, 100);
+    sim.run_for(secs(2));
+    let backup = sim.back_up(ServerId(0));
+    save(&mut sim, 0, 200);
+    (0..4).for_each(|id| sim.cut_power(ServerId(id)));
+    sim.roll_back(&backup);
+    if is_marked {
+        sim.mark_as_restored(ServerId(0));
+    }
+    sim.start(ServerId(0));
+    sim.run_for(secs(20));
+    sim
+}
+
+#[test]
+fn r4_a_disk_that_is_known_to_be_old_answers_nobody() {
+    assert!(read(&mut restored_alone(true), 1, ANY_AGE).is_err());
+}
+
+#[test]
+fn r4_an_old_disk_that_nobody_has_noticed_takes_no_reader_backward() {
+    let mut sim = restored_alone(false);
+    assert!(read(&mut sim, 0, ANY_AGE).is_err());
+    assert_eq!(read(&mut sim, 1, ANY_AGE).unwrap().1.len(), 100);
+}
+
+#[test]
+fn a_secondary_that_is_stopped_comes_back_with_the_header_that_its_readers_have_seen() {
+    let mut sim = Sim::new(1, Shape { secondaries: vec![SiteId(0)], ..Shape::tolerating(1) }, Detail::Faults);
+    let secondary = ServerId(4);
+    sim.run_for(secs(3));
+    save(&mut sim, 0, 100);
+    sim.run_for(secs(3));
+    (0..4).for_each(|id| sim.kill(ServerId(id)));
+    assert_eq!(read(&mut sim, 0, ANY_AGE).unwrap().0, secondary);
+    sim.stop_gracefully(secondary);
+    assert!(sim.run_until(secs(5), |sim| !sim.is_running(secondary)));
+    sim.start(secondary);
+    assert_eq!(read(&mut sim, 0, ANY_AGE).unwrap().1.len(), 100);
+}
+
+#[test]
+fn q8_the_newest_state_is_fresh_if_it_can_be_and_otherwise_the_highest_in_reach() {
+    let newest = |sim: &mut Sim| match sim.call(0, Ask::read(sim.file("file"), Recency::Newest)).told() {
+        Some(Told::Found(found, bytes)) => (bytes.len(), found.age),
+        other => panic!("{other:?}"),
+    };
+    let mut sim = cluster(1, []);
+    save(&mut sim, 1, 100);
+    sim.run_for(secs(2));
+    assert_eq!(newest(&mut sim), (100, secs(0)));
+
+    // The reader's own site misses the second save.
+    let here = sim.directory.servers.values().filter(|server| server.site == SiteId(0));
+    let here = Vec::from_iter(here.map(|server| Node::Server(server.id)));
+    sim.lose(move |from, to, _| matches!(from, Node::Server(_)) && here.contains(&to));
+    save(&mut sim, 1, 200);
+    sim.run_for(secs(2));
+    [2, 3].into_iter().for_each(|id| sim.cut_power(ServerId(id)));
+    sim.run_for(secs(60));
+    let (size, age) = newest(&mut sim);
+    assert!(size == 200 && (secs(60)..secs(65)).contains(&age), "{size} bytes, {age:?}");
+}
