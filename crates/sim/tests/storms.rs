@@ -49,19 +49,14 @@ fn assert_listings_are_answered(seeds: &[u64]) {
     assert!(listings.is_empty(), "the audit's listing got no answer: {listings:#?}");
 }
 
-/// The ring resumes some 5 s after a power cut, and the listing spends the rest of its time on faulty servers and pauses.
-/// If a change of timing alone makes these seeds pass, keep them and add others that fail.
-// Known issue R61.
+/// The ring resumes some 5 s after a power cut, and the listing must not spend the rest of its time on faulty servers.
 #[test]
-#[should_panic(expected = "the audit's listing got no answer")]
 fn a_listing_that_begins_at_a_power_cut_is_answered_past_a_faulty_member_and_secondary() {
     assert_listings_are_answered(&[53_195, 870_371, 870_375]);
 }
 
-/// After a power cut, rule R1 leaves one ring to the operator. Rule R2 then holds its members' other rings for 10 s.
-// Known issue R62.
+/// After a power cut, rule R1 leaves one ring to the operator. Rule R2 then holds its members' other rings for a while.
 #[test]
-#[should_panic(expected = "the audit's listing got no answer")]
 fn a_ring_that_waits_for_the_operator_fails_no_listing_in_another_ring() {
     assert_listings_are_answered(&[870_212]);
 }

@@ -66,8 +66,8 @@ fn a_secondary_that_is_stopped_comes_back_with_the_header_that_its_readers_have_
     sim.run_for(secs(3));
     save(&mut sim, 0, 100);
     sim.run_for(secs(3));
-    (0..4).for_each(|id| sim.kill(ServerId(id)));
     assert_eq!(read(&mut sim, 0, ANY_AGE).unwrap().0, secondary);
+    (0..4).for_each(|id| sim.kill(ServerId(id)));
     sim.stop_gracefully(secondary);
     assert!(sim.run_until(secs(5), |sim| !sim.is_running(secondary)));
     sim.start(secondary);

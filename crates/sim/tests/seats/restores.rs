@@ -340,10 +340,8 @@ fn an_old_certificate_that_restored_members_have_forgotten_does_not_show_that_th
 }
 
 /// Two of the three secondaries at the reader's site are silent, so after a power cut the members wait out
-/// [`SILENCE`]. They have refused the read by then, and it waits on the silent two before it asks a member again.
-// Known issue R31.
+/// [`SILENCE`]. They have refused the read by then, and it must not wait on the silent two until its time is up.
 #[test]
-#[should_panic(expected = "the read failed, though the ring had resumed")]
 fn a_read_that_begins_before_a_ring_resumes_is_answered_past_two_silent_secondaries() {
     for seed in 0..16 {
         let shape = Shape { secondaries: vec![SiteId(0); 3], ..Shape::tolerating(1) };

@@ -1,5 +1,4 @@
-//! A task that puts one [`Question`] to the servers of a [`Route`](super::route::Route), one at a time and in
-//! rounds.
+//! A task that puts one [`Question`] to the servers of a [`Route`](super::route::Route), one at a time.
 //!
 //! A request to a late server is not cancelled, so the first valid answer wins, whoever sends it. The cost of one
 //! read is bounded, however many servers are late. In its 10 s a read sends at most 22 requests, and at most 9
@@ -12,13 +11,14 @@
 //! | 2 | past a late server, with tokens that answers have earned ([`Hedges`](keel_machine::Hedges)) |
 //! | 5 | past a late server, after a wait of 150 ms, and then waits that double from 600 ms |
 //! | 4 | at once, past a refusal, a lie or a broken link |
-//! | the rest | past further refusals, after pauses that double from 100 ms to 2 s, less up to half at random |
+//! | the rest | at the [beats](super::beat), once the route is used up or has refused five times |
 //!
 //! A chunk's first hedge also pings the other servers of the route at the reader's site.
 //!
 //! Liars can lengthen the waits. So until f+1 members have been asked, no server gets more than its share of the time
 //! that is left.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use keel_machine::{HedgeTimer, Instant};
@@ -26,15 +26,13 @@ use keel_proof::{PublicKey, RingId, ServerId};
 use keel_wire::Message;
 use keel_wire::reply::{Declined, Reply};
 
+use super::beat::Beat;
 use super::overtaken::LateServer;
 use super::route::{LATE_BEFORE_MEMBERS, Urgency};
 use crate::core::operation::Done;
 use crate::core::task::{Ctx, ServerErrors, Step, Task};
 use crate::{Error, FailureReport, ServerError};
 
-/// The pause after every server of the route has been asked. It doubles with each round.
-const FIRST_PAUSE: Duration = Duration::from_millis(50);
-const LONGEST_PAUSE: Duration = Duration::from_secs(1);
 /// How long a server may keep a read in its queue. After that time the client has asked another server anyway.
 const FIRST_PATIENCE: Duration = Duration::from_secs(1);
 /// Each late server doubles that time, and also the *slack*: how long past the network's delay we wait for an answer.
@@ -46,8 +44,6 @@ const DIAL_TIME: Duration = Duration::from_millis(300);
 
 /// The retries that need no pause. They are enough to get past every server at the reader's own site.
 const PROMPT_RETRIES: u32 = 4;
-const FIRST_RETRY_PAUSE: Duration = Duration::from_millis(100);
-const LONGEST_RETRY_PAUSE: Duration = Duration::from_secs(2);
 
 /// A request that any single server can answer, since the client can verify the answer.
 pub(crate) trait Question: Send {
@@ -84,11 +80,11 @@ pub(crate) struct HedgedRequest<Q> {
     question: Q,
     ring: RingId,
     fresh: bool,
-    round: u32,
+    beat: Beat,
     /// The servers that were late. That is held against them only if another server answers in time, or the read
     /// fails. Otherwise a general slowdown would drive a site's reads from its secondaries to its primary.
     late: Vec<ServerId>,
-    /// The servers asked in this round, and when.
+    /// The servers that were asked, each with the time of its last request.
     asked: Vec<(ServerId, Instant)>,
     /// The server asked last, until it is late or fails.
     awaited: Option<ServerId>,
@@ -141,6 +137,7 @@ impl<Q: Question> Task for HedgedRequest<Q> {
         ctx.cluster_view.downlink.end(ctx.tag, from);
         let idle = server_error == ServerError::Declined(Declined::Behind(None));
         self.server_errors.note(ctx, from, server_error);
+        self.beat.on_refusal(from);
         if self.awaited == Some(from) {
             // This server does not follow the ring yet. At our own site, that is not held against it: asking it
             // costs almost nothing, and it follows the ring only while it is being asked.
@@ -149,14 +146,19 @@ impl<Q: Question> Task for HedgedRequest<Q> {
             }
             self.retry(ctx);
         }
+        self.keep_the_beat();
         None
     }
 
     fn lost(&mut self, ctx: &mut Ctx, server: ServerId) -> Step {
         ctx.cluster_view.downlink.end(ctx.tag, server);
+        if self.asked_at(server).is_some() {
+            self.beat.on_refusal(server);
+        }
         if self.awaited == Some(server) {
             self.retry(ctx);
         }
+        self.keep_the_beat();
         None
     }
 
@@ -189,7 +191,7 @@ impl<Q: Question> HedgedRequest<Q> {
             question,
             ring,
             fresh,
-            round: 0,
+            beat: Beat::default(),
             late: Vec::new(),
             asked: Vec::new(),
             awaited: None,
@@ -217,20 +219,30 @@ impl<Q: Question> HedgedRequest<Q> {
             Some(server) => ctx.cluster_view.route(self.ring, self.fresh).0.missed(now, server),
             None => {}
         }
-        match self.refusals.checked_sub(PROMPT_RETRIES) {
-            Some(pauses) => self.wake = ctx.back_off(FIRST_RETRY_PAUSE, pauses, LONGEST_RETRY_PAUSE),
-            None => self.ask_next(ctx),
+        if self.refusals < PROMPT_RETRIES {
+            self.ask_next(ctx);
+        } else {
+            self.wake = self.beat.next(ctx.now.instant);
         }
         self.refusals += 1;
     }
 
-    /// Asks the route's best server that has not been asked in this round. If there is none, the next round begins
-    /// after a pause.
+    /// Once a server has refused, the ring may be away and not slow. A longer wait for a silent server could then miss its
+    /// return. A chunk may be on its way, and is waited for.
+    fn keep_the_beat(&mut self) {
+        if self.awaited.is_some() && self.chunk_bytes.is_none() && self.beat.was_refused() {
+            self.share_ends = self.share_ends.min(self.beat.latest());
+            self.wake = self.wake.min(self.share_ends);
+        }
+    }
+
+    /// Asks the route's best server that has not been asked. If there is none, it is the beat's turn.
     fn ask_next(&mut self, ctx: &mut Ctx) {
         let now = ctx.now.instant;
         while let Some(late_server) = ctx.cluster_view.overtaken.next_missed(now) {
             ctx.cluster_view.route(late_server.ring, late_server.fresh).0.missed(now, late_server.server);
         }
+        let committee = Arc::clone(ctx.cluster_view.committee(self.ring));
         let (route, servers) = ctx.cluster_view.route(self.ring, self.fresh);
         let urgency = Urgency {
             late: self.late.len(),
@@ -238,17 +250,23 @@ impl<Q: Question> HedgedRequest<Q> {
             is_for_member: self.question.is_for_member(),
             user: self.question.user(),
         };
-        let Some(choice) = route.choose(now, servers, urgency, |server| self.asked_at(server).is_some())
-        else {
-            self.asked.clear();
-            (self.awaited, self.wake) = (None, ctx.back_off(FIRST_PAUSE, self.round, LONGEST_PAUSE));
-            self.round += 1;
+        let is_walking = self.refusals <= PROMPT_RETRIES;
+        let unasked =
+            is_walking.then(|| route.choose(now, servers, urgency, |it| self.asked_at(it).is_some()));
+        let Some(choice) = unasked.flatten().or_else(|| {
+            let open = route.servers().filter(|it| !servers.is_down(*it)).map(|it| (it, self.asked_at(it)));
+            let due = self.beat.choose(now, &committee, Vec::from_iter(open))?;
+            route.choose(now, servers, urgency, |it| it != due)
+        }) else {
+            (self.awaited, self.wake) = (None, self.beat.next(now));
             return;
         };
         let is_first_request = self.timer.is_none();
         let probe = if is_first_request { route.probe(now, servers, urgency, choice.server) } else { None };
         for server in probe.into_iter().chain([choice.server]) {
+            self.asked.retain(|(asked, _)| *asked != server);
             self.asked.push((server, now));
+            self.beat.on_request(now, server);
             if let Some(bytes) = self.chunk_bytes {
                 self.allowance = DIAL_TIME + ctx.cluster_view.downlink.begin(now, ctx.tag, server, bytes);
             }
@@ -264,6 +282,7 @@ impl<Q: Question> HedgedRequest<Q> {
         }
         (self.awaited, self.wake) =
             (Some(choice.server), hedges.asked(timer, choice.server, expected, slack).min(self.share_ends));
+        self.keep_the_beat();
     }
 
     /// Where one server is silent, others may be. Finds those at the reader's site, so that no later chunk waits for them.
@@ -305,9 +324,7 @@ impl<Q: Question> HedgedRequest<Q> {
     /// The servers that were asked, or would have been if they could be reached.
     fn tried(&self, ctx: &mut Ctx) -> Vec<ServerId> {
         let (route, servers) = ctx.cluster_view.route(self.ring, self.fresh);
-        let tried = |server: &ServerId| {
-            self.round > 0 || servers.is_down(*server) || self.asked_at(*server).is_some()
-        };
+        let tried = |server: &ServerId| servers.is_down(*server) || self.asked_at(*server).is_some();
         route.servers().filter(tried).collect()
     }
 

@@ -1,5 +1,6 @@
 //! A read, from the choice of a server to the verified answer. Start with [`query`].
 
+mod beat;
 pub(crate) mod hedged_request;
 pub(crate) mod newest;
 pub(crate) mod overtaken;
