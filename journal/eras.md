@@ -1,7 +1,7 @@
 # Every recovery begins an era, and a version's number has it
 
 **Decided:** a version's number is its era times 10⁹ plus its count. This holds. The rules are T1 and T2 of [the protocol](../docs/protocol.md#histories), and the code is in
-`proof/src/ids.rs`, `execution/src/files.rs` and `in_new_era` of `admin/src/recover.rs`.
+`proof/src/ids.rs`, `execution/src/files.rs` and `in_new_era` of `admin/src/recover/mod.rs`.
 
 ## The problem
 

@@ -1,0 +1,144 @@
+//! The plan for one ring, and what follows from it: who must take part, and which saves are safe.
+
+use keel_proof::{Committee, Header, Member, ProvenOrder, Reservation, ServerId};
+use keel_wire::admin::Instruction;
+
+use super::shown::{fenced_members, highest_firm, highest_proven, named_by};
+use crate::RingSurvey;
+
+/// The plan for recovering one ring.
+#[derive(Clone)]
+pub struct Recovery {
+    /// The survey that the plan is based on.
+    pub found: RingSurvey,
+    /// The members that still have their keys, and so remember their votes. Some may not have heard of the epoch.
+    pub survivors: Vec<ServerId>,
+    /// The members that have some of the ring's data, but not their voting key.
+    pub keyless: Vec<ServerId>,
+    /// The servers that were named as lost, or have been removed from the cluster. They are not waited for.
+    pub lost: Vec<ServerId>,
+    /// The primaries that answered the survey.
+    pub answered: Vec<ServerId>,
+    /// The missing members that keep their seats, because no other server can take those seats and the ring must
+    /// not shrink.
+    pub absentees: Vec<ServerId>,
+    /// Whether the catalog knows of a later epoch than any server that answers, so that its saves are dropped (rule F6).
+    pub drops_an_epoch: bool,
+    /// The committee that the recovery will name.
+    pub next: Committee,
+}
+
+impl Recovery {
+    /// How many signers of any saved update are certain to be among the survivors. Nothing is lost if one of those
+    /// is honest. If this is 0, the latest saves may have been known only to the lost members.
+    pub fn witnesses(&self) -> usize {
+        if self.drops_an_epoch {
+            return 0;
+        }
+        let later = self.successors().iter().map(|later| witnesses(later, &self.survivors_in(later)));
+        later.fold(witnesses(self.found.committee(), &self.survivors), usize::min)
+    }
+
+    /// The members that the ring's data is taken from.
+    pub fn holders(&self) -> Vec<ServerId> {
+        [&self.survivors[..], &self.keyless].concat()
+    }
+
+    /// The highest header found so far. Fencing may find a higher one.
+    pub fn highest(&self) -> Option<Header> {
+        let held = highest_proven(&[&self.found], |_| true).map(|lock| lock.header.clone());
+        held.or_else(|| self.found.certificate().map(|certificate| certificate.header.clone()))
+    }
+
+    /// The members that show that an earlier run has fenced them.
+    pub fn fenced(&self) -> Vec<ServerId> {
+        fenced_members(&self.found, &self.lost)
+    }
+
+    /// The next members, if an earlier run has settled them. They then take the place of [`Self::next`].
+    pub fn reserved(&self) -> Option<&Committee> {
+        self.binding(&self.found).map(|firm| &firm.next).filter(|next| next.recovered_from.is_some())
+    }
+
+    /// Rule F6: the highest header that the servers have certified past the start of an epoch that has prepared nothing.
+    /// They no longer have the state at that start. It takes f+1 of them, or all that have any state.
+    pub(super) fn passed_start(&self) -> Option<Header> {
+        let RingSurvey { epoch_chain, seats, .. } = &self.found;
+        let shown = seats.iter().filter(|(server, _)| !self.lost.contains(server));
+        let (passed, others): (Vec<_>, Vec<_>) = (shown
+            .filter_map(|(_, seat)| Some(&seat.certificate.as_ref()?.header)))
+        .partition(|it| it.range == self.next.range && epoch_chain.has_lost(it.epoch, it.height));
+        let is_credible = passed.len() > self.found.committee().faults() || others.is_empty();
+        passed.into_iter().max_by_key(|it| (it.epoch, it.height)).filter(|_| is_credible).cloned()
+    }
+
+    /// The committees that the highest header names, if it is a handover.
+    pub(super) fn successors(&self) -> &[Committee] {
+        let highest = highest_proven(&[&self.found], |_| true);
+        highest.and_then(|highest| named_by(&highest.header, &self.found)).unwrap_or_default()
+    }
+
+    /// The members of a handover's committee that answered, and have the keys that it names.
+    pub(super) fn survivors_in(&self, later: &Committee) -> Vec<ServerId> {
+        let has_key = |Member { server, voting, .. }: &&Member| {
+            self.survivors.contains(server)
+                || !self.lost.contains(server)
+                    && self.found.seats.get(server).is_some_and(|seat| seat.voting == *voting)
+        };
+        later.members.iter().filter(has_key).map(|member| member.server).collect()
+    }
+
+    /// Whether these are all the holders, or a quorum of survivors. Any 2f+1 survivors include an honest signer of
+    /// every saved update. So we need not wait for more, and a liar among the rest cannot hold us up.
+    pub(super) fn are_enough(&self, done: &[ServerId]) -> bool {
+        self.holders().iter().all(|server| done.contains(server))
+            || done.iter().filter(|server| self.survivors.contains(server)).count()
+                >= self.found.committee().quorum()
+    }
+
+    /// Rule F1: whether the fence may stop at these members. A survivor that has lost its key since the plan was
+    /// made may have forgotten a vote or a reservation, so it is no part of a quorum.
+    pub(super) fn are_enough_to_fence(&self, now: &RingSurvey, done: &[ServerId]) -> bool {
+        let has_its_key = |server: &ServerId| {
+            let named = now.committee().member(*server).map(|member| member.voting);
+            now.seats.get(server).is_none_or(|seat| named == Ok(seat.voting))
+        };
+        // Of those that answer and do not obey, only f can be liars. So the others are worth waiting for.
+        let unfenced = now
+            .committee()
+            .servers()
+            .filter(|server| now.seats.contains_key(server) && !done.contains(server));
+        unfenced.count() <= now.committee().faults()
+            && (self.holders().iter().all(|server| done.contains(server))
+                || self.are_enough(&Vec::from_iter(done.iter().copied().filter(has_its_key))))
+    }
+
+    /// Rule F4: the reservation whose order may have been sent, so that its successor must be used again.
+    pub(super) fn binding<'a>(&self, now: &'a RingSurvey) -> Option<&'a Reservation> {
+        highest_firm(now).filter(|firm| !self.outdates(now, firm))
+    }
+
+    /// Whether these reports show that going on from this reservation would drop saves. If enough members had
+    /// survived when it was made, a header that is only prepared was never saved.
+    pub(super) fn outdates(&self, now: &RingSurvey, reservation: &Reservation) -> bool {
+        let counts = |server| reservation.may_lose_saves && self.holders().contains(&server);
+        highest_proven(&[&self.found, now], counts).is_some_and(|highest| {
+            Some(highest.position()) > reservation.position && highest.header != reservation.last
+        })
+    }
+
+    pub(super) fn instruction(&self, proven_order: ProvenOrder) -> Instruction {
+        let epoch_changes = self.found.epoch_changes();
+        Instruction { ring: self.next.ring, proven_order, epoch_changes, prepared: None }
+    }
+
+    /// The members that answered the survey, whether or not they are named as lost.
+    pub(super) fn running(&self) -> Vec<ServerId> {
+        self.found.committee().servers().filter(|server| self.answered.contains(server)).collect()
+    }
+}
+
+pub(super) fn witnesses(committee: &Committee, survivors: &[ServerId]) -> usize {
+    // The fence waits for no more than a quorum.
+    survivors.len().min(committee.quorum()).saturating_sub(committee.faults())
+}
