@@ -116,7 +116,11 @@ impl RingGrounds {
         });
         Self {
             epoch_changes: ring.epoch_changes(),
-            quorums: held.flatten().map(Verified::into_inner).collect(),
+            quorums: held
+                .flatten()
+                .chain(ring.seats.values().flat_map(|seat| seat.reserved_votes.clone()))
+                .map(Verified::into_inner)
+                .collect(),
             testimonies: (ring.seats.iter())
                 .filter_map(|(server, seat)| Some((*server, seat.testimony?)))
                 .collect(),

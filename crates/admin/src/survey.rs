@@ -53,6 +53,8 @@ pub struct Seat {
     pub held_lock: Option<Verified<Arc<QuorumCert>>>,
     /// The administrators' reservations for the newest epoch's successor that the server shows (rule F4).
     pub reservations: Vec<Reservation>,
+    /// The votes that the server has kept for those reservations' headers.
+    pub reserved_votes: Vec<Verified<Arc<QuorumCert>>>,
     /// Whether the server shows an order of the administrators that fences it in the newest epoch.
     pub shows_fence: bool,
     /// This field and those below are the server's own claims.
@@ -384,6 +386,9 @@ impl Seat {
             reservations: (reservations.filter_map(ProvenOrder::reservation))
                 .filter(|it| it.next.ring == committee.ring && it.next.succeeds(committee.epoch))
                 .cloned()
+                .collect(),
+            reserved_votes: (report.reserved_votes.iter().rev().take(2))
+                .filter_map(|votes| verifier.quorum(committee, Arc::clone(votes)).ok())
                 .collect(),
             certificate: report.certificate.clone().and_then(certificate),
             held_lock: report

@@ -5,9 +5,10 @@
 //! - F4. A fenced server takes no reservation below one that it has taken, and reports the highest firm one.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use keel_proof::{Epoch, EpochChain, ProvenOrder, Reservation, RingId};
+use keel_proof::{Epoch, EpochChain, ProvenOrder, QuorumCert, Reservation, RingId};
 
 /// Every epoch in which this server was fenced, with the order that did it. All replicas share the list, because a
 /// handover may begin a new ring.
@@ -42,6 +43,8 @@ pub(crate) struct Reservations {
     firm: Option<ProvenOrder>,
     /// Set only while the highest reservation is not firm.
     tentative: Option<ProvenOrder>,
+    /// The votes for the reserved headers. The signers need them (rule O3), and a replayed fence can move our lock on.
+    votes: Vec<Arc<QuorumCert>>,
 }
 
 impl Reservations {
@@ -53,10 +56,27 @@ impl Reservations {
 
     pub fn take(&mut self, proven_order: ProvenOrder) {
         if proven_order.reservation().is_some_and(|reservation| reservation.is_firm) {
-            *self = Self { firm: Some(proven_order), tentative: None };
+            (self.firm, self.tentative) = (Some(proven_order), None);
         } else {
             self.tentative = Some(proven_order);
         }
+    }
+
+    /// Keeps these votes if they are for a reserved header. Returns whether that is news.
+    pub fn keep(&mut self, votes: &Arc<QuorumCert>) -> bool {
+        let is_news = self.rests_on(votes) && !self.votes().any(|kept| kept.position() == votes.position());
+        if is_news {
+            self.votes = self.votes().chain([votes]).cloned().collect();
+        }
+        is_news
+    }
+
+    pub fn votes(&self) -> impl Iterator<Item = &Arc<QuorumCert>> {
+        self.votes.iter().filter(|votes| self.rests_on(votes))
+    }
+
+    fn rests_on(&self, votes: &QuorumCert) -> bool {
+        self.all().filter_map(ProvenOrder::reservation).any(|it| it.last == votes.header)
     }
 
     pub fn retain(&mut self, keep: impl Fn(&ProvenOrder) -> bool) {

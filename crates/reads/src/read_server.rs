@@ -247,6 +247,7 @@ impl ReadServer {
             space: self.topology.context.disk.space(),
             set_aside: self.topology.context.disk.set_aside(),
             rings,
+            primaries: self.topology.context.directory.primaries().map(|server| server.id).collect(),
             release: keel_wire::RELEASE.into(),
         })
     }

@@ -79,6 +79,8 @@ pub struct SeatReport {
     /// The highest reservation that the server has taken in this epoch, and the highest firm one (rule F4). They are
     /// synced if the server says that it is fenced.
     pub reservations: Vec<ProvenOrder>,
+    /// The votes for those reservations' headers, if the server held them when it took the reservations.
+    pub reserved_votes: Vec<Arc<QuorumCert>>,
     pub evidence: Vec<Evidence>,
     pub view: View,
     pub activity: Activity,
@@ -137,6 +139,8 @@ pub struct Holdings {
     /// How many dropped histories it keeps in `data/set-aside` (rule F6).
     pub set_aside: u32,
     pub rings: Vec<HeldRing>,
+    /// The primaries in its directory, which are those that it takes links from.
+    pub primaries: Vec<ServerId>,
     /// The server's [`crate::RELEASE`].
     pub release: String,
 }

@@ -18,6 +18,7 @@
 mod choose;
 mod deliver;
 mod fence;
+mod layout;
 mod plan;
 mod recovery;
 mod shown;
@@ -88,10 +89,7 @@ impl<T: Transport> Operator<T> {
         mut progress: impl FnMut(&[Progress]),
     ) -> Result<Vec<Result<Recovered, Error>>, Error> {
         let (mut due, mut results, mut goals) = (plans.to_vec(), Vec::new(), Vec::new());
-        // A survivor may have been down when the new servers were introduced. If not, a refusal does no harm.
-        for proven_order in self.directory.introductions() {
-            _ = self.send_introduction(&self.renewed(authority, proven_order)?).await;
-        }
+        self.hand_out_layout(authority, plans).await?;
         while !due.is_empty() {
             let plans = std::mem::take(&mut due);
             for (plan, ended) in plans.iter().zip(self.end_epochs(authority, &plans).await?) {

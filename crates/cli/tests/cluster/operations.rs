@@ -397,9 +397,7 @@ fn a_survivor_with_an_old_file_learns_of_the_spares_from_its_copy_of_the_catalog
     recover_from_a_survivor_with_its_first_file(cluster, PATIENCE);
 }
 
-// Known issue H1a.
 #[test]
-#[should_panic(expected = "the recovery did not finish")]
 fn a_survivor_that_was_down_while_the_spares_were_added_is_recovered_onto_them() {
     let mut cluster = Installation::running();
     save_as_a_new_user(&cluster);

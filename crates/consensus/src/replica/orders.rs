@@ -153,6 +153,9 @@ impl Replica {
         if self.reservations.are_below(epoch, reservation) {
             ctx.log(self.ring(), ReplicaRecord::Reservation(Box::new(proven_order.clone())));
             self.reservations.take(proven_order);
+            if let Some(lock) = self.pbft.held_lock().filter(|lock| self.reservations.keep(lock)) {
+                ctx.log(self.ring(), ReplicaRecord::ReservedVotes(Arc::clone(lock)));
+            }
             self.fence_sync = ctx.batch_signer.sync_soon();
         }
     }
@@ -218,6 +221,7 @@ impl Replica {
             held_lock: self.pbft.held_lock().cloned().map(Verified::into_inner),
             successors: kept.map_or(Vec::new(), |kept| kept.successors.clone()),
             reservations: self.reservations.after(self.pbft.committee().epoch).cloned().collect(),
+            reserved_votes: self.reservations.votes().cloned().collect(),
             evidence: self.evidence.values().cloned().map(Verified::into_inner).collect(),
             view: self.pbft.view(),
             activity,

@@ -190,6 +190,7 @@ impl Replica {
                 ReplicaRecord::EpochChange(epoch_change) => _ = self.follow(ctx, &[epoch_change]),
                 ReplicaRecord::Evidence(evidence) => _ = self.on_evidence(ctx, *evidence),
                 ReplicaRecord::Joining(proven_order) => self.membership.hold(*proven_order),
+                ReplicaRecord::ReservedVotes(votes) => _ = self.reservations.keep(&votes),
                 ReplicaRecord::Reservation(proven_order) => self.reservations.take(*proven_order),
                 ReplicaRecord::InTouch(in_touch) => self.restart.last_in_touch = Some(in_touch),
             }
@@ -266,6 +267,9 @@ impl Replica {
         }
         for proven_order in self.reservations.after(self.pbft.committee().epoch) {
             ctx.log(self.ring(), ReplicaRecord::Reservation(Box::new(proven_order.clone())));
+        }
+        for votes in self.reservations.votes() {
+            ctx.log(self.ring(), ReplicaRecord::ReservedVotes(votes.clone()));
         }
         ctx.log(self.ring(), ReplicaRecord::VoteState(self.pbft.state()));
         self.log_in_touch(ctx);

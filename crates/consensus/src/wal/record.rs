@@ -40,6 +40,8 @@ pub(crate) enum ReplicaRecord {
     /// A reservation that the member has taken (rule F4).
     Reservation(Box<ProvenOrder>),
     InTouch(InTouch),
+    /// The votes for the header of a reservation that the member has taken.
+    ReservedVotes(Arc<QuorumCert>),
 }
 
 /// The member had finished rule R1 in this ring, when its log had this [`keel_machine::Provenance`].
@@ -163,7 +165,9 @@ mod tests {
                 Record::Replica(_, ReplicaRecord::EpochChange(_)) => "epoch change",
                 Record::Replica(_, ReplicaRecord::Evidence(_)) => "evidence",
                 Record::Replica(_, ReplicaRecord::Joining(_)) => "joining",
-                Record::Replica(_, ReplicaRecord::Reservation(_)) => "reservation",
+                Record::Replica(_, ReplicaRecord::Reservation(_) | ReplicaRecord::ReservedVotes(_)) => {
+                    "reservation"
+                }
                 Record::Replica(_, ReplicaRecord::InTouch(_)) => "in touch",
             };
             (kind, encode(&record).len())

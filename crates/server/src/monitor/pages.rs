@@ -34,7 +34,13 @@ impl Findings {
             }
             activity => format!("ring {}: not voting: {activity:?}", seat.ring),
         });
-        let stale = holdings.rings.iter().filter_map(|held| match self.age(held) {
+        // A leaver keeps its copy for as long as the members need it (rule M3), and gets no later header.
+        let is_left = |ring| {
+            self.seats.iter().flatten().any(|seat| seat.ring == ring && seat.activity == Activity::Retired)
+        };
+        let followed =
+            holdings.rings.iter().filter(|held| held.ring == RingId::CATALOG || !is_left(held.ring));
+        let stale = followed.filter_map(|held| match self.age(held) {
             None => Some(format!("ring {}: not serving yet", held.ring)),
             Some(age) => {
                 (age > STALE).then(|| format!("ring {}: its header is {} s old", held.ring, age.as_secs()))
@@ -149,12 +155,35 @@ where
 mod tests {
     use super::*;
 
+    /// Zeros decode as a member that is allowed to vote, and as a server that holds nothing.
+    fn blank<T: borsh::BorshDeserialize>() -> T {
+        T::deserialize(&mut &[0; 1024][..]).unwrap()
+    }
+
+    #[test]
+    fn a_leaver_that_keeps_its_old_copy_is_healthy() {
+        let troubles = |(ring, activity)| {
+            let held = HeldRing { ring, served: Some(blank()), ..blank() };
+            let holdings =
+                Some(Holdings { clock: keel_proof::Time(0) + 2 * STALE, rings: vec![held], ..blank() });
+            Findings {
+                me: ServerId(1),
+                seats: Some(vec![SeatReport { ring, activity, ..blank() }]),
+                holdings,
+            }
+            .troubles()
+            .len()
+        };
+        let cases = [
+            (RingId(1), Activity::Retired),
+            (RingId(1), Activity::Voting),
+            (RingId::CATALOG, Activity::Retired),
+        ];
+        assert_eq!(cases.map(troubles), [0, 1, 1]);
+    }
+
     #[test]
     fn a_server_that_may_vote_and_does_not_is_unhealthy() {
-        // Zeros decode as a member that is allowed to vote, and as a server that holds nothing.
-        fn blank<T: borsh::BorshDeserialize>() -> T {
-            T::deserialize(&mut &[0; 1024][..]).unwrap()
-        }
         let troubles = |absent| {
             let seat = SeatReport { activity: Activity::Voting, absent: vec![ServerId(absent)], ..blank() };
             Findings { me: ServerId(1), seats: Some(vec![seat]), holdings: Some(blank()) }.troubles().len()

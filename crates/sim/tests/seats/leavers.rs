@@ -328,3 +328,23 @@ fn a_joiner_whose_ring_splits_deletes_what_it_had_copied() {
     let is_empty = sim.run_until(secs(600), |sim| sim.holds_nothing_of(joiner, sim.projects[0]));
     assert!(is_empty, "the joiner keeps what it had copied");
 }
+
+#[test]
+fn a_leaver_lets_go_although_the_whole_cluster_is_paused_for_days_just_after_the_handover() {
+    for after_ms in [0, 20, 50, 100, 200, 300, 500, 800, 1100] {
+        let (mut sim, leaver) = (cluster(1, [0]), ServerId(0));
+        (0..5).for_each(|_| _ = save(&mut sim, 1, LARGE));
+        begin_replacing(&mut sim, vec![leaver]);
+        assert!(sim.run_until(JOB, |sim| !sim.members(RING).contains(&leaver)));
+        sim.run_for(Duration::from_millis(after_ms));
+        sim.operate(async |_| ());
+        let all = Vec::from_iter(sim.directory.servers.keys().copied());
+        all.iter().for_each(|server| sim.pause(*server));
+        sim.run_for(secs(2 * 24 * 3600));
+        all.iter().for_each(|server| sim.resume(*server));
+        assert!(
+            sim.run_until(secs(30), |sim| sim.holds_nothing_of(leaver, sim.projects[0])),
+            "after {after_ms} ms"
+        );
+    }
+}

@@ -1149,9 +1149,7 @@ fn a_recovery_can_be_signed_though_its_fence_is_replayed_with_a_higher_lock() {
     sign_after_a_higher_lock_has_turned_up(false, true);
 }
 
-// Known issue H13c.
 #[test]
-#[should_panic(expected = "an honest recovery is refused: Unproven")]
 fn a_fence_that_is_replayed_with_a_higher_lock_leaves_the_proof_of_the_reserved_header() {
     sign_after_a_higher_lock_has_turned_up(true, true);
 }

@@ -251,6 +251,7 @@ pub fn report() -> Report {
         held_lock: None,
         successors: Vec::new(),
         reservations: Vec::new(),
+        reserved_votes: Vec::new(),
         evidence: vec![evidence()],
         view: VIEW,
         activity: Activity::Copying,
@@ -290,6 +291,7 @@ pub fn holdings() -> Holdings {
         clock: TIME,
         space: Some(Space { free: 3, total: 4 }),
         rings: vec![held],
+        primaries: vec![SERVER],
         release: "1.2.3".into(),
     }
 }
