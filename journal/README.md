@@ -55,6 +55,7 @@ Then come the problem, the options, the figures, and our wrong guesses. Those ar
 - [Renaming files](renaming-files.md): one request, and what that did to the collector
 - [A snapshot is a name for a height](snapshots-are-heights.md), and [publishing in one block](publishing-in-one-block.md)
 - [Bounding a read](bounding-a-read.md): tokens, doubling waits, and no exemption
+- [Reading when cut off](reading-when-cut-off.md): a stranded member, the newest provable state, and one rule for retries
 - [A stampede](a-stampede.md): 12,000 clients after a pause or a restart, and which mechanisms are missed
 - [Pacing answers to reads](pacing-answers-to-reads.md): readers get the room that votes and pushes leave
 - [Fresh reads at the site's member](fresh-reads-at-the-member.md): slower pushes, and links that were cold
@@ -100,6 +101,7 @@ Then come the problem, the options, the figures, and our wrong guesses. Those ar
 - [Sharing one machine's cores](sharing-one-machines-cores.md): it was not the disk
 - [A busy project, and many rings](a-busy-project-and-many-rings.md): why one project starved, what a burst waits for, and larger blocks when cores are short
 - [Growing the cluster](growing-the-cluster.md): what grew with it after all
+- [Chains that do not grow](chains-that-do-not-grow.md): orders in handovers, anchors, and pages
 
 **How we know**
 - [The simulator](the-simulator.md), and [an honest opponent](an-honest-opponent.md) to put in it

@@ -1,6 +1,8 @@
 # G3a: one ring's epoch chain can still outgrow a frame
 
-**State:** narrowed
+**State:** fixed
+
+Chains travel in pages. See [chains that do not grow](../chains-that-do-not-grow.md). The rest of this entry is from before that.
 
 ## How it showed
 

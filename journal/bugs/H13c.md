@@ -1,6 +1,8 @@
 # H13c: `admin sign` refuses an honest recovery after a higher lock has turned up
 
-**State:** narrowed
+**State:** fixed
+
+A member logs its votes for the reserved header when it takes the reservation, and reports them. The expected failure passes unchanged. The rest of this entry is from before that.
 
 ## How it showed
 

@@ -1,6 +1,8 @@
 # H1a: a recovery does not finish if the only survivor does not know the spares
 
-**State:** narrowed
+**State:** fixed
+
+`recover` introduces the servers that a survivor does not know. See [chains that do not grow](../chains-that-do-not-grow.md). The rest of this entry is from before that.
 
 ## How it showed
 

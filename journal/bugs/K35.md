@@ -1,6 +1,8 @@
 # K35: balancing stops after about 25 epochs of the catalog, unless its policy is set again
 
-**State:** open
+**State:** fixed
+
+A proof begins at the ring's anchor. See [chains that do not grow](../chains-that-do-not-grow.md). The rest of this entry is from before that.
 
 ## How it showed
 

@@ -1,6 +1,8 @@
 # K44: a follower is slow to find a ring that has moved wholly
 
-**State:** open
+**State:** narrowed
+
+The members announce every epoch, so this is left only while the catalog has no quorum. See [chains that do not grow](../chains-that-do-not-grow.md). The rest of this entry is from before that.
 
 ## How it showed
 

@@ -18,11 +18,8 @@ was found while checking the fix of the bug before that letter. *Narrowed* means
 - [K24](K24.md): a lasting overload by a crowd of clients gets almost no save answered
 - [K26](K26.md): a member that copies slowly collects nothing
 - [K29](K29.md): relayed uploads, cold reads and pulls are not shared out among users
-- [K35](K35.md): balancing stops after about 25 epochs of the catalog, unless its policy is set again
 - [K36](K36.md): balancing makes a sudden overload worse
-- [K39](K39.md): a ring that is taken over can harm the servers of other rings
 - [K43](K43.md): honest leaders are replaced behind a narrow link
-- [K44](K44.md): a follower is slow to find a ring that has moved wholly
 - [K60](K60.md): a recovery that must drop a save uses its number again
 - [K60q](K60q.md): two signatures of one update get a leader blamed at a recovery
 - [K67](K67.md): on starved machines, storms leave updates unanswered and reads failed
@@ -34,16 +31,14 @@ was found while checking the fix of the bug before that letter. *Narrowed* means
 
 ## Narrowed
 
+- [K44](K44.md): a follower is slow to find a ring that has moved wholly
 - [C2a](C2a.md): a copy of a ring's state was written whatever the free space
 - [E2](E2.md): a download went through a link that a co-writer had planted
 - [E10](E10.md): a listing of many pages showed half of a move
 - [G2](G2.md): a frame of 8 MiB decoded to 227 MB, and waited for its turn counted as 8 MiB
-- [G3a](G3a.md): one ring's epoch chain can still outgrow a frame
 - [G4c](G4c.md): a ring that is slow and idle turns saves away
 - [G5](G5.md): after a pause of 2 s, separate clients kept the primaries' links full for good
-- [H1a](H1a.md): a recovery does not finish if the only survivor does not know the spares
 - [H9](H9.md): a revoked user went on saving in a ring that `revoke` had missed
-- [H13c](H13c.md): `admin sign` refuses an honest recovery after a higher lock has turned up
 - [H20a](H20a.md): an owner can put off her removal from a split project's later rings
 - [H21](H21.md): a retried `DeleteBucket` removed a project that had been made since
 - [K17](K17.md): false conflicts and a lost `chmod` in `sync`, and certificates of joined files
@@ -66,6 +61,11 @@ was found while checking the fix of the bug before that letter. *Narrowed* means
 
 ## Fixed
 
+- [H13c](H13c.md): `admin sign` refuses an honest recovery after a higher lock has turned up
+- [H1a](H1a.md): a recovery does not finish if the only survivor does not know the spares
+- [K39](K39.md): a ring that is taken over can harm the servers of other rings
+- [K35](K35.md): balancing stops after about 25 epochs of the catalog, unless its policy is set again
+- [G3a](G3a.md): one ring's epoch chain can still outgrow a frame
 - [B13](B13.md): members with old disks took each other's word, and used a version number again
 - [B13a](B13a.md): a ring whose members start together waits a minute for a silent one
 - [E2a](E2a.md): another profile's link is followed once it has lost both marks
