@@ -204,6 +204,12 @@ impl Parent {
         ctx.passed(self.copy_rests_until) && (second_opinion || !barely_behind)
     }
 
+    /// The best candidates besides the parent, with which a sluggish copy is compared.
+    pub fn runners_up(&self, ctx: &Ctx) -> Vec<ServerId> {
+        let others = self.candidates.iter().copied().filter(|it| *it != self.server && !self.shuns(ctx, *it));
+        others.take(PROBE_PEERS).collect()
+    }
+
     pub fn refuse_copy(&mut self, ctx: &mut Ctx) {
         self.second_opinion_until = ctx.after(BARELY_BEHIND);
         self.leave(ctx, Offence::Slow);

@@ -47,6 +47,8 @@ const SLUGGISH: Duration = Duration::from_millis(500);
 pub struct Transfer {
     /// The sources that have not been dropped.
     sources: Vec<ServerId>,
+    /// More sources, which are asked only once one has been sluggish.
+    spares: Vec<ServerId>,
     /// The last delay of each source that has been timed.
     delays: BTreeMap<ServerId, Duration>,
     epoch_chain: EpochChain,
@@ -98,6 +100,7 @@ impl Transfer {
         let began = ctx.now.instant;
         Self {
             sources,
+            spares: Vec::new(),
             delays: BTreeMap::new(),
             epoch_chain,
             floor,
@@ -116,6 +119,10 @@ impl Transfer {
     pub fn progress(&self, now: Instant) -> Copying {
         let bytes = self.refill.as_ref().map_or(0, Refill::bytes_kept);
         Copying { bytes, millis: now.since(self.began).as_millis() as u64 }
+    }
+
+    pub fn with_spares(self, spares: Vec<ServerId>) -> Self {
+        Self { spares, ..self }
     }
 
     pub fn with_content(self, is_recovering: bool) -> Self {
@@ -160,6 +167,9 @@ impl Transfer {
     /// Notes the present source's delay, and begins to leave it if another may do better.
     fn compare(&mut self, source: ServerId, delay: Duration) {
         self.delays.insert(source, delay);
+        if delay > SLUGGISH {
+            self.sources.append(&mut self.spares);
+        }
         let is_quick = self.quick_sources().contains(&source);
         if let Stage::Fetching(_, descent) = &mut self.stage {
             descent.is_leaving |= !is_quick;

@@ -131,9 +131,7 @@ fn a_copy_leaves_a_source_that_is_always_just_in_time() {
     assert!(took < ms(4 * 1900), "the copy took {took:?}");
 }
 
-// Known issue K45.
 #[test]
-#[should_panic(expected = "the copy stays with its slow source")]
 fn a_secondarys_copy_leaves_a_parent_that_is_always_just_in_time() {
     let has_copied_in_time = |delay| {
         let mut world = with_files();
