@@ -1,11 +1,12 @@
 //! What the catalog remembers between reports, and how its decisions end.
 
 use std::collections::BTreeMap;
+use std::io;
 use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use keel_proof::balance::{Change, Decision, Limits, Load, Observation, Policy, Status};
-use keel_proof::{Committee, Directory, MemberChange, RingId, ServerId, SiteId, Split, Time};
+use keel_proof::{Committee, Directory, MemberChange, RingId, Ruleset, ServerId, SiteId, Split, Time, extension};
 
 use super::agreed::Agreed;
 use super::plan::Plan;
@@ -47,8 +48,7 @@ pub(super) struct RingHistory {
     /// A moving average of the agreed rates, in thousandths of an update a second.
     rate: u64,
     bytes: u64,
-    /// False for each half of a split until it is measured. Until then it is assumed to have half the load.
-    is_measured: bool,
+    measured: Measured,
     /// The wait before the ring's next split. Splitting cannot be undone, and does not help a ring whose updates
     /// all go to a few files.
     pub splits: Backoff,
@@ -59,6 +59,27 @@ pub(super) struct RingHistory {
     pub moves_singly: bool,
     /// How many of the ring's moves have expired. Each one gives later moves more time to copy the ring.
     pub expired_moves: u8,
+}
+
+/// How far a ring's average rate can be believed.
+#[derive(Clone, Copy, Debug, Default)]
+struct Measured {
+    /// False for each half of a split until it is measured. Until then it is assumed to have half the load.
+    at_all: bool,
+    /// A moving average of how far the agreed rates were from the average, in its unit. It is 0 under the first rules.
+    swing: u64,
+}
+
+impl BorshSerialize for Measured {
+    fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
+        extension::write(&self.at_all.then_some(()), self.swing, writer)
+    }
+}
+
+impl BorshDeserialize for Measured {
+    fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
+        extension::read::<(), _>(reader).map(|(at_all, swing)| Self { at_all: at_all.is_some(), swing })
+    }
 }
 
 #[derive(Clone, Copy, Debug, Default, BorshSerialize, BorshDeserialize)]
@@ -103,13 +124,29 @@ impl RingHistory {
         Load { updates_per_s: (self.rate / 1000) as u32, bytes: self.bytes }
     }
 
+    /// By how many updates a second [`Self::load`] may be off, because the rate comes in surges.
+    pub fn doubt(&self) -> u32 {
+        (self.measured.swing / 1000) as u32
+    }
+
     /// Adds a measurement, which covers the time that has `elapsed`, to the moving average.
-    fn take_in(&mut self, measured: Load, elapsed: Duration, limits: &Limits) {
+    fn take_in(&mut self, measured: Load, elapsed: Duration, Situation { catalog, policy, .. }: Situation) {
+        let limits = &policy.limits;
         let (span, new) =
             ((limits.period() * AVERAGED_PERIODS).as_micros(), u64::from(measured.updates_per_s) * 1000);
-        let part = if self.is_measured { elapsed.as_micros().min(span) } else { span };
-        self.rate = ((u128::from(self.rate) * (span - part) + u128::from(new) * part) / span) as u64;
-        (self.bytes, self.is_measured) = (measured.bytes, true);
+        let blend = |old: u64, new: u64| {
+            let part = elapsed.as_micros().min(span);
+            ((u128::from(old) * (span - part) + u128::from(new) * part) / span) as u64
+        };
+        let Measured { at_all, swing } = self.measured;
+        if at_all && catalog.ruleset > Ruleset::FIRST {
+            // Only falls count, and twice, so that a load which has risen for good is believed as soon as ever.
+            self.measured.swing = blend(swing, 2 * self.rate.saturating_sub(new));
+        }
+        // A half's first measurement replaces the guess, unless a surge explains the difference.
+        let is_wrong = !at_all && new.abs_diff(self.rate) >= 3 * swing;
+        self.rate = if is_wrong { new } else { blend(self.rate, new) };
+        (self.bytes, self.measured.at_all) = (measured.bytes, true);
     }
 }
 
@@ -141,7 +178,7 @@ impl Balancer {
             agreed
                 .load(committee)
                 .into_iter()
-                .for_each(|load| history.take_in(load, elapsed, &policy.limits));
+                .for_each(|load| history.take_in(load, elapsed, situation));
             history.resting.retain(|_, until| now < *until);
         }
         if !policy.paused {
@@ -208,7 +245,8 @@ impl Balancer {
         if split.is_for(committee) {
             return Status::Abandoned;
         }
-        (history.rate, history.bytes, history.is_measured) = (history.rate / 2, history.bytes / 2, false);
+        (history.rate, history.bytes) = (history.rate / 2, history.bytes / 2);
+        history.measured = Measured { at_all: false, swing: history.measured.swing / 2 };
         let upper = history.clone();
         self.rings.insert(split.ring.child_ring(&split.range), upper);
         Status::Done

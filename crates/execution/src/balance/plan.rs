@@ -6,8 +6,8 @@
 //! - B4. A seat goes only to a primary that answers, has room, and is neither excepted by the policy nor backing
 //!   off.
 //! - B5. A move for load narrows a wide gap between two servers. So with a steady load, the moves come to an end.
-//! - B6. No split or move for load adds an epoch to a server whose epoch chains are long, since that server's
-//!   answer to a survey must still fit in one message.
+//! - B6. No split or move for load adds an epoch to a server whose epoch chains are reported as long. Only Keel 0.1
+//!   reported that, and its blocks must replay.
 
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
@@ -131,6 +131,7 @@ impl<'a> Plan<'a> {
     /// Moves one seat away from the most loaded server for which a helpful move exists.
     fn move_one_seat(&mut self) -> Option<()> {
         let seats = self.seats_by_server();
+        let doubts = BTreeMap::from_iter(seats.iter().map(|(server, seats)| (*server, self.doubt(seats))));
         let primaries = self.situation.directory.primaries();
         let mut servers = Vec::from_iter(primaries.map(|server| (server, total(&seats[&server.id]))));
         servers.sort_by_key(|(_, weight)| Reverse(*weight));
@@ -139,7 +140,8 @@ impl<'a> Plan<'a> {
             let movable = Vec::from_iter(seats.iter().filter(|(ring, _)| self.may_move(*ring, leaver)));
             let mut neighbours = servers.iter().rev().filter(|(other, _)| other.site == leaver.site);
             neighbours.find_map(|&(joiner, low)| {
-                let gap = high.checked_sub(low).filter(|gap| *gap >= LEAST_GAP.max(high / 8))?;
+                let noise = doubts[&leaver.id] + doubts[&joiner.id];
+                let gap = high.checked_sub(low).filter(|gap| *gap >= LEAST_GAP.max(high / 8).max(noise))?;
                 // Rule B5. Skip a seat that is small beside both the gap and the leaver's other seats, since moving
                 // it is not worth an epoch.
                 let least = high.checked_div(seats.len() as u64)?.min(gap / 8);
@@ -174,7 +176,7 @@ impl<'a> Plan<'a> {
         const SPLITS: [Reason; 2] = [Reason::TooBusy, Reason::TooLarge];
         for (&ring, committee) in self.committees {
             let history = &self.history.rings[&ring];
-            let reason = if history.load().updates_per_s > self.limits.ring_updates_per_s {
+            let reason = if history.load().updates_per_s.saturating_sub(history.doubt()) > self.limits.ring_updates_per_s {
                 Reason::TooBusy
             } else if history.load().bytes > self.limits.ring_bytes {
                 Reason::TooLarge
@@ -272,6 +274,12 @@ impl<'a> Plan<'a> {
             }
         }
         seats
+    }
+
+    /// How much of the weight of these seats may be due to surges.
+    fn doubt(&self, seats: &[(RingId, u64)]) -> u64 {
+        let updates: u64 = seats.iter().map(|(ring, _)| u64::from(self.history.rings[ring].doubt())).sum();
+        updates * FULL_RING / u64::from(self.limits.ring_updates_per_s)
     }
 
     /// The weight of the seat at this place in the ring's committee.

@@ -330,9 +330,7 @@ fn load_that_jitters_about_a_steady_mean_moves_few_seats() {
 }
 
 /// An overloaded ring's saves come in surges. Each decision pauses a ring, or copies one over links that are full.
-// Known issue K36.
 #[test]
-#[should_panic(expected = "the surges have multiplied the decisions")]
 fn an_overload_that_comes_in_surges_takes_at_most_twice_the_decisions_of_a_steady_one() {
     let [steady, surging] = [0, 90].map(|jitter_percent| {
         let mut model = Model { jitter_percent, ..Model::new(4, 0) };
@@ -342,6 +340,19 @@ fn an_overload_that_comes_in_surges_takes_at_most_twice_the_decisions_of_a_stead
         model.decided.len()
     });
     assert!(surging <= 2 * steady, "the surges have multiplied the decisions: {surging} against {steady}");
+}
+
+#[test]
+fn an_overload_that_comes_in_surges_is_still_spread() {
+    for seed in 0..6 {
+        let mut model = Model { jitter_percent: 90, ..Model::new(4, seed) };
+        model.run(5 + seed as u32);
+        model.rates.insert(model.ring_at(3), 14_000);
+        model.run(30);
+        let most = model.directory.servers.keys().map(|server| model.updates_at(*server)).max().unwrap();
+        println!("seed {seed}: {most} updates a second, after {} decisions", model.decided.len());
+        assert!(most <= 3500 * 3 / 2 && model.decided.len() <= 52);
+    }
 }
 
 #[test]
