@@ -51,7 +51,6 @@ REMOVALS = {
     "E2-vote-again": ("a view never votes for its base", STALL),
     "E4-erase-late": ("a member erases its key as soon as it commits a handover", STALL),
     "F1-fence": ("the survivors go on voting after a recovery", LOSS),
-    "F2-next-epoch": ("a fence ends at a handover", LOSS),
     "F3-prepared": ("a recovery takes the highest certificate that the survivors know", LOSS),
 }
 
@@ -289,8 +288,7 @@ class Model:
     def saved(self, state):
         """The headers that some client may have been told are saved."""
         headers = {target.header for target in state.certified}
-        voting = {"voting"} if self.keeps("F2-next-epoch") else {"voting", "fenced"}
-        has_quorum = sum(member.status in voting for member in state.members) >= 2
+        has_quorum = sum(member.status in ("voting", "fenced") for member in state.members) >= 2
         return headers | {NEXT_EPOCH} if has_quorum and any(map(self.is_handover, headers)) else headers
 
     def violations(self, state, view):
@@ -298,7 +296,8 @@ class Model:
         for one, other in combinations(sorted(saved), 2):
             if conflict(one, other):
                 yield FORK, f"{one} and {other} are both saved"
-        for header in sorted(saved) if state.recovered is not None else []:
+        # An order only completes a saved handover (rule F5). The second model recovers the next epoch.
+        for header in sorted(saved - {NEXT_EPOCH}) if state.recovered is not None else []:
             if not descends(state.recovered, header):
                 yield LOSS, f"{header} is saved, and the recovery drops it"
         for (header, floor), certificate in product(state.reads, state.certified):
@@ -412,9 +411,9 @@ class Recoveries:
         return len(set(reached) & set(survivors)) >= min(len(survivors), 2 if self.keeps("F1-enough") else 1)
 
     def votes(self, world):
-        """The ring prepares its next header, and some members commit it. A fence holds in the next epoch too."""
+        """The ring prepares its next header, and some members commit it."""
         epoch = self.epochs(world)[-1]
-        voters = [name for name in self.COMMITTEES[epoch] if not self.server(world, name).fenced]
+        voters = [name for name in self.COMMITTEES[epoch] if epoch not in self.server(world, name).fenced]
         if world.prepared == epoch + 1 or len(voters) >= 2:
             for some in self.subsets(voters):
                 after = self.change(world, some, lambda it: it._replace(height=epoch + 1))

@@ -382,7 +382,7 @@ impl Seat {
             is_for_it && verifier.proven_order(directory.cluster, fenced.appointment, order).is_ok()
         };
         Self {
-            shows_fence: [committee].into_iter().chain(epoch_chain.handed_over_from()).any(fences),
+            shows_fence: fences(committee),
             reservations: (reservations.filter_map(ProvenOrder::reservation))
                 .filter(|it| it.next.ring == committee.ring && it.next.succeeds(committee.epoch))
                 .cloned()

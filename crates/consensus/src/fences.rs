@@ -1,17 +1,15 @@
 //! What a server promises the administrators in a recovery.
 //!
-//! - F2. A fence also stops a server from voting in the epoch that a handover of the fenced epoch begins. A liar may
-//!   hold the certificate of a handover that the fenced members have only prepared, and show it at any time.
+//! - F1. A fenced server keeps the order that fenced it, to show that it is no liar's word.
 //! - F4. A fenced server takes no reservation below one that it has taken, and reports the highest firm one.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use keel_proof::{Epoch, EpochChain, ProvenOrder, QuorumCert, Reservation, RingId};
+use keel_proof::{Committee, Epoch, ProvenOrder, QuorumCert, Reservation, RingId};
 
-/// Every epoch in which this server was fenced, with the order that did it. All replicas share the list, because a
-/// handover may begin a new ring.
+/// Every epoch in which this server was fenced, with the order that did it.
 #[derive(Clone, Default, BorshSerialize, BorshDeserialize)]
 pub(crate) struct Fences(BTreeMap<(RingId, Epoch), ProvenOrder>);
 
@@ -24,16 +22,9 @@ impl Fences {
         self.0.is_empty()
     }
 
-    /// Whether the epoch chain's newest epoch began with a handover from an epoch in which this server was fenced. The
-    /// handover may be certified, or completed by the administrators (rule F5).
-    pub fn carry_into(&self, epoch_chain: &EpochChain) -> bool {
-        epoch_chain.handed_over_from().is_some_and(|ended| self.0.contains_key(&(ended.ring, ended.epoch)))
-    }
-
-    /// The order that keeps this server from voting in the epoch chain's newest epoch.
-    pub fn order_for(&self, epoch_chain: &EpochChain) -> Option<&ProvenOrder> {
-        let mut fenced = [epoch_chain.committee()].into_iter().chain(epoch_chain.handed_over_from());
-        fenced.find_map(|committee| self.0.get(&(committee.ring, committee.epoch)))
+    /// The order that keeps this server from voting in this committee.
+    pub fn order_for(&self, committee: &Committee) -> Option<&ProvenOrder> {
+        self.0.get(&(committee.ring, committee.epoch))
     }
 }
 

@@ -99,7 +99,7 @@ pub struct SeatReport {
     pub absent: Vec<ServerId>,
     /// If it is fenced: its signed word on that, for the administrators who sign the recovery (rule O3).
     pub testimony: Option<SignedTestimony>,
-    /// If it is fenced: the order that fenced it, in this epoch or the one before (rule F2).
+    /// If it is fenced: the order that fenced it.
     pub fence: Option<Box<ProvenOrder>>,
     /// The times that the ring has had, by which it judges whether an order has expired (rule H5).
     pub timeline: Timeline,

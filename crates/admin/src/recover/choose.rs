@@ -51,10 +51,6 @@ impl<T: Transport> Operator<T> {
         let last = highest.as_ref().map(|it| it.header.clone()).or_else(|| plan.passed_start());
         let last = last.unwrap_or_else(|| self.start_of_epoch(found));
         let successors = highest.as_ref().and_then(|it| named_by(&it.header, &now)).unwrap_or_default();
-        // Both halves of a split have the same members.
-        if let Some(later) = successors.first() {
-            self.fence_successors(plan, fence, later).await?;
-        }
         let ours = || Reservation {
             attempt: 0,
             is_firm: false,

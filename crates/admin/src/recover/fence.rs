@@ -1,6 +1,6 @@
 //! The steps that bind the members: the fence (rule F1), and the two reservations (rule F4).
 
-use keel_proof::{Committee, ProvenOrder, Reservation, ServerId};
+use keel_proof::{ProvenOrder, Reservation, ServerId};
 use keel_wire::admin::{Activity, Instruction};
 
 use super::step::Step;
@@ -37,29 +37,6 @@ impl<T: Transport> Operator<T> {
         let step = Step { instruction, awaited: &holders, others: &members, what };
         let now = self.repeat_in_epoch(plan, step, has_obeyed, is_over).await?;
         if is_futile(&now) { Err(Error::Rival(committee.ring).into()) } else { Ok(now) }
-    }
-
-    /// Rule F2. Someone may have the certificate of the handover that names this committee, so fence enough of its
-    /// members that it can certify nothing more.
-    pub(super) async fn fence_successors(
-        &self,
-        plan: &Recovery,
-        fence: &ProvenOrder,
-        later: &Committee,
-    ) -> Result<(), Detour> {
-        let mut awaited = plan.survivors_in(later);
-        let is_silent = |server: &ServerId| !plan.lost.contains(server) && !plan.answered.contains(server);
-        awaited.extend(later.servers().filter(is_silent));
-        let is_enough = |_: &RingSurvey, done: &[ServerId]| {
-            awaited.iter().all(|server| done.contains(server)) || done.len() >= later.quorum()
-        };
-        let (others, what) =
-            (Vec::from_iter(later.servers()), "to be fenced (name with --lost any that is faulty)");
-        let step =
-            Step { instruction: plan.instruction(fence.clone()), awaited: &awaited, others: &others, what };
-        self.repeat_in_epoch(plan, step, |now, server| now.is(server, Activity::Fenced), is_enough)
-            .await
-            .map(drop)
     }
 
     /// Rule F4: one phase of Paxos. Its order may have taken hours to sign, so the members' reports are judged anew.

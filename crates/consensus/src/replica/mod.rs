@@ -210,10 +210,10 @@ impl Replica {
     }
 
     /// Whether we may sign anything in this ring: we have caught up (rule R1), our state is intact, we have the key
-    /// that the committee names (rule R3), and no fence carries over into this epoch (rule F2).
+    /// that the committee names (rule R3).
     fn may_sign(&self, ctx: &Ctx) -> bool {
         let able = self.restart.is_done() && !self.catch_up.is_damaged() && !self.is_displaced;
-        able && self.holds_the_rings_key(ctx) && !ctx.fences.carry_into(&self.epoch_chain)
+        able && self.holds_the_rings_key(ctx)
     }
 
     fn holds_the_rings_key(&self, ctx: &Ctx) -> bool {

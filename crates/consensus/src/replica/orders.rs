@@ -195,9 +195,7 @@ impl Replica {
 
     /// This replica's report for an operator.
     pub fn report(&self, ctx: &Ctx) -> SeatReport {
-        let is_fenced =
-            self.pbft.state().fenced || self.is_member() && ctx.fences.carry_into(&self.epoch_chain);
-        let activity = if is_fenced && ctx.batch_signer.is_synced(self.fence_sync) {
+        let activity = if self.pbft.state().fenced && ctx.batch_signer.is_synced(self.fence_sync) {
             Activity::Fenced
         } else if !self.wants_a_seat() {
             Activity::Retired
@@ -239,7 +237,7 @@ impl Replica {
                 .collect(),
             absent: self.turnout.absent(self.pbft.committee()),
             testimony: (activity == Activity::Fenced).then(|| self.testimony(ctx, voting)),
-            fence: ctx.fences.order_for(&self.epoch_chain).cloned().map(Box::new),
+            fence: ctx.fences.order_for(self.pbft.committee()).cloned().map(Box::new),
             timeline: self.blocks.last().state.timeline().unwrap_or_default(),
             awaited: self.restart.awaited(),
         }

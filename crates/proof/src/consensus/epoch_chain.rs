@@ -208,11 +208,6 @@ impl EpochChain {
         )
     }
 
-    /// The committee before the newest, if a handover led from one to the other.
-    pub fn handed_over_from(&self) -> Option<&Arc<Committee>> {
-        self.committees.iter().nth_back(1).filter(|_| self.committee().recovered_from.is_none())
-    }
-
     /// Whether this header is above the end of its epoch or a later one. It is then lost to a recovery, or was forged.
     pub fn has_lost(&self, epoch: Epoch, height: Height) -> bool {
         self.cut_below(epoch, height).is_some()
