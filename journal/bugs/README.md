@@ -18,7 +18,6 @@ was found while checking the fix of the bug before that letter. *Narrowed* means
 - [K24](K24.md): a lasting overload by a crowd of clients gets almost no save answered
 - [K26](K26.md): a member that copies slowly collects nothing
 - [K29](K29.md): relayed uploads, cold reads and pulls are not shared out among users
-- [K36](K36.md): balancing makes a sudden overload worse
 - [K43](K43.md): honest leaders are replaced behind a narrow link
 - [K60](K60.md): a recovery that must drop a save uses its number again
 - [K60q](K60q.md): two signatures of one update get a leader blamed at a recovery
@@ -61,6 +60,7 @@ was found while checking the fix of the bug before that letter. *Narrowed* means
 
 ## Fixed
 
+- [K36](K36.md): balancing makes a sudden overload worse
 - [H13c](H13c.md): `admin sign` refuses an honest recovery after a higher lock has turned up
 - [H1a](H1a.md): a recovery does not finish if the only survivor does not know the spares
 - [K39](K39.md): a ring that is taken over can harm the servers of other rings

@@ -377,7 +377,8 @@ impl Mirror {
     fn copy_from(&self, ctx: &mut Ctx, sources: Vec<ServerId>) -> Transfer {
         let held = self.chain.as_ref().map(|chain| &chain.snapshot);
         let spares = self.following.as_ref().map(|following| following.parent.runners_up(ctx));
-        Transfer::new(ctx, sources, self.epoch_chain.clone(), held, self.damaged).with_spares(spares.unwrap_or_default())
+        Transfer::new(ctx, sources, self.epoch_chain.clone(), held, self.damaged)
+            .with_spares(spares.unwrap_or_default())
     }
 }
 

@@ -6,7 +6,9 @@ use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use keel_proof::balance::{Change, Decision, Limits, Load, Observation, Policy, Status};
-use keel_proof::{Committee, Directory, MemberChange, RingId, Ruleset, ServerId, SiteId, Split, Time, extension};
+use keel_proof::{
+    Committee, Directory, MemberChange, RingId, Ruleset, ServerId, SiteId, Split, Time, extension,
+};
 
 use super::agreed::Agreed;
 use super::plan::Plan;
@@ -175,10 +177,7 @@ impl Balancer {
         let mut decisions = self.close_decisions(situation, &committees, &agreed);
         for committee in committees.values() {
             let history = self.rings.entry(committee.ring).or_default();
-            agreed
-                .load(committee)
-                .into_iter()
-                .for_each(|load| history.take_in(load, elapsed, situation));
+            agreed.load(committee).into_iter().for_each(|load| history.take_in(load, elapsed, situation));
             history.resting.retain(|_, until| now < *until);
         }
         if !policy.paused {

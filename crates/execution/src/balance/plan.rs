@@ -176,7 +176,9 @@ impl<'a> Plan<'a> {
         const SPLITS: [Reason; 2] = [Reason::TooBusy, Reason::TooLarge];
         for (&ring, committee) in self.committees {
             let history = &self.history.rings[&ring];
-            let reason = if history.load().updates_per_s.saturating_sub(history.doubt()) > self.limits.ring_updates_per_s {
+            let reason = if history.load().updates_per_s.saturating_sub(history.doubt())
+                > self.limits.ring_updates_per_s
+            {
                 Reason::TooBusy
             } else if history.load().bytes > self.limits.ring_bytes {
                 Reason::TooLarge
