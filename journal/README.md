@@ -127,6 +127,8 @@ Then come the problem, the options, the figures, and our wrong guesses. Those ar
 - [Mending the measure](mending-the-measure.md): stamps for the delay line, the load's threads, and a save's stages
 - [A review of uploads](review-of-uploads.md): pushes, errands, and the tests that changed with them
 - [A sync that goes on](sync-watch.md): rounds of changed names, growing files, and a million jobs at once
+- [Deleted names](deleted-names.md): a section of their own, and how a later page finds those deleted since the first
+- [What a quota counts](what-a-quota-counts.md): names, metadata, and a growing file's chunks once
 - [Earlier figures](earlier-figures.md): the benchmarks of older commits
 - [Bugs that the fault tests found](bugs-found.md): symptom, cause, fix and test
 - [One file for each bug](bugs/README.md) in recovery, in changes of members and rights, in the tools, and in missing bounds

@@ -30,7 +30,7 @@ fn seeds() -> impl Iterator<Item = Message> {
         ToMember::Propose { view: View(0), full_block: FullBlock { block, contents: vec![vec![1].into()] } };
     let tip = Tip { epoch_changes: vec![CLUSTER.handover()], certificate: answer.certificate.clone() };
     let delegation = Delegation::new(&key(0), ClusterId::default(), &key(1).public());
-    let uploader = Uploader { tag, delegation, ring, epoch: Epoch(0), project: ProjectId(1) };
+    let uploader = Uploader { tag, delegation, ring, epoch: Epoch(0), project: ProjectId(1), file: 0 };
     // A long list of the item that grows most. Mutation alone would hardly make one.
     let records = vec![(VersionNumber(0), catalog::Record::PolicyOrder(Blob::default())); 130];
     let order = Order::new(ClusterId::default(), Command::Publish(records));

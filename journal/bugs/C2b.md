@@ -1,6 +1,6 @@
 # C2b: a server that keeps up stores its state whatever the free space
 
-**State:** open
+**State:** fixed on members
 
 ## How it showed
 
@@ -10,15 +10,20 @@ By reading, while fixing [C2a](C2a.md). In the test, a member with no space at a
 
 A member executes every block that brings no content, and a follower every block. Their checkpoints and the log take what they need.
 
-## Fix
+## The first attempt
 
 None. The member could refuse such blocks as it does those with content. But it would then be behind for good, and could neither vote on the deletes that would free its disk, nor collect after them.
 On a disk that is full of content, which is the usual case, that is worse than the bug.
 
+## Fix
+
+With a quarter of its reserve left, a member passes over every block that adds a name, and pools no such request. That replaces the check for new content, and also covers moves, staged changes and new multipart uploads.
+The fear above was too dark: such a member copies the state, and so learns of deletes, until a thirty-second of the reserve is left. Only then is it behind for good, which is [C2c](C2c.md).
+
 ## Cost
 
-A server whose disk is much smaller than those of a quorum can stop with a full disk. It loses nothing, and starts again once there is room.
+Such a member also falls behind at an empty file or a large one, where it used to vote. Deletes, S3's delete markers among them, and owners' changes are still stored whatever the room. So is all that a follower executes.
 
 ## Tests
 
-`a_member_with_no_space_at_all_stores_no_more_names` in `sim/tests/seats/full_disks.rs`, which is expected to fail.
+`a_member_with_no_space_at_all_stores_no_more_names` in `sim/tests/seats/full_disks.rs`, unchanged. `names_and_metadata_do_not_stop_a_member_with_a_small_disk` in `cli/tests/cluster/large_files.rs` saves over 30 MiB of names while one member has 16 MiB free on a tmpfs.

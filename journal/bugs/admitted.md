@@ -29,7 +29,7 @@ no design avoids, and matters that were closed. Q1 to Q12 were noticed while oth
 | K17 | `sync` sees a false conflict in a file that was joined from S3 parts, or after it was killed. `certificate check --local` cannot match a joined file. A first sync overwrites newer permissions. | Narrowed: [K17](K17.md). |
 | K18 | `keel status` can take a handover for a lost quorum. | Fixed: [K18](K18.md). |
 | K19 | After a split, saves are refused as over a quota that has room. | Fixed: [M5](M5.md). What is left is M5a. |
-| K20 | An upload fails if the ring's old servers stop before handing it on, if it takes over 48 hours, or if it shares a chunk with a version that expires. A download fails if its version expires. | Narrowed: [K20](K20.md), with an expected failure. A file is sent again, and a pipe cannot be. The error is true, and nothing that was saved is lost. `drain` now waits for saved files ([L3](L3.md)). |
+| K20 | An upload fails if the ring's old servers stop before handing it on, if it takes over 48 hours, or if it shares a chunk with a version that expires. A download fails if its version expires. | Fixed: [K20](K20.md) and [K20a](K20a.md). The 48 hours are a stated limit. |
 | K21 | If a recovery drops more than eight entries of a private project's keyring, no owner can put them back. | Fixed: [K21](K21.md). |
 | K22 | After a short pause, the clients' retries never end. | Fixed: [G5](G5.md). |
 | K23 | Primaries that are short of cores collapse, and stay so. | Fixed: [G4](G4.md). |
@@ -39,7 +39,7 @@ no design avoids, and matters that were closed. Q1 to Q12 were noticed while oth
 | K27 | One writer's flood can fill three quarters of a member's pool, and gets honest leaders replaced. | Narrowed: [K27](K27.md). A flood still slows others, and the change of leaders was not reproduced. |
 | K28 | One reader can take all 16,384 places for reads that wait, so that a server refuses everyone's fresh reads of that ring. | Fixed: [K28](K28.md). |
 | K29 | Relayed uploads, cold reads and the content that secondaries pull are not shared out among users. | Open: [K29](K29.md). Expected failure, for cold reads only: `one_readers_cold_lookups_leave_room_for_anothers` in `machine/src/prefetch.rs`. |
-| K30 | Any writer can fill the disks, whatever the quota. | Narrowed: [K30](K30.md), with an expected failure. Fixed for unsaved uploads: [M7](M7.md). |
+| K30 | Any writer can fill the disks, whatever the quota. | Fixed: [K30](K30.md). Fixed for unsaved uploads: [M7](M7.md). |
 | K31 | A primary's memory has no bound while its checkpoints are late. One reached 2.85 GiB. | Fixed: [K31](K31.md). That this was the cause there is not proven. |
 | K33 | Nothing bounds the memory of all of a gateway's transfers together. A stranger can take all of `keel web`'s connections. | Fixed: [K33](K33.md). |
 | K32 | A secondary passed its limit on memory, as frames grew when decoded. | Narrowed: [G2](G2.md). Fixed for secondaries: [K32](K32.md). |

@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
-use keel_machine::{Action, Instant, Lease, Snapshot};
+use keel_machine::{Action, Instant, Lease, Owner, Snapshot};
 use keel_proof::content::{Content, Visited};
 use keel_proof::{Block, ProjectId, RingId, Time};
 
@@ -36,7 +36,7 @@ type Group = (RingId, u64);
 
 #[derive(Default)]
 pub struct Backfill {
-    queued: VecDeque<(RingId, ProjectId, Content)>,
+    queued: VecDeque<(RingId, ProjectId, Content, Owner)>,
     gatherings: Vec<(Group, Gathering)>,
     visited: BTreeMap<Group, Visited>,
     next_tick: Instant,
@@ -57,7 +57,8 @@ impl Backfill {
             if self.queued.len() == QUEUED {
                 return false;
             }
-            self.queued.push_back((snapshot.ring(), request.key.project, content));
+            let saver = Owner::new(&request.author, keel_wire::chunks::file_tag(&request.key.path));
+            self.queued.push_back((snapshot.ring(), request.key.project, content, saver));
         }
         true
     }
@@ -70,13 +71,16 @@ impl Backfill {
         }
         self.next_tick = now + TICK;
         while self.gatherings.len() < AT_ONCE
-            && let Some((ring, project, content)) = self.queued.pop_front()
+            && let Some((ring, project, content, saver)) = self.queued.pop_front()
         {
             // A reconciliation pass may have gone by this file before the version was saved. The lease keeps that
             // pass from collecting the chunks.
             let until = ctx.receipt_end(ring);
-            let options =
-                Options { lease: Some(Lease::Saved(until)), fetch_from: now + GRACE, ..Options::default() };
+            let options = Options {
+                lease: Some(Lease::SavedBy(until, saver)),
+                fetch_from: now + GRACE,
+                ..Options::default()
+            };
             let group = group_of(ring, ctx);
             self.gatherings
                 .extend(Gathering::new(ring, project, content, options).map(|gathering| (group, gathering)));
@@ -141,7 +145,7 @@ mod tests {
         }
 
         fn kept(&self, id: &ChunkId) -> Option<Kept> {
-            self.chunk(id).map(|bytes| Kept { size: bytes.len() as u64, lease: None })
+            self.chunk(id).map(|bytes| Kept { size: bytes.len() as u64, lease: None, owner: None })
         }
 
         fn kept_after(&self, _: Option<ChunkId>, _: usize) -> Vec<(ChunkId, Kept)> {
@@ -216,7 +220,9 @@ mod tests {
         chunks.extend(indexes.into_iter().map(|(index, _)| index).chain([root]));
 
         let (mut ctx, mut backfill, mut out) = (server_with(chunks), Backfill::default(), Vec::new());
-        backfill.queued.extend([(RingId::CATALOG, ProjectId(1), content); 2 * AT_ONCE]);
+        backfill
+            .queued
+            .extend([(RingId::CATALOG, ProjectId(1), content, Owner { writer: 1, file: 1 }); 2 * AT_ONCE]);
         while let Some(now) = backfill.deadline() {
             assert!(backfill.poll(now, &mut ctx, &mut out).is_empty());
             for action in out.extract_if(.., |action| matches!(action, Action::Prefetch(..))) {

@@ -3,10 +3,10 @@
 //! A chunk from another server is stored only after its hash is checked, only if we asked for it, and only if the disk
 //! has room (rule X3).
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use keel_machine::{Action, Context, Instant, Lease, Notice, Peer};
+use keel_machine::{Action, Context, Instant, Lease, Notice, Owner, Peer};
 use keel_proof::content::{CHUNK_BYTES, ChunkId};
 use keel_proof::limits::RING_MEMBERS;
 use keel_proof::{Blob, Hash, Invalid, ProjectId, RingId, ServerId, Time};
@@ -45,6 +45,8 @@ pub struct Ctx {
     pub supply: Supply,
     pub unstored: Unstored,
     pub unsaved: Unsaved,
+    /// The uploads whose offers have each chunk fetched. The intake bounds these, and removes them.
+    pub offered_by: BTreeMap<ChunkId, BTreeSet<Owner>>,
     /// For each leaver, the most that the chunks which we fetched at its request may take, and when they expire.
     /// There is one sum for the whole disk, and one for each project with a quota.
     handed_over: BTreeMap<(ServerId, Option<ProjectId>), (u64, Instant)>,
@@ -65,6 +67,7 @@ impl Ctx {
             supply: Supply::new(refill_bytes_per_second),
             unstored: Unstored::default(),
             unsaved: Unsaved::default(),
+            offered_by: BTreeMap::new(),
             handed_over: BTreeMap::new(),
             damaged: Vec::new(),
             lease,
@@ -73,6 +76,10 @@ impl Ctx {
 
     pub fn upload_lease(&self, ring: RingId) -> Lease {
         Lease::Upload(self.upload_end(ring))
+    }
+
+    pub fn lease_for(&self, ring: RingId, owner: Option<Owner>) -> Lease {
+        owner.map_or_else(|| self.upload_lease(ring), |owner| Lease::UploadBy(self.upload_end(ring), owner))
     }
 
     /// When an upload's lease ends, if it is given now.
@@ -85,9 +92,9 @@ impl Ctx {
         self.seats.time(ring).unwrap_or_default() + RECEIPT_LIFETIME
     }
 
-    /// Whether the project's quota lets it upload more (rule X4).
-    pub fn admits(&mut self, now: Instant, ring: RingId, project: ProjectId) -> bool {
-        self.unsaved.admits(now, ring, project, &self.seats)
+    /// Whether the project's quota lets this writer upload more (rule X4).
+    pub fn admits(&mut self, now: Instant, ring: RingId, project: ProjectId, owner: Option<Owner>) -> bool {
+        self.unsaved.admits(now, ring, project, owner, &self.seats)
     }
 
     /// Goes on counting unsaved uploads. Returns the ring that should collect, if some were abandoned.
@@ -122,20 +129,40 @@ impl Ctx {
     }
 
     /// Stores a chunk whose hash has been checked, and sends it on to the members that are waiting for it.
-    pub fn keep(&mut self, now: Instant, ring: RingId, chunk: ChunkId, bytes: Blob, out: &mut Vec<Action>) {
+    pub fn keep(
+        &mut self,
+        now: Instant,
+        ring: RingId,
+        chunk: ChunkId,
+        bytes: Blob,
+        owner: Option<Owner>,
+        out: &mut Vec<Action>,
+    ) {
+        let mut others = self.offered_by.remove(&chunk).unwrap_or_default();
+        let owner = owner.or_else(|| others.pop_first());
         self.fetcher.arrived(chunk, &bytes, out);
-        self.unsaved.add(self.seats.time(ring).unwrap_or_default(), chunk, bytes.len() as u64);
-        self.local_chunks.put(now, chunk, bytes, self.upload_lease(ring), out);
+        self.unsaved.add(self.seats.time(ring).unwrap_or_default(), chunk, bytes.len() as u64, owner);
+        self.local_chunks.put(now, chunk, bytes, self.lease_for(ring, owner), out);
+        for other in others {
+            self.local_chunks.lease(chunk, self.lease_for(ring, Some(other)), out);
+        }
     }
 
     /// Stores a chunk that has been held in memory, if there is room for it. Returns whether it did.
-    pub fn claim(&mut self, now: Instant, ring: RingId, chunk: ChunkId, out: &mut Vec<Action>) -> bool {
+    pub fn claim(
+        &mut self,
+        now: Instant,
+        ring: RingId,
+        chunk: ChunkId,
+        owner: Option<Owner>,
+        out: &mut Vec<Action>,
+    ) -> bool {
         let is_new =
             |_: &Blob| self.local_chunks.size(&chunk).is_none() && !self.local_chunks.disk.nearly_full();
         self.unstored
             .get(&chunk)
             .filter(is_new)
-            .map(|bytes| self.keep(now, ring, chunk, bytes, out))
+            .map(|bytes| self.keep(now, ring, chunk, bytes, owner, out))
             .is_some()
     }
 
@@ -146,7 +173,7 @@ impl Ctx {
             self.fetcher.arrived(chunk, &bytes, out);
             self.unstored.hold(now, self.seats.me, chunk, bytes);
         } else {
-            self.keep(now, ring, chunk, bytes, out);
+            self.keep(now, ring, chunk, bytes, None, out);
         }
     }
 
@@ -248,7 +275,7 @@ impl Ctx {
             out.push(transfer(from, ring, chunk, Transfer::Taken));
         } else if !self.fetcher.wants(&chunk)
             && self.fetcher.has_room_to_spare()
-            && self.admits(now, ring, chunk.project)
+            && self.admits(now, ring, chunk.project, None)
             && self.charge_leaver(now, from, ring, chunk.project)
         {
             self.fetcher.want(

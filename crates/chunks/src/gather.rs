@@ -6,7 +6,7 @@
 
 use std::time::Duration;
 
-use keel_machine::{Action, Instant, Lease, PrefetchClass};
+use keel_machine::{Action, Instant, Lease, Owner, PrefetchClass};
 use keel_proof::content::{ChunkId, Content, DistinctWalk, Visited};
 use keel_proof::{Blob, Hash, Invalid, ProjectId, RingId, ServerId, Time};
 
@@ -46,6 +46,8 @@ pub struct Options {
     pub fetch_from: Instant,
     pub trust: Trust,
     pub asker: Asker,
+    /// The upload that asks for a receipt.
+    pub owner: Option<Owner>,
 }
 
 /// Which of the chunks that the disk lists count as held without being read back.
@@ -168,7 +170,8 @@ impl Gathering {
         }
         self.collect_readings(now, ctx, out)?;
         // No quota keeps out the chunks of a saved version.
-        let is_admitted = self.options.asker.is_none() || ctx.admits(now, self.ring, self.walk.project());
+        let is_admitted = self.options.asker.is_none()
+            || ctx.admits(now, self.ring, self.walk.project(), self.options.owner);
         while self.missing.len() + self.readings.len() < MISSING && !self.waits_for_index() {
             if budget.steps == 0 {
                 return Ok(Progress::OutOfSteps);
@@ -182,8 +185,11 @@ impl Gathering {
             if !is_admitted && ctx.local_chunks.size(&self.id(hash)).is_none() {
                 return Err(Failure::OverQuota);
             }
-            let lease =
-                if ctx.claim(now, self.ring, self.id(hash), out) { fetched } else { self.options.lease };
+            let lease = if ctx.claim(now, self.ring, self.id(hash), self.options.owner, out) {
+                fetched
+            } else {
+                self.options.lease
+            };
             if !(self.find_and_lease(hash, size, lease, ctx, out)?
                 && (size.is_some() || self.open(hash, index, ctx)?))
             {
@@ -237,7 +243,9 @@ impl Gathering {
             match reading.is_sound() {
                 None => self.readings.push((hash, size, reading)),
                 // The client may have to ask again, and the next gathering must be quicker than this one.
-                Some(true) if is_slow => _ = ctx.local_chunks.lease(id, ctx.upload_lease(self.ring), out),
+                Some(true) if is_slow => {
+                    _ = ctx.local_chunks.lease(id, ctx.lease_for(self.ring, self.options.owner), out)
+                }
                 Some(true) => {}
                 Some(false) if ctx.local_chunks.is_recent(&id) => {
                     self.find_and_lease(hash, size, self.options.lease, ctx, out)?;

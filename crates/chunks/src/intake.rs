@@ -8,7 +8,7 @@ use std::collections::btree_map::Entry;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
-use keel_machine::{Action, Event, Instant, Lease, Link, Notice, Part, Peer, Ticket};
+use keel_machine::{Action, Event, Instant, Lease, Link, Notice, Owner, Part, Peer, Ticket};
 use keel_proof::content::{CHUNK_BYTES, ChunkId, Content, Visited};
 use keel_proof::{Blob, Hash, Invalid, ProjectId, PublicKey, RingId, ServerId, Signature, Time};
 use keel_wire::chunks::{Errand, OFFER_HASHES, Relay, Step, Uploader};
@@ -72,6 +72,7 @@ struct Client(Peer, Tag);
 struct Upload {
     client: Client,
     user: PublicKey,
+    file: u32,
     ring: RingId,
     project: ProjectId,
 }
@@ -141,6 +142,10 @@ impl Offer {
 }
 
 impl Upload {
+    fn owner(&self) -> Option<Owner> {
+        Some(Owner::new(&self.user, self.file))
+    }
+
     fn chunk(&self, hash: Hash) -> ChunkId {
         ChunkId { project: self.project, hash }
     }
@@ -160,7 +165,13 @@ impl Intake {
         let client = Client(Peer::Client(link), uploader.tag);
         let result = ctx.seats.writer(link, &uploader).and_then(|user| {
             out.push(Action::Notice(Notice::Recognised { link, user }));
-            let upload = Upload { client, user: user.key, ring: uploader.ring, project: uploader.project };
+            let upload = Upload {
+                client,
+                user: user.key,
+                file: uploader.file,
+                ring: uploader.ring,
+                project: uploader.project,
+            };
             match step {
                 Step::Offer { hashes, source } => self.offer(now, upload, hashes, source, ctx, out),
                 Step::Put { bytes, relays } => put(now, &upload, bytes, &relays, ctx, out),
@@ -195,7 +206,8 @@ impl Intake {
             && ctx.seats.is_a_writers(&errand, &signature)
             && self.errands.take(&errand, &ctx.seats)
         {
-            let upload = Upload { client: Client(Peer::Server(courier), errand.tag()), user, ring, project };
+            let upload =
+                Upload { client: Client(Peer::Server(courier), errand.tag()), user, file: 0, ring, project };
             _ = self.get_receipt(now, &upload, content, Some(source), Duration::ZERO, ctx);
         }
     }
@@ -238,7 +250,7 @@ impl Intake {
         out: &mut Vec<Action>,
     ) -> Result<(), Declined> {
         let ring = upload.ring;
-        let (lease, mut held, mut lacking) = (ctx.upload_lease(ring), Vec::new(), Vec::new());
+        let (lease, mut held, mut lacking) = (ctx.lease_for(ring, upload.owner()), Vec::new(), Vec::new());
         for (hash, reading) in chunks {
             let is_sound = reading.is_sound() == Some(true);
             let is_held = is_sound && ctx.local_chunks.lease(upload.chunk(hash), lease, out).is_some();
@@ -247,7 +259,9 @@ impl Intake {
         if !lacking.is_empty() {
             require_room(now, &upload, ctx)?;
         }
-        held.extend(lacking.extract_if(.., |hash| ctx.claim(now, ring, upload.chunk(*hash), out)));
+        held.extend(
+            lacking.extract_if(.., |hash| ctx.claim(now, ring, upload.chunk(*hash), upload.owner(), out)),
+        );
         let wanted = if source.is_some() { lacking.clone() } else { Vec::new() };
         out.push(upload.client.reply(Reply::HeldChunks { held, lacking }));
         let mut all: usize = self.watches_by_user.values().sum();
@@ -259,6 +273,7 @@ impl Intake {
             ctx.fetcher.expect(chunk);
             if let Entry::Vacant(watch) = self.watches.entry(chunk).or_default().entry(upload.client) {
                 watch.insert(upload.user);
+                ctx.offered_by.entry(chunk).or_default().extend(upload.owner());
                 self.watches_by_user.insert(upload.user, mine + 1);
                 all += 1;
             }
@@ -319,6 +334,7 @@ impl Intake {
             fetch_from,
             trust,
             asker: Some(upload.user),
+            owner: upload.owner(),
         };
         self.requests_begun += 1;
         let request = ReceiptRequest {
@@ -375,6 +391,7 @@ impl Intake {
 
     pub fn poll(&mut self, now: Instant, ctx: &mut Ctx, out: &mut Vec<Action>) {
         for chunk in std::mem::take(&mut ctx.fetcher.settled) {
+            ctx.offered_by.remove(&chunk);
             self.tell_watchers(chunk, ctx, out);
             self.can_advance = true;
         }
@@ -447,7 +464,7 @@ fn require_room(now: Instant, upload: &Upload, ctx: &mut Ctx) -> Result<(), Decl
     if ctx.local_chunks.disk.nearly_full() {
         return Err(Declined::Full);
     }
-    ctx.admits(now, upload.ring, upload.project).then_some(()).ok_or(Declined::OverQuota)
+    ctx.admits(now, upload.ring, upload.project, upload.owner()).then_some(()).ok_or(Declined::OverQuota)
 }
 
 /// Stores a chunk that a client sent, and pushes it on along the client's relay plan.
@@ -466,7 +483,7 @@ fn put(
     require_room(now, upload, ctx)?;
     let chunk = upload.chunk(Hash::of_bytes(&bytes));
     ctx.push(ring, chunk, &bytes, relays, out);
-    ctx.keep(now, ring, chunk, bytes, out);
+    ctx.keep(now, ring, chunk, bytes, upload.owner(), out);
     out.push(upload.client.reply(Reply::HeldChunks { held: vec![chunk.hash], lacking: Vec::new() }));
     Ok(())
 }

@@ -54,7 +54,8 @@ mod tests {
     fn it_has_the_listed_chunks_with_their_sizes_and_no_others() {
         let id =
             |nth: u32| ChunkId { project: keel_proof::ProjectId((nth % 3).into()), hash: Hash::of("", &nth) };
-        let listed = BTreeMap::from_iter((0..5000).map(|nth| (id(nth), Kept { size: 7, lease: None })));
+        let listed =
+            BTreeMap::from_iter((0..5000).map(|nth| (id(nth), Kept { size: 7, lease: None, owner: None })));
         let mut listing = Listing::new(Hash([1; 32]));
         Vec::from_iter(listed).chunks(1000).for_each(|page| listing.add(page));
         assert!((0..10_000).all(|nth| listing.has(&id(nth), 7) == (nth < 5000) && !listing.has(&id(nth), 8)));

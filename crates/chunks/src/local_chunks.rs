@@ -55,7 +55,7 @@ impl LocalChunks {
 
     pub fn kept(&self, id: &ChunkId) -> Option<Kept> {
         match self.recent.get(id) {
-            Some((bytes, lease)) => Some(Kept { size: bytes.len() as u64, lease: Some(*lease) }),
+            Some((bytes, lease)) => Some(Kept { size: bytes.len() as u64, lease: Some(*lease), owner: None }),
             None => self.disk.kept(id),
         }
     }

@@ -7,6 +7,8 @@ use keel_proof::map::NodeSource;
 use keel_proof::{Blob, KeyRange, RingId, Time};
 use keel_wire::admin::Space;
 
+use crate::{Leases, Owner};
+
 /// Read access to the server's storage. Every part can read a [`Write`](crate::Write) here once the action has
 /// been carried out.
 ///
@@ -124,9 +126,15 @@ pub struct Kept {
     pub size: u64,
     /// When the chunk's last lease ends. `None` if it never had one, as with content that came inside a block.
     pub lease: Option<Time>,
+    /// See [`Leases::owner`].
+    pub owner: Option<(Time, Owner)>,
 }
 
 impl Kept {
+    pub fn new(size: u64, leases: Option<Leases>) -> Self {
+        Self { size, lease: leases.map(Leases::end), owner: leases.and_then(Leases::owner) }
+    }
+
     /// Reported for a chunk whose lease is unknown, because the disk lost the record of it.
     pub const LOST_LEASE: Time = Time(0);
 }

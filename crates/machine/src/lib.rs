@@ -49,7 +49,7 @@ pub use event::{Event, Notice, RefillOrder, Refilled, Snapshot};
 pub use idle::{IDLE_BLOCK_INTERVAL, idle_block_interval};
 pub use job::{Job, JobOutput};
 pub use keel_wire::admin::Space;
-pub use lease::{Lease, Leases};
+pub use lease::{Lease, Leases, Owner};
 pub use peer::{Link, Peer};
 pub use prefetch::Prefetcher;
 pub use rare_event::RareEvent;

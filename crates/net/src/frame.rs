@@ -112,7 +112,8 @@ mod tests {
         let bytes = Blob::from((0..2 * COPIED_BYTES).map(|at| (at % 251) as u8).collect::<Vec<_>>());
         let (ring, chunk) = (RingId(0), ChunkId { project: ProjectId(1), hash: Hash([2; 32]) });
         let delegation = Delegation::new(&crate::random_key(), ClusterId::default(), &PublicKey([4; 32]));
-        let uploader = Uploader { tag: Tag(3), delegation, ring, epoch: Epoch(0), project: chunk.project };
+        let uploader =
+            Uploader { tag: Tag(3), delegation, ring, epoch: Epoch(0), project: chunk.project, file: 0 };
         let chunks = ToMirror::Chunks(Purpose::Stream, vec![(chunk, Some(bytes.clone())); 2]);
         for message in [
             Message::Reply(Tag(3), Reply::Slice(Slice(bytes.clone()))),

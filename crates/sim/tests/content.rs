@@ -536,8 +536,14 @@ fn upload_a_repetitive_file(sim: &mut Sim, width: u64) -> Content {
     let content = Content { size: width * width * 32, root: root.hash, depth: 2 };
     let delegation =
         Delegation::new(&key("user", USER as u32), sim.directory.cluster, &key("link", USER as u32).public());
-    let uploader =
-        Uploader { tag: Tag(0), delegation, ring: RingId(1), epoch: Epoch(0), project: sim.projects[0] };
+    let uploader = Uploader {
+        tag: Tag(0),
+        delegation,
+        ring: RingId(1),
+        epoch: Epoch(0),
+        project: sim.projects[0],
+        file: 0,
+    };
     for Chunk { bytes, .. } in chunks.into_iter().chain([root]) {
         let put = Message::Chunks(ToChunks::Upload(uploader, Step::Put { bytes, relays: Vec::new() }));
         sim.shape.primaries().into_iter().for_each(|member| sim.inject_from_user(USER, member, put.clone()));
@@ -697,8 +703,14 @@ fn ask_for_a_receipt_after_a_walk(parts: usize) -> (Sim, Message, Rc<RefCell<Opt
 
     let delegation =
         Delegation::new(&key("user", USER as u32), sim.directory.cluster, &key("link", USER as u32).public());
-    let uploader =
-        Uploader { tag: Tag(0), delegation, ring: RingId(1), epoch: Epoch(0), project: sim.projects[0] };
+    let uploader = Uploader {
+        tag: Tag(0),
+        delegation,
+        ring: RingId(1),
+        epoch: Epoch(0),
+        project: sim.projects[0],
+        file: 0,
+    };
     let message = |step| Message::Chunks(ToChunks::Upload(uploader, step));
     for Chunk { bytes, .. } in chunks {
         sim.inject_from_user(USER, HOME, message(Step::Put { bytes, relays: Vec::new() }));
@@ -803,8 +815,14 @@ fn bytes_that_are_sent_without_an_offer_replace_a_rotten_copy() {
     let mut sim = with_a_rotten_file(&bytes);
     let delegation =
         Delegation::new(&key("user", USER as u32), sim.directory.cluster, &key("link", USER as u32).public());
-    let uploader =
-        Uploader { tag: Tag(0), delegation, ring: RingId(1), epoch: Epoch(0), project: sim.projects[0] };
+    let uploader = Uploader {
+        tag: Tag(0),
+        delegation,
+        ring: RingId(1),
+        epoch: Epoch(0),
+        project: sim.projects[0],
+        file: 0,
+    };
     let put = Step::Put { bytes: bytes.clone(), relays: Vec::new() };
     sim.inject_from_user(USER, HOME, Message::Chunks(ToChunks::Upload(uploader, put)));
     sim.run_for(secs(2));
@@ -854,7 +872,7 @@ fn a_receipt_for_a_small_file_reads_back_even_its_own_upload() {
     });
     let delegation =
         Delegation::new(&key("user", USER as u32), sim.directory.cluster, &key("link", USER as u32).public());
-    let uploader = Uploader { tag, delegation, ring: RingId(1), epoch: Epoch(0), project };
+    let uploader = Uploader { tag, delegation, ring: RingId(1), epoch: Epoch(0), project, file: 0 };
     let step = Step::GetReceipt { content, source: None, age_ms: sim.now().as_millis() as u64 };
     sim.inject_from_user(USER, HOME, Message::Chunks(ToChunks::Upload(uploader, step)));
     assert!(sim.run_until(secs(20), |_| *is_signed.borrow()));
@@ -914,7 +932,7 @@ fn receipts_that_were_too_slow_are_quicker_the_next_time() {
     let [first, second] = [1, 2].map(|round| {
         // Under the same tag the receipt would be renewed, with no gathering at all.
         let tag = Tag((1 << 40) + round as u64);
-        let uploader = Uploader { tag, delegation, ring: RingId(1), epoch: Epoch(0), project };
+        let uploader = Uploader { tag, delegation, ring: RingId(1), epoch: Epoch(0), project, file: 0 };
         let (asked, source) = (sim.now(), None);
         let step = Step::GetReceipt { content, source, age_ms: (asked - began).as_millis() as u64 };
         sim.inject_from_user(USER, HOME, Message::Chunks(ToChunks::Upload(uploader, step)));

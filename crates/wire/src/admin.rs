@@ -161,7 +161,7 @@ impl Space {
 
     /// Whether only a quarter of the reserve is left, which not even the content inside blocks may take.
     pub fn is_exhausted(self) -> bool {
-        self.free < self.reserve() / 4
+        self.free <= self.reserve() / 4
     }
 
     /// Whether a copy of a state may write more nodes. A copy that the server can do without leaves half the reserve,

@@ -67,6 +67,13 @@ pub struct Uploader {
     /// The newest epoch that the client knows.
     pub epoch: Epoch,
     pub project: ProjectId,
+    /// The [`file_tag`] of the path that will be saved. That save ends this upload's leases.
+    pub file: u32,
+}
+
+/// Tells one writer's uploads apart.
+pub fn file_tag(path: &str) -> u32 {
+    u32::from_le_bytes(*Hash::of_bytes(path.as_bytes()).0.first_chunk().expect("a hash has four bytes"))
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]

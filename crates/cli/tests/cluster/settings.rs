@@ -391,7 +391,7 @@ fn w19_empty_files_fill_a_split_projects_quota_and_can_be_deleted() {
     let shell = Shell::new(&cluster);
     shell.script(
         "keel project create reef; keel project set reef --quota 40kB --keep-versions 0
-         keel admin split --at reef/m --yes; mkdir many more; (cd many; seq 100 479 | xargs touch; cd ../more; seq 100 | xargs touch)
+         keel admin split --at reef/m --yes; mkdir many more; (cd many; seq 100 349 | xargs touch; cd ../more; seq 100 249 | xargs touch)
          keel cp -r many keel://reef/z",
     );
     shell.fails("cp -r more keel://reef/y", 6, "quota");

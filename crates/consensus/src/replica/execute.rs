@@ -173,12 +173,8 @@ impl Replica {
         // Rule X3. A failed write would stop the server, and only a server that runs can collect its garbage. We fall
         // behind instead, and then copy the state without the content.
         let disk = &ctx.context.disk;
-        let is_new = |entry: &keel_proof::Entry| {
-            let request = &entry.signed.request;
-            let chunk = |content: Content| ChunkId { project: request.key.project, hash: content.root };
-            request.inline_content().is_some_and(|content| content.size > 0 && !disk.keeps(&chunk(content)))
-        };
-        if disk.is_exhausted() && orphan.full_block.block.batch.entries.iter().any(is_new) {
+        let mut requests = orphan.full_block.block.batch.entries.iter().map(|entry| &entry.signed.request);
+        if disk.is_exhausted() && requests.any(keel_proof::Request::adds_a_name) {
             return None;
         }
         self.rules_for(ctx, &orphan.full_block.block)

@@ -250,7 +250,7 @@ impl Replica {
         // adds its name and metadata to the state (rule X3).
         let leads = self.pbft.leader() == self.me;
         let may_refuse = leads || matches!(source, Source::Client { .. });
-        let is_save = update.entry.signed.request.content().is_some();
+        let is_save = update.entry.signed.request.adds_a_name();
         if may_refuse && !update.content.is_empty() && ctx.context.disk.nearly_full()
             || is_save && ctx.context.disk.is_exhausted()
         {

@@ -395,6 +395,15 @@ impl Request {
         }
     }
 
+    /// Whether the request adds a name or metadata to the state. Deletes do not count, since only they can free a disk.
+    pub fn adds_a_name(&self) -> bool {
+        match self.op.plain() {
+            Op::Move(_) | Op::Stage(_) => true,
+            Op::Call(call) => call.action.metadata().is_some(),
+            _ => self.content().is_some(),
+        }
+    }
+
     /// The content that is small enough to travel with this request's block, if any.
     pub fn inline_content(&self) -> Option<Content> {
         self.content().filter(|content| content.size <= INLINE_BYTES)

@@ -97,7 +97,7 @@ impl Disk for MemoryDisk {
         self.lookups.fetch_add(1, Ordering::Relaxed);
         let chunks = self.chunks.lock().unwrap();
         let (bytes, _) = chunks.get(id).filter(|(_, kept)| *kept)?;
-        Some(Kept { size: bytes.len() as u64, lease: None })
+        Some(Kept { size: bytes.len() as u64, lease: None, owner: None })
     }
 
     fn kept_after(&self, _: Option<ChunkId>, _: usize) -> Vec<(ChunkId, Kept)> {

@@ -377,7 +377,7 @@ impl Contents {
 
 impl Chunk {
     fn kept(&self) -> Kept {
-        Kept { size: self.bytes.len() as u64, lease: self.lease.map(Leases::end) }
+        Kept::new(self.bytes.len() as u64, self.lease)
     }
 }
 

@@ -259,9 +259,7 @@ fn a_leaver_cannot_keep_a_project_at_its_bound() {
     assert!(sim.now() - began < secs(5), "a leaver's junk has held up a save");
 }
 
-// Known issue M7d.
 #[test]
-#[should_panic(expected = "another writer's uploads have kept out")]
 fn a_writer_cannot_keep_a_project_at_its_bound() {
     let mut sim = with_quota(2 * MB, &[]);
     save_new(&mut sim, "before", MB / 2);
@@ -440,10 +438,8 @@ fn a_ring_deletes_while_too_many_members_have_no_space_for_small_files() {
     }
 }
 
-/// The upload begins with the bytes of a file that is saved again, which ends their lease, and is then deleted.
-// Known issue K20.
+/// The upload begins with the bytes of a file that another user saves, and then deletes.
 #[test]
-#[should_panic(expected = "an upload has lost chunks")]
 fn an_upload_keeps_the_chunks_that_it_shares_with_a_version_that_expires() {
     let mut sim = without_history(&[]);
     let shared: Blob = sim.rng.bytes(3 * MB as usize).into();
@@ -599,9 +595,7 @@ fn a_ring_waits_while_all_its_checkpoints_are_late() {
     assert_eq!(sim.check(), Ok(()));
 }
 
-// Known issue C2b.
 #[test]
-#[should_panic(expected = "a full disk takes a checkpoint")]
 fn a_member_with_no_space_at_all_stores_no_more_names() {
     let mut sim = without_history(&[]);
     sim.resize_disk(SMALL, 0);

@@ -23,7 +23,7 @@ fn upload_to(sim: &mut Sim, members: &[ServerId]) -> Content {
     let delegation =
         Delegation::new(&key("user", USER as u32), sim.directory.cluster, &key("link", USER as u32).public());
     let uploader =
-        Uploader { tag: Tag(0), delegation, ring: RING, epoch: Epoch(0), project: sim.projects[0] };
+        Uploader { tag: Tag(0), delegation, ring: RING, epoch: Epoch(0), project: sim.projects[0], file: 0 };
     for chunk in chunks {
         let put =
             Message::Chunks(ToChunks::Upload(uploader, Step::Put { bytes: chunk.bytes, relays: Vec::new() }));

@@ -47,7 +47,7 @@ fn a_lease_outlives_a_restart_and_spares_its_chunk_and_the_rest_give_their_space
     }
     let running = server.start();
     for (id, number) in ids.iter().zip(0..) {
-        let kept = Kept { size: SIZE, lease: Some(Time(number)) };
+        let kept = Kept { size: SIZE, lease: Some(Time(number)), owner: None };
         assert_eq!(running.store.disk().kept(id), (number >= 15).then_some(kept));
         assert_eq!(running.store.disk().chunk(id).is_some(), number >= 15);
     }

@@ -143,7 +143,8 @@ fn to_tree(pins: &mut Pins) {
 }
 
 fn to_chunks(pins: &mut Pins) {
-    let uploader = Uploader { tag: TAG, delegation: DELEGATION, ring: RING, epoch: EPOCH, project: PROJECT };
+    let uploader =
+        Uploader { tag: TAG, delegation: DELEGATION, ring: RING, epoch: EPOCH, project: PROJECT, file: 0 };
     let (claim, relay) = (
         Step::GetReceipt { content: CONTENT, source: Some(SERVER), age_ms: 7 },
         Relay { from: SERVER, to: ServerId(1) },

@@ -29,6 +29,7 @@ const ROUNDS_BEFORE_GIVING_UP: u32 = 3;
 pub(super) struct QuorumCall {
     session: Session,
     pub project: ProjectId,
+    file: u32,
     pub committee: Arc<Committee>,
     shape: Shape,
     pub relay_plan: RelayPlan,
@@ -48,6 +49,7 @@ impl QuorumCall {
         Ok(Self {
             session,
             project: key.project,
+            file: keel_wire::chunks::file_tag(&key.path),
             shape,
             relay_plan: plan(ctx, shape, &committee, |_| false),
             committee,
@@ -102,6 +104,7 @@ impl QuorumCall {
             ring,
             epoch,
             project: self.project,
+            file: self.file,
         };
         ctx.send(to, Message::Chunks(ToChunks::Upload(uploader, step)));
     }

@@ -130,8 +130,14 @@ impl Messages {
                 update
             }),
             FloodKind::Uploads => {
-                let uploader =
-                    Uploader { tag: self.tag(), delegation, ring, epoch: Epoch(0), project: self.project };
+                let uploader = Uploader {
+                    tag: self.tag(),
+                    delegation,
+                    ring,
+                    epoch: Epoch(0),
+                    project: self.project,
+                    file: 0,
+                };
                 let from = self.ring.members[0].server;
                 let relays = self.ring.servers().map(|to| Relay { from, to }).collect();
                 Message::Chunks(ToChunks::Upload(uploader, Step::Put { relays, bytes: self.large.0.clone() }))

@@ -217,11 +217,11 @@ structures! {
     SyncInfo { nonce, epoch_changes, certificate, lock, your_votes, your_view_change, is_in_touch, reservation }
     Tip { epoch_changes, certificate }
     Update { entry, content }
-    Uploader { tag, delegation, ring, epoch, project }
+    Uploader { tag, delegation, ring, epoch, project, file }
 }
 
 wholes! {
-    bool, u8, u16, u64, String, Wait, Intent, PublicKey, Attestation, Blob, Block, ChunkId, Content, Cursor, Echo, Epoch, Era, Term, Evidence, Freshness, Hash, Header,
+    bool, u8, u16, u32, u64, String, Wait, Intent, PublicKey, Attestation, Blob, Block, ChunkId, Content, Cursor, Echo, Epoch, Era, Term, Evidence, Freshness, Hash, Header,
     Height, Holdings, ProvenOrder, NodeId, Delegation, ProjectId, Proof, Purpose, Query, QuorumCert, Receipt, Report, RequestKey, RingId,
     Errand, keel_wire::Inline, keel_proof::Signature, BatchSignature, ServerId, SignedRequest, Slice, Span, EpochChange, Tag, Time, View, ViewChange, Vote,
 }

@@ -20,7 +20,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 
 use keel_machine::{Lease, Leases};
 use keel_proof::content::ChunkId;
-use keel_proof::{Blob, Hash, ProjectId, Time};
+use keel_proof::{Blob, Hash, ProjectId};
 use parking_lot::Mutex;
 
 use super::Pins;
@@ -161,7 +161,7 @@ impl Kept {
     }
 
     pub fn describe(&self, id: &ChunkId) -> Option<keel_machine::Kept> {
-        Some(keel_machine::Kept { size: self.size(id)?, lease: self.lease_of(id) })
+        Some(keel_machine::Kept::new(self.size(id)?, self.lease_of(id)))
     }
 
     pub fn list(&self, after: Option<ChunkId>, limit: usize) -> Vec<(ChunkId, keel_machine::Kept)> {
@@ -177,10 +177,8 @@ impl Kept {
             span.and_then(|((first, _), (last, _))| self.index.between(Table::Leases, first, last).ok());
         let indexed = places.iter().map(|(key @ (project, hash), place)| {
             let id = ChunkId { project: ProjectId(u128::from_be_bytes(*project)), hash: *hash };
-            let lease = leases
-                .as_ref()
-                .map_or_else(|| self.lease_of(&id), |all| all.get(key).copied().map(Leases::end));
-            (id, keel_machine::Kept { size: place.size.into(), lease })
+            let lease = leases.as_ref().map_or_else(|| self.lease_of(&id), |all| all.get(key).copied());
+            (id, keel_machine::Kept::new(place.size.into(), lease))
         });
         let recent = recent.into_iter().filter_map(|id| Some((id, self.describe(&id)?)));
         BTreeMap::from_iter(indexed.chain(recent)).into_iter().take(limit).collect()
@@ -291,8 +289,8 @@ impl Kept {
         self.lengths.lock().get(&place.pack).is_some_and(|length| place.end() <= *length)
     }
 
-    fn lease_of(&self, id: &ChunkId) -> Option<Time> {
-        self.index.get(Table::Leases, &key(id)).map(Leases::end)
+    fn lease_of(&self, id: &ChunkId) -> Option<Leases> {
+        self.index.get(Table::Leases, &key(id))
     }
 
     fn read_at(&self, id: &ChunkId, place: Place) -> Option<Blob> {
