@@ -6,17 +6,15 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use bytes::Bytes;
 use keel_proof::catalog::{self, Fact, Project, Record};
-use keel_proof::{Answer, Condition, Epoch, Invalid, Key, Listed, Outcome, ProjectId, RingId};
-use keel_proof::{Directory, EpochChange, Hash, SiteId, Version, VersionNumber};
-use keel_proof::{KeyRange, Op, ProvenLayout, Refusal, Right};
+use keel_proof::{Answer, Condition, Epoch, Invalid, Key, Listed, ProjectId, RingId};
+use keel_proof::{Directory, EpochChange, Version, VersionNumber};
+use keel_proof::{KeyRange, Op, ProvenLayout, Refusal};
 
-use super::names::NAME_LEASE;
 use super::propagation::{PAUSE, REREADS};
 use super::{Client, Pick, User};
 use crate::driver::lock;
-use crate::{Certified, Error, Paging, PrivacyError, Recency};
+use crate::{Certified, Error, Paging, Recency};
 
 /// The timeout for reading the layout. It is enough to dial and ask a few servers, and short so that no operation
 /// hangs on the catalog.
@@ -184,7 +182,7 @@ impl Client {
     }
 
     /// The record at this path, or its delete, in an answer of the catalog.
-    fn record_in(&self, path: String, found: &Certified<Option<Version>>) -> Records {
+    pub(super) fn record_in(&self, path: String, found: &Certified<Option<Version>>) -> Records {
         let known = found.value.as_ref().map(|version| Known::new(version, self.recovery_before(found)));
         Records(known.map(|known| (path, known)).into_iter().collect())
     }
@@ -382,125 +380,6 @@ impl User {
     pub async fn record(&self, key: Key, recency: Recency) -> Result<Option<Record>, Error> {
         let found = self.stat(&key, Pick::Latest, recency).await?;
         Ok(found.as_ref().and_then(|version| Record::from_metadata(&version.metadata)))
-    }
-
-    /// Claims the name in the catalog, and then founds the project in its ring. If it is interrupted between the
-    /// two steps, calling it again finishes the job.
-    pub async fn create_project(&self, name: &str, home: SiteId, faults: u8) -> Result<Project, Error> {
-        self.create_project_once(name, home, faults, false, None, Condition::Absent).await
-    }
-
-    /// As [`Self::create_project`], for one attempt of a call. The claim has the call's token, where
-    /// [`Self::effect_in_removed`] finds it. For the condition, see [`Client::while_still_free`].
-    pub async fn create_project_once(
-        &self,
-        name: &str,
-        home: SiteId,
-        faults: u8,
-        is_private: bool,
-        token: Option<Hash>,
-        condition: Condition,
-    ) -> Result<Project, Error> {
-        let plan = self.plan_project(name, home, faults).await?;
-        self.claim_and_found(if is_private { plan.into_private() } else { plan }, token, condition).await
-    }
-
-    /// As [`Self::create_project`], for a project whose files only its members can read. This user holds its key.
-    pub async fn create_private_project(
-        &self,
-        name: &str,
-        home: SiteId,
-        faults: u8,
-    ) -> Result<Project, Error> {
-        self.found_project(self.plan_project(name, home, faults).await?.into_private()).await
-    }
-
-    async fn plan_project(&self, name: &str, home: SiteId, faults: u8) -> Result<Project, Error> {
-        if self.client.directory().rings_for(home, faults).is_empty() {
-            self.client.refresh_layout().await?;
-        }
-        let none = Error::Invalid(Invalid::Malformed("no ring has that home and that number of faults"));
-        let ring = self.client.directory().ring_for(name, home, faults).ok_or(none)?;
-        Ok(Project::new(ring, name, home, faults, self.key(), keel_net::now().0))
-    }
-
-    /// As [`Self::create_project`], for a caller who chooses the ring and the id.
-    pub async fn found_project(&self, wanted: Project) -> Result<Project, Error> {
-        self.claim_and_found(wanted, None, Condition::Absent).await
-    }
-
-    async fn claim_and_found(
-        &self,
-        wanted: Project,
-        token: Option<Hash>,
-        condition: Condition,
-    ) -> Result<Project, Error> {
-        wanted.check().map_err(Error::Invalid)?;
-        let (name, home, faults) = (wanted.name.clone(), wanted.home, wanted.faults);
-        let is_private = wanted.id.is_private();
-        if let Some(pinned) = self.pinned_project(&name)
-            && self
-                .client
-                .look_up_project(&name, Recency::Fresh)
-                .await?
-                .is_none_or(|found| found.id != pinned)
-        {
-            return Err(PrivacyError::NameChanged(name).into());
-        }
-
-        let record = Record::Project(wanted);
-        let key = record.key();
-        let claim = self.prepare_save(&key, Bytes::new(), condition, record.to_claim(token)).await?;
-        let claim = self.submit(&claim).await?;
-        if !matches!(claim.value, Outcome::Conflict { .. }) {
-            claim.saved()?;
-        }
-        // The claim raised our floor, so any age will do.
-        let found = self.stat(&key, Pick::Latest, Recency::NEVER_BACKWARD).await?;
-        if found.as_ref().is_some_and(|version| Record::from_metadata(&version.metadata).is_none()) {
-            // A project has had the name since the claim was planned, and is gone again.
-            return Err(Error::NameTaken(name));
-        }
-        self.client.learn(self.client.record_in(key.path.clone(), &found));
-        let project = self.client.project(&name).await?;
-        if (project.owner, project.home, project.faults, project.id.is_private())
-            != (self.key(), home, faults, is_private)
-        {
-            return Err(Error::NameTaken(project.name));
-        }
-        if found.as_ref().is_some_and(|record| record.number.count() > 1) {
-            // The name has been used before. Finish that project's removal, or a client that remembers it would go
-            // on reading it.
-            Box::pin(self.finish_earlier_removal(&name)).await?;
-            if is_private {
-                Box::pin(self.finish_plain_removals(&name)).await?;
-            }
-        }
-        if !self.client.directory().founding.rings.iter().any(|plan| plan.ring == project.id.born_in()) {
-            // A ring that was added lately may not know yet who has been revoked, or has left a group.
-            self.import_all_news(&KeyRange::of(project.id)).await?;
-        }
-        let imported = self.import(self.fact(key, found), &KeyRange::of(project.id)).await;
-        if matches!(imported, Err(Error::Refused(Refusal::Invalid | Refusal::Outdated)))
-            && self.client.catalogs_project(&name, Recency::Fresh).await? != Some(project.id)
-        {
-            // The project has been removed since its claim.
-            return Err(Error::NameTaken(name));
-        }
-        imported?;
-        // A project's creator may have handed it over since.
-        if self.right(project.id, Recency::NEVER_BACKWARD).await? != Some(Right::Own) {
-            return Err(Error::NameTaken(project.name));
-        }
-        if is_private {
-            Box::pin(self.found_keyring(&project)).await?;
-        }
-        self.bind(&project)?;
-        if is_private && self.client.is_reused(&name) {
-            // Until then, someone's save could still go to the earlier project, in the clear.
-            tokio::time::sleep(NAME_LEASE).await;
-        }
-        Ok(project)
     }
 
     /// The catalog's record at this key, with its proof.

@@ -7,6 +7,7 @@ mod citation;
 mod closed;
 mod confirmation;
 mod content;
+mod creation;
 mod defaults;
 mod earlier;
 mod feed;
