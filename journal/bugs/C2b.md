@@ -1,6 +1,6 @@
 # C2b: a server that keeps up stores its state whatever the free space
 
-**State:** fixed on members
+**State:** fixed
 
 ## How it showed
 
@@ -18,11 +18,12 @@ On a disk that is full of content, which is the usual case, that is worse than t
 ## Fix
 
 With a quarter of its reserve left, a member passes over every block that adds a name, and pools no such request. That replaces the check for new content, and also covers moves, staged changes and new multipart uploads.
+A follower with as little room begins a copy, which waits for more.
 The fear above was too dark: such a member copies the state, and so learns of deletes, until a thirty-second of the reserve is left. Only then is it behind for good, which is [C2c](C2c.md).
 
 ## Cost
 
-Such a member also falls behind at an empty file or a large one, where it used to vote. Deletes, S3's delete markers among them, and owners' changes are still stored whatever the room. So is all that a follower executes.
+Such a member also falls behind at an empty file or a large one, where it used to vote. Deletes, S3's delete markers among them, and owners' changes are still stored whatever the room. So is the catalog on a follower.
 
 ## Tests
 

@@ -139,7 +139,9 @@ impl Mirror {
         if from != following.parent.server() || self.transfer.is_some() {
             return;
         }
-        let Some(chain) = chain else {
+        // Rule X3. A copy waits for room, where a checkpoint would fail and stop the server.
+        let has_room = ctx.ring == RingId::CATALOG || !context.disk.is_exhausted();
+        let Some(chain) = chain.filter(|_| has_room) else {
             self.transfer = Some(self.copy_from(ctx, vec![from]));
             return;
         };

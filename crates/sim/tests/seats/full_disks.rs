@@ -603,3 +603,26 @@ fn a_member_with_no_space_at_all_stores_no_more_names() {
     sim.run_for(secs(30));
     assert_eq!(sim.drop_nodes_with(SMALL, "a-name-to-look-for"), 0, "a full disk takes a checkpoint");
 }
+
+#[test]
+fn a_secondary_with_no_space_at_all_stores_no_more_names_until_it_has_room() {
+    let mut sim = without_history(&[]);
+    let secondaries =
+        Vec::from_iter(sim.shape.servers().into_iter().filter(|it| !sim.shape.primaries().contains(it)));
+    let names = |sim: &mut Sim| {
+        (0..4).for_each(|user| {
+            _ = sim.call(
+                user,
+                Ask::History(sim.file("a-name-to-look-for"), keel_client::Recency::NEVER_BACKWARD),
+            )
+        });
+        sim.run_for(secs(150));
+        secondaries.iter().map(|server| sim.drop_nodes_with(*server, "a-name-to-look-for")).sum::<usize>()
+    };
+    names(&mut sim);
+    secondaries.iter().for_each(|server| sim.resize_disk(*server, 0));
+    save_new(&mut sim, "a-name-to-look-for", 0);
+    assert_eq!(names(&mut sim), 0, "a full disk takes a checkpoint");
+    secondaries.iter().for_each(|server| sim.resize_disk(*server, 20 * MB));
+    assert!(names(&mut sim) > 0, "no secondary catches up");
+}
