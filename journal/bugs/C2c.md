@@ -21,6 +21,13 @@ A member that is behind learns of a delete only by copying the state, and with u
 None, and none was written. A copy needs some room, so a lower bound only narrows the case. The last of the disk is also what the log and the index live on.
 C2a's fix stays, since without it a copy that does not fit stops the server in all its rings.
 
+Three later designs were weighed, and none was built.
+
+- Let a copy use half of whatever is free. That passes the test, but a member that copies again and again would reach 0 and stop in all its rings.
+- Drop the ring's state, and copy it anew. That frees only the nodes, and names never go, so the new state is seldom smaller.
+- Drop the ring's content, on the grounds on which a leaver may (rules M2 and M3): 2f+1 other members have read all of it back, and their history includes this member's. This one would work.
+  It must also hold for every ring that shares the project's chunks, and must spare the receipts' leases.
+
 ## Cost
 
 The member does not vote in that ring, and its log says why. It goes on once someone frees 64 MiB, and a little more for the copy. Nothing is lost. Members that are not behind still delete and collect with no space at all, as far as the simulator shows, whose disks refuse no write.

@@ -23,6 +23,14 @@ In the test the ring's new blocks take 2.1 of the link's 3 Mbit/s even during th
 
 So a fix needs content to yield to blocks on the link, in the copy and in the chunks part, and the pin to move with each round. That was judged riskier than the bug.
 
+A later trace of the messages found two more causes.
+
+- The member is the writer's nearest, so she keeps it as her witness. Its link then gets each save twice, at 4.2 of its 3 Mbit/s, and not even one node arrives in time. A smaller first window of nodes was a wrong guess, and changed nothing.
+- With her messages dropped, two changes were tried together. A copy left the content out once a round of over 10 s had failed to halve, and a refill's window could fall to one request.
+  Rounds then took 53, 32 and 2 s, and the member voted. But it soon began another copy, though it was within reach of the blocks. Four failed fetches do that, and a fetch has only 500 ms.
+
+So a fix also needs the client to pass over a witness that is copying, and a fetch that is slow not to count as failed.
+
 ## Cost
 
 The member does not vote meanwhile.

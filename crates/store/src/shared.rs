@@ -173,9 +173,11 @@ impl Disk for Shared {
         crate::set_aside::count(&self.folder)
     }
 
-    /// The space for content, unless the data folder's disk is nearer to being full.
+    /// The space for content, unless the data folder's disk is nearer to being full. Copied nodes take their room once they are queued.
     fn space(&self) -> Option<Space> {
         let data = device::space_under(&self.folder).filter(|space| space.total > 0 && space.room() == 0);
+        let data =
+            data.map(|space| Space { free: space.free.saturating_sub(self.nodes.queued_bytes()), ..space });
         let left = |space: &Space| u128::from(space.free) * 1000 / u128::from(space.reserve().max(1));
         data.into_iter().chain(self.kept.folders.space()).min_by_key(left)
     }

@@ -122,6 +122,10 @@ impl Descent {
         self.root_serial.filter(|_| self.open.is_empty() && self.unwritten.is_empty())
     }
 
+    pub fn unwritten_bytes(&self) -> u64 {
+        self.unwritten.iter().map(|(_, bytes)| bytes.len() as u64).sum()
+    }
+
     pub fn is_late(&self, ctx: &Ctx) -> bool {
         self.fetches.front().is_some_and(|(due, _)| ctx.passed(*due))
     }

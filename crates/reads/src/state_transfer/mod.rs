@@ -19,7 +19,7 @@ use std::time::Duration;
 use keel_machine::{Action, Instant, Pinned, RareEvent, Refilled, Snapshot, Ticket, Write};
 use keel_proof::state::State;
 use keel_proof::{Blob, Epoch, EpochChain, Hash, Header, Height, Invalid, RingId, ServerId};
-use keel_wire::admin::Copying;
+use keel_wire::admin::{Copying, Space};
 use keel_wire::reads::{Tip, ToMirror};
 
 use crate::chain::{epoch_after, progress, skips_epochs, take_page, verify_tip};
@@ -79,6 +79,8 @@ enum Stage {
     /// The disk has no room for more nodes. No source is asked meanwhile, so none is taken for slow.
     WaitingForRoom {
         next_look: Instant,
+        /// The size of the nodes that did not fit.
+        unwritten: u64,
     },
     Storing(Snapshot, Ticket),
     Failed(Offence),
@@ -256,7 +258,7 @@ impl Transfer {
             Stage::Fetching(_, descent) => {
                 descent.deadline(self.refill.as_ref().filter(|_| self.is_refilling))
             }
-            Stage::WaitingForRoom { next_look } => Some(*next_look),
+            Stage::WaitingForRoom { next_look, .. } => Some(*next_look),
             Stage::Storing(..) | Stage::Failed(_) => None,
         }
     }
@@ -288,19 +290,22 @@ impl Transfer {
     /// Rule X3: stops fetching nodes before the disk is full, which would stop the server, and begins another round once
     /// there is room. The nodes that were written are kept.
     fn wait_for_room(&mut self, ctx: &mut Ctx) {
-        let is_waiting = match self.stage {
-            Stage::Choosing { .. } | Stage::Fetching(..) if !self.is_refilling => false,
-            Stage::WaitingForRoom { next_look } if ctx.passed(next_look) => true,
+        let (is_waiting, unwritten) = match &self.stage {
+            Stage::Choosing { .. } => (false, 0),
+            Stage::Fetching(_, descent) if !self.is_refilling => (false, descent.unwritten_bytes()),
+            Stage::WaitingForRoom { next_look, unwritten } if ctx.passed(*next_look) => (true, *unwritten),
             _ => return,
         };
         // A member can collect its garbage only with the newest state, and every server needs the catalog.
         let is_needed = ctx.ring == RingId::CATALOG || ctx.topology.has_seat_in(self.epoch_chain.committee());
         let disk = &ctx.topology.context.disk;
-        if disk.nearly_full() && disk.space().is_some_and(|space| !space.has_room_for_state(is_needed)) {
+        let left = |space: Space| Space { free: space.free.saturating_sub(unwritten), ..space };
+        if disk.nearly_full() && disk.space().is_some_and(|space| !left(space).has_room_for_state(is_needed))
+        {
             if !is_waiting {
                 ctx.rare(RareEvent::CopyWaitsForRoom);
             }
-            self.stage = Stage::WaitingForRoom { next_look: ctx.after(ROOM_EVERY) };
+            self.stage = Stage::WaitingForRoom { next_look: ctx.after(ROOM_EVERY), unwritten };
         } else if is_waiting {
             self.begin_round(ctx);
         }

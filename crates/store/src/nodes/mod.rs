@@ -217,6 +217,10 @@ impl Nodes {
         self.queued.lock().extend(nodes.iter().map(|(hash, bytes)| ((ring, *hash), bytes.clone())));
     }
 
+    pub fn queued_bytes(&self) -> u64 {
+        self.queued.lock().values().map(|bytes| bytes.len() as u64).sum()
+    }
+
     /// Appends queued nodes to the ring's archive. They are durable after [`Self::sync`], or after the ring's next
     /// checkpoint.
     pub fn insert_queued(&self, ring: RingId, nodes: &[(Hash, Blob)]) -> io::Result<()> {
