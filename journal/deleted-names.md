@@ -24,6 +24,8 @@ One walk serves listings and the feed. A listing at a time, and one that asks fo
 With 5,000 deleted names and one file, the proofs take over 500 kB if the names are read. They take under 2 kB for the present, and under 50 kB at a moment or in a snapshot, with one name deleted since.
 The last is the price of fetching a node to learn its number: up to 16 nodes at each level.
 
+With real servers on a crowded machine, the one file took 135 ms to list at first, and 195, 150, 170 and 127 ms after 25,000 to 100,000 deletes.
+
 ## Cost
 
 A new name is looked up in both sections. If the project has no deleted name, the second lookup ends in the table of sections. A delete, and a save over one, change two trees. The proof that a file is absent has a second path.
