@@ -33,6 +33,7 @@ mod entry;
 mod error;
 mod handle;
 mod listing;
+mod next_files;
 mod project;
 pub mod raw;
 mod read_ahead;

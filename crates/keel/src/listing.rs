@@ -1,7 +1,7 @@
 //! The entries of a folder, a page at a time.
 
 use keel_client::Lister;
-use keel_proof::Key;
+use keel_proof::{Key, ProjectId};
 
 use crate::raw::Handle;
 use crate::{Entry, Error, Result};
@@ -10,6 +10,7 @@ use crate::{Entry, Error, Result};
 pub struct Listing {
     keel: Handle,
     lister: Lister<'static>,
+    project: ProjectId,
     /// The folder's own path, which is that of its marker.
     prefix: String,
     /// Whether anything has shown that the folder exists.
@@ -22,7 +23,14 @@ impl Listing {
         let (user, recency) = (&keel.reader, keel.recency);
         let mut lister = Lister::new(user, prefix.clone(), "", recency);
         lister.delimiter = delimiter;
-        Self { keel, lister, exists: prefix.path.is_empty(), prefix: prefix.path, page: Default::default() }
+        Self {
+            keel,
+            lister,
+            project: prefix.project,
+            exists: prefix.path.is_empty(),
+            prefix: prefix.path,
+            page: Default::default(),
+        }
     }
 
     /// The next entry, or `None` at the end. A folder that does not exist is an error, and an empty one is not.
@@ -39,6 +47,7 @@ impl Listing {
                 let absent = || Error::not_found(format!("there is no folder {:?}", self.prefix));
                 return self.exists.then_some(None).ok_or_else(absent);
             };
+            self.keel.note_listing(self.project, &items);
             self.exists |= !items.is_empty();
             let entries = items.into_iter().filter_map(Entry::of_listed);
             self.page = Vec::from_iter(entries.filter(|entry| entry.path != self.prefix)).into_iter();

@@ -174,7 +174,8 @@ impl Project {
     /// A small file's bytes come in the same round trip as its version.
     async fn open_pick(&self, path: &str, pick: Pick) -> Result<Reader> {
         let ((user, recency), key) = ((&self.keel.reader, self.keel.recency), self.key(path)?);
-        let (version, bytes) = self.keel.remembering(user.peek(&key, pick, WHOLE, recency)).await?.value;
+        let (version, bytes) =
+            self.keel.remembering(self.keel.peek(user, &key, pick, WHOLE, recency)).await?;
         let content = version.as_ref().and_then(|version| version.content);
         let entry = version.and_then(|version| Entry::of_version(path.into(), version));
         match content.zip(entry) {

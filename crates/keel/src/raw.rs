@@ -13,11 +13,12 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures_util::Stream;
 use keel_client::{Attributes, Error, FloorStore, Kind, Lister, Md5, Pick, Profile, Recency, Staged, User};
-use keel_proof::content::Content;
-use keel_proof::{Directory, Key, Metadata};
+use keel_proof::content::{CHUNK_BYTES, Content};
+use keel_proof::{Directory, Key, Listed, Metadata, ProjectId, Version};
 use tokio::io::AsyncRead;
 
 use crate::cache::Cache;
+use crate::next_files::NextFiles;
 use crate::read_ahead::{Places, Source};
 use crate::{Entry, Reader};
 
@@ -34,6 +35,7 @@ pub struct Handle {
     pub recency: Recency,
     shared: Arc<Shared>,
     floors: Arc<FloorStore>,
+    next_files: Arc<NextFiles>,
 }
 
 /// What all the users of one set of connections share.
@@ -80,7 +82,7 @@ impl Handle {
         let user = patience.map_or(user.clone(), |patience| user.with_patience(patience));
         let reader = if is_fresh_once { user.since_now() } else { user.clone() };
         let floors = FloorStore::new(profile.clone(), user.clone());
-        Self { profile: Arc::new(profile), user, reader, recency, shared, floors }
+        Self { profile: Arc::new(profile), user, reader, recency, shared, floors, next_files: Arc::default() }
     }
 
     /// Fails if the profile cannot be written. A program that runs for long asks at its start.
@@ -98,6 +100,37 @@ impl Handle {
         let answer = call.await;
         self.floors.remember().await?;
         answer
+    }
+
+    /// Notes a page of a listing, so that its files can be fetched ahead of a user who opens them in order.
+    pub fn note_listing(&self, project: ProjectId, items: &[Listed]) {
+        self.next_files.listed(project, items);
+    }
+
+    /// As [`User::peek`], by this user in any state of the project. Bytes that were fetched ahead are left to a [`Reader`].
+    pub async fn peek(
+        &self,
+        user: &User,
+        key: &Key,
+        pick: Pick,
+        range: Range<u64>,
+        recency: Recency,
+    ) -> Result<(Option<Version>, Option<Bytes>), Error> {
+        let fetch = |key, content, place| {
+            let reader = self.open(key, content);
+            // If it fails, the read that needs the bytes fetches them.
+            tokio::spawn(async move {
+                let _place = place;
+                _ = reader.read_parts_at(0, usize::MAX).await;
+            });
+        };
+        if pick == Pick::Latest
+            && self.cache().is_worth_keeping(4 * CHUNK_BYTES)
+            && self.next_files.opened(key, fetch)
+        {
+            return Ok((user.stat(key, pick, recency).await?.value, None));
+        }
+        Ok(user.peek(key, pick, range, recency).await?.value)
     }
 
     /// A reader of this content, whose entry has no version. Nothing is sent.

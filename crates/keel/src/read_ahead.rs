@@ -10,7 +10,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::{Bytes, BytesMut};
-use futures_util::{Stream, sink, stream};
+use futures_util::{Sink, SinkExt, Stream, sink, stream};
 use keel_client::Error;
 use keel_proof::Key;
 use keel_proof::content::Content;
@@ -66,6 +66,24 @@ impl Source {
         self.handle.user.fetch(&self.key, self.content, range).await
     }
 
+    /// A range that exists, in blocks.
+    pub async fn blocks(&self, range: Range<u64>) -> Result<Vec<Bytes>, Error> {
+        let mut blocks = Vec::new();
+        Box::pin(self.download(range, (&mut blocks).sink_map_err(|never| match never {}))).await?;
+        Ok(blocks)
+    }
+
+    /// Sends a range that exists to `sink`, a block at a time.
+    async fn download(
+        &self,
+        range: Range<u64>,
+        sink: impl Sink<Bytes, Error = io::Error> + Unpin,
+    ) -> Result<(), Error> {
+        let blocks = Blocks { sink, start: BytesMut::new(), left: range.end - range.start };
+        let pieces = pin!(sink::unfold(blocks, Blocks::add));
+        self.handle.user.download_pieces(&self.key, self.content, range, pieces).await
+    }
+
     pub fn stream(self, range: Range<u64>) -> impl Stream<Item = Result<Bytes, Error>> + Send {
         stream::try_unfold((self, ReadAhead::default(), range), |(source, mut ahead, rest)| async move {
             if rest.is_empty() {
@@ -99,9 +117,7 @@ impl ReadAhead {
         let ((sender, blocks), source, rest) = (mpsc::channel(1), source.clone(), range.clone());
         let task = tokio::spawn(async move {
             let _place = place;
-            let blocks = Blocks { sender, start: BytesMut::new(), left: range.end - range.start };
-            let sink = pin!(sink::unfold(blocks, Blocks::add));
-            source.handle.user.download_pieces(&source.key, source.content, range, sink).await
+            source.download(range, pin!(sink::unfold(sender, hand_over))).await
         });
         self.download = Some(Download { rest, blocks, task: AbortOnDropHandle::new(task) });
     }
@@ -123,15 +139,20 @@ impl ReadAhead {
     }
 }
 
+async fn hand_over(sender: mpsc::Sender<Bytes>, block: Bytes) -> io::Result<mpsc::Sender<Bytes>> {
+    sender.send_timeout(block, PAUSE).await.map_err(|_| io::ErrorKind::TimedOut)?;
+    Ok(sender)
+}
+
 /// Cuts a download's pieces into blocks. Each is a copy, since a slice would keep its whole chunk in memory.
-struct Blocks {
-    sender: mpsc::Sender<Bytes>,
+struct Blocks<S> {
+    sink: S,
     start: BytesMut,
     /// The bytes that have not been sent.
     left: u64,
 }
 
-impl Blocks {
+impl<S: Sink<Bytes, Error = io::Error> + Unpin> Blocks<S> {
     async fn add(mut self, mut piece: Bytes) -> io::Result<Self> {
         while !piece.is_empty() && self.left > 0 {
             let missing = BLOCK_BYTES.min(self.left) as usize - self.start.len();
@@ -140,8 +161,7 @@ impl Blocks {
             self.start.extend_from_slice(&part);
             if part.len() == missing {
                 self.left -= self.start.len() as u64;
-                let block = std::mem::take(&mut self.start).freeze();
-                self.sender.send_timeout(block, PAUSE).await.map_err(|_| io::ErrorKind::TimedOut)?;
+                self.sink.send(std::mem::take(&mut self.start).freeze()).await?;
             }
         }
         Ok(self)

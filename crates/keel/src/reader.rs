@@ -3,7 +3,7 @@
 use std::ops::Range;
 
 use bytes::{Bytes, BytesMut};
-use keel_proof::content::Content;
+use keel_proof::content::{CHUNK_BYTES, Content};
 use keel_proof::{Key, VersionNumber};
 use tokio::io::{AsyncWrite, AsyncWriteExt};
 
@@ -59,16 +59,21 @@ impl Reader {
 
     /// Up to `length` bytes from `offset` on. There are fewer only at the end of the file.
     pub async fn read_at(&self, offset: u64, length: usize) -> Result<Bytes> {
+        self.read_parts_at(offset, length).await.map(join)
+    }
+
+    /// As [`Self::read_at`], for a caller who will copy the bytes anyway. The parts are in order.
+    pub async fn read_parts_at(&self, offset: u64, length: usize) -> Result<Vec<Bytes>> {
         let range = self.within(offset..offset.saturating_add(length as u64));
         if let Some(whole) = &self.whole {
-            return Ok(whole.slice(range.start as usize..range.end as usize));
+            return Ok(vec![whole.slice(range.start as usize..range.end as usize)]);
         }
         if range.is_empty() {
-            return Ok(Bytes::new());
+            return Ok(Vec::new());
         }
         let is_in_order = self.extend_run(&range);
         if !is_in_order && !self.source.handle.cache().is_worth_keeping(range.end - range.start) {
-            return Ok(self.source.fetch(range).await?);
+            return Ok(vec![self.source.fetch(range).await?]);
         }
         let (mut number, end, mut parts) =
             (range.start / BLOCK_BYTES, range.end.div_ceil(BLOCK_BYTES), Vec::new());
@@ -80,18 +85,19 @@ impl Reader {
                 number += 1;
             }
         }
-        Ok(join(parts))
+        Ok(parts)
     }
 
-    /// Writes a range of the file, as far as it exists, without holding it in memory or in the cache.
+    /// Writes a range of the file, as far as it exists, without holding a large one in memory or in the cache.
     pub async fn copy_to(&self, range: Range<u64>, mut sink: impl AsyncWrite + Unpin) -> Result<()> {
         let Range { start, end } = self.within(range);
-        let Some(whole) = &self.whole else {
-            let Source { handle, key, content } = &self.source;
+        let Source { handle, key, content } = &self.source;
+        if content.size > CHUNK_BYTES {
             return Ok(handle.user.download(key, *content, start..end, sink).await?);
-        };
+        }
+        let bytes = self.read_at(start, (end - start) as usize).await?;
         let write = async {
-            sink.write_all(&whole[start as usize..end as usize]).await?;
+            sink.write_all(&bytes).await?;
             sink.flush().await
         };
         Ok(write.await.map_err(keel_client::Error::io("cannot write what was read"))?)
@@ -121,9 +127,8 @@ impl Reader {
             return Ok(vec![block]);
         }
         let end = (first + 1..end).find(|number| cache.get(&self.block_id(*number)).is_some()).unwrap_or(end);
-        let range = first * BLOCK_BYTES..end.saturating_mul(BLOCK_BYTES);
-        let bytes = self.source.fetch(range).await?;
-        let blocks = Vec::from_iter(bytes.chunks(BLOCK_BYTES as usize).map(Bytes::copy_from_slice));
+        let blocks =
+            self.source.blocks(self.within(first * BLOCK_BYTES..end.saturating_mul(BLOCK_BYTES))).await?;
         (first..).zip(&blocks).for_each(|(number, block)| cache.insert(self.block_id(number), block.clone()));
         Ok(blocks)
     }

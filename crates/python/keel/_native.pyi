@@ -14,6 +14,7 @@ __all__ = [
     "Completions",
     "Keel",
     "Listing",
+    "Parts",
     "Project",
     "Reader",
     "Writer",
@@ -69,8 +70,13 @@ class Listing:
     def page(self) -> Call[tuple[list[_Entry], bool]]: ...
 
 @final
+class Parts:
+    def copy_to(self, view: memoryview) -> int: ...
+
+@final
 class Reader:
     def entry(self) -> _Entry: ...
+    def read_parts_at(self, offset: int, length: int) -> Call[Parts]: ...
     def read_at(self, offset: int, length: int) -> Call[bytes]: ...
 
 @final

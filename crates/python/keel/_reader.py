@@ -69,15 +69,12 @@ class _Unbuffered(io.RawIOBase):
 
     def readinto(self, buffer: WriteableBuffer) -> int:
         with memoryview(buffer).cast("B") as view:
-            data = self._take(len(view))
-            view[: len(data)] = data
-        return len(data)
+            count = self._opened.get().read_parts_at(self._position, len(view)).wait().copy_to(view)
+        self._position += count
+        return count
 
     def readall(self) -> bytes:
-        return self._take(self._size)
-
-    def _take(self, length: int) -> bytes:
-        data = self._opened.get().read_at(self._position, length).wait()
+        data = self._opened.get().read_at(self._position, self._size).wait()
         self._position += len(data)
         return data
 

@@ -68,6 +68,14 @@ class KeelFileSystem(AsyncFileSystem):  # type: ignore[misc]
     async def _isfile(self, path: str) -> bool:
         return await self._type(path) == "file"
 
+    def isfile(self, path: str) -> bool:
+        """pyarrow asks before each open, one file at a time, and the way through fsspec's loop takes most of that."""
+        name, inside = self._split(path)
+        try:
+            return bool(name) and entry_of(self.keel._named(name).stat(inside).wait()).kind == "file"
+        except NotFound:
+            return False
+
     async def _isdir(self, path: str) -> bool:
         return await self._type(path) == "directory"
 

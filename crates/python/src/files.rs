@@ -7,6 +7,7 @@ use keel::{Attributes, Kind, Timestamp};
 use pyo3::buffer::PyBuffer;
 use pyo3::exceptions::PyValueError;
 use pyo3::prelude::*;
+use pyo3::types::PySlice;
 use tokio::sync::{Mutex, OwnedMutexGuard};
 
 use crate::Call;
@@ -21,6 +22,10 @@ pub struct Listing(Owned<Arc<Mutex<keel::Listing>>>);
 
 #[pyclass(frozen, module = "keel._native")]
 pub struct Reader(Owned<Arc<keel::Reader>>);
+
+/// Bytes that have been read, and not yet copied.
+#[pyclass(frozen, module = "keel._native")]
+pub struct Parts(Vec<keel::Bytes>);
 
 /// It is empty once it has been committed.
 #[pyclass(frozen, module = "keel._native")]
@@ -69,6 +74,25 @@ impl Reader {
     fn read_at(&self, offset: u64, length: usize) -> Call {
         let reader = self.shared();
         Call::new(async move { reader.read_at(offset, length).await })
+    }
+
+    fn read_parts_at(&self, offset: u64, length: usize) -> Call {
+        let reader = self.shared();
+        Call::new(async move { reader.read_parts_at(offset, length).await.map(Parts) })
+    }
+}
+
+#[pymethods]
+impl Parts {
+    /// Returns how many bytes there were. The memoryview must have room for them.
+    fn copy_to(&self, view: &Bound<'_, PyAny>) -> PyResult<usize> {
+        let (py, mut count) = (view.py(), 0);
+        for part in &self.0 {
+            let room = view.get_item(PySlice::new(py, count as isize, (count + part.len()) as isize, 1))?;
+            PyBuffer::get(&room)?.copy_from_slice(py, part)?;
+            count += part.len();
+        }
+        Ok(count)
     }
 }
 

@@ -33,3 +33,17 @@ def test_more_large_chunks_than_the_budget_holds_are_all_saved(user, bucket):
     with ThreadPoolExecutor(8) as pool:
         assert list(pool.map(put, range(8))) == [200] * 8
     assert bucket.get("7") == body
+
+
+def test_an_object_that_was_fetched_ahead_is_still_read_fresh(user, bucket):
+    bodies = {f"{number:02}": noise(200_000, number) for number in range(20)}
+    for name, body in bodies.items():
+        bucket.put(name, body)
+    with gateway(user) as (own,):
+        through = Bucket(own.boto(), bucket.name)
+        for name in through.keys():
+            if name == "10":
+                bodies[name] = noise(200_000, 99)
+                bucket.put(name, bodies[name])
+            assert through.get(name, Range="bytes=150000-") == bodies[name][150_000:]
+            assert through.get(name) == bodies[name]

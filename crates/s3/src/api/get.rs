@@ -108,7 +108,7 @@ pub async fn find(
 ) -> Result<Found> {
     let (key, id) = (bucket.key(path), id.map(str::parse::<VersionId>).transpose()?);
     let (latest, bytes) = match bytes.filter(|_| id.is_none()) {
-        Some(range) => bucket.user.peek(&key, Pick::Latest, range, bucket.recency).await?.value,
+        Some(range) => bucket.keel.peek(bucket.user, &key, Pick::Latest, range, bucket.recency).await?,
         None => (bucket.user.stat(&key, Pick::Latest, bucket.recency).await?.value, None),
     };
     let missing = || match id {

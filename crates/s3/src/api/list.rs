@@ -120,6 +120,7 @@ impl ListRequest<'_> {
                 page.next = last;
                 break;
             }
+            bucket.keel.note_listing(bucket.project, std::slice::from_ref(&item));
             let after = match item {
                 Listed::Folder { path } => {
                     page.folders.push(self.names.folder(&path));

@@ -49,6 +49,7 @@ pub struct Account {
 
 #[derive(Clone, Copy)]
 pub struct Bucket<'a> {
+    pub keel: &'a Handle,
     pub user: &'a User,
     pub project: ProjectId,
     pub name: &'a str,
@@ -94,7 +95,7 @@ impl Account {
             fail!(NoSuchBucket, "another project has taken the name of the public one");
         }
         let user = if reader.earlier().is_some() { self.earlier.get_or_init(|| reader) } else { user };
-        Ok(Bucket { user, project: project.id, name, recency })
+        Ok(Bucket { keel: &self.keel, user, project: project.id, name, recency })
     }
 
     /// Keel's name for a bucket. Most tools allow no `@` in one, so `.AT.` stands for it. No project's name has capitals.
@@ -107,7 +108,7 @@ impl Account {
     pub async fn fresh_bucket<'a>(&'a self, name: &'a str) -> Result<Bucket<'a>> {
         let project = self.user.project(&self.in_keel(name), Recency::Fresh).await?.id;
         self.reader.begin_fresh_round(project);
-        Ok(Bucket { user: &self.user, project, name, recency: Recency::Fresh })
+        Ok(Bucket { keel: &self.keel, user: &self.user, project, name, recency: Recency::Fresh })
     }
 }
 
