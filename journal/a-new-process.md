@@ -12,7 +12,17 @@ Round trips over real TCP, with every site 200 ms from every other. Each is the 
 | `keel cp` of 4 KiB to a far project | 2.3 (2.2 to 3.6) | 2.3 (2.2 to 2.4) |
 | S3: create, one part of 4 KiB, complete | 1.6 + 1.6 + 2.6 | 1.6 + 1.6 + 1.6 |
 
-We suspect that on a new cluster TCP still paces the members' unused bulk connections.
+## Padding for chunks
+
+On a new cluster, TCP still paced the members' unused bulk connections. BBR's estimate grows only with what it has carried, so a run of 100 kB files never warms one fully.
+Each now gets five frames of padding, 372 KiB in all, after the padding for batches has ended. That is a quarter more padding. Nine saves of 100 kB in a row, 6 s after the start, one run each:
+
+| | the first | the median | the range of the others |
+|---|---|---|---|
+| without | 5.7 | 3.37 | 3.2 to 3.4 |
+| with | 3.0 | 2.85 | 2.8 to 2.9 |
+
+The second build also had other changes to the servers, among them the admission of saves by credit.
 
 ## Receipts by errand
 

@@ -125,7 +125,7 @@ impl Stripe {
             threads: from.threads.clone(),
             connector: from.credentials.connector(to.identity),
             is_bulk_within_site: hello.lane == Lane::Bulk && hello.dialer.site == to.site,
-            is_padded: is_between_primaries && hello.lane == Lane::Batches && hello.dialer.site != to.site,
+            is_padded: is_between_primaries && hello.stripe == 0 && hello.dialer.site != to.site,
             tcp_feedback: payload
                 .filter(|_| is_between_primaries)
                 .map(|payload| (payload, from.tcp_feedback.clone())),
@@ -237,7 +237,7 @@ impl Task {
         };
         let failure = tokio::select! {
             failure = conversation => failure,
-            never = padding::send(&self.shared.outbox), if self.is_padded => match never {},
+            never = padding::send(&self.shared.outbox, self.lane), if self.is_padded => match never {},
             () = unused_for(IDLE, &self.shared.used) => Err(LinkError::Idle),
         };
         // Another thread may still have the connection, and two must never write from one outbox.

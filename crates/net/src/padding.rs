@@ -30,13 +30,26 @@ const BETWEEN_FRAMES: Duration = Duration::from_millis(300);
 const STAGGER: Duration = Duration::from_secs(2);
 
 /// Queues a new connection's padding, and then waits for ever.
-pub(crate) async fn send(outbox: &Outbox) -> Infallible {
+pub(crate) async fn send(outbox: &Outbox, lane: Lane) -> Infallible {
+    if lane == Lane::Bulk {
+        // On a narrow link, it must not add to the padding for batches.
+        sleep(STAGGER + BETWEEN_FRAMES * FRAMES_KIB.len() as u32).await;
+    }
     sleep(STAGGER.mul_f64(f64::from(entropy().0[0]) / 256.0)).await;
-    for kib in FRAMES_KIB {
+    for kib in frames_kib(lane) {
         outbox.push(frame(kib << 10), Instant::now());
         sleep(BETWEEN_FRAMES).await;
     }
     std::future::pending().await
+}
+
+/// A connection for chunks gets enough for a small file to be pushed at once. See journal/a-new-process.md.
+fn frames_kib(lane: Lane) -> &'static [usize] {
+    match lane {
+        Lane::Votes => &[],
+        Lane::Batches => &FRAMES_KIB,
+        Lane::Bulk => &FRAMES_KIB[..5],
+    }
 }
 
 pub(crate) fn frame(bytes: usize) -> Frame {
@@ -51,9 +64,7 @@ pub(crate) struct Allowance {
 
 impl Allowance {
     pub fn new(from: Peer, lane: Lane) -> Self {
-        let may_pad = matches!(from, Peer::Server(_)) && lane == Lane::Batches;
-        // Twice the usual number, since a connection also sends what its predecessor left in the outbox.
-        Self { frames: if may_pad { 2 * FRAMES_KIB.len() } else { 0 } }
+        Self { frames: if matches!(from, Peer::Server(_)) { 2 * frames_kib(lane).len() } else { 0 } }
     }
 
     /// Whether this frame is padding within the allowance, to be discarded. Further padding fails to decode, like

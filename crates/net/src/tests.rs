@@ -245,19 +245,28 @@ async fn an_oversized_or_malformed_frame_ends_only_its_own_connection() {
 
 #[tokio::test]
 async fn primaries_open_the_window_for_batches_with_padding_that_is_never_delivered() {
+    is_padded(Lane::Batches, 1 << 20, 1).await;
+}
+
+#[tokio::test]
+async fn primaries_open_the_window_for_a_small_files_chunk_too() {
+    is_padded(Lane::Bulk, 300 << 10, 2).await;
+}
+
+async fn is_padded(lane: Lane, bytes: u64, connections: u64) {
     let (cluster, listener) = Cluster::new();
     let (network, mut received) = cluster.serve(listener, None);
     let sender = cluster.network(2, None);
-    sender.warm(ServerId(0), Lane::Batches);
+    sender.warm(ServerId(0), lane);
     let padded = async {
-        while network.meter().received() < 1 << 20 {
+        while network.meter().received() < bytes {
             tokio::time::sleep(Duration::from_millis(10)).await;
         }
     };
     tokio::time::timeout(Duration::from_secs(30), padded).await.unwrap();
     sender.send(Peer::Server(ServerId(0)), &message(1, 0));
     assert_eq!(received.recv().await, Some((Peer::Server(ServerId(2)), message(1, 0))));
-    assert_eq!(network.meter().connections(), 1);
+    assert_eq!(network.meter().connections(), connections);
 }
 
 #[tokio::test]
