@@ -9,7 +9,6 @@ import pandas
 import pytest
 import s3fs
 from botocore.config import Config
-
 from harness import MIB, Bucket, fetch, noise, refused
 
 

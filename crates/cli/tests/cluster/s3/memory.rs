@@ -96,7 +96,7 @@ fn downloads_that_stall_hold_little_and_stop_no_other() {
     }
     let growth = gateway.peak() - before;
     println!("the gateway took {growth} MiB");
-    assert!(growth < 400);
+    assert!(growth < 320);
 }
 
 #[test]
