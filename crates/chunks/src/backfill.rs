@@ -198,7 +198,7 @@ mod tests {
             directory: Arc::new(Directory::new(founding).unwrap()),
             verifier: Default::default(),
             disk: Arc::new(Holding(chunks.into_iter().map(|chunk| (chunk.hash, chunk.bytes)).collect())),
-            tcp_feedback: Default::default(),
+            uplink: Default::default(),
             entropy: Hash::default(),
             sign_time: Duration::ZERO,
             sync_time: Duration::ZERO,

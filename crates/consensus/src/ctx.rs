@@ -17,7 +17,6 @@ use keel_wire::{Message, Tag};
 use crate::blocks::orphans::ORPHAN_BYTES;
 use crate::fences::Fences;
 use crate::pacemaker::{MeasuredDelay, Throughput};
-use crate::pool::pacer::Pacer;
 use crate::signer::batch_signer::BatchSigner;
 use crate::signer::keyring::Keyring;
 use crate::wal::record::{Record, ReplicaRecord};
@@ -54,7 +53,6 @@ pub(crate) struct Ctx<'a> {
     pub orphan_bytes: usize,
     pub unvouched: &'a mut BTreeMap<ServerId, usize>,
     pub waits_for_checkpoint: &'a mut bool,
-    pub pacer: &'a mut Pacer,
     pub provenance: Provenance,
     pub unchecked: &'a mut BTreeSet<RingId>,
     pub out: &'a mut Vec<Action>,
@@ -81,7 +79,6 @@ pub(crate) struct Shared {
     unvouched: BTreeMap<ServerId, usize>,
     /// Whether no update may be executed until the checkpoint that is being stored is done (rule X5).
     waits_for_checkpoint: bool,
-    pacer: Pacer,
     provenance: Provenance,
     /// The rings whose answers to our SYNC may yet show that the log is old. We resume in no ring while there are any
     /// (rule R2).
@@ -104,7 +101,6 @@ impl Shared {
             orphan_bytes: ORPHAN_BYTES,
             unvouched: BTreeMap::new(),
             waits_for_checkpoint: false,
-            pacer: Pacer::default(),
             provenance,
             unchecked: BTreeSet::new(),
         }
@@ -126,7 +122,6 @@ impl Shared {
             orphan_bytes: self.orphan_bytes,
             unvouched: &mut self.unvouched,
             waits_for_checkpoint: &mut self.waits_for_checkpoint,
-            pacer: &mut self.pacer,
             provenance: self.provenance,
             unchecked: &mut self.unchecked,
             out,

@@ -35,7 +35,6 @@ mod host;
 mod pacemaker;
 mod pbft;
 mod pool;
-mod rate;
 mod replica;
 mod replicas;
 mod report;

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use keel_proof::{Directory, Hash, SecretKey, ServerId, Verifier};
 
-use crate::{Disk, TcpFeedback};
+use crate::{Disk, Uplink};
 
 /// What each part of a server is given at its start.
 #[derive(Clone)]
@@ -15,7 +15,7 @@ pub struct Context {
     pub directory: Arc<Directory>,
     pub verifier: Verifier,
     pub disk: Arc<dyn Disk>,
-    pub tcp_feedback: TcpFeedback,
+    pub uplink: Uplink,
     /// Secret, and different at every start. Keys, nonces and jitter are drawn from it.
     pub entropy: Hash,
     /// The time that a signature and a sync take, as configured by the operator. A leader's deadlines allow for

@@ -46,6 +46,7 @@ pub use context::Context;
 pub use disk::{Disk, Kept, Lookup, Scrubbed};
 pub use dropped::Dropped;
 pub use event::{Event, Notice, RefillOrder, Refilled, Snapshot};
+pub use flow::uplink::{BulkLast, Spare, Uplink};
 pub use idle::{IDLE_BLOCK_INTERVAL, idle_block_interval};
 pub use job::{Job, JobOutput};
 pub use keel_wire::admin::Space;

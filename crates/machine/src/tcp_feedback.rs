@@ -17,6 +17,8 @@ struct Figures {
     /// For each other primary, the queueing delay: the recent round trip minus the shortest round trip.
     queueing: BTreeMap<ServerId, Duration>,
     delivered_bytes: u64,
+    /// Since the figure was last taken.
+    delivered_bulk_bytes: u64,
     /// The queueing delay of votes and heartbeats, which a primary sends ten times a second or more, whether or not it leads.
     queueing_of_votes: BTreeMap<ServerId, VoteDelay>,
     nearby_round_trip: Option<Duration>,
@@ -45,6 +47,15 @@ impl TcpFeedback {
         figures.delivered_bytes += newly_delivered_bytes;
     }
 
+    pub fn record_bulk(&self, newly_delivered_bytes: u64) {
+        self.0.lock().delivered_bulk_bytes += newly_delivered_bytes;
+    }
+
+    /// The bytes of bulk that other servers have acknowledged since the last call.
+    pub fn take_delivered_bulk(&self) -> u64 {
+        std::mem::take(&mut self.0.lock().delivered_bulk_bytes)
+    }
+
     pub fn record_probe(&self, to: ServerId, probe: LinkProbe) {
         self.0.lock().probes.insert(to, probe);
     }
@@ -56,6 +67,12 @@ impl TcpFeedback {
         probes.sort_unstable_by_key(|probe| probe.queueing);
         let bytes_per_s = probes.iter().map(|probe| probe.bytes_per_s).max()?;
         Some(LinkProbe { bytes_per_s, ..probes.into_iter().nth_back(faults)? })
+    }
+
+    /// The same over all other primaries, with the median delay.
+    pub fn median_probe(&self) -> Option<LinkProbe> {
+        let servers = Vec::from_iter(self.0.lock().probes.keys().copied());
+        self.probe(servers.iter().copied(), servers.len() / 2)
     }
 
     /// The (f+1)th longest queueing delay to these servers. Neither f liars nor f distant bottlenecks can raise it.

@@ -113,9 +113,9 @@ impl Stripe {
         let shared = Arc::new(Shared { outbox: Outbox::sharing(pool).into(), ..Shared::default() });
         let is_between_primaries = from.is_primary && to.role == Role::Primary;
         let payload = match hello.lane {
-            Lane::Votes => Some(Payload::Votes(to.id)),
-            Lane::Batches => Some(Payload::Proposals(to.id)),
-            Lane::Bulk => None,
+            Lane::Votes => is_between_primaries.then_some(Payload::Votes(to.id)),
+            Lane::Batches => is_between_primaries.then_some(Payload::Proposals(to.id)),
+            Lane::Bulk => from.is_primary.then_some(Payload::Bulk),
         };
         let task = Task {
             shared: Arc::clone(&shared),
@@ -126,9 +126,7 @@ impl Stripe {
             connector: from.credentials.connector(to.identity),
             is_bulk_within_site: hello.lane == Lane::Bulk && hello.dialer.site == to.site,
             is_padded: is_between_primaries && hello.stripe == 0 && hello.dialer.site != to.site,
-            tcp_feedback: payload
-                .filter(|_| is_between_primaries)
-                .map(|payload| (payload, from.tcp_feedback.clone())),
+            tcp_feedback: payload.map(|payload| (payload, from.tcp_feedback.clone())),
             lane: hello.lane,
             is_extra_stripe: hello.stripe > 0,
             is_stamped: hello.is_stamped,

@@ -28,6 +28,8 @@ const RECENT_DOWNLOAD: (u64, Duration) = (128 * 1024, Duration::from_secs(1));
 pub(crate) enum Payload {
     Proposals(ServerId),
     Votes(ServerId),
+    /// To another server.
+    Bulk,
     /// Chunks, to a client on another machine.
     Downloads,
 }
@@ -88,6 +90,7 @@ impl TcpSampler {
                     self.feedback.record_votes(to, queueing);
                 }
             }
+            Payload::Bulk => self.feedback.record_bulk(if elapsed < STALE_AFTER { new_bytes } else { 0 }),
             Payload::Downloads => {
                 if sample.shortest < NEARBY && new_bytes >= RECENT_DOWNLOAD.0 && elapsed <= RECENT_DOWNLOAD.1
                 {

@@ -39,6 +39,12 @@ pub struct Shared {
     last_ticket: Ticket,
 }
 
+impl Shared {
+    pub fn new(uplink: keel_machine::Uplink) -> Self {
+        Self { answers: Answers::new(uplink), ..Self::default() }
+    }
+}
+
 impl Ctx<'_> {
     pub fn after(&self, wait: Duration) -> Instant {
         self.now.instant + wait

@@ -49,12 +49,13 @@ pub struct ReadServer {
 
 impl ReadServer {
     pub fn new(context: Context, recovered: &Recovered, _now: Now) -> Self {
+        let uplink = context.uplink.clone();
         let mut read_server = Self {
             topology: Topology::new(context),
             mirrors: Mirrors::default(),
             layout: Layout::default(),
             reservations: Reservations::default(),
-            shared: Shared::default(),
+            shared: Shared::new(uplink),
             block_bytes: usize::MAX,
             unstored_updates: usize::MAX,
             spent_last: RingId::CATALOG,
@@ -388,7 +389,7 @@ impl Machine for ReadServer {
         for ring in self.mirrors.take_due(now.instant, self.spent_last) {
             self.poll_mirror(now, ring, out);
         }
-        self.shared.answers.poll(now.instant, &self.topology.context.tcp_feedback, out);
+        self.shared.answers.poll(now.instant, out);
         self.mirrors.trim_blocks(self.block_bytes);
         if self.is_storing && self.mirrors.iter().all(|(_, it)| it.is_copying() || !it.awaits_a_checkpoint())
         {

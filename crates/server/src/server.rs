@@ -5,7 +5,7 @@ use std::thread;
 use std::time::Duration;
 
 use keel_machine::admission::Admission;
-use keel_machine::{Context, Event, Input, Machine, Now, Part, Recovered};
+use keel_machine::{BulkLast, Context, Event, Input, Machine, Now, Part, Recovered};
 use keel_net::{Endpoint, Network, Wan};
 use keel_proof::{Role, Verifier};
 use keel_store::{Completion, Store};
@@ -112,7 +112,7 @@ impl Server {
             directory,
             verifier,
             disk: store.disk(),
-            tcp_feedback: network.tcp_feedback(),
+            uplink: keel_machine::Uplink::new(network.tcp_feedback()),
             entropy: keel_net::entropy(),
             sign_time: config.sign_time(),
             sync_time: config.sync_time(),
@@ -226,6 +226,7 @@ fn machine(
     now: Now,
 ) -> Box<dyn Machine> {
     let memory = config.memory(context.directory.servers[&context.me].role);
+    let uplink = context.uplink.clone();
     match part {
         Part::Consensus => Box::new(
             keel_consensus::Consensus::new(context, recovered, now)
@@ -236,9 +237,12 @@ fn machine(
         ),
         Part::Reads => {
             let read_server = keel_reads::ReadServer::new(context, recovered, now);
-            Box::new(read_server.keeping(memory.blocks).storing_after(memory.unstored_updates))
+            let read_server = read_server.keeping(memory.blocks).storing_after(memory.unstored_updates);
+            Box::new(BulkLast::new(uplink, read_server))
         }
-        Part::Chunks => Box::new(keel_chunks::ChunkServer::new(context, now, config.periods())),
+        Part::Chunks => {
+            Box::new(BulkLast::new(uplink, keel_chunks::ChunkServer::new(context, now, config.periods())))
+        }
     }
 }
 

@@ -96,3 +96,31 @@ fn faulty_members_cost_pushed_files_no_more_than_pulled_ones() {
     });
     assert!(times_ms.iter().zip(limits_ms).all(|(took, (_, limit))| *took <= limit), "{times_ms:?}");
 }
+
+/// Two large files are saved at the leader's site, and 20 small ones a second meanwhile. The waits are of those beside the second.
+#[test]
+fn large_files_delay_few_small_saves_once_a_link_has_been_found_full() {
+    for (mbit_s, length) in [(100, 16 * MB), (500, 64 * MB)] {
+        let links = Some(Capacity { primary_mbit_s: Some(mbit_s), ..Capacity::default() });
+        let mut sim = cluster(1, Shape { links, secondaries: Vec::new(), ..Shape::tolerating(2) });
+        let small = Ask::Save(sim.file("small"), vec![1; 4096].into(), Condition::Always);
+        let wait = |call: &keel_sim::Call| call.ended.as_ref().unwrap().0.at - call.began.at;
+        let usual = wait(sim.call(2, small.clone()));
+        let [_, excess] = [0, 1].map(|_| {
+            let large = Ask::Save(sim.file("large"), sim.rng.bytes(length).into(), Condition::Always);
+            let (large, mut calls) = (sim.ask(1, large), Vec::new());
+            while sim.history.call(large).ended.is_none() {
+                calls.push(sim.ask(2, small.clone()));
+                sim.run_for(Duration::from_millis(50));
+            }
+            assert!(sim.history.call(large).outcome().is_some());
+            let mut waits = Vec::from_iter(calls.into_iter().map(|call| wait(sim.wait(call))));
+            waits.sort();
+            waits[waits.len() * 9 / 10].saturating_sub(usual)
+        });
+        assert!(
+            excess < Duration::from_millis(80),
+            "one save in ten waited {excess:?} more at {mbit_s} Mbit/s"
+        );
+    }
+}

@@ -701,17 +701,13 @@ fn reads_behind_narrow_links_recover(reads_per_s: u64, spans: usize) {
     assert!(after < 3 * before, "reads are still slow: {after:?} against {before:?}");
 }
 
-// Known issue G5b.
 #[test]
-#[should_panic(expected = "reads are still slow")]
 fn reads_behind_narrow_links_recover_from_a_pause_as_soon_as_saves_do() {
     reads_behind_narrow_links_recover(350, 1);
 }
 
 /// With a fifth more reads, they stay slow.
-// Known issue G5b.
 #[test]
-#[should_panic(expected = "reads are still slow")]
 fn reads_behind_narrow_links_recover_from_a_pause_within_a_minute() {
     reads_behind_narrow_links_recover(420, 17);
 }

@@ -272,7 +272,7 @@ impl Pacemaker {
         let own = ctx.delay.on_a_save(now, &self.committee);
         self.clocks.delay = own.max(self.reported_delay(now)).max(self.clocks.silence.lately(now));
         // Large blocks would queue on our own link as its padding did, so we could do no better than a leader that sends them.
-        let our_link = ctx.context.tcp_feedback.probe(self.others(), self.committee.faults());
+        let our_link = ctx.context.uplink.tcp.probe(self.others(), self.committee.faults());
         self.clocks.our_link = our_link;
         if let Some(link) = our_link
             && ctx.throughput.effort(now, self.leader(), our_link) >= 1.0

@@ -25,6 +25,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use keel_machine::flow::BanList;
+use keel_machine::flow::Rate;
 use keel_machine::{Context, Instant, RareEvent};
 use keel_proof::{Committee, Epoch, Height, RequestKey, ServerId, View};
 use keel_wire::consensus::Progress;
@@ -35,7 +36,6 @@ pub(crate) use self::delay::MeasuredDelay;
 pub(crate) use self::peers::Peers;
 pub(crate) use self::throughput::Throughput;
 use self::view_sync::ViewSync;
-use crate::rate::Rate;
 
 /// The least weight of requests that a member may have guaranteed at a time (rule L2): eight saves of 4 KiB.
 pub(crate) const LEAST_GUARANTEED: usize = 96 * 1024;

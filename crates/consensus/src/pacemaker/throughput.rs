@@ -8,10 +8,9 @@
 use std::collections::BTreeMap;
 
 use keel_execution::Executed;
+use keel_machine::flow::Rate;
 use keel_machine::{Instant, LinkProbe};
 use keel_proof::{Block, Entry, Op, Outcome, Request, ServerId};
-
-use crate::rate::Rate;
 
 /// About 700 saves of 4 KiB, which any server's processors can do in a second.
 const AMPLE_WEIGHT: f64 = 8.0 * 1024.0 * 1024.0;

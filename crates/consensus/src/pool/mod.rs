@@ -5,7 +5,6 @@
 //! users, so the queue and its room are divided among [sponsors](KnownUser::sponsor) first, and then among each
 //! sponsor's users.
 
-pub(crate) mod pacer;
 pub(crate) mod waiters;
 pub(crate) mod window;
 

@@ -4,6 +4,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
+use keel_machine::flow::Rate;
 use keel_machine::{Action, Instant, Notice, Peer, Snapshot, Ticket};
 use keel_proof::{BatchSignature, Claim, Claimed, Epoch, EpochChain, Invalid, Phase, ServerId};
 use keel_wire::consensus::{ToMember, Vote};
@@ -20,7 +21,6 @@ use crate::pacemaker::Pacemaker;
 use crate::pbft::Pbft;
 use crate::pool::Pool;
 use crate::pool::waiters::Waiters;
-use crate::rate::Rate;
 use crate::turnout::Turnout;
 
 /// A member that has started counts as absent until it has voted, so its rings do not rest for this long.

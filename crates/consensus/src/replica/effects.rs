@@ -66,7 +66,7 @@ impl Replica {
             ctx.rare(self.ring(), RareEvent::DeposedLeader);
         }
         if self.proposer.take().is_some() {
-            ctx.pacer.on_deposed(ctx.now.instant);
+            ctx.context.uplink.on_deposed(ctx.now.instant);
         }
     }
 

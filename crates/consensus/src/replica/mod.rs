@@ -42,6 +42,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use keel_execution::{Executed, Rules};
+use keel_machine::flow::Rate;
 use keel_machine::{Action, Instant, Peer, Snapshot, Ticket};
 use keel_proof::{
     Claim, Committee, Epoch, EpochChain, Evidence, Hash, Height, RequestKey, RingId, ServerId, Time, Verified,
@@ -66,7 +67,6 @@ use crate::pacemaker::{self, Pacemaker};
 use crate::pbft::Pbft;
 use crate::pool::Pool;
 use crate::pool::waiters::Waiters;
-use crate::rate::Rate;
 use crate::turnout::Turnout;
 
 /// One server's state machine for one ring.

@@ -229,7 +229,7 @@ impl Replica {
                 .pacemaker
                 .censored(ctx.instant())
                 .is_some_and(|request| !self.is_decided(&request)),
-            full_link_mbit_s: (ctx.pacer.limit(ctx.instant()).filter(|_| self.proposer.is_some()))
+            full_link_mbit_s: (ctx.context.uplink.limit(ctx.instant()).filter(|_| self.proposer.is_some()))
                 .map(|bytes_per_s| (bytes_per_s * 8e-6) as u32),
             unheard: self
                 .others()

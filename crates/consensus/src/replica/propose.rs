@@ -17,7 +17,6 @@ use super::{Output, Replica};
 use crate::blocks::BlockId;
 use crate::ctx::Ctx;
 use crate::pbft::PIPELINE_DEPTH;
-use crate::pool::pacer::Feedback;
 
 /// This many blocks past the last certificate, a leader proposes only one block in its view, and waits for that
 /// block's certificate. Members keep every prepared block in memory (rule H4), and a ring that prepares and never
@@ -144,7 +143,7 @@ impl Replica {
         let proposer = self.proposer.as_ref().expect("only a leader proposes");
         let (parent, followers) = (proposer.tip, self.others().count().max(1));
         let spacing = proposer.spacing(ctx);
-        let bytes = BLOCK_BYTES.min(ctx.pacer.block_bytes(spacing) / followers);
+        let bytes = BLOCK_BYTES.min(ctx.context.uplink.block_bytes(spacing) / followers);
         let (updates, weight) = self.take_updates(Weights {
             all: proposer.window.room(),
             bytes: if *ctx.waits_for_checkpoint { 0 } else { bytes },
@@ -163,7 +162,7 @@ impl Replica {
             proposer.next_small_block = now + spacing;
             // If our link makes the blocks late, larger ones would only overflow it.
             proposer.most_late_spacing =
-                self.pacemaker.time_to_gather() * u32::from(ctx.pacer.limit(now).is_none());
+                self.pacemaker.time_to_gather() * u32::from(ctx.context.uplink.limit(now).is_none());
             proposer.next_idle_block = now + until_idle_block(time, interval);
             proposer.backlog_since = is_full.then(|| proposer.backlog_since.unwrap_or(now));
         }
@@ -226,15 +225,10 @@ impl Replica {
     /// Charges the pacer for a block, and returns when the pacer allows the next. Only the bytes that are sent
     /// count, which leaves out the content of refused saves. Otherwise anyone could use up the pacer's rate, and
     /// make that rate grow past the link's.
-    fn charge_pacer(&self, ctx: &mut Ctx, full_block: &FullBlock) -> Instant {
-        let tcp = &ctx.context.tcp_feedback;
-        let feedback = Feedback {
-            queueing: tcp.queueing(self.others(), self.pbft.committee().faults()),
-            delivered_bytes: tcp.delivered_bytes(),
-            probe: tcp.probe(self.others(), self.pbft.committee().faults()),
-        };
-        let bytes = borsh::object_length(full_block).unwrap_or_default() * self.others().count();
-        ctx.pacer.on_proposed(ctx.instant(), bytes, feedback)
+    fn charge_pacer(&self, ctx: &Ctx, full_block: &FullBlock) -> Instant {
+        let (bytes, to) =
+            (borsh::object_length(full_block).unwrap_or_default(), Vec::from_iter(self.others()));
+        ctx.context.uplink.on_proposed(ctx.instant(), bytes, &to, self.pbft.committee().faults())
     }
 
     /// Puts a dropped draft's requests back in the queue, if we still lead. A member that does not lead has no

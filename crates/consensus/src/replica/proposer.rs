@@ -82,7 +82,7 @@ impl Replica {
             let (now, pacemaker_ctx) = (ctx.instant(), self.pacemaker_ctx(ctx));
             proposer.expected = self.pacemaker.expected_block_time(&pacemaker_ctx);
             proposer.configured = self.pacemaker.save_time(&pacemaker_ctx);
-            let is_full = ctx.pacer.limit(now).is_some() || ctx.delay.disk_is_full(now);
+            let is_full = ctx.context.uplink.limit(now).is_some() || ctx.delay.disk_is_full(now);
             proposer.window.on_certified(now, height, proposer.expected, is_full);
             self.proposer = Some(proposer);
         }

@@ -88,7 +88,7 @@ fn boot(peers: &Peers, me: u32, log: &[Blob], now: Now) -> Consensus {
         directory: Arc::clone(&peers.rules.directory),
         verifier: peers.rules.verifier.clone(),
         disk: Arc::new(Empty),
-        tcp_feedback: Default::default(),
+        uplink: Default::default(),
         entropy: Hash::of("entropy", &now.time),
         sign_time: Duration::ZERO,
         sync_time: Duration::ZERO,

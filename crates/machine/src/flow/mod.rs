@@ -12,10 +12,13 @@ pub mod credit;
 pub(crate) mod fair_queue;
 pub(crate) mod hedges;
 pub(crate) mod peer_health;
+mod rate;
 mod rate_limit;
 pub(crate) mod rota;
+pub(crate) mod uplink;
 mod window;
 
 pub use ban_list::{Ban, BanList, LIAR_BAN};
+pub use rate::Rate;
 pub use rate_limit::RateLimit;
 pub use window::{Feedback, Window};

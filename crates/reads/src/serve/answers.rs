@@ -1,4 +1,4 @@
-//! The answers to reads that wait for a primary's [`Pacer`].
+//! The answers to reads that wait for room on a primary's [`Uplink`].
 //!
 //! Accounts share the rate by the size of their answers, sponsors first and then each sponsor's users. As in a mailbox,
 //! a [`Backlog`] says which of a user's answers is next, and drops those that their readers have given up on.
@@ -10,15 +10,11 @@ use std::collections::btree_map::Entry;
 use std::time::Duration;
 
 use keel_machine::admission::Account;
-use keel_machine::{
-    Action, Backlog, GroupFairQueue, Instant, Link, Next, Notice, Peer, RareEvent, TcpFeedback,
-};
+use keel_machine::{Action, Backlog, GroupFairQueue, Instant, Link, Next, Notice, Peer, RareEvent, Uplink};
 use keel_proof::{PublicKey, RingId, ServerId};
 use keel_wire::reads::{ToMirror, ToReads};
 use keel_wire::reply::{Declined, Reply};
 use keel_wire::{Message, Tag};
-
-use super::pacer::Pacer;
 
 /// The groups of accounts that have answers waiting divide this between them. It holds one client's widest window.
 const QUEUE_BYTES: u64 = 96 << 20;
@@ -28,7 +24,11 @@ const MOST_BYTES: u64 = 2 * QUEUE_BYTES;
 
 /// A secondary pulls for all the sponsors of its site, so its share is this many times a sponsor's. With less, readers
 /// would do better at the primary, and would stay there.
-const SECONDARYS_SHARES: u64 = 16;
+const SECONDARYS_SHARES: u64 = 4;
+
+/// A secondary at our own site has far more. Pulls from elsewhere are mostly second tries, and if those made our own
+/// secondary's pulls late, it would try elsewhere too, and every link would stay full.
+const OWN_SECONDARYS_SHARES: u64 = 64;
 
 /// How long a pulled chunk is worth keeping. The secondary has asked another member by then.
 const PULL_PATIENCE: Duration = Duration::from_secs(1);
@@ -48,7 +48,7 @@ pub struct Recipient {
 
 #[derive(Default)]
 pub struct Answers {
-    pacer: Pacer,
+    uplink: Uplink,
     /// One turn for each answer that waits.
     turns: GroupFairQueue<Account, Flow, ()>,
     /// Each with the time at which it began. No backlog is empty.
@@ -88,10 +88,16 @@ struct Answer {
     to: Peer,
     message: Message,
     bytes: u64,
+    /// Its bytes count for this many times less in the turns.
+    shares: u64,
     room: Room,
 }
 
 impl Answers {
+    pub fn new(uplink: Uplink) -> Self {
+        Self { uplink, ..Self::default() }
+    }
+
     /// Sends the reply now if the pacer allows, and otherwise queues the reply or declines the read.
     pub fn send(&mut self, now: Instant, ring: RingId, to: Recipient, reply: Reply, out: &mut Vec<Action>) {
         let (Recipient { link, tag, account, patience }, message) = (to, Message::Reply(to.tag, reply));
@@ -108,12 +114,18 @@ impl Answers {
         now: Instant,
         ring: RingId,
         to: ServerId,
+        is_at_our_site: bool,
         chunks: ToMirror,
         out: &mut Vec<Action>,
     ) {
         let flow = Flow { account: Account::Server(to), stranger: None, is_download: false };
         let message = Message::Reads(ToReads::Mirror { ring, message: chunks });
-        self.pace(now, flow, Answer::new(ring, Peer::Server(to), message), Some(PULL_PATIENCE), out);
+        let shares = if is_at_our_site { OWN_SECONDARYS_SHARES } else { SECONDARYS_SHARES };
+        let answer = Answer { shares, ..Answer::new(ring, Peer::Server(to), message) };
+        if self.uplink.spare().take_if_free(now, answer.bytes) {
+            return out.push(Action::Send(answer.to, answer.message));
+        }
+        self.pace(now, flow, answer, Some(PULL_PATIENCE), out);
     }
 
     /// Sends or queues an answer. Returns whether there was room.
@@ -125,10 +137,7 @@ impl Answers {
         patience: Option<Duration>,
         out: &mut Vec<Action>,
     ) -> bool {
-        let bytes = answer.bytes;
-        let is_next = self.turns.is_empty() && self.pacer.opens() <= now;
-        if is_next || self.pacer.take_bypass(now, bytes) {
-            self.pacer.on_sent(now, bytes);
+        if self.uplink.spare().take_for_answer(now, answer.bytes, self.turns.is_empty()) {
             out.push(Action::Send(answer.to, answer.message));
         } else if let Some(room) = self.room_for(flow) {
             self.push(now, flow, Answer { room, ..answer }, patience);
@@ -155,23 +164,28 @@ impl Answers {
         bytes.all += answer.bytes;
         bytes.in_reserve += answer.bytes_in_reserve();
         self.total_bytes += answer.bytes;
-        let shares = if matches!(flow.account, Account::Server(_)) { SECONDARYS_SHARES } else { 1 };
-        self.turns.push_costing(flow.account.group(), flow, (), answer.bytes.div_ceil(shares) as usize);
+        self.turns.push_costing(
+            flow.account.group(),
+            flow,
+            (),
+            answer.bytes.div_ceil(answer.shares) as usize,
+        );
         self.backlogs.entry(flow).or_insert_with(|| (now, Backlog::default())).1.push(now, answer, patience);
     }
 
     pub fn deadline(&self) -> Option<Instant> {
-        (!self.turns.is_empty()).then(|| self.pacer.opens().min(self.pacer.period_ends()))
+        let spare = (!self.turns.is_empty()).then(|| self.uplink.spare())?;
+        Some(spare.opens().min(spare.period_ends()))
     }
 
-    pub fn poll(&mut self, now: Instant, tcp: &TcpFeedback, out: &mut Vec<Action>) {
-        self.pacer.poll(now, tcp);
-        while self.pacer.opens() <= now
+    pub fn poll(&mut self, now: Instant, out: &mut Vec<Action>) {
+        self.uplink.spare().poll(now, &self.uplink.tcp);
+        while self.has_room(now)
             && let Some(next) = self.pop(now, out)
         {
             match next {
                 Next::Handle(answer) => {
-                    self.pacer.on_sent(now, answer.bytes);
+                    self.uplink.spare().on_sent(now, answer.bytes);
                     out.push(Action::Send(answer.to, answer.message));
                 }
                 Next::Drop(answer) => {
@@ -179,6 +193,10 @@ impl Answers {
                 }
             }
         }
+    }
+
+    fn has_room(&self, now: Instant) -> bool {
+        self.uplink.spare().opens() <= now
     }
 
     fn pop(&mut self, now: Instant, out: &mut Vec<Action>) -> Option<Next<Answer>> {
@@ -209,7 +227,7 @@ impl Answers {
 impl Answer {
     fn new(ring: RingId, to: Peer, message: Message) -> Self {
         let bytes = borsh::object_length(&message).unwrap_or_default() as u64;
-        Self { ring, to, message, bytes, room: Room::Share }
+        Self { ring, to, message, bytes, shares: 1, room: Room::Share }
     }
 
     fn bytes_in_reserve(&self) -> u64 {
@@ -253,11 +271,11 @@ mod tests {
     }
 
     /// Polls at each deadline until nothing waits. Returns the time, the link and the tag of each answer that is sent.
-    fn drain(answers: &mut Answers, tcp: &TcpFeedback) -> Vec<(Instant, u64, Tag)> {
+    fn drain(answers: &mut Answers) -> Vec<(Instant, u64, Tag)> {
         let mut sent = Vec::new();
         while let Some(due) = answers.deadline() {
             let mut out = Vec::new();
-            answers.poll(due, tcp, &mut out);
+            answers.poll(due, &mut out);
             sent.extend(out.iter().filter_map(|action| match action {
                 Action::Send(Peer::Client(link), Message::Reply(tag, Reply::Slice(_))) => {
                     Some((due, link.number, *tag))
@@ -274,7 +292,7 @@ mod tests {
         assert_eq!(declined(&answer(&mut answers, START, reader(1, 1), 200, CHUNK)), 200 - 97);
         assert!(answer(&mut answers, START, reader(2, 1), 1, CHUNK).is_empty());
         assert!(answer(&mut answers, START, reader(3, 3), 1, CHUNK).is_empty());
-        let served = Vec::from_iter(drain(&mut answers, &TcpFeedback::default()).iter().map(|sent| sent.1));
+        let served = Vec::from_iter(drain(&mut answers).iter().map(|sent| sent.1));
         assert!(served[..4].contains(&2) && served[..4].contains(&3) && served.len() < 40, "{served:?}");
         assert!(answers.backlogs.is_empty() && answers.group_bytes.is_empty() && answers.total_bytes == 0);
     }
@@ -302,7 +320,7 @@ mod tests {
         let mut answers = Answers::default();
         answer(&mut answers, START, downloader(1, 1), 50, CHUNK);
         answer(&mut answers, START, Recipient { tag: Tag(1), ..reader(1, 1) }, 1, 64 << 10);
-        assert_eq!(drain(&mut answers, &TcpFeedback::default())[0].2, Tag(1));
+        assert_eq!(drain(&mut answers)[0].2, Tag(1));
     }
 
     /// A read of an update's outcome shows no right, so its reader counts as a stranger.
@@ -312,7 +330,7 @@ mod tests {
         let stranger = |key| Recipient { account: Account::Strangers, ..reader(key, key) };
         answer(&mut answers, START, stranger(1), 200, CHUNK);
         assert!(answer(&mut answers, START, stranger(2), 1, 64 << 10).is_empty());
-        assert_eq!(drain(&mut answers, &TcpFeedback::default())[0].1, 2);
+        assert_eq!(drain(&mut answers)[0].1, 2);
     }
 
     /// At the first rate a chunk takes 84 ms, however fast the link is.
@@ -327,16 +345,17 @@ mod tests {
     /// At the least rate a chunk takes 840 ms, and nothing else need wake an idle server in that time.
     #[test]
     fn a_download_on_an_idle_server_speeds_up_within_seconds_once_a_queue_has_gone() {
-        let (mut answers, tcp, mut now) = <(Answers, TcpFeedback, Instant)>::default();
+        let (mut answers, mut now) = <(Answers, Instant)>::default();
+        let tcp = answers.uplink.tcp.clone();
         tcp.record_votes(ServerId(0), Duration::from_secs(1));
         for _ in 0..20 {
             answer(&mut answers, now, downloader(1, 1), 1, CHUNK);
             now = now + Duration::from_millis(100);
-            answers.poll(now, &tcp, &mut Vec::new());
+            answers.poll(now, &mut Vec::new());
         }
         tcp.record_votes(ServerId(0), Duration::ZERO);
         answer(&mut answers, now, downloader(1, 1), 60, CHUNK);
-        let took = drain(&mut answers, &tcp).last().unwrap().0.since(now);
+        let took = drain(&mut answers).last().unwrap().0.since(now);
         assert!(took < Duration::from_secs(12), "{took:?}");
     }
 }

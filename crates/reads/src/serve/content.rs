@@ -208,7 +208,16 @@ fn send_chunks(ctx: &mut Ctx, to: ServerId, purpose: Purpose, chunks: Vec<(Chunk
             let chunks = ToMirror::Chunks(purpose, std::mem::take(&mut message));
             let is_for_readers = purpose == Purpose::Read && !ctx.topology.is_primary(to);
             if is_for_readers && ctx.topology.role == Role::Primary {
-                ctx.shared.answers.send_pulled(ctx.now.instant, ctx.ring, to, chunks, ctx.out);
+                let is_at_our_site =
+                    ctx.topology.site_of(to) == ctx.topology.site_of(ctx.topology.context.me);
+                ctx.shared.answers.send_pulled(
+                    ctx.now.instant,
+                    ctx.ring,
+                    to,
+                    is_at_our_site,
+                    chunks,
+                    ctx.out,
+                );
             } else {
                 ctx.send(to, chunks);
             }

@@ -8,7 +8,6 @@ mod cold;
 mod content;
 mod fresh;
 mod lookup;
-mod pacer;
 mod reader;
 mod recent;
 mod reserve;

@@ -162,7 +162,7 @@ impl World {
             directory: self.directory.clone(),
             verifier: Verifier::default(),
             disk,
-            tcp_feedback: Default::default(),
+            uplink: Default::default(),
             entropy: Hash::of("entropy", &me),
             sign_time: ms(0),
             sync_time: ms(0),

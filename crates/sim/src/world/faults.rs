@@ -37,7 +37,7 @@ impl Sim {
                 directory: Arc::clone(&self.directory),
                 verifier: super::new_verifier(),
                 disk: Arc::new(host.disk.clone()),
-                tcp_feedback: host.tcp_feedback.clone(),
+                uplink: keel_machine::Uplink::new(host.tcp_feedback.clone()),
                 entropy: host.rng.hash(),
                 sign_time: self.shape.sign_time,
                 sync_time: self.shape.sync_time,

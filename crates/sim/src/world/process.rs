@@ -9,7 +9,7 @@ use keel_adversary::Adversary;
 use keel_chunks::ChunkServer;
 use keel_consensus::Consensus;
 use keel_machine::admission::{Account, Admission, Refusal};
-use keel_machine::{Action, Context, Input, Instant, Machine, Notice, Now, Part, Peer};
+use keel_machine::{Action, BulkLast, Context, Input, Instant, Machine, Notice, Now, Part, Peer};
 use keel_proof::{Role, Work};
 use keel_reads::ReadServer;
 use keel_store::Job;
@@ -75,8 +75,9 @@ impl Process {
     ) -> Self {
         disk.reset_page_cache(shape.cold_disks.is_some());
         let (log, unflushed, recovered) = disk.recover(&context.directory, &context.verifier);
+        let read_server = ReadServer::new(context.clone(), &recovered, now);
         let mut machines: Vec<(Part, Box<dyn Machine>)> =
-            vec![(Part::Reads, Box::new(ReadServer::new(context.clone(), &recovered, now)))];
+            vec![(Part::Reads, Box::new(BulkLast::new(context.uplink.clone(), read_server)))];
         let is_primary = context.directory.servers[&context.me].role == Role::Primary;
         let on_the_loop = if is_primary { Part::Consensus } else { Part::Reads };
         if is_primary {
@@ -85,7 +86,8 @@ impl Process {
                 .keeping_orphans(shape.orphan_bytes)
                 .keeping_unstored(shape.unstored_updates);
             machines.push((Part::Consensus, Box::new(consensus)));
-            machines.push((Part::Chunks, Box::new(ChunkServer::new(context.clone(), now, shape.periods))));
+            let chunk_server = ChunkServer::new(context.clone(), now, shape.periods);
+            machines.push((Part::Chunks, Box::new(BulkLast::new(context.uplink.clone(), chunk_server))));
         }
         out.extend(machines.iter().map(|(part, _)| Effect::Later(Duration::ZERO, Task::Poll(*part))));
         let thread = |(part, honest)| Thread {

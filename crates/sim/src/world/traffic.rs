@@ -97,7 +97,8 @@ impl Sim {
                 Outcome::Measured(route, queueing, bytes) => {
                     self.tell_sender(route, |feedback, to| match route.lane {
                         Lane::Votes => feedback.record_votes(to, queueing),
-                        _ => feedback.record(to, queueing, bytes),
+                        Lane::Bulk => feedback.record_bulk(bytes),
+                        Lane::Batches => feedback.record(to, queueing, bytes),
                     });
                 }
                 Outcome::Probed(route, probe) => {

@@ -356,7 +356,8 @@ impl Route {
     }
 
     fn is_measured(self) -> bool {
-        self.lane != Lane::Bulk && self.from.is_primary && self.to.is_primary
+        self.from.is_primary
+            && (self.to.is_primary || self.lane == Lane::Bulk && matches!(self.to.node, Node::Server(_)))
     }
 
     fn link_at(self, hop: Hop) -> Option<LinkId> {

@@ -2,7 +2,7 @@
 //!
 //! A link's buffer holds perhaps 50 ms of traffic. A leader that sends faster than its link loses packets on every
 //! connection, votes and other rings included, and each loss costs a round trip. So the pacer spaces the blocks, and
-//! finds the link's rate from [TCP's feedback](keel_machine::TcpFeedback): while a queue stands on the link, the rate
+//! finds the link's rate from [TCP's feedback](crate::TcpFeedback): while a queue stands on the link, the rate
 //! at which bytes are delivered is all that the link has for proposals.
 //!
 //! The rate changes only while it is in use. It belongs to the server, so it outlasts views and idle spells.
@@ -11,22 +11,16 @@ use std::collections::VecDeque;
 use std::ops::RangeInclusive;
 use std::time::Duration;
 
-use keel_machine::{Instant, LinkProbe};
-
-use crate::rate::Rate;
+use super::{FULL_AT, SPAN};
+use crate::flow::Rate;
+use crate::{Instant, LinkProbe};
 
 /// In bytes a second, to all members together: 100 Mbit/s and 2 Mbit/s.
 const FIRST_RATE: f64 = 12_500_000.0;
 const LEAST_RATE: f64 = 250_000.0;
 
-/// A longer queueing delay than this means that the link is full.
-const FULL_AT: Duration = Duration::from_millis(15);
-
 /// The rate is adjusted once in each period.
 const PERIOD: Duration = Duration::from_millis(25);
-
-/// Rates are averaged over this long, and a queue is drained within this long. It is about the longest round trip.
-const SPAN: Duration = Duration::from_millis(150);
 
 /// The least and the most that the rate grows in a period. The most doubles the rate in 150 ms.
 const GROWTH: RangeInclusive<f64> = 0.003..=0.12;
@@ -36,7 +30,7 @@ const HEADROOM: f64 = 5.0;
 
 /// A link is fast once it has delivered 200 Mbit/s. On a fast link the rings' windows keep a sudden overload short,
 /// whatever the rate. On a narrow link a first window is over half a second of traffic.
-const FAST: f64 = 25_000_000.0;
+pub(super) const FAST: f64 = 25_000_000.0;
 
 /// On a narrow link the rate is at most this many times the best that was delivered. So the rate grows no faster than
 /// the feedback arrives, and passes the link's rate by little.
@@ -48,7 +42,7 @@ const BURST: Duration = Duration::from_millis(20);
 /// A link counts as the limit for this long after it was last found full.
 const LIMITING_FOR: Duration = Duration::from_secs(3);
 
-pub(crate) struct Pacer {
+pub(super) struct Pacer {
     /// In bytes a second.
     rate: f64,
     /// When all that has been proposed will have been sent, at this rate.
@@ -70,7 +64,7 @@ pub(crate) struct Pacer {
 
 /// What TCP shows when a block is proposed.
 #[derive(Clone, Copy)]
-pub(crate) struct Feedback {
+pub(super) struct Feedback {
     /// On the way to the members of the block's ring.
     pub queueing: Duration,
     /// To the members of all rings, in all.

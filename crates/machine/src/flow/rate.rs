@@ -2,13 +2,13 @@
 
 use std::time::Duration;
 
-use keel_machine::Instant;
+use crate::Instant;
 
 /// The average is over about this long.
 const MEMORY: Duration = Duration::from_millis(500);
 
 #[derive(Clone, Copy, Default)]
-pub(crate) struct Rate {
+pub struct Rate {
     value: f64,
     as_of: Instant,
 }

@@ -1,4 +1,4 @@
-//! The rate at which a primary sends answers to reads.
+//! The room that votes, proposals and pushes leave on a primary's link, for answers to reads and for bulk.
 //!
 //! TCP shares a link among connections, and a primary has thousands with readers and a few with other members. So
 //! answers that fill the link hold up votes and pushes, the secondaries fall behind, and yet more readers turn to the
@@ -9,8 +9,10 @@
 
 use std::time::Duration;
 
-use keel_machine::flow::RateLimit;
-use keel_machine::{Instant, TcpFeedback};
+use super::pacer::FAST;
+use super::{FULL_AT, SPAN};
+use crate::flow::{Rate, RateLimit};
+use crate::{Instant, TcpFeedback};
 
 /// In bytes a second: 100 Mbit/s and 10 Mbit/s.
 const FIRST_RATE: f64 = 12_500_000.0;
@@ -19,17 +21,20 @@ const LEAST_RATE: f64 = 1_250_000.0;
 /// Proposals may keep a queue standing by themselves. So answers keep this part of the most that proposals have had.
 const SHARE_OF_PROPOSALS: f64 = 0.25;
 
-/// A longer queueing delay than this means that the link is full. The leader's pacer gives way only at 15 ms.
-const FULL_AT: Duration = Duration::from_millis(10);
+/// Answers could take all the room. So bulk keeps this part of it.
+const SHARE_OF_BULK: f64 = 0.25;
+
+/// A whole chunk a second to each of six members, or 50 Mbit/s. With less, they would take us for silent, and ask again.
+const LEAST_BULK_RATE: f64 = 6.0 * 1024.0 * 1024.0;
+
+/// While the link is [free](Spare::is_free) and its padding met no queue, answers of this many bytes go at once.
+const FREE_BURST_BYTES: f64 = 4.0 * 1024.0 * 1024.0;
 
 /// The rate is adjusted once in each period.
 const PERIOD: Duration = Duration::from_millis(100);
 
-/// While a queue stands, answers are sent slowly enough to drain it in this time, which is the longest round trip.
-const DRAIN_TIME: Duration = Duration::from_millis(150);
-
-/// A queue of a tenth of this time cuts the estimate by about a tenth in each period.
-const CUT_TIME: Duration = Duration::from_secs(1);
+/// A queue as long as a period cuts the estimate by about one part in this many.
+const CUT_ONE_IN: u32 = 10;
 
 /// The estimate's growth in a period starts from nothing after each queue, and rises by this much in each period. So
 /// the estimate stays near the room for long, and still finds room that has become much larger.
@@ -51,15 +56,28 @@ const BURST_MS: u64 = 10;
 const BYPASS_BYTES: u64 = 16 * 1024;
 const BYPASS_PART: f64 = 0.25;
 
-pub struct Pacer {
+pub struct Spare {
     /// The estimate of the bytes a second that the link has for answers. It outlasts idle spells.
     room: f64,
+    /// The estimate grows back to this even while it is not in use.
+    first: f64,
     growth: f64,
     /// The most of the room that answers have recently used, in bytes a second.
     used: f64,
     /// The rate does not fall below this many bytes a second.
     least: f64,
+    /// Whether the padding of new connections queued on the link. `None` until there has been any.
+    is_narrow: Option<bool>,
+    /// Whether it queued for a whole period, as it does below 50 Mbit/s.
+    is_too_narrow: bool,
+    /// For answers, which wait for no bulk.
     limit: RateLimit<BURST_MS>,
+    /// For bulk, which waits for everything, unless it is within its own share.
+    everything: RateLimit<BURST_MS>,
+    bulk_share: RateLimit<0>,
+    bulk_rate: Rate,
+    /// What TCP has lately delivered of bulk, in bytes a second.
+    delivered_bulk: f64,
     bypass: RateLimit<BURST_MS>,
     period: Period,
     /// The round trip of a download at this site, and when it was reported.
@@ -72,18 +90,25 @@ struct Period {
     /// These two are TCP's figures when the period began.
     queueing: Duration,
     delivered_proposal_bytes: u64,
-    sent_bytes: u64,
+    answer_bytes: u64,
 }
 
-impl Default for Pacer {
+impl Default for Spare {
     fn default() -> Self {
-        let (limit, bypass, period) = Default::default();
+        let (limit, everything, bulk_share, bulk_rate, bypass, period) = Default::default();
         Self {
             room: FIRST_RATE,
             growth: MOST_GROWTH,
             used: 0.0,
+            first: FIRST_RATE,
+            delivered_bulk: 0.0,
             least: LEAST_RATE,
+            is_narrow: None,
+            is_too_narrow: false,
             limit,
+            everything,
+            bulk_share,
+            bulk_rate,
             bypass,
             period,
             nearby: None,
@@ -91,10 +116,12 @@ impl Default for Pacer {
     }
 }
 
-impl Pacer {
+impl Spare {
     /// When the next answer may be sent.
     pub fn opens(&self) -> Instant {
-        self.limit.opens()
+        let burst =
+            if self.is_free() && self.is_narrow.is_some() { FREE_BURST_BYTES / self.rate() } else { 0.0 };
+        Instant(self.limit.opens().0.saturating_sub(Duration::from_secs_f64(burst)))
     }
 
     /// When to poll while answers wait. The rate grows by one step in a poll, however late that poll is.
@@ -102,18 +129,62 @@ impl Pacer {
         self.period.began + PERIOD
     }
 
-    /// Whether an answer of this size may be sent at once, ahead of those that wait. If so, the bypass is counted.
-    pub fn take_bypass(&mut self, now: Instant, bytes: u64) -> bool {
-        let may_bypass = bytes <= BYPASS_BYTES && self.bypass.is_open(now);
-        if may_bypass {
+    /// Whether an answer of this size may be sent at once: as the next, or ahead of those that wait. If so, it is counted.
+    pub fn take_for_answer(&mut self, now: Instant, bytes: u64, is_next: bool) -> bool {
+        if !is_next || now < self.opens() {
+            if bytes > BYPASS_BYTES || !self.bypass.is_open(now) {
+                return false;
+            }
             self.bypass.spend(now, bytes, (BYPASS_PART * self.rate()) as u64);
         }
-        may_bypass
+        self.on_sent(now, bytes);
+        true
     }
 
     pub fn on_sent(&mut self, now: Instant, bytes: u64) {
-        self.period.sent_bytes += bytes;
-        self.limit.spend(now, bytes, self.rate() as u64);
+        self.period.answer_bytes += bytes;
+        let rate = self.rate();
+        self.limit.spend(
+            now,
+            bytes,
+            (rate - self.bulk_rate.per_second(now).min(SHARE_OF_BULK * rate)) as u64,
+        );
+        self.everything.spend(now, bytes, rate as u64);
+    }
+
+    /// Whether nothing shows that the link is a limit: it has not been found full, or has since had room for long. Bulk then
+    /// does not wait at all, since its receivers' windows bound it.
+    fn is_free(&self) -> bool {
+        self.growth == MOST_GROWTH && self.is_narrow != Some(true)
+    }
+
+    /// Whether a secondary's pull may be sent at once, because the padding has shown a fast link. If so, it is counted.
+    pub fn take_if_free(&mut self, now: Instant, bytes: u64) -> bool {
+        let is_free = self.is_free() && self.is_narrow.is_some();
+        if is_free {
+            self.on_bulk_sent(now, bytes);
+        }
+        is_free
+    }
+
+    /// Bulk waits only where that helps. On a link that is narrower than its least rate, each chunk makes a long queue by itself.
+    pub(super) fn paces_bulk(&self) -> bool {
+        !self.is_free() && !self.is_too_narrow
+    }
+
+    pub(super) fn bulk_opens(&self) -> Instant {
+        self.everything.opens().min(self.bulk_share.opens())
+    }
+
+    pub(super) fn on_bulk_sent(&mut self, now: Instant, bytes: u64) {
+        self.bulk_rate.add(now, bytes as usize);
+        if self.is_free() {
+            self.room = self.room.max(self.delivered_bulk);
+        } else {
+            self.everything.spend(now, bytes, self.rate() as u64);
+            self.bulk_share = RateLimit::default();
+            self.bulk_share.spend(now, bytes, (SHARE_OF_BULK * self.rate()).max(LEAST_BULK_RATE) as u64);
+        }
     }
 
     /// In bytes a second.
@@ -126,19 +197,43 @@ impl Pacer {
         if elapsed < PERIOD {
             return;
         }
+        self.learn_from_probe(tcp);
         let (queueing, delivered_proposal_bytes) = (self.queueing(now, tcp), tcp.delivered_bytes());
-        let next = Period { began: now, queueing, delivered_proposal_bytes, sent_bytes: 0 };
+        let next = Period { began: now, queueing, delivered_proposal_bytes, ..Period::default() };
         let ended = std::mem::replace(&mut self.period, next);
         let per_second = |bytes: u64| bytes as f64 / elapsed.as_secs_f64();
         let proposals = per_second(delivered_proposal_bytes - ended.delivered_proposal_bytes);
         self.least = self.least.max(SHARE_OF_PROPOSALS * proposals);
-        let sent = per_second(ended.sent_bytes);
+        let answers = per_second(ended.answer_bytes);
+        // A chunk can take longer than a period.
+        let sent = answers + self.bulk_rate.per_second(now);
+        self.delivered_bulk = per_second(tcp.take_delivered_bulk()).midpoint(self.delivered_bulk);
         self.used = (sent / ended.part_of_room()).max(self.used * USE_REMEMBERED);
-        if queueing <= FULL_AT {
+        if beyond_tolerance(queueing).is_zero() {
             self.grow(sent);
         } else {
             self.cut(sent, ended.queueing);
+            // So long a queue means that the connections have a backlog, and TCP then delivers all that the link has room for.
+            if queueing > PERIOD / 2 && self.delivered_bulk > answers {
+                self.room = self.least.max(self.delivered_bulk + answers);
+            }
         }
+    }
+
+    /// A narrow link starts at what its padding showed, and counts as narrow until it has proved to be fast.
+    fn learn_from_probe(&mut self, tcp: &TcpFeedback) {
+        if self.is_narrow.is_none()
+            && let Some(probe) = tcp.median_probe()
+        {
+            self.is_narrow = Some(probe.queueing > FULL_AT);
+            self.is_too_narrow = probe.queueing >= PERIOD;
+            if probe.queueing > FULL_AT {
+                self.room = (probe.bytes_per_s as f64).clamp(self.least, self.room.max(self.least));
+                (self.first, self.growth) = (self.room, MOST_GROWTH / 4.0);
+            }
+        }
+        self.is_narrow = self.is_narrow.map(|is_narrow| is_narrow && self.room < FAST);
+        self.is_too_narrow &= self.delivered_bulk < LEAST_BULK_RATE;
     }
 
     /// The queue on this server's own link. Votes also meet the queue of the site's link to the other sites, which
@@ -151,7 +246,7 @@ impl Pacer {
 
     /// The estimate grows only while it is in use, or back to its first value.
     fn grow(&mut self, sent: f64) {
-        if self.room < FIRST_RATE.max(2.0 * sent) {
+        if self.room < self.first.max(2.0 * sent) {
             self.growth = (self.growth + GROWTH_STEP).min(MOST_GROWTH);
             // A nearby download shows a queue within one period, so until the first queue the estimate may double.
             let is_starting = self.growth == MOST_GROWTH && self.nearby.is_some();
@@ -164,8 +259,9 @@ impl Pacer {
         if sent > self.least {
             let queueing = self.period.queueing;
             let is_draining = queueing < earlier_queueing * 15 / 16;
-            let factor = if is_draining { 1.0 } else { CUT_TIME.div_duration_f64(CUT_TIME + queueing) };
-            self.room = self.least.max(self.room.min(self.used) * factor);
+            let factor =
+                if is_draining { 1.0 } else { PERIOD.div_duration_f64(PERIOD + queueing / CUT_ONE_IN) };
+            self.room = self.least.max(self.room.min(self.used.max(self.delivered_bulk)) * factor);
             self.growth = 0.0;
         }
     }
@@ -174,8 +270,13 @@ impl Pacer {
 impl Period {
     /// The part of the room that answers may use. The rest drains the queue.
     fn part_of_room(&self) -> f64 {
-        DRAIN_TIME.div_duration_f64(DRAIN_TIME + self.queueing.saturating_sub(FULL_AT))
+        SPAN.div_duration_f64(SPAN + beyond_tolerance(self.queueing))
     }
+}
+
+/// Answers and bulk give way before proposals do.
+fn beyond_tolerance(queueing: Duration) -> Duration {
+    queueing.saturating_sub(FULL_AT * 2 / 3)
 }
 
 #[cfg(test)]
@@ -192,7 +293,7 @@ mod tests {
     /// Keeps the pacer busy for 40 s, behind a link of this many bytes a second. TCP times a vote this often. Returns
     /// the rate, and the longest queue, in the last 20 s.
     fn behind_a_link(capacity: f64, vote_every_ms: u64) -> (f64, Duration) {
-        let (mut pacer, tcp, mut link_free) = <(Pacer, TcpFeedback, Instant)>::default();
+        let (mut pacer, tcp, mut link_free) = <(Spare, TcpFeedback, Instant)>::default();
         let (mut acks, mut sent, mut longest) = (VecDeque::<(Instant, Duration)>::new(), 0.0, Duration::ZERO);
         for ms in 0..40_000 {
             let (now, answer_bytes) = (Instant(Duration::from_millis(ms)), capacity / 1000.0);
@@ -227,8 +328,36 @@ mod tests {
     }
 
     #[test]
+    fn a_link_that_has_shown_no_queue_holds_back_no_bulk_and_no_burst_of_answers() {
+        for (queueing_ms, is_free) in [(0, true), (50, false)] {
+            let (mut spare, tcp, now) = (Spare::default(), TcpFeedback::default(), Instant(10 * PERIOD));
+            let queueing = Duration::from_millis(queueing_ms);
+            tcp.record_probe(ServerId(0), crate::LinkProbe { bytes_per_s: 8_000_000, queueing });
+            spare.poll(now, &tcp);
+            assert_eq!(!spare.paces_bulk(), is_free);
+            assert_eq!((0..10).all(|_| spare.take_for_answer(now, 400_000, true)), is_free);
+        }
+    }
+
+    #[test]
+    fn answers_go_before_bulk_and_leave_it_a_quarter() {
+        let (mut spare, mut answers, mut bulk) =
+            (Spare { room: 100e6, growth: 0.0, ..Spare::default() }, 0, 0);
+        for now in (0..10_000).map(|ms| Instant(Duration::from_millis(ms))) {
+            while spare.bulk_opens() <= now {
+                spare.on_bulk_sent(now, 1_000_000);
+                bulk += 1;
+            }
+            while spare.take_for_answer(now, 1_000_000, true) {
+                answers += 1;
+            }
+        }
+        assert!((730..770).contains(&answers) && (240..270).contains(&bulk), "{answers} and {bulk} MB");
+    }
+
+    #[test]
     fn a_queue_that_a_nearby_download_does_not_meet_slows_answers_only_after_that_download() {
-        let (mut pacer, tcp) = <(Pacer, TcpFeedback)>::default();
+        let (mut pacer, tcp) = <(Spare, TcpFeedback)>::default();
         tcp.record_votes(ServerId(0), BUFFER);
         for period in 1..=200 {
             if period <= 5 {
@@ -244,7 +373,7 @@ mod tests {
 
     #[test]
     fn a_download_that_pauses_while_its_answers_queue_keeps_its_rate() {
-        let (mut pacer, tcp) = (Pacer { room: 100e6, ..Pacer::default() }, TcpFeedback::default());
+        let (mut pacer, tcp) = (Spare { room: 100e6, ..Spare::default() }, TcpFeedback::default());
         for (period, (queueing_ms, bytes)) in (1..).zip([(0, 10_000_000), (15, 1_000_000)]) {
             tcp.record_votes(ServerId(0), Duration::from_millis(queueing_ms));
             pacer.on_sent(Instant(PERIOD * period), bytes);
@@ -255,7 +384,7 @@ mod tests {
 
     #[test]
     fn proposals_that_keep_a_queue_standing_leave_answers_a_share() {
-        let (mut pacer, tcp, mut sent) = <(Pacer, TcpFeedback, u64)>::default();
+        let (mut pacer, tcp, mut sent) = <(Spare, TcpFeedback, u64)>::default();
         tcp.record_votes(ServerId(0), BUFFER);
         for ms in 0..20_000 {
             let now = Instant(Duration::from_millis(ms));
