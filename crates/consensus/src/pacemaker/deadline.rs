@@ -17,7 +17,7 @@ use std::time::Duration;
 use keel_execution::Rules;
 use keel_machine::flow::RateLimit;
 use keel_machine::{Instant, LinkProbe, RareEvent};
-use keel_proof::{RequestKey, Time};
+use keel_proof::{RequestKey, ServerId, Time};
 
 use super::delay::Lateness;
 use super::grace::Grace;
@@ -242,7 +242,7 @@ impl Pacemaker {
             return;
         }
         // A change of view that is no leader's fault can wait for a quorum.
-        let has_quorum = ctx.now.since(self.last_heard_a_quorum(ctx.now)) <= SILENCE;
+        let has_quorum = self.has_quorum(ctx.now);
         if self.should_resign(ctx, has_quorum) {
             ctx.effects.push(Effect::Rare(RareEvent::Resigned));
             self.complain(ctx, self.view.next());
@@ -279,6 +279,19 @@ impl Pacemaker {
         {
             self.clocks.delay += link.queueing.min(HEARTBEAT) * 2;
         }
+    }
+
+    fn has_quorum(&self, now: Instant) -> bool {
+        now.since(self.last_heard_a_quorum(now)) <= SILENCE
+    }
+
+    /// The members that run and cannot vote, if we lack a quorum.
+    pub fn unfit_and_needed(&self, now: Instant) -> impl Iterator<Item = ServerId> + '_ {
+        self.others().filter(move |member| {
+            self.peers.is_alive(now, *member)
+                && self.peers.fit_for(now, *member).is_none()
+                && !self.has_quorum(now)
+        })
     }
 
     /// Since this time, we have heard from enough fit members to make a quorum with us.

@@ -268,7 +268,11 @@ impl Replica {
         // If we have no seat, only a later epoch matters. A server that lost its disk may have a seat in that
         // epoch.
         let certified = if self.wants_a_seat() { self.highest_certified() } else { Height(u64::MAX) };
-        let ahead = self.pacemaker.peers().ahead_of(ctx.instant(), self.pbft.committee().epoch, certified);
+        let mut ahead =
+            self.pacemaker.peers().ahead_of(ctx.instant(), self.pbft.committee().epoch, certified);
+        // A follower may have shown a member a certificate that a liar kept from us. That member does not vote until it has copied
+        // a state as high, and we may hold the blocks.
+        ahead.extend(self.pacemaker.unfit_and_needed(ctx.instant()).filter(|_| self.restart.is_done()));
         if !ahead.is_empty() && self.catch_up.next_inquiry <= ctx.instant() {
             self.catch_up.next_inquiry = ctx.instant() + INQUIRY_SPACING;
             self.catch_up.inquiries += 1;
