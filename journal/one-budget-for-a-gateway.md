@@ -37,3 +37,17 @@ A download that runs ahead gives up its place after 5 s without a reader. A slow
 S3 has no open file, so the gateway keeps each object's last `Reader`, and so sees ranges that come in order. Such a run can stop at any time with no close. A download therefore goes only 16 times as far as its reader has come.
 
 The cache's blocks are named by user too. In a private project they are decrypted, and two users of one gateway need not have the same keys.
+
+## What each part gains
+
+The growth of a development build's peak, with that one part turned off, and in the worse of two runs with it on:
+
+| load | part | off | on |
+|---|---|---|---|
+| 300 uploads of 3 MiB at once | shares for uploads | 957 MiB | 204 MiB |
+| 400 downloads that stall | 32 places to run ahead | 476 MiB | at most 203 MiB |
+| 8 unfinished chunks of 48 MiB, the whole process | shares for large chunks | 422 MiB | under 160 MiB |
+
+A connection's buffers went from 400 KiB to 128. On the simulated wide area, three PUTs of 256 MiB took 1.7 to 2.5 s before, in a release build, and 1.7 to 2.6 s after, in a development build. GETs took 0.50 to 0.64 s, and 0.55 to 0.64 s.
+
+The mount reads through the same code. It saved 512 MiB in 4.1 s, where `keel cp` took 3.8 to 3.9, and read them in 1.3 to 1.6 s, where `keel cat` took 1.0 to 1.1. That gap in reading is as it was.

@@ -45,10 +45,40 @@ A console script over the library would give one binary, but `keel demo` and `ad
 The servers changed between the last two columns too. About 30 s of the total are saves, of which zarr and pyarrow have only a few under way at once.
 
 - **The early round.** A job's first save begins its fresh round, which is all of the gain in the first row. A job that begins with a read still pays one round trip.
-- **pyarrow's miss is open.** A first read of a 390 kB file that was just saved took 3 to 260 ms, and a second 1 to 5 ms. So the wait seems to be the secondary's fetch. `open` also brings all of a file of one chunk, where pyarrow wants a part.
+- **pyarrow's miss** is taken up below. A first read of a 390 kB file that was just saved took 3 to 260 ms, and a second 1 to 5 ms. So the wait seems to be the secondary's fetch. `open` also brings all of a file of one chunk, where pyarrow wants a part.
 - **Named files.** With the lookups made together, `cp` of 200 takes 0.28 to 0.40 s and `cat` 0.23 s. `cp` took 25 s. `mv -r` of 5,000 takes 0.8 to 1.1 s.
 - **Hashing ahead,** by `examples/read_rate.rs` with 32 tasks: files of 512 KiB went from 656 to 1,172 MB/s, and of 16 MiB from 1,892 to 4,762 MB/s. The servers' changes are in that too.
   Merkle lookups, attestations, votes and ranges within a chunk are still checked under the lock.
+
+## Closing pyarrow's gap
+
+We had blamed the secondary's first fetch. Timing each call showed that this was only half: a second pass still took 0.9 s. pyarrow opens its 201 files one after another, and asks `isfile` before each.
+On fsspec's file system in memory the job takes 0.17 s, which leaves 1.2 ms a file to match plain S3.
+
+| change | the calls that it touches | before | after |
+|---|---|---|---|
+| fetch the next files of a listing ahead (`keel/src/next_files.rs`) | 201 first opens | 1.08 s | 0.24 s |
+| `isfile` on the caller's thread, and not in fsspec's loop | 201 calls | 0.40 s | 0.09 to 0.20 s |
+| copy each byte twice, and not five times | reading 17 MB from the cache | 22 ms | 3 ms |
+| the same | reading them from the secondary | 52 to 66 ms | 37 to 68 ms |
+
+The whole jobs, as medians of three runs with their ranges. They shared 16 cores, at a load average of over 100.
+
+| job | plain S3 | `keel://` before | `keel://` | S3 under `keel run` |
+|---|---|---|---|---|
+| a CSV; a small Parquet file | 0.02; 0.02 | 0.01; 0.01 | 0.01; 0.02 | 0.02; 0.02 |
+| numpy loads 8 MB | 0.04 (0.03 to 0.05) | 0.06 | 0.08 (0.06 to 0.09) | 0.09 (0.09 to 0.11) |
+| one column of 66 MB | 0.06 (0.05 to 0.09) | 0.12 | 0.13 (0.12 to 0.22) | 0.09 (0.09 to 0.20) |
+| pyarrow sums 200 partitions | 0.41 (0.36 to 0.53) | 1.95 | 0.62 (0.60 to 0.63) | 0.39 (0.37 to 0.49), from 1.47 |
+| DuckDB does | 2.96 | 0.91 | 0.87 | 2.21 |
+| xarray opens; loads | 0.04; 2.58 | 0.01; 0.46 | 0.01; 0.68 | 0.04; 2.63 |
+| h5py; again | 1.72; 1.61 | 0.81; 0.04 | 0.64; 0.03 | 1.73; 1.93 |
+| all 18 | 15.3 (14.8 to 15.8) | 29.3 | 27.7 (27.5 to 27.9) | 57.7 (57.0 to 58.9) |
+
+Three reading jobs are still slower than on plain S3. Fewer copies did nothing for numpy or the column. The column's time is nearly all the client's processor, and we suspect page faults on new buffers, but did not profile it.
+xarray's load is slower than in the one earlier run. Its files are too small to be fetched ahead, the servers changed in between, and we did not find the cause.
+
+Answering a job's `isfile` from its listing would save another lookup. It was not built: the answer could be older than what the profile has seen since, against P111.
 
 ## What went wrong
 
