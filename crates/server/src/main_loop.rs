@@ -47,7 +47,8 @@ fn run(mut sockets: Sockets, mut driver: Driver) {
             busy += woke.elapsed();
         }
         // A wait for a core counts as work, so that a shortage of cores lengthens the tick.
-        busy += next_pass.elapsed().saturating_sub(TIMER_SLACK);
+        let waited = next_pass.elapsed().saturating_sub(TIMER_SLACK);
+        busy += waited;
         sockets.wait(driver.next_run());
 
         let began = Instant::now();
@@ -68,6 +69,7 @@ fn run(mut sockets: Sockets, mut driver: Driver) {
         {
             driver.handle(Input::Event(Event::Tick(tick)));
         }
+        pace.time_pass(waited, ended - began);
         let is_behind = run.is_cut_short || sockets.is_behind();
         next_pass = if is_behind { ended } else { ended.max(began + pace.tick()) };
     }

@@ -2,6 +2,9 @@
 //!
 //! A longer [`Tick`] saves the work that each pass, sync and block costs. It saves none of the work that each client's
 //! message costs. So on a primary that work does not lengthen the tick, or anyone could slow all saves by sending reads.
+//!
+//! A secondary that is short of cores rests for longer still. Others have emptied the processor's caches by each of its
+//! passes, and no save waits for it.
 
 use std::time::Duration;
 
@@ -11,15 +14,33 @@ use crate::{Instant, Part, Tick, TickMeter};
 pub const MOST_FOR_CLIENTS: Duration = Duration::from_millis(1);
 const LEAST_FOR_CLIENTS: Duration = Duration::from_micros(250);
 
+/// For each such time that it usually waits for a core, a secondary's tick grows by the length of a pass. The bounds keep a
+/// lone reader, whose passes are short, from waiting much.
+const WAIT_A_STRETCH: Duration = Duration::from_micros(75);
+const MOST_STRETCH: f64 = 10.0;
+const LONGEST_STRETCHED: Duration = Duration::from_millis(8);
+
+/// What is usual is averaged over about this many passes.
+const PASSES: u32 = 32;
+
 pub struct Pace {
     /// The part that runs on the loop.
     part: Part,
     meter: TickMeter,
+    usual_pass: Duration,
+    usual_wait: Duration,
 }
 
 impl Pace {
     pub fn new(part: Part) -> Self {
-        Self { part, meter: TickMeter::default() }
+        Self { part, meter: TickMeter::default(), usual_pass: Duration::ZERO, usual_wait: Duration::ZERO }
+    }
+
+    /// Notes how long a pass waited for a core after its tick, and how long it then took.
+    pub fn time_pass(&mut self, waited: Duration, took: Duration) {
+        for (usual, last) in [(&mut self.usual_wait, waited), (&mut self.usual_pass, took)] {
+            *usual = (*usual * (PASSES - 1) + last.min(LONGEST_STRETCHED)) / PASSES;
+        }
     }
 
     /// Counts the loop's work since the last call, and the part of it that was for clients. Returns the tick if it has
@@ -30,7 +51,9 @@ impl Pace {
     }
 
     pub fn tick(&self) -> Duration {
-        self.meter.tick().length()
+        let most = if self.part == Part::Consensus { 0.0 } else { MOST_STRETCH };
+        let stretched = self.usual_pass.mul_f64(self.usual_wait.div_duration_f64(WAIT_A_STRETCH).min(most));
+        self.meter.tick().length().max(stretched.min(LONGEST_STRETCHED))
     }
 
     /// All clients' work in a pass then takes about one tick, which a vote may have to wait anyway.
@@ -42,6 +65,19 @@ impl Pace {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn only_a_secondary_that_has_much_to_do_and_waits_for_cores_rests_long() {
+        let tick_us = |part, waited_us, took_us| {
+            let (mut pace, [waited, took]) =
+                (Pace::new(part), [waited_us, took_us].map(Duration::from_micros));
+            (0..1000).for_each(|_| pace.time_pass(waited, took));
+            pace.tick().as_micros()
+        };
+        assert_eq!(tick_us(Part::Reads, 2000, 1000), 8000);
+        assert_eq!([tick_us(Part::Reads, 0, 1000), tick_us(Part::Consensus, 2000, 1000)], [0, 0]);
+        assert!(tick_us(Part::Reads, 2000, 50) <= 500);
+    }
 
     #[test]
     fn clients_who_fill_a_primarys_loop_lengthen_neither_its_tick_nor_their_own_turn() {
