@@ -12,13 +12,13 @@ use crate::LinkError;
 pub(crate) const HEADER_BYTES: usize = 4;
 
 /// A chunk up to this size is copied into its frame.
-const COPIED_BYTES: usize = 128 * 1024;
+const COPIED_BYTES: usize = 1024;
 
 /// An encoded message. Clones are cheap, so one encoding can go to many peers.
 #[derive(Clone, Debug)]
 pub struct Frame {
     head: Bytes,
-    /// A large chunk at the end of the message. It is written from its own buffer, without a copy.
+    /// A chunk at the end of the message. It is written from its own buffer, without a copy.
     tail: Bytes,
     /// The tag, if the message is a reply.
     pub(crate) tag: Option<Tag>,
@@ -115,8 +115,12 @@ mod tests {
         let uploader =
             Uploader { tag: Tag(3), delegation, ring, epoch: Epoch(0), project: chunk.project, file: 0 };
         let chunks = ToMirror::Chunks(Purpose::Stream, vec![(chunk, Some(bytes.clone())); 2]);
+        let answer = BorshDeserialize::deserialize_reader(&mut io::repeat(0)).unwrap();
+        let slice = Some(Slice(bytes.clone()));
         for message in [
             Message::Reply(Tag(3), Reply::Slice(Slice(bytes.clone()))),
+            Message::Reply(Tag(3), Reply::Answer { answer, freshness: None, slice: slice.clone() }),
+            Message::Reply(Tag(3), Reply::Abridged { certificate: None, proof: Default::default(), slice }),
             Message::Chunks(ToChunks::Member { ring, chunk, message: Transfer::Here(bytes.clone()) }),
             Message::Chunks(ToChunks::Upload(
                 uploader,

@@ -69,10 +69,12 @@ impl Message {
         }
     }
 
-    /// The chunk at the very end of the message's encoding, if the message is of a kind that carries large files.
+    /// The chunk at the very end of the message's encoding, if the message is of a kind that carries content.
     pub fn trailing_chunk(&self) -> Option<&Blob> {
         match self {
             Self::Reply(_, Reply::Slice(Slice(bytes)))
+            | Self::Reply(_, Reply::Answer { slice: Some(Slice(bytes)), .. })
+            | Self::Reply(_, Reply::Abridged { slice: Some(Slice(bytes)), .. })
             | Self::Chunks(ToChunks::Upload(_, Step::Put { bytes, .. }))
             | Self::Chunks(ToChunks::Member { message: Transfer::Here(bytes), .. }) => Some(bytes),
             Self::Reads(ToReads::Mirror { message: ToMirror::Chunks(_, chunks), .. }) => {
