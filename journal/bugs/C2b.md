@@ -30,4 +30,5 @@ Such a member also falls behind at an empty file or a large one, where it used t
 `a_member_with_no_space_at_all_stores_no_more_names` in `sim/tests/seats/full_disks.rs`, unchanged. `names_and_metadata_do_not_stop_a_member_with_a_small_disk` in `cli/tests/cluster/large_files.rs` saves over 30 MiB of names while one member has 16 MiB free on a tmpfs.
 
 That test passed once, and then found that the member could stop after all. A copy looked at the free space, but not at the nodes that had arrived or were queued, which can be several MiB. Both count now.
-The margin was 1.25 MiB there, and is 64 MiB on a disk of 20 GiB or more. Only the second holds the log's segments of 16 MiB, so a much smaller disk can still fill in the end.
+The margin was 1.25 MiB there, and is 64 MiB on a disk of 20 GiB or more. The test, made to wait 30 s more, then found the member stopped again. Its log had been 5 MiB into a segment of 16, and idle rings go on writing to it.
+So a segment is now at most a quarter of the margin. Nobody has checked that the index stays within so small a margin for hours.

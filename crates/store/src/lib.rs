@@ -378,5 +378,9 @@ fn lock(folder: &Path, owners: &[Owner]) -> Result<Lock, Error> {
 }
 
 fn open_log(folder: &Path, owner: PublicKey, device: Device) -> io::Result<(Log<Folder>, Contents)> {
-    Log::open(Folder::open(folder.join("log"), owner, device)?, SEGMENT_BYTES)
+    // Even an idle log grows by whole segments, so four must fit in the thirty-second of the reserve that a copy leaves.
+    let space = device::space_under(folder).filter(|space| space.total > 0);
+    let segment_bytes =
+        space.map_or(SEGMENT_BYTES, |space| (space.reserve() / 128).clamp(256 << 10, SEGMENT_BYTES));
+    Log::open(Folder::open(folder.join("log"), owner, device)?, segment_bytes)
 }
