@@ -14,6 +14,7 @@ use keel_store::Store;
 
 use crate::Error;
 use crate::heap::return_free_pages;
+use crate::memory::FAST_ALLOCATOR_FROM;
 
 const PERIOD: Duration = Duration::from_millis(50);
 /// The period while under half of the budget is in use.
@@ -24,6 +25,8 @@ const REST_PER_STEP: u32 = 20;
 
 /// The caches keep this much in any case, so that a node which was fetched ahead lasts until it is used.
 const LEAST_CACHES_ONE_IN: u64 = 24;
+/// The same with the faster allocator. It returns few pages when a cache shrinks, so an empty cache would gain little.
+const LEAST_FAST_CACHES_ONE_IN: u64 = 5;
 
 pub(crate) struct Governor {
     pub budget: u64,
@@ -74,7 +77,8 @@ fn aim(budget: u64) -> u64 {
 }
 
 fn room_for_caches(budget: u64, resident: u64, cached: u64) -> u64 {
-    aim(budget).saturating_add(cached).saturating_sub(resident).max(budget / LEAST_CACHES_ONE_IN)
+    let one_in = if budget < FAST_ALLOCATOR_FROM { LEAST_CACHES_ONE_IN } else { LEAST_FAST_CACHES_ONE_IN };
+    aim(budget).saturating_add(cached).saturating_sub(resident).max(budget / one_in)
 }
 
 #[cfg(test)]

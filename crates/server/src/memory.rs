@@ -27,7 +27,7 @@ const READ_BYTES: usize = 16 * 1024;
 const HUGE_PAGES_FROM: u64 = 512 * MIB;
 
 /// The least memory at which the [faster allocator](crate::heap) is used.
-const FAST_ALLOCATOR_FROM: u64 = 256 * MIB;
+pub(crate) const FAST_ALLOCATOR_FROM: u64 = 256 * MIB;
 
 /// The shares, in bytes except for `clients` and `unstored_updates`.
 pub(crate) struct Shares {

@@ -34,6 +34,9 @@ const PIECE_BYTES: usize = 512 << 10;
 const PIECE_SPACING: Duration = Duration::from_millis(25);
 const LONGEST_WRITE: Duration = Duration::from_secs(2);
 
+/// With less memory than this for nodes, a checkpoint's write is shorter in proportion, so that less piles up.
+const UNHURRIED_MEMORY: u64 = 192 << 20;
+
 /// The nodes that wait for a checkpoint should take the memory for nodes divided by this. The cache gets what they leave,
 /// and never less than that share.
 const WAITING_ONE_IN: u64 = 3;
@@ -253,6 +256,7 @@ impl Nodes {
     /// size. They are part of a job of `whole` bytes, which sets the pace.
     pub fn flush(&self, ring: RingId, nodes: &[Arc<Node>], whole: usize) -> io::Result<usize> {
         let bytes = size_of_all(nodes);
+        let whole = whole * (UNHURRIED_MEMORY / self.memory_bytes.max(1 << 20)).max(1) as usize;
         write_paced(&self.archive(ring), nodes, whole, |node| {
             self.decoded.insert((ring, node.hash()), Arc::clone(node));
             node.mark_flushed();
