@@ -69,8 +69,27 @@ At the default budget the first million places stay in memory, so a server with 
 
 The list of a secondary's cached chunks is instead bounded by count. Its entries change on every read, and losing one costs only a fetch. It became a B-tree, because a hash table holds its old and new arrays while it grows.
 
+## What the first runs showed
+
+| run, with 128 MiB unless it says otherwise | before | change | after |
+|---|---|---|---|
+| a soak of 10 minutes at three times the rate, starved of cores | A wiped primary reached 201 MiB while it copied. | Blocks that wait to be executed follow the budget, and checkpoints may be smaller. | 114 MiB at most, in a lighter soak: 8 minutes at twice the rate, with 10,000 and 100,000 files |
+| 4,800 saves a second, on free cores | primaries 195 MiB, secondaries 95 | A small server's checkpoint is paced over less than 2 s. | 153 and 79: see [K73](bugs/K73.md) |
+| a million files at 1 GiB, cold | The first 10 s stalled, with waits of 4 to 8 s. We think that the caches had been emptied, since mimalloc returns few of their pages. | From 256 MiB up they keep a fifth of the budget. | no stall |
+
+That last run is `many-files.toml` at a quarter of its load for 20 s, on 16 cores, with the page cache dropped every 2 s. Each column is one run, and the disk was shared.
+
+| | 100,000 files | a million | a million, at 9ac4fb50 |
+|---|---|---|---|
+| p99 of saves | 150 ms | 154 ms | 155 ms |
+| p99 of reads | 8.7 ms | 14.7 ms | 16.5 ms |
+| the largest primary | 364 MB | 1,025 MB | 1,026 MB |
+
+In the middle run the preload fell from 20,000 to 7,000 saves a second for 25 s, and we did not find out why. Ten million files were not run, for lack of disk. A model at one eighth (`lab/many-files.sh OUT 8`) was
+starved of cores, and we stopped it at 476,000 files, with primaries at 120 to 130 MiB.
+
 ## Not bounded
 
 - The index's filters take 2.5 bytes for each chunk, and a round of the map's collector 8 bytes for each live node. The caches give way to them, so 128 MiB suffices for about ten million files, by arithmetic.
-- The bounds against a lying leader's blocks are still constants of 128 and 256 MiB, and a primary decodes any frame: see [G2](bugs/G2.md).
+- A ring's 96 MiB of requests and a leader's 128 MiB of blocks are still constants, and a primary decodes any frame: see [G2](bugs/G2.md).
 - A secondary follows on while its checkpoint is late, so a stalled disk can take it past its limit.

@@ -1,6 +1,6 @@
 # K73: memory grows under a steady load, and takes a small secondary past its limit
 
-**State:** fixed
+**State:** narrowed
 
 ## How it showed
 
@@ -72,4 +72,9 @@ A server under 256 MiB uses a slower allocator, and a small secondary caches few
 
 ## Tests
 
-`small_servers_keep_to_their_memory_through_170_000_saves` in `lab/tests/processes/memory.rs` has the load of the script that showed the bug, and weighs the primaries too. `lab/soak.py` runs for hours.
+`small_secondaries_keep_to_their_memory_through_170_000_saves` in `lab/tests/processes/memory.rs` has the load of the script that showed the bug. `lab/soak.py` runs for hours.
+
+## Still open
+
+With that load on free cores, 4,600 saves a second, primaries of 128 MiB reached 148 to 153 MiB in 20 s, and were still rising. The secondaries stayed under 80 MiB. The cause was not traced.
+We suspect the nodes that wait for a checkpoint, of which rule X5 allows four checkpoints' worth. `audit/bugs/K73.py` is expected to fail.

@@ -34,6 +34,7 @@ was found while checking the fix of the bug before that letter. *Narrowed* means
 - [C2a](C2a.md): a copy of a ring's state was written whatever the free space
 - [E2](E2.md): a download went through a link that a co-writer had planted
 - [E10](E10.md): a listing of many pages showed half of a move
+- [K73](K73.md): memory grew under a steady load, and took a small secondary past its limit
 - [G2](G2.md): a frame of 8 MiB decoded to 227 MB, and waited for its turn counted as 8 MiB
 - [G4c](G4c.md): a ring that is slow and idle turns saves away
 - [G5](G5.md): after a pause of 2 s, separate clients kept the primaries' links full for good
@@ -251,7 +252,6 @@ was found while checking the fix of the bug before that letter. *Narrowed* means
 - [K60h](K60h.md): a gateway looked no name up after a recovery had dropped what it had seen of the catalog
 - [K60r](K60r.md): a project that was gone was listed as empty
 - [K32](K32.md): lying servers took a small secondary past its limit on memory
-- [K73](K73.md): memory grew under a steady load, and took a small secondary past its limit
 - [K73a](K73a.md): an index kept its first size when `memory_bytes` was lowered
 - [K73b](K73b.md): an index could stop flushing for good, and grow in memory
 - [K78](K78.md): the audit excused more unanswered updates than it had to, and had dropped a command that failed

@@ -74,7 +74,7 @@ no design avoids, and matters that were closed. Q1 to Q12 were noticed while oth
 | K70 | Single saves and S3 calls took from 16 to 39 s under faults. | Open: [K67](K67.md), with an expected failure for saves that wait as long under faults. The first records are gone, so their cause may have been another. No test has the S3 calls. |
 | K71 | Many reads failed in runs that passed. | Open: [K67](K67.md), with an expected failure. |
 | K72 | The lab saw 47 changes of view in 22 s under two lying followers, and slow leaders cost more than their bar in some seeds. | Narrowed: [K72](K72.md), with an expected failure. The changes of view did not show again. |
-| K73 | Two members gained 40 to 50 MiB in twelve minutes. No server on record has run for an hour. | Fixed: [K73](K73.md). |
+| K73 | Two members gained 40 to 50 MiB in twelve minutes. No server on record has run for an hour. | Narrowed: [K73](K73.md). |
 | K74 | On a slow virtual machine, an idle cluster kept changing leaders and answered nothing. | Open: [K74](K74.md), with an expected failure. |
 | K75 | With ten million files, saves stalled for 1.6 s, and 20 leaders were replaced during the preload. | Open: [K75](K75.md), with an expected failure for the changes of leader. Ten million files were not tried again. |
 | K76 | `test_a_counter_is_exact_while_leaders_die` times out on a starved machine. | Open: [K76](K76.md), with an expected failure. A patient client gets 503 there too, even with no fault. No count was wrong. |
