@@ -43,6 +43,13 @@ fn a_mount_and_a_copy_agree_on_bytes_modes_times_links_and_folders() {
 }
 
 #[test]
+fn unmounting_ends_though_a_container_has_a_copy_of_the_mount() {
+    run(r#"
+        start keel://demo m; unshare --mount sh -c 'touch began; exec sleep 1000' & soon test -e began
+        echo kept > m/f; timeout 100 keel unmount m; wait $pid; test $(keel cat keel://demo/f) = kept"#);
+}
+
+#[test]
 fn a_large_file_is_changed_in_place_and_fsync_saves_it() {
     run(r#"
         head -c 14000000 /dev/urandom > first; keel project create vault --private

@@ -6,6 +6,7 @@
 //! | `log` | the changes, without their bytes |
 //! | `bytes-*` | the bytes |
 //! | `notices` | what the user has yet to be told |
+//! | `unmounted` | empty. It tells the running mount to end. |
 
 mod change;
 mod contents;
@@ -29,6 +30,7 @@ pub(crate) use spool::Spool;
 
 const ABOUT: &str = "about";
 const NOTICES: &str = "notices";
+const UNMOUNTED: &str = "unmounted";
 
 #[derive(Clone, Debug)]
 pub struct Journal {
@@ -142,6 +144,16 @@ impl Journal {
             && (self.about.machine == About::this_machine() || !self.is_in_use().unwrap_or(true))
     }
 
+    /// Tells the running mount that its folder is unmounted. The kernel does not, while a container that began after
+    /// the mount has a copy of it.
+    pub fn note_unmounted(&self) -> io::Result<()> {
+        File::create(self.folder.join(UNMOUNTED)).map(drop)
+    }
+
+    pub fn is_unmounted(&self) -> bool {
+        self.folder.join(UNMOUNTED).exists()
+    }
+
     pub fn unsaved(&self) -> io::Result<Vec<Unsaved>> {
         let unsaved = |Change { path, contents, is_removal, trouble, .. }| Unsaved {
             path,
@@ -177,6 +189,7 @@ impl Journal {
     }
 
     fn describe(self, lock: File) -> io::Result<(Self, File)> {
+        or_none(fs::remove_file(self.folder.join(UNMOUNTED)))?;
         lock.write_all_at(&borsh::to_vec(&self.about)?, 0)?;
         lock.sync_data()?;
         Ok((self, lock))

@@ -103,6 +103,7 @@ pub async fn run(args: &Args, options: &Options) -> Result<ExitCode> {
     let is_unmounted = tokio::select! {
         ended = session => ended?.map(|()| true)?,
         _ = stop.signalled() => false,
+        () = told_to_end(&mount) => false,
     };
     let finish = async {
         if !is_unmounted {
@@ -138,6 +139,12 @@ fn prepare(folder: &Path) -> Result<PathBuf> {
     match fs::read_dir(&folder).with_context(|| format!("cannot mount at {}", folder.display()))?.next() {
         Some(_) => usage(format!("{} is not empty, and a mount would hide what is in it", folder.display())),
         None => Ok(folder),
+    }
+}
+
+async fn told_to_end(mount: &Mount) {
+    while !mount.journal().is_unmounted() {
+        tokio::time::sleep(Duration::from_secs(1)).await;
     }
 }
 

@@ -1,7 +1,7 @@
 //! `keel unmount`
 
 use std::path::PathBuf;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
 use keel_client::Class;
@@ -46,7 +46,12 @@ pub async fn run(args: &Args, options: &Options) -> Result<()> {
     }
     for journal in known {
         let ended = async {
+            let began = Instant::now();
             while journal.is_in_use()? {
+                // The mount has nearly always ended by now. If it ends meanwhile, its journal is gone.
+                if began.elapsed() > SILENCE / 2 && !journal.is_unmounted() {
+                    _ = journal.note_unmounted();
+                }
                 tokio::time::sleep(Duration::from_millis(20)).await;
             }
             Ok(())
