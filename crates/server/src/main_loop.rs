@@ -8,7 +8,7 @@ use std::sync::mpsc;
 use std::thread;
 use std::time::{Duration, Instant};
 
-use keel_machine::{Event, Input};
+use keel_machine::{Event, Input, Part};
 use keel_net::Sockets;
 
 use crate::Error;
@@ -26,10 +26,16 @@ const TIMER_SLACK: Duration = Duration::from_micros(150);
 /// How often the other parts are woken for inputs that can wait. It needs no timer, since heartbeats bring passes.
 const ROUTINE_SPACING: Duration = Duration::from_millis(50);
 
+/// About the processor time of a busy primary's pass.
+const TURN: Duration = Duration::from_millis(2);
+
 pub(crate) fn start(sockets: Sockets, driver: Driver, stop: mpsc::Sender<Error>) -> Result<(), Error> {
     let part = format!("{:?}", driver.part).to_lowercase();
     let life = move || {
         recycle_on_this_thread();
+        if driver.part == Part::Consensus {
+            keel_store::take_short_turns(TURN);
+        }
         _ = catch_unwind(AssertUnwindSafe(|| run(sockets, driver)));
         _ = stop.send(Error::Panicked(part));
     };

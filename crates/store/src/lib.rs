@@ -41,6 +41,7 @@ mod queue;
 mod readers;
 mod set_aside;
 mod shared;
+mod short_turns;
 
 use std::fs::{self, File, TryLockError};
 use std::panic::{self, AssertUnwindSafe};
@@ -61,6 +62,7 @@ pub use error::Error;
 pub use format::FORMAT as FOLDER_FORMAT;
 pub use memory::Memory;
 pub use pack_writer::Job;
+pub use short_turns::take_short_turns;
 
 use background::Chore;
 use checkpoint::Checkpointer;

@@ -4,6 +4,7 @@ use std::collections::VecDeque;
 use std::io;
 use std::sync::Arc;
 use std::sync::mpsc::{Receiver, TryRecvError, channel};
+use std::time::Duration;
 
 use keel_machine::Part;
 
@@ -16,6 +17,9 @@ use crate::{Completion, Shared};
 
 /// The pack writer is asked to sync its pack after this many bytes of content. More would make that sync long.
 const FLUSH_BYTES: usize = 2 << 20;
+
+/// About the processor time of one commit.
+const TURN: Duration = Duration::from_micros(300);
 
 pub struct WalThread {
     shared: Arc<Shared>,
@@ -44,6 +48,7 @@ impl WalThread {
 
     /// Runs until the queue is closed, or until the first error.
     pub fn run(mut self, queue: &Queue<Job>) -> io::Result<()> {
+        crate::take_short_turns(TURN);
         while let Some(jobs) = queue.take() {
             self.wal_writer.take(jobs);
             self.carry_out_steps()?;
