@@ -466,11 +466,11 @@ impl Machine for Consensus {
             heartbeat::send(ctx, &self.replicas);
         }
         self.start_child_rings(now, out);
-        self.shared.batch_signer.poll(now.instant, self.shared.tick.length(), out);
+        self.shared.batch_signer.poll(now.instant, self.shared.tick.length(Part::Consensus), out);
     }
 
     fn deadline(&self) -> Option<Instant> {
-        let signer = self.shared.batch_signer.deadline(self.shared.tick.length());
+        let signer = self.shared.batch_signer.deadline(self.shared.tick.length(Part::Consensus));
         signer.into_iter().chain([self.replicas.deadline(), self.timers.due()]).min()
     }
 }

@@ -6,21 +6,25 @@
 
 use std::time::Duration;
 
-use crate::Instant;
+use crate::{Instant, Part};
 
 /// A loop that is busy for less of its time has no tick.
-const IDLE_PERCENT: u32 = 10;
+const IDLE_PERCENT: u32 = 5;
 
-/// The longest tick, which a loop reaches when it is a little over half full.
-const LONGEST: Duration = Duration::from_millis(4);
+/// From this share on, ticks [grow](Growth).
+const LIGHT_PERCENT: u32 = 10;
+
+/// A save waits for four of the primaries' ticks, so they grow slowly. But one that is shorter than the light tick would
+/// cost a waking of its own, and gather nothing.
+const PRIMARYS_TICK: Growth = Growth { slope: Duration::from_millis(1), most: Duration::from_micros(2500) };
+const LIGHT_TICK: Duration = Duration::from_micros(600);
+
+const SECONDARYS_TICK: Growth = Growth { slope: Duration::from_millis(4), most: Duration::from_millis(4) };
 
 /// A block costs every member far more than a pass does, so blocks are rarer, and go on getting rarer for longer.
-const TICKS_A_BLOCK: u32 = 3;
-const LONGEST_FOR_A_BLOCK: Duration = Duration::from_millis(40);
+const BLOCK_SPACING: Growth = Growth { slope: Duration::from_millis(4), most: Duration::from_millis(40) };
 
-/// About how long a piece of work may take before an idle loop hands it to another thread.
-const IDLE_PATIENCE: Duration = Duration::from_micros(500);
-const MOST_PATIENCE: usize = 4;
+const MOST_PATIENCE: u32 = 4;
 
 /// The load is measured over this long, and each measurement moves the average by a quarter.
 const PERIOD: Duration = Duration::from_millis(25);
@@ -31,26 +35,36 @@ pub struct Tick {
     pub busy_percent: u32,
 }
 
+/// A time that grows as the wait in a queue does. It is about `slope` when the loop is half full.
+struct Growth {
+    slope: Duration,
+    most: Duration,
+}
+
 impl Tick {
-    /// The least time from the start of one pass to the start of the next.
-    pub fn length(self) -> Duration {
-        self.unbounded().min(LONGEST)
+    /// The least time from the start of one pass to the start of the next, on a loop that runs this part.
+    pub fn length(self, part: Part) -> Duration {
+        if part != Part::Consensus {
+            return self.grown(SECONDARYS_TICK);
+        }
+        let past_idle = self.busy_percent.clamp(IDLE_PERCENT, LIGHT_PERCENT) - IDLE_PERCENT;
+        self.grown(PRIMARYS_TICK).max(LIGHT_TICK * past_idle / (LIGHT_PERCENT - IDLE_PERCENT))
     }
 
     /// The least time between two small blocks of one ring.
     pub fn block_spacing(self) -> Duration {
-        (self.unbounded() * TICKS_A_BLOCK).min(LONGEST_FOR_A_BLOCK)
+        self.grown(BLOCK_SPACING)
     }
 
     /// How many times as much work the loop does itself, before it hands any to another thread, as when it is idle. The
     /// other thread's result would wait for a core, and then for the next pass.
     pub fn patience(self) -> usize {
-        (1 + self.length().div_duration_f64(IDLE_PATIENCE) as usize).min(MOST_PATIENCE)
+        (self.busy_percent / LIGHT_PERCENT).clamp(1, MOST_PATIENCE) as usize
     }
 
-    fn unbounded(self) -> Duration {
-        LONGEST * self.busy_percent.saturating_sub(IDLE_PERCENT)
-            / 100_u32.saturating_sub(self.busy_percent).max(1)
+    fn grown(self, Growth { slope, most }: Growth) -> Duration {
+        let free_percent = 100_u32.saturating_sub(self.busy_percent).max(1);
+        (slope * self.busy_percent.saturating_sub(LIGHT_PERCENT) / free_percent).min(most)
     }
 }
 
@@ -90,10 +104,10 @@ mod tests {
     fn settle(meter: &mut TickMeter, now: &mut Instant, apart: Duration) -> Duration {
         let (pass, end) = (Duration::from_micros(200), *now + Duration::from_secs(2));
         while *now < end {
-            *now = *now + apart.max(pass).max(meter.tick().length());
+            *now = *now + apart.max(pass).max(meter.tick().length(Part::Consensus));
             meter.on_busy(*now, pass);
         }
-        meter.tick().length()
+        meter.tick().length(Part::Consensus)
     }
 
     #[test]
@@ -109,6 +123,6 @@ mod tests {
     fn a_pause_is_not_taken_for_a_full_loop() {
         let (mut meter, pause) = (TickMeter::default(), Duration::from_secs(10));
         meter.on_busy(Instant(pause), pause);
-        assert!(meter.tick().length() < Duration::from_millis(1));
+        assert!(meter.tick().length(Part::Consensus) < Duration::from_millis(1));
     }
 }

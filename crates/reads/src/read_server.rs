@@ -300,7 +300,7 @@ impl ReadServer {
                     self.adopt(new, out);
                 }
             }
-            Event::Tick(tick) => self.shared.has_tick = !tick.length().is_zero(),
+            Event::Tick(tick) => self.shared.has_tick = !tick.length(Part::Reads).is_zero(),
             Event::Stop => {
                 (self.stopping, self.is_storing) = (true, self.topology.role == Role::Secondary);
                 self.for_each_mirror(now, out, |_| true, Mirror::on_stop);

@@ -53,7 +53,7 @@ impl Pace {
     pub fn tick(&self) -> Duration {
         let most = if self.part == Part::Consensus { 0.0 } else { MOST_STRETCH };
         let stretched = self.usual_pass.mul_f64(self.usual_wait.div_duration_f64(WAIT_A_STRETCH).min(most));
-        self.meter.tick().length().max(stretched.min(LONGEST_STRETCHED))
+        self.meter.tick().length(self.part).max(stretched.min(LONGEST_STRETCHED))
     }
 
     /// All clients' work in a pass then takes about one tick, which a vote may have to wait anyway.

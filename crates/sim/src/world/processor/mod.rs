@@ -141,8 +141,10 @@ impl PartThread {
         if !self.is_in_a_run && self.next_tick <= now.instant && (self.mailbox.begin_run() || self.must_poll)
         {
             self.is_in_a_run = true;
-            self.next_tick =
-                now.instant + self.meter.as_ref().map_or(Duration::ZERO, |it| it.tick().length());
+            self.next_tick = now.instant
+                + self.meter.as_ref().map_or(Duration::ZERO, |it| {
+                    it.tick().length(if self.meters_clients { Part::Reads } else { Part::Consensus })
+                });
         }
         let next = match self.is_in_a_run {
             true => self.mailbox.next_of_run(now.instant),
