@@ -1,7 +1,7 @@
 //! Work that a machine hands to a worker thread, so that its own thread can go on.
 //!
 //! A job is a pure function of values that it owns. Its output comes back as an input, so the simulator can choose
-//! when that happens, and a seed still replays.
+//! when that happens, and a seed still replays. One ring's jobs run and report in order, so each may build on the last.
 
 use std::any::Any;
 use std::sync::{Arc, Mutex, PoisonError};

@@ -14,7 +14,7 @@ const MOST_THREADS: usize = 8;
 
 pub(crate) struct Workers {
     /// One queue for each thread. A ring's jobs share a thread, whose caches then hold its data. No queue grows long,
-    /// since a ring has one job at a time.
+    /// since a ring has two jobs at most.
     queues: Vec<OnceLock<mpsc::Sender<(Part, Job)>>>,
     parts: Arc<Parts>,
 }

@@ -238,16 +238,19 @@ impl Replica {
     }
 
     pub fn on_computed(&mut self, ctx: &mut Ctx, output: Output) {
-        let job = self.job.take().expect("only a running job has an output");
-        ctx.delay.lag(ctx.now.instant, job.lag(ctx.now.instant));
-        match output {
-            Output::Checked(blocks) if job.is_on_replaced_state => {
-                blocks.into_iter().for_each(|block| self.put_back(block));
+        self.end_job(ctx.instant(), |replica, job| {
+            ctx.delay.lag(ctx.now.instant, job.lag(ctx.now.instant));
+            match output {
+                Output::Checked(blocks) if job.is_on_replaced_state => {
+                    blocks.into_iter().for_each(|block| replica.put_back(block));
+                }
+                Output::Checked(blocks) => {
+                    blocks.into_iter().for_each(|block| replica.on_checked(ctx, block))
+                }
+                Output::Drafted(drafted) if job.is_on_replaced_state => replica.discard_draft(&drafted),
+                Output::Drafted(drafted) => replica.on_drafted(ctx, *drafted),
             }
-            Output::Checked(blocks) => blocks.into_iter().for_each(|block| self.on_checked(ctx, block)),
-            Output::Drafted(drafted) if job.is_on_replaced_state => self.discard_draft(&drafted),
-            Output::Drafted(drafted) => self.on_drafted(ctx, *drafted),
-        }
+        });
         // A job ends between two ticks. A ring's blocks execute one after another, so the next must not wait for a poll.
         self.execute_ready(ctx);
         self.draft_if_due(ctx);

@@ -12,6 +12,7 @@ use keel_proof::{Block, Hash, Header, Height, Invalid, RingId, ServerId};
 use keel_wire::Inline;
 use keel_wire::consensus::FullBlock;
 
+use super::offload::{End, reach};
 use super::serve_blocks::FETCH_BYTES;
 use super::{Output, Replica, rules};
 use crate::blocks::BlockId;
@@ -34,6 +35,9 @@ const LEAST_UNVOUCHED_WEIGHT: usize = 1024 * 1024;
 
 /// A job takes no more blocks once it has this weight, since the vote on its first block waits for its last.
 const JOB_WEIGHT: usize = 512 * ENTRY_WEIGHT;
+
+/// A job of this weight may have the next wait behind it. After a shorter one, the blocks that wait share a job.
+const LONG_JOB_WEIGHT: usize = 128 * ENTRY_WEIGHT;
 
 /// The result of executing one orphan.
 pub(crate) struct Checked {
@@ -82,10 +86,37 @@ impl Replica {
             && let Some((hash, orphan)) = self.next_to_execute(ctx)
         {
             work += 1 + orphan.full_block.block.batch.entries.len();
-            if let Some(rules) = self.rules_for_orphan(ctx, &hash, &orphan) {
-                self.check_chain_from(ctx, hash, orphan, rules);
+            if let Some(rules) = self.rules_for_orphan(ctx, &hash, &orphan)
+                && let Some(parent) = self.end_at(&orphan.full_block.block.header.parent)
+            {
+                self.check_chain_from(ctx, parent, (hash, orphan, rules));
             }
         }
+        self.follow_long_job(ctx);
+    }
+
+    /// Starts a job for the child of a long job's last block. Any other block that is ready goes first, so that no chain
+    /// can keep the worker to itself. On a cold disk the child waits, to be prefetched.
+    fn follow_long_job(&mut self, ctx: &mut Ctx) {
+        if let Some((job, end)) = self.job_to_follow()
+            && !ctx.context.disk.is_cold()
+            && job.weight >= LONG_JOB_WEIGHT
+            && !self.orphans.any_ready()
+            && self.proposer.is_none()
+            && let (Some(&last), end) = (job.blocks.last(), Arc::clone(end))
+            && let Some(child) = self.take_child(ctx, last)
+        {
+            self.check_chain_from(ctx, end, child);
+        }
+    }
+
+    fn take_child(&mut self, ctx: &Ctx, parent: Hash) -> Option<(Hash, Orphan, Rules)> {
+        let (hash, child) = self.orphans.take_child(parent).map(|child| self.with_content(ctx, child))?;
+        let Some(rules) = self.rules_for_orphan(ctx, &hash, &child) else {
+            self.orphans.insert(hash, child.full_block, child.origin, child.supplier, false);
+            return None;
+        };
+        Some((hash, child, rules))
     }
 
     fn next_to_execute(&mut self, ctx: &mut Ctx) -> Option<(Hash, Orphan)> {
@@ -95,24 +126,17 @@ impl Replica {
 
     /// Executes a block. If that goes to a worker, the block's waiting descendants go with it, so that a member
     /// that is behind does not pay two thread switches for each block.
-    fn check_chain_from(&mut self, ctx: &mut Ctx, hash: Hash, first: Orphan, rules: Rules) {
-        let Some(parent) = self.blocks.executed(&first.full_block.block.header.parent) else { return };
-        let parent = Executed::at(parent.header.clone(), parent.state.clone());
-        let (mut weight, mut last) = (weight_of(&first), hash);
-        let mut blocks = vec![(hash, first, rules)];
+    fn check_chain_from(&mut self, ctx: &mut Ctx, parent: End, first: (Hash, Orphan, Rules)) {
+        let (mut weight, mut last) = (weight_of(&first.1), first.0);
+        let mut blocks = vec![first];
         while (ctx.offload_weight..JOB_WEIGHT).contains(&weight)
-            && let Some((hash, child)) =
-                self.orphans.take_child(last).map(|child| self.with_content(ctx, child))
+            && let Some((hash, child, rules)) = self.take_child(ctx, last)
         {
-            let Some(rules) = self.rules_for_orphan(ctx, &hash, &child) else {
-                self.orphans.insert(hash, child.full_block, child.origin, child.supplier, false);
-                break;
-            };
             (weight, last) = (weight + weight_of(&child), hash);
             blocks.push((hash, child, rules));
         }
         let hashes = blocks.iter().map(|(hash, ..)| *hash).collect();
-        let work = move || check_chain(parent, blocks);
+        let work = move |end: &End| check_chain(&parent, blocks, end);
         for checked in self.compute(ctx, weight, hashes, work, Output::Checked).unwrap_or_default() {
             self.on_checked(ctx, checked);
         }
@@ -278,8 +302,8 @@ fn weight_of(orphan: &Orphan) -> usize {
 }
 
 /// Executes a chain of blocks, each the child of the one before. It stops executing at the first failure.
-fn check_chain(parent: Executed, blocks: Vec<(Hash, Orphan, Rules)>) -> Vec<Checked> {
-    let mut parent = Some(parent);
+fn check_chain(parent: &End, blocks: Vec<(Hash, Orphan, Rules)>, end: &End) -> Vec<Checked> {
+    let mut parent = parent.get().cloned();
     let check_next = |(hash, orphan, rules)| {
         let result = parent.take().map(|parent| check(&rules, &parent, &orphan));
         if let Some(Ok(executed)) = &result {
@@ -287,7 +311,9 @@ fn check_chain(parent: Executed, blocks: Vec<(Hash, Orphan, Rules)>) -> Vec<Chec
         }
         Checked { hash, orphan, result }
     };
-    blocks.into_iter().map(check_next).collect()
+    let checked = blocks.into_iter().map(check_next).collect();
+    parent.iter().for_each(|last| reach(end, last));
+    checked
 }
 
 /// Rule H2: executes one block on its parent's state, and checks its content.

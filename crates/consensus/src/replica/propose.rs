@@ -10,9 +10,10 @@ use keel_execution::{Draft, ENTRY_WEIGHT, Error, Executed};
 use keel_machine::{IDLE_BLOCK_INTERVAL, Instant, idle_block_interval};
 use keel_proof::limits::BATCH_BYTES;
 use keel_proof::map::MissingNode;
-use keel_proof::{Epoch, RequestKey, Time, View};
+use keel_proof::{Epoch, Height, RequestKey, Time, View};
 use keel_wire::consensus::{FullBlock, ToMember, Update};
 
+use super::offload::{End, reach};
 use super::{Output, Replica};
 use crate::blocks::BlockId;
 use crate::ctx::Ctx;
@@ -49,11 +50,11 @@ struct Weights {
 pub(crate) struct Drafted {
     epoch: Epoch,
     view: View,
-    parent: BlockId,
     /// All the requests that were taken from the queue for the block.
     requests: Vec<RequestKey>,
     weight: Weights,
-    result: Result<Filled, MissingNode>,
+    /// The parent, and the result. `None` if the draft before this one gave nothing to build on.
+    built: Option<(BlockId, Result<Filled, MissingNode>)>,
 }
 
 /// What the execution of a draft gave.
@@ -70,7 +71,7 @@ impl Replica {
     /// When the next block should be proposed. `None` if we do not lead, or must wait for something other than
     /// time.
     pub(super) fn next_proposal(&self) -> Option<Instant> {
-        let proposer = self.proposer.as_ref().filter(|_| self.job.is_none())?;
+        let proposer = self.proposer.as_ref().filter(|_| self.job.is_none() || self.may_draft_ahead())?;
         let parent = &self.blocks.executed(&proposer.tip.hash)?.header;
         let epoch_is_ending = parent.handover.is_some() && parent.epoch == self.pbft.committee().epoch;
         if epoch_is_ending || proposer.window.blocks() as u64 >= PIPELINE_DEPTH || self.catch_up.is_damaged()
@@ -95,6 +96,19 @@ impl Replica {
             .late_from(proposer.expected, proposer.last_needed)
             .map(|late| late.max(last + proposer.configured.max(proposer.late_spacing() * 2)));
         Some(late.map_or(proposer.next_idle_block, |late| late.min(proposer.next_idle_block)))
+    }
+
+    /// Whether a large block may be drafted on the one that is being drafted, which the window has yet to count.
+    fn may_draft_ahead(&self) -> bool {
+        self.proposer.as_ref().zip(self.job_to_follow()).is_some_and(|(proposer, (job, _))| {
+            // Only the first draft of a view can find a job of an earlier one.
+            let is_our_draft = job.blocks.is_empty() && proposer.last_proposal.is_some();
+            is_our_draft
+                && self.pool.queued() >= LARGE_BLOCK
+                && proposer.window.room() > job.weight
+                && !self.orphans.any_ready()
+                && proposer.window.blocks() as u64 + 1 < PIPELINE_DEPTH
+        })
     }
 
     /// Somebody waits to see this ring's next certificates. A ring with no project then makes one each second, for a time.
@@ -155,7 +169,7 @@ impl Replica {
             if may_rest { idle_block_interval(&base.header, &base.state) } else { IDLE_BLOCK_INTERVAL };
         if let Some(proposer) = &mut self.proposer {
             if !updates.is_empty() || proposer.next_idle_block <= now {
-                proposer.last_needed = parent.height.next();
+                proposer.last_needed = Height(parent.height.next().0 + u64::from(self.job.is_some()));
             }
             proposer.last_proposal = Some(now);
             proposer.next_block = now + proposer.least_spacing();
@@ -166,12 +180,17 @@ impl Replica {
             proposer.next_idle_block = now + until_idle_block(time, interval);
             proposer.backlog_since = is_full.then(|| proposer.backlog_since.unwrap_or(now));
         }
-        let (draft, epoch) = (rules.draft(&base.header, &base.state, view, time), rules.committee.epoch);
+        let ahead = self.job_to_follow().map(|(_, end)| Arc::clone(end));
+        let (base, epoch) =
+            (ahead.or_else(|| self.end_at(&parent.hash)).unwrap_or_default(), rules.committee.epoch);
         let cost = updates.iter().map(|(_, update)| keel_execution::weight_of_execution(&update.entry)).sum();
-        let work = move || {
+        let work = move |end: &End| {
             let requests = updates.iter().map(|(request, _)| *request).collect();
-            let result = fill(draft, updates);
-            Box::new(Drafted { epoch, view, parent, requests, weight, result })
+            let built = base.get().map(|Executed { header, state, .. }| {
+                let result = fill(rules.draft(header, state, view, time), updates);
+                (BlockId::from(header), result.inspect(|filled| reach(end, &filled.executed)))
+            });
+            Box::new(Drafted { epoch, view, requests, weight, built })
         };
         if let Some(drafted) = self.compute(ctx, cost, Vec::new(), work, Output::Drafted) {
             self.on_drafted(ctx, *drafted);
@@ -196,15 +215,16 @@ impl Replica {
     }
 
     /// Proposes the block, if we still lead the view that it was drafted for.
-    pub(super) fn on_drafted(&mut self, ctx: &mut Ctx, drafted: Drafted) {
-        let Drafted { epoch, view, parent, .. } = drafted;
+    pub(super) fn on_drafted(&mut self, ctx: &mut Ctx, mut drafted: Drafted) {
+        let Drafted { epoch, view, .. } = drafted;
+        let Some((parent, result)) = drafted.built.take() else { return self.discard_draft(&drafted) };
         let is_same_view = (epoch, view) == (self.pbft.committee().epoch, self.pbft.view());
         let extends_tip = self.proposer.as_ref().is_some_and(|proposer| proposer.tip == parent)
             && self.blocks.holds(&parent.hash);
         if !(is_same_view && extends_tip && self.may_vote(ctx)) {
             return self.discard_draft(&drafted);
         }
-        let Ok(Filled { full_block, executed, invalid, left_over }) = drafted.result else {
+        let Ok(Filled { full_block, executed, invalid, left_over }) = result else {
             return self.on_damage(ctx);
         };
         // If an invalid request still matters, its client will send it again.

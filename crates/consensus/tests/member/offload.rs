@@ -75,6 +75,87 @@ fn a_block_is_executed_again_if_its_parents_state_is_replaced_meanwhile() {
     assert_eq!((jobs(&stage), stage.prepared(0, &b)), (2, true));
 }
 
+fn long_chain(stage: &mut Stage, parent: &Header, blocks: usize) -> Vec<Header> {
+    let child = |parent: &Header| Some(stage.block_of(parent, 0, vec![futile(); 4 * HEAVY_ENTRIES]));
+    std::iter::successors(Some(parent.clone()), child).skip(1).take(blocks).collect()
+}
+
+#[test]
+fn one_job_waits_behind_a_long_one_and_both_are_repeated_if_their_state_is_replaced() {
+    for is_replaced in [false, true] {
+        let mut stage = Stage::new(3);
+        let [a] = stage.chain(0);
+        let chain = long_chain(&mut stage, &a, 2);
+        stage.workers_are_stuck = true;
+        [&a].into_iter().chain(&chain).for_each(|header| stage.propose(0, header));
+        assert_eq!((jobs(&stage), stage.prepared(0, &chain[0])), (2, false));
+        if is_replaced {
+            stage.handle(Input::Event(Event::Copied(stage.peers.snapshot(&a))));
+        }
+        stage.free_the_workers();
+        assert!(chain.iter().all(|header| stage.prepared(0, header)));
+        assert_eq!(jobs(&stage) > 2, is_replaced);
+    }
+}
+
+#[test]
+fn the_child_of_an_invalid_block_gets_no_vote_though_its_job_has_begun() {
+    let mut stage = Stage::new(3);
+    let genesis = stage.peers.genesis.clone();
+    let chain = long_chain(&mut stage, &genesis, 2);
+    let mut full_block = stage.peers.full_block(&chain[0].hash()).unwrap();
+    Arc::make_mut(&mut full_block.block).batch.entries[0].signed.signature.0[0] ^= 1;
+    (stage.workers_are_stuck, stage.blocks_are_withheld) = (true, true);
+    stage.hear(0, ToMember::Propose { view: View(0), full_block });
+    stage.propose(0, &chain[1]);
+    assert_eq!(jobs(&stage), 2);
+    stage.free_the_workers();
+    assert!(!chain.iter().any(|header| stage.prepared(0, header)));
+}
+
+#[test]
+fn a_leader_drafts_one_large_block_ahead_and_proposes_each_request_once_even_if_its_view_ends() {
+    for view in [0, 4] {
+        let (mut stage, mut entries) = (Stage::leading_users(), Vec::new());
+        let proposals = |stage: &Stage| {
+            Vec::from_iter(stage.said().filter_map(|message| match message {
+                ToMember::Propose { full_block, .. } => Some(full_block.block.clone()),
+                _ => None,
+            }))
+        };
+        let entry = stage.peers.entry(0, stage.now.time, futile());
+        stage.submit(entry);
+        stage.run_for(MOMENT);
+        let mut tip = proposals(&stage).last().unwrap().header.clone();
+        stage.actions.clear();
+        stage.workers_are_stuck = true;
+        for expected in [1, 2] {
+            let count = if expected == 1 { HEAVY_ENTRIES } else { 4 * HEAVY_ENTRIES };
+            for _ in 0..count {
+                entries.push(stage.peers.entry(0, stage.now.time, futile()));
+                stage.submit(entries[entries.len() - 1].clone());
+            }
+            stage.run_for(MOMENT);
+            assert_eq!(jobs(&stage), expected);
+        }
+        if view > 0 {
+            let last = proposals(&stage).last().map_or(tip.clone(), |block| block.header.clone());
+            let lock = stage.lock(0, &last);
+            stage.complain(&[1, 2, 3], view);
+            [1, 2].into_iter().for_each(|by| stage.hear(by, stage.peers.view_change(by, view, lock.clone())));
+        }
+        stage.free_the_workers();
+        (0..10).for_each(|_| stage.run_for(MOMENT));
+        for block in proposals(&stage) {
+            assert_eq!(std::mem::replace(&mut tip, block.header.clone()).hash(), block.header.parent);
+            for entry in &block.batch.entries {
+                entries.swap_remove(entries.iter().position(|it| it == entry).expect("it is proposed once"));
+            }
+        }
+        assert_eq!(entries.len(), 0);
+    }
+}
+
 /// Rules H4 and X5. A copy and a late checkpoint wait for the same disk, and so tend to end together.
 #[test]
 fn a_member_whose_checkpoint_is_late_keeps_its_candidates_through_a_copy() {

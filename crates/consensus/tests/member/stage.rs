@@ -205,7 +205,8 @@ impl Stage {
 
     pub fn free_the_workers(&mut self) {
         self.workers_are_stuck = false;
-        for job in std::mem::take(&mut self.jobs) {
+        while !self.jobs.is_empty() {
+            let job = self.jobs.remove(0);
             self.handle(Input::Computed(job.run()));
         }
         self.run_for(STEP);
@@ -270,7 +271,9 @@ impl Stage {
         match action {
             Action::Write(Write::Record(record)) => self.log.push(record.clone()),
             Action::Sync(ticket) => self.sync = Some(*ticket),
-            Action::Compute(job) if self.workers_are_stuck => self.jobs.push(job.clone()),
+            Action::Compute(job) if self.workers_are_stuck || !self.jobs.is_empty() => {
+                self.jobs.push(job.clone())
+            }
             Action::Compute(job) => return Some(Input::Computed(job.run())),
             Action::Sign(key, root) => return Some(Input::Signed(key.sign(root))),
             Action::Send(

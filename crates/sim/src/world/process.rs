@@ -49,6 +49,8 @@ pub struct Process {
     threads: Vec<Thread>,
     /// When the signer is next free.
     signer_free: Instant,
+    /// When each ring's worker is.
+    workers_free: std::collections::BTreeMap<keel_proof::RingId, Instant>,
     /// How long an event takes from one part of the server to another.
     inter_part_delay: Duration,
     pub prefetch_time: Duration,
@@ -105,6 +107,7 @@ impl Process {
             admission: Admission::new(context.directory.clone()),
             context,
             signer_free: now.instant,
+            workers_free: Default::default(),
             inter_part_delay: rng.millis(0..2),
             rng,
             actions: Vec::new(),
@@ -286,6 +289,9 @@ impl Process {
                         Some(processors) => processors.time_for(work),
                         None => self.rng.millis(0..2) * self.rng.pick(&[1, 1, 1, 4]),
                     };
+                    let free = self.workers_free.entry(job.ring).or_default();
+                    *free = now.instant.max(*free) + time;
+                    let time = free.since(now.instant);
                     out.extend(
                         output.map(|output| Effect::Later(time, Task::Input(part, Input::Computed(output)))),
                     );
