@@ -1,8 +1,8 @@
 //! Moves connections for batches off a loop that is full, and back once it has room for them.
 //!
 //! A side thread then does their system calls, TLS and decoding, at the price of waking another thread for each pass. That
-//! pays only if a core is to spare. So a thread counts as full by the processor time that it gets, and not by how long it
-//! is busy. Connections for votes never move.
+//! pays only if a core is to spare. So a thread counts as full by the processor time that it gets, and later if it often waits
+//! for a core. Connections for votes never move.
 
 use std::cmp::Reverse;
 use std::os::fd::AsRawFd;
@@ -16,8 +16,12 @@ use super::threads::Duty;
 use super::{Id, Sockets};
 
 /// A loop that uses more of a core than this gives connections away, until they amount to [`MOVED_AT_ONCE`].
-const FULL: f64 = 0.75;
+const FULL: f64 = 0.6;
 const MOVED_AT_ONCE: f64 = 0.15;
+
+/// The same for a loop that waits for a core for more than [`CROWDED`] of its time.
+const FULL_IF_CROWDED: f64 = 0.9;
+const CROWDED: f64 = 0.1;
 
 /// A helper gives all its connections back if it and the loop together use less of a core than this.
 const ROOMY: f64 = 0.55;
@@ -26,12 +30,14 @@ const ROOMY: f64 = 0.55;
 pub(super) struct Period {
     began: Instant,
     processor_time: Duration,
+    waited: Duration,
 }
 
 impl Period {
     pub fn beginning(now: Instant) -> Self {
         Self {
             began: now,
+            waited: time_waited().unwrap_or_default(),
             processor_time: clock_gettime(ClockId::ThreadCPUTime).try_into().unwrap_or_default(),
         }
     }
@@ -40,6 +46,12 @@ impl Period {
     pub fn end(&self, duty: Duty) -> Instant {
         self.began + if duty == Duty::Helper { Duration::from_secs(2) } else { Duration::from_millis(250) }
     }
+}
+
+/// How long this thread has waited for a core in all its life, as Linux tells it.
+fn time_waited() -> Option<Duration> {
+    let counts = std::fs::read_to_string("/proc/thread-self/schedstat").ok()?;
+    counts.split(' ').nth(1)?.parse().ok().map(Duration::from_nanos)
 }
 
 impl Sockets {
@@ -51,7 +63,8 @@ impl Sockets {
         let share = |time: Duration| time.div_duration_f64(now - last.began);
         let load = share(self.period.processor_time.saturating_sub(last.processor_time));
         let used = std::mem::take(&mut self.used);
-        self.is_full = load > FULL;
+        let is_crowded = share(self.period.waited.saturating_sub(last.waited)) > CROWDED;
+        self.is_full = load > if is_crowded { FULL_IF_CROWDED } else { FULL };
         let Some(threads) = self.threads.upgrade() else { return };
         if self.duty == Duty::Loop {
             *threads.load_of_loop.lock() = load;
