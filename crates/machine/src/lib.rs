@@ -35,10 +35,10 @@ mod tick;
 use keel_proof::{Blob, Signature};
 use keel_wire::Message;
 
-pub use crate::flow::fair_queue::{FairQueue, GroupFairQueue};
+pub use crate::flow::fair_queue::FairQueue;
+pub use crate::flow::group_fair_queue::GroupFairQueue;
 pub use crate::flow::hedges::{HedgeTimer, Hedges};
 pub use crate::flow::peer_health::PeerHealth;
-pub use crate::flow::rota::Rota;
 pub use action::{Action, Part, Pinned, PrefetchClass, Ticket, Write};
 pub use backlog::{Backlog, Next, Patience};
 pub use clock::{Instant, Now};

@@ -14,7 +14,7 @@ use std::time::Duration;
 
 use keel_machine::admission::Account;
 use keel_machine::flow::BanList;
-use keel_machine::{Instant, Part, Peer, Rota};
+use keel_machine::{GroupFairQueue, Instant, Part, Peer};
 use keel_proof::limits::{BATCH_ENTRIES, INLINE_BYTES};
 use keel_proof::{Entry, Verifier};
 use keel_wire::{Inline, Message};
@@ -52,7 +52,7 @@ struct State {
 #[derive(Default)]
 struct Unchecked {
     /// Those of servers, and those of clients.
-    queues: [Rota<Account, Piece>; 2],
+    queues: [GroupFairQueue<Account, Account, Piece>; 2],
     /// The queue with which the next batch begins.
     first: usize,
     signatures: usize,

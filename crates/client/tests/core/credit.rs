@@ -197,3 +197,18 @@ fn a_leader_that_has_not_got_to_a_thousand_saves_is_asked_again_about_a_few() {
     [false, true].into_iter().for_each(|up| stage.link(LEADER, up));
     assert_eq!(offers_after(&mut stage, SECOND), 1000);
 }
+
+#[test]
+fn a_gateway_that_stays_short_of_credit_hoards_no_saves_though_no_member_calls_its_overload_long() {
+    let (mut ring, mut stage) = staged(true);
+    let answered = stage.save(&ring);
+    let moment = order(&mut ring, &stage, &answered);
+    stage.reply(LEADER, answer(&moment, &answered));
+    assert!(stage.result().is_some());
+    let failed = [(); 20].map(|()| {
+        stage.save_another(&ring);
+        stage.replying(&MEMBERS, &busy_for(Duration::ZERO), SECOND / 10);
+        matches!(stage.result(), Some(Err(Error::NotSent)))
+    });
+    assert!(!failed[..5].contains(&true) && !failed[12..].contains(&false), "{failed:?}");
+}

@@ -51,7 +51,7 @@ const PROMOTE_AFTER: Duration = Duration::from_secs(2);
 const PROMOTION_SPACING: Duration = Duration::from_millis(100);
 
 /// Whose share of the ring a request uses.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub(crate) enum Account {
     User(KnownUser),
     /// Any request that carries a decision of the administrators which has not taken effect in this ring yet.

@@ -40,12 +40,7 @@ impl<Sender: Copy + Ord, Item> FairQueue<Sender, Item> {
     }
 
     pub fn pop(&mut self) -> Option<(Sender, Item)> {
-        self.pop_from(|_| true)
-    }
-
-    /// Pops the next item of an eligible sender. The other senders keep their places.
-    fn pop_from(&mut self, is_eligible: impl Fn(&Sender) -> bool) -> Option<(Sender, Item)> {
-        let ((finish, _), sender) = self.order.extract_if(.., |_, sender| is_eligible(sender)).next()?;
+        let ((finish, _), sender) = self.order.pop_first()?;
         let Entry::Occupied(mut queue) = self.queues.entry(sender) else {
             unreachable!("only a sender that has items is scheduled")
         };
@@ -82,65 +77,6 @@ impl<Sender: Copy + Ord, Item> FairQueue<Sender, Item> {
     }
 }
 
-/// A fair queue with two levels: the groups get equal shares, and each group's share is divided among its senders.
-/// So a group gains nothing by having more senders.
-pub struct GroupFairQueue<Group, Sender, Item> {
-    /// Decides which group is next. It has one entry for each queued item, with that item's cost.
-    order: FairQueue<Group, ()>,
-    /// No group is empty.
-    groups: BTreeMap<Group, FairQueue<Sender, Item>>,
-}
-
-impl<Group, Sender, Item> Default for GroupFairQueue<Group, Sender, Item> {
-    fn default() -> Self {
-        Self { order: FairQueue::default(), groups: BTreeMap::new() }
-    }
-}
-
-impl<Group: Copy + Ord, Sender: Copy + Ord, Item> GroupFairQueue<Group, Sender, Item> {
-    pub fn push_costing(&mut self, group: Group, sender: Sender, item: Item, cost: usize) {
-        self.order.push_costing(group, (), cost);
-        self.groups.entry(group).or_default().push_costing(sender, item, cost);
-    }
-
-    pub fn pop(&mut self) -> Option<(Sender, Item)> {
-        self.pop_from(|_| true)
-    }
-
-    /// Pops the next item of an eligible group. The other groups keep their places.
-    pub fn pop_from(&mut self, is_eligible: impl Fn(&Group) -> bool) -> Option<(Sender, Item)> {
-        let (group, ()) = self.order.pop_from(is_eligible)?;
-        let senders = self.groups.get_mut(&group).expect("only a group that has items has a turn");
-        let next = senders.pop();
-        if senders.is_empty() {
-            self.groups.remove(&group);
-        }
-        next
-    }
-
-    pub fn len(&self) -> usize {
-        self.order.len()
-    }
-
-    pub fn is_empty(&self) -> bool {
-        self.order.is_empty()
-    }
-
-    /// How many groups have something waiting.
-    pub fn groups(&self) -> usize {
-        self.groups.len()
-    }
-
-    pub fn iter(&self) -> impl Iterator<Item = (&Group, &FairQueue<Sender, Item>)> {
-        self.groups.iter()
-    }
-
-    /// What this group has waiting, if anything.
-    pub fn group(&self, group: &Group) -> Option<&FairQueue<Sender, Item>> {
-        self.groups.get(group)
-    }
-}
-
 #[cfg(test)]
 mod tests {
     use super::*;
@@ -163,14 +99,5 @@ mod tests {
         (0..7).for_each(|_| queue.push_costing('b', (), 10));
         let order = String::from_iter(std::iter::from_fn(|| queue.pop()).map(|(sender, ())| sender));
         assert_eq!(order, "bbabbbabb");
-    }
-
-    #[test]
-    fn a_group_gains_nothing_by_its_senders_and_shares_its_part_among_them() {
-        let mut queue = GroupFairQueue::default();
-        "aaabc".chars().for_each(|sender| queue.push_costing(0, sender, (), 10));
-        "zzz".chars().for_each(|sender| queue.push_costing(1, sender, (), 10));
-        let order = String::from_iter(std::iter::from_fn(|| queue.pop()).map(|(sender, ())| sender));
-        assert_eq!((order.as_str(), queue.groups()), ("azbzczaa", 0));
     }
 }

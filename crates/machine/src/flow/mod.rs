@@ -10,11 +10,11 @@
 mod ban_list;
 pub mod credit;
 pub(crate) mod fair_queue;
+pub(crate) mod group_fair_queue;
 pub(crate) mod hedges;
 pub(crate) mod peer_health;
 mod rate;
 mod rate_limit;
-pub(crate) mod rota;
 pub(crate) mod uplink;
 mod window;
 

@@ -7,6 +7,7 @@
 //! - The accounts of one [group](Account::group) together get one share of the thread, and a limited part of the
 //!   memory.
 //! - An account's [`Backlog`] picks its next message, and drops reads and updates that have waited too long.
+//! - An update that would wait for half a second is [refused](Queue::refusal) before any work is done on it.
 
 use std::collections::BTreeMap;
 use std::collections::btree_map::Entry;
@@ -14,8 +15,11 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use crate::admission::Account;
-use crate::{Backlog, Input, Instant, Link, Next, Patience, Peer, Rota};
-use keel_wire::{FRAME_BYTES, Lane, Message};
+use crate::flow::credit::{QUEUE_TIME, Spell};
+use crate::{Backlog, GroupFairQueue, Input, Instant, Link, Next, Patience, Peer};
+use keel_wire::consensus::ToConsensus;
+use keel_wire::reply::{Declined, Reply};
+use keel_wire::{FRAME_BYTES, Lane, Message, Tag};
 
 /// The most that servers get in one run of inputs.
 const SERVER_RUN: (usize, Duration) = (512, Duration::from_millis(4));
@@ -45,6 +49,7 @@ pub struct Queue {
     /// The messages of servers, and those of clients.
     classes: [Class; 2],
     unhandled: BTreeMap<Link, Unhandled>,
+    refusing: Spell,
 }
 
 /// The sender of a message, and the account that is charged for it.
@@ -93,8 +98,10 @@ type Queued = (Payer, Size, Content);
 struct Class {
     lines: BTreeMap<Key, Line>,
     /// Holds each line once, unless it is being handled or is held up. A turn costs what the line's last message took.
-    turns: Rota<Key, ()>,
+    turns: GroupFairQueue<Key, Key, ()>,
     held_up: Vec<Key>,
+    /// For each group whose lines are slow to get their first turn: how long the last one waited, and until when.
+    slow_groups: BTreeMap<Account, (Duration, Instant)>,
     messages: usize,
     /// Bulk content has its own pool, so that content which waits for a slow disk cannot stop the reading of a
     /// connection that also carries saves.
@@ -104,6 +111,8 @@ struct Class {
 #[derive(Default)]
 struct Line {
     backlog: Backlog<Queued>,
+    /// When its first message came, if that found the line empty.
+    first_since: Option<Instant>,
     bytes: usize,
 }
 
@@ -127,7 +136,12 @@ struct Unhandled {
 
 impl Queue {
     pub fn new(bytes: usize) -> Self {
-        Self { own: Vec::new(), classes: [bytes; 2].map(Class::new), unhandled: BTreeMap::new() }
+        Self {
+            own: Vec::new(),
+            classes: [bytes; 2].map(Class::new),
+            unhandled: BTreeMap::new(),
+            refusing: Spell::default(),
+        }
     }
 
     /// Queues an input from this server itself.
@@ -140,6 +154,35 @@ impl Queue {
         let class = &self.classes[payer.class()];
         class.lines.get(&(payer.account, size.lane)).is_none_or(|line| line.bytes < payer.most_backlog())
             && class.pools[size.pool()].has_room(payer.account, size.bytes)
+    }
+
+    /// Whether this is a known user's update, or its retry. Anyone else's waits for an allowance.
+    pub fn may_refuse(payer: Payer, message: &Message) -> bool {
+        matches!(payer.account, Account::User(_)) && tag_of_update(message).is_some()
+    }
+
+    /// Rule L10: the reply to an update that is not to be queued, since its sender's messages are far behind. Otherwise a
+    /// server that is short of processors would hold a backlog that no ring sees.
+    pub fn refusal(
+        &mut self,
+        now: Instant,
+        payer: Payer,
+        message: &Message,
+        unread_for: Duration,
+    ) -> Option<Message> {
+        let (tag, class) = (tag_of_update(message)?, &self.classes[payer.class()]);
+        let queued_since =
+            class.lines.get(&(payer.account, message.lane())).and_then(|line| line.backlog.since());
+        let queueing = match (queued_since, class.slow_groups.get(&payer.account.group())) {
+            (Some(since), _) => now.since(since),
+            (None, Some(&(wait, at))) if now.since(at) < wait / 8 => wait,
+            (None, _) => Duration::ZERO,
+        };
+        (unread_for + queueing >= QUEUE_TIME / 2).then(|| {
+            self.refusing.end_if_over(now);
+            self.refusing.extend(now, now);
+            Message::Reply(tag, Reply::Declined(Declined::Busy(self.refusing.wait(now))))
+        })
     }
 
     /// Queues a message for which there [is room](Self::has_room).
@@ -212,6 +255,15 @@ impl Queue {
     }
 }
 
+fn tag_of_update(message: &Message) -> Option<Tag> {
+    match message {
+        Message::Consensus(ToConsensus::Submit { reply_to, .. } | ToConsensus::Offer { reply_to, .. }) => {
+            Some(reply_to.tag)
+        }
+        _ => None,
+    }
+}
+
 impl Run {
     pub fn giving_clients(for_clients: Duration) -> Self {
         Self { for_clients, ..Self::default() }
@@ -225,8 +277,8 @@ impl Run {
 
 impl Class {
     fn new(bytes: usize) -> Self {
-        let (lines, turns, held_up) = Default::default();
-        Self { lines, turns, held_up, messages: 0, pools: [bytes, bytes / 2].map(Pool::new) }
+        let (lines, turns, held_up, slow_groups) = Default::default();
+        Self { lines, turns, held_up, slow_groups, messages: 0, pools: [bytes, bytes / 2].map(Pool::new) }
     }
 
     fn has_work(&self) -> bool {
@@ -243,6 +295,9 @@ impl Class {
         self.pools[size.pool()].take(payer.account, size.bytes);
         self.messages += 1;
         line.bytes += size.bytes;
+        if line.backlog.is_empty() {
+            line.first_since = Some(now);
+        }
         line.backlog.push(now, (payer, size, content), patience);
     }
 
@@ -270,6 +325,13 @@ impl Class {
                 self.pools[size.pool()].give_back(key.0, size.bytes);
                 self.messages -= 1;
                 line.bytes -= size.bytes;
+                match line.first_since.take().map(|since| now.since(since)) {
+                    Some(wait) if wait > QUEUE_TIME / 8 => {
+                        _ = self.slow_groups.insert(key.0.group(), (wait, now))
+                    }
+                    Some(_) => _ = self.slow_groups.remove(&key.0.group()),
+                    None => {}
+                }
                 return Some((key, next));
             } else {
                 self.lines.remove(&key);

@@ -7,7 +7,7 @@
 
 use std::time::Duration;
 
-use crate::Rota;
+use crate::GroupFairQueue;
 use crate::admission::Account;
 use keel_wire::Lane;
 
@@ -31,13 +31,16 @@ pub fn writing(for_clients: Duration) -> Budget {
     [MS, 3 * MS, 2 * for_clients]
 }
 
+/// The most messages that a connection delivers in one step.
+pub const STEP_MESSAGES: usize = 64;
+
 /// The least that a step counts as. If a new connection's first were free, a group could get ahead by opening thousands.
 const LEAST_STEP: Duration = Duration::from_micros(5);
 
 type Key = (Account, Lane);
 
 pub struct Turns<T> {
-    classes: [Rota<Key, T>; 3],
+    classes: [GroupFairQueue<Key, Key, T>; 3],
     left: Budget,
     /// The class whose turn it is.
     class: usize,
@@ -65,7 +68,7 @@ impl<T> Turns<T> {
     }
 
     pub fn is_empty(&self) -> bool {
-        self.classes.iter().all(Rota::is_empty)
+        self.classes.iter().all(GroupFairQueue::is_empty)
     }
 
     pub fn begin_pass(&mut self, budget: Budget) {

@@ -138,8 +138,13 @@ impl Reader {
         let is_client = matches!(from, Peer::Client(_));
         let limit = if is_client { *client_frame_bytes } else { keel_wire::FRAME_BYTES };
         let account = || inbox.account(from);
-        let arrival =
-            |(message, memory_bytes), wire_bytes| Arrival { from, message, wire_bytes, memory_bytes };
+        let arrival = |(message, memory_bytes), wire_bytes| Arrival {
+            from,
+            message,
+            wire_bytes,
+            memory_bytes,
+            unread_for: Duration::ZERO,
+        };
         let part = loop {
             if let Some(line) = &mut self.line {
                 if let Some(body) = line.arrived(now) {

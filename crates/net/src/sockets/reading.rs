@@ -2,16 +2,13 @@
 
 use std::time::{Duration, Instant};
 
-use keel_machine::inbound::turns::reading;
+use keel_machine::inbound::turns::{STEP_MESSAGES, reading};
 use keel_machine::inbound::waiting::{Key, next_offer, next_try};
 
 use super::connection::Reading;
 use super::threads::Duty;
 use super::{Held, Id, Reader, Sockets, Timer, guarded};
 use crate::{Arrival, Deferred, LinkError};
-
-/// The most messages that a connection delivers in one step.
-const STEP_MESSAGES: usize = 64;
 
 impl Sockets {
     /// Delivers what has arrived to the inbox, for a bounded time.
@@ -49,7 +46,7 @@ impl Sockets {
         for _ in 0..STEP_MESSAGES {
             // A message changes lines if its sender is recognised, or caught misbehaving, while it waits.
             let payer = |arrival: &Arrival| self.inbox.as_ref().map(|inbox| inbox.payer(arrival));
-            let arrival = match slot.held.take_if(|held| payer(&held.arrival) != Some(held.place.key.0)) {
+            let mut arrival = match slot.held.take_if(|held| payer(&held.arrival) != Some(held.place.key.0)) {
                 Some(held) => {
                     self.waiting.leave(now, held.place);
                     held.arrival
@@ -62,6 +59,7 @@ impl Sockets {
                     other => return Ok(other),
                 },
             };
+            arrival.unread_for = now - slot.reading.ready_since.unwrap_or(now);
             let (inbox, lane) = (self.inbox.as_ref().expect("a reader brought it"), arrival.message.lane());
             let payer = (!self.waiting.is_empty()).then(|| inbox.payer(&arrival));
             let deferred = match payer.filter(|payer| self.waiting.has_line((*payer, lane))) {
@@ -83,6 +81,9 @@ impl Sockets {
     fn end_read_step(&mut self, now: Instant, id: Id, took: Duration, outcome: Result<Reading, LinkError>) {
         let Some(slot) = self.slots.get_mut(&id) else { return };
         (slot.reading.has_turn, slot.reading.last_step) = (false, took);
+        if slot.held.is_none() && matches!(outcome, Ok(Reading::Nothing(_))) {
+            slot.reading.ready_since = None;
+        }
         match outcome {
             Ok(Reading::Nothing(None)) => {}
             Ok(Reading::Nothing(Some(due))) => slot.reading.wake_by(due, Timer::Read(id), &mut self.timers),

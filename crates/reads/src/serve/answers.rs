@@ -59,7 +59,7 @@ pub struct Answers {
 }
 
 /// The answers that wait in one backlog.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
 struct Flow {
     account: Account,
     /// The key of a stranger's connection. Real users are strangers too when they read an outcome or are denied.

@@ -9,13 +9,15 @@ use keel_adversary::Adversary;
 use keel_chunks::ChunkServer;
 use keel_consensus::Consensus;
 use keel_machine::admission::{Account, Admission, Refusal};
+use keel_machine::inbound::queue::{Content, Queue};
+use keel_machine::inbound::waiting;
 use keel_machine::{Action, BulkLast, Context, Input, Instant, Machine, Notice, Now, Part, Peer};
 use keel_proof::{Role, Work};
 use keel_reads::ReadServer;
 use keel_store::Job;
 use keel_wire::Message;
 
-use super::processor::{AdmittedMessage, NetworkThreads, PartThread, Processors};
+use super::processor::{Arrival, NetworkThreads, PartThread, Processors, Queues};
 use super::storage::{Finish, Storage};
 use crate::disk::Reader;
 use crate::disk::SimulatedDisk;
@@ -28,8 +30,9 @@ const POLL_TIME: Duration = Duration::from_micros(20);
 pub enum Task {
     Input(Part, Input),
     Poll(Part),
-    /// This task and the next are scheduled only if the shape has `processors`.
+    /// This task and the next two are scheduled only if the shape has `processors`.
     FinishReading,
+    OfferAgain(waiting::Key),
     FinishStep(Part),
     Storage(Finish),
 }
@@ -63,6 +66,12 @@ struct Thread {
     machine: Box<dyn Machine>,
     next_poll: Option<Instant>,
     timed: PartThread,
+}
+
+impl Queues for Vec<Thread> {
+    fn of(&mut self, part: Part) -> Option<&mut Queue> {
+        self.iter_mut().find(|thread| thread.part == part).map(|thread| &mut thread.timed.queue)
+    }
 }
 
 impl Process {
@@ -122,7 +131,7 @@ impl Process {
         self.storage.disk.swap_reader(if is_chunk_server { Reader::ChunkServer } else { Reader::Machine });
         match task {
             Task::Input(part, Input::Message(from, message)) if from != Peer::Server(self.context.me) => {
-                self.admit(now, part, from, message, out);
+                self.receive(now, part, from, message, out);
             }
             Task::Input(part, input) => self.handle(now, part, input, out),
             Task::Poll(part) => {
@@ -133,6 +142,10 @@ impl Process {
                 }
             }
             Task::FinishReading => self.finish_reading(now, out),
+            Task::OfferAgain(line) => {
+                self.network.sockets.offer_again(line);
+                self.read(now, out);
+            }
             Task::FinishStep(part) => {
                 self.thread_of(part).into_iter().for_each(|at| self.finish_step(now, at, out))
             }
@@ -155,42 +168,82 @@ impl Process {
         self.threads.iter().position(|thread| thread.part == part)
     }
 
-    /// Admits a message as the real server's intake does. If the sender's account is in debt, the message is
-    /// scheduled again for when the debt is paid.
-    fn admit(&mut self, now: Now, part: Part, from: Peer, message: Message, out: &mut Vec<Effect>) {
+    /// Without processors, a message is handled at once, or when its account's debt is paid.
+    fn receive(&mut self, now: Now, part: Part, from: Peer, message: Message, out: &mut Vec<Effect>) {
+        if self.processors.is_some() {
+            self.network.sockets.receive(now.instant, &self.admission, part, from, message);
+            return self.read(now, out);
+        }
         let bytes = borsh::object_length(&message).expect("a message can be encoded");
         let account = self.admission.payer(now.instant, from, &message, bytes);
         let wait = self.admission.opens(account).since(now.instant);
         if !wait.is_zero() {
-            return out.push(Effect::Later(wait, Task::Input(part, Input::Message(from, message))));
-        }
-        match self.admission.admit(now.instant, (from, account), &message, bytes) {
-            Ok(()) if self.processors.is_none() => self.handle(now, part, Input::Message(from, message), out),
-            Ok(()) => {
-                if self.network.receive(part, AdmittedMessage { from, account, message }) {
-                    self.finish_reading(now, out);
-                }
-            }
-            Err(Refusal::Unexpected) => {}
-            Err(Refusal::Offence(why)) => {
-                let caught = Action::Notice(Notice::Misbehaved { peer: from, why });
-                self.admission.observe(now.instant, &caught);
-                out.push(Effect::Outward(caught));
-            }
+            out.push(Effect::Later(wait, Task::Input(part, Input::Message(from, message))));
+        } else if self.admit(now, (from, account), &message, bytes, out) {
+            self.handle(now, part, Input::Message(from, message), out);
         }
     }
 
-    /// Posts the message that the network threads have read to its part, and has them begin to read the next.
+    /// Admits a message as the real server's intake does.
+    fn admit(
+        &mut self,
+        now: Now,
+        from: (Peer, Account),
+        message: &Message,
+        bytes: usize,
+        out: &mut Vec<Effect>,
+    ) -> bool {
+        match self.admission.admit(now.instant, from, message, bytes) {
+            Err(Refusal::Offence(why)) => {
+                let caught = Action::Notice(Notice::Misbehaved { peer: from.0, why });
+                self.admission.observe(now.instant, &caught);
+                out.push(Effect::Outward(caught));
+                false
+            }
+            verdict => verdict.is_ok(),
+        }
+    }
+
+    /// Has the network threads begin to read the next message, if they are idle.
+    fn read(&mut self, now: Now, out: &mut Vec<Effect>) {
+        while let Some(processors) = self.processors.filter(|_| self.network.reading.is_none()) {
+            let Some(arrival) = self.network.sockets.read(now.instant, &self.admission, &mut self.threads)
+            else {
+                break;
+            };
+            let (from, message) = ((arrival.payer.peer, arrival.payer.account), &arrival.message);
+            if let Some(refusal) = arrival.refusal.clone() {
+                out.push(Effect::Later(
+                    self.network.begin_reading(now, processors, arrival, Work::default()),
+                    Task::FinishReading,
+                ));
+                let reply = Action::Send(from.0, refusal);
+                self.network.charge_for_sending(now, processors, &reply);
+                out.push(Effect::Outward(reply));
+            } else if self.admit(now, from, message, arrival.bytes, out) {
+                let entries =
+                    if self.admission.checks_ahead(message) { message.users_entries() } else { &[] };
+                let work = Work::of(|| _ = self.context.verifier.preverify(entries));
+                self.admission.charge(now.instant, from, processors.time_for(work));
+                out.push(Effect::Later(
+                    self.network.begin_reading(now, processors, arrival, work),
+                    Task::FinishReading,
+                ));
+            }
+        }
+        let timers = self.network.sockets.timers.drain(..);
+        out.extend(timers.map(|(wait, line)| Effect::Later(wait, Task::OfferAgain(line))));
+    }
+
+    /// Posts the message that the network threads have read to its part.
     fn finish_reading(&mut self, now: Now, out: &mut Vec<Effect>) {
-        let Some(processors) = self.processors else { return };
-        if let Some((part, admitted)) = self.network.finish_reading()
+        if let Some(Arrival { part, payer, size, message, refusal: None, .. }) = self.network.reading.take()
             && let Some(at) = self.thread_of(part)
         {
-            self.threads[at].timed.mailbox.post(now.instant, admitted);
+            self.threads[at].timed.queue.push(now.instant, payer, size, Content::Ready(message.into()));
             self.wake(now, at, out);
         }
-        let time = self.network.begin_reading(now, processors, &self.context.verifier, &mut self.admission);
-        out.extend(time.map(|time| Effect::Later(time, Task::FinishReading)));
+        self.read(now, out);
     }
 
     /// Carries out the actions of a thread's last step, and begins its next.
@@ -222,7 +275,10 @@ impl Process {
             self.admission.gone(link);
         }
         if self.processors.is_some() {
-            self.threads[at].timed.mailbox.tell(input);
+            match input {
+                Input::Gone(link) => self.threads[at].timed.queue.push_gone(link),
+                input => self.threads[at].timed.queue.tell(input),
+            }
             return self.wake(now, at, out);
         }
         self.threads[at].machine.handle(now, input, &mut self.actions);

@@ -12,7 +12,8 @@ use keel_proof::{PublicKey, ServerId};
 use keel_wire::Tag;
 use keel_wire::reply::Wait;
 
-use super::QUEUE_TIME;
+use super::spell::is_recent;
+use super::{QUEUE_TIME, Spell};
 use crate::{FairQueue, Instant};
 
 const FIRST_CREDIT: usize = 4096;
@@ -27,6 +28,7 @@ const MOST_BYTES: usize = 32 << 20;
 pub struct Credit {
     /// How many updates may be open. `None` stands for [`FIRST_CREDIT`].
     updates: Option<usize>,
+    is_withdrawn: bool,
     outcomes: usize,
     pub last_outcome: Instant,
     /// The bytes of content of each open update, and of each that waits.
@@ -40,6 +42,8 @@ pub struct Credit {
     refusals: BTreeMap<ServerId, (Instant, Instant)>,
     /// The same, as far as f+1 of them agree.
     full: Option<(Instant, Instant)>,
+    /// For how long updates have found no credit, after some was withdrawn.
+    short: Spell,
     /// With no credit left, one update may go at this time.
     next_probe: Instant,
 }
@@ -47,10 +51,19 @@ pub struct Credit {
 impl Credit {
     /// Puts a new update in line.
     pub fn ask(&mut self, now: Instant, user: PublicKey, tag: Tag, bytes: usize) {
+        self.short.end_if_over(now);
         if self.waiting.is_empty() {
             (self.again, self.turns) = Default::default();
-            let is_full = self.is_full(now);
-            self.updates.take_if(|updates| !is_full && *updates < FIRST_CREDIT);
+            if self.is_withdrawn && !self.is_full(now) && !self.short.has_begun(now) {
+                (self.updates, self.is_withdrawn) = (None, false);
+            }
+        }
+        if self.is_withdrawn && !self.has_room(now) {
+            self.short.extend(now, now);
+        }
+        // A ring that has stopped answering is stalled, and not overloaded.
+        if !is_recent(now, self.last_outcome) {
+            self.short.restart(now);
         }
         self.waiting.insert(tag.0, bytes);
         self.turns.push(user, tag);
@@ -107,7 +120,7 @@ impl Credit {
 
     /// Notes a member's refusal, in a ring that tolerates this many faults.
     pub fn on_refusal(&mut self, now: Instant, member: ServerId, wait: Wait, faults: usize) {
-        self.refusals.retain(|_, (_, said)| is_believed(now, *said));
+        self.refusals.retain(|_, (_, said)| is_recent(now, *said));
         self.refusals.insert(member, (Instant(now.0.saturating_sub(wait.full_for())), now));
         let (mut since, mut said): (Vec<_>, Vec<_>) = self.refusals.values().copied().unzip();
         since.sort_unstable();
@@ -117,12 +130,14 @@ impl Credit {
 
     /// Whether f+1 members, and so an honest one, have lately refused an update.
     pub fn is_full(&self, now: Instant) -> bool {
-        self.full.is_some_and(|(_, said)| is_believed(now, said))
+        self.full.is_some_and(|(_, said)| is_recent(now, said))
     }
 
-    /// Whether the ring had been full for this long at that moment, and still is.
+    /// Whether the ring had been full for this long at that moment, and still is. Half as long without credit shows that too,
+    /// since a client that holds back hears few refusals.
     pub fn was_full_for(&self, now: Instant, time: Duration, at: Instant) -> bool {
         self.is_full(now) && self.full.is_some_and(|(since, said)| since + time <= at.min(said))
+            || self.short.wait(at).full_for() >= time / 2
     }
 
     /// Takes a refused update's credit away, if the ring is full. Returns whether it is.
@@ -130,12 +145,9 @@ impl Credit {
         let is_full = self.is_full(now);
         if is_full {
             self.updates = Some(self.updates.unwrap_or(FIRST_CREDIT).min(self.open.len()).saturating_sub(1));
+            self.is_withdrawn = true;
             self.next_probe = now + wait.retry().min(QUEUE_TIME);
         }
         is_full
     }
-}
-
-fn is_believed(now: Instant, said: Instant) -> bool {
-    now.since(said) < 3 * QUEUE_TIME
 }

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use keel_wire::reply::Wait;
 
-use super::QUEUE_TIME;
+use super::{QUEUE_TIME, Spell};
 use crate::Instant;
 
 /// There is room for this weight however little was certified, which is 256 saves of 4 KiB.
@@ -20,8 +20,7 @@ pub struct Room {
     leads: bool,
     /// How long the requests of the last block that had any of ours were held, and when that was.
     held_for: (Duration, Instant),
-    /// For the present spell: from when the limits apply, and when the room last ran out.
-    full: Option<(Instant, Instant)>,
+    full: Spell,
     now: Instant,
 }
 
@@ -38,7 +37,7 @@ impl Room {
     /// A view has begun. The backlog of the last leader does not show that this one is overloaded.
     pub fn on_view(&mut self, leads: bool) {
         self.leads = leads;
-        self.restart_spell();
+        self.full.restart(self.now);
     }
 
     /// Notes the weight that is held, queued or in flight. Call it whenever that grows, and on each tick.
@@ -46,18 +45,15 @@ impl Room {
         let limit = self.limit(false);
         self.now = now;
         if held >= limit {
-            self.full.get_or_insert((now + QUEUE_TIME, now)).1 = now;
+            self.full.extend(now, now + QUEUE_TIME);
+        } else if held < limit / 4 {
+            self.full = Spell::default();
         }
-        self.full.take_if(|(_, last)| held < limit / 4 || now.since(*last) > 2 * QUEUE_TIME);
+        self.full.end_if_over(now);
         // A ring that certifies nothing is stalled, and not overloaded.
         if now.since(self.certified) > QUEUE_TIME + self.held_for.0 {
-            self.restart_spell();
+            self.full.restart(self.now);
         }
-    }
-
-    /// Goes on refusing, but as if it had only just begun to.
-    fn restart_spell(&mut self) {
-        self.full.iter_mut().for_each(|(since, _)| *since = self.now.max(*since));
     }
 
     /// The most weight to hold. The queue's last quarter is for requests that were refused before. A witness sees only some
@@ -70,11 +66,7 @@ impl Room {
 
     /// Whether the limits apply. A burst may pass them for a second, since a ring that was idle has shown no rate yet.
     pub fn is_short(&self) -> bool {
-        self.full.is_some_and(|(since, _)| since <= self.now)
-    }
-
-    fn full_for(&self) -> Duration {
-        self.full.map_or(Duration::ZERO, |(since, _)| self.now.since(since))
+        self.full.has_begun(self.now)
     }
 
     /// Whether requests are held for so long that their clients would ask again.
@@ -89,12 +81,15 @@ impl Room {
 
     /// What to tell the client of a request that is refused.
     pub fn refusal(&self) -> Wait {
-        Wait::new((self.full_for() / 2).clamp(QUEUE_TIME / 4, QUEUE_TIME), self.full_for())
+        self.full.wait(self.now)
     }
 
     /// What to tell the client of a request that is kept.
     pub fn estimate(&self) -> Wait {
-        Wait::new((2 * self.usual_wait()).max(QUEUE_TIME * u32::from(self.is_short())), self.full_for())
+        Wait::new(
+            (2 * self.usual_wait()).max(QUEUE_TIME * u32::from(self.is_short())),
+            self.refusal().full_for(),
+        )
     }
 }
 

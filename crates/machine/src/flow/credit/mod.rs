@@ -6,11 +6,13 @@
 
 mod client;
 mod member;
+mod spell;
 
 use std::time::Duration;
 
 pub use client::Credit;
 pub use member::Room;
+pub(crate) use spell::Spell;
 
 /// How long a leader's queue takes to certify. The other times in this module are multiples of it.
 pub const QUEUE_TIME: Duration = Duration::from_secs(1);

@@ -44,13 +44,16 @@ impl Update {
         }
     }
 
-    /// Whether an update that has found no room should fail now. It must have begun in an overload, so a burst is served
-    /// whole. A copy goes on, since it adds no load while it waits, and so does an upload, which would cost more to repeat.
+    /// Whether an update that has found no room should fail now, which it does within 2 s or not at all. It must have
+    /// begun in an overload, so a burst is served whole.
+    ///
+    /// A copy goes on, since it adds no load while it waits, and so does an upload, which would cost more to repeat.
     /// Only a gateway knows at once that an update is not the first of a copy.
     fn should_give_up(&mut self, ctx: &mut Ctx) -> bool {
         let (now, credit) = (ctx.now.instant, &ctx.cluster_view.ring(self.ring).credit);
         self.is_one_of_many |= credit.wanted() >= A_COPY;
         credit.was_full_for(now, self.patience / PARTS_OF_PATIENCE, self.asked)
+            && now.since(self.asked) < 2 * FIRST_PAUSE
             && !self.signed_update.has_receipts()
             && (ctx.cluster_view.is_gateway || !self.is_one_of_many && now.since(self.asked) >= FIRST_PAUSE)
     }

@@ -1,6 +1,6 @@
-//! The order of a [`GroupFairQueue`](crate::GroupFairQueue), for a server's loop, where every message takes several turns.
+//! A [`FairQueue`](crate::FairQueue) with two levels, so that a group gains nothing by having more senders.
 //!
-//! Most senders there have one item at a time, so their queues are made and dropped all the while. This keeps the
+//! On a server's loop most senders have one item at a time, so their queues are made and dropped all the while. This keeps the
 //! memory of those that were dropped for the next, and so allocates nothing. It cannot be searched or walked.
 
 use std::cmp::Reverse;
@@ -13,11 +13,12 @@ use foldhash::HashMap;
 const SPARE_ITEMS: usize = 16;
 
 /// Groups get equal shares, and each group's share is divided among its senders. A sender is in one group.
-pub struct Rota<Key, Item> {
+pub struct GroupFairQueue<Group, Sender, Item> {
     order: Order,
     /// Each group has one entry for each of its items, with that item's cost, and an order of its own senders.
-    groups: Queues<Key, (), Order>,
-    senders: Queues<Key, Item, ()>,
+    groups: Queues<Group, (), Order>,
+    senders: Queues<Sender, Item, ()>,
+    len: usize,
 }
 
 /// Self-clocked fair queueing among numbered queues.
@@ -42,22 +43,28 @@ struct Queue<Key, Item, Extra> {
     extra: Extra,
 }
 
-impl<Key, Item> Default for Rota<Key, Item> {
+impl<Group, Sender, Item> Default for GroupFairQueue<Group, Sender, Item> {
     fn default() -> Self {
-        Self { order: Order::default(), groups: Queues::new(), senders: Queues::new() }
+        Self { order: Order::default(), groups: Queues::new(), senders: Queues::new(), len: 0 }
     }
 }
 
-impl<Key: Copy + Eq + Hash, Item> Rota<Key, Item> {
-    pub fn push_costing(&mut self, group: Key, sender: Key, item: Item, cost: usize) {
+impl<Group: Copy + Eq + Hash, Sender: Copy + Eq + Hash, Item> GroupFairQueue<Group, Sender, Item> {
+    pub fn push_costing(&mut self, group: Group, sender: Sender, item: Item, cost: usize) {
         let group = self.groups.push(group, (), cost, &mut self.order);
         self.senders.push(sender, item, cost, &mut group.extra);
+        self.len += 1;
     }
 
-    pub fn pop(&mut self) -> Option<(Key, Item)> {
+    pub fn pop(&mut self) -> Option<(Sender, Item)> {
         let (group, ()) = self.groups.pop(&mut self.order)?;
         let (sender, item) = self.senders.pop(&mut group.extra)?;
+        self.len -= 1;
         Some((sender.key, item))
+    }
+
+    pub fn len(&self) -> usize {
+        self.len
     }
 
     pub fn is_empty(&self) -> bool {
@@ -112,22 +119,14 @@ impl<Key: Copy + Eq + Hash, Item, Extra: Default> Queues<Key, Item, Extra> {
 
 #[cfg(test)]
 mod tests {
-    use super::Rota;
-    use crate::GroupFairQueue;
+    use super::*;
 
     #[test]
-    fn its_order_is_that_of_a_group_fair_queue() {
-        let (mut rota, mut queue) = (Rota::default(), GroupFairQueue::default());
-        for step in 0..50_000_u32 {
-            let [choice, sender, cost, ..] = keel_proof::Hash::of("step", &step).0;
-            // The queues fill and drain in turn.
-            if choice < if step / 500 % 2 == 0 { 160 } else { 80 } {
-                rota.push_costing(sender % 4, sender % 16, step, cost.into());
-                queue.push_costing(sender % 4, sender % 16, step, cost.into());
-            } else {
-                assert_eq!(rota.pop(), queue.pop());
-            }
-            assert_eq!(rota.is_empty(), queue.is_empty());
-        }
+    fn a_group_gains_nothing_by_its_senders_and_shares_its_part_among_them() {
+        let mut queue = GroupFairQueue::default();
+        "aaabc".chars().for_each(|sender| queue.push_costing(0, sender, (), 10));
+        "zzz".chars().for_each(|sender| queue.push_costing(1, sender, (), 10));
+        let order = String::from_iter(std::iter::from_fn(|| queue.pop()).map(|(sender, ())| sender));
+        assert_eq!((order.as_str(), queue.len()), ("azbzczaa", 0));
     }
 }
