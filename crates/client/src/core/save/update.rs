@@ -32,7 +32,7 @@ use crate::{Certified, Error, FailureReport, ServerError};
 const FIRST_PAUSE: Duration = Duration::from_secs(1);
 const LONGEST_PAUSE: Duration = Duration::from_secs(3);
 
-/// A ring counts as overloaded once it has been full for this part of a caller's patience. And an update is not sent in
+/// A gateway calls a ring overloaded once it has been full for this part of a caller's patience. And an update is not sent in
 /// the last such part, since its answer would come too late.
 const PARTS_OF_PATIENCE: u32 = 10;
 
@@ -447,7 +447,7 @@ impl Task for Update {
     /// ⚠ An update that any server was sent may apply, however many members have refused it.
     fn give_up(&mut self, ctx: &mut Ctx) -> Error {
         let (report, ring) = (self.report(ctx), ctx.cluster_view.ring(self.ring));
-        let is_full = ring.credit.is_full(ctx.now.instant) || ring.credit.last_outcome > self.asked;
+        let is_full = ring.credit.is_full(ctx.now.instant) || ring.credit.is_answered(ctx.now.instant);
         let failure = ring.last_failure.clone().filter(|_| self.sent_in.is_none());
         match (self.signed_update.was_sent(), failure) {
             (true, failure) => {

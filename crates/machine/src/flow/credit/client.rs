@@ -62,7 +62,7 @@ impl Credit {
             self.short.extend(now, now);
         }
         // A ring that has stopped answering is stalled, and not overloaded.
-        if !is_recent(now, self.last_outcome) {
+        if !self.is_answered(now) {
             self.short.restart(now);
         }
         self.waiting.insert(tag.0, bytes);
@@ -133,11 +133,19 @@ impl Credit {
         self.full.is_some_and(|(_, said)| is_recent(now, said))
     }
 
-    /// Whether the ring had been full for this long at that moment, and still is. Half as long without credit shows that too,
-    /// since a client that holds back hears few refusals.
+    /// Whether the members say that the ring had been full for this long at that moment, and still is.
     pub fn was_full_for(&self, now: Instant, time: Duration, at: Instant) -> bool {
         self.is_full(now) && self.full.is_some_and(|(since, said)| since + time <= at.min(said))
-            || self.short.wait(at).full_for() >= time / 2
+    }
+
+    /// For how long updates have found no credit, since some was withdrawn, though the ring answers.
+    pub fn short_for(&self, now: Instant) -> Duration {
+        if self.is_answered(now) { self.short.wait(now).full_for() } else { Duration::ZERO }
+    }
+
+    /// Whether the ring has lately answered an update.
+    pub fn is_answered(&self, now: Instant) -> bool {
+        self.outcomes > 0 && is_recent(now, self.last_outcome)
     }
 
     /// Takes a refused update's credit away, if the ring is full. Returns whether it is.

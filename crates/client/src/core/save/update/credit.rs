@@ -30,7 +30,8 @@ impl Update {
             return Some(Err(self.give_up(ctx)));
         }
         self.stop_the_clock(ctx);
-        self.next_try = opens.unwrap_or(now + FIRST_PAUSE);
+        self.next_try =
+            opens.unwrap_or(now + FIRST_PAUSE).min(now + FIRST_PAUSE / 3 + now.since(self.asked) / 16);
         None
     }
 
@@ -44,18 +45,25 @@ impl Update {
         }
     }
 
-    /// Whether an update that has found no room should fail now, which it does within 2 s or not at all. It must have
-    /// begun in an overload, so a burst is served whole.
+    /// Whether an update that has found no room should fail now, which it does within 2 s or not at all. It must have begun
+    /// in an overload, so a burst is served whole. A gateway's load does not wait for answers, so it soon calls a ring
+    /// overloaded, and also goes by its credit. Any other client sits out the backlog of an outage.
     ///
-    /// A copy goes on, since it adds no load while it waits, and so does an upload, which would cost more to repeat.
-    /// Only a gateway knows at once that an update is not the first of a copy.
+    /// A copy goes on, since it adds no load while it waits, and so does an upload, which would cost more to repeat. It takes
+    /// a moment to see that an update is not the first of a copy.
     fn should_give_up(&mut self, ctx: &mut Ctx) -> bool {
-        let (now, credit) = (ctx.now.instant, &ctx.cluster_view.ring(self.ring).credit);
+        let (now, is_gateway, part) =
+            (ctx.now.instant, ctx.cluster_view.is_gateway, self.patience / PARTS_OF_PATIENCE);
+        let (age, credit) = (now.since(self.asked), &ctx.cluster_view.ring(self.ring).credit);
         self.is_one_of_many |= credit.wanted() >= A_COPY;
-        credit.was_full_for(now, self.patience / PARTS_OF_PATIENCE, self.asked)
-            && now.since(self.asked) < 2 * FIRST_PAUSE
-            && !self.signed_update.has_receipts()
-            && (ctx.cluster_view.is_gateway || !self.is_one_of_many && now.since(self.asked) >= FIRST_PAUSE)
+        let gives_up = if is_gateway {
+            credit.was_full_for(now, part, self.asked) || credit.short_for(now) >= part / 2
+        } else {
+            credit.was_full_for(now, self.patience / 2, self.asked)
+                && !self.is_one_of_many
+                && age >= FIRST_PAUSE
+        };
+        gives_up && age < 2 * FIRST_PAUSE && !self.signed_update.has_receipts()
     }
 
     /// Notes that a member has kept the update or refused it, and when to ask that member again.
