@@ -278,9 +278,7 @@ fn submit_once(sim: &mut Sim, to: &[ServerId], nonces: Range<u64>) {
     }
 }
 
-// Known issue K27.
 #[test]
-#[should_panic(expected = "another user's save waited")]
 fn a_writers_flood_of_half_a_link_delays_no_other_users_save_by_a_second() {
     let links = Some(Capacity { primary_mbit_s: Some(100), ..Capacity::campus() });
     let processors = Some(Processors { slowdown: 1 });

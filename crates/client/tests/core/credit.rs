@@ -210,5 +210,8 @@ fn a_gateway_that_stays_short_of_credit_hoards_no_saves_though_no_member_calls_i
         stage.replying(&MEMBERS, &busy_for(Duration::ZERO), SECOND / 10);
         matches!(stage.result(), Some(Err(Error::NotSent)))
     });
-    assert!(!failed[..5].contains(&true) && failed[5..].iter().filter(|failed| !**failed).count() <= 1, "{failed:?}");
+    assert!(
+        !failed[..5].contains(&true) && failed[5..].iter().filter(|failed| !**failed).count() <= 1,
+        "{failed:?}"
+    );
 }

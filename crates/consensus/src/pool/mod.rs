@@ -121,6 +121,8 @@ pub(crate) struct Pool {
     queue: GroupFairQueue<Account, Account, RequestKey>,
     /// The guaranteed requests among them, which go first. They stay in `queue` too.
     urgent: VecDeque<RequestKey>,
+    /// The weight that `queue` may have before the next of those.
+    owed_to_queue: isize,
     /// The requests that we hold as their witness (rule L1), by the time at which to forward each if it has not
     /// been proposed.
     held: BTreeSet<(Instant, RequestKey)>,
@@ -412,12 +414,21 @@ impl Pool {
         self.queue.push_costing(pending.account.group(), pending.account, request, pending.weight);
     }
 
-    /// The next request to propose: a guaranteed request first, and otherwise the next in the fair queue.
+    /// The next request to propose. Guaranteed requests go first, but leave a fifth of the weight to the fair queue.
+    /// Otherwise one user who sends to every member could fill a narrow link with them.
     pub fn dequeue(&mut self) -> Option<RequestKey> {
         loop {
-            let in_turn = || self.queue.pop().map(|(_, request)| request);
-            let request = self.urgent.pop_front().or_else(in_turn)?;
-            if self.requests.get_mut(&request).is_some_and(|pending| std::mem::take(&mut pending.is_queued)) {
+            let is_urgent = !self.urgent.is_empty() && (self.owed_to_queue <= 0 || self.queue.is_empty());
+            let request = if is_urgent { self.urgent.pop_front()? } else { self.queue.pop()?.1 };
+            if let Some(pending) = self.requests.get_mut(&request)
+                && std::mem::take(&mut pending.is_queued)
+            {
+                let weight = pending.weight as isize;
+                match is_urgent {
+                    true if !self.queue.is_empty() => self.owed_to_queue += weight / 4,
+                    false if self.owed_to_queue > 0 => self.owed_to_queue -= weight,
+                    _ => {}
+                }
                 return Some(request);
             }
         }

@@ -19,7 +19,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use keel_proof::{Directory, EpochChain, Invalid, RingId, Role, ServerId};
+use keel_proof::{Directory, EpochChain, Invalid, PublicKey, RingId, Role, ServerId};
 use keel_wire::Message;
 use keel_wire::consensus::ToConsensus;
 
@@ -36,7 +36,7 @@ const ANSWER_TIME: Duration = Duration::from_secs(60);
 const PER_MESSAGE: Duration = Duration::from_micros(10);
 const PER_BYTE: Duration = Duration::from_nanos(5);
 
-/// The extra charge for a [rationed](Row::is_rationed) message. It limits each user to 100 kB a second at each
+/// The extra charge for a [rationed](Row::is_rationed) message. It limits a sponsor, and all her users together, to 100 kB a second at each
 /// server, which is about 3,000 changed rights.
 const PER_RATIONED_BYTE: Duration = Duration::from_micros(2);
 
@@ -93,6 +93,10 @@ impl Admission {
     pub fn payer(&self, now: Instant, peer: Peer, message: &Message, bytes: usize) -> Account {
         match self.account(now, peer) {
             Account::Newcomers if bytes > CHEAP_BYTES || is_costly(message) => Account::Strangers,
+            // An owner can make any number of keys, so they share one ration. They cannot use up the sponsor's own.
+            Account::User(user) if user.key != user.sponsor && Row::of(message).is_rationed => {
+                Account::User(KnownUser { key: PublicKey([0; 32]), ..user })
+            }
             account => account,
         }
     }

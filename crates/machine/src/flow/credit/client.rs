@@ -12,7 +12,6 @@ use keel_proof::{PublicKey, ServerId};
 use keel_wire::Tag;
 use keel_wire::reply::Wait;
 
-use super::spell::is_recent;
 use super::{QUEUE_TIME, Spell};
 use crate::{FairQueue, Instant};
 
@@ -158,4 +157,9 @@ impl Credit {
         }
         is_full
     }
+}
+
+/// A client that holds back hears from the members only now and then, so their word counts for some time.
+fn is_recent(now: Instant, heard: Instant) -> bool {
+    now.since(heard) < 3 * QUEUE_TIME
 }

@@ -5,7 +5,7 @@ use keel_wire::reply::Wait;
 use super::QUEUE_TIME;
 use crate::Instant;
 
-/// When the refusals began, and when the room last ran out. Clients that hold back make gaps, which do not end it.
+/// When the refusals began, and when the room last ran out. A second with room ends it.
 #[derive(Clone, Copy, Default)]
 pub(crate) struct Spell(Option<(Instant, Instant)>);
 
@@ -16,7 +16,7 @@ impl Spell {
     }
 
     pub fn end_if_over(&mut self, now: Instant) {
-        self.0.take_if(|(_, last)| !is_recent(now, *last));
+        self.0.take_if(|(_, last)| now.since(*last) > QUEUE_TIME);
     }
 
     /// Goes on, but as if it had only just begun.
@@ -33,9 +33,4 @@ impl Spell {
         let length = now.since(self.0.map_or(now, |(since, _)| since));
         Wait::new((length / 2).clamp(QUEUE_TIME / 4, QUEUE_TIME), length)
     }
-}
-
-/// Whether a lack of room at that moment still counts, for a server or for its client.
-pub(super) fn is_recent(now: Instant, at: Instant) -> bool {
-    now.since(at) < 3 * QUEUE_TIME
 }
