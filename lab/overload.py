@@ -116,8 +116,10 @@ def holds(args: argparse.Namespace, carried: int, times: float) -> bool:
     is_met = share >= 0.9 and quantile(failed, 0.99) <= 2 and after <= 1.5 * before and not failed_after
     is_met = is_met and result.is_sound and not result.leaders_replaced
     print(
-        f"{times:g} x {carried}: {share:.0%} answered; failures p99 {quantile(failed, 0.99):.1f} s, most {failed[-1]:.1f};",
-        f"median {before:.2f} s, then {after:.2f} with {failed_after} failed; {result.leaders_replaced} replaced:",
+        f"{times:g} x {carried}: {share:.0%} answered;",
+        f"failures p99 {quantile(failed, 0.99):.1f} s, most {failed[-1]:.1f};",
+        f"median {before:.2f} s, then {after:.2f} with {failed_after} failed;",
+        f"{result.leaders_replaced} replaced:",
         "met" if is_met else "MISSED" if result.is_sound else "VOID OR BROKEN",
         flush=True,
     )
@@ -133,7 +135,7 @@ def main() -> None:
     parser.add_argument("--carried", type=int, help="saves a second, if known")
     parser.add_argument("--ramp", type=int, default=8000, help="where the rising load ends")
     parser.add_argument("--faults", type=int, choices=[1, 2], default=1)
-    parser.add_argument("--separate", type=int, default=0, metavar="USERS", help="clients of their own, and no gateways")
+    parser.add_argument("--separate", type=int, default=0, metavar="USERS", help="clients, and no gateways")
     parser.add_argument("--cores", type=int, default=1, help="for all primaries together")
     parser.add_argument("--set", action="append", default=[], help="a line of workload: network.primary_mbit_s=25")
     parser.add_argument("--seed", type=int, default=5)

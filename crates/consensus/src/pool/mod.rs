@@ -418,7 +418,7 @@ impl Pool {
     /// Otherwise one user who sends to every member could fill a narrow link with them.
     pub fn dequeue(&mut self) -> Option<RequestKey> {
         loop {
-            let is_urgent = !self.urgent.is_empty() && (self.owed_to_queue <= 0 || self.queue.is_empty());
+            let is_urgent = self.any_urgent() && (self.owed_to_queue <= 0 || self.queue.is_empty());
             let request = if is_urgent { self.urgent.pop_front()? } else { self.queue.pop()?.1 };
             if let Some(pending) = self.requests.get_mut(&request)
                 && std::mem::take(&mut pending.is_queued)

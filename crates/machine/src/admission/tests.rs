@@ -250,6 +250,17 @@ fn a_users_changes_of_rights_are_rate_limited_and_changes_of_files_are_not() {
 }
 
 #[test]
+fn a_sponsors_keys_share_one_ration_and_leave_the_sponsor_her_own() {
+    let (mut admission, share) = (admission(), submit(Op::Share { grants: Vec::new() }));
+    let [sponsor, one, another] = [0, 1, 2].map(|number| {
+        let user = KnownUser { key: link(number).key, sponsor: link(0).key };
+        admission.observe(START, &Action::Notice(Notice::Recognised { link: link(number), user }));
+        admission.payer(START, Peer::Client(link(number)), &share, 100)
+    });
+    assert!(one == another && one != sponsor);
+}
+
+#[test]
 fn an_open_connection_keeps_its_user_however_many_other_keys_are_recognised() {
     let (mut admission, honest) = (admission(), Peer::Client(link(0)));
     admission.judge(START, honest, &SURVEY).unwrap();

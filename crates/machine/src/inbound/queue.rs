@@ -15,6 +15,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use crate::admission::Account;
+use crate::flow::RateLimit;
 use crate::flow::credit::{QUEUE_TIME, Spell};
 use crate::{Backlog, GroupFairQueue, Input, Instant, Link, Next, Patience, Peer};
 use keel_wire::consensus::ToConsensus;
@@ -44,12 +45,16 @@ const FIRST_TURN: Duration = Duration::from_micros(10);
 /// pool full keep nobody else out.
 const LIGHT_GROUP_BYTES: usize = 256 * 1024;
 
+/// So many updates are queued however late they are. Fewer show a slow server, and no backlog that refusals would clear.
+const LATE_UPDATES_A_SECOND: u64 = 64;
+
 pub struct Queue {
     own: Vec<Input>,
     /// The messages of servers, and those of clients.
     classes: [Class; 2],
     unhandled: BTreeMap<Link, Unhandled>,
     refusing: Spell,
+    late_updates: RateLimit<1000>,
 }
 
 /// The sender of a message, and the account that is charged for it.
@@ -141,6 +146,7 @@ impl Queue {
             classes: [bytes; 2].map(Class::new),
             unhandled: BTreeMap::new(),
             refusing: Spell::default(),
+            late_updates: RateLimit::default(),
         }
     }
 
@@ -178,7 +184,12 @@ impl Queue {
             (None, Some(&(wait, at))) if now.since(at) < wait / 8 => wait,
             (None, _) => Duration::ZERO,
         };
-        (unread_for + queueing >= QUEUE_TIME / 2).then(|| {
+        let is_late = unread_for + queueing >= QUEUE_TIME / 2;
+        if is_late && self.late_updates.is_open(now) {
+            self.late_updates.spend(now, 1, LATE_UPDATES_A_SECOND);
+            return None;
+        }
+        is_late.then(|| {
             self.refusing.end_if_over(now);
             self.refusing.extend(now, now);
             Message::Reply(tag, Reply::Declined(Declined::Busy(self.refusing.wait(now))))

@@ -223,8 +223,9 @@ fn an_update_is_refused_only_if_its_own_senders_messages_are_far_behind() {
     let offer =
         Message::Consensus(ToConsensus::Offer { reply_to, request, author, project, patience_ms: 30_000 });
     let (mut queue, later) = (Queue::new(1 << 20), Instant(QUEUE_TIME));
-    let is_refused =
-        |queue: &mut Queue, from, unread_for| queue.refusal(later, from, &offer, unread_for).is_some();
+    let is_refused = |queue: &mut Queue, from, unread_for| {
+        (0..100).any(|_| queue.refusal(later, from, &offer, unread_for).is_some())
+    };
     post_message(&mut queue, user(1, 1), offer.clone(), 0);
     assert!(
         is_refused(&mut queue, user(1, 1), Duration::ZERO) && is_refused(&mut queue, user(2, 2), QUEUE_TIME)
