@@ -93,6 +93,7 @@ Then come the problem, the options, the figures, and our wrong guesses. Those ar
 **Speed and size**
 - [Links, lanes and threads](links-lanes-and-threads.md): a vote never waits behind anything
 - [One loop for each server](one-loop.md): passes in place of tasks and mailboxes, with every guard kept
+- [What a secondary costs](cold-caches.md): cold caches, joined pushes, and a longer rest that went in, out and in again
 - [TCP or QUIC](tcp-or-quic.md): we built both, and the tail came from BBR's pauses and from slow start
 - [Who may send a message, and who pays for it](who-pays-for-a-message.md): admission, accounts and floods
 - The cost in CPU of [the servers](the-servers-cpu.md), of [the load](what-the-load-costs.md), and of [both at peak](work-that-fills-the-machine.md)
