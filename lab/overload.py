@@ -74,7 +74,7 @@ def run(args: argparse.Namespace, seconds: int, streams: list[str]) -> Run:
         Path(folder, "load.toml").write_text(workload)
         command = ["taskset", "-c", ",".join(cores[args.cores :]), "keel-lab", "run", "load.toml", "--any-core"]
         command += ["--topology", str(sites), "--sharing", "user" if args.separate else "lab"]
-        command += [f"--set={line}" for line in args.set]
+        command += ["--wan", args.wan, *[f"--set={line}" for line in args.set]]
         command += ["--", sys.executable, str(Path(__file__).resolve()), "hold", str(seconds), *cores[: args.cores]]
         lab = subprocess.run(command, cwd=folder, capture_output=True, text=True, check=False)
         saves = []
@@ -138,6 +138,7 @@ def main() -> None:
     parser.add_argument("--separate", type=int, default=0, metavar="USERS", help="clients, and no gateways")
     parser.add_argument("--cores", type=int, default=1, help="for all primaries together")
     parser.add_argument("--set", action="append", default=[], help="a line of workload: network.primary_mbit_s=25")
+    parser.add_argument("--wan", default="builtin", help="packets, as root, if links are the limit")
     parser.add_argument("--seed", type=int, default=5)
     parser.add_argument("--verbose", action="store_true", help="print the lab's report, and a line for each 5 s")
     args = parser.parse_args()
