@@ -10,6 +10,7 @@ Then come the problem, the options, the figures, and our wrong guesses. Those ar
 - [Overload and pacing](overload-and-pacing.md): why honest leaders were deposed (both superseded by the next)
 - [A leader on a full link](a-leader-on-a-full-link.md): witnesses, retries by id, and a window sized by delay
 - [Pacing by what TCP delivers](pacing-by-what-tcp-delivers.md): why real links deposed leaders, and each mechanism switched off in turn
+- [Credit](credit.md): one model in place of the timers between a caller and a block
 - [A long overload](a-long-overload.md): why each new leader failed in turn, and what padding shows of a link
 - [One tick](one-tick.md): how far apart blocks, syncs, signatures and timers are
 - [One busy ring](one-busy-ring.md): what bounds it, and what several cores can do for a serial chain

@@ -1,6 +1,6 @@
 # G4c: a ring that is slow and idle turns saves away
 
-**State:** narrowed
+**State:** fixed by [credit](../credit.md). The rest describes the earlier code.
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # G4f: after an overload, a lying leader can delay each client's next save by seconds
 
-**State:** open
+**State:** fixed by [credit](../credit.md). The rest describes the earlier code.
 
 ## How it showed
 

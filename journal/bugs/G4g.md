@@ -1,6 +1,6 @@
 # G4g: a save that an overloaded member kept waits up to 8 s more if its answer is lost
 
-**State:** open
+**State:** fixed by [credit](../credit.md). The rest describes the earlier code.
 
 ## How it showed
 

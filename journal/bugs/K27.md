@@ -1,6 +1,6 @@
 # K27: one writer's flood filled a member's pool, and got honest leaders replaced
 
-**State:** narrowed
+**State:** fixed by [credit](../credit.md). The rest describes the earlier code.
 
 ## How it showed
 

@@ -10,8 +10,6 @@ was found while checking the fix of the bug before that letter. *Narrowed* means
 - [C2c](C2c.md): a member that is behind and has almost no space frees none, whatever is deleted
 - [D7a](D7a.md): content that travels with a read or an update can still be repeated on a slow link
 - [G4b](G4b.md): an overload of minutes takes about a minute to clear
-- [G4f](G4f.md): after an overload, a lying leader can delay each client's next save by seconds
-- [G4g](G4g.md): a save that an overloaded member kept waits up to 8 s more if its answer is lost
 - [G5a](G5a.md): a crowd's burst on one ring, behind a narrow link, gets honest leaders replaced
 - [G5b](G5b.md): after a pause, reads can stay slow behind links with little room
 - [H20d](H20d.md): an owner with many keys can put off their removal from a split project's later rings
@@ -24,7 +22,6 @@ was found while checking the fix of the bug before that letter. *Narrowed* means
 - [K67](K67.md): on starved machines, storms leave updates unanswered and reads failed
 - [K74](K74.md): on very slow processors, an idle cluster answers nothing
 - [K75](K75.md): slow reads of a map that is larger than memory get honest leaders replaced
-- [K76](K76.md): a test of S3 times out on a starved machine
 - [M7d](M7d.md): one writer can keep a project at its bound on unsaved uploads
 - [E10a](E10a.md): a listing could show half of a move whose old version is not kept, or to an S3 tool
 
@@ -36,7 +33,6 @@ was found while checking the fix of the bug before that letter. *Narrowed* means
 - [E10](E10.md): a listing of many pages showed half of a move
 - [K73](K73.md): memory grew under a steady load, and took a small secondary past its limit
 - [G2](G2.md): a frame of 8 MiB decoded to 227 MB, and waited for its turn counted as 8 MiB
-- [G4c](G4c.md): a ring that is slow and idle turns saves away
 - [G5](G5.md): after a pause of 2 s, separate clients kept the primaries' links full for good
 - [H9](H9.md): a revoked user went on saving in a ring that `revoke` had missed
 - [H20a](H20a.md): an owner can put off her removal from a split project's later rings
@@ -44,7 +40,6 @@ was found while checking the fix of the bug before that letter. *Narrowed* means
 - [K17](K17.md): false conflicts and a lost `chmod` in `sync`, and certificates of joined files
 - [K20](K20.md): an upload can lose chunks before it is saved
 - [K25](K25.md): a leader passed for hard-working with refused saves, and could then hold any request back for ever
-- [K27](K27.md): one writer's flood filled a member's pool, and got honest leaders replaced
 - [K30](K30.md): no quota counts names or metadata
 - [K33](K33.md): a stranger could take all connections of `keel web`
 - [K37](K37.md): balancing does not replace a member that answers and never votes, and a lying joiner holds up a repair
@@ -168,6 +163,11 @@ was found while checking the fix of the bug before that letter. *Narrowed* means
 - [G1](G1.md): a stranger who sent 20 kB a second stopped the replacement of dead servers
 - [G1a](G1a.md): beside a stranger's flood, an enrolled user can wait among the strangers
 - [G3](G3.md): once a primary's epoch chains passed 8 MiB, `status`, `recover` and `replace` stopped working for good
+- [G4f](G4f.md): after an overload, a lying leader can delay each client's next save by seconds
+- [G4g](G4g.md): a save that an overloaded member kept waits up to 8 s more if its answer is lost
+- [K76](K76.md): a test of S3 times out on a starved machine
+- [G4c](G4c.md): a ring that is slow and idle turns saves away
+- [K27](K27.md): one writer's flood filled a member's pool, and got honest leaders replaced
 - [G4](G4.md): a burst of 5 s left primaries that were short of cores collapsed for good
 - [G4a](G4a.md): after a moment's overload, a client's own window failed its saves
 - [G4d](G4d.md): `replace` told the operator to recover rings that were only slow to change their leader

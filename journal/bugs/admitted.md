@@ -36,7 +36,7 @@ no design avoids, and matters that were closed. Q1 to Q12 were noticed while oth
 | K24 | 1,000 processes on 32 machines answered a tenth of their load, and 12,000 clients on 8 primaries got 55% of their answers. | Open: [K24](K24.md), with an expected failure for the crowd of clients. None has 1,000 processes. |
 | K25 | A lying leader passed for hard-working, and held requests back. | Narrowed: [K25](K25.md). The rest is the same as K25. |
 | K26 | A member that copies more slowly than its ring saves copies again and again, frees no space meanwhile, and never votes. | Open: [K26](K26.md), with an expected failure. |
-| K27 | One writer's flood can fill three quarters of a member's pool, and gets honest leaders replaced. | Narrowed: [K27](K27.md). A flood still slows others, and the change of leaders was not reproduced. |
+| K27 | One writer's flood can fill three quarters of a member's pool, and gets honest leaders replaced. | Fixed by [credit](../credit.md) for its test. What floods still cost is under K29. |
 | K28 | One reader can take all 16,384 places for reads that wait, so that a server refuses everyone's fresh reads of that ring. | Fixed: [K28](K28.md). |
 | K29 | Relayed uploads, cold reads and the content that secondaries pull are not shared out among users. | Open: [K29](K29.md). Expected failure, for cold reads only: `one_readers_cold_lookups_leave_room_for_anothers` in `machine/src/prefetch.rs`. |
 | K30 | Any writer can fill the disks, whatever the quota. | Fixed: [K30](K30.md). Fixed for unsaved uploads: [M7](M7.md). |
@@ -70,14 +70,14 @@ no design avoids, and matters that were closed. Q1 to Q12 were noticed while oth
 | K66 | A storm left one update unanswered. | Open: [K67](K67.md), whose expected failure shows the symptom. The same storm left 14 updates unanswered, and the 11 that were traced are K67. The first record is gone, so its cause may have been another, such as [K78a](K78a.md). |
 | K67 | Storms on starved machines left from 1 to 1,673 updates unanswered. | Open: [K67](K67.md), with an expected failure. |
 | K68 | Two large runs ended with 162 and 85,165 saved versions not read back. | No bug: see [K68](K68.md). Both audits were stopped before their end. Ten million files have since been read back in full, and 1,000 processes on one machine, of which 8 were primaries, answered every save of a light load and passed the audit. The run on 200 machines was not repeated. |
-| K69 | While members were paused, a save took 16.5 s, and no leader was replaced. | Open: [K67](K67.md), with an expected failure for the long wait under those faults. That no leader is replaced has not shown again. |
+| K69 | While members were paused, a save took 16.5 s, and no leader was replaced. | Fixed by [credit](../credit.md). |
 | K70 | Single saves and S3 calls took from 16 to 39 s under faults. | Open: [K67](K67.md), with an expected failure for saves that wait as long under faults. The first records are gone, so their cause may have been another. No test has the S3 calls. |
 | K71 | Many reads failed in runs that passed. | Open: [K67](K67.md), with an expected failure. |
 | K72 | The lab saw 47 changes of view in 22 s under two lying followers, and slow leaders cost more than their bar in some seeds. | Narrowed: [K72](K72.md), with an expected failure. The changes of view did not show again. |
 | K73 | Two members gained 40 to 50 MiB in twelve minutes. No server on record has run for an hour. | Narrowed: [K73](K73.md). |
 | K74 | On a slow virtual machine, an idle cluster kept changing leaders and answered nothing. | Open: [K74](K74.md), with an expected failure. |
 | K75 | With ten million files, saves stalled for 1.6 s, and 20 leaders were replaced during the preload. | Open: [K75](K75.md), with an expected failure for the changes of leader. Ten million files were not tried again. |
-| K76 | `test_a_counter_is_exact_while_leaders_die` times out on a starved machine. | Open: [K76](K76.md), with an expected failure. A patient client gets 503 there too, even with no fault. No count was wrong. |
+| K76 | `test_a_counter_is_exact_while_leaders_die` times out on a starved machine. | Closed: [K76](K76.md) needs less than the least machine. |
 | K77 | In a browser without `blocking="render"`, the web site may ignore files that are chosen before its script has run. | No bug for a person. The inputs are hidden, and only the script opens them, so nothing can be chosen before it has run. Only a test's driver could fill them. This is by reading. |
 | K78 | The audit demands no answer from any ring of four between the loss of a site and the end of `recover`. | Fixed: [K78](K78.md). |
 | K80 | `rebalance` was taken out of the audit's full storm after it failed there. | Fixed: [K78](K78.md). |

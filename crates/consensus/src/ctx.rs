@@ -51,6 +51,7 @@ pub(crate) struct Ctx<'a> {
     pub prefetcher: &'a mut Prefetcher<Prefetching>,
     pub offload_weight: usize,
     pub orphan_bytes: usize,
+    pub pool_bytes: Option<usize>,
     pub unvouched: &'a mut BTreeMap<ServerId, usize>,
     pub waits_for_checkpoint: &'a mut bool,
     pub provenance: Provenance,
@@ -74,6 +75,7 @@ pub(crate) struct Shared {
     pub prefetcher: Prefetcher<Prefetching>,
     pub offload_weight: usize,
     pub orphan_bytes: usize,
+    pub pool_bytes: Option<usize>,
     /// For each leader, the weight of the candidates that we executed on its word alone. It rises with each such
     /// block, and is counted afresh whenever the timers run.
     unvouched: BTreeMap<ServerId, usize>,
@@ -99,6 +101,7 @@ impl Shared {
             prefetcher: Prefetcher::default(),
             offload_weight: OFFLOAD_WEIGHT,
             orphan_bytes: ORPHAN_BYTES,
+            pool_bytes: None,
             unvouched: BTreeMap::new(),
             waits_for_checkpoint: false,
             provenance,
@@ -120,6 +123,7 @@ impl Shared {
             prefetcher: &mut self.prefetcher,
             offload_weight: self.offload_weight.saturating_mul(self.tick.patience()),
             orphan_bytes: self.orphan_bytes,
+            pool_bytes: self.pool_bytes,
             unvouched: &mut self.unvouched,
             waits_for_checkpoint: &mut self.waits_for_checkpoint,
             provenance: self.provenance,

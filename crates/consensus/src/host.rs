@@ -106,6 +106,12 @@ impl Consensus {
         self
     }
 
+    /// Each ring's waiting requests may take this many bytes, up to the default.
+    pub fn keeping_requests(mut self, bytes: usize) -> Self {
+        self.shared.pool_bytes = Some(bytes.min(crate::pool::POOL_BYTES));
+        self
+    }
+
     /// Each ring's orphans may take this many bytes. The default is [`crate::ORPHAN_BYTES`].
     pub fn keeping_orphans(mut self, bytes: usize) -> Self {
         self.shared.orphan_bytes = bytes;

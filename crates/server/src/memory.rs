@@ -64,6 +64,11 @@ impl Shares {
         keel_consensus::UNSTORED_UPDATES.min(4 * self.unstored_updates as u64)
     }
 
+    /// For one ring's requests that are not yet certified.
+    pub fn requests(&self) -> usize {
+        usize::try_from((self.all / 10).max(12 * MIB)).unwrap_or(usize::MAX)
+    }
+
     pub fn is_small(&self) -> bool {
         self.all < FAST_ALLOCATOR_FROM
     }

@@ -232,6 +232,7 @@ fn machine(
             keel_consensus::Consensus::new(context, recovered, now)
                 .keeping_final(memory.final_blocks)
                 .keeping_orphans(memory.orphans)
+                .keeping_requests(memory.requests())
                 .storing_after(memory.unstored_updates as u64)
                 .keeping_unstored(memory.late_updates()),
         ),

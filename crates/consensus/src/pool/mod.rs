@@ -19,7 +19,8 @@ use keel_proof::limits::CLOCK_TOLERANCE;
 use keel_proof::{RequestKey, ServerId, Time};
 use keel_wire::consensus::Update;
 
-const POOL_BYTES: usize = 96 * 1024 * 1024;
+/// The most memory for one ring's requests, unless the server has less to spare.
+pub const POOL_BYTES: usize = 96 * 1024 * 1024;
 
 /// The memory that a request takes beyond its encoding.
 const OVERHEAD_BYTES: usize = 2048;
@@ -97,6 +98,8 @@ pub(crate) struct Pool {
     requests: BTreeMap<RequestKey, Box<Pending>>,
     bytes: usize,
     pub room: Room,
+    /// `None` stands for [`POOL_BYTES`].
+    pub most_bytes: Option<usize>,
     /// Whether admission has been told that the room is short.
     pub is_said_to_be_short: bool,
     /// The weight in the pool of each account.
@@ -190,18 +193,22 @@ impl Pool {
     /// that hold little, and the one before that for users who do.
     pub fn has_memory(&self, account: &Account, weight: usize, class: Class) -> bool {
         if class == Class::Guaranteed && account.can_be_guaranteed(weight) {
-            return self.bytes < POOL_BYTES;
+            return self.bytes < self.most_bytes();
         }
         if *account == Account::Strangers {
             let used = self.weight_of_group(account);
-            return (used == 0 || used + weight <= STRANGERS_WEIGHT) && self.bytes < POOL_BYTES / 2;
+            return (used == 0 || used + weight <= STRANGERS_WEIGHT) && self.bytes < self.most_bytes() / 2;
         }
-        match 16 * self.bytes / POOL_BYTES {
+        match 16 * self.bytes / self.most_bytes() {
             ..12 => true,
             12 => holds_little(&self.weights_of_accounts, account, 0, self.weight),
             13 => holds_little(&self.weights, &account.group(), 0, self.weight),
             _ => false,
         }
+    }
+
+    fn most_bytes(&self) -> usize {
+        self.most_bytes.unwrap_or(POOL_BYTES)
     }
 
     /// Says until when the caller of a request that has just come waits.

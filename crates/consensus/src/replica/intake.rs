@@ -403,6 +403,7 @@ impl Replica {
         let expired = ctx.now.time - CLOCK_TOLERANCE;
         self.pool.drop_expired(expired);
         self.waiters.drop_expired(expired);
+        self.pool.most_bytes = ctx.pool_bytes;
         self.pool.drop_unwanted(ctx.instant());
         self.tell_of_room(ctx, 0);
         self.promote_starved(ctx);
