@@ -13,6 +13,8 @@ Then come the problem, the options, the figures, and our wrong guesses. Those ar
 - [Credit](credit.md): one model in place of the timers between a caller and a block
 - [A long overload](a-long-overload.md): why each new leader failed in turn, and what padding shows of a link
 - [One tick](one-tick.md): how far apart blocks, syncs, signatures and timers are
+- [One deadline for a leader](one-deadline.md): measured delay with no cap, and late blocks that get fewer
+- [One scheduler for a link](one-scheduler-for-a-link.md): bulk goes last, and why reads stayed slow after a pause
 - [One busy ring](one-busy-ring.md): what bounds it, and what several cores can do for a serial chain
 - [Tests that a change of format flipped](tests-that-a-format-flipped.md): a third complaint that waited, and rounds that gained nothing
 - [Safety apart from liveness](safety-apart-from-liveness.md): what is in `pbft/`, and what is not

@@ -1,6 +1,6 @@
 # G5a: a crowd's burst on one ring, behind a narrow link, gets honest leaders replaced
 
-**State:** open
+**State:** its test passes, since [one deadline](../one-deadline.md). The rest of this page is from before that.
 
 ## How it showed
 

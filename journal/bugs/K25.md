@@ -1,6 +1,6 @@
 # K25: a leader passed for hard-working with refused saves, and could then hold any request back for ever
 
-**State:** narrowed
+**State:** its test passes, since [one deadline](../one-deadline.md). The rest of this page is from before that.
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # K41: a network that is far slower than configured changes leaders for ever
 
-**State:** narrowed
+**State:** its test passes, since [one deadline](../one-deadline.md). The rest of this page is from before that.
 
 ## How it showed
 

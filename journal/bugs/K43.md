@@ -1,6 +1,6 @@
 # K43: honest leaders are replaced behind a narrow link
 
-**State:** open
+**State:** its test passes, since [one deadline](../one-deadline.md). The rest of this page is from before that.
 
 ## How it showed
 

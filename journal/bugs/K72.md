@@ -1,6 +1,6 @@
 # K72: a leader that is slow on purpose can cost more than its bar
 
-**State:** narrowed
+**State:** its test passes, since [one deadline](../one-deadline.md). The rest of this page is from before that.
 
 ## How it showed
 

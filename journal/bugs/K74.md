@@ -1,6 +1,6 @@
 # K74: on very slow processors, an idle cluster answers nothing
 
-**State:** open
+**State:** its test passes, since [one deadline](../one-deadline.md). The rest of this page is from before that.
 
 ## How it showed
 

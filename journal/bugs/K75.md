@@ -1,6 +1,6 @@
 # K75: slow reads of a map that is larger than memory get honest leaders replaced
 
-**State:** open
+**State:** its test passes, since [one deadline](../one-deadline.md). The rest of this page is from before that.
 
 ## How it showed
 

@@ -34,7 +34,7 @@ no design avoids, and matters that were closed. Q1 to Q12 were noticed while oth
 | K22 | After a short pause, the clients' retries never end. | Fixed: [G5](G5.md). |
 | K23 | Primaries that are short of cores collapse, and stay so. | Fixed: [G4](G4.md). |
 | K24 | 1,000 processes on 32 machines answered a tenth of their load, and 12,000 clients on 8 primaries got 55% of their answers. | Open: [K24](K24.md), with an expected failure for the crowd of clients. None has 1,000 processes. |
-| K25 | A lying leader passed for hard-working, and held requests back. | Narrowed: [K25](K25.md). The rest is the same as K25. |
+| K25 | A lying leader passed for hard-working, and held requests back. | Narrowed: [K25](K25.md). The rest is the same as K25. Its simulated test has passed since [one deadline](../one-deadline.md). |
 | K26 | A member that copies more slowly than its ring saves copies again and again, frees no space meanwhile, and never votes. | Open: [K26](K26.md), with an expected failure. |
 | K27 | One writer's flood can fill three quarters of a member's pool, and gets honest leaders replaced. | Fixed by [credit](../credit.md) for its test. What floods still cost is under K29. |
 | K28 | One reader can take all 16,384 places for reads that wait, so that a server refuses everyone's fresh reads of that ring. | Fixed: [K28](K28.md). |
@@ -50,9 +50,9 @@ no design avoids, and matters that were closed. Q1 to Q12 were noticed while oth
 | K38 | `rebalance`, `drain` and `replace` fail if balancing moves the ring first. | No bug. The error is true, and the command succeeds when it is run again. |
 | K39 | A ring that is taken over can use up any primary's disk, get honest servers throttled, and refuse its own recovery. | Open: [K39](K39.md). |
 | K40 | A strained ring is slow to replace its leader. | Fixed: [K40](K40.md). |
-| K41 | A network that is 2.8 s slower than its configuration changes leaders for ever. | Narrowed: [K41](K41.md). |
+| K41 | A network that is 2.8 s slower than its configuration changes leaders for ever. | Narrowed: [K41](K41.md). Its simulated test has passed since [one deadline](../one-deadline.md). |
 | K42 | A stranger who reconnects thousands of times a second keeps out a restarted server's links. | Narrowed: [K42](K42.md). Expected failure: `a_flood_from_a_listed_servers_own_address_does_not_keep_it_out` in `net/src/accept/handshakes.rs`. |
-| K43 | Honest leaders are replaced behind a narrow link or a proxy, or without BBR. | Open: [K43](K43.md). |
+| K43 | Honest leaders are replaced behind a narrow link or a proxy, or without BBR. | Open: [K43](K43.md). Its simulated test has passed since [one deadline](../one-deadline.md). |
 | K44 | A follower takes ten minutes to find a ring that has moved wholly, if the catalog was not told. | Open: [K44](K44.md). |
 | K45 | One slow source holds up a copy of a ring. One member can hold an upload to 55 MB/s, or cost each command 5 s. | Narrowed: [K45](K45.md). Uploads, downloads and a secondary's copy are open, each with an expected failure. |
 | K48 | Key files and their backups have no passphrase, and keys are not erased from memory. | No bug. A passphrase would be a new feature: nothing promises one, and the runbook says that a backup is not encrypted. |
@@ -67,16 +67,16 @@ no design avoids, and matters that were closed. Q1 to Q12 were noticed while oth
 | K57 | Huge files are challenged too seldom, and the scrub skips a map node that is in memory. | Fixed: [K57](K57.md). |
 | K59 | A member with an old disk may vote in one ring before another of its rings shows that it has lost votes. | Narrowed: see [K59](K59.md). |
 | K60 | A recovery that must drop a save, since all its honest signers are gone, uses its version number again. | Open, and no fix keeps numbers consecutive: see [K60](K60.md). What such a number can destroy is narrowed: see [K60a](K60a.md). |
-| K66 | A storm left one update unanswered. | Open: [K67](K67.md), whose expected failure shows the symptom. The same storm left 14 updates unanswered, and the 11 that were traced are K67. The first record is gone, so its cause may have been another, such as [K78a](K78a.md). |
-| K67 | Storms on starved machines left from 1 to 1,673 updates unanswered. | Open: [K67](K67.md), with an expected failure. |
+| K66 | A storm left one update unanswered. | Open: [K67](K67.md), whose expected failure shows the symptom. The same storm left 14 updates unanswered, and the 11 that were traced are K67. The first record is gone, so its cause may have been another, such as [K78a](K78a.md). Its simulated test has passed since [one deadline](../one-deadline.md). |
+| K67 | Storms on starved machines left from 1 to 1,673 updates unanswered. | Open: [K67](K67.md), with an expected failure. Its simulated test has passed since [one deadline](../one-deadline.md). |
 | K68 | Two large runs ended with 162 and 85,165 saved versions not read back. | No bug: see [K68](K68.md). Both audits were stopped before their end. Ten million files have since been read back in full, and 1,000 processes on one machine, of which 8 were primaries, answered every save of a light load and passed the audit. The run on 200 machines was not repeated. |
 | K69 | While members were paused, a save took 16.5 s, and no leader was replaced. | Fixed by [credit](../credit.md). |
 | K70 | Single saves and S3 calls took from 16 to 39 s under faults. | Open: [K67](K67.md), with an expected failure for saves that wait as long under faults. The first records are gone, so their cause may have been another. No test has the S3 calls. |
-| K71 | Many reads failed in runs that passed. | Open: [K67](K67.md), with an expected failure. |
-| K72 | The lab saw 47 changes of view in 22 s under two lying followers, and slow leaders cost more than their bar in some seeds. | Narrowed: [K72](K72.md), with an expected failure. The changes of view did not show again. |
+| K71 | Many reads failed in runs that passed. | Open: [K67](K67.md), with an expected failure. Its simulated test has passed since [one deadline](../one-deadline.md). |
+| K72 | The lab saw 47 changes of view in 22 s under two lying followers, and slow leaders cost more than their bar in some seeds. | Narrowed: [K72](K72.md), with an expected failure. The changes of view did not show again. Its simulated test has passed since [one deadline](../one-deadline.md). |
 | K73 | Two members gained 40 to 50 MiB in twelve minutes. No server on record has run for an hour. | Narrowed: [K73](K73.md). |
-| K74 | On a slow virtual machine, an idle cluster kept changing leaders and answered nothing. | Open: [K74](K74.md), with an expected failure. |
-| K75 | With ten million files, saves stalled for 1.6 s, and 20 leaders were replaced during the preload. | Open: [K75](K75.md), with an expected failure for the changes of leader. Ten million files were not tried again. |
+| K74 | On a slow virtual machine, an idle cluster kept changing leaders and answered nothing. | Open: [K74](K74.md), with an expected failure. Its simulated test has passed since [one deadline](../one-deadline.md). |
+| K75 | With ten million files, saves stalled for 1.6 s, and 20 leaders were replaced during the preload. | Open: [K75](K75.md), with an expected failure for the changes of leader. Ten million files were not tried again. Its simulated test has passed since [one deadline](../one-deadline.md). |
 | K76 | `test_a_counter_is_exact_while_leaders_die` times out on a starved machine. | Closed: [K76](K76.md) needs less than the least machine. |
 | K77 | In a browser without `blocking="render"`, the web site may ignore files that are chosen before its script has run. | No bug for a person. The inputs are hidden, and only the script opens them, so nothing can be chosen before it has run. Only a test's driver could fill them. This is by reading. |
 | K78 | The audit demands no answer from any ring of four between the loss of a site and the end of `recover`. | Fixed: [K78](K78.md). |

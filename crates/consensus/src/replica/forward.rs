@@ -179,10 +179,13 @@ impl Replica {
     /// A busy leader asks for nothing. The client's own copy is probably waiting to be read, and the client will
     /// retry. If it does not, the member sends the id again once we are no longer busy.
     ///
-    /// Nor does a leader with a long queue, as a new leader has before it knows that it is busy. The members' answers
-    /// would share their connections with the guaranteed requests, and make those late.
+    /// Nor does a leader with a long queue, or one that works hard, whose backlog may still be in its sockets. The members'
+    /// answers would share their connections with the guaranteed requests, and make those late.
     pub(super) fn on_have(&mut self, ctx: &mut Ctx, from: ServerId, mut requests: Vec<RequestKey>) {
         if self.pbft.leader() != self.me || self.is_busy(ctx.instant()) || self.pool.has_a_long_queue() {
+            return;
+        }
+        if self.pacemaker.is_working_hard(&self.pacemaker_ctx(ctx)) {
             return;
         }
         requests.truncate(IDS_IN_A_MESSAGE);

@@ -790,6 +790,18 @@ fn a_leader_with_a_long_queue_asks_for_no_more_requests() {
 }
 
 #[test]
+fn nor_does_a_leader_that_the_members_excuse() {
+    for (say_delayed, asks) in [(vec![1], true), (vec![1, 2], false)] {
+        let mut stage = Stage::leading_users();
+        stage.say_delayed = say_delayed;
+        stage.run_for(MOMENT);
+        let lacking = request(&mut stage).signed.request.request_key();
+        stage.hear(1, ToMember::Have(vec![lacking]));
+        assert_eq!(stage.said().any(|said| *said == ToMember::Wanted(vec![lacking])), asks);
+    }
+}
+
+#[test]
 fn a_witness_names_what_the_leader_neglects_and_sends_it_once_if_asked() {
     let (mut stage, _) = settled();
     let requests = [(); 5].map(|()| request(&mut stage));
