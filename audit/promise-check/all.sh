@@ -45,6 +45,10 @@ scarce.py check.py harsh
 features.py check_features.py harsh
 features.py check_features.py gentle --big --two-liars
 features.py check_features.py disaster --rough
+shortages.py check_shortages.py shortage --slow 0 --large 0
+shortages.py check_shortages.py shortage --slow 0 --large 0 --big
+shortages.py check_shortages.py harsh
+shortages.py check_shortages.py disaster --rough
 losses.py check_losses.py all_restored --deletes
 losses.py check_losses.py most_restored --deletes --big
 losses.py check_losses.py ransomed --deletes

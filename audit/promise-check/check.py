@@ -31,6 +31,11 @@ def file_of(line):
     return line["project"], line["path"]
 
 
+def is_said_unsaved(line):
+    """Whether an update's error says that it was not applied. An SDK's last attempt says nothing of the others."""
+    return bool(line.get("changed_nothing") or "not saved: " in (line.get("err") or "") and line.get("attempts", 1) == 1)
+
+
 class History:
     def __init__(self, lines, logs=None):
         self.lines, self.logs, self.breaches, self.counts = lines, logs or {}, [], Counter()
@@ -158,6 +163,9 @@ class History:
                 # A call is remembered for an hour, and more than that was skipped between its attempts.
                 open_updates[file_of(line), line.get("sha"), line["key"][:16]].append({**line})
                 line["fate"] = "forgotten"
+            if line["outcome"] == "unknown" and is_said_unsaved(line):
+                self.counts["P160"] += 1
+                line["fate"] = "never"
             if line["landed"]:
                 claims[file_of(line), line["landed"]].append(line)
         for (file, version), lines in claims.items():
@@ -226,7 +234,7 @@ class History:
                     horizon[line["user"], ring_of[file]].append((line["t1"], sent_at[file, version], line))
         # Her own fresh read or update, if it was answered, has shown her all that was saved there before it began.
         for line in self.by["get"] + self.by["put"] + self.by["delete"]:
-            is_fresh = line["op"] != "get" or line["stale"] is None and not line.get("asked")
+            is_fresh = line["op"] != "get" or line["stale"] is None and not line.get("asked") and "job_began" not in line
             if is_fresh and line["outcome"] in ("ok", "absent", "conflict") and file_of(line) in ring_of:
                 horizon[line["user"], ring_of[file_of(line)]].append((line["t1"], line["t0"], line))
         horizon = defaultdict(lambda: Before([]), {key: Before(events) for key, events in horizon.items()})
@@ -238,6 +246,8 @@ class History:
             """`version` is None for "no such file" with no number."""
             t0, stale = line["t0"], None if is_update else line["stale"]
             floors = [("P10" if is_update else "P19", self.seen[file].at(t0))] if stale is None else [("P20", self.seen[file].at(t0 - stale - 3.5 - clock_error(line)))]
+            if "job_began" in line and not is_update:
+                floors = [("P110", self.seen[file].at(line["job_began"]))]
             floors.append(("P16-P18", self.own[line["user"], file].at(t0)))
             if file in ring_of:
                 floors.append(("P17", self.seen[file].at(horizon[line["user"], ring_of[file]].at(t0)[0])))

@@ -77,6 +77,7 @@ def translate(lab: list[Line], slack_s: float) -> Iterator[Line]:
 
 def update(line: Line, it: Line) -> Line:
     line["op"] = "delete" if it["op"] == "delete" else "put"
+    line["err"] = it.get("error")
     if it["outcome"] in ("conflict", "absent"):
         line["met"] = it.get("version")
     if it["outcome"] == "refused":
