@@ -108,9 +108,12 @@ impl Sim {
         }
     }
 
-    fn tell_sender(&self, route: Route, tell: impl FnOnce(&TcpFeedback, ServerId)) {
+    /// Twins must measure the same until they are split, or they would not act alike.
+    fn tell_sender(&self, route: Route, tell: impl Fn(&TcpFeedback, ServerId)) {
         if let (Node::Server(from), Node::Server(to)) = (route.from.node, route.to.node) {
-            tell(&self.hosts[self.hosts_of(from).0].tcp_feedback, to);
+            let (first, twin) = self.hosts_of(from);
+            let shadow = twin.filter(|twin| self.hosts[*twin].side().is_none());
+            shadow.into_iter().chain([first]).for_each(|host| tell(&self.hosts[host].tcp_feedback, to));
         }
     }
 
