@@ -13,9 +13,13 @@ use crate::{Certified, Recency};
 /// A search that finds no quorum takes seconds. For this long after one, reads of that ring go by the floor that it left.
 const SEARCH_LASTS: Duration = Duration::from_secs(10);
 
-/// The last search of each ring, if that found no quorum.
 #[derive(Default)]
-pub(super) struct Searches(Mutex<BTreeMap<RingId, Search>>);
+pub(super) struct Searches {
+    /// The last search of each ring, if that found no quorum.
+    last: Mutex<BTreeMap<RingId, Search>>,
+    /// The greatest age that any answer has had.
+    greatest_age: Mutex<Option<Duration>>,
+}
 
 struct Search {
     range: KeyRange,
@@ -26,14 +30,19 @@ struct Search {
 impl Searches {
     /// What a read of the newest state of this key needs now.
     pub fn recency_for(&self, key: &Key) -> Recency {
-        let searches = self.0.lock();
+        let searches = self.last.lock();
         let last = searches.values().find(|it| it.range.contains(key) && it.ended.elapsed() < SEARCH_LASTS);
         // Another user of this client lacks that floor, so the age is bounded too.
         last.map_or(Recency::Newest, |it| Recency::Within(it.age + 2 * SEARCH_LASTS))
     }
 
+    pub fn note_age(&self, age: Duration) {
+        let mut greatest = self.greatest_age.lock();
+        *greatest = Some(age).filter(|age| !age.is_zero()).max(*greatest);
+    }
+
     pub fn note<T>(&self, answer: &Certified<T>) {
-        let (header, mut searches) = (&answer.certificate.header, self.0.lock());
+        let (header, mut searches) = (&answer.certificate.header, self.last.lock());
         searches.remove(&header.ring);
         if !answer.age.is_zero() {
             searches.insert(
@@ -45,8 +54,28 @@ impl Searches {
 }
 
 impl Client {
+    /// The age of the oldest answer that any read at [`Recency::Newest`] has had, even if a quorum has come back since.
+    pub fn greatest_age_of_newest(&self) -> Option<Duration> {
+        *self.0.searches.greatest_age.lock()
+    }
+
     /// The age of the oldest state that reads at [`Recency::Newest`] go by. `None` if the last in each ring was fresh.
     pub fn age_of_newest(&self) -> Option<Duration> {
-        self.0.searches.0.lock().values().map(|it| it.age + it.ended.elapsed()).max()
+        self.0.searches.last.lock().values().map(|it| it.age + it.ended.elapsed()).max()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_fresh_answer_does_not_hide_an_earlier_one_that_was_old() {
+        let searches = Searches::default();
+        let told = [0, 60, 0, 5].map(|age| {
+            searches.note_age(Duration::from_secs(age));
+            searches.greatest_age.lock().map(|age| age.as_secs())
+        });
+        assert_eq!(told, [None, Some(60), Some(60), Some(60)]);
     }
 }

@@ -243,8 +243,8 @@ impl User {
         }
         let start = self.start.as_ref().filter(|_| Start::applies_to(&query) && recency == Recency::Fresh);
         let recency = if start.is_some_and(|it| it.covers(key)) { Recency::NEVER_BACKWARD } else { recency };
-        let searches = &self.client.0.searches;
-        let recency = if recency == Recency::Newest { searches.recency_for(key) } else { recency };
+        let (searches, is_newest) = (&self.client.0.searches, recency == Recency::Newest);
+        let recency = if is_newest { searches.recency_for(key) } else { recency };
         let done = self.run(key, Operation::Read { query, span, recency }, READ_PATIENCE).await?;
         let Done::Read(reading) = done else { unreachable!("a read ends in a reading") };
         if let Some(start) = start.filter(|_| recency == Recency::Fresh) {
@@ -252,6 +252,9 @@ impl User {
         }
         if recency == Recency::Newest {
             searches.note(&reading);
+        }
+        if is_newest {
+            searches.note_age(reading.age);
         }
         Ok(reading.split())
     }

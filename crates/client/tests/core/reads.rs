@@ -362,6 +362,15 @@ fn a_read_sends_a_bounded_number_of_requests_whatever_is_late_or_refused() {
     }
 }
 
+/// In an overload some servers are busy and the rest are late.
+#[test]
+fn one_busy_server_costs_a_slow_read_one_more_request() {
+    let (ring, _, two, mut stage) = two_versions();
+    (0..300).for_each(|_| _ = stage.read_from(&two, &ring, b"two"));
+    let requests = [(); 4].map(|()| requests_of_a_failed_read(&mut stage, &ring, |nth| nth == 0));
+    assert!(requests.iter().all(|count| *count <= 10), "{requests:?}");
+}
+
 #[test]
 fn once_all_servers_are_slow_later_reads_wait_longer_until_one_is_answered_promptly() {
     let (ring, _, two, mut stage) = two_versions();

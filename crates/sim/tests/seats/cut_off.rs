@@ -98,3 +98,39 @@ fn q8_the_newest_state_is_fresh_if_it_can_be_and_otherwise_the_highest_in_reach(
     let (size, age) = newest(&mut sim);
     assert!(size == 200 && (secs(60)..secs(65)).contains(&age), "{size} bytes, {age:?}");
 }
+
+/// The age that a read of the newest state tells, if it succeeds.
+fn newest_age(sim: &mut Sim, user: usize) -> Option<std::time::Duration> {
+    match sim.call(user, Ask::read(sim.file("file"), Recency::Newest)).told()? {
+        Told::Found(found, _) => Some(found.age),
+        other => panic!("{other:?}"),
+    }
+}
+
+#[test]
+fn q8_the_age_includes_the_wait_for_silent_servers() {
+    let mut sim = without_secondaries();
+    save(&mut sim, 0, 100);
+    [2, 3].into_iter().for_each(|id| sim.pause(ServerId(id)));
+    let stopped = sim.now();
+    let age = newest_age(&mut sim, 0).unwrap();
+    assert!(
+        age >= sim.now() - stopped,
+        "{age:?}, though nothing was certified for {:?}",
+        sim.now() - stopped
+    );
+}
+
+#[test]
+fn q8_a_header_from_wrong_clocks_does_not_pass_for_a_new_one() {
+    let mut sim = without_secondaries();
+    save(&mut sim, 0, 100);
+    (0..4).for_each(|id| sim.set_clock(ServerId(id), 6 * 3600 * 1000));
+    (0..4).for_each(|id| sim.kill(ServerId(id)));
+    (0..4).for_each(|id| sim.start(ServerId(id)));
+    sim.run_for(secs(10));
+    [2, 3].into_iter().for_each(|id| sim.kill(ServerId(id)));
+    sim.run_for(secs(60));
+    let age = newest_age(&mut sim, 1);
+    assert!(age.is_none_or(|age| age >= secs(60)), "{age:?}");
+}

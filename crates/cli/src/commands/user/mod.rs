@@ -130,7 +130,7 @@ async fn run_command(command: &Command, options: &Options) -> Result<()> {
         Command::Whoami => whoami::run(&user_ctx).await,
         Command::Find(_) => exit::usage(elsewhere::FIND),
     };
-    if let Some(age) = user_ctx.user.client().age_of_newest() {
+    if let Some(age) = user_ctx.user.client().greatest_age_of_newest() {
         let age = humantime::format_duration(std::time::Duration::from_secs(age.as_secs() + 1));
         eprintln!("no quorum answered; the newest state that could be proved is {age} old");
     }

@@ -32,10 +32,6 @@ impl Beat {
         self.refusers.push((server, false));
     }
 
-    pub fn was_refused(&self) -> bool {
-        !self.refusers.is_empty()
-    }
-
     fn due(&self) -> Instant {
         self.sent
             .map_or(Instant::default(), |(first, last)| last + last.since(first).clamp(SHORTEST, LONGEST))

@@ -81,6 +81,8 @@ pub(crate) struct HedgedRequest<Q> {
     ring: RingId,
     fresh: bool,
     beat: Beat,
+    /// Whether a server has failed us in a way that an overload does not explain.
+    may_be_away: bool,
     /// The servers that were late. That is held against them only if another server answers in time, or the read
     /// fails. Otherwise a general slowdown would drive a site's reads from its secondaries to its primary.
     late: Vec<ServerId>,
@@ -136,6 +138,7 @@ impl<Q: Question> Task for HedgedRequest<Q> {
         };
         ctx.cluster_view.downlink.end(ctx.tag, from);
         let idle = server_error == ServerError::Declined(Declined::Behind(None));
+        self.may_be_away |= !matches!(server_error, ServerError::Declined(Declined::Busy(_)));
         self.server_errors.note(ctx, from, server_error);
         self.beat.on_refusal(from);
         if self.awaited == Some(from) {
@@ -154,6 +157,7 @@ impl<Q: Question> Task for HedgedRequest<Q> {
         ctx.cluster_view.downlink.end(ctx.tag, server);
         if self.asked_at(server).is_some() {
             self.beat.on_refusal(server);
+            self.may_be_away = true;
         }
         if self.awaited == Some(server) {
             self.retry(ctx);
@@ -192,6 +196,7 @@ impl<Q: Question> HedgedRequest<Q> {
             ring,
             fresh,
             beat: Beat::default(),
+            may_be_away: false,
             late: Vec::new(),
             asked: Vec::new(),
             awaited: None,
@@ -227,10 +232,10 @@ impl<Q: Question> HedgedRequest<Q> {
         self.refusals += 1;
     }
 
-    /// Once a server has refused, the ring may be away and not slow. A longer wait for a silent server could then miss its
-    /// return. A chunk may be on its way, and is waited for.
+    /// If the ring is away and not slow, a longer wait for a silent server could miss its return.
+    /// A chunk may be on its way, and is waited for.
     fn keep_the_beat(&mut self) {
-        if self.awaited.is_some() && self.chunk_bytes.is_none() && self.beat.was_refused() {
+        if self.awaited.is_some() && self.chunk_bytes.is_none() && self.may_be_away {
             self.share_ends = self.share_ends.min(self.beat.latest());
             self.wake = self.wake.min(self.share_ends);
         }

@@ -34,6 +34,16 @@ struct Verdict {
     result: Result<Done, Error>,
 }
 
+impl Verdict {
+    /// The state has aged while we waited for other servers. Only a fresh one has no age.
+    fn deliver(mut self, ctx: &Ctx) -> Result<Done, Error> {
+        if let Ok(Done::Read(reading)) = &mut self.result {
+            reading.age = ctx.now.time.since(reading.certificate.header.time).max(Duration::from_micros(1));
+        }
+        self.result
+    }
+}
+
 impl Newest {
     pub fn new(
         ctx: &mut Ctx,
@@ -44,14 +54,7 @@ impl Newest {
     ) -> Result<Self, Error> {
         Ok(Self {
             ring: ctx.cluster_view.ring_of(&key)?,
-            plain: Read::new(
-                ctx,
-                session.clone(),
-                key.clone(),
-                query.clone(),
-                span,
-                Recency::NEVER_BACKWARD,
-            )?,
+            plain: Read::new(ctx, session.clone(), key.clone(), query.clone(), span, Recency::Newest)?,
             fresh: Read::hedged_request(ctx, session, key, query, span, Recency::Fresh)?,
             awaited: None,
             step_ends: end_of_step(ctx),
@@ -65,10 +68,10 @@ impl Newest {
     }
 
     /// Ends the read if this was the last server that could have shown more.
-    fn strike_off(&mut self, server: ServerId) -> Step {
+    fn strike_off(&mut self, ctx: &Ctx, server: ServerId) -> Step {
         let awaited = self.awaited.as_mut()?;
         awaited.retain(|it| *it != server);
-        self.best.take_if(|_| awaited.is_empty()).map(|best| best.result)
+        self.best.take_if(|_| awaited.is_empty()).map(|best| best.deliver(ctx))
     }
 }
 
@@ -82,7 +85,7 @@ impl Task for Newest {
             return if self.awaited.is_none() { self.fresh.advance(ctx) } else { None };
         }
         if let Some(best) = self.best.take() {
-            return Some(best.result);
+            return Some(best.deliver(ctx));
         }
         let mut servers = self.servers(ctx);
         servers.retain(|server| !ctx.cluster_view.servers.is_down(*server));
@@ -111,10 +114,9 @@ impl Task for Newest {
         // A result comes only from a reply whose certificate is verified.
         let mut header = claimed.map(|it| (it.header.era, it.header.height)).unwrap_or_default();
         match self.plain.judge(ctx, from, reply) {
-            Ok(mut result) => {
-                if let Ok(Done::Read(reading)) = &mut result {
+            Ok(result) => {
+                if let Ok(Done::Read(reading)) = &result {
                     header = (reading.certificate.header.era, reading.certificate.header.height);
-                    reading.age = reading.age.max(Duration::from_micros(1));
                 }
                 if self.best.as_ref().is_none_or(|best| best.header < header) {
                     self.best = Some(Verdict { header, result });
@@ -122,11 +124,11 @@ impl Task for Newest {
             }
             Err(server_error) => self.server_errors.note(ctx, from, server_error),
         }
-        self.strike_off(from)
+        self.strike_off(ctx, from)
     }
 
     fn lost(&mut self, ctx: &mut Ctx, server: ServerId) -> Step {
-        if self.awaited.is_none() { self.fresh.lost(ctx, server) } else { self.strike_off(server) }
+        if self.awaited.is_none() { self.fresh.lost(ctx, server) } else { self.strike_off(ctx, server) }
     }
 
     fn wake(&self) -> Instant {

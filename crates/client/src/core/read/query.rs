@@ -86,7 +86,9 @@ impl Read {
     ) -> Result<Self, Error> {
         let ring = ctx.cluster_view.ring_of(&key)?;
         let (not_before, not_after, nonce) = match recency {
-            Recency::Fresh | Recency::Newest => (Time(0), Time(u64::MAX), Some(ctx.cluster_view.draw())),
+            Recency::Fresh => (Time(0), Time(u64::MAX), Some(ctx.cluster_view.draw())),
+            // Its plain part, which must be able to tell the age.
+            Recency::Newest => (Time(0), ctx.now.time + LEAP, None),
             Recency::Within(max_stale) => {
                 (ctx.now.time - max_stale, ctx.now.time + max_stale.max(LEAP), None)
             }
