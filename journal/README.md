@@ -129,6 +129,7 @@ Then come the problem, the options, the figures, and our wrong guesses. Those ar
 - [Versions without bytes](versions-without-bytes.md): what a listed version proves after a recovery
 - [A feed without a log](a-feed-without-a-log.md): following changes by the map's serial numbers, and two holes that a model found
 - [Mending the measure](mending-the-measure.md): stamps for the delay line, the load's threads, and a save's stages
+- [A review of epochs](review-of-epochs.md): the wait of rule R2, wrong ages, and why rule F2 can stay deleted
 - [A review of uploads](review-of-uploads.md): pushes, errands, and the tests that changed with them
 - [A sync that goes on](sync-watch.md): rounds of changed names, growing files, and a million jobs at once
 - [Deleted names](deleted-names.md): a section of their own, and how a later page finds those deleted since the first

@@ -38,6 +38,8 @@ So one refusal is enough. A liar can thus raise a slow read's requests from 9 to
 Rule R2 held a server's other rings for 10 s, which is all of a read's time. No retry helps with that. The wait is now 6 s: the 5 s that rule R1 gives a silent server, and one more.
 So a reply that takes 6 to 10 s to show an old disk now comes after the first votes, as a later one always did. It still makes the server erase its keys.
 
+[A review](review-of-epochs.md) then showed a fork in that gap, and the wait is 10 s again.
+
 ## R63, a leaver that stayed unhealthy
 
 A leaver keeps its copy until the members have read theirs back, and gets no later header. After 10 s `/health` called that header stale. It no longer counts a ring that the server has left.

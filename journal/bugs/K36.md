@@ -1,6 +1,6 @@
 # K36: balancing makes a sudden overload worse
 
-**State:** fixed
+**State:** fixed in part
 
 Under ruleset 1 the balancer keeps a moving average of how far each rate falls below its mean. It splits and moves only for what exceeds that, and a half's first measurement no longer replaces its average if a surge explains it.
 The expected failure passes unchanged, and `an_overload_that_comes_in_surges_is_still_spread` shows that the load is still spread. What the necessary moves cost in an overload was not measured again, and stays a stated limit. The rest of this entry is from before that.

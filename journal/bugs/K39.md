@@ -1,6 +1,6 @@
 # K39: a ring that is taken over can harm the servers of other rings
 
-**State:** fixed
+**State:** fixed in part
 
 A handover carries its order. A stolen ring can still get its own members throttled, which no test shows, and which the guarantees state as a limit. See [chains that do not grow](../chains-that-do-not-grow.md). The rest of this entry is from before that.
 

@@ -34,9 +34,8 @@ use crate::{heartbeat, report};
 const LINGER: Duration = Duration::from_millis(700);
 
 /// How long after a start one ring that has not had enough answers keeps us from voting in the others (rule R2). That ring
-/// may have lost its quorum, and a read in the others that began with the start must still be answered. So it gets as long
-/// as rule R1 gives a silent server, and a second for the first replies.
-pub const LOG_CHECK: Duration = crate::SILENCE.saturating_add(Duration::from_secs(1));
+/// may have lost its quorum, and must not stop them for long.
+pub const LOG_CHECK: Duration = Duration::from_secs(10);
 
 const NOT_HERE: Reply = Reply::Declined(Declined::NotHere(Vec::new()));
 

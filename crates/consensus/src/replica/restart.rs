@@ -26,7 +26,6 @@ use keel_wire::reads::ToReads;
 use super::Replica;
 use super::execute::{pin, saved_inline};
 use super::roll_call::{Roll, RollCall};
-use crate::LOG_CHECK;
 use crate::blocks::BlockId;
 use crate::blocks::block_tree::Held;
 use crate::ctx::Ctx;
@@ -39,6 +38,9 @@ const REPEAT: Duration = Duration::from_millis(250);
 
 /// How often a request for a new epoch is made again, since the ring may refuse one that comes too soon.
 const EPOCH_REPEAT: Duration = Duration::from_secs(1);
+
+/// Rule R4: as long as rule R1 gives a silent server, and a second for the first replies.
+const STRANDED_AFTER: Duration = crate::SILENCE.saturating_add(Duration::from_secs(1));
 
 /// How far a replica has come since the server started.
 pub(super) struct Restart {
@@ -90,7 +92,7 @@ impl Restart {
             last_in_touch: None,
             is_whole: false,
             opened: ctx.now.time,
-            stranded_at: ctx.instant() + LOG_CHECK,
+            stranded_at: ctx.instant() + STRANDED_AFTER,
             is_stranded: false,
             signed: None,
             unheard: BTreeSet::new(),

@@ -379,3 +379,47 @@ fn a_follower_that_withholds_the_highest_state_holds_up_a_recovery_only_until_it
     recover(servers([4])).unwrap();
     save(&mut sim, 3, 100);
 }
+
+/// Rule R2. Only the catalog's followers can show that the disks are old, and their replies take 9 s.
+#[test]
+fn old_disks_vote_in_no_ring_while_a_slow_reply_in_another_may_show_them_up() {
+    use keel_wire::{Message, consensus::ToConsensus, reads::ToReads};
+    let mut sim = with_followers_at(&[0, 0]);
+    sim.lose(|_, to, message| match message {
+        Message::Reads(ToReads::Mirror { ring, .. }) => {
+            *ring == RING && matches!(to, Node::Server(ServerId(4..)))
+        }
+        Message::Consensus(ToConsensus::Followed { ring, .. }) => *ring != RING,
+        _ => false,
+    });
+    sim.run_for(secs(1));
+    sim.cut_power(ServerId(3));
+    let backups = [1, 2].map(|id| sim.back_up(ServerId(id)));
+    save(&mut sim, 0, 100);
+    sim.run_for(secs(5));
+    isolate(&mut sim, [0]);
+    backups.iter().for_each(|backup| sim.roll_back(backup));
+    sim.run_for(Duration::from_millis(200));
+    start(&mut sim, 1..4);
+    assert_saves_nothing_for(&mut sim, secs(9));
+    sim.reconnect();
+    sim.run_for(secs(5));
+    assert_eq!(sim.rare[&RareEvent::FoundDiskRolledBack], 2);
+    assert_eq!(sim.check(), Ok(()));
+}
+
+/// After a power cut the catalog gets too few replies, so rule R2 holds the other ring for all of a read's time.
+// Known issue R62.
+#[test]
+#[should_panic(expected = "the read failed while another ring waited")]
+fn a_ring_that_cannot_resume_fails_no_fresh_read_in_another_ring() {
+    use keel_wire::{Message, consensus::ToConsensus};
+    let mut sim = with_followers_at(&[]);
+    save(&mut sim, 0, 100);
+    (0..4).for_each(|id| sim.cut_power(ServerId(id)));
+    sim.lose(|_, _, it| matches!(it, Message::Consensus(ToConsensus::Member { ring, .. }) if *ring != RING));
+    start(&mut sim, 0..4);
+    let is_answered = read(&mut sim, 0, Recency::Fresh).is_ok();
+    read(&mut sim, 0, Recency::Fresh).unwrap();
+    assert!(is_answered, "the read failed while another ring waited");
+}
