@@ -48,14 +48,19 @@ impl<T> Queue<T> {
     /// Adds a job, and blocks while the queue is full. An `urgent` job wakes the thread at once. A closed queue
     /// drops the job.
     pub fn push(&self, job: T, bytes: usize, urgent: bool) {
+        self.push_all([job], bytes, urgent);
+    }
+
+    pub fn push_all(&self, jobs: impl IntoIterator<Item = T>, bytes: usize, urgent: bool) {
         let mut state = self.state.lock();
         self.changed
             .wait_while(&mut state, |s| !s.closed && s.queued_bytes + s.taken_bytes >= self.full_bytes);
         if !state.closed {
-            state.jobs.push(job);
+            state.jobs.extend(jobs);
             state.queued_bytes += bytes;
             if !state.due && (urgent || state.queued_bytes >= WAKE_BYTES) {
                 state.due = true;
+                drop(state);
                 self.changed.notify_all();
             }
         }

@@ -73,8 +73,8 @@ impl Bell {
         if !self.is_this_threads() {
             let mut state = self.state.lock();
             state.is_rung = true;
-            self.rest_ended.notify_one();
             self.end_wait(state);
+            self.rest_ended.notify_one();
         }
     }
 

@@ -36,7 +36,7 @@ use format::{FIRST_GROUP, Group, Header, PAGE, SCRATCH};
 
 /// The most bytes of chunks that one group carries. Writing more to the log would take longer than waiting for the
 /// pack's sync. The limit also keeps a disk that is falling behind from writing everything twice.
-const CARRIED_BYTES: usize = 512 << 10;
+pub(crate) const CARRIED_BYTES: usize = 512 << 10;
 
 pub struct Log<F> {
     files: F,

@@ -9,7 +9,7 @@ use std::time::Duration;
 use keel_machine::Part;
 
 use super::{Step, WalWriter};
-use crate::log::{Folder, Log};
+use crate::log::{CARRIED_BYTES, Folder, Log};
 use crate::pack_writer::{Job, weight};
 use crate::provenance::Tally;
 use crate::queue::Queue;
@@ -26,6 +26,9 @@ pub struct WalThread {
     wal_writer: WalWriter<Folder>,
     tally: Option<Tally>,
     pack_writer: Arc<Queue<Job>>,
+    /// The pack writer's writes that wait for the end of the commit. Woken before that, it could take this thread's core.
+    unpassed: Vec<Job>,
+    unpassed_bytes: usize,
     /// One for each of the pack writer's syncs that is under way.
     confirmations: VecDeque<Receiver<()>>,
 }
@@ -42,6 +45,8 @@ impl WalThread {
             wal_writer: WalWriter::new(log, FLUSH_BYTES),
             tally,
             pack_writer,
+            unpassed: Vec::new(),
+            unpassed_bytes: 0,
             confirmations: VecDeque::new(),
         }
     }
@@ -61,13 +66,16 @@ impl WalThread {
         while let Some(step) = self.wal_writer.step()? {
             match step {
                 Step::Pass(Job::Write(write)) => {
-                    let bytes = weight(&write);
-                    self.pack_writer.push(Job::Write(write), bytes, false);
+                    self.unpassed_bytes += weight(&write);
+                    self.unpassed.push(Job::Write(write));
+                    if self.unpassed_bytes > CARRIED_BYTES {
+                        self.pass(None);
+                    }
                 }
-                Step::Pass(job) => self.pack_writer.push(job, 0, true),
+                Step::Pass(job) => self.pass(Some(job)),
                 Step::Flush => {
                     let (confirm, confirmation) = channel();
-                    self.pack_writer.push(Job::Confirm(confirm), 0, true);
+                    self.pass(Some(Job::Confirm(confirm)));
                     self.confirmations.push_back(confirmation);
                 }
                 Step::CollectFlushes { all } => self.collect_flushes(all)?,
@@ -78,7 +86,16 @@ impl WalThread {
                 }
             }
         }
+        self.pass(None);
         Ok(())
+    }
+
+    /// Gives the pack writer the writes so far, and then a job that it must do at once.
+    fn pass(&mut self, urgent: Option<Job>) {
+        let (bytes, is_urgent) = (std::mem::take(&mut self.unpassed_bytes), urgent.is_some());
+        if is_urgent || !self.unpassed.is_empty() {
+            self.pack_writer.push_all(self.unpassed.drain(..).chain(urgent), bytes, is_urgent);
+        }
     }
 
     fn collect_flushes(&mut self, wait: bool) -> io::Result<()> {
