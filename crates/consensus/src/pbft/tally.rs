@@ -145,7 +145,7 @@ impl Tally {
                 .collect();
             votes.sort_by_key(|(server, _)| *server);
             if let Ok(quorum) = verifier
-                .quorum(committee, Arc::new(QuorumCert { phase, view, header: header.clone(), votes }))
+                .own_quorum(committee, Arc::new(QuorumCert { phase, view, header: header.clone(), votes }))
             {
                 slot.decided = true;
                 return Some(quorum);

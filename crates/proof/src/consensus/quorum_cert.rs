@@ -70,17 +70,34 @@ impl Verifier {
         committee: &Committee,
         quorum: Arc<QuorumCert>,
     ) -> Result<Verified<Arc<QuorumCert>>, Invalid> {
-        check_belongs(&quorum.header, committee)?;
-        committee.check_signers(quorum.votes.iter().map(|(server, _)| *server))?;
-        self.once(Hash::of("keel/memo/quorum", &(&committee.members, &quorum)), || {
-            let digest = committee.statement(Claim::Vote(quorum.phase, quorum.vote_target())).digest();
-            let claim = |(server, batch_signature): &(ServerId, BatchSignature)| {
-                Ok(batch_signature.claim(committee.member(*server)?.voting, &digest))
-            };
-            self.signatures(quorum.votes.iter().map(claim).collect::<Result<_, Invalid>>()?)
-        })?;
-        Ok(Verified(quorum))
+        check_shape(&quorum, committee)?;
+        let subject = Hash::of("keel/memo/quorum", &(&committee.members, &quorum));
+        self.once(subject, || self.votes(committee, &quorum)).map(|()| Verified(quorum))
     }
+
+    /// Like [`Self::quorum`], for one that was put together here. It will not come again, so only its signatures are
+    /// remembered.
+    pub fn own_quorum(
+        &self,
+        committee: &Committee,
+        quorum: Arc<QuorumCert>,
+    ) -> Result<Verified<Arc<QuorumCert>>, Invalid> {
+        check_shape(&quorum, committee)?;
+        self.votes(committee, &quorum).map(|()| Verified(quorum))
+    }
+
+    fn votes(&self, committee: &Committee, quorum: &QuorumCert) -> Result<(), Invalid> {
+        let digest = committee.statement(Claim::Vote(quorum.phase, quorum.vote_target())).digest();
+        let claim = |(server, batch_signature): &(ServerId, BatchSignature)| {
+            Ok(batch_signature.claim(committee.member(*server)?.voting, &digest))
+        };
+        self.signatures(quorum.votes.iter().map(claim).collect::<Result<_, Invalid>>()?)
+    }
+}
+
+fn check_shape(quorum: &QuorumCert, committee: &Committee) -> Result<(), Invalid> {
+    check_belongs(&quorum.header, committee)?;
+    committee.check_signers(quorum.votes.iter().map(|(server, _)| *server))
 }
 
 fn check_belongs(header: &Header, committee: &Committee) -> Result<(), Invalid> {
