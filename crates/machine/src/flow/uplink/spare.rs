@@ -27,6 +27,10 @@ const SHARE_OF_BULK: f64 = 0.25;
 /// A whole chunk a second to each of six members, or 50 Mbit/s. With less, they would take us for silent, and ask again.
 const LEAST_BULK_RATE: f64 = 6.0 * 1024.0 * 1024.0;
 
+/// Bulk also keeps this part of the most that it has had. A queue may be of uploads that come in, and the figure of what was
+/// delivered misses the connections that are seldom written to, so the estimate can be far too low.
+const BULK_KEEPS: f64 = 2.0 / 3.0;
+
 /// While the link is [free](Spare::is_free) and its padding met no queue, answers of this many bytes go at once.
 const FREE_BURST_BYTES: f64 = 4.0 * 1024.0 * 1024.0;
 
@@ -78,6 +82,7 @@ pub struct Spare {
     bulk_rate: Rate,
     /// What TCP has lately delivered of bulk, in bytes a second.
     delivered_bulk: f64,
+    least_for_bulk: f64,
     bypass: RateLimit<BURST_MS>,
     period: Period,
     /// The round trip of a download at this site, and when it was reported.
@@ -102,6 +107,7 @@ impl Default for Spare {
             used: 0.0,
             first: FIRST_RATE,
             delivered_bulk: 0.0,
+            least_for_bulk: LEAST_BULK_RATE,
             least: LEAST_RATE,
             is_narrow: None,
             is_too_narrow: false,
@@ -183,7 +189,7 @@ impl Spare {
         } else {
             self.everything.spend(now, bytes, self.rate() as u64);
             self.bulk_share = RateLimit::default();
-            self.bulk_share.spend(now, bytes, (SHARE_OF_BULK * self.rate()).max(LEAST_BULK_RATE) as u64);
+            self.bulk_share.spend(now, bytes, (SHARE_OF_BULK * self.rate()).max(self.least_for_bulk) as u64);
         }
     }
 
@@ -208,6 +214,7 @@ impl Spare {
         // A chunk can take longer than a period.
         let sent = answers + self.bulk_rate.per_second(now);
         self.delivered_bulk = per_second(tcp.take_delivered_bulk()).midpoint(self.delivered_bulk);
+        self.least_for_bulk = self.least_for_bulk.max(BULK_KEEPS * self.delivered_bulk);
         self.used = (sent / ended.part_of_room()).max(self.used * USE_REMEMBERED);
         if beyond_tolerance(queueing).is_zero() {
             self.grow(sent);
@@ -353,6 +360,25 @@ mod tests {
             }
         }
         assert!((730..770).contains(&answers) && (240..270).contains(&bulk), "{answers} and {bulk} MB");
+    }
+
+    #[test]
+    fn a_queue_that_bulk_does_not_cause_leaves_it_most_of_its_rate() {
+        let (mut spare, tcp, mut sent) = <(Spare, TcpFeedback, u64)>::default();
+        for ms in 0..20_000 {
+            let now = Instant(Duration::from_millis(ms));
+            if ms < 1000 {
+                tcp.record_bulk(60_000)
+            } else {
+                tcp.record_votes(ServerId(0), BUFFER)
+            }
+            spare.poll(now, &tcp);
+            if spare.bulk_opens() <= now {
+                spare.on_bulk_sent(now, 1_000_000);
+                sent += u64::from(ms >= 10_000);
+            }
+        }
+        assert!((360..420).contains(&sent), "{sent} MB in 10 s");
     }
 
     #[test]
