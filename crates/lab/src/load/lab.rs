@@ -85,7 +85,7 @@ impl Lab {
         let mut actor = |number: u32| {
             let apart = plan.setup.sharing == Sharing::User;
             let client = if apart { clients.push_mut(new_client(plan, site)) } else { &gateway };
-            if desk.kind == Loop::Open {
+            if desk.kind == Loop::Open && (!apart || plan.setup.workload.users_give_up) {
                 client.act_as_gateway();
             }
             let user = client.user(plan.setup.key("user", number as usize));

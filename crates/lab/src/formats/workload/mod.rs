@@ -32,6 +32,8 @@ pub struct Workload {
     /// Each site's share of the traffic. Unnamed sites weigh 1.
     pub site_weights: BTreeMap<String, f64>,
     pub max_stale_s: f64,
+    /// Whether separate users give up on an overloaded ring as soon as a gateway does.
+    pub users_give_up: bool,
     /// A site's secondaries start with no content, and together hold this share of the preloaded bytes.
     pub cache_share: Option<f64>,
     pub cluster: Cluster,
@@ -204,6 +206,7 @@ impl Default for Workload {
             project_zipf: 0.0,
             site_weights: BTreeMap::new(),
             max_stale_s: 5.0,
+            users_give_up: false,
             cache_share: None,
             cluster: Cluster::default(),
             network: Network::default(),
