@@ -321,6 +321,6 @@ impl Applier<'_> {
     }
 }
 
-fn is_conflict(error: &anyhow::Error) -> bool {
+pub fn is_conflict(error: &anyhow::Error) -> bool {
     error.is::<Conflict>() || error.downcast_ref().map(Error::class) == Some(Class::Conflict)
 }

@@ -296,7 +296,7 @@ impl Plan {
     }
 
     /// Takes every removal out of the plan, and the copies that needed one.
-    fn hold_deletes(&mut self) {
+    pub(super) fn hold_deletes(&mut self) {
         if self.obstacles.is_empty() && self.strays.is_empty() {
             return;
         }

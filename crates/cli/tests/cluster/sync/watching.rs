@@ -217,3 +217,84 @@ fn a_watch_ends_when_its_folder_is_replaced_and_refuses_what_cannot_change() {
     shell.fails("sync --watch --every 0 a keel://demo/d", 2, "from 0.1s to 24h");
     shell.fails("sync --every 5s a keel://demo/d", 2, "--watch");
 }
+
+#[test]
+fn a_stop_sends_what_no_notice_told_of_and_exits_as_a_sync_would() {
+    let cluster = Cluster::start();
+    let shell = Shell::new(&cluster);
+    shell.script("mkdir a; echo 1 | tee a/paper > a/log; ln a/log elsewhere");
+    let up = watch(&shell, "up", "--every 0.2 a keel://demo/d");
+    shell.script("echo colleague | keel cp - keel://demo/d/paper; echo mine > a/paper; echo 2 >> elsewhere");
+    says(&shell, "up", CHANGED);
+    assert_eq!((stop(up), shell.run("cat keel://demo/d/log")), (Some(4), "1\n2\n".into()));
+}
+
+#[test]
+fn what_a_doubt_holds_back_stays_held_however_many_new_files_come() {
+    let cluster = Cluster::start();
+    let shell = Shell::new(&cluster);
+    shell.script("mkdir -p a/most new; for n in 1 2 3; do echo $n > a/most/$n; done; cd new; touch $(seq 9)");
+    let _up = watch(&shell, "up", "--every 0.2 --delete a keel://demo/d");
+    shell.script("mv a/most away");
+    says(&shell, "up", "some changes are held back");
+    shell.script("mv new a");
+    pass_a_round(&shell, "first");
+    shell.script("mkdir a/most");
+    ["second", "third"].iter().for_each(|name| pass_a_round(&shell, name));
+    assert!(in_keel(&shell, "d/most/3").is_some());
+}
+
+#[test]
+fn a_renamed_file_keeps_its_old_name_until_the_new_one_has_arrived() {
+    let cluster = Cluster::start();
+    let shell = Shell::new(&cluster);
+    shell.write("a/old", noise(1, 1));
+    let _up = watch(&shell, "up", "--json --every 10s --delete a keel://demo/d");
+    shell.script("keel project set demo --quota 1B; echo more >> a/old; mv a/old a/new");
+    says(&shell, "up", "quota");
+    let rounds = || text(&shell, "up.out").matches("lag_seconds").count();
+    eventually("it has tried again", || rounds() >= 5);
+    assert!(in_keel(&shell, "d/old").is_some());
+    shell.run("project set demo --quota unlimited");
+    eventually("the old name has gone", || in_keel(&shell, "d/old").is_none());
+    assert!(in_keel(&shell, "d/new") == shell.read("a/new"));
+}
+
+#[test]
+fn an_excluded_file_is_no_lag() {
+    let cluster = Cluster::start();
+    let shell = Shell::new(&cluster);
+    shell.script("mkdir a");
+    let _up = watch(&shell, "up", "--json --every 1h --exclude *.tmp a keel://demo/d");
+    let _open = File::create(shell.path("a/frame.tmp")).unwrap();
+    shell.script("mkdir a/next");
+    let rounds =
+        || Vec::from_iter(text(&shell, "up.out").lines().filter(|it| it.contains("lag_")).map(String::from));
+    eventually("a second round has ended", || rounds().len() >= 2);
+    assert!(rounds()[1].contains(r#""waiting":0"#), "{:?}", rounds());
+}
+
+#[test]
+fn a_rotated_log_goes_through_two_private_projects() {
+    let cluster = Cluster::start();
+    let shell = Shell::new(&cluster);
+    shell.script("keel project create --private one; keel project create --private two");
+    shell.write("a/log", noise(1, 3));
+    let watches = [
+        watch(&shell, "up", "--every 0.2 --delete a keel://one/d"),
+        watch(&shell, "across", "--delete keel://one/d keel://two/d"),
+        watch(&shell, "down", "--delete keel://two/d b"),
+    ];
+    for change in [
+        "echo more >> log",
+        "mv log log.1; echo new > log",
+        "cp log log.2; : > log; ln log.1 same",
+        "rm log.1",
+    ] {
+        shell.script(&format!("cd a; {change}"));
+        eventually(&format!("`{change}` has arrived"), || {
+            shell.script("diff -rq a b || echo not yet").is_empty()
+        });
+    }
+    assert_eq!(watches.map(stop), [Some(0); 3]);
+}

@@ -2,6 +2,7 @@
 //! rules. A *scan* is a round of all names, which finds what no notice told of.
 
 mod followed;
+mod held;
 mod notices;
 mod schedule;
 mod view;
@@ -11,10 +12,11 @@ use std::time::{Duration, Instant};
 use anyhow::{Result, anyhow, ensure};
 use keel_client::Kind;
 
-use super::{Pair, Plan, Report};
+use super::{Change, Pair, Plan, Report};
 use crate::scope::Scope;
 use crate::upload::Changed;
-use crate::{Entry, Exclusions, Listing, LocalEntry, OutwardLink};
+use crate::{Entry, Excludes, Exclusions, Listing, LocalEntry, OutwardLink};
+use held::Held;
 use schedule::{Event, Names, Schedule, next_try};
 use view::{View, list_both};
 
@@ -30,12 +32,14 @@ pub struct Watch<'a> {
     pair: Pair<'a>,
     changes: Changes,
     destination: View,
+    held: Held,
     scan_every: Option<Duration>,
 }
 
 /// The source, and what is known to have changed there.
 struct Changes {
     source: View,
+    excludes: Excludes,
     schedule: Schedule,
     next_scan: Instant,
     /// Since when changes may be waiting that only a scan can find.
@@ -64,9 +68,14 @@ impl<'a> Watch<'a> {
         )?;
         pair.is_watched = true;
         let now = Instant::now();
-        let changes =
-            Changes { source, schedule: Schedule::new(every), next_scan: now, blind_since: Some(now) };
-        Ok(Self { pair, changes, destination, scan_every })
+        let changes = Changes {
+            source,
+            excludes: pair.options.excludes.clone(),
+            schedule: Schedule::new(every),
+            next_scan: now,
+            blind_since: Some(now),
+        };
+        Ok(Self { pair, changes, destination, held: Held::default(), scan_every })
     }
 
     /// Returns once a round is due. It may be dropped, or called again after an error, with nothing lost.
@@ -86,7 +95,7 @@ impl<'a> Watch<'a> {
         }
     }
 
-    /// In place of [`Self::wait`]: makes every change up to now due, even in a file that is still open.
+    /// In place of [`Self::wait`]: makes a scan due, which takes even the files that are still open.
     pub async fn hurry(&mut self) -> Result<()> {
         if let View::Keel(followed) = &mut self.changes.source {
             followed.catch_up().await?;
@@ -106,8 +115,7 @@ impl<'a> Watch<'a> {
     pub async fn round(&mut self) -> Round {
         let (began, changes) = (Instant::now(), &mut self.changes);
         let (names, mut scope) = (changes.schedule.take_due(began), Scope::default());
-        let is_urgent = changes.schedule.is_hurried && changes.blind_since.is_some();
-        if changes.next_scan <= began || is_urgent {
+        if changes.next_scan <= began || changes.schedule.is_hurried {
             scope = Scope::whole();
         } else {
             names.keys().for_each(|name| scope.add(name));
@@ -143,13 +151,15 @@ impl<'a> Watch<'a> {
         let (source, destination) =
             list_both(&self.pair, [&mut self.changes.source, &mut self.destination], scope)?;
         let unready = self.changes.unready(&source, due);
-        let mut plan = self.pair.plan_of(source, destination, scope, &unready).await?;
-        plan.hold_what_is_doubted();
-        Ok(plan)
+        self.pair.plan_of(source, destination, scope, &unready).await
     }
 
     async fn apply(&mut self, mut plan: Plan, since: impl Fn(&str) -> Instant, round: &mut Round) {
-        let Self { pair, changes, .. } = self;
+        let Self { pair, changes, held, .. } = self;
+        let later = held.restrict(&mut plan, &changes.schedule);
+        changes.try_again(later.iter().map(|name| (name.clone(), since(name))).collect(), None);
+        let copies = plan.changes().filter(|(change, _)| *change == Change::Copy);
+        let copies = copies.map(|(_, name)| name.to_owned()).collect();
         (round.excluded, round.outward_links) =
             (plan.excluded.clone(), std::mem::take(&mut plan.outward_links));
         let planned = Names::from_iter(plan.changes().map(|(_, name)| (name.to_owned(), since(name))));
@@ -164,6 +174,7 @@ impl<'a> Watch<'a> {
             never = changes.keep_looking() => never,
         };
         if round.report.errors.len() > errors_of_plan {
+            held.note(copies, &round.report.errors[..round.report.errors.len() - errors_of_plan]);
             changes.try_again(planned, None);
         }
         round.report.errors.retain(|error| changes.schedule.is_hurried || !error.is::<Changed>());
@@ -199,7 +210,12 @@ impl Changes {
             View::Local(notices) => {
                 tokio::time::sleep(LOOK_EVERY).await;
                 let now = Instant::now();
-                let note = |name, event| self.schedule.note(name, event, now);
+                // A notice's name may be a file's or a folder's.
+                let note = |name: String, event| {
+                    if !(self.excludes.cover(&name) && self.excludes.cover(&format!("{name}/"))) {
+                        self.schedule.note(name, event, now);
+                    }
+                };
                 if notices.as_mut().map(|notices| notices.read(note)).transpose()? == Some(false) {
                     self.next_scan = *self.blind_since.get_or_insert(now);
                 }
