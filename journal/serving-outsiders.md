@@ -19,7 +19,7 @@ It takes no signed requests beside the public ones, so a mistake there cannot be
 
 | | why | now |
 |---|---|---|
-| deleted files' names, sizes and MD5s | A continuation token names its listing's moment, and its check has no secret, since a member may ask for any moment. | The token is sealed with a secret of the profile, for one bucket and prefix, for an hour. |
+| deleted files' names, sizes and MD5s | A continuation token names its listing's moment, and its check has no secret, since a member may ask for any moment. | The token is encrypted with a secret of the profile, for one bucket and prefix, for an hour. |
 | other projects', snapshots' and folders' names | A citation's proofs are whole nodes of the Merkle map. | The page shows the recorded id and the signers. The publisher hands out the file. |
 | that a file once existed | `x-amz-delete-marker` on a 404 | Every 404 of an object is made anew. |
 | a later project of the same name | A name follows a project that the user has made again. | The project's id is fixed at the start. |

@@ -9,9 +9,8 @@ use std::sync::Arc;
 
 use keel::raw::first_in;
 use keel_client::Error;
-use keel_proof::Key;
+use keel_proof::{Key, ProjectId};
 use s3s::dto::*;
-use s3s::header::X_AMZ_VERSION_ID;
 use s3s::{S3, S3ErrorCode, S3Request, S3Response, S3Result, s3_error};
 
 use super::resume::Resume;
@@ -91,10 +90,7 @@ impl PublicApi {
                 Err(s3_error!(NoSuchKey).into())
             }
         };
-        let mut reply = self.read(bucket, read).await?;
-        // Tools would ask for the version by this id.
-        reply.headers.remove(X_AMZ_VERSION_ID);
-        Ok(reply)
+        self.read(bucket, read).await
     }
 }
 
@@ -148,8 +144,10 @@ impl S3 for PublicApi {
     ) -> S3Result<S3Response<ListObjectsOutput>> {
         let ListObjectsInput { bucket, prefix, marker, encoding_type, .. } = request.input.clone();
         let mut seal = self.seals.for_listing(&bucket, prefix.as_deref());
-        if let Some(marker) = marker.as_deref().filter(|marker| Resume::has_a_moment(Seals::strip(marker))) {
-            request.input.marker = Some(seal.open(marker)?);
+        let is_more_than_a_name =
+            |marker: &str| Resume::has_a_moment(marker) || Seals::ending(marker).is_some();
+        if let Some(marker) = marker.as_deref().filter(|marker| is_more_than_a_name(marker)) {
+            request.input.marker = Some(seal.open(Seals::ending(marker).unwrap_or_default())?);
         }
         let mut reply =
             self.read(&bucket, |account| async move { list::list_objects(&account, request).await }).await?;
@@ -157,8 +155,11 @@ impl S3 for PublicApi {
         if let Some(next) = &mut output.next_marker {
             let unescaped = percent_encoding::percent_decode_str(next).decode_utf8_lossy();
             let plain = if is_escaped { &*unescaped } else { &**next };
-            if Resume::has_a_moment(plain) {
-                *next = format!("{next}{}", seal.ending_for(plain));
+            if is_more_than_a_name(plain) {
+                // The name stays in front, so that markers are in order.
+                let name = Resume::of_marker(ProjectId::CATALOG, plain).after;
+                let name = if is_escaped { render::escaped(&name) } else { name };
+                *next = name + &seal.close(plain);
             }
         }
         output.contents.iter_mut().flatten().for_each(|object| object.owner = None);
@@ -177,7 +178,7 @@ impl S3 for PublicApi {
             .read(&bucket, |account| async move { list::list_objects_v2(&account, request).await })
             .await?;
         reply.output.continuation_token = token;
-        reply.output.next_continuation_token.iter_mut().for_each(|next| *next += &seal.ending_for(next));
+        reply.output.next_continuation_token.iter_mut().for_each(|next| *next = seal.close(next));
         Ok(reply)
     }
 }

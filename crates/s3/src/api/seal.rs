@@ -1,11 +1,14 @@
 //! Seals the places at which a public gateway's listings go on.
 //!
 //! Such a place names the moment of the listing. A stranger who could choose that would list the folder as it was
-//! before it was public, with the files that have been deleted since.
+//! before it was public, with the files that have been deleted since. It also has the path at which its ring ends, which
+//! need not be public, so it is encrypted.
 
 use std::sync::Arc;
 use std::time::{Duration, UNIX_EPOCH};
 
+use aws_lc_rs::aead::{AES_256_GCM_SIV, Aad, LessSafeKey, Nonce, UnboundKey};
+use base64::prelude::{BASE64_URL_SAFE_NO_PAD, Engine};
 use keel_client::{Error, Profile};
 use keel_proof::Hash;
 use s3s::{S3Result, s3_error};
@@ -19,12 +22,15 @@ const LONGEST_LISTING: Duration = Duration::from_secs(3600);
 /// No URL escapes it.
 const SEPARATOR: &str = "~seal~";
 
+/// The bytes of a deadline and a tag.
+const LEAST_BYTES: usize = 8 + 16;
+
 #[derive(Clone)]
 pub struct Seals(Arc<str>);
 
 /// The seal of one listing.
 pub struct Seal {
-    key: Hash,
+    key: LessSafeKey,
     /// In seconds since 1970.
     deadline: u64,
 }
@@ -36,47 +42,52 @@ impl Seals {
 
     pub fn for_listing(&self, bucket: &str, prefix: Option<&str>) -> Seal {
         let key = Hash::of("keel/s3/seal-key/1", &(&*self.0, bucket, prefix.unwrap_or_default()));
+        let key = LessSafeKey::new(UnboundKey::new(&AES_256_GCM_SIV, &key.0).expect("a hash has 32 bytes"));
         Seal { key, deadline: now() + LONGEST_LISTING.as_secs() }
     }
 
-    /// The text without its seal, if it has one.
-    pub fn strip(text: &str) -> &str {
-        split(text).map_or(text, |(place, _)| place)
+    /// The end of a marker, if that looks like a sealed place.
+    pub fn ending(marker: &str) -> Option<&str> {
+        Some(&marker[marker.rfind(SEPARATOR)?..]).filter(|ending| bytes_of(ending).is_some())
     }
 }
 
 impl Seal {
-    /// What to append to a place.
-    pub fn ending_for(&self, place: &str) -> String {
-        format!(
-            "{SEPARATOR}{}.{}",
-            self.deadline,
-            Hash::of("keel/s3/seal/1", &(self.key, self.deadline, place))
-        )
+    pub fn close(&self, place: &str) -> String {
+        let mut bytes = [&self.deadline.to_le_bytes(), place.as_bytes()].concat();
+        self.key.seal_in_place_append_tag(nonce(), Aad::empty(), &mut bytes).expect("a place is short");
+        format!("{SEPARATOR}{}", BASE64_URL_SAFE_NO_PAD.encode(bytes))
     }
 
     /// Returns the place, and takes on its listing's deadline.
     pub fn open(&mut self, sealed: &str) -> S3Result<String> {
-        let place;
-        (place, self.deadline) = split(sealed).unwrap_or_default();
-        // The time that a comparison of keyed hashes takes tells nothing of the seal.
-        let [sent, expected] = [sealed, &(place.to_owned() + &self.ending_for(place))]
-            .map(|text| Hash::of("keel/s3/sealed/1", &(self.key, text)));
-        if sent != expected || self.deadline < now() {
+        let open = || {
+            let mut bytes = bytes_of(sealed)?;
+            let (deadline, place) =
+                self.key.open_in_place(nonce(), Aad::empty(), &mut bytes).ok()?.split_first_chunk()?;
+            Some((u64::from_le_bytes(*deadline), String::from_utf8(place.to_vec()).ok()?))
+        };
+        let Some((deadline, place)) = open().filter(|(deadline, _)| *deadline >= now()) else {
             return Err(s3_error!(
                 OperationAborted,
                 "this listing began over an hour ago, or not here; list again from the start"
             ));
-        }
-        Ok(place.into())
+        };
+        self.deadline = deadline;
+        Ok(place)
     }
 }
 
-/// A marker with a moment ends in a bracket, so none is taken for a sealed name.
-fn split(sealed: &str) -> Option<(&str, u64)> {
-    let (place, ending) = sealed.rsplit_once(SEPARATOR)?;
-    let (deadline, hash) = ending.split_once('.')?;
-    hash.parse::<Hash>().ok().and(Some((place, deadline.parse().ok()?)))
+fn bytes_of(sealed: &str) -> Option<Vec<u8>> {
+    BASE64_URL_SAFE_NO_PAD
+        .decode(sealed.strip_prefix(SEPARATOR)?)
+        .ok()
+        .filter(|bytes| bytes.len() >= LEAST_BYTES)
+}
+
+/// With GCM-SIV, a nonce that is used again shows only that two places are the same.
+fn nonce() -> Nonce {
+    Nonce::assume_unique_for_key([0; 12])
 }
 
 fn now() -> u64 {
@@ -90,7 +101,7 @@ mod tests {
     #[test]
     fn a_seal_opens_only_unchanged_for_its_own_listing_and_in_time() {
         let seal = |secret: &str, bucket, prefix| Seals(secret.into()).for_listing(bucket, Some(prefix));
-        let sealed = format!("é{}", seal("s", "b", "p").ending_for("é"));
+        let sealed = seal("s", "b", "p").close("é");
         assert_eq!(seal("s", "b", "p").open(&sealed).unwrap(), "é");
         for mut other in [seal("t", "b", "p"), seal("s", "c", "p"), seal("s", "b", "q")] {
             assert!(other.open(&sealed).is_err());
@@ -101,7 +112,7 @@ mod tests {
                 assert!(seal("s", "b", "p").open(&changed).is_err(), "{changed}");
             }
         }
-        let old = Seal { deadline: now() - 1, ..seal("s", "b", "p") }.ending_for("");
+        let old = Seal { deadline: now() - 1, ..seal("s", "b", "p") }.close("");
         assert!(seal("s", "b", "p").open(&old).is_err());
     }
 }

@@ -117,6 +117,8 @@ async fn answer(
     escape_returns(&mut response);
     errors::complete(&mut response, request.uri().path());
     add(&mut response, ON_EVERY_ANSWER);
+    // Tools would ask for the version by this id.
+    response.headers_mut().remove(s3s::header::X_AMZ_VERSION_ID);
     // A browser would otherwise guess for how long a file stays as it is.
     response.headers_mut().entry(CACHE_CONTROL).or_insert(HeaderValue::from_static("no-cache"));
     Caller::note(request.extensions(), operation, "");

@@ -183,3 +183,34 @@ fn an_address_that_cannot_be_served_stops_the_gateway_at_its_start() {
     shell.fails(&format!("{start}demo --public keel://demo/"), 1, "twice");
     Shell::stranger(&cluster).fails(&format!("{start}demo"), 6, "");
 }
+
+#[test]
+fn a_listings_place_does_not_show_the_name_at_which_its_ring_ends() {
+    let cluster = Cluster::start();
+    let shell = Shell::new(&cluster);
+    shell.script(&format!("{FILES}; keel admin split --at demo/zzzzzzzzzzzz --yes"));
+    let gateway = Gateway::public(&shell, "keel://demo/a/open");
+    // Six of its letters, in base64, and that in hex.
+    for (version, element, name) in
+        [("", "NextMarker", "enp6enp6"), ("list-type=2&", "NextContinuationToken", "656e7036656e7036")]
+    {
+        let page = gateway.unsigned(&format!("GET /demo?{version}max-keys=1"), &[]).1;
+        assert!(!elements(&page, element)[0].contains(name), "{page}");
+    }
+}
+
+#[test]
+fn a_private_projects_folder_is_served_decrypted_and_no_answer_has_a_version_id() {
+    let cluster = Cluster::start();
+    let shell = Shell::new(&cluster);
+    shell.run("project create --private reef");
+    let enabled = "<VersioningConfiguration><Status>Enabled</Status></VersioningConfiguration>";
+    assert_eq!(Gateway::start(&shell, "").status("PUT /reef?versioning=", &[], enabled), 200);
+    shell.script("seq 500000 > n; keel cp n 'keel://reef/open/<b>'; keel cp n keel://reef/opener");
+    let gateway = Gateway::public(&shell, "keel://reef/open");
+    assert!(gateway.unsigned("GET /reef/open/%3Cb%3E", &["range:bytes=-7"]).1.ends_with("\n500000\n"));
+    assert_eq!(gateway.unsigned("GET /reef/opener", &[]).0, 404);
+    assert!(gateway.unsigned("GET /reef/", &["accept:text/html"]).1.contains(">&lt;b&gt;<"));
+    let (status, answer) = gateway.unsigned("GET /reef/open/%3Cb%3E", &["if-none-match:*"]);
+    assert!(status == 304 && !answer.contains("version-id"), "{answer}");
+}
