@@ -115,7 +115,7 @@ impl Project {
     /// Deletes a file, a link or a folder's marker, if the condition holds. Its history stays.
     pub async fn remove(&self, path: &str, condition: Condition) -> Result<Saved> {
         let key = self.key(path)?;
-        self.keel.remembering(async { Saved::of(self.keel.user.delete(&key, condition).await?) }).await
+        self.keel.updating(async { Saved::of(self.keel.user.delete(&key, condition).await?) }).await
     }
 
     /// Moves a file or a link in one step, if the condition holds at `to`. Its history stays with the old path. If
@@ -147,7 +147,7 @@ impl Project {
             let moves = vec![(Move { from, version, content, to, replaces: latest, path_tag: None }, kind)];
             Saved::of(user.move_files(self.record.id, moves).await?)
         };
-        self.keel.remembering(rename).await
+        self.keel.updating(rename).await
     }
 
     /// The proof that a version was saved, as the text of a file that `keel certificate check` reads with no network.
@@ -168,7 +168,7 @@ impl Project {
                 outcome => Saved::of(outcome?).map(Some),
             }
         };
-        self.keel.remembering(ask).await
+        self.keel.updating(ask).await
     }
 
     /// A small file's bytes come in the same round trip as its version.

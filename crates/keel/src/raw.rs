@@ -102,6 +102,15 @@ impl Handle {
         answer
     }
 
+    /// As [`Self::remembering`], for an update. An unknown outcome is no answer, so the profile's failure does not hide it.
+    pub(crate) async fn updating<T>(&self, call: impl Future<Output = crate::Result<T>>) -> crate::Result<T> {
+        self.floors.recall()?;
+        match (call.await, self.floors.remember().await) {
+            (Err(unknown), _) if unknown.ticket().is_some() => Err(unknown),
+            (answer, remembered) => remembered.map_err(Into::into).and(answer),
+        }
+    }
+
     /// Notes a page of a listing, so that its files can be fetched ahead of a user who opens them in order.
     pub fn note_listing(&self, project: ProjectId, items: &[Listed]) {
         self.next_files.listed(project, items);

@@ -128,7 +128,7 @@ impl Writer {
         prepare: impl Future<Output = std::result::Result<SignedUpdate, Cause>>,
     ) -> Result<Saved> {
         self.keel.reader.begin_fresh_round(self.key.project);
-        self.keel.remembering(async { Saved::of(self.keel.user.submit(&prepare.await?).await?) }).await
+        self.keel.updating(async { Saved::of(self.keel.user.submit(&prepare.await?).await?) }).await
     }
 
     fn start_staging(&self) -> (DuplexStream, Staging) {

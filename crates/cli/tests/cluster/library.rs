@@ -6,8 +6,9 @@ use keel::{
     Attributes, Condition, ErrorKind, Freshness, Keel, Kind, Options, Project, Timestamp, VersionNumber,
 };
 use keel_proof::{Hash, Key};
+use rustix::process::{Signal, kill_process};
 
-use crate::harness::{Cluster, PATIENCE, RING};
+use crate::harness::{Cluster, PATIENCE, RING, pid_in};
 use crate::projects::Shell;
 
 const MIB: usize = 1 << 20;
@@ -231,6 +232,24 @@ async fn what_a_program_has_seen_is_in_the_profile_before_its_call_returns() {
     assert!(
         user.session().floors().iter().any(|it| it.range == header.range && it.mark.height >= header.height)
     );
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_profile_that_cannot_be_written_does_not_hide_an_unknown_outcome() {
+    let cluster = Cluster::start();
+    let shell = Shell::elsewhere(&cluster);
+    let keel = keel_with(&shell, |options| options.timeout = Some(3 * BRIEFLY)).await;
+    let project = keel.project("demo").await.unwrap();
+    project.write("a", "", Condition::Absent).await.unwrap();
+    std::fs::write(shell.profile.folder().join("memory"), "damaged").unwrap();
+    assert_eq!(kind(project.write("b", "", Condition::Absent).await), Some(ErrorKind::Local));
+    // Paused members keep their connections, so the update is sent.
+    for name in RING {
+        kill_process(pid_in(&cluster.server(name)), Signal::STOP).unwrap();
+    }
+    let error = project.write("c", "", Condition::Absent).await.err().unwrap();
+    cluster.kill(&RING);
+    assert!(error.ticket().is_some(), "{error}");
 }
 
 #[tokio::test(flavor = "multi_thread")]

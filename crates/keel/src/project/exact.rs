@@ -245,7 +245,7 @@ impl Exact {
             let update = user.prepare_staged(&key, staged, Condition::Version(replaces), labels).await?;
             Ok((user.submit(&update).await?.saved()?, content))
         };
-        self.project.keel.remembering(save).await
+        self.project.keel.updating(save).await
     }
 
     /// Whether one ring holds both paths, as far as is known here.
@@ -260,7 +260,7 @@ impl Exact {
         let (keel, as_move) = (&self.project.keel, |index: &usize| files[*index].to_move(VersionNumber(0)));
         let steps = keel.steps(self.project.record.id, 0..files.len(), as_move)?;
         let requests =
-            Vec::from_iter(steps.iter().map(|step| keel.remembering(self.rename_together(files, step))));
+            Vec::from_iter(steps.iter().map(|step| keel.updating(self.rename_together(files, step))));
         let results: Vec<_> = stream::iter(requests).buffered(AT_ONCE).collect().await;
         let versions = results.into_iter().collect::<Result<Vec<_>>>()?.concat();
         Ok(BTreeMap::from_iter(steps.concat().into_iter().zip(versions)).into_values().collect())
