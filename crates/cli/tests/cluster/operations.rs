@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 use rustix::process::Signal;
 use serde_json::Value;
 
-use crate::harness::{PATIENCE, Process, eventually, fails, raise_file_limit, succeeds};
+use crate::harness::{Cluster, PATIENCE, Process, eventually, fails, raise_file_limit, succeeds};
 use crate::site_by_site::Installation;
 
 const FILE: &str = "keel://notes/file";
@@ -205,6 +205,16 @@ fn a_site_may_stop_only_while_the_others_make_a_quorum() {
     cluster.stop("a-1", Signal::KILL);
     assert_eq!([answer(&cluster, &["b"]), answer(&cluster, &["a"])], [8, 0]);
     save_as_a_new_user(&cluster);
+}
+
+#[test]
+fn no_server_may_stop_while_it_is_unknown_who_a_rings_members_are() {
+    let cluster = Cluster::start();
+    let ask =
+        || cluster.keel(&["admin", "ok-to-stop", "--timeout", "3s", "hamburg-secondary"]).output().unwrap();
+    eventually("a server with no seat may stop", || ask().status.success());
+    cluster.kill_all();
+    assert_eq!(ask().status.code(), Some(8));
 }
 
 #[test]

@@ -21,7 +21,8 @@ pub struct Args {
 pub async fn run(admin_ctx: &AdminCtx, Args { names }: &Args) -> Result<ExitCode> {
     let (stopping, survey) = (admin_ctx.servers(names)?, admin_ctx.operator.survey().await);
     let is_touched = |ring: &&RingSurvey| ring.committee().servers().any(|server| stopping.contains(&server));
-    let rings = survey.rings.values().filter(is_touched);
+    // ⚠ A ring that shows no quorum may have other members by now, or may have split.
+    let rings = survey.rings.values().filter(|ring| is_touched(ring) || survey.spare_faults(ring) < 0);
     let spares =
         Vec::from_iter(rings.map(|ring| (ring.committee().ring, survey.spare_without(ring, &stopping))));
     let short =
