@@ -95,6 +95,7 @@ Then come the problem, the options, the figures, and our wrong guesses. Those ar
 
 **Speed and size**
 - [Links, lanes and threads](links-lanes-and-threads.md): a vote never waits behind anything
+- [A primary's cost](a-primarys-cost.md): what handing work to other threads cost, a flatter tick, and hashing in lanes
 - [One loop for each server](one-loop.md): passes in place of tasks and mailboxes, with every guard kept
 - [What a secondary costs](cold-caches.md): cold caches, joined pushes, and a longer rest that went in, out and in again
 - [TCP or QUIC](tcp-or-quic.md): we built both, and the tail came from BBR's pauses and from slow start

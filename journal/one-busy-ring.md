@@ -1,7 +1,7 @@
 # One busy ring
 
 **Decided:** a ring's blocks still execute one after another, on one worker. A large block's map and content are hashed on helpers beside it. Blocks may be full, and the verifier remembers a signature for as long as its request queues.
-**Status:** holds. The target, twice the earlier rate, is missed. **Code:** `proof/src/side_by_side.rs`, `proof/src/map/open.rs`, `proof/src/verifier.rs`, `consensus/src/replica/propose.rs`.
+**Status:** the helpers were replaced in [a primary's cost](a-primarys-cost.md), which also built the first two items of "Not built". The rest holds. **Code:** `proof/src/map/open.rs`, `proof/src/verifier.rs`, `consensus/src/replica/propose.rs`.
 
 Shares are from `perf`, on a crowded machine, with saves of 4 KiB at f = 1. Other figures are single runs.
 

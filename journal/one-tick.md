@@ -1,7 +1,7 @@
 # One tick
 
 **Decided:** a poll of the consensus part is the server's tick. It checks all rings' votes as one batch, executes, proposes, and starts one sync, which one signature follows. Only the loop rests, and blocks are spaced by the tick and by their own lateness.
-**Status:** holds. **Code:** `machine/src/tick.rs`, `consensus/src/host.rs`, `consensus/src/timers.rs`, `consensus/src/replica/proposer.rs`.
+**Status:** holds, with the constants of [a primary's cost](a-primarys-cost.md). **Code:** `machine/src/tick.rs`, `consensus/src/host.rs`, `consensus/src/timers.rs`, `consensus/src/replica/proposer.rs`.
 
 ## The problem
 

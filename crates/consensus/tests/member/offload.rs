@@ -82,19 +82,20 @@ fn long_chain(stage: &mut Stage, parent: &Header, blocks: usize) -> Vec<Header> 
 
 #[test]
 fn one_job_waits_behind_a_long_one_and_both_are_repeated_if_their_state_is_replaced() {
-    for is_replaced in [false, true] {
+    for replaced in [None, Some(0), Some(1)] {
         let mut stage = Stage::new(3);
         let [a] = stage.chain(0);
         let chain = long_chain(&mut stage, &a, 2);
         stage.workers_are_stuck = true;
         [&a].into_iter().chain(&chain).for_each(|header| stage.propose(0, header));
         assert_eq!((jobs(&stage), stage.prepared(0, &chain[0])), (2, false));
-        if is_replaced {
-            stage.handle(Input::Event(Event::Copied(stage.peers.snapshot(&a))));
+        if let Some(at) = replaced {
+            stage.handle(Input::Event(Event::Copied(stage.peers.snapshot([&a, &chain[0]][at]))));
         }
         stage.free_the_workers();
-        assert!(chain.iter().all(|header| stage.prepared(0, header)));
-        assert_eq!(jobs(&stage) > 2, is_replaced);
+        // A block that was copied is final, and needs no vote.
+        assert!(chain[replaced.unwrap_or(0)..].iter().all(|header| stage.prepared(0, header)));
+        assert_eq!(jobs(&stage) > 2, replaced.is_some());
     }
 }
 
