@@ -34,7 +34,7 @@ Real processes, four primaries on one core, 800 and then 8,000 saves a second, o
 - **A window that never shrinks for processors** could not be told from one with a floor of 3 MiB (one run each at the peak, with cores stolen by the host). We kept the floor, which bounds the queue inside the members.
 - We took G5a for the deadline's fault. The trace showed the pacer held at 20 Mbit/s on a link that had less to give.
 - At four times what the cores hold, three leaders fell with short queues and prompt blocks. The backlog was in the leader's sockets, so it was not busy, and asked the witnesses for every save again.
-  Guaranteed requests waited behind those copies. A leader that works hard now asks for nothing.
+  Guaranteed requests waited behind those copies. A leader that works hard now asks for nothing. None then fell, and a light user's p99 excess went from 2,323 ms to 70. Before all these changes it was 6,091.
 
 ## Two bugs that the change of timing showed
 

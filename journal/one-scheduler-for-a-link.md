@@ -26,6 +26,17 @@ Simulated, f = 2. The excess of nine small saves in ten, beside the second large
 
 In all four, the first large file cost about 300 ms and the leader's place: the queue is there before its feedback. At 30 Mbit/s, pacing whole chunks made one member ask twice, so such links are not paced. At 60 it gains nothing.
 
+Real processes and packets: `quiet.toml`, `big-files.toml` and `narrow.toml` for 25 s. One run each, on a crowded machine. The first row is an older build, so other changes count too.
+
+| | small saves' excess, median and p99 | leaders replaced | large files saved | the slowest |
+|---|---|---|---|---|
+| unpaced | 41 and 358 ms | 2 | 14 of 14 | 32 s |
+| paced | 21 and 178 | 0 | 11 | |
+| **and bulk keeps two thirds of its best rate** | 12 and 93 | 0 | 14 | 51 s |
+
+The simulator knows every delivered byte. A real connection is sampled only when it is written to, so paced bulk is mostly missed, and one queue cut the room to 75 Mbit/s of 500.
+Sampling on a timer should give large files some of their time back.
+
 ## G5b
 
 The median read 10 s after the pause, against 9 ms before it.

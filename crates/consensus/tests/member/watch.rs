@@ -761,6 +761,23 @@ fn proposes_if_forwarded(stage: &mut Stage, entry: &Entry, guaranteed: bool) -> 
 }
 
 #[test]
+fn a_light_user_is_in_the_first_block_for_which_a_heavy_user_leaves_room() {
+    let blocks = |stage: &Stage| {
+        Vec::from_iter(stage.said().filter_map(|said| match said {
+            ToMember::Propose { full_block, .. } if !full_block.contents.is_empty() => {
+                Some(full_block.block.clone())
+            }
+            _ => None,
+        }))
+    };
+    let mut stage = leading_with_a_full_window();
+    let (in_flight, light) = (blocks(&stage), stage.peers.entry(2, stage.now.time, futile()));
+    stage.submit(light.clone());
+    stage.votes(&[1, 2, 3], Commit, 0, &in_flight.last().unwrap().header);
+    assert!(blocks(&stage)[in_flight.len()].batch.entries[..2].contains(&light));
+}
+
+#[test]
 fn a_guaranteed_request_needs_no_room_in_flight() {
     let mut stage = leading_with_a_full_window();
     let proposed = [false, true].map(|guaranteed| {
