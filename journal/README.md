@@ -136,6 +136,7 @@ Then come the problem, the options, the figures, and our wrong guesses. Those ar
 - [A review of the watch and the gateways](review-of-watch-and-gateways.md): deletes that slipped through a later round, and a hidden name in a token
 - [Deleted names](deleted-names.md): a section of their own, and how a later page finds those deleted since the first
 - [What a quota counts](what-a-quota-counts.md): names, metadata, and a growing file's chunks once
+- [A review of names, quotas and disks](review-of-disks.md): why a copy timed out at a split project's quota, and what held
 - [Earlier figures](earlier-figures.md): the benchmarks of older commits
 - [Bugs that the fault tests found](bugs-found.md): symptom, cause, fix and test
 - [One file for each bug](bugs/README.md) in recovery, in changes of members and rights, in the tools, and in missing bounds

@@ -397,3 +397,27 @@ fn w19_empty_files_fill_a_split_projects_quota_and_can_be_deleted() {
     shell.fails("cp -r more keel://reef/y", 6, "quota");
     shell.script("keel rm -r keel://reef/z/; keel cp -r more keel://reef/y");
 }
+
+/// Each copy has many saves under way, and they all find their ring's share full at once.
+#[test]
+fn w12_copies_fill_their_split_projects_before_they_are_told_that_those_are_full() {
+    let cluster = Cluster::start();
+    let (shell, names) = (&Shell::new(&cluster), ["reef1", "reef2", "reef3", "reef4"]);
+    shell.script("mkdir many; cd many; seq 100 479 | xargs touch");
+    for name in names {
+        shell.script(&format!(
+            "keel project create {name}; keel project set {name} --quota 40kB --keep-versions 0
+             keel admin split --at {name}/m --yes"
+        ));
+    }
+    std::thread::scope(|threads| {
+        for name in names {
+            threads.spawn(move || {
+                shell.fails(&format!("cp -r many keel://{name}/z"), 6, "over its quota");
+                let shown = shell.script(&format!("keel project show {name} --json"));
+                let shown: serde_json::Value = serde_json::from_str(&shown).unwrap();
+                assert!((39_500..=40_000).contains(&shown["record_bytes"].as_u64().unwrap()), "{shown}");
+            });
+        }
+    });
+}

@@ -93,6 +93,7 @@ struct Shared {
     windows: Windows,
     indexes: content::Indexes,
     snapshot_ids: snapshots::SnapshotIds,
+    collections: room::Collections,
     next_nonce: AtomicU64,
     kept_warm: AtomicBool,
 }
@@ -150,6 +151,7 @@ impl Client {
             windows: Windows::default(),
             indexes: Default::default(),
             snapshot_ids: Default::default(),
+            collections: Default::default(),
             next_nonce: AtomicU64::new(u64::from_le_bytes(first_nonce)),
             kept_warm: AtomicBool::new(false),
         });

@@ -1,6 +1,8 @@
 //! Bringing credit under a project's limit to the ring that needs it. See [`keel_proof::room`].
 
 use std::cmp::Reverse;
+use std::collections::BTreeMap;
+use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use keel_proof::call::Action;
@@ -8,11 +10,13 @@ use keel_proof::catalog::{Fact, announcement_key};
 use keel_proof::limits::METADATA_BYTES;
 use keel_proof::room::{Account, GiveCredit, HoldRoom, PartName, Settling, ShowAccount, Standing};
 use keel_proof::{Found, Key, Ledger, Op, Outcome, ProjectId, Query, Refusal, Request, records};
-use tokio::time::{Instant, sleep};
+use tokio::sync::RwLock;
+use tokio::time::{Instant, sleep, timeout_at};
 
 use super::User;
 use super::propagation::PAUSE;
 use super::updates::UPDATE_PATIENCE;
+use crate::driver::lock;
 use crate::{Certified, Error, Recency};
 
 type Part = Certified<Account>;
@@ -23,6 +27,19 @@ const LONGEST_WAIT: Duration = Duration::from_secs(20);
 
 /// The longest pause after the first of those tries, and after any.
 const PAUSES: [Duration; 2] = [Duration::from_millis(250), Duration::from_secs(4)];
+
+/// A lock for each project, which the save that is collecting credit holds for writing. A server takes few proofs from one
+/// user, so if each of a copy's saves sent its own, all would time out.
+#[derive(Default)]
+pub(super) struct Collections(Mutex<BTreeMap<ProjectId, Arc<RwLock<()>>>>);
+
+impl Collections {
+    fn of(&self, project: ProjectId) -> Arc<RwLock<()>> {
+        let mut all = lock(&self.0);
+        all.retain(|_, collection| Arc::strong_count(collection) > 1);
+        Arc::clone(all.entry(project).or_default())
+    }
+}
 
 /// Whether the refusal says only that one ring of several has used up its share.
 pub(super) fn is_share_full(outcome: &Certified<Outcome>, project: ProjectId) -> bool {
@@ -46,8 +63,8 @@ impl User {
     /// As [`Self::make_room_for`], and has the ring keep the room for this request (rule W12). Losing the room to another
     /// writer before that costs no successor, so this tries for as long as the project has the room.
     pub(super) async fn hold_room_for(&self, request: &Request) -> Result<bool, Error> {
-        let records =
-            self.ledger_at(&request.key, Recency::NEVER_BACKWARD).await.map_err(room_elsewhere)?.records;
+        // By an old ledger the name might still be free, and too little would be held.
+        let records = self.ledger_at(&request.key, Recency::Fresh).await.map_err(room_elsewhere)?.records;
         let bytes = share_for(request)(&Ledger { records, ..Ledger::default() }) - records.counted();
         let hold = || {
             let hold = HoldRoom { request: request.request_key(), bytes };
@@ -84,12 +101,31 @@ impl User {
     }
 
     async fn raise_share(&self, key: &Key, wanted: impl Fn(&Ledger) -> u64) -> Result<bool, Error> {
-        let raise = async {
-            Ok(self.await_opening(key).await?
-                && (self.collect_credit(key, &wanted).await?
-                    || self.finish_gifts(key.project).await? && self.collect_credit(key, &wanted).await?))
-        };
+        let raise = async { Ok(self.await_opening(key).await? && self.collect_in_turn(key, &wanted).await?) };
         Box::pin(raise).await.map_err(room_elsewhere)
+    }
+
+    /// Collects credit, unless another of this client's saves is doing so, and brings enough or all that there is.
+    async fn collect_in_turn(&self, key: &Key, wanted: &impl Fn(&Ledger) -> u64) -> Result<bool, Error> {
+        let (collection, deadline) =
+            (self.client.0.collections.of(key.project), Instant::now() + LONGEST_WAIT / 2);
+        let mut turn = collection.try_write().ok();
+        while turn.is_none() && Instant::now() < deadline {
+            drop(timeout_at(deadline, collection.read()).await);
+            let parts = self.accounts(key.project).await?;
+            if let Some(here) = parts.iter().find(|part| part.certificate.header.range.contains(key)) {
+                let is_enough = lacking_in(&here.ledger, wanted) <= 0;
+                if is_enough
+                    || parts.iter().all(|part| part.ledger.credit() >= 0)
+                        && free_room(&parts) == Some(here.ledger.credit())
+                {
+                    return Ok(is_enough);
+                }
+            }
+            turn = collection.try_write().ok();
+        }
+        Ok(self.collect_credit(key, wanted).await?
+            || self.finish_gifts(key.project).await? && self.collect_credit(key, wanted).await?)
     }
 
     /// Waits for the members to open the ring of `key`. Returns false if they cannot, since the project is over its limit.
@@ -144,12 +180,8 @@ impl User {
 
     /// Takes credit from the rings that have most, until the ring of `key` has the share that is wanted.
     async fn collect_credit(&self, key: &Key, wanted: &impl Fn(&Ledger) -> u64) -> Result<bool, Error> {
-        let lacking_in = |ledger: &Ledger| match ledger.limit() {
-            Some(_) => i128::from(wanted(ledger)) - i128::from(ledger.bytes()) - ledger.credit(),
-            None => 0,
-        };
         let here = self.ledger_at(key, Recency::Fresh).await?;
-        let mut lacking = lacking_in(&here);
+        let mut lacking = lacking_in(&here, wanted);
         if lacking <= 0 {
             return Ok(true);
         }
@@ -176,7 +208,7 @@ impl User {
             }
         }
         // Another writer may have brought credit here meanwhile.
-        Ok(lacking_in(&self.ledger_at(key, Recency::Fresh).await?.value) <= 0)
+        Ok(lacking_in(&self.ledger_at(key, Recency::Fresh).await?.value, wanted) <= 0)
     }
 
     /// Has each ring take what another has given it, for a writer who is still at work or has stopped halfway. Returns
@@ -242,6 +274,11 @@ impl User {
         }
         Ok(())
     }
+}
+
+/// The credit that a ring with this ledger lacks for the share that is wanted.
+fn lacking_in(ledger: &Ledger, wanted: &impl Fn(&Ledger) -> u64) -> i128 {
+    ledger.limit().map_or(0, |_| i128::from(wanted(ledger)) - i128::from(ledger.bytes()) - ledger.credit())
 }
 
 fn free_room(parts: &[Part]) -> Option<i128> {

@@ -177,3 +177,32 @@ fn w19_an_upgrade_counts_nothing_more_and_a_full_project_can_delete() {
     paths.iter().for_each(|path| assert_eq!(ring.run(OWNER, file(path), DELETE), saved(2)));
     assert_eq!((ring.ledger().bytes(), ring.ledger().records.0), (200, 0));
 }
+
+// Known issue R86.
+#[test]
+#[should_panic(expected = "deleted names alone have filled the quota")]
+fn w19_a_project_that_keeps_nothing_has_room() {
+    let mut ring = Ring::with_project();
+    ring.set(Setting::Quota(Some(10_000)));
+    ring.set(Setting::KeepVersions(Some(0)));
+    for path in (0..100).map(|number| format!("{number:01000}")) {
+        assert_eq!(ring.put(&path, 1), saved(1), "deleted names alone have filled the quota");
+        assert_eq!(ring.run(OWNER, file(&path), DELETE), saved(2));
+    }
+}
+
+#[test]
+fn w20_a_claim_about_content_that_cannot_exist_is_a_plain_save() {
+    let (mut ring, mut trees) = (Ring::with_project(), Trees::default());
+    let [old, new] = [0..10, 0..11].map(|chunks| trees.build(chunks));
+    let CommonStart { indexes, .. } = trees.prove(old, new);
+    for (path, claimed) in [
+        ("a", Content { size: u64::MAX, ..old }),
+        ("b", Content { depth: u8::MAX, ..old }),
+        ("c", Content { depth: 0, ..old }),
+    ] {
+        let start = CommonStart { old: claimed, indexes: indexes.clone() };
+        assert_eq!([old, new].map(|content| ring.extend(path, content, start.clone())), [saved(1), saved(2)]);
+    }
+    assert_eq!(ring.ledger().bytes(), 63 * MB);
+}
