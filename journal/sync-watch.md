@@ -40,6 +40,9 @@ One timer serves both for "quiet" and for "every so often". A file is sent when 
 A save whose answer is lost, in an outage or a kill, leaves a version that the record lacks. For a plain sync that is a rare false conflict. For a file that is saved every 5 s it is likely, and would end the file's protection.
 A label on the version was rejected, since `restore` and copies keep labels. The rule is now that a watch may replace a version that is longer than the recorded one and is a start of the local file. No byte can be lost by that, whoever saved it.
 
+That was judged enough, and it was not. The model-made check of the promises killed a watch five times, and five of its eight files that were rewritten, and not appended to, were then in conflict with the watch's own saves for good.
+So a watch now writes each request's id beside its record before it sends it, and takes a version with that id for its own. That file is not synced, which would cost each save a flush. So the rule above stays, for power cuts.
+
 A download copies the old local file into its draft. The code that resumes downloads then keeps the chunks that match.
 
 ## What the measurement found

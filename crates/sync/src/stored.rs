@@ -8,7 +8,7 @@ use anyhow::{Context, Result, ensure};
 use keel_client::{Attributes, Error, Kind, LeftBehind, Lister, Profile, Recency, User, WHOLE, origin_of};
 use keel_proof::content::Content;
 use keel_proof::limits::PAGE_ITEMS;
-use keel_proof::{Era, Key, Listed, Metadata, ProjectId, PublicKey, Time, Version, VersionNumber};
+use keel_proof::{Era, Key, Listed, Metadata, ProjectId, PublicKey, RequestId, Time, Version, VersionNumber};
 
 use crate::{Address, Remote, State};
 
@@ -32,6 +32,7 @@ pub struct Stored {
     pub address: Address,
     pub key: Key,
     pub number: VersionNumber,
+    pub request: RequestId,
     /// See [`origin_of`].
     pub origin: Option<PublicKey>,
     pub content: Content,
@@ -82,9 +83,9 @@ impl Session<'_> {
 impl Stored {
     pub fn of(address: Address, project: ProjectId, version: Version) -> Option<Self> {
         let (origin, stored_in) = (origin_of(&version), version.stored_in());
-        let Version { number, time, content, metadata, .. } = version;
+        let Version { number, request, time, content, metadata, .. } = version;
         let key = Key::new(project, &address.path);
-        Some(Self { key, address, number, origin, content: content?, stored_in, time, metadata })
+        Some(Self { key, address, number, request, origin, content: content?, stored_in, time, metadata })
     }
 
     /// Whether the servers keep the bytes that this version names. A private project's writer can name others.

@@ -5,7 +5,7 @@ use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
-use keel_client::{Attributes, Kind, Md5, Staged, Timestamp, User};
+use keel_client::{Attributes, Kind, Md5, SignedUpdate, Staged, Timestamp, User};
 use keel_proof::{Condition, Key, Metadata, Outcome, VersionNumber};
 use tokio::io::AsyncRead;
 
@@ -98,6 +98,18 @@ pub async fn upload(
     condition: Condition,
     labels: &Metadata,
 ) -> Result<Copied> {
+    upload_noting(user, source, to, condition, labels, |_| Ok(())).await
+}
+
+/// As [`upload`], and calls `note` before the request is sent.
+pub(crate) async fn upload_noting(
+    user: &User,
+    source: &Source,
+    to: &Remote,
+    condition: Condition,
+    labels: &Metadata,
+    note: impl FnOnce(&SignedUpdate) -> Result<()>,
+) -> Result<Copied> {
     let (key, mut md5) = (to.key(), Md5::default());
     let (staged, state) = source.stage(user, &key, &mut md5).await?;
     let destination = State { content: staged.content, stamp: None, ..state };
@@ -114,7 +126,9 @@ pub async fn upload(
     if state.attributes.kind == Kind::File {
         metadata.extend(labels.clone());
     }
-    let outcome = user.submit(&user.prepare_staged(&key, staged, condition, metadata).await?).await?;
+    let update = user.prepare_staged(&key, staged, condition, metadata).await?;
+    note(&update)?;
+    let outcome = user.submit(&update).await?;
     // Another writer has created the same folder, which is not a real conflict.
     if is_folder && matches!(outcome.value, Outcome::Conflict { live: true, .. }) {
         return Ok(copied(Done::Exists(to.address.clone()), None));

@@ -6,9 +6,9 @@ use std::collections::BTreeSet;
 
 use anyhow::{Context, Result};
 use futures_util::{StreamExt, TryStreamExt, stream};
-use keel_client::{Class, Error, Kind, User, WHOLE, printable};
+use keel_client::{Class, Error, Kind, SignedUpdate, User, WHOLE, printable};
 use keel_proof::content::Content;
-use keel_proof::{Condition, Metadata};
+use keel_proof::{Condition, Metadata, Op};
 
 use super::judge::Action;
 use super::plan::{AT_ONCE, Plan, Removal, Update};
@@ -19,10 +19,11 @@ use crate::listing::folders_above;
 use crate::local::Fate;
 use crate::scope::Subtrees;
 use crate::stored::is_in_history;
+use crate::upload::upload_noting;
 use crate::{
     Conflict, Copied, Done, Entry, Expect, LinkRule, LocalChange, LocalPath, Remote, Source, Stored,
 };
-use crate::{UntrustedLink, download, on_disk, run_jobs, upload};
+use crate::{UntrustedLink, download, on_disk, run_jobs};
 
 pub struct Applier<'a> {
     pub pair: &'a Pair<'a>,
@@ -173,11 +174,13 @@ impl Applier<'_> {
 
     async fn update_in_keel(
         &self,
-        Update { source, old, action, .. }: Update,
+        Update { name, source, old, action }: Update,
         to: &Remote,
     ) -> Result<Copied> {
         let condition = self.condition(old.as_ref());
-        let save = async |source| upload(self.user(), &source, to, condition, &Metadata::new()).await;
+        let note = |update: &SignedUpdate| self.note_sent(&name, update);
+        let save =
+            async |source| upload_noting(self.user(), &source, to, condition, &Metadata::new(), note).await;
         if let (Action::SetAttributes(content), Some(Entry::Keel(mut old))) = (action, old) {
             // The old version's content is saved again, so a large file's bytes need not move.
             old.metadata.extend(source.attributes().to_labels());
@@ -260,7 +263,10 @@ impl Applier<'_> {
     async fn remove_file(&self, Removal { name, entry, left }: Removal) -> Result<Done> {
         match &entry {
             Entry::Keel(file) => {
-                let outcome = self.user().delete(&file.key, self.condition(Some(&entry))).await;
+                let delete = Op::Delete { condition: self.condition(Some(&entry)) };
+                let update = self.user().prepare(file.key.clone(), delete)?;
+                self.note_sent(&name, &update)?;
+                let outcome = self.user().submit(&update).await;
                 if outcome.as_ref().is_ok_and(|it| matches!(it.value, keel_proof::Outcome::Absent(_))) {
                     return Ok(Done::Absent(file.address.clone()));
                 }
@@ -306,6 +312,15 @@ impl Applier<'_> {
 
     fn note(&self, name: &str, agreed: Option<Agreed>) {
         self.pair.record.borrow_mut().note(name, agreed);
+    }
+
+    /// Only a watch is likely to change a name again before it has seen what became of its last change.
+    fn note_sent(&self, name: &str, update: &SignedUpdate) -> Result<()> {
+        if self.pair.is_watched {
+            let noted = self.pair.record.borrow_mut().sent.note(name, update.request_key().id);
+            noted.context("cannot write the sync's record")?;
+        }
+        Ok(())
     }
 
     fn local_path(&self, name: &str, kind: Kind) -> Result<LocalPath> {

@@ -50,11 +50,13 @@ pub struct Judge<'a> {
 impl Judge<'_> {
     /// Decides on a name that the source has. An error is a [`Conflict`], or a failure to compare.
     pub async fn update(&self, name: &str, source: &Entry, old: Option<&Entry>) -> Result<Action> {
-        let last = self.last(name);
+        let last = self.unanswered(name, old).or(self.last(name));
         let Some(old) = old else {
             if let Some((folder, last)) = self.destination.filter(|_| self.respects_deletes).zip(last) {
                 ensure!(
-                    self.options.force || !self.was_deleted(folder, name, &last.destination).await?,
+                    self.options.force
+                        || !self.was_deleted(folder, name, &last.destination).await?
+                        || self.has_sent_latest(folder, name).await?,
                     Conflict::Deleted
                 );
             }
@@ -98,7 +100,7 @@ impl Judge<'_> {
     }
 
     /// Whether a watched file begins with all of a version in Keel that is longer than the recorded one. That is a save
-    /// of the growing file whose answer was lost, and to replace it loses no byte.
+    /// of the growing file that a power cut has made the sync forget, and to replace it loses no byte.
     async fn only_extends(&self, source: &Entry, old: &Entry, last: Option<Agreed>) -> Result<bool> {
         let (Entry::Local(local), Entry::Keel(file)) = (source, old) else { return Ok(false) };
         let recorded = last.map(|last| last.destination.content.size);
@@ -112,7 +114,7 @@ impl Judge<'_> {
     /// Whether a name that only the destination has may be deleted. Returns its content, if that is what the last sync
     /// left.
     pub async fn check_delete(&self, name: &str, stray: &Entry) -> Result<Option<Content>> {
-        let last = self.last(name);
+        let last = self.unanswered(name, Some(stray)).or(self.last(name));
         self.protect(last.is_none(), Conflict::Added)?;
         let left = self.content_if_as_left(name, stray, last).await?;
         let has_other_mode = last.is_some_and(|last| has_other_mode(stray, &last.destination));
@@ -149,6 +151,19 @@ impl Judge<'_> {
     async fn require_history(&self, old: &Entry) -> Result<()> {
         ensure!(old.size() == 0 || self.may_replace_in_keel().await?, Conflict::NoHistory);
         Ok(())
+    }
+
+    /// What the record would say of a version that this sync saved, had the answer come.
+    fn unanswered(&self, name: &str, at_destination: Option<&Entry>) -> Option<Agreed> {
+        let destination =
+            at_destination?.stored().filter(|file| self.record.sent.has(name, file.request))?.state();
+        Some(Agreed { source: State::new(destination.attributes, destination.content), destination })
+    }
+
+    async fn has_sent_latest(&self, folder: &Remote, name: &str) -> Result<bool> {
+        let key = folder.join(name).key();
+        let latest = self.user.stat_stored(&key, Pick::Latest, Recency::NEVER_BACKWARD).await?.value;
+        Ok(latest.is_some_and(|latest| self.record.sent.has(name, latest.request)))
     }
 
     fn last(&self, name: &str) -> Option<Agreed> {

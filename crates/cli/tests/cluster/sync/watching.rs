@@ -170,6 +170,31 @@ fn a_save_of_a_growing_file_that_the_record_missed_is_no_conflict_but_a_cut_is()
 }
 
 #[test]
+fn a_watch_that_is_killed_before_its_answers_come_meets_no_conflict_with_itself() {
+    let cluster = Cluster::start();
+    let shell = Shell::new(&cluster);
+    shell.script("mkdir a; for n in $(seq 40); do echo first > a/$n; done");
+    let is_sending = || {
+        let mut files = fs::read_dir(shell.profile.folder().join("syncs")).unwrap().flatten();
+        files.any(|file| {
+            file.path().extension() == Some("sent".as_ref()) && file.metadata().is_ok_and(|it| it.len() > 0)
+        })
+    };
+    for (turn, change) in
+        ["for n in $(seq 40); do echo two > a/$n; done", "rm a/1?"].iter().cycle().take(6).enumerate()
+    {
+        let up = watch(&shell, "up", "--every 0.1 --delete a keel://demo/d");
+        assert!(!text(&shell, "up").contains("left alone"), "{}", text(&shell, "up"));
+        shell.script(change);
+        eventually("a request is on its way", is_sending);
+        drop(up);
+        shell.script(&format!("for n in $(seq 40); do echo {turn} > a/$n; done"));
+    }
+    assert_eq!(stop(watch(&shell, "up", "--delete a keel://demo/d")), Some(0), "{}", text(&shell, "up"));
+    shell.run("verify -r keel://demo/d --local a");
+}
+
+#[test]
 fn a_watch_rides_out_an_outage_and_a_split() {
     let mut cluster = Cluster::start();
     let folder = tempfile::tempdir().unwrap();

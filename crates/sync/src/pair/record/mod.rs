@@ -20,7 +20,10 @@ use crate::local::Disks;
 use crate::scope::Scope;
 use crate::{State, on_disk};
 
+mod sent;
 mod unmarked;
+
+use sent::Sent;
 
 /// The records' folder in the profile. A record's name is the hash of its two folders, with `NAME_DOMAIN`.
 const FOLDER: &str = "syncs";
@@ -66,6 +69,7 @@ pub struct Record {
     local_destination: Option<PathBuf>,
     /// The file systems that the local side is on now.
     pub disks: Disks,
+    pub sent: Sent,
     written: Changes,
     unwritten: Changes,
     /// How many changes the file has, outdated ones too.
@@ -110,6 +114,7 @@ impl Record {
         }
         written.retain(|_, noted| noted.is_some());
         Ok(Self {
+            sent: Sent::beside(&path)?,
             path,
             _lock: lock,
             is_reversed,
@@ -190,8 +195,7 @@ impl Record {
             forgotten.for_each(|(name, _)| _ = self.written.remove(name));
         }
         self.needs_rewrite = self.count > 2 * self.written.len() + SPARE_CHANGES;
-        self.unwritten = Changes::default();
-        Ok(())
+        self.sent.settle(std::mem::take(&mut self.unwritten).keys())
     }
 
     fn orient(&self, [first, second]: [State; 2]) -> [State; 2] {

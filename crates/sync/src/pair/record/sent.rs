@@ -1,0 +1,68 @@
+//! The requests that a watch has sent, and whose results are not in the record yet.
+//!
+//! If an answer is lost, in an outage or a kill, this shows that the version in Keel is the sync's own work. It is
+//! written before each request is sent. It is not synced, since without it a sync only reports a conflict.
+
+use std::collections::BTreeMap;
+use std::fs::{self, File};
+use std::io::{self, Write};
+use std::path::{Path, PathBuf};
+
+use borsh::BorshDeserialize;
+use keel_proof::{RequestId, encode};
+
+/// How many of one name's requests are remembered. One that is refused again and again must not fill the file.
+const MOST_FOR_A_NAME: usize = 32;
+
+pub struct Sent {
+    path: PathBuf,
+    requests: BTreeMap<String, Vec<RequestId>>,
+    /// Whether the file may hold anything else, such as a torn end.
+    is_outdated: bool,
+}
+
+impl Sent {
+    pub fn beside(record: &Path) -> io::Result<Self> {
+        let path = record.with_extension("sent");
+        let bytes = if path.try_exists()? { fs::read(&path)? } else { Vec::new() };
+        let (mut sent, mut rest) =
+            (Self { path, requests: BTreeMap::new(), is_outdated: !bytes.is_empty() }, &bytes[..]);
+        while let Ok((name, request)) = BorshDeserialize::deserialize(&mut rest) {
+            sent.insert(name, request);
+        }
+        Ok(sent)
+    }
+
+    pub fn has(&self, name: &str, request: RequestId) -> bool {
+        self.requests.get(name).is_some_and(|requests| requests.contains(&request))
+    }
+
+    pub fn note(&mut self, name: &str, request: RequestId) -> io::Result<()> {
+        self.insert(name.into(), request);
+        let mut file = File::options().create(true).append(true).open(&self.path)?;
+        file.write_all(&encode(&(name, request))).inspect_err(|_| self.is_outdated = true)
+    }
+
+    /// Forgets the requests for names whose state the record now has.
+    pub fn settle<'a>(&mut self, names: impl Iterator<Item = &'a String>) -> io::Result<()> {
+        names.for_each(|name| self.is_outdated |= self.requests.remove(name).is_some());
+        if self.is_outdated {
+            let all =
+                self.requests.iter().flat_map(|(name, all)| all.iter().map(move |request| (name, request)));
+            let draft = self.path.with_extension("sent-new");
+            fs::write(&draft, Vec::from_iter(all.flat_map(|item| encode(&item))))?;
+            fs::rename(draft, &self.path)?;
+            self.is_outdated = false;
+        }
+        Ok(())
+    }
+
+    fn insert(&mut self, name: String, request: RequestId) {
+        let requests = self.requests.entry(name).or_default();
+        requests.push(request);
+        if requests.len() > MOST_FOR_A_NAME {
+            requests.remove(0);
+            self.is_outdated = true;
+        }
+    }
+}
