@@ -181,6 +181,7 @@ mod tests {
             ("joining", 102),
             ("reservation", 102),
             ("in touch", 20),
+            ("reservation", 232),
         ];
         assert_eq!(Vec::from_iter(kinds), pinned);
     }
