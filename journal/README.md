@@ -137,6 +137,7 @@ Then come the problem, the options, the figures, and our wrong guesses. Those ar
 - [Deleted names](deleted-names.md): a section of their own, and how a later page finds those deleted since the first
 - [What a quota counts](what-a-quota-counts.md): names, metadata, and a growing file's chunks once
 - [A review of names, quotas and disks](review-of-disks.md): why a copy timed out at a split project's quota, and what held
+- [A review of credit and the deadline](review-of-flow.md): which tests got looser, and whether the closed issues stay closed on other seeds
 - [Earlier figures](earlier-figures.md): the benchmarks of older commits
 - [Bugs that the fault tests found](bugs-found.md): symptom, cause, fix and test
 - [One file for each bug](bugs/README.md) in recovery, in changes of members and rights, in the tools, and in missing bounds

@@ -1,5 +1,8 @@
 //! View changes that storms once got stuck in. See `journal/bugs-found.md`.
 
+use std::cell::RefCell;
+use std::collections::BTreeSet;
+use std::rc::Rc;
 use std::time::Duration;
 
 use keel_machine::RareEvent;
@@ -7,7 +10,7 @@ use keel_proof::{Condition, Key, Phase, RingId, ServerId};
 use keel_sim::{Ask, CallId, Capacity, Detail, NetworkFaults, Node, Processors, Shape, Sim};
 use keel_wire::Message;
 use keel_wire::consensus::{ToConsensus, ToMember};
-use keel_wire::reply::Reply;
+use keel_wire::reply::{Declined, Reply};
 
 const RING: RingId = RingId(1);
 
@@ -431,9 +434,15 @@ fn begin_a_save(sim: &mut Sim, user: usize) -> CallId {
     sim.ask(user, Ask::Save(file, vec![1].into(), Condition::Always))
 }
 
+/// A retry offers the save to each member at most once.
 #[track_caller]
-fn assert_is_answered_soon(sim: &mut Sim, call: CallId) {
-    let began = sim.history.call(call).began.at;
+fn assert_is_answered_at_the_next_retry(sim: &mut Sim, call: CallId) {
+    let (began, mut offered) = (sim.history.call(call).began.at, BTreeSet::new());
+    sim.lose(move |_, to, message| {
+        let is_offer = matches!(message, Message::Consensus(ToConsensus::Offer { .. }));
+        assert!(!is_offer || offered.insert(to), "the save needed a further retry");
+        false
+    });
     assert!(sim.wait(call).outcome().is_some());
     let took = sim.now() - began;
     assert!(took < Duration::from_secs(5), "{took:?}");
@@ -446,7 +455,7 @@ fn a_witness_answers_a_save_whose_outcome_the_client_has_missed() {
     let call = begin_a_save(&mut sim, 0);
     sim.run_for(Duration::from_secs(1));
     sim.reconnect();
-    assert_is_answered_soon(&mut sim, call);
+    assert_is_answered_at_the_next_retry(&mut sim, call);
 }
 
 #[test]
@@ -455,7 +464,7 @@ fn a_client_whose_own_member_leads_and_ignores_it_asks_a_witness_for_the_outcome
     let leader = sim.leader(RING);
     sim.cut(&[Node::User(leader.0 as usize)], &[Node::Server(leader)]);
     let call = begin_a_save(&mut sim, leader.0 as usize);
-    assert_is_answered_soon(&mut sim, call);
+    assert_is_answered_at_the_next_retry(&mut sim, call);
 }
 
 #[test]
@@ -499,6 +508,59 @@ fn a_save_that_an_overloaded_leader_kept_is_soon_asked_for_again_if_its_answer_i
     assert!(sim.wait(call).outcome().is_some());
     let took = sim.now() - began;
     assert!(took < Duration::from_secs(3), "the save waited {took:?}");
+}
+
+/// A cluster whose users have saved until f+1 members refused each of them. The last of those saves has just ended.
+fn after_refusals(seed: u64, delay_ms: u64) -> Sim {
+    let mut sim = Sim::new(seed, Shape::tolerating(1), Detail::Nothing);
+    sim.run_for(Duration::from_secs(2));
+    let refusals = Rc::new(RefCell::new(BTreeSet::new()));
+    let noted = Rc::clone(&refusals);
+    sim.lose(move |from, to, message| {
+        if matches!(message, Message::Reply(_, Reply::Declined(Declined::Busy(_)))) {
+            noted.borrow_mut().insert((to, from));
+        }
+        false
+    });
+    let is_refused = |user| refusals.borrow().iter().filter(|(to, _)| *to == Node::User(user)).count() > 1;
+    slow_network(&mut sim, delay_ms);
+    while !(0..4).all(is_refused) {
+        assert!(sim.history.calls.len() < 8000, "the ring was never overloaded");
+        (0..4).for_each(|user| _ = begin_a_save(&mut sim, user));
+        sim.run_for(Duration::from_millis(4));
+    }
+    slow_network(&mut sim, 0);
+    while sim.history.calls.iter().any(|call| call.ended.is_none()) {
+        sim.run_for(Duration::from_millis(10));
+    }
+    sim
+}
+
+#[test]
+fn a_leader_that_ignores_a_client_costs_it_little_once_refusals_have_ended() {
+    for (seed, delay_ms) in [(0, 500), (1, 1000), (2, 2000)] {
+        let mut sim = after_refusals(seed, delay_ms);
+        sim.run_for(Duration::from_secs(6));
+        sim.cut(&[Node::User(0)], &[Node::Server(sim.leader(RING))]);
+        let took = timed_save(&mut sim);
+        assert!(took < Duration::from_secs(1), "the save waited {took:?}");
+    }
+}
+
+#[test]
+fn a_save_that_follows_refusals_is_soon_asked_for_again_if_its_answer_is_lost() {
+    for (seed, delay_ms) in [(0, 500), (1, 1000), (2, 2000)] {
+        let mut sim = after_refusals(seed, delay_ms);
+        sim.lose(|_, to, message| {
+            to == Node::User(0) && matches!(message, Message::Reply(_, Reply::Answer { .. }))
+        });
+        let (began, call) = (sim.now(), begin_a_save(&mut sim, 0));
+        sim.run_for(Duration::from_secs(1));
+        sim.reconnect();
+        assert!(sim.wait(call).outcome().is_some());
+        let took = sim.now() - began;
+        assert!(took < Duration::from_secs(3), "the save waited {took:?}");
+    }
 }
 
 /// The members count as overloaded throughout, though they have nothing else to do.

@@ -70,6 +70,19 @@ fn a_save_that_the_members_have_kept_is_not_offered_to_them_again_before_their_t
 }
 
 #[test]
+fn a_kept_save_whose_answer_is_lost_is_asked_for_again_when_the_members_time_is_up() {
+    let (ring, mut stage) = staged(false);
+    for _ in 0..20 {
+        stage.save_another(&ring);
+        stage.replying(&MEMBERS, &Reply::Kept(Wait::new(3 * SECOND, Duration::ZERO)), SECOND);
+        let asked = stage.replying(&[], &overloaded(), Duration::from_millis(2500));
+        assert!(!asked.is_empty(), "the save was not asked for again");
+        stage.core.cancel(stage.tag);
+        stage.sent();
+    }
+}
+
+#[test]
 fn one_members_word_stops_no_save_from_spreading_and_is_soon_asked_for_again() {
     let for_ever = Wait::new(Duration::MAX, Duration::MAX);
     for lie in [Reply::Kept(for_ever), Reply::Declined(Declined::Busy(for_ever))] {
@@ -107,6 +120,7 @@ fn a_save_fails_early_only_if_it_began_in_an_overload_and_nobody_has_kept_it_and
         (&[0][..], overloaded(), false),
         (&[10, 20, 30], overloaded(), false),
         (&MEMBERS, busy_for(SECOND / 2), false),
+        (&MEMBERS, busy_for(PATIENCE / 2), false),
         (&MEMBERS, overloaded(), true),
     ] {
         let (ring, mut stage) = staged(false);

@@ -5,12 +5,12 @@ use std::time::Duration;
 use keel_machine::Action;
 use keel_proof::Entry;
 use keel_wire::Message;
-use keel_wire::consensus::ToMember;
+use keel_wire::consensus::{Intent, ToMember};
 use keel_wire::reply::{Declined, Reply};
 
 use crate::peers::futile;
 use crate::stage::{MOMENT, Stage};
-use crate::watch::{lead, leading_with_a_full_window, request, settled};
+use crate::watch::{certify, lead, leading_with_a_full_window, request, settled};
 
 fn reply_to(stage: &mut Stage, entry: Entry) -> Option<Reply> {
     stage.actions.clear();
@@ -59,4 +59,19 @@ fn a_member_does_not_forward_what_nobody_still_waits_for() {
         stage.hear(0, ToMember::Wanted(requests.map(|entry| entry.signed.request.request_key()).to_vec()));
         assert_eq!(stage.said().filter(|said| matches!(said, ToMember::Forward { .. })).count(), forwarded);
     }
+}
+
+/// A client whose first witness refused turns to another, perhaps only after the outcome.
+#[test]
+fn a_witness_answers_a_request_that_is_decided_already() {
+    let (mut stage, tip) = settled();
+    let entry = request(&mut stage);
+    let tip = stage.peers.build_of(&tip, 0, stage.now.time, vec![entry.clone()]);
+    certify(&mut stage, &tip);
+    stage.run_for(MOMENT);
+    stage.actions.clear();
+    stage.submit_as(entry, Intent::Forward);
+    let is_answer =
+        |action: &Action| matches!(action, Action::Send(_, Message::Reply(_, Reply::Answer { .. })));
+    assert!(stage.actions.iter().any(is_answer));
 }

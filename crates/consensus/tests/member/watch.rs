@@ -44,7 +44,7 @@ fn flood(stage: &mut Stage, tip: &mut Header) {
     certify(stage, tip);
 }
 
-fn certify(stage: &mut Stage, tip: &Header) {
+pub fn certify(stage: &mut Stage, tip: &Header) {
     stage.hear(
         0,
         ToMember::Propose { view: View(0), full_block: stage.peers.full_block(&tip.hash()).unwrap() },

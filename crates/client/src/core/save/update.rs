@@ -189,6 +189,11 @@ impl Update {
             self.tell_another(ctx, Intent::Order);
         }
         self.next_try = ctx.back_off(FIRST_PAUSE, self.retries, LONGEST_PAUSE);
+        // The members' wait takes the place of a pause, and is not added to one.
+        let is_keeping = |told: &&Told| is_held_up && told.has_kept == Some(true) && now < told.quiet_until;
+        if let Some(told) = self.told.get(&leader).filter(is_keeping) {
+            self.next_try = self.next_try.min(told.quiet_until.max(now + FIRST_PAUSE / 4));
+        }
         self.retries += 1;
     }
 
