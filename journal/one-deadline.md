@@ -31,6 +31,8 @@ Real processes, four primaries on one core, 800 and then 8,000 saves a second, o
 - **Counting silence four times,** like a round trip, let a member that hears the others every 2 s never complain.
 - **No allowance at all for a full link** passed every test until saves came by credit. Then six guaranteed saves of 64 KiB took 280 ms of a 70 Mbit/s link, and the leader fell. A member now
   allows twice the queue that its own padding met, and only to a leader that works hard. On a fast link that is nothing.
+- **Nor for lost packets.** At 1% loss leaders then fell, where none had. Blocks lose packets all the time, and heartbeats every few seconds. Adding up to 120 ms only while heartbeats showed a loss was not
+  enough, so that figure now fades over 12 s. This and the narrow link's allowance are the old second slack again, but measured.
 - **A window that never shrinks for processors** could not be told from one with a floor of 3 MiB (one run each at the peak, with cores stolen by the host). We kept the floor, which bounds the queue inside the members.
 - We took G5a for the deadline's fault. The trace showed the pacer held at 20 Mbit/s on a link that had less to give.
 - At four times what the cores hold, three leaders fell with short queues and prompt blocks. The backlog was in the leader's sockets, so it was not busy, and asked the witnesses for every save again.

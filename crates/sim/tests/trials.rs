@@ -71,6 +71,11 @@ fn four_times_what_a_link_holds_replaces_no_leader() {
     assert!((row.bar)(&figures), "{figures:?}");
 }
 
+#[test]
+fn the_loss_of_one_packet_in_a_hundred_replaces_no_leader() {
+    assert_eq!(shortage("links: 1% lost").run("tokyo", 0, Detail::Nothing).leaders_replaced, 0);
+}
+
 fn shortage(name: &str) -> Congestion {
     congestion_rows().into_iter().find(|row| row.name == name).unwrap().trial
 }

@@ -52,6 +52,9 @@ const PROVEN_AFTER: Duration = Duration::from_millis(750);
 /// already waited for them under rule R1 gives no more.
 const START_GRACE: Duration = Duration::from_millis(1500);
 
+/// The allowance for lost packets fades this many times more slowly than time passes.
+const LOSSES_FADE: u32 = 200;
+
 /// A relayed request costs two messages for each member, so a member relays only this many new requests a second,
 /// and as many overdue requests.
 const RELAYS_PER_SECOND: u32 = 5;
@@ -80,6 +83,8 @@ pub(super) struct Clocks {
     /// What the members' measurements add to a save, as of the last check.
     delay: Duration,
     our_link: Option<LinkProbe>,
+    /// The part of the delay that we put down to lost packets, and when we last did.
+    losses: (Duration, Instant),
     /// When a block last became final in this view. `None` until one has.
     last_certified: Option<Instant>,
     /// How long after that the next block may be proposed.
@@ -116,6 +121,7 @@ impl Clocks {
             silence: Lateness::default(),
             delay: Duration::ZERO,
             our_link: None,
+            losses: (Duration::ZERO, now),
             last_certified: Some(now),
             block_interval: keel_machine::IDLE_BLOCK_INTERVAL,
             view_entered: now,
@@ -277,7 +283,13 @@ impl Pacemaker {
         if let Some(link) = our_link
             && ctx.throughput.effort(now, self.leader(), our_link) >= 1.0
         {
-            self.clocks.delay += link.queueing.min(HEARTBEAT) * 2;
+            // They also lose packets far more often than heartbeats do. A delay that no lag explains is taken for such losses.
+            let losses = self.clocks.delay.saturating_sub(ctx.delay.own_lag(now) * 4).min(SLACK);
+            // Heartbeats meet a loss only every few seconds, so the figure fades slowly.
+            let (earlier, as_of) = self.clocks.losses;
+            let losses = losses.max(earlier.saturating_sub(now.since(as_of) / LOSSES_FADE));
+            self.clocks.losses = (losses, now);
+            self.clocks.delay += link.queueing.min(HEARTBEAT).max(losses) * 2;
         }
     }
 

@@ -93,6 +93,10 @@ impl MeasuredDelay {
         }
     }
 
+    pub fn own_lag(&self, now: Instant) -> Duration {
+        self.own.lately(now)
+    }
+
     /// Whether our syncs alone delay a save by more than a leader may fill its window for.
     pub fn disk_is_full(&self, now: Instant) -> bool {
         self.disk.lately(now) * 2 > super::MOST_DELAY_TO_FILL
