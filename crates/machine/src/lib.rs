@@ -86,7 +86,7 @@ pub enum Input {
     Prefetched(Ticket),
     /// Answers [`Action::Sign`]. Signatures come back in the order in which they were asked for.
     Signed(Signature),
-    /// Answers [`Action::Compute`]. Jobs finish in any order.
+    /// Answers [`Action::Compute`]. One ring's jobs finish in order, and different rings' in any.
     Computed(JobOutput),
 }
 

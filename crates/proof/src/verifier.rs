@@ -10,6 +10,7 @@ use curve25519_dalek::EdwardsPoint;
 use quick_cache::sync::Cache;
 
 use crate::crypto::batch_verify::{Signed, all_signed, decompress};
+use crate::crypto::keys::ParsedKey;
 use crate::{Epoch, Hash, PublicKey, RingId, Ruleset, SecretKey, ServerId, Signature, Work};
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -68,14 +69,18 @@ pub enum Invalid {
 /// With the library's 97%, a request that had queued for a tenth of a second was checked again, alone, on the loop.
 const HOT_SHARE: f64 = 0.125;
 
-/// How many keys are kept decompressed, in at most 4 MB.
-const KEYS: usize = 1 << 14;
+/// How many keys are kept decompressed for batches, in at most 4 MB.
+const POINTS: usize = 1 << 14;
+
+/// The same for single checks, in 1 MB. The library's parsed key hides its point, so the two cannot share a cache.
+const KEYS: usize = 1 << 12;
 
 /// Checks signatures, and remembers those that were good. Clones share that memory.
 #[derive(Clone)]
 pub struct Verifier {
     good: Arc<Cache<Hash, ()>>,
-    keys: Arc<Cache<PublicKey, EdwardsPoint>>,
+    keys: Arc<Cache<PublicKey, ParsedKey>>,
+    points: Arc<Cache<PublicKey, EdwardsPoint>>,
 }
 
 impl Default for Verifier {
@@ -97,7 +102,7 @@ impl Verifier {
             .build()
             .expect("both capacities are given");
         let good = Cache::with_options(options, Default::default(), Default::default(), Default::default());
-        Self { good: Arc::new(good), keys: Arc::new(Cache::new(KEYS)) }
+        Self { good: Arc::new(good), keys: Arc::new(Cache::new(KEYS)), points: Arc::new(Cache::new(POINTS)) }
     }
 
     pub fn signature(&self, key: &PublicKey, digest: &Hash, signature: &Signature) -> Result<(), Invalid> {
@@ -121,8 +126,16 @@ impl Verifier {
     fn check(&self, claims: &[Signed]) -> Result<(), Invalid> {
         Work::count(|work| work.signatures_checked += claims.len() as u64);
         let point_of =
-            |key: &PublicKey| self.keys.get_or_insert_with(key, || decompress(key.0).ok_or(())).ok();
-        all_signed(claims, point_of).then_some(()).ok_or(Invalid::Signature)
+            |key: &PublicKey| self.points.get_or_insert_with(key, || decompress(key.0).ok_or(())).ok();
+        let are_good = match claims {
+            [] => true,
+            [(key, digest, signature)] => {
+                let key = self.keys.get_or_insert_with(key, || key.parse().ok_or(Invalid::Signature))?;
+                key.signed(digest, signature)
+            }
+            several => all_signed(several, point_of),
+        };
+        are_good.then_some(()).ok_or(Invalid::Signature)
     }
 
     /// Signs, and remembers the signature as good: a member's own vote is in most quorums that it checks.

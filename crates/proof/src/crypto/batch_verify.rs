@@ -1,10 +1,10 @@
-//! Verification of Ed25519 signatures under ZIP-215, with keys that are decompressed already. For several, one equation
-//! checks them all, and they share its point doublings.
+//! Batch verification of Ed25519 signatures under ZIP-215, with keys that are decompressed already. One equation checks
+//! them all, and they share its point doublings. A single signature is checked by the signing library.
 //!
 //! The result is the same as that of checking each signature. The equation needs weights that no signer can choose. They
 //! are derived from a hash of everything that is checked, so no randomness is needed.
 //!
-//! The signing library has the same equations, and the tests compare the two. But it decompresses each key in each batch,
+//! That library has the same equation, and the tests compare the two. But it decompresses each key in each batch,
 //! which is a quarter of the work.
 
 use curve25519_dalek::constants::ED25519_BASEPOINT_POINT;
@@ -25,14 +25,7 @@ pub(crate) fn decompress(bytes: [u8; 32]) -> Option<EdwardsPoint> {
 
 /// `point_of` gives a key's [decompressed](decompress) form.
 pub(crate) fn all_signed(claims: &[Signed], point_of: impl Fn(&PublicKey) -> Option<EdwardsPoint>) -> bool {
-    let error = match claims {
-        [] => return true,
-        [claim] => Terms::of(claim).zip(point_of(&claim.0)).map(|(Terms { r, s, k }, key)| {
-            r + EdwardsPoint::vartime_double_scalar_mul_basepoint(&k, &key, &-s)
-        }),
-        several => weighted_error(several, point_of),
-    };
-    error.is_some_and(|error| error.is_small_order())
+    weighted_error(claims, point_of).is_some_and(|error| error.is_small_order())
 }
 
 /// A signature by the key A is good if its *error*, R + kA − sB, is a point of small order.
@@ -99,6 +92,8 @@ mod tests {
     fn agreed_verdict(claim @ (key, digest, signature): Signed) -> bool {
         let is_good = ed25519_zebra::VerificationKey::try_from(key.0)
             .is_ok_and(|key| key.verify(&signature.0.into(), &digest.0).is_ok());
+        assert_eq!(Verifier::default().signature(&key, &digest, &signature).is_ok(), is_good);
+        assert_eq!(Verifier::default().signatures(vec![claim, claims()[0], claim]).is_ok(), is_good);
         assert_eq!(all_signed(&[claim]), is_good);
         assert_eq!(all_signed(&[claims()[0], claim]), is_good);
         is_good

@@ -28,6 +28,10 @@ struct Chunk<'a> {
 
 /// The same as [`blake3::keyed_hash`] of each input.
 pub(crate) fn keyed_hashes(key: &[u8; 32], inputs: &[&[u8]]) -> Vec<Hash> {
+    keyed_hashes_on(Platform::detect(), key, inputs)
+}
+
+fn keyed_hashes_on(platform: Platform, key: &[u8; 32], inputs: &[&[u8]]) -> Vec<Hash> {
     let is_short = |bytes: &[u8]| inputs.len() >= LEAST_LANES && (1..=2 * CHUNK_LEN).contains(&bytes.len());
     let mut chunks = Vec::with_capacity(2 * inputs.len());
     for (input, bytes) in inputs.iter().enumerate().filter(|(_, bytes)| is_short(bytes)) {
@@ -39,7 +43,7 @@ pub(crate) fn keyed_hashes(key: &[u8; 32], inputs: &[&[u8]]) -> Vec<Hash> {
     }
     chunks.sort_unstable_by_key(|chunk| (chunk.number, CHUNK_LEN - chunk.bytes.len()));
 
-    let (platform, mut values) = (Platform::detect(), vec![[[0; 32]; 2]; inputs.len()]);
+    let mut values = vec![[[0; 32]; 2]; inputs.len()];
     for group in chunks.chunk_by(|one, next| one.number == next.number).flat_map(|alike| alike.chunks(LANES))
     {
         let (done, begun) = begin_together(platform, key, group);
@@ -105,6 +109,15 @@ impl Chunk<'_> {
 mod tests {
     use super::*;
 
+    /// Members whose processors differ must reach the same roots.
+    fn lesser_platforms() -> Vec<Platform> {
+        #[cfg(target_arch = "x86_64")]
+        let vectors = [Platform::sse2(), Platform::sse41(), Platform::avx2()];
+        #[cfg(not(target_arch = "x86_64"))]
+        let vectors = [None];
+        vectors.into_iter().flatten().chain([Platform::portable()]).collect()
+    }
+
     #[test]
     fn inputs_of_every_length_hash_as_they_do_alone_in_any_company() {
         let (key, mut bytes) = ([7; 32], vec![0; 5000]);
@@ -115,7 +128,11 @@ mod tests {
             let inputs = Vec::from_iter((0..2200).map(|nth| &bytes[nth..][..nth * stride % 2200]));
             for inputs in inputs.chunks(count) {
                 let alone = inputs.iter().map(|bytes| Hash(blake3::keyed_hash(&key, bytes).into()));
-                assert_eq!(keyed_hashes(&key, inputs), Vec::from_iter(alone));
+                let alone = Vec::from_iter(alone);
+                assert_eq!(keyed_hashes(&key, inputs), alone);
+                for platform in lesser_platforms() {
+                    assert_eq!(keyed_hashes_on(platform, &key, inputs), alone, "{platform:?}");
+                }
             }
         }
     }

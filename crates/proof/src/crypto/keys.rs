@@ -55,7 +55,21 @@ impl SecretKey {
     }
 }
 
+#[derive(Clone, Copy)]
+pub(crate) struct ParsedKey(VerificationKey);
+
+impl ParsedKey {
+    pub fn signed(&self, digest: &Hash, signature: &Signature) -> bool {
+        self.0.verify(&signature.0.into(), &digest.0).is_ok()
+    }
+}
+
 impl PublicKey {
+    /// Decompresses the key. That is a tenth of the work of checking a signature, so the verifier caches the result.
+    pub(crate) fn parse(&self) -> Option<ParsedKey> {
+        VerificationKey::try_from(self.0).ok().map(ParsedKey)
+    }
+
     /// Whether anyone at all could sign for this key. ZIP-215 accepts points of small order, so they
     /// must be turned away when a key is enrolled.
     pub fn is_weak(&self) -> bool {
@@ -106,7 +120,7 @@ mod tests {
     fn is_forgeable(key: &PublicKey) -> bool {
         let mut forgery = [0; 64];
         forgery[0] = 1;
-        crate::Verifier::default().signature(key, &Hash::default(), &Signature(forgery)).is_ok()
+        key.parse().is_some_and(|key| key.signed(&Hash::default(), &Signature(forgery)))
     }
 
     #[test]
