@@ -37,6 +37,10 @@ pub struct Pushes {
     has_dropped: bool,
     /// Set while the only push that waits is being [gathered](super::gathering): until when, and its work so far.
     gathering: Option<(Instant, usize)>,
+    /// Whether gathering has delayed the first push that waits.
+    is_delayed: bool,
+    /// Such a push, while its job runs.
+    delayed_in_job: Option<Push>,
 }
 
 /// The output of a push's job.
@@ -58,8 +62,10 @@ impl Pushes {
         self.gathering.map(|(until, _)| until).or(self.is_ready().then(Instant::default))
     }
 
+    /// The push that gathering has delayed, until it has been executed.
     pub fn gathered(&self) -> Option<&Push> {
-        self.gathering.and(self.waiting.front()).map(|(_, push)| push)
+        let waiting = self.waiting.front().filter(|_| self.is_delayed);
+        waiting.map(|(_, push)| push).or(self.delayed_in_job.as_ref())
     }
 
     /// Queues a push, or joins it to the one that is being gathered. Together they stay light.
@@ -106,10 +112,11 @@ impl Mirror {
 
     /// Begins on the pushes that have been gathered. Returns whether they are done.
     pub(super) fn catch_up(&mut self, ctx: &mut Ctx) -> bool {
-        if self.following.as_mut().and_then(|following| following.pushes.gathering.take()).is_some() {
+        if let Some(following) = self.following.as_mut().filter(|following| following.pushes.is_delayed) {
+            following.pushes.gathering = None;
             self.take_a_push(ctx);
         }
-        self.following.as_ref().is_none_or(|following| !following.pushes.is_busy)
+        self.following.as_ref().is_none_or(|following| following.pushes.gathered().is_none())
     }
 
     /// Begins on the oldest push, if nothing is under way.
@@ -118,6 +125,7 @@ impl Mirror {
         let Some(following) = &mut self.following else { return };
         let (context, pushes) = (&ctx.topology.context, &mut following.pushes);
         pushes.gathering.take_if(|(until, _)| !may_gather || ctx.passed(*until));
+        pushes.is_delayed |= pushes.gathering.is_some();
         if !pushes.is_ready() {
             return;
         }
@@ -132,6 +140,7 @@ impl Mirror {
                 return;
             }
         }
+        let was_delayed = std::mem::take(&mut pushes.is_delayed);
         let Some((from, push)) = pushes.pop() else {
             pushes.has_dropped = false;
             return following.parent.resync();
@@ -150,7 +159,7 @@ impl Mirror {
         if is_light && let Some(pushed) = context.disk.if_in_memory(|| chain.check(context, push.clone())) {
             return self.on_pushed(ctx, from, more, pushed);
         }
-        pushes.is_busy = true;
+        (pushes.is_busy, pushes.delayed_in_job) = (true, was_delayed.then(|| push.clone()));
         let (ring, context, chain) = (ctx.ring, context.clone(), Chain::new(chain.snapshot.clone()));
         ctx.out.push(Action::Compute(Job::new(ring, move || {
             let pushed = chain.check(&context, push);
@@ -160,7 +169,9 @@ impl Mirror {
 
     /// The dry runs or the job that the pushes waited for have ended.
     pub fn resume_pushes(&mut self) {
-        self.following.iter_mut().for_each(|following| following.pushes.is_busy = false);
+        if let Some(following) = &mut self.following {
+            (following.pushes.is_busy, following.pushes.delayed_in_job) = (false, None);
+        }
     }
 
     /// A job's result counts only if the state that it built on is still ours.

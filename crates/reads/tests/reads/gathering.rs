@@ -117,3 +117,33 @@ fn gathering_is_not_held_against_the_parent_and_a_forgery_still_is() {
     world.run_busy(ms(350));
     assert_eq!(world.blamed(), [ServerId(0)].into());
 }
+
+#[test]
+fn every_reader_of_a_gathered_save_waits_for_its_job() {
+    at_any_moment(|world, server, number| {
+        world.disks[&server].is_never_quick.store(true, Relaxed);
+        world.save("a", &number.to_le_bytes());
+        world.run(ms(55));
+        let reads = [(); 3].map(|()| world.reading("a"));
+        reads.iter().for_each(|read| world.start(server, read));
+        reads.iter().for_each(|read| assert_eq!(world.bytes(read), number.to_le_bytes()));
+    });
+}
+
+#[test]
+fn a_fresh_read_and_a_bound_on_staleness_get_a_gathered_header() {
+    at_any_moment(|world, server, number| {
+        world.disks[&server].is_never_quick.store(number >= 20, Relaxed);
+        world.save("a", b"");
+        let saved = world.ring.last.header.clone();
+        world.run(ms(55));
+        let read = match number % 2 {
+            0 => world.fresh_reading("absent"),
+            _ => Read { not_before: saved.time, ..world.reading("absent") },
+        };
+        let began = world.now().instant;
+        let Reply::Answer { answer, freshness, .. } = world.read(server, &read) else { panic!("no answer") };
+        assert!(world.verify(&read, answer, freshness).header.height >= saved.height);
+        assert!(read.nonce.is_some() || world.now().instant.since(began) < ms(50));
+    });
+}
