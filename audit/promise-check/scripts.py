@@ -1,5 +1,6 @@
 """Users who run script.py again and again, by itself and as a job."""
 
+import json
 import os
 import random
 import shutil
@@ -7,7 +8,7 @@ import subprocess
 import sys
 from pathlib import Path
 
-from load import Load, User, objects
+from load import Load, User
 from mounts import Job
 from world import Record, now
 
@@ -32,14 +33,17 @@ class Scripts:
         job = ["keel", *["--timeout", "5"] * (task == "crowd"), "run", "--"] * is_job
         script = [sys.executable, "-B", str(Path(__file__).with_name("script.py")), task, str(rng.random())]
         own = {"KEEL_HOME": str(user.profile), "PYTHONPATH": str(self.packages), "AWS_EC2_METADATA_DISABLED": "true"}
-        words = [*user.world.desks[user.site].enter, *job, *script]
-        done = subprocess.run(words, env={**os.environ, **own}, capture_output=True, text=True, timeout=240)
+        words = [*user.world.desks[user.site].enter, "timeout", "-s", "KILL", "240", *job, *script]
         who = {"phase": "run", "user": user.name, "key": user.key, "site": user.site, "stale": None}
         record = self.record if task == "crowd" else user.world.record
-        for line in objects(done.stdout):
-            record.add({**line, **who, **({"job_began": began} if is_job else {})})
-        if done.returncode and not (is_job and done.returncode == 5):
-            raise RuntimeError(f"{task} exited with {done.returncode}: {done.stderr[-900:]}")
+        with (
+            open(user.world.out / "scripts.txt", "a") as log,
+            subprocess.Popen(words, env={**os.environ, **own}, stdout=subprocess.PIPE, stderr=log) as process,
+        ):
+            for line in map(json.loads, process.stdout or []):
+                record.add({**line, **who, **({"job_began": began} if is_job else {})})
+        if process.returncode and not (is_job and process.returncode == 5):
+            raise RuntimeError(f"{task} exited with {process.returncode}; see scripts.txt")
 
     def audit(self, auditor: User) -> None:
         auditor.join(self.load.owner, "crowd")
