@@ -415,7 +415,7 @@ def stays_full():
     t0 = now()
     while status()[0] != 0 and now() < t0 + 100:
         time.sleep(2)
-    expect("P36", status()[0] == 0, f"all is well {now() - t0:.0f} s after there is room")
+    expect("P36", status()[0] == 0, f"all is well {now() - t0:.0f} s after there is room: {status()[1].get('findings')}")
     w.primaries[1].stop()
     expect("P3", w.keel(ann.profile, "cat", "keel://p/kept", site="bergen")[:2] == (0, kept), "nothing is lost")
 
@@ -564,7 +564,7 @@ def deliver(user, file):
     addresses = [(s.ip, 7400) for s in members("0") if s.process]
     cluster = flood.cluster_of(addresses[0])
     request = cluster + flood.public(key) + struct.pack("<Q", int((now() + 60) * 1e6)) + os.urandom(8) + bytes(20) + b"\4" + order
-    submit = flood.frame(b"\0\0" + struct.pack("<QQQx", 1, 0, 0) + request + key.sign(flood.digest(b"keel/request/1", request)) + bytes(9))
+    submit = flood.frame(b"\0\0" + struct.pack("<QQQx", 1, 0, 0) + request + key.sign(flood.digest(b"keel/request/1", request)) + bytes(9) + b"\xff\xff")
     connections = [flood.Connection(address, cluster, key=key) for address in addresses]
     for connection in connections:
         connection.send(submit)
