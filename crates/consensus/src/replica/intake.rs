@@ -148,7 +148,7 @@ impl Replica {
 
     /// Rule L10: blocks of this weight are certified, with those of our requests that had waited for these times.
     pub(super) fn make_room(&mut self, ctx: &mut Ctx, weight: usize, waits: &[Duration]) {
-        let round = self.pacemaker.save_time(&self.pacemaker_ctx(ctx));
+        let round = self.pacemaker.expected_block_time(&self.pacemaker_ctx(ctx));
         let mean = waits.iter().sum::<Duration>().checked_div(waits.len() as u32);
         self.pool.room.on_certified(ctx.instant(), weight, round, mean);
         self.tell_of_room(ctx, waits.len());
