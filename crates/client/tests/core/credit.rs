@@ -225,7 +225,7 @@ fn a_gateway_that_stays_short_of_credit_hoards_no_saves_though_no_member_calls_i
         matches!(stage.result(), Some(Err(Error::NotSent)))
     });
     assert!(
-        !failed[..5].contains(&true) && failed[5..].iter().filter(|failed| !**failed).count() <= 1,
+        !failed[..10].contains(&true) && failed[10..].iter().filter(|failed| !**failed).count() <= 1,
         "{failed:?}"
     );
 }

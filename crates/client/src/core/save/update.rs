@@ -318,7 +318,7 @@ impl Update {
         let excess = now.since(self.began + self.network);
         ctx.cluster_view.save_slack.observe(excess);
         let ring = ctx.cluster_view.ring(self.ring);
-        ring.credit.on_outcome(now);
+        ring.credit.on_outcome(now, excess);
         ring.last_failure = None;
         ring.probes.on_reached(outcome.server, self.began);
         ring.unpushed.note(now, &outcome.certificate.header);

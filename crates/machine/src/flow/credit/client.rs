@@ -17,7 +17,7 @@ use crate::{FairQueue, Instant};
 
 const FIRST_CREDIT: usize = 4096;
 
-/// While the ring is full, it takes this many outcomes to earn credit for one more update.
+/// While the ring is full, it takes this many late outcomes to earn credit for one more update.
 const OUTCOMES_FOR_ONE_MORE: usize = 8;
 
 /// The most content in the open updates. This is half of what a connection queues before it drops messages.
@@ -108,10 +108,13 @@ impl Credit {
         self.open.len() + self.waiting.len()
     }
 
-    pub fn on_outcome(&mut self, now: Instant) {
+    /// An update has its outcome, after this long beyond the network's time.
+    pub fn on_outcome(&mut self, now: Instant, excess: Duration) {
         (self.outcomes, self.last_outcome) = (self.outcomes + 1, now);
         let updates = self.updates.unwrap_or(FIRST_CREDIT);
-        let has_earned = !self.is_full(now) || self.outcomes.is_multiple_of(OUTCOMES_FOR_ONE_MORE);
+        let has_earned = !self.is_full(now)
+            || excess < QUEUE_TIME / 4
+            || self.outcomes.is_multiple_of(OUTCOMES_FOR_ONE_MORE);
         if updates == 0 || has_earned && self.open.len() > updates / 2 {
             self.updates = Some(updates + 1);
         }

@@ -57,7 +57,7 @@ impl Update {
         let (age, credit) = (now.since(self.asked), &ctx.cluster_view.ring(self.ring).credit);
         self.is_one_of_many |= credit.wanted() >= A_COPY;
         let gives_up = if is_gateway {
-            credit.was_full_for(now, part, self.asked) || credit.short_for(now) >= part / 2
+            credit.was_full_for(now, part, self.asked) || credit.short_for(now) >= part
         } else {
             credit.was_full_for(now, self.patience / 2, self.asked)
                 && !self.is_one_of_many
