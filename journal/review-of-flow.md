@@ -23,6 +23,7 @@ The simulator now reports bulk bytes to their sender, as the real sockets do. Gi
 | Two tests of a witness's answer | A limit of 5 s once meant the first retry. It came to allow three or more. | They count offers. |
 | `overload-a-witness-keeps-the-outcome-to-itself` | This planted bug survived, since retries now go by id. | A test of one member catches it. |
 | `overload-fails-a-burst` | It survived: no case was near the threshold. | One is. Eight other planted bugs of credit were caught as they were. |
+| `K76.py` | Deleted without passing, since it needs less than the least machine. | It failed in two runs of three, so it is back unchanged, and K76 is open. |
 | A light user beside heavy ones | Deleted with the second window. | Replaced. |
 | The caps on a censor's time, 1 s and 5 s | Gone by design, since they deposed honest leaders on slow networks. | Looser for round trips that are over 250 ms late. f liars and one slow honest member can stretch every member's deadline, and `leaders.md` says so. |
 | The cap of 2.8 s on a new leader's grace | Gone by design. | It grows by 0.4 s for every f+1 leaders that fail in a row. |
@@ -40,5 +41,5 @@ A command of several updates can say "not saved" of a later one after an earlier
 
 ## The faster paths
 
-The memo of rights, the unsealed children, the content's remembered hash, the decompressed keys and the joined pushes were read, and nothing was found.
+The memo of rights, the unsealed children, the content's remembered hash, the decompressed keys and the joined pushes were read, and this review found nothing. It missed a bug in the joined pushes, which the next review fixed.
 The test of hashing in lanes was run with BLAKE3's portable, SSE2, SSE4.1, AVX2 and AVX-512 routines, and passes with each. NEON was not tried.

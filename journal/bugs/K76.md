@@ -1,6 +1,6 @@
 # K76: a test of S3 times out on a starved machine
 
-**State:** closed by stating a least machine in docs/operations.md. Its script is deleted.
+**State:** open
 
 ## How it showed
 

@@ -10,6 +10,7 @@ was found while checking the fix of the bug before that letter. *Narrowed* means
 - [C2c](C2c.md): a member that is behind and has almost no space frees none, whatever is deleted
 - [D7a](D7a.md): content that travels with a read or an update can still be repeated on a slow link
 - [G4b](G4b.md): an overload of minutes takes about a minute to clear
+- [K76](K76.md): a test of S3 times out on a starved machine
 - [G5a](G5a.md): a crowd's burst on one ring, behind a narrow link, gets honest leaders replaced
 - [G5b](G5b.md): after a pause, reads can stay slow behind links with little room
 - [H20d](H20d.md): an owner with many keys can put off their removal from a split project's later rings
@@ -165,7 +166,6 @@ was found while checking the fix of the bug before that letter. *Narrowed* means
 - [G3](G3.md): once a primary's epoch chains passed 8 MiB, `status`, `recover` and `replace` stopped working for good
 - [G4f](G4f.md): after an overload, a lying leader can delay each client's next save by seconds
 - [G4g](G4g.md): a save that an overloaded member kept waits up to 8 s more if its answer is lost
-- [K76](K76.md): a test of S3 times out on a starved machine
 - [G4c](G4c.md): a ring that is slow and idle turns saves away
 - [K27](K27.md): one writer's flood filled a member's pool, and got honest leaders replaced
 - [G4](G4.md): a burst of 5 s left primaries that were short of cores collapsed for good

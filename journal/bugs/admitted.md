@@ -77,7 +77,7 @@ no design avoids, and matters that were closed. Q1 to Q12 were noticed while oth
 | K73 | Two members gained 40 to 50 MiB in twelve minutes. No server on record has run for an hour. | Narrowed: [K73](K73.md). |
 | K74 | On a slow virtual machine, an idle cluster kept changing leaders and answered nothing. | Open: [K74](K74.md), with an expected failure. Its simulated test has passed since [one deadline](../one-deadline.md). |
 | K75 | With ten million files, saves stalled for 1.6 s, and 20 leaders were replaced during the preload. | Open: [K75](K75.md), with an expected failure for the changes of leader. Ten million files were not tried again. Its simulated test has passed since [one deadline](../one-deadline.md). |
-| K76 | `test_a_counter_is_exact_while_leaders_die` times out on a starved machine. | Closed: [K76](K76.md) needs less than the least machine. |
+| K76 | `test_a_counter_is_exact_while_leaders_die` times out on a starved machine. | Open: [K76](K76.md), with an expected failure. It needs less than the least machine. |
 | K77 | In a browser without `blocking="render"`, the web site may ignore files that are chosen before its script has run. | No bug for a person. The inputs are hidden, and only the script opens them, so nothing can be chosen before it has run. Only a test's driver could fill them. This is by reading. |
 | K78 | The audit demands no answer from any ring of four between the loss of a site and the end of `recover`. | Fixed: [K78](K78.md). |
 | K80 | `rebalance` was taken out of the audit's full storm after it failed there. | Fixed: [K78](K78.md). |
