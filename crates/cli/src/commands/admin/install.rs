@@ -149,11 +149,7 @@ pub async fn add(admin_ctx: &AdminCtx, args: &Files) -> Result<()> {
         |server: &&Server| !old.founding.servers.contains(server) && !args.out.join(&server.name).exists();
     for server in wanted.servers.iter().filter(lacks_files) {
         let proven = admin_ctx.user_ctx.user.client().directory().directory_file().open()?;
-        ensure!(
-            proven.servers.get(&server.id) == Some(server),
-            "the catalog has not yet shown its record of {}; run this command again",
-            server.name
-        );
+        require_record(&server.name, proven.servers.get(&server.id) == Some(server))?;
         write_server_files(&cluster_spec, &proven, server, &args.out)?;
         say!("Copy the files in {} to {}, and start it.", args.out.join(&server.name).display(), server.name);
     }
@@ -388,4 +384,23 @@ async fn check_no_seats(admin_ctx: &AdminCtx, leavers: &[ServerId]) -> Result<Su
         ensure!(seats == 0, "{name} still has {seats} seats; run `keel admin replace {name}` first");
     }
     Ok(survey)
+}
+
+fn require_record(server: &str, is_shown: bool) -> Result<()> {
+    if is_shown {
+        return Ok(());
+    }
+    unavailable(format!("the catalog has not yet shown its record of {server}; run this command again"))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::commands::user::exit::is_unavailable;
+
+    #[test]
+    fn a_catalog_that_has_not_shown_a_record_is_no_fault_of_this_machine() {
+        assert!(require_record("oslo-1", true).is_ok());
+        assert!(is_unavailable(&require_record("oslo-1", false).unwrap_err()));
+    }
 }
