@@ -122,6 +122,7 @@ Then come the problem, the options, the figures, and our wrong guesses. Those ar
 - [A short check](a-short-check.md): cores for each cluster, and one outside checker
 - [Checking beyond the assumptions](checking-beyond-the-assumptions.md): runs that lose saves, a number with no era, and a last copy
 - [Checking mounts, snapshots and the new loop](checking-mounts-and-the-new-loop.md): a removed draft, a slow change of leader, and logs that tell their own history
+- [Checking shortages](checking-shortages.md): saves that are told "not saved", a watch in conflict with itself, and starved runs
 - [Host names, and the cluster's file](host-names.md): look-ups, where a server listens, and what `admin init` refuses
 - [A review of the tools](review-of-the-tools.md): links that changed hands, markers, and old lines that failed for no gain
 - [A review of the server](review-of-the-server.md): a stale table, and tests that had stopped catching their bugs
