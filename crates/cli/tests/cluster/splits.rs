@@ -89,14 +89,23 @@ fn a_split_shows_no_name_to_someone_who_is_no_member() {
 }
 
 fn a_quota_is_divided_among_the_rings(cluster: &Cluster) {
-    let shown = succeeds(&mut cluster.keel(&["project", "show", "demo", "--json"]));
-    let shown: serde_json::Value = serde_json::from_str(&shown).unwrap();
-    let held = ["live_bytes", "old_bytes"].map(|it| shown[it].as_u64().unwrap()).iter().sum::<u64>();
-    succeeds(&mut cluster.keel(&["project", "set", "demo", "--quota", &format!("{}B", held + 12)]));
-    // Each ring has room for one save, and the last of these takes that of the middle ring.
-    for address in ["keel://demo/dir/a", "keel://demo/zebra", "keel://demo/dir/a"] {
-        succeeds(&mut cluster.keel(&["cp", "source", address]));
-    }
+    let used = || {
+        let shown = succeeds(&mut cluster.keel(&["project", "show", "demo", "--json"]));
+        serde_json::from_str::<serde_json::Value>(&shown).unwrap()["used_bytes"].as_u64().unwrap()
+    };
+    let save_three = || {
+        for address in ["keel://demo/dir/a", "keel://demo/zebra", "keel://demo/dir/a"] {
+            succeeds(&mut cluster.keel(&["cp", "source", address]));
+        }
+    };
+    // Their names count too if the writers have used up a ring's free part (rule W19).
+    let before = used();
+    save_three();
+    let held = used();
+    assert!(held >= before + 12);
+    succeeds(&mut cluster.keel(&["project", "set", "demo", "--quota", &format!("{}B", 2 * held - before)]));
+    // There is room for exactly these saves again, so they need that of the middle ring too.
+    save_three();
     for address in ["keel://demo/dir/a", "keel://demo/dir/z", "keel://demo/zebra"] {
         fails(&mut cluster.keel(&["cp", "source", address]), 6, "quota");
     }
