@@ -3,8 +3,9 @@
 
     keel-lab up --site hamburg -- lab/follow.py [OLD_FILES] [SECONDS]
 
-An instrument appends 200 kB a second to a file of 50 MB, and writes five frames of 100 kB a second. One watch saves them,
-and in Tokyo a second one downloads them while `keel watch` prints them. In the end the two folders are compared.
+An instrument appends 200 kB a second to a file of 50 MB, and writes five frames of 100 kB a second.
+One watch saves them, and in Tokyo a second one downloads them while `keel watch` prints them.
+In the end the two folders are compared.
 """
 
 import filecmp

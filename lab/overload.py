@@ -66,7 +66,8 @@ def hold_primaries(cores: set[int], seconds: float) -> None:
 def run(args: argparse.Namespace, seconds: int, streams: list[str]) -> Run:
     cores = [str(it) for it in sorted(os.sched_getaffinity(0))]
     workload = f"seed = {args.seed}\nwarmup_s = 3\nduration_s = {seconds}\nusers = {args.separate or 400}\n"
-    workload += f"projects = {40 if args.separate else 4 * args.faults}\nfiles = 4000\nfaults_tolerated = {args.faults}\n"
+    workload += f"projects = {40 if args.separate else 4 * args.faults}\nfiles = 4000\n"
+    workload += f"faults_tolerated = {args.faults}\n"
     workload += f"[cluster]\nsecondaries_per_site = 1\n[preload]\n{SIZE}\n"
     workload += "".join(f'[[traffic]]\nop = "save"\nat_home = 0.8\n{SIZE}\n{stream}\n' for stream in streams)
     sites = Path(__file__).resolve().with_name("four-sites.toml" if args.faults == 1 else "tidewater.toml")
@@ -91,8 +92,9 @@ def run(args: argparse.Namespace, seconds: int, streams: list[str]) -> Run:
         for start in range(0, seconds, 5):
             good, bad = (result.waits(start, start + 5, is_answered) for is_answered in (True, False))
             print(
-                f"{start:6} {len(good + bad) // 5:7} {result.answered(start, start + 5):8.0f} {quantile(good, 0.5):8.2f}",
-                f"{quantile(good, 0.99):5.2f} {len(bad) // 5:6} {quantile(bad, 0.99):5.2f}",
+                f"{start:6} {len(good + bad) // 5:7} {result.answered(start, start + 5):8.0f}",
+                f"{quantile(good, 0.5):8.2f} {quantile(good, 0.99):5.2f}",
+                f"{len(bad) // 5:6} {quantile(bad, 0.99):5.2f}",
             )
     return result
 
