@@ -52,16 +52,19 @@ The two were not measured apart. With 100,000 files the peak is now 420 MB, of w
 
 `lab/follow.py`, one run each, a development build on a crowded machine, in seconds:
 
-| | 2,000 old files, simulated wide area | 100,000, no delays |
-|---|---|---|
-| a byte of the growing file, until a watcher elsewhere has it: the most | 6.2 | 6.0 |
-| a frame, from its save to that watcher: p99 | 0.40 | 0.19 |
-| from its close to the far disk: median, p99 | 0.96, 1.47 | 0.29, 1.81 |
-| idle, share of a core: up, down, `keel watch` | 0.2%, 0.4%, 0.4% | 0.2%, 0.45%, 0.4% |
+| | 2,000 old files, simulated wide area | 100,000, no delays | a million, simulated wide area |
+|---|---|---|---|
+| a byte of the growing file, until a watcher elsewhere has it: the most | 6.2 | 6.0 | **17.1** |
+| a frame, from its close to the far disk: median, p99 | 0.96, 1.47 | 0.29, 1.81 | 2.35, **15.3** |
+| idle, share of a core: up, down, `keel watch` | 0.2%, 0.4%, 0.4% | 0.2%, 0.45%, 0.4% | 0.25%, 0.55%, 0.5% |
+
+At a million, the uploading watch took 2.7 GB, and a snapshot 0.28 s. One stall of 16 s in the saves was not traced. The script also timed a frame from the watch's report of its save, which came out negative, since a round reports at its end. It now times single `keel cp`s for that.
 
 A frame waits for the round before it, then for a fresh read, and then for its own save. Rounds that overlap would about halve that, and would also keep a huge file from delaying small ones. They need a record that two plans can share, and were not tried.
 
 ## Wrong guesses
+
+A round was thought to need no memory of the last. A model-made review showed that held deletes then go through a round later, when new files outnumber them or the failed copy is out of the scope. `held.rs` now remembers both.
 
 A guard turned any name with `..` into a scan, for fear that a partial listing would look outside the folder. Its planted bug was not caught, because the walk skips such parts anyway. The guard only let a hostile name cause endless scans, and is gone.
 The other three planted bugs were caught.

@@ -83,6 +83,10 @@ def show(what: str, waits: list[float]) -> None:
 def measure(commands: dict[str, Command], seconds: int) -> None:
     up, down, watch = commands.values()
     grown, closed = record(seconds)
+    copied = {}
+    for name in (f"single{number}" for number in range(100)):
+        subprocess.run(["keel", "cp", "-", f"{FOLDER}/{name}"], input=b"x", check=True, stdout=subprocess.DEVNULL)
+        copied[name] = time.time()
     time.sleep(15)
     before = {name: command.usage()[0] for name, command in commands.items()}
     time.sleep(IDLE_SECONDS)
@@ -92,7 +96,7 @@ def measure(commands: dict[str, Command], seconds: int) -> None:
     seen = watch.sizes("run.dat")
     show("a byte, from its write to the watcher", [min(t for t, s in seen if s >= size) - at for at, size in grown])
     show("a frame, from its close to its save", [up.first(name) - at for name, at in closed.items()])
-    show("a frame, from its save to the watcher", [watch.first(name) - up.first(name) for name in closed])
+    show("a file, from the end of its `cp` to the watcher", [watch.first(name) - at for name, at in copied.items()])
     show("a frame, from its close to the watcher", [watch.first(name) - at for name, at in closed.items()])
     show("a frame, from its close to the far disk", [down.first(name) - at for name, at in closed.items()])
     if not all(filecmp.cmp(f"scope/{name}", f"far/{name}", shallow=False) for name in [*closed, "run.dat"]):
