@@ -98,6 +98,21 @@ A quarter of that loop takes requests in, a sixth answers them and drops them fr
 
 Helpers were good for one ring on 32 cores, and seemed bad at the peak on 16. The loop now tells the two apart by its own wait for a core: 8 to 12% of its time in the first case, and 25 to 30% in the second.
 
+## Everything together
+
+This is `90820c4d` against `740aee4a`, three full runs each, in turn, on an idle machine of 32 cores. It has the secondaries' changes, credit and the new deadline too, so it is no one change's gain.
+The host kept the runs waiting for 152, 17 and 9 core-seconds (old), and 31, 10 and 6 (new). [The loop alone](one-loop.md) held 0.27 to 0.35.
+
+| | 0.1.0 | now | bar | |
+|---|---|---|---|---|
+| a twentieth of the peak: median excess, ms | 4.7, 4.8, 4.8 | 3.4, 3.5, 3.6 | no longer | met |
+| the same: servers' cores | 7.4, 7.7, 7.6 | 3.2, 3.4, 3.4 | half | met |
+| the same with 32 primaries: servers' cores | 11.2, 11.0, 11.4 | 5.6, 5.8, 5.8 | 0.4 times | missed |
+| the peak, with the servers on 16 cores: median excess, ms | failed, 158, 118 | 28, 29, 28 | 25 | missed |
+| the same: worst p99 excess, ms | failed, 418, 271 | 61, 59, 64 | 75 | met |
+| the share of the peak that servers on 8 cores hold, within an excess of 30 ms, and 100 at p99 | 0.137, 0.109, 0.173 | 0.548, 0.435, 0.548 | 4 times | just met, by the medians |
+| saves a second that one ring holds, within 50 ms, and 150 at p99 | 20,806, 20,806, 18,113 | 31,536, 36,226, 36,226 | twice | missed |
+
 ## What failed, and wrong guesses
 
 - **Reading votes last.** A pass read and executed blocks, then read the votes, and only then synced. We expected half a pass less for each of two hops. At 0.55 of the peak it gave 39/96 against 37/81, and at the peak 47/95 against 38/72.
