@@ -418,6 +418,20 @@ impl User {
         let is_catalog = into.meets(ProjectId::CATALOG);
         let epochs = if is_catalog { Vec::new() } else { self.client.catalog_epoch_changes() };
         let appoint = Op::Appoint(self.client.directory().rotations.values().cloned().collect());
+        // These requests are rationed, and a ring seldom lacks more than the newest change.
+        let newest = Vec::from_iter(epochs.last().cloned());
+        match self.appoint_after(into, newest, appoint.clone()).await {
+            Err(Error::Refused(_)) if epochs.len() > 1 => self.appoint_after(into, epochs, appoint).await,
+            result => result,
+        }
+    }
+
+    async fn appoint_after(
+        &self,
+        into: &KeyRange,
+        epochs: Vec<keel_proof::EpochChange>,
+        appoint: Op,
+    ) -> Result<(), Error> {
         for op in catalog::in_runs(epochs).into_iter().map(Op::FollowCatalog).chain([appoint]) {
             self.submit_across(into, op).await?.saved()?;
         }
