@@ -456,8 +456,15 @@ fn a_site_that_restarts_without_a_quorum_serves_its_newest_state_and_tells_the_a
     let mut cluster = Installation::running();
     let text = save_as_a_new_user(&cluster);
     assert!(succeeds(&mut cluster.keel("una", &["stat", "--newest", FILE])).contains("fresh"));
-    // This takes a new certificate, so her site then has all that she has seen.
     cluster.await_all_well();
+    // Her site must have logged all that she has seen. A certificate is written with the member's next vote.
+    let height = || {
+        let metrics = cluster.get("a-1", "/metrics");
+        let line = metrics.lines().find_map(|line| line.strip_prefix("keel_ring_height{ring=\"1\"} "));
+        line.expect("it serves her ring").parse::<u64>().unwrap()
+    };
+    let seen = height();
+    eventually("her site has gone past what she has seen", || height() >= seen + 3);
     ["b-1", "c-1", "d-1", "a-1"].into_iter().for_each(|name| _ = cluster.stop(name, Signal::KILL));
     cluster.start("a-1");
     let output = cluster.keel("una", &["cat", "--newest", "--timeout", "60", FILE]).output().unwrap();
@@ -468,4 +475,17 @@ fn a_site_that_restarts_without_a_quorum_serves_its_newest_state_and_tells_the_a
     );
     let refusal = cluster.keel("una", &["cat", "--timeout", "5", FILE]).output().unwrap();
     assert!(String::from_utf8_lossy(&refusal.stderr).contains("the ring has no quorum"), "{refusal:?}");
+}
+
+// Known issue R98. A try passes by luck if the member votes again before it is killed.
+#[test]
+#[should_panic(expected = "holds only what is")]
+fn r98_a_site_that_crashes_just_after_a_save_still_serves_that_user_without_a_quorum() {
+    for _ in 0..6 {
+        let mut cluster = Installation::running();
+        save_as_a_new_user(&cluster);
+        ["a-1", "b-1", "c-1", "d-1"].into_iter().for_each(|name| _ = cluster.stop(name, Signal::KILL));
+        cluster.start("a-1");
+        succeeds(&mut cluster.keel("una", &["cat", "--newest", "--timeout", "30", FILE]));
+    }
 }
