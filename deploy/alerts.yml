@@ -1,4 +1,4 @@
-# Prometheus rules for servers that are scraped as the job "keel". docs/runbook.md says what to do.
+# Prometheus rules for servers that are scraped as the job "keel". docs/run/runbook.md says what to do.
 # A server may report anything, so no rule lets one server's figures cancel another's. `without (alertname, severity)`
 # is there because two samples that differ only in those labels would make the whole rule fail.
 # Test a change with `promtool test rules deploy/alerts.test.yml`.

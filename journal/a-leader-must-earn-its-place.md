@@ -1,7 +1,7 @@
 # A leader must earn its place
 
 **Decided:** members time each request against what the network costs, and do not wait for a fixed timeout. A commit vote is signed with its prepare vote.
-**Status:** those two ideas hold. The timers, probation and patience below are superseded by [a leader on a full link](a-leader-on-a-full-link.md); [docs/leaders.md](../docs/leaders.md) has the present policy. **Code:** `consensus/src/pacemaker/`, `consensus/src/signer/presigned_commit.rs`.
+**Status:** those two ideas hold. The timers, probation and patience below are superseded by [a leader on a full link](a-leader-on-a-full-link.md); [docs/inside/leaders.md](../docs/inside/leaders.md) has the present policy. **Code:** `consensus/src/pacemaker/`, `consensus/src/signer/presigned_commit.rs`.
 
 **The problem.** A leader that is slow on purpose must be held close to what the network costs, and an honest one must
 keep its place whatever its clients do. One seed on random round trips had said that both held

@@ -1,7 +1,7 @@
 # A leader on a full link
 
 **Decided** (c435e86): each save has a witness, retries and most forwards name an id, the leader sizes its window
-by delay, and one formula gives every deadline. [docs/leaders.md](../docs/leaders.md) has the policy and the files. It replaces the
+by delay, and one formula gives every deadline. [docs/inside/leaders.md](../docs/inside/leaders.md) has the policy and the files. It replaces the
 timers of [a-leader-must-earn-its-place.md](a-leader-must-earn-its-place.md) and [overload-and-pacing.md](overload-and-pacing.md).
 **Status:** the witnesses and the one formula hold. [A pacer](pacing-by-what-tcp-delivers.md) now keeps the leader within its link, and that entry answers the questions that this one leaves open.
 

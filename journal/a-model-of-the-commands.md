@@ -4,7 +4,7 @@
 **Status:** holds. **Code:** `cli/tests/cluster/command_model/`.
 
 One test runs every user command of the real binary on a real cluster, records what each run was asked and what it answered, and then
-checks the record against [docs/cli.md](../docs/cli.md). It is in `crates/cli/tests/cluster/command_model`: `steps.rs` has what the
+checks the record against [docs/reference/cli.md](../docs/reference/cli.md). It is in `crates/cli/tests/cluster/command_model`: `steps.rs` has what the
 users do, `claims.rs` what each answer claims, and `check.rs` whether all the claims can be true at once.
 
 ## The problem

@@ -1,7 +1,7 @@
 # Changing the view, and coming back to a chain
 
 **Decided:** one unsigned complaint serves every reason to change the view, votes are never sent again, and a member that was fed a fork may rejoin its view.
-**Status:** holds, as rules V1, C3 and P2 of [the protocol](../docs/protocol.md). For the present timers, see [docs/leaders.md](../docs/leaders.md). **Code:** `consensus/src/pacemaker/view_sync.rs`, `consensus/src/pbft/`.
+**Status:** holds, as rules V1, C3 and P2 of [the protocol](../docs/protocol.md). For the present timers, see [docs/inside/leaders.md](../docs/inside/leaders.md). **Code:** `consensus/src/pacemaker/view_sync.rs`, `consensus/src/pbft/`.
 
 ## One message for every reason to move
 

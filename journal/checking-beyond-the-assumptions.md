@@ -46,7 +46,7 @@ The rule now begins with the second rules. The test of the archive hung too, but
 - `status` now reports a `rotate` that was cut short, until another has ended. That stopped `rotates` 2201 at its first calm. The finding is now allowed, but only after a `rotate` has failed.
 - My first runs of restores demanded a calm with no finding, though `status` rightly says that members lack some versions' bytes. That stopped seeds 2001, 2022 and 2023 before their audits.
 - `months` expected versions to expire during a pause of all machines, which P7 now rules out. It now checks that they stay, and then expire as the ring runs. Nobody else has checked that change.
-- My copy of the checker lacked `docs/certificate.md`, so the outside verifier could not start in three runs. One more run never began, since I changed branches under it.
+- My copy of the checker lacked `docs/reference/certificate.md`, so the outside verifier could not start in three runs. One more run never began, since I changed branches under it.
 - That second model noticed that P17 had become weaker when the two checkers were merged. A user's own fresh read or update counts as a sight of its ring again.
 
 ## What else was seen

@@ -1,7 +1,7 @@
 # Earlier figures
 
-**Decided:** `docs/benchmarks.md` gives only the latest figures. This page keeps those of earlier commits, with the commands that made them.
-**Status:** superseded where [the benchmarks](../docs/benchmarks.md) have the same work. It is still the only record of large files, of operations, and of the comparison with other systems.
+**Decided:** `docs/understand/benchmarks.md` gives only the latest figures. This page keeps those of earlier commits, with the commands that made them.
+**Status:** superseded where [the benchmarks](../docs/understand/benchmarks.md) have the same work. It is still the only record of large files, of operations, and of the comparison with other systems.
 **Code:** `lab/` measured them all.
 
 Times are in ms. *Excess* is a small save's wait less what the network alone costs. *Worst* is the p99 of the worst home or client site. The sections after the first
@@ -155,7 +155,7 @@ cargo xtask sim caches
 | every secondary of a site lies, or is gone | its users still read | `lost-caches.toml`: no read failed. Simulator: p99 4, and 73 at a site with no member | met |
 | 30,000 reads/s of one cold file of 1 MiB | sent about once a site | the primaries sent 9 MB more than when idle, for 8 sites. With the echo 18 late, 25 MB: late reads turn to the member | met |
 | a secondary's cost | 25,000 reads/s a core | 25,000 took 0.49 of a core, and 86 MB | met |
-| its memory | within the operator's limit | at most 279 MB at peak, of 1 GiB. Over 330 MB of files, 119 MB of 200; and 83 of 100, at `--load 0.4`. Starved of cores and seconds behind, 83, 93 and 107 of 100: [some buffers are not scaled](../docs/operations.md) | in part |
+| its memory | within the operator's limit | at most 279 MB at peak, of 1 GiB. Over 330 MB of files, 119 MB of 200; and 83 of 100, at `--load 0.4`. Starved of cores and seconds behind, 83, 93 and 107 of 100: [some buffers are not scaled](../docs/run/operations.md) | in part |
 | the client's cost | 40 µs a read | 25 µs with 16 at once. One at a time, with a sleep and a wake-up for each, 110 | met when busy |
 | a site is cut off | serves what it holds | with `max_stale_s = 60` it answered at once for the rings that it has a member of. With 5, reads waited, or failed with "holds only what is 6.6 s old" | met |
 
@@ -192,7 +192,7 @@ keel demo --dir churned -- sh -c 'churn 10000 32 40 30 & churn 800 1200 1 30; wa
 while sleep 60 && kill -0 $!; do du -sm churned/servers/boston-primary/data; ps -o rss= "$(cat churned/servers/boston-primary/server.pid)"; done
 ```
 
-[operations.md](../docs/operations.md) was followed on eight separate machines, with `keel` alone and two of three administrators
+[operations.md](../docs/run/operations.md) was followed on eight separate machines, with `keel` alone and two of three administrators
 signing on different machines: found seven sites, invite a user, add a site, rebalance, split a project, retire a site, restart three
 primaries, and revoke. That took 46 s, and none of the user's 87 saves failed. Those machines did not run systemd, so the unit has only
 been through `systemd-analyze verify`.
@@ -304,7 +304,7 @@ cargo build --release -p keel-lab -p keel-cli
 target/release/keel-lab large --set faults_tolerated=1 --megabytes 500
 ```
 
-On separate machines, give each the same command, with a [hosts file](../docs/lab.md#several-machines) and its own name:
+On separate machines, give each the same command, with a [hosts file](../docs/inside/lab.md#several-machines) and its own name:
 
 ```text
 keel-lab large --wan none --hosts hosts --me NAME                                            # run A

@@ -1,7 +1,7 @@
 # Formats that can change
 
 **Decided:** each committee names its ruleset, and a handover raises it. Signed structures gain fields behind a spare bit of an `Option`'s first byte. It holds.
-The code is in `proof/src/extension.rs`, `execution/src/upgrade.rs` and `consensus/src/replica/upgrade.rs`. [docs/formats.md](../docs/formats.md) has the rules.
+The code is in `proof/src/extension.rs`, `execution/src/upgrade.rs` and `consensus/src/replica/upgrade.rs`. [docs/reference/formats.md](../docs/reference/formats.md) has the rules.
 
 ## The problem
 

@@ -64,7 +64,7 @@ deleted. A server's report to the operator needed the proof too: one copied key 
 | Split without end. Each child ring takes a record that every client reads, and a seat on each member. | A split's epoch change carries the order for that ring and range. |
 | Try boundaries until a child ring's 32-bit number is a sibling's | The same. The operator's tool orders no split whose number is taken. |
 | Fork the epochs, and crash a member whose copy came from the other fork | The copy is ignored. |
-| Fill honest members' disks, or make them blame each other | Still open, and in [the limits](../docs/guarantees.md#the-limits). |
+| Fill honest members' disks, or make them blame each other | Still open, and in [the limits](../docs/understand/guarantees.md#the-limits). |
 
 The first was shown by a test, and the others found by reading. The order in an epoch change is not covered by the certificate, so
 whoever relays it could pad it with signatures. An order may therefore have at most 64.

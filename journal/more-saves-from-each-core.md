@@ -51,7 +51,7 @@ Microseconds for each signature with `ed25519-zebra`, on one Xeon. Each figure i
 | the same, with `-C target-cpu=native` | 26 | 14 | 18 | 9 |
 
 The second row costs nothing, and gains a tenth at most. The third needs a compiler flag that any `RUSTFLAGS` would silently replace. The fourth is for operators who build
-for their own machines, and [docs/operations.md](../docs/operations.md) says so.
+for their own machines, and [docs/run/operations.md](../docs/run/operations.md) says so.
 
 Checking together matters more than the build. A leader now gathers the updates that one connection delivers until that connection has to wait for anything, and checks those
 together. No timer is involved: a quiet server checks each update alone and at once, and a server that falls behind finds longer runs, and so catches up. Runs are kept

@@ -1,7 +1,7 @@
 # Pacing answers to reads
 
 **Decided:** a primary sends answers to reads at a rate that falls while its votes meet a queue, and accounts share that rate. No rate is configured.
-**Status:** holds. It ends a lasting collapse in a small lab, where recovery still takes up to 13 s against a bar of 10. [docs/leaders.md](../docs/leaders.md#getting-out) states the policy.
+**Status:** holds. It ends a lasting collapse in a small lab, where recovery still takes up to 13 s against a bar of 10. [docs/inside/leaders.md](../docs/inside/leaders.md#getting-out) states the policy.
 **Code:** `reads/src/serve/pacer.rs`, `reads/src/serve/answers.rs`, `machine/src/tcp_feedback.rs`, `net/src/tcp_info.rs`.
 
 ## The problem

@@ -2,7 +2,7 @@
 
 **Decided:** a server paces the proposals of all its rings at one rate, which it finds from the queueing delay and the delivered
 bytes that its kernel reports. A busy leader that works hard gets one larger slack, in place of three kinds of extra grace.
-**Status:** holds. [docs/leaders.md](../docs/leaders.md) states the policy.
+**Status:** holds. [docs/inside/leaders.md](../docs/inside/leaders.md) states the policy.
 **Code:** `crates/consensus/src/pool/pacer.rs`, `crates/net/src/tcp_info.rs`, `crates/consensus/src/pacemaker/deadline.rs`.
 
 ## The problem

@@ -46,7 +46,7 @@ With the old names put back in the forger alone, all of 24 seeds had their old d
 Only reading every file found those.
 
 **A newcomer's reading** then followed a save, a read and a view change through the documents and the code. It found that the tour skipped the files that join its steps and had no view change, that
-[leaders.md](../docs/leaders.md) used "neglected", "relay" and "window" without defining them and never said who leads next, that the list of departures from PBFT lacked eight, and that nobody had been through the comments of `proof`.
+[leaders.md](../docs/inside/leaders.md) used "neglected", "relay" and "window" without defining them and never said who leads next, that the list of departures from PBFT lacked eight, and that nobody had been through the comments of `proof`.
 
 **Words that still have two meanings.** A *member* of a ring, and of a group or project. A *child* ring, and a follower's child. To *hold* a block, and a read or request that is held back. A *ticket* for a sync, for a request, and in an invitation.
 To *prepare* a header, and the client's `prepare`, which signs an update. The two meanings seldom meet in one file.

@@ -305,7 +305,7 @@ The slowest update with f = 2 in the first storm was a conditional put of 2.5 MB
 partitions and a power cut.
 
 Not checked, beyond the list at the top: removing a project that has split, a move during a split or against a save, and the rules of
-[leaders.md](../docs/leaders.md) themselves. Witnesses, retries by id and voting keys are judged only by their effect: updates are answered,
+[leaders.md](../docs/inside/leaders.md) themselves. Witnesses, retries by id and voting keys are judged only by their effect: updates are answered,
 apply once and do not fork under censors and old or empty disks. The disks were in memory, so a sync cost almost no time.
 
 ## 1 January 2027: private projects, groups, balancing and cold disks
@@ -357,7 +357,7 @@ in which it finished a handover. Both rings that we traced began their new epoch
 It said what it would do, and the storm's operator answers yes to everything. A recovery [no longer shrinks such a ring](seats-and-recovery.md#after-the-starved-storm).
 
 **The two bugs** are in [bugs-found.md](bugs-found.md): "A power cut kept a pack from being rewritten", which showed only as a warning in a log, and "A recovery waited for members that
-balancing had replaced". Also, `rebalance` failed four times running because the policy had moved a ring first. [balancing.md](../docs/balancing.md) now says to pause the policy.
+balancing had replaced". Also, `rebalance` failed four times running because the policy had moved a ring first. [balancing.md](../docs/run/balancing.md) now says to pause the policy.
 
 **Can the new rules fail?** The self-test has eleven more doctored histories. And one full storm ran on a build with four planted bugs: a writer's lease on the key of 30 s, a removal from a group
 that is ignored, a restore that deletes nothing, and a quota of twice the size. The first three were caught, each by its rule. The fourth was not, since that run was so starved that it saved only 675 kB of the 1 MB allowed.
@@ -400,7 +400,7 @@ The code was that of "Check signatures with AVX-512 on processors that have it".
 | the three quick runs | 78 to 177 | 22,200 | 0 | 6.3 s |
 | `flood`, `recovery`, both returns, and `old_disk` and `wipe_disk` at each f | 110 to 200 | 72,385 | 421 in `recovery` and 5 at the flooded site, where none is owed | 1.1 s |
 
-The other 23 runs of `run.py` were not repeated. In the storm, the policy moved a ring ahead of `drain` twice and of `replace` three times. Both commands succeeded when run again, as [balancing.md](../docs/balancing.md) says.
+The other 23 runs of `run.py` were not repeated. In the storm, the policy moved a ring ahead of `drain` twice and of `replace` three times. Both commands succeeded when run again, as [balancing.md](../docs/run/balancing.md) says.
 
 One excuse in the checker is wider than it need be. From the loss of the site until `recover` ends, 38 s in this storm, no update to *any* ring of four is owed an answer, even if that ring has a quorum.
 The one update that used the excuse went to `audit-f1`, from 120 to 140 s, which is just when the liar was silent.

@@ -5,7 +5,7 @@ once and remembers its effect (`crates/proof/src/files/call.rs`, `crates/executi
 these rules by convention. The sections marked *superseded* describe it, and [a later one](#the-ring-keeps-the-rules) says why it went.
 **Status:** holds, but for the sections marked superseded.
 
-What it does is in [docs/s3.md](../docs/s3.md). The options below were weighed by reasoning, except where they have figures.
+What it does is in [docs/use/s3.md](../docs/use/s3.md). The options below were weighed by reasoning, except where they have figures.
 
 ## s3s 0.14 behind a filter
 

@@ -50,7 +50,7 @@ budget of its own, and one frame of each budget may overdraw it.
 
 ## What the floods showed
 
-`keel-lab` has a flood for each role ([how to run them](../docs/lab.md#floods)). These runs had four sites, f = 1, one secondary a
+`keel-lab` has a flood for each role ([how to run them](../docs/inside/lab.md#floods)). These runs had four sites, f = 1, one secondary a
 site, half of `quiet.toml`'s load, and the data in memory. Each kind ran for 4 s, once, with the dev profile, on a machine whose load
 average was from 45 to over 1,000. So they show what hurts, and measure nothing. The figures are the median and the p99 wait of
 small saves in ms. The mildest kinds gave about 80 and 160.

@@ -43,7 +43,7 @@ The removals of H4, E2 and E4 are weak evidence: the stalls that they cause are 
 
 ## The certificate's format
 
-A page of prose about bytes goes stale at the first new variant. So the types on [the page](../docs/certificate.md) are in a notation of a few lines, and the Python verifier reads them from the page. A test feeds it a sample
+A page of prose about bytes goes stale at the first new variant. So the types on [the page](../docs/reference/certificate.md) are in a notation of a few lines, and the Python verifier reads them from the page. A test feeds it a sample
 of every record and command, so a change to the Rust fails until the page has it too. The checks themselves are prose on the page and code in the verifier, and 21 vectors hold the two verifiers together.
 
 The page is longer than we expected, because a split or a recovery carries an order, an order may hold any of the catalog's records, and Borsh cannot skip a value that it does not know. An order that was signed as

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Checks a file from `keel certificate export`, with none of Keel's code. The steps are those of docs/certificate.md.
+"""Checks a file from `keel certificate export`, with none of Keel's code. The steps are those of docs/reference/certificate.md.
 
     python3 spec/verify_certificate.py FILE CLUSTER_ID
 
@@ -14,7 +14,7 @@ from types import SimpleNamespace
 
 from primitives import blake3, decode_point, has_small_order, is_signed
 
-PAGE = Path(__file__).parent.parent / "docs" / "certificate.md"
+PAGE = Path(__file__).parent.parent / "docs" / "reference" / "certificate.md"
 NUMBERS = {"u8": 1, "u16": 2, "u32": 4, "u64": 8, "u128": 16}
 ARRAYS = {"Hash": 32, "PublicKey": 32, "Signature": 64}
 FILES, HISTORY, DELETED, PINNED = 1, 2, 11, 12

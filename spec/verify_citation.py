@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Checks the citation of a snapshot, and a folder against it, with none of Keel's code. See docs/certificate.md.
+"""Checks a citation, and a folder against it, with none of Keel's code. See docs/reference/certificate.md.
 
     python3 spec/verify_citation.py FILE CLUSTER_ID [FOLDER]
 

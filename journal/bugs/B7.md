@@ -1,6 +1,6 @@
 # B7: clocks that jumped ahead together for seconds stopped every ring until that time came
 
-**State:** what is left is among [the assumptions](../../docs/guarantees.md#assumptions), and its test is a plain one.
+**State:** what is left is among [the assumptions](../../docs/understand/guarantees.md#assumptions), and its test is a plain one.
 
 ## How it showed
 

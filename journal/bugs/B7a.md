@@ -1,6 +1,6 @@
 # B7a: a header that was certified under wrong clocks passes for recent
 
-**State:** fixed as far as it can be. The rest is among [the assumptions](../../docs/guarantees.md#assumptions).
+**State:** fixed as far as it can be. The rest is among [the assumptions](../../docs/understand/guarantees.md#assumptions).
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # B7b: after a long outage, old versions stay past their limit
 
-**State:** what is left is among [the assumptions](../../docs/guarantees.md#assumptions), and its test is a plain one.
+**State:** what is left is among [the assumptions](../../docs/understand/guarantees.md#assumptions), and its test is a plain one.
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # B8a: the keys of an ended epoch can lead a member that is still behind that epoch's end onto a fork
 
-**State:** an assumption. See [the guarantees](../../docs/guarantees.md#assumptions). What follows is from before that.
+**State:** an assumption. See [the guarantees](../../docs/understand/guarantees.md#assumptions). What follows is from before that.
 
 ## How it showed
 

@@ -14,7 +14,7 @@ The operator's test could be passed by any outcome at all.
 
 ## Fix
 
-See rules L2, L5, L8 and L9 in [leaders.md](../../docs/leaders.md#the-policy). Only writers' requests count as work, so nobody else's may fill a share or an honest leader's window.
+See rules L2, L5, L8 and L9 in [leaders.md](../../docs/inside/leaders.md#the-policy). Only writers' requests count as work, so nobody else's may fill a share or an honest leader's window.
 A request that has waited for 2 s is promoted. A member seconds f+1 others that go on complaining, and say that they are starved. Joins and splits are guaranteed like other orders.
 Members report a leader that holds a request back, and `recover --lost` takes a ring from a named leader however well it serves.
 
@@ -26,7 +26,7 @@ Seconding any lasting complaints replaced leaders that were only 100 ms slow, an
 f liars and one honest member with a bad link can now get an honest leader replaced, after 4 s. Each member may have one more request guaranteed. Neither was measured, and the
 simulator's trials pass as they were. A primary's report has a new field, and members have a new message.
 
-A leader can still keep its place while it answers every save within about 2 s, at a low rate. See [what still gets through](../../docs/leaders.md#what-still-gets-through).
+A leader can still keep its place while it answers every save within about 2 s, at a low rate. See [what still gets through](../../docs/inside/leaders.md#what-still-gets-through).
 
 ## Tests
 

@@ -23,7 +23,7 @@ Guaranteed requests still go before best-effort ones. A member either promotes a
 ## Cost
 
 No more relays than before, five overdue ones a second. Each now looks through the overdue requests of one class, and a member remembers the turns of the last two minutes.
-An overdue request is relayed once in a round of all sponsors that have any, where the oldest had every relay. More of the relayed requests are new to the other members, who then forward them, within the bound that `docs/leaders.md` gives.
+An overdue request is relayed once in a round of all sponsors that have any, where the oldest had every relay. More of the relayed requests are new to the other members, who then forward them, within the bound that `docs/inside/leaders.md` gives.
 
 ## Tests
 

@@ -8,7 +8,7 @@ A true certificate of such a ring passed `keel certificate check`, and failed `s
 
 ## Cause
 
-The script lacked that case of `docs/certificate.md`.
+The script lacked that case of `docs/reference/certificate.md`.
 
 ## Fix
 

@@ -5,7 +5,7 @@
 ## How it showed
 
 While [F1a](F1a.md) was attacked, XML was sent `aws-chunked` by hand, signed and unsigned. A bulk delete, a change of versioning, the creation of a bucket and the completion of an upload each got
-400 `IncompleteBody`, or 411 if a length was missing. Nothing was applied. `docs/s3.md` lists such bodies as supported, and makes no exception for XML. No tool is known to send XML so.
+400 `IncompleteBody`, or 411 if a length was missing. Nothing was applied. `docs/use/s3.md` lists such bodies as supported, and makes no exception for XML. No tool is known to send XML so.
 
 ## Cause
 

@@ -5,7 +5,7 @@
 ## How it showed
 
 While [F1c](F1c.md) was attacked, boto3 lost the answer to a creation. Its retry got 409 `BucketAlreadyOwnedByYou`, against P73 and P74.
-By reading, a retry could also get `BucketAlreadyExists`, and a late first attempt make the bucket once the name was free. An earlier fix had written that into `docs/s3.md` as an exception, which weakened P74, and no known issue had it.
+By reading, a retry could also get `BucketAlreadyExists`, and a late first attempt make the bucket once the name was free. An earlier fix had written that into `docs/use/s3.md` as an exception, which weakened P74, and no known issue had it.
 
 ## Cause
 

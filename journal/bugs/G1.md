@@ -34,4 +34,4 @@ A gateway that runs with an administrator's profile has its other users delegate
 
 ## Limits
 
-Strangers can still slow each other, as `docs/guarantees.md` says. That includes `keel login`, `keel doctor` in a server's folder, and an operator who is no administrator while a server's copy of the catalog is not current.
+Strangers can still slow each other, as `docs/understand/guarantees.md` says. That includes `keel login`, `keel doctor` in a server's folder, and an operator who is no administrator while a server's copy of the catalog is not current.

@@ -9,7 +9,7 @@ In the check of the promises, one stranger made about 100 connections a second t
 - An enrolled user's saves without the right ended as unknown after 30 s, and were not refused.
 - Once, while seats moved, a member's fresh `ls` failed after 10 s. Plain `ls` and `log` often took 3 s. Members' saves and downloads took about a second at most.
 
-`docs/guarantees.md` admits that thousands of connections a second delay new commands. It also says that an enrolled user is no stranger.
+`docs/understand/guarantees.md` admits that thousands of connections a second delay new commands. It also says that an enrolled user is no stranger.
 
 ## Cause
 
@@ -37,4 +37,4 @@ The planted bugs are `introduction-left-out-of-listings`, `introduction-left-out
 
 ## Limits
 
-A client is a stranger until it has shown a user, as `docs/guarantees.md` says. That includes a command which only reads the catalog anonymously, and any client of a server that has no current copy of the catalog or of the ring.
+A client is a stranger until it has shown a user, as `docs/understand/guarantees.md` says. That includes a command which only reads the catalog anonymously, and any client of a server that has no current copy of the catalog or of the ring.

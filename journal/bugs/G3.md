@@ -15,7 +15,7 @@ A report was one message with every ring's whole epoch chain, and each child rin
 A report has each epoch change once, and comes in pages of at most 128 items and about 1 MiB. A server earns each further page by items that verify, so a liar cannot make a survey endless.
 The answer to an order has only the ring's newest changes.
 
-One ring's own chain still travels whole to a new member or a new client, as [the limits](../../docs/guarantees.md#the-limits) say. That takes some 450 such splits, each of the last one's child, to fill half of a frame.
+One ring's own chain still travels whole to a new member or a new client, as [the limits](../../docs/understand/guarantees.md#the-limits) say. That takes some 450 such splits, each of the last one's child, to fill half of a frame.
 From there on `keel admin split` refuses, like the policy, which now counts each ring's chain in place of their sum.
 
 ## Cost

@@ -23,7 +23,7 @@ The members then measured more than the 1 s of delay that a leader was allowed, 
 
 ## Fix
 
-Rule L10 of [leaders.md](../../docs/leaders.md#the-policy). A member is overloaded by its own measurement and the word of f+1 others, so a leader's claim earns nothing. It then keeps its leader, turns away users who have a backlog, and
+Rule L10 of [leaders.md](../../docs/inside/leaders.md#the-policy). A member is overloaded by its own measurement and the word of f+1 others, so a leader's claim earns nothing. It then keeps its leader, turns away users who have a backlog, and
 drops what has waited too long. Clients that hear so from f+1 members send each save once, and wait. The waits are constants of the client, so that no liar can choose them.
 
 That ended the script's collapse. Three more parts came from harder cases, in this order:

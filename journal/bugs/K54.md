@@ -1,6 +1,6 @@
 # K54: outside the catalog a member keeps its voting key, and the catalog does not hear of a new one
 
-**State:** an assumption. See [the guarantees](../../docs/guarantees.md#assumptions). What follows is from before that.
+**State:** an assumption. See [the guarantees](../../docs/understand/guarantees.md#assumptions). What follows is from before that.
 
 ## How it showed
 

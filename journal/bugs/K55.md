@@ -18,7 +18,7 @@ What a gateway's reads show to servers is unchanged, and breaks no promise. The 
 
 ### A split's boundary
 
-Honest servers show it to users who are no members, in the ring's range, and it is the start of one name. [guarantees.md](../../docs/guarantees.md) lists that among its limits, but P44 makes no exception for it.
+Honest servers show it to users who are no members, in the ring's range, and it is the start of one name. [guarantees.md](../../docs/understand/guarantees.md) lists that among its limits, but P44 makes no exception for it.
 
 It was already the shortest prefix that divides the files near the middle. But it named any folder that lay across the middle eighth of a project, and it cut into a project whose end was close to the middle, since only a project's start was considered.
 Now a ring goes up to a quarter of its files from the middle, to either end of a project or to a prefix with fewer folders. So it cuts only a project, and names only a folder, that has over about half of the files. "About", since the ring samples its map and does not count. After an earlier split the samples can be far off, as the table under Cost shows, so a much smaller project or folder can pass for half.

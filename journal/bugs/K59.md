@@ -1,6 +1,6 @@
 # K59: a member with an old disk votes in one ring before another shows its loss
 
-**State:** an assumption. See [the guarantees](../../docs/guarantees.md#assumptions). What follows is from before that.
+**State:** an assumption. See [the guarantees](../../docs/understand/guarantees.md#assumptions). What follows is from before that.
 
 ## How it showed
 

@@ -279,8 +279,9 @@ impl Judge<'_> {
             self.find(Severity::Degraded, true, None, text);
         }
         if held.is_some_and(|held| held.set_aside > 0) {
-            let text =
-                format!("{name} keeps saves that a recovery dropped, in data/set-aside; see docs/runbook.md");
+            let text = format!(
+                "{name} keeps saves that a recovery dropped, in data/set-aside; see docs/run/runbook.md"
+            );
             self.find(Severity::Fine, false, None, text);
         }
         let space = held.and_then(|held| held.space);
@@ -331,7 +332,7 @@ impl Judge<'_> {
                 }
                 Stoppage::LostLeader => "its leader was named as lost".into(),
             };
-            let text = format!("{text}; see docs/runbook.md");
+            let text = format!("{text}; see docs/run/runbook.md");
             self.find(Severity::Stopped, true, Some(committee.ring), text);
             if let Some(why) = ring.why_it_waits(directory) {
                 self.find(Severity::Stopped, false, Some(committee.ring), why);

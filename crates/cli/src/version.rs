@@ -1,4 +1,4 @@
-//! What `keel --version` says. `docs/formats.md` explains the formats.
+//! What `keel --version` says. `docs/reference/formats.md` explains the formats.
 
 use std::sync::LazyLock;
 

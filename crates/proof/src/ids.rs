@@ -127,7 +127,7 @@ impl VersionNumber {
 impl Ruleset {
     /// The rules of Keel 0.1.
     pub const FIRST: Self = Self(0);
-    /// The rules of Keel 0.2. `docs/formats.md` lists what they change.
+    /// The rules of Keel 0.2. `docs/reference/formats.md` lists what they change.
     pub const SECOND: Self = Self(1);
     /// The latest rules that this build knows. New rings begin under them.
     pub const NEWEST: Self = Self::SECOND;

@@ -137,9 +137,9 @@ def test_the_stubs_match_the_compiled_half(tmp_path):
     run(sys.executable, "-m", "mypy.stubtest", "--mypy-config-file", settings, "keel._native", cwd=tmp_path)
 
 
-@pytest.mark.parametrize("page", ["python.md", "tutorial.md"])
+@pytest.mark.parametrize("page", ["use/python.md", "start/tutorial.md"])
 def test_the_manuals_examples_work_when_pasted(page, tmp_path):
-    if page == "tutorial.md":
+    if page == "start/tutorial.md":
         run("keel", "project", "create", "corals")
         run("keel", "cp", "-", "keel://corals/survey/counts.csv", input=b"site,colonies\nlagoon,12\n")
     examples = re.findall(r"^```python\n(.*?)^```", (ROOT / "docs" / page).read_text(), re.DOTALL | re.MULTILINE)

@@ -6,7 +6,7 @@ from pathlib import Path
 
 from harness import clean_environment
 
-TUTORIAL = Path(__file__).parents[3] / "docs/tutorial.md"
+TUTORIAL = Path(__file__).parents[3] / "docs/start/tutorial.md"
 
 
 def test_the_tutorial_works_when_pasted(tmp_path):

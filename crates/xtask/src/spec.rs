@@ -80,7 +80,7 @@ mod tests {
 
     #[test]
     fn every_file_that_the_guides_name_exists() {
-        for guide in ["docs/protocol.md", "docs/architecture.md", "CONTRIBUTING.md"] {
+        for guide in ["docs/protocol.md", "docs/understand/architecture.md", "CONTRIBUTING.md"] {
             let text = fs::read_to_string(crate::command::root().join(guide)).unwrap();
             for file in text.split('`').filter(|text| text.ends_with(".rs") && !text.contains([' ', '{'])) {
                 assert!(crate::command::root().join("crates").join(file).exists(), "{guide} names {file}");

@@ -60,7 +60,8 @@ fn the_version_shows_the_formats_that_the_manual_lists() {
     let said = succeeds(&mut keel(&["--version"]));
     assert!(said.starts_with(concat!("keel ", env!("CARGO_PKG_VERSION"), " (commit ")), "{said}");
     let written = |what: &str| {
-        let row = include_str!("../../../../docs/formats.md").lines().find(|row| row.starts_with(what));
+        let row =
+            include_str!("../../../../docs/reference/formats.md").lines().find(|row| row.starts_with(what));
         row.unwrap().split('|').nth(3).unwrap().trim()
     };
     let [rules, messages, folder, profile, certificate] =

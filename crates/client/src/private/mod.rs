@@ -1,4 +1,4 @@
-//! The cryptography of private projects, without IO. `docs/private-projects.md` has the design and its threat model.
+//! The cryptography of private projects, without IO. `docs/use/private-projects.md` has the design and its threat model.
 //!
 //! The [`keyring`] says who holds a project's keys, which the [`cipher`] uses. Content is encrypted in the
 //! [`encoder`], and metadata in an [`envelope`]. [`trust`] is what a profile remembers, so that servers cannot

@@ -1,4 +1,4 @@
-//! What a leader must do, and by when: rules L4 to L7 of `docs/leaders.md`.
+//! What a leader must do, and by when: rules L4 to L7 of `docs/inside/leaders.md`.
 //!
 //! Every duty has one deadline: the time when the duty began, plus what it costs on the configured network, plus
 //! [`SLACK`], plus the [delay that the members measure](super::delay). A leader that is past a deadline spends its

@@ -1,5 +1,5 @@
 //! The liveness rules: when a member complains about its leader, which view it asks for, and when it leaves its
-//! view. `docs/leaders.md` states the policy, as rules L1 to L9.
+//! view. `docs/inside/leaders.md` states the policy, as rules L1 to L9.
 //!
 //! The pacemaker cannot touch the vote state, so nothing here affects safety. It is told of each change of view,
 //! and answers with [`Effect`]s.

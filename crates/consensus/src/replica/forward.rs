@@ -1,4 +1,4 @@
-//! How a member that does not lead gets requests to the leader (rules L1 and L2 of `docs/leaders.md`).
+//! How a member that does not lead gets requests to the leader (rules L1 and L2 of `docs/inside/leaders.md`).
 //!
 //! A client sends each request to the leader and to one other member, the request's *witness*. The witness holds
 //! the request for about as long as a proposal should take to arrive. If an honest leader has proposed it by then,

@@ -2,7 +2,7 @@
 //! policy.
 //!
 //! The catalog's members only report what they observe. The decisions follow from those reports by a pure function
-//! that every member executes, so no single server has a choice that it could abuse. `docs/balancing.md` has the
+//! that every member executes, so no single server has a choice that it could abuse. `docs/run/balancing.md` has the
 //! argument.
 //!
 //! 1. `agreed` reduces the reports to figures that f liars cannot push outside the range of the honest ones.

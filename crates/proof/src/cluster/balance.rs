@@ -1,5 +1,5 @@
 //! The records of automatic balancing: the administrators' policy, what the catalog's members observe, and what the
-//! catalog decides. `docs/balancing.md` has the design, and the argument that liars gain nothing by it.
+//! catalog decides. `docs/run/balancing.md` has the design, and the argument that liars gain nothing by it.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;

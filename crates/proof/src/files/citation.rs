@@ -1,5 +1,5 @@
 //! A citation: proof that a ring has recorded the id of a snapshot's files (rule N6). Anyone can check it, and a folder
-//! against it, with nothing but the cluster's id. `docs/certificate.md` specifies its bytes.
+//! against it, with nothing but the cluster's id. `docs/reference/certificate.md` specifies its bytes.
 
 use std::sync::Arc;
 

@@ -1,6 +1,6 @@
 //! Proof that a version was saved, which anyone can check with nothing but the cluster's id.
 //!
-//! `docs/certificate.md` specifies its bytes and its checks. It shows what was true at one header. It cannot show
+//! `docs/reference/certificate.md` specifies its bytes and its checks. It shows what was true at one header. It cannot show
 //! that the version is still kept, nor that the keys of an epoch that has ended were not stolen since.
 
 use std::sync::Arc;

@@ -1,4 +1,4 @@
-//! A project's keyring: a log of entries that only clients interpret (see `docs/private-projects.md`).
+//! A project's keyring: a log of entries that only clients interpret (see `docs/use/private-projects.md`).
 
 use super::Changes;
 use super::lookup::is_full;

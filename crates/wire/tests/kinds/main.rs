@@ -81,5 +81,5 @@ fn the_page_on_certificates_describes_every_type_that_one_can_hold() {
         std::process::Command::new("python3").args(["-c", &script]).current_dir(spec).output().unwrap();
     let last = String::from_utf8_lossy(&python.stdout).lines().last().unwrap_or_default().to_owned();
     let why = String::from_utf8_lossy(&python.stderr);
-    assert!(python.status.success(), "bring {last} up to date in docs/certificate.md: {why}");
+    assert!(python.status.success(), "bring {last} up to date in docs/reference/certificate.md: {why}");
 }

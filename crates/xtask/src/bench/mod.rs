@@ -1,4 +1,4 @@
-//! Repeats the benchmarks that fit one machine, and draws the plots of `docs/benchmarks.md`.
+//! Repeats the benchmarks that fit one machine, and draws the plots of `docs/understand/benchmarks.md`.
 //!
 //! `lab/bench.toml` lists the runs and the plots. The figures of every run are kept beside the plots, so a plot
 //! can be drawn again without a run, and a new measurement shows up as a difference in git.
@@ -29,7 +29,7 @@ pub fn command(args: &Args) -> anyhow::Result<()> {
     for name in &args.names {
         ensure!(plan.runs.contains_key(name), "lab/bench.toml has no run named {name}");
     }
-    let folder = root().join("docs/benchmarks");
+    let folder = root().join("docs/understand/benchmarks");
     let file = folder.join("figures.toml");
     let mut figures: Figures = toml::from_str(&fs::read_to_string(&file)?)
         .with_context(|| format!("cannot read {}", file.display()))?;
@@ -40,7 +40,9 @@ pub fn command(args: &Args) -> anyhow::Result<()> {
     for (name, plot) in &plan.plots {
         fs::write(folder.join(name).with_extension("svg"), plot::draw(plot, &figures)?)?;
     }
-    println!("The plots and their figures are in docs/benchmarks, and the reports in target/bench.");
+    println!(
+        "The plots and their figures are in docs/understand/benchmarks, and the reports in target/bench."
+    );
     Ok(())
 }
 

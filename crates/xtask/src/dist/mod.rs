@@ -1,6 +1,6 @@
 //! `cargo xtask dist`: one stripped binary, packed as a tarball, a Debian package and a Python wheel.
 //!
-//! Each starts from the same tree of `bin/` and `share/`. docs/install.md says how each is installed.
+//! Each starts from the same tree of `bin/` and `share/`. docs/start/install.md says how each is installed.
 
 mod debian;
 mod files;

@@ -149,7 +149,7 @@ mod tests {
 
     #[test]
     fn the_guarantees_name_only_mutants_that_exist() {
-        let (mutants, text) = (all().unwrap(), include_str!("../../../../docs/guarantees.md"));
+        let (mutants, text) = (all().unwrap(), include_str!("../../../../docs/understand/guarantees.md"));
         let last_cells = text.lines().filter_map(|line| line.rsplit('|').nth(1));
         for part in last_cells.flat_map(|cell| cell.split('`').skip(1).step_by(2)) {
             assert!(mutants.keys().any(|name| name.contains(part)), "no mutant is named {part}");

@@ -31,7 +31,7 @@ pub struct Prepare {
 
 #[derive(clap::Args)]
 pub struct Files {
-    /// The cluster's file, which lists the administrators, sites and servers. docs/operations.md has an example.
+    /// The cluster's file, which lists the administrators, sites and servers. docs/run/operations.md has an example.
     file: PathBuf,
     /// Where to write a folder for each new server. Copy its files into that server's own folder.
     #[arg(long, value_name = "FOLDER", default_value = "keel-servers")]
@@ -224,7 +224,7 @@ async fn introduce(
     });
     if records.is_empty() {
         return unavailable(
-            "the catalog has no quorum, so only new servers can be added; see docs/runbook.md",
+            "the catalog has no quorum, so only new servers can be added; see docs/run/runbook.md",
         );
     }
     let mut new = old.clone();

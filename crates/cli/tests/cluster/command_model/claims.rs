@@ -1,4 +1,4 @@
-//! The model: what each command's output and exit code claim, by `docs/cli.md`.
+//! The model: what each command's output and exit code claim, by `docs/reference/cli.md`.
 
 use serde_json::{Value, json};
 

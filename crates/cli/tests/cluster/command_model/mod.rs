@@ -1,4 +1,4 @@
-//! Every user command of the real binary, at random, against a model of what `docs/cli.md` promises.
+//! Every user command of the real binary, at random, against a model of what `docs/reference/cli.md` promises.
 //!
 //! Several users run commands at once, which are killed, timed out and retried, while the project's rings split
 //! and move. `terminal` records what each command was asked and what it answered, and `check` judges that record

@@ -1,4 +1,4 @@
-//! Credit: how many updates may be on their way to a ring's blocks (rule L10 of `docs/leaders.md`).
+//! Credit: how many updates may be on their way to a ring's blocks (rule L10 of `docs/inside/leaders.md`).
 //!
 //! A member has [`Room`] for about a second of what its ring has lately certified, and refuses the rest with a
 //! [`Wait`](keel_wire::reply::Wait). A client's [`Credit`] follows those refusals, so a backlog waits in the client, where

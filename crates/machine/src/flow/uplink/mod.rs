@@ -1,4 +1,4 @@
-//! The scheduler of a primary's link, which all of the server's parts share (rule L3 of `docs/leaders.md`).
+//! The scheduler of a primary's link, which all of the server's parts share (rule L3 of `docs/inside/leaders.md`).
 //!
 //! TCP shares a link among connections, whatever they carry, and fills its buffer. So the server holds messages back itself,
 //! by class:
