@@ -24,6 +24,14 @@ pub fn root() -> PathBuf {
     Path::new(env!("CARGO_MANIFEST_DIR")).join("../..")
 }
 
+/// The files that are committed, or that could be, by their paths from the root.
+pub fn repository_files() -> anyhow::Result<Vec<String>> {
+    let list = ["ls-files", "-z", "--cached", "--others", "--exclude-standard"];
+    let git = Command::new("git").args(list).current_dir(root()).output()?;
+    ensure!(git.status.success(), "git cannot list the files: {}", String::from_utf8_lossy(&git.stderr));
+    Ok(String::from_utf8(git.stdout)?.split_terminator('\0').map(String::from).collect())
+}
+
 pub fn cargo(words: &str, more: &[String]) -> anyhow::Result<()> {
     eprintln!("$ cargo {words} {}", more.join(" "));
     run(cargo_command().args(words.split(' ')).args(more))

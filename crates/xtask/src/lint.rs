@@ -6,9 +6,9 @@ use std::fs;
 use std::path::{Path, PathBuf};
 use std::process::Command;
 
-use anyhow::{Result, ensure};
+use anyhow::Result;
 
-use super::command::{all_of, root, run};
+use super::command::{all_of, repository_files, root, run};
 use super::{python, system, tools};
 
 const SETTINGS: &str = ".config/lint";
@@ -35,11 +35,8 @@ pub fn check(fix: bool) -> Result<()> {
 /// The scripts that are committed, or that could be, and are not listed as older.
 fn new_files() -> Result<Vec<(PathBuf, Language)>> {
     let older = fs::read_to_string(root().join(SETTINGS).join("older-files.txt"))?;
-    let list = ["ls-files", "-z", "--cached", "--others", "--exclude-standard"];
-    let git = Command::new("git").args(list).current_dir(root()).output()?;
-    ensure!(git.status.success(), "git cannot list the files: {}", String::from_utf8_lossy(&git.stderr));
-    let names = String::from_utf8(git.stdout)?;
-    let new = names.split_terminator('\0').filter(|name| !older.lines().any(|line| line == *name));
+    let names = repository_files()?;
+    let new = names.iter().filter(|name| !older.lines().any(|line| line == *name));
     Ok(Vec::from_iter(new.map(Path::new).filter_map(|file| {
         // A file that has been deleted is listed until that is staged.
         let content = fs::read(root().join(file)).ok()?;

@@ -6,6 +6,8 @@ mod command;
 mod dist;
 mod lint;
 mod long;
+#[cfg(test)]
+mod manual;
 mod mutants;
 mod promises;
 mod python;
