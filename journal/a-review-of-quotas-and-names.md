@@ -22,7 +22,7 @@ Every fault below was there, and each has a test that failed before its fix, exc
 - **Keep the closing's entry in the log, under a key of its own.** A ring would close and reopen. But a recovered ring may close in another attempt than the record names, and a catalog that is repaired from the registers writes no closing.
 - **Open a later ring when it is shown a first ring with no limit.** Any writer could show it a certificate from before the limit was set.
 - **Put the limit into the recount's entry.** A stolen first ring could then lift a cap in the other rings (rule W4).
-- **Let only a provisional ring close what it has not frozen.** That would end half of R12. But a later decision moves a removal's entry past the one that reopens the ring, and a catalog's recovery needs it anyway.
+- **Let only a provisional ring close what it has not frozen.** That would end half of KR12. But a later decision moves a removal's entry past the one that reopens the ring, and a catalog's recovery needs it anyway.
 
 The fix of the recounts costs a few requests in each split project with no limit, after a recovery or the upgrade. No save waits for them.
 The era's share in the numbers of a project's log was deleted. Epochs leap at a recovery (F6), so it did nothing but bring an overflow forward from 81 years to 49.
@@ -34,7 +34,7 @@ That gave 8,689 distinct blocks, with up to 9 MB from each test. All decode, enc
 
 ## Left open
 
-R11 needs the catalog to count an erased ring as frozen, and such a ring has no rights left by which to show that. R12 needs 2f+1 of the catalog's keys.
+KR11 needs the catalog to count an erased ring as frozen, and such a ring has no rights left by which to show that. KR12 needs 2f+1 of the catalog's keys.
 In a reconciliation a stolen ring can still ask for any user's revocation. The signers are shown that, and can only refuse the whole order, or stop the ring and pass it over.
 
 ## The round's changes of tests

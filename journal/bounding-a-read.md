@@ -3,7 +3,7 @@
 **Decided:** a read moves past a late server only with a token that answers have earned, or after a wait: 150 ms at first, and then doubling from 600 ms. A server whose answer
 is overdue is passed over by every read until it speaks. The code is in `machine/src/flow/hedges.rs` and `client/src/core/read/hedged_request.rs`, whose first comment adds up the bound:
 **at most 9 requests in a read's 10 s however late servers are, and 22 if they refuse it.** This supersedes the budget in [reading past bad caches](reading-past-bad-caches.md).
-**Status:** holds. Since [D5](bugs/D5.md), the deadline bounds each wait too.
+**Status:** holds. Since [KD5](bugs/KD5.md), the deadline bounds each wait too.
 
 ## Two problems with one cause
 

@@ -13,7 +13,7 @@ Every proof began at the founding, and only a command announced an epoch. Each o
 | K35 | After about 25 epochs of the catalog, a decision's proof passed 48 KiB, and balancing stopped. |
 | K39 | A stolen ring could seat any server, and name administrators who made it refuse its recovery. |
 | K44 | A follower took ten minutes to find a ring that nobody had announced. |
-| H1a | A survivor refused the links of servers that were added while it was down. |
+| KH1a | A survivor refused the links of servers that were added while it was down. |
 
 ## A handover carries its order
 
@@ -56,6 +56,6 @@ The warning and the refusal to split at half a frame, the warning to renew a pol
 
 ## Handing out the layout
 
-The plain cure for H1a was a message with the catalog's proof of the layout. But then any client with the keys of a past epoch of the catalog could give a server a false one.
+The plain cure for KH1a was a message with the catalog's proof of the layout. But then any client with the keys of a past epoch of the catalog could give a server a false one.
 So `recover` asks the survivors which primaries they know, and has the administrators introduce the rest, with the order that `add` uses while the catalog is down. That is one more file to sign, and only in this case.
 The test's recovery took about 15 s. It once missed its 30 s on a machine with a load of 400, just after every member had all its content.

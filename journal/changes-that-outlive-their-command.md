@@ -6,7 +6,7 @@ members submit what it lacks. A command only waits for the watermarks, and `keel
 and `admin/src/propagation.rs`. The rules are W1 to W7 of [the protocol](../docs/protocol.md#changes-to-several-rings).
 
 Until now the command carried each change from ring to ring. If it died, or a ring was down, the rings differed for good
-([H9](bugs/H9.md), [H20](bugs/H20.md), [E4](bugs/E4.md), [M3](bugs/M3.md), [M6](bugs/M6.md)). Only the chosen design was built, so the comparisons are arguments.
+([KH9](bugs/KH9.md), [KH20](bugs/KH20.md), [KE4](bugs/KE4.md), [KM3](bugs/KM3.md), [KM6](bugs/KM6.md)). Only the chosen design was built, so the comparisons are arguments.
 
 | option | why not |
 |---|---|
@@ -39,4 +39,4 @@ None of this was measured under load.
 
 - A recovery that is told of too many lost members may drop a change that later rings have applied. Later changes still reach them.
   `keel status` and those changes' commands report the difference until the owners have ended it, but nothing ends it for them.
-- An owner with many keys can fill the log faster than later rings apply it ([H20d](bugs/H20d.md)).
+- An owner with many keys can fill the log faster than later rings apply it ([KH20d](bugs/KH20d.md)).

@@ -26,7 +26,7 @@ A model that wrote none of that checked the promises, on a 32-core machine whose
 5. **Open: overload.** At a quarter of the peak the lab got 3 to 5 cores, and its own load ran 2 to 9 s late. Saves got no answer (P31): 35,665 in one run, and 4,202 in the other.
    In the second, a wiped member regained 8 of its 14 seats only after the load had ended, and lacked two when the run stopped. At a load of 300, a preload fell from 643 saves a second to 10, and failed.
 6. **Not a bug:** `scarce.py` reported P40 for a server that stopped, with the right message, on a disk that had been filled. Its end was noticed just as the recorder's allowance of 0.6 s ran out. The allowance is unchanged.
-7. **Open: a server that had left a ring stayed unhealthy** (R63; P35; `harsh --wan 0 --bulk 300 --ages`, seed 5012). Two days were skipped just after its handover. For the next 100 s it kept the ring at the
+7. **Open: a server that had left a ring stayed unhealthy** (KR63; P35; `harsh --wan 0 --bulk 300 --ages`, seed 5012). Two days were skipped just after its handover. For the next 100 s it kept the ring at the
    height at which it had left, and its `/health` was 503. The ring went on saving. The run ended there, with no audit, and the cause is not known.
 
 ## How the new features are judged

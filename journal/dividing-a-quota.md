@@ -9,9 +9,9 @@ Whoever set a limit read each ring's ledger, and named each ring's share. Those 
 
 | bug | what happened | the patch before it |
 |---|---|---|
-| [H20g](bugs/H20g.md) | 150 bytes under a quota of 100 that was set again unchanged | the command divided again, up to 16 times |
-| [H20i](bugs/H20i.md) | a ring with room refused a save of one byte while another was down | a mark of being overdrawn, which any writer could clear |
-| [H20j](bugs/H20j.md) | each split lost a byte | a list of every cut, to divide a late share afterwards |
+| [KH20g](bugs/KH20g.md) | 150 bytes under a quota of 100 that was set again unchanged | the command divided again, up to 16 times |
+| [KH20i](bugs/KH20i.md) | a ring with room refused a save of one byte while another was down | a mark of being overdrawn, which any writer could clear |
+| [KH20j](bugs/KH20j.md) | each split lost a byte | a list of every cut, to divide a late share afterwards |
 | [K60b](bugs/K60b.md) | a recovery left one gift of room in two rings | none |
 
 ## Options

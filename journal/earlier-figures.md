@@ -426,7 +426,7 @@ Only the primaries' cores differ beyond doubt. The two better peaks were also th
 
 ## What did the fixes of correctness cost?
 
-These are [the fixes](bugs/README.md). This table compares `308ffa30`, before them, with `b88a380d`, which has all but H1a's. Each ran three times, in turn, on one idle machine with 32 cores.
+These are [the fixes](bugs/README.md). This table compares `308ffa30`, before them, with `b88a380d`, which has all but KH1a's. Each ran three times, in turn, on one idle machine with 32 cores.
 A figure is the median run, and then the range. On a quiet day a small save takes about 0.3 ms more, and a plain read 0.1 ms. The other differences are within the first commit's ranges. Large files, moves of seats, restarts and recoveries were not timed here, and the bugs' files say what became slower there.
 The largest such cost is [K33b](bugs/K33b.md)'s: over a long path, one large transfer through a gateway took about 1.4 times as long.
 

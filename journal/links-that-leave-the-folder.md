@@ -1,7 +1,7 @@
 # Links that leave the folder
 
 **Decided.** A download makes another author's link only if it cannot lead out of the folder. An upload names the links that do, and follows them on request. The code is in `crates/sync/src/local/links.rs` and `walk.rs`.
-**Status:** holds. It replaces the fixes of [E2](bugs/E2.md) and [E2a](bugs/E2a.md).
+**Status:** holds. It replaces the fixes of [KE2](bugs/KE2.md) and [KE2a](bugs/KE2a.md).
 
 ## The problem
 

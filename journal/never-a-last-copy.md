@@ -2,7 +2,7 @@
 
 **Decided.** Whatever `sync` replaces or deletes still exists afterwards: as a version in Keel, or in `.keel-kept-UID`. With that in place, `sync` is a plain comparison of the source, the destination and their
 last agreed state, and guesses nothing about backups. The code is the crate `sync`: the rules are in `pair/judge.rs`, the stops in `pair/doubt.rs`, and the keeping in `local/expect.rs` and `local/kept.rs`.
-**Status:** holds. It replaces the fixes of [M1](bugs/M1.md) and [M2a](bugs/M2a.md).
+**Status:** holds. It replaces the fixes of [KM1](bugs/KM1.md) and [KM2a](bugs/KM2a.md).
 
 ## The problem
 
@@ -19,7 +19,7 @@ Scripts against real servers showed five ways to lose a file, each with exit cod
 Meanwhile the defence against backups refused four of six everyday edits: an undo, a status file that returns to "running", `cp -p` of an older file, and a rebuilt folder. It used times, birth times and a digest of
 every content that a name ever had. That taught people `--force`, which also unlinked whatever was in the way.
 
-Both have one cause. Safety rested on guessing what the user meant, and [M1](bugs/M1.md) proves that no such guess can be right.
+Both have one cause. Safety rested on guessing what the user meant, and [KM1](bugs/KM1.md) proves that no such guess can be right.
 
 ## The options
 

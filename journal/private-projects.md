@@ -2,7 +2,7 @@
 
 **Decided:** the client's library encrypts each chunk deterministically, under a key that owners hand to each other in a signed log. One bit of the
 project's id says that it is private, and the profile pins the name to that id. A writer holds a 5 s lease on the current key.
-**Status:** holds, and a profile now pins every project's name, private or not ([E17](bugs/E17.md)). Two timings on loopback miss the 5% that we aimed for. **Code:** `client/src/private/`, `client/src/handle/private/`, `proof/src/state/keyring.rs`.
+**Status:** holds, and a profile now pins every project's name, private or not ([KE17](bugs/KE17.md)). Two timings on loopback miss the 5% that we aimed for. **Code:** `client/src/private/`, `client/src/handle/private/`, `proof/src/state/keyring.rs`.
 [docs/use/private-projects.md](../docs/use/private-projects.md) has the design and its threat model.
 
 **The problem.** Keel assumes that some servers are in labs that nobody fully trusts, and yet each of them could read every file. More than f of them can forge any

@@ -25,7 +25,7 @@ That takes up to 3 s, so for 10 s after it the client's reads of that ring are p
 
 ## Retries
 
-A read had three waits that doubled: between rounds up to 1 s, after refusals up to 2 s, and on a silent server up to 8 s. Each could span a ring's return, and R31 and R61 were three ways to do so.
+A read had three waits that doubled: between rounds up to 1 s, after refusals up to 2 s, and on a silent server up to 8 s. Each could span a ring's return, and KR31 and KR61 were three ways to do so.
 The first two are gone. The third stays only while nobody has refused, since that is what keeps hedges from feeding an overload.
 
 After four prompt retries, a read asks one server at each beat. The gap is the read's age, from 100 to 750 ms, which keeps the old bound of 22 requests in 10 s. Of any f+2 beats, f+1 go to members in turn.
@@ -33,14 +33,14 @@ After four prompt retries, a read asks one server at each beat. The gap is the r
 We first cut the wait on a silent server only once over f servers had refused, so that one liar could not make reads hedge. The new test of a lone member then failed: it was the only one to refuse, and the read sat on the three silent ones.
 So one refusal is enough. A liar can thus raise a slow read's requests from 9 to 22. That was not measured under overload. The old pauses had jitter, and the beat has none beyond each read's own start.
 
-## R62 was no matter of retries
+## KR62 was no matter of retries
 
 Rule R2 held a server's other rings for 10 s, which is all of a read's time. No retry helps with that. The wait is now 6 s: the 5 s that rule R1 gives a silent server, and one more.
 So a reply that takes 6 to 10 s to show an old disk now comes after the first votes, as a later one always did. It still makes the server erase its keys.
 
 [A review](review-of-epochs.md) then showed a fork in that gap, and the wait is 10 s again.
 
-## R63, a leaver that stayed unhealthy
+## KR63, a leaver that stayed unhealthy
 
 A leaver keeps its copy until the members have read theirs back, and gets no later header. After 10 s `/health` called that header stale. It no longer counts a ring that the server has left.
 

@@ -2,7 +2,7 @@
 
 **Decided:** such a recovery begins a provisional epoch. A provisional ring serves nobody until it has read the catalog's log, and a provisional catalog changes no name until the administrators have
 given it what the rings know. Clients check nothing. This holds, as rules W16 and W17 of [the protocol](../docs/protocol.md#changes-to-several-rings). The code is in `execution/src/reconcile.rs` and
-`admin/src/reconcile/`, and the model in `spec/reconciliation.py`. It ends [K60d](bugs/K60d.md), [K60e](bugs/K60e.md) and [H9a](bugs/H9a.md).
+`admin/src/reconcile/`, and the model in `spec/reconciliation.py`. It ends [K60d](bugs/K60d.md), [K60e](bugs/K60e.md) and [KH9a](bugs/KH9a.md).
 
 ## The problem
 

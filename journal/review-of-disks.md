@@ -23,7 +23,7 @@ A save can still be told to try again if the ring's names pass their free 64 KiB
 
 In the first run after the fix, six tests failed while the machine's load was over 400. Five had no quorum in a step that saves nothing. In the sixth a file was sent before it was refused, which a late ledger allows. All passed unchanged in one more run.
 
-## Open: deleted names fill a quota (R86)
+## Open: deleted names fill a quota (KR86)
 
 A project of scratch files ends up full though it keeps nothing. A refund would let a writer fill the disks again, and dropping a name would use its numbers twice.
 The cure is to drop old deleted names and start new files above the highest number that was dropped. That changes feeds, conditions and the number of a first version, so it was not attempted.
@@ -45,6 +45,6 @@ The cure is to drop old deleted names and start new files above the highest numb
 
 ## Changed tests
 
-- K30, K20, M7d and C2b lost only their marks. The changed tests of execution are still exact.
+- K30, K20, KM7d and KC2b lost only their marks. The changed tests of execution are still exact.
 - G2's helper counts an oversized frame as not taken, which is the promise.
 - K32's test has the same liars and bound, but does not get itself throttled. K73's has the same bound on 170,000 saves or more, in 20 s and not 60. A fast machine made more saves before.

@@ -4,10 +4,10 @@ This review is model-made, by a model that wrote none of the code.
 
 ## Rule R2 waits 10 s again
 
-The wait had been cut to 6 s, so that a read which begins at a power cut is answered (R62). That cost safety. Two members come back with old disks, only the catalog's followers can show it, and their replies take 9 s.
+The wait had been cut to 6 s, so that a read which begins at a power cut is answered (KR62). That cost safety. Two members come back with old disks, only the catalog's followers can show it, and their replies take 9 s.
 At 6 s the other ring resumed, and saved a second version 1. At 10 s the members erase their keys first. No finite wait covers every delay, but a failed read can be repeated and a fork cannot be undone. Plain reads still begin at 6 s.
 
-R62's storm, seed 870212, now passes at 10 s too, so it no longer shows the bug. A test without a storm does, and R62 is open again.
+KR62's storm, seed 870212, now passes at 10 s too, so it no longer shows the bug. A test without a storm does, and KR62 is open again.
 
 ## Fixed
 
@@ -21,8 +21,8 @@ R62's storm, seed 870212, now passes at 10 s too, so it no longer shows the bug.
 
 ## Open
 
-- **R88.** A ring cannot tell that a policy was replaced. One lying member can move the anchor under an old policy, and the present policy's steps then count as moves back. That seats nobody. A cure needs the policy's date in the anchor, which changes what is signed.
-- **R63, K36 and K39** are listed again, in part. Nobody knows why that leaver kept its copy, and nothing was done about the cost of moves or the throttling. Calling them limits cured none.
+- **KR88.** A ring cannot tell that a policy was replaced. One lying member can move the anchor under an old policy, and the present policy's steps then count as moves back. That seats nobody. A cure needs the policy's date in the anchor, which changes what is signed.
+- **KR63, K36 and K39** are listed again, in part. Nobody knows why that leaver kept its copy, and nothing was done about the cost of moves or the throttling. Calling them limits cured none.
 - By reading: `--newest` tells no age with a denial. It also raises the floor for answers that lose, so one from a dropped branch could cause a needless report of a rewind.
 
 ## What held, by reading

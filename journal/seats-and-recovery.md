@@ -1,7 +1,7 @@
 # Moving seats, and recovering a ring
 
 **Decided:** the administrators' orders carry their own proof of authority, a joiner asks for its own seat, and a recovery takes the highest prepared header that a survivor holds.
-**Status:** holds, as rules M1 to M6 and F1 to F5 of [the protocol](../docs/protocol.md#epochs), but a recovery no longer skips an epoch after a handover ([B2](bugs/B2.md)), and the fenced members agree on its successor first ([H2](bugs/H2.md)). The fence had a hole: see [writing the protocol down](writing-the-protocol-down.md). **Code:** `consensus/src/replica/membership.rs`, `admin/src/recover/mod.rs`, `proof/src/cluster/proven_order.rs`.
+**Status:** holds, as rules M1 to M6 and F1 to F5 of [the protocol](../docs/protocol.md#epochs), but a recovery no longer skips an epoch after a handover ([B2](bugs/B2.md)), and the fenced members agree on its successor first ([KH2](bugs/KH2.md)). The fence had a hole: see [writing the protocol down](writing-the-protocol-down.md). **Code:** `consensus/src/replica/membership.rs`, `admin/src/recover/mod.rs`, `proof/src/cluster/proven_order.rs`.
 
 **The problem.** A ring's members must change when a server is lost, and a ring that has lost f members and a
 site has no quorum left to agree on that. Both need the administrators' authority, in a form that a ring's

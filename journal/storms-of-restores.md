@@ -36,7 +36,7 @@ The storm follows the runbook, so it now marks the folders. It no longer starts 
 Seed 7800003 had version 1 in the dropped history, and version 1000000001 in the next era. That is rule T2, but the check after a restore keyed versions by their count. It now does so within each era for the files that
 were saved after the backups, and is unchanged for all others. Most seeds missed this, since a follower shows the later versions, and the count goes on.
 
-## A read that outwaits its ring (R31, [fixed since](reading-when-cut-off.md))
+## A read that outwaits its ring (KR31, [fixed since](reading-when-cut-off.md))
 
 Seed 7801003 had a power cut with two silent secondaries at the reader's site. The ring resumed after 5.6 s, and a read that began at the cut still failed at 10 s. A read asks each server once in a round.
 In its second round the members said that they were behind, and the silent two then got waits of 2.5 s and more, so no member was asked again.
@@ -44,19 +44,19 @@ In its second round the members said that they were behind, and the silent two t
 We saw three cures, and measured none. Asking the members again after each late server can keep a read from the one secondary that would answer while the ring is down. Skipping a secondary that was late fails if it only dropped the request.
 Asking it again without waiting for it looks best, but raises the bound of 22 requests a read, so it needs the overload trials.
 
-## The same with a silent member (R61, [fixed since](reading-when-cut-off.md))
+## The same with a silent member (KR61, [fixed since](reading-when-cut-off.md))
 
 Seed 53195 needs only one silent secondary, since the member at the reader's site ignores the read too. The power cut and the listing came at 8.56 s, the other members last refused it at 11.3 s, and every ring voted by 14.2 s.
 The read of the catalog went to the secondary at 11.27 s, and to the silent member at 13.27 s. Its next round began at that same member, at 15.91 s. An honest member was asked at 18.47 s, and answered in 24 ms.
 
 Not beginning a round with the server that ended the last would not be enough. The read of the project's ring went to the secondary at 11.51 s and to the silent member at 14.04 s, and to nobody else before it failed at 18.56 s.
-So this needs R31's cure, for members as well as secondaries.
+So this needs KR31's cure, for members as well as secondaries.
 
 Two of seeds 870000 to 870599 fail likewise. In 870371 the ring voted at 12.8 s, two secondaries held the read for 2.5 and 3.1 s, and the answer came 69 ms too late.
 In 870375 nobody kept the read waiting. A member and a secondary said that they were busy, and the pauses after refusals had grown to 1.5 s and more. So the last 4.6 s had room for three requests:
 two to the liars, and one to a member that had just left. A cure must therefore shorten those pauses too.
 
-## A ring that waits holds its neighbours for 10 s (R62, [fixed since](reading-when-cut-off.md))
+## A ring that waits holds its neighbours for 10 s (KR62, [fixed since](reading-when-cut-off.md))
 
 In seed 870212 the power cut came at 47.12 s. Ring 1 had two faulty members and a faulty follower, and its roll call did not end, which rule R1 leaves to the operator.
 The catalog and ring 2 had enough replies at 52.25 s, but most of their members resumed only at 57.15 s. Rule R2 makes a server wait for all its rings, for up to 10 s, and that is just the time that a read has. So ring 2's listing failed, against P37.

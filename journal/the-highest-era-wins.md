@@ -6,7 +6,7 @@
 ## The problem
 
 Whoever had followed one end of an epoch refused any other, so two parties with the same evidence could differ for good ([I3e](bugs/I3e.md)). A late order was held off by asking the old members for 3 s, which a
-partition or one liar defeated ([H2](bugs/H2.md), [H19a](bugs/H19a.md)).
+partition or one liar defeated ([KH2](bugs/KH2.md), [KH19a](bugs/KH19a.md)).
 
 ## Options
 

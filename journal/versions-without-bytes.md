@@ -1,6 +1,6 @@
 # Versions without bytes
 
-**The problem (R21).** When all of a ring's primaries are restored from backups, the recovery goes on from the newest certified state, which a secondary may be alone in having.
+**The problem (KR21).** When all of a ring's primaries are restored from backups, the recovery goes on from the newest certified state, which a secondary may be alone in having.
 A secondary keeps the map, and only caches content. So the ring can list versions whose bytes nobody has. Reading one said so. But `sync` and `verify --local` compare
 hashes, read nothing, and called such a file saved. A model's check of the promises found that, and two tests showed it.
 

@@ -15,7 +15,7 @@ An order to publish had no expiry, and did not name its administrators. `sign` d
 Every order names its administrators and its date. An order to publish, or to fence, expires after a day. It replaces only a version that was written before its date, and `sign` refuses a date that is more than a minute ahead.
 A block executes an order only under the ring's own appointment, which the catalog has published. A new ring and a recovery must name the order's own administrators.
 
-A `set-owner` order whose run failed now ends with the project's next takeover, such as the same command run again. Nobody else can submit it meanwhile ([Q9](Q9.md)).
+A `set-owner` order whose run failed now ends with the project's next takeover, such as the same command run again. Nobody else can submit it meanwhile ([KQ9](KQ9.md)).
 
 The keys in a change that was signed and then abandoned are dealt with below, under [Attacked](#attacked) and [Clients and certificates](#clients-and-certificates).
 
@@ -54,7 +54,7 @@ A client refused the abandoned keys only if it had read the layout since they ex
 - A certificate already carries the catalog's epoch chain, for its project's record. That chain must have a handover to those administrators. No format has changed.
 
 The cost is one read of the layout for a client that missed both the change and the recovery's announcement. And if the catalog itself is recovered after publishing a change and before handing over to it, an old profile needs a newer
-`founding.keel` ([I3c](I3c.md)), and certificates are refused by whoever has only the cluster's id. So that this takes a failure within seconds, the members now make that handover themselves ([H9b](H9b.md)).
+`founding.keel` ([I3c](I3c.md)), and certificates are refused by whoever has only the cluster's id. So that this takes a failure within seconds, the members now make that handover themselves ([KH9b](KH9b.md)).
 
 The tests are `a_client_follows_no_recovery_under_a_change_of_administrators_that_was_never_published`, `a_client_that_missed_a_change_of_administrators_follows_their_recovery_of_a_ring_that_missed_it_too`,
 `a_recovery_by_unknown_administrators_is_believed_only_once_the_catalog_has_shown_them` in `client/tests/core/reads.rs`, and the vectors

@@ -12,7 +12,7 @@ The save tried once to thaw the ring, and threw the error away. Which of the tha
 
 ## Fix
 
-The thaw is tried for as long as an update is, and if it still fails, the save reports why. Each ring also imports a cancellation by itself now ([M3](M3.md)),
+The thaw is tried for as long as an update is, and if it still fails, the save reports why. Each ring also imports a cancellation by itself now ([KM3](KM3.md)),
 so the second save of that run would not depend on its own thaw.
 
 ## Cost

@@ -4,7 +4,7 @@
 
 ## How it showed
 
-The guide to operations admitted it, and [H16](H16.md) showed it.
+The guide to operations admitted it, and [KH16](KH16.md) showed it.
 
 ## Cause
 

@@ -12,7 +12,7 @@ A copy pins all of its ring's chunks until it ends.
 
 ## Fix
 
-None. Since [C2](C2.md) the growth ends at the reserve, where the copy leaves the content out and so finishes.
+None. Since [KC2](KC2.md) the growth ends at the reserve, where the copy leaves the content out and so finishes.
 
 In the test the ring's new blocks take 2.1 of the link's 3 Mbit/s even during the copy, so each of its six rounds takes over a minute. Three changes were tried:
 

@@ -12,7 +12,7 @@ A quota counts the bytes in files. Empty files, delete markers, names, metadata,
 
 ## The first attempt
 
-Unsaved uploads are bounded ([M7](M7.md)). Saves without content now stop at the last quarter of a disk's reserve, so they no longer stop the servers, and deletes go on ([C2a](C2a.md)). Delete markers and moves do not stop there.
+Unsaved uploads are bounded ([KM7](KM7.md)). Saves without content now stop at the last quarter of a disk's reserve, so they no longer stop the servers, and deletes go on ([KC2a](KC2a.md)). Delete markers and moves do not stop there.
 
 The quota itself is unchanged. Users are told that it counts each version's size, so a charge for each name would refuse files that fit today. It would not stop this writer either, who may make a project without a quota.
 That needs a limit for each user, which is a new feature.

@@ -5,7 +5,7 @@
 ## How it showed
 
 [Copying a state](../copying-a-state.md) and [moving large files](../moving-large-files.md) admit it. If the source of a state transfer delays each message of nodes by 1.9 s, a ring of 1,000 files is not copied in 20 s.
-One member can likewise slow an upload, and since [D7](D7.md) a server can hold a transfer to 4 Mbit/s.
+One member can likewise slow an upload, and since [KD7](KD7.md) a server can hold a transfer to 4 Mbit/s.
 
 ## Cause
 

@@ -35,7 +35,7 @@ a bound that grows with the epoch. The survivors know neither which files were s
 A gap is how a reader knows that a version is gone, so `restore --at` could also no longer say what a file was just before one. Mending that and P6 takes each version naming the one before it, and the bound in the committee, since a second
 recovery can drop the block that noted it. That changes every certificate and every stored version, and the checks of P23 and P26 would still fail. So it was not kept. It is the way to go if those two checks are ever given up.
 
-A client that saw the dropped save reports the loss (see also [Q4](Q4.md)), and no longer acts on the reused number ([K60a](K60a.md)).
+A client that saw the dropped save reports the loss (see also [KQ4](KQ4.md)), and no longer acts on the reused number ([K60a](K60a.md)).
 
 ## Cost
 

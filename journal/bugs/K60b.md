@@ -25,7 +25,7 @@ have the same inputs in both runs, so they do the same in both:
 |---|---|
 | applies | P50 in run A. This is what Keel does. |
 | is refused | P27 in run B: the project is within its quota |
-| waits for the taker | P37 in run B: a ring without a quorum stops another. [H20i](H20i.md) is that very bug. |
+| waits for the taker | P37 in run B: a ring without a quorum stops another. [KH20i](KH20i.md) is that very bug. |
 
 Not recovering the ring is the operator's choice, as in [K60](K60.md).
 

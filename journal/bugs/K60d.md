@@ -4,7 +4,7 @@
 
 ## How it showed
 
-While [F9c](F9c.md) was attacked, with real processes. A profile looked up a name whose project had been removed. Three of the catalog's four members were then lost, and its recovery dropped both the claim and the removal.
+While [KF9c](KF9c.md) was attacked, with real processes. A profile looked up a name whose project had been removed. Three of the catalog's four members were then lost, and its recovery dropped both the claim and the removal.
 Someone made a project of that name, saved a file and shared it. The first profile was told that there is no such project, with no word of a loss, and could not create one either.
 
 ## Cause

@@ -4,7 +4,7 @@
 
 ## How it showed
 
-While [F9c](F9c.md) was attacked, with real processes. After a recovery that lost saves, `keel project create` of a removed project's name exited with 2, "it is not a valid operation here", each time.
+While [KF9c](KF9c.md) was attacked, with real processes. After a recovery that lost saves, `keel project create` of a removed project's name exited with 2, "it is not a valid operation here", each time.
 
 It was then brought about on purpose. One member of the project's ring was stopped, the project was removed, and the other three members were lost. The ring was recovered from before the removal. The catalog kept the removal, since other servers had copies.
 `recover` said first that saves may be lost. After it:

@@ -1,34 +1,34 @@
 # Bugs that were admitted, or seen in passing
 
 Keel's documents, journal and tests admitted many weaknesses without calling them bugs. K1 to K89 are those that could be fixed. The gaps in the numbers are limits that
-no design avoids, and matters that were closed. Q1 to Q12 were noticed while other bugs were being shown, and had no reproduction.
+no design avoids, and matters that were closed. KQ1 to KQ12 were noticed while other bugs were being shown, and had no reproduction.
 
 - **Fixed** names the file here that has the fix and its test. **Narrowed** means that a part is still open.
-- **Same as** names one of the README's [known issues](../../README.md#known-issues), which has a test.
+- **Same as** names one of the [known issues](../../docs/reference/known-issues.md), which has a test.
 - **Open** means that the code or the documents still say so. Unless the row names a test, it has none, and was not run again.
 - **Not traced** means that nobody has found the cause, or checked whether it still happens.
 
 | id | what | state |
 |---|---|---|
-| K1 | A cluster of four or five sites could not be recovered after losing one. | Fixed: [H1](H1.md). |
-| K2 | A recovery neither fenced nor heard a running member that was named as lost. | Fixed: [H4](H4.md). |
-| K3 | Two recoveries of one ring could fork it, and an old order could be used again. | Narrowed: [H19](H19.md) and [H2](H2.md). The rest is the same as H2 and H19a. |
-| K4 | A server forgot its votes in a ring that its `founding.keel` did not list. | Fixed: [K4](K4.md) and [H15](H15.md). |
-| K5 | `sync` loses a local write through an open file, on NFS, or just as it swaps the file. | Same as M2, whose script shows only the open file. |
-| K6 | A killed change of rights or settings never reached a split project's later rings. | Fixed: [H20](H20.md). An owner with many keys can still delay one, which is H20d. |
-| K7 | A revocation held only in the rings that its command reached. | Fixed: [H9](H9.md). |
+| K1 | A cluster of four or five sites could not be recovered after losing one. | Fixed: [KH1](KH1.md). |
+| K2 | A recovery neither fenced nor heard a running member that was named as lost. | Fixed: [KH4](KH4.md). |
+| K3 | Two recoveries of one ring could fork it, and an old order could be used again. | Narrowed: [KH19](KH19.md) and [KH2](KH2.md). The rest is the same as KH2 and KH19a. |
+| K4 | A server forgot its votes in a ring that its `founding.keel` did not list. | Fixed: [K4](K4.md) and [KH15](KH15.md). |
+| K5 | `sync` loses a local write through an open file, on NFS, or just as it swaps the file. | Same as KM2, whose script shows only the open file. |
+| K6 | A killed change of rights or settings never reached a split project's later rings. | Fixed: [KH20](KH20.md). An owner with many keys can still delay one, which is KH20d. |
+| K7 | A revocation held only in the rings that its command reached. | Fixed: [KH9](KH9.md). |
 | K8 | A recovery from a handover left silent joiners unfenced. | Fixed: [B2](B2.md). |
-| K9 | A retried `CreateBucket` or `DeleteBucket` could apply twice. | Fixed: [H21](H21.md). |
-| K10 | A change of versioning that was cut short read as `Suspended`. | Fixed: [M6](M6.md). |
+| K9 | A retried `CreateBucket` or `DeleteBucket` could apply twice. | Fixed: [KH21](KH21.md). |
+| K10 | A change of versioning that was cut short read as `Suspended`. | Fixed: [KM6](KM6.md). |
 | K11 | A leader that ordered only junk passed for saving. | Fixed: [K11](K11.md). |
-| K12 | `sync` took a restored backup for an edit. | Narrowed: [M1](M1.md). The rest is the same as M1. |
+| K12 | `sync` took a restored backup for an edit. | Narrowed: [KM1](KM1.md). The rest is the same as KM1. |
 | K13 | Clocks that jumped ahead together expired old versions for good. | Fixed: [K13](K13.md). |
-| K14 | A killed `project rm` left old versions readable. | Fixed: [M3](M3.md). |
+| K14 | A killed `project rm` left old versions readable. | Fixed: [KM3](KM3.md). |
 | K15 | An S3 part that is replaced during a completion gets 200, and is not in the object. A retried copy may get no ETag. | No bug. The object has the part that the completion named. The ETag is missing only if the copy has gone since. |
-| K16 | A writer's malformed private file got honest servers accused. | Fixed: [M4](M4.md). |
+| K16 | A writer's malformed private file got honest servers accused. | Fixed: [KM4](KM4.md). |
 | K17 | `sync` sees a false conflict in a file that was joined from S3 parts, or after it was killed. `certificate check --local` cannot match a joined file. A first sync overwrites newer permissions. | Narrowed: [K17](K17.md). |
 | K18 | `keel status` can take a handover for a lost quorum. | Fixed: [K18](K18.md). |
-| K19 | After a split, saves are refused as over a quota that has room. | Fixed: [M5](M5.md). What is left is M5a. |
+| K19 | After a split, saves are refused as over a quota that has room. | Fixed: [KM5](KM5.md). What is left is KM5a. |
 | K20 | An upload fails if the ring's old servers stop before handing it on, if it takes over 48 hours, or if it shares a chunk with a version that expires. A download fails if its version expires. | Fixed: [K20](K20.md) and [K20a](K20a.md). The 48 hours are a stated limit. |
 | K21 | If a recovery drops more than eight entries of a private project's keyring, no owner can put them back. | Fixed: [K21](K21.md). |
 | K22 | After a short pause, the clients' retries never end. | Fixed: [G5](G5.md). |
@@ -39,7 +39,7 @@ no design avoids, and matters that were closed. Q1 to Q12 were noticed while oth
 | K27 | One writer's flood can fill three quarters of a member's pool, and gets honest leaders replaced. | Fixed by [credit](../credit.md) for its test. What floods still cost is under K29. |
 | K28 | One reader can take all 16,384 places for reads that wait, so that a server refuses everyone's fresh reads of that ring. | Fixed: [K28](K28.md). |
 | K29 | Relayed uploads, cold reads and the content that secondaries pull are not shared out among users. | Open: [K29](K29.md). Expected failure, for cold reads only: `one_readers_cold_lookups_leave_room_for_anothers` in `machine/src/prefetch.rs`. |
-| K30 | Any writer can fill the disks, whatever the quota. | Fixed: [K30](K30.md). Fixed for unsaved uploads: [M7](M7.md). |
+| K30 | Any writer can fill the disks, whatever the quota. | Fixed: [K30](K30.md). Fixed for unsaved uploads: [KM7](KM7.md). |
 | K31 | A primary's memory has no bound while its checkpoints are late. One reached 2.85 GiB. | Fixed: [K31](K31.md). That this was the cause there is not proven. |
 | K33 | Nothing bounds the memory of all of a gateway's transfers together. A stranger can take all of `keel web`'s connections. | Fixed: [K33](K33.md). |
 | K32 | A secondary passed its limit on memory, as frames grew when decoded. | Narrowed: [G2](G2.md). Fixed for secondaries: [K32](K32.md). |
@@ -63,7 +63,7 @@ no design avoids, and matters that were closed. Q1 to Q12 were noticed while oth
 | K53 | The gateway uses s3s 0.14. Two of its flaws are patched in front of it, and other later fixes are missing. | Fixed: [K53](K53.md). One later fix was reachable, and is patched too, as is [K53a](K53a.md). |
 | K54 | Outside the catalog a member keeps its voting key from epoch to epoch, and the catalog hears of a new one only from `announce`. | Open: [K54](K54.md). |
 | K55 | Signing out of `keel web` leaves its token working. A gateway's reads show a server something of all its users' earlier reads. A split's boundary shows the start of a name. | Narrowed: [K55](K55.md). The token is fixed, and the reads break no promise. The boundary shows less, and the rest has an expected failure. |
-| K56 | The checksum of an XML body was not checked. | Fixed: [M8](M8.md). |
+| K56 | The checksum of an XML body was not checked. | Fixed: [KM8](KM8.md). |
 | K57 | Huge files are challenged too seldom, and the scrub skips a map node that is in memory. | Fixed: [K57](K57.md). |
 | K59 | A member with an old disk may vote in one ring before another of its rings shows that it has lost votes. | Narrowed: see [K59](K59.md). |
 | K60 | A recovery that must drop a save, since all its honest signers are gone, uses its version number again. | Open, and no fix keeps numbers consecutive: see [K60](K60.md). What such a number can destroy is narrowed: see [K60a](K60a.md). |
@@ -81,22 +81,22 @@ no design avoids, and matters that were closed. Q1 to Q12 were noticed while oth
 | K77 | In a browser without `blocking="render"`, the web site may ignore files that are chosen before its script has run. | No bug for a person. The inputs are hidden, and only the script opens them, so nothing can be chosen before it has run. Only a test's driver could fill them. This is by reading. |
 | K78 | The audit demands no answer from any ring of four between the loss of a site and the end of `recover`. | Fixed: [K78](K78.md). |
 | K80 | `rebalance` was taken out of the audit's full storm after it failed there. | Fixed: [K78](K78.md). |
-| K81 | If servers take over 600 ms to answer, two slow answers make every later read wait 1 s or more. | No bug, apart from [D5](D5.md), which is fixed. Each answer lowers the wait to the time that it took, and a test now shows that. |
+| K81 | If servers take over 600 ms to answer, two slow answers make every later read wait 1 s or more. | No bug, apart from [KD5](KD5.md), which is fixed. Each answer lowers the wait to the time that it took, and a test now shows that. |
 | K84 | No test floods a secondary of the default size. | Fixed: `a_secondary_of_the_default_size_takes_bounded_memory_in_a_flood_too`. |
 | K85 | Two attacks by slow leaders are no longer tried, or are in no storm. | Fixed. The storms draw the rash leader, the lab has `rash_leader`, and the old attack is back as `a_leader_cannot_keep_its_backoff_by_ignoring_fetches`. For the rash leader's bar, see [K72](K72.md). |
 | K86 | The simulator's scripted scenarios get only the looser checks of progress and of what is kept. | Narrowed. The audits of the scenarios of moves, recoveries and splits now demand that the present members hold all content. Under a lying leader, a member must have caught up, and not only advanced. A limit by age still seldom binds in a storm. |
 | K87 | One test passes without its fix. Three fixes, and the refusal of a child ring's forked checkpoint, have no test. | Fixed. These have a test and a planted bug each: `stray-has-no-free-turn`, `stray-is-taken-in-under-a-dead-leader`, `queue-is-freed-only-after-a-whole-run` and `child-ring-inherits-from-a-fork`. The client's part of the fix for slow disks got no new test. The test that passed without its fix is of code that is gone, since the ring now decides a version's id. |
 | K88 | The simulator has no bounded mailbox, framing, TLS or packs, and its threads never compete. | Open, as a gap in the tests, which no test can show. The simulator does now refuse a message that is larger than a frame, and shows the collapses of [G4](G4.md), [G5](G5.md), [K24](K24.md) and [K67](K67.md). All that the row lists is still left to tests with real processes and files. |
 | K89 | The audit left out revocations, changes of administrators, wrong clocks, several commands, and more. | Narrowed, as a gap in the tests: see [K89](K89.md). |
-| Q1 | A power cut just after a recovery's order lost it, since members report the new epoch before they sync it. | Fixed: see [Q1](Q1.md). |
-| Q2 | Twice after a second recovery, a primary accused an honest secondary. | Fixed, for the one cause that was found: see [Q2](Q2.md). The first sightings were not kept. |
-| Q3 | By reading, a replayed fence with a lower header may hold up a recovery. | Fixed: see [Q3](Q3.md). |
-| Q4 | By reading, the check for a save that a recovery has dropped compares only heights. | Fixed: see [Q4](Q4.md). |
-| Q5 | One passing read error makes a server forget an intact chunk. | Fixed: [Q5](Q5.md). |
-| Q6 | By reading, a kill between discarding a chunk and punching its hole leaks that space. | Fixed: [Q6](Q6.md). |
-| Q7 | `--site` refuses a site that was added later. | Fixed: [Q7](Q7.md). |
-| Q8 | An S3 key that is too long got 503 after 10 s, in place of 400. | Fixed: [Q8](Q8.md). |
-| Q9 | Whoever saw a `set-owner` order whose run failed can use it for a day. | Fixed: [Q9](Q9.md). |
-| Q10 | A private project can be shared with a group, by giving the group's key in hex. | Fixed: [Q10](Q10.md). |
-| Q11 | A primary that nobody could reach, but that still sent heartbeats, was not replaced. | Fixed: [Q11](Q11.md). |
-| Q12 | By reading, 16 idle connections block `/health`. | Fixed: [Q12](Q12.md). |
+| KQ1 | A power cut just after a recovery's order lost it, since members report the new epoch before they sync it. | Fixed: see [KQ1](KQ1.md). |
+| KQ2 | Twice after a second recovery, a primary accused an honest secondary. | Fixed, for the one cause that was found: see [KQ2](KQ2.md). The first sightings were not kept. |
+| KQ3 | By reading, a replayed fence with a lower header may hold up a recovery. | Fixed: see [KQ3](KQ3.md). |
+| KQ4 | By reading, the check for a save that a recovery has dropped compares only heights. | Fixed: see [KQ4](KQ4.md). |
+| KQ5 | One passing read error makes a server forget an intact chunk. | Fixed: [KQ5](KQ5.md). |
+| KQ6 | By reading, a kill between discarding a chunk and punching its hole leaks that space. | Fixed: [KQ6](KQ6.md). |
+| KQ7 | `--site` refuses a site that was added later. | Fixed: [KQ7](KQ7.md). |
+| KQ8 | An S3 key that is too long got 503 after 10 s, in place of 400. | Fixed: [KQ8](KQ8.md). |
+| KQ9 | Whoever saw a `set-owner` order whose run failed can use it for a day. | Fixed: [KQ9](KQ9.md). |
+| KQ10 | A private project can be shared with a group, by giving the group's key in hex. | Fixed: [KQ10](KQ10.md). |
+| KQ11 | A primary that nobody could reach, but that still sent heartbeats, was not replaced. | Fixed: [KQ11](KQ11.md). |
+| KQ12 | By reading, 16 idle connections block `/health`. | Fixed: [KQ12](KQ12.md). |

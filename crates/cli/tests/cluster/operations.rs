@@ -477,7 +477,7 @@ fn a_site_that_restarts_without_a_quorum_serves_its_newest_state_and_tells_the_a
     assert!(String::from_utf8_lossy(&refusal.stderr).contains("the ring has no quorum"), "{refusal:?}");
 }
 
-// Known issue R98. A try passes by luck if the member votes again before it is killed.
+// Known issue KR98. A try passes by luck if the member votes again before it is killed.
 #[test]
 #[should_panic(expected = "holds only what is")]
 fn r98_a_site_that_crashes_just_after_a_save_still_serves_that_user_without_a_quorum() {

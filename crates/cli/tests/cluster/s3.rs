@@ -1140,7 +1140,7 @@ fn a_gateway_finds_a_project_that_its_profile_has_made_anew_as_private() {
     assert_eq!(gateway.ask("GET /reef/a", &[], ""), (200, "a\n".into()));
 }
 
-// Known issue H21.
+// Known issue KH21.
 #[test]
 #[should_panic(expected = "the old project's ring has stopped the write")]
 fn a_bucket_whose_name_was_used_before_takes_writes_while_the_old_ring_has_no_quorum() {

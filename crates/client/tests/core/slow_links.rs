@@ -102,7 +102,7 @@ fn a_chunk_is_not_asked_for_again_while_it_is_on_its_way() {
     });
 }
 
-// Known issue D7a.
+// Known issue KD7a.
 #[test]
 #[should_panic(expected = "a second copy at 5 Mbit/s")]
 fn a_file_that_comes_with_its_version_is_not_asked_for_again_while_it_is_on_its_way() {

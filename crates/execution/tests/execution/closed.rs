@@ -260,7 +260,7 @@ fn w18_a_forged_decision_cannot_use_up_a_projects_attempts() {
     assert!(ring.touch().is_applied());
 }
 
-// Known issue R12.
+// Known issue KR12.
 #[test]
 #[should_panic(expected = "the project was closed")]
 fn a_forged_decision_closes_no_project_of_a_ring_that_has_reopened() {
@@ -269,7 +269,7 @@ fn a_forged_decision_closes_no_project_of_a_ring_that_has_reopened() {
     assert!(ring.touch().is_applied(), "the project was closed");
 }
 
-// Known issue R11.
+// Known issue KR11.
 #[test]
 #[should_panic(expected = "the name can never be removed")]
 fn a_project_that_is_restored_with_one_part_erased_can_be_removed_again() {

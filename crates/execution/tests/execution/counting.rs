@@ -178,7 +178,7 @@ fn w19_an_upgrade_counts_nothing_more_and_a_full_project_can_delete() {
     assert_eq!((ring.ledger().bytes(), ring.ledger().records.0), (200, 0));
 }
 
-// Known issue R86.
+// Known issue KR86.
 #[test]
 #[should_panic(expected = "deleted names alone have filled the quota")]
 fn w19_a_project_that_keeps_nothing_has_room() {

@@ -392,7 +392,7 @@ fn a_long_log_of_news_is_imported_in_pages_that_fit_in_a_request() {
     assert!((100..1100).all(|number| ring.tip.state.change().is_revoked(&public(number)).unwrap()));
 }
 
-// Known issue H20d.
+// Known issue KH20d.
 #[test]
 #[should_panic(expected = "their removal waits behind")]
 fn an_owner_with_many_keys_cannot_put_off_their_removal_from_the_later_rings() {

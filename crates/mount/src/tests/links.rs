@@ -30,7 +30,7 @@ fn anothers_link_does_not_lead_out_through_ones_own() {
     });
 }
 
-// Known issue R51.
+// Known issue KR51.
 #[test]
 #[should_panic(expected = "the kernel was led out")]
 fn anothers_link_does_not_lead_out_if_its_way_changes_while_it_is_followed() {

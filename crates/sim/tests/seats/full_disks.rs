@@ -378,7 +378,7 @@ fn a_ring_with_no_space_at_all_deletes_and_collects() {
     assert_eq!(sim.check(), Ok(()));
 }
 
-// Known issue C2c.
+// Known issue KC2c.
 #[test]
 #[should_panic(expected = "the member never collects")]
 fn a_member_that_is_behind_and_has_almost_no_space_collects_what_the_others_have_deleted() {

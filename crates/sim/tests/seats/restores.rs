@@ -409,7 +409,7 @@ fn old_disks_vote_in_no_ring_while_a_slow_reply_in_another_may_show_them_up() {
 }
 
 /// After a power cut the catalog gets too few replies, so rule R2 holds the other ring for all of a read's time.
-// Known issue R62.
+// Known issue KR62.
 #[test]
 #[should_panic(expected = "the read failed while another ring waited")]
 fn a_ring_that_cannot_resume_fails_no_fresh_read_in_another_ring() {

@@ -1,5 +1,6 @@
 //! Tests of the documents that need no cluster.
 
+mod bugs;
 mod links;
 
 use std::fs;

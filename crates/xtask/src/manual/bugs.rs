@@ -1,0 +1,50 @@
+//! The ids of bugs: none can be taken for a rule's, and each expected failure is among the known issues.
+
+use std::collections::BTreeSet;
+
+use super::texts;
+
+const KNOWN_ISSUES: &str = include_str!("../../../../docs/reference/known-issues.md");
+const RULES: [&str; 2] =
+    [include_str!("../../../../docs/protocol.md"), include_str!("../../../../docs/inside/leaders.md")];
+
+/// The id that this text begins with, such as `W17` or `KC2c`.
+fn leading_id(text: &str) -> Option<String> {
+    let word = text.split(|letter: char| !letter.is_ascii_alphanumeric()).next()?;
+    let rest = word.trim_start_matches(|letter: char| letter.is_ascii_uppercase());
+    (rest != word && rest.starts_with(|letter: char| letter.is_ascii_digit())).then(|| word.to_owned())
+}
+
+/// The ids in the last column of the table of known issues.
+fn listed() -> BTreeSet<String> {
+    let cells = KNOWN_ISSUES.lines().filter_map(|row| row.strip_suffix(" |")?.rsplit("| ").next());
+    cells.flat_map(|cell| cell.split(", ")).filter_map(leading_id).collect()
+}
+
+/// The ids in the comments of expected failures, and in the names of the files in these folders.
+fn marked(folders: &[&str]) -> BTreeSet<String> {
+    let mut ids = BTreeSet::new();
+    for (path, text) in texts() {
+        ids.extend(text.lines().filter_map(|line| leading_id(line.trim().strip_prefix("// Known issue ")?)));
+        if folders.iter().any(|folder| path.starts_with(folder)) {
+            ids.extend(leading_id(&path.file_name().unwrap().to_string_lossy()));
+        }
+    }
+    ids
+}
+
+#[test]
+fn no_bug_has_the_letter_of_a_rule() {
+    let bold = RULES.iter().flat_map(|page| page.split("**").skip(1).step_by(2));
+    let letters = Vec::from_iter(bold.filter_map(|text| leading_id(text)?.chars().next()));
+    assert!(letters.contains(&'R') && letters.contains(&'L'));
+    let bugs = &listed() | &marked(&["audit/bugs", "journal/bugs"]);
+    let shared = Vec::from_iter(bugs.iter().filter(|id| id.starts_with(&letters[..])));
+    assert!(shared.is_empty(), "these bugs could be taken for rules, so begin their ids with K: {shared:?}");
+}
+
+#[test]
+fn every_expected_failure_is_a_known_issue() {
+    let unlisted = &marked(&["audit/bugs"]) - &listed();
+    assert!(unlisted.is_empty(), "docs/reference/known-issues.md has no row that ends in {unlisted:?}");
+}
