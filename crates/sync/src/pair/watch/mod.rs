@@ -12,7 +12,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Result, anyhow, ensure};
 use keel_client::Kind;
 
-use super::{Change, Pair, Plan, Report};
+use super::{Change, FLUSH_EVERY, Pair, Plan, Report};
 use crate::scope::Scope;
 use crate::upload::Changed;
 use crate::{Entry, Excludes, Exclusions, Listing, LocalEntry, OutwardLink};
@@ -155,7 +155,7 @@ impl<'a> Watch<'a> {
     }
 
     async fn apply(&mut self, mut plan: Plan, since: impl Fn(&str) -> Instant, round: &mut Round) {
-        let Self { pair, changes, held, .. } = self;
+        let Self { pair, changes, held, destination, .. } = self;
         let later = held.restrict(&mut plan, &changes.schedule);
         changes.try_again(later.iter().map(|name| (name.clone(), since(name))).collect(), None);
         let copies = plan.changes().filter(|(change, _)| *change == Change::Copy);
@@ -172,6 +172,7 @@ impl<'a> Watch<'a> {
         round.report = tokio::select! {
             report = pair.apply(plan, || {}) => report,
             never = changes.keep_looking() => never,
+            never = keep_following(destination) => never,
         };
         if round.report.errors.len() > errors_of_plan {
             held.note(copies, &round.report.errors[..round.report.errors.len() - errors_of_plan]);
@@ -252,6 +253,18 @@ impl Changes {
         if let Some(since) = scan {
             (self.next_scan, self.blind_since) = (next_try(since, now), Some(since));
         }
+    }
+}
+
+/// Runs beside a round. Otherwise the next round would wait while all of this one's saves are read from the feed.
+async fn keep_following(destination: &mut View) -> Report {
+    let View::Keel(followed) = destination else { return std::future::pending().await };
+    loop {
+        tokio::time::sleep(FLUSH_EVERY).await;
+        followed.feed.begin_round(false);
+        // The next plan meets any error again.
+        _ = followed.read_round().await;
+        followed.changed.clear();
     }
 }
 
