@@ -43,6 +43,7 @@ while read -r -u 3 recorder judge scenario options; do
 done 3<<'RUNS'
 scarce.py check.py harsh
 features.py check_features.py harsh
+features.py check_features.py harsh --ages --only lie,lie,none
 features.py check_features.py gentle --big --two-liars
 features.py check_features.py disaster --rough
 shortages.py check_shortages.py shortage --slow 0 --large 0
@@ -54,11 +55,18 @@ losses.py check_losses.py most_restored --deletes --big
 losses.py check_losses.py ransomed --deletes
 losses.py check_losses.py dropped --deletes
 RUNS
+if [ "$KEEL_EARLIER" ]; then
+    timeout -s KILL 1200 python3 "$here/upgrade.py" harsh "$seed" "$out/upgrade-$seed"
+    python3 "$here/check.py" "$out/upgrade-$seed" || failed=1
+else
+    echo "upgrades: not run, since KEEL_EARLIER does not name the folder of an earlier release"
+fi
 for probe in cut_off_site catalog_down dropped_save desk_power verdicts months resumes copies late_share stays_full slow_link flooded tools hostile_servers \
     orders managers lost_keys formats lone_liar late_seat policy erasures whole_folders copies_killed copies_rebooted snapshots_killed snapshots_rebooted; do
     timeout -s KILL 600 python3 "$here/probes.py" $probe "$out/$probe" > "$out/$probe.txt" 2>&1 && echo "$probe: held" || { echo "$probe: BROKEN, see $out/$probe.txt"; failed=1; }
 done
 for probe in edges:{large_uploads,save_flood,memory,quotas,divided_quota,saw_only,sync_kinds,watch,removes,removed_site,removed_twice,browser,empty_listings,lost_lookup,lapsed_move,refused_uploads,lapsed_urls} \
+    weather:seasons upkeep:{lost_snapshot,content_disks,mixed_up,ok_to_stop,counted} ${KEEL_EARLIER:+upkeep:old_files} \
     jobs:{other_tools,restores,removals,closings,stalled_recovery} \
     forgeries:{former_member,forged_keyring,ring_orders,stolen_ring,garbled,junk,other_version}; do
     file=${probe%:*} probe=${probe#*:}

@@ -1,4 +1,4 @@
-"""Readers of the past and of the newest state, and people who try to change a snapshot."""
+"""Readers of the past and of the newest state, and users who try to change a snapshot."""
 
 import os
 import random

@@ -56,9 +56,8 @@ class Shortages:
             yield "P190", it["exit"] in (None, 5), "a watch ended by itself", [it]
         for it in self.by["mirror"]:
             for name in {*it["source"], *it["copy"]}:
-                is_reported = any(f"{before}{name}: left alone" in it["said"] for before in " /")
-                is_same = it["source"].get(name) == it["copy"].get(name)
-                yield "P190", is_same or is_reported, f"the folders differ in {name}", [it]
+                is_same = it["source"].get(name) == it["copy"].get(name)  # With one writer, no conflict is true.
+                yield "P190", is_same, f"the folders differ in {name}", [it]
         for it in self.by["grown"]:
             yield "P191", it["exit"] == 0 and it["is_a_start"], "a version is not a start of its file", [it]
 

@@ -128,7 +128,7 @@ def main() -> None:
     try:
         loss.play()
     except run.Stuck:
-        pass
+        loss.load.stop()
     except Exception:
         loss.world.note("recorder_error", error=traceback.format_exc()[-1500:])
     os._exit(0)

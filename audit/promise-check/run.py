@@ -807,7 +807,7 @@ def play(run):
             time.sleep(6)
         run.audit()
     except Stuck:
-        pass
+        run.load.stop()  # A save under way may have been read already, so the record needs it.
     except Exception:
         run.world.note("recorder_error", error=traceback.format_exc()[-1500:])
     os._exit(0)

@@ -15,12 +15,15 @@ from world import Record, now
 PACKAGE = Path(__file__).resolve().parents[2] / "crates/python/keel"
 
 
+def install_package(folder: Path) -> None:
+    shutil.copytree(PACKAGE, folder / "keel", ignore=shutil.ignore_patterns("*.so"))
+    shutil.copy(Path(str(shutil.which("keel"))).with_name("libkeel_python.so"), folder / "keel/_native.abi3.so")
+
+
 class Scripts:
     def __init__(self, load: Load, record: Record) -> None:
         self.load, self.record, self.packages = load, record, load.world.scratch / "packages"
-        shutil.copytree(PACKAGE, self.packages / "keel", ignore=shutil.ignore_patterns("*.so"))
-        compiled = Path(str(shutil.which("keel"))).with_name("libkeel_python.so")
-        shutil.copy(compiled, self.packages / "keel/_native.abi3.so")
+        install_package(self.packages)
         faults, home = load.projects["alpha"]
         load.owner.insist("project", "create", "crowd", "--faults", faults, "--home", home)
         load.owner.insist("project", "set", "crowd", "--split-by-name", "yes")
