@@ -1,5 +1,5 @@
 #!/bin/bash
-# Every kind of run once, the checker on each, the checker's own test, the probes, and the lab's runs. About 3 hours.
+# Every kind of run once, the checker on each, the checker's own test, the probes, and the lab's runs. About 5 hours.
 # As root, with `keel` and `keel-lab` on the path. Usage: all.sh [OUT [SEED]]
 here=$(dirname "$(realpath "$0")") out=${1:-$(mktemp -d)} seed=${2:-1} failed=0
 export PYTHONDONTWRITEBYTECODE=1

@@ -80,6 +80,11 @@ class History:
             was_latest = any(not any(l["version"] > it["version"] and l["t1"] < line["t0"] for l in others) for it in hers)
             if was_latest and any(l["version"] == line["version"] for l in others):
                 line["outcome"] = "conflict"
+        # Likewise a restore, if that user's own command was given that very number, for the same bytes.
+        hers = lambda l: (l["user"], file_of(l), l["version"], l.get("sha"))
+        for line in [l for l in saved if l["via"] == "web" and "restored" in l]:
+            if any(l["via"] != "web" and hers(l) == hers(line) and l["t0"] < line["t1"] for l in saved):
+                line["outcome"] = "conflict"
 
     def one_history(self):
         for line in self.lines:

@@ -40,6 +40,10 @@ def click_delete(l, all, **other):
     all.append({**l, "op": "delete", "via": "web", "status": 303, "sha": None, "if_version": l["version"] - 1, "t0": l["t1"] + 0.001, "t1": l["t1"] + 0.002, **other})
 
 
+def click_restore(l, all, **other):
+    click_delete(l, all, **{"op": "put", "sha": l["sha"], "restored": 1, **other})
+
+
 def apply_again(l, all):
     log = next(x for x in all if x["op"] == "log" and x["phase"] == "audit" and file_of(x) == file_of(l))
     log["logged"].insert(0, [top := log["logged"][0][0] + 1, False, "another request", l["key"][:16]])
@@ -91,6 +95,8 @@ DOCTORS = [
     ("the site confirms a colleague's delete", "P9", lambda l: ok(l, "delete") and plain(l), lambda l, all: click_delete(l, all, user="other")),
     ("the site takes her save for a delete", "P9", lambda l: ok(l, "put") and l.get("last") and plain(l), click_delete),
     ("the site confirms her delete of long ago", "P9", lambda l: ok(l, "delete") and plain(l), lambda l, all: click_delete(l, all, t0=lines[-1]["t1"], t1=lines[-1]["t1"])),
+    ("the site confirms a colleague's restore", "P9", lambda l: ok(l, "put") and l.get("last") and plain(l), lambda l, all: click_restore(l, all, user="other")),
+    ("the site takes other bytes for her restore", "P9", lambda l: ok(l, "put") and l.get("last") and plain(l), lambda l, all: click_restore(l, all, sha="other")),
     ("an order blames this machine", "P69", lambda l: l["op"] == "order" and l["exit"] == 0, lambda l, _: l.update(exit=1)),
     ("an order is never carried out", "P83", lambda l: l["op"] == "order", lambda l, all: all.append({"op": "repeated", "words": l["words"], "ok": False, "t0": l["t1"] + 1, "t1": l["t1"] + 1})),
     ("no answer after a burst", "P31", lambda l: ok(l, "put") and l.get("last"), lambda l, all: (l.update(outcome="unknown", exit=5), all.extend({"op": op, "t0": l["t0"] - back, "t1": l["t0"] - back} for op, back in (("beyond_f", 0.2), ("owed_again", 0.1))))),
