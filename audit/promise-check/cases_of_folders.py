@@ -133,7 +133,7 @@ class Laptop(Case):
             process.wait()
             error_of(file.close)
         self.disk.remount()
-        must(self.bob, "unmount", *journals, top)
+        attempt(self.bob, "unmount", *journals, top)  # It exits with 4 if it can tell that writes were lost.
         if DOCTORED:
             must(self.ann, "cp", "-", f"{self.url}/{n}", content=self.state(9)[4096:])
         kept = contents(self.fetch(f"{self.url}/"))[f"{n}"]

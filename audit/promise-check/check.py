@@ -78,6 +78,8 @@ class History:
             others = [l for l in saved if l is not line and file_of(l) == file_of(line) and l["t0"] < line["t1"] and l["version"] >= line["version"]]
             hers = [l for l in others if l["op"] == "delete" and l["user"] == line["user"] and l["via"] != "web"]
             was_latest = any(not any(l["version"] > it["version"] and l["t1"] < line["t0"] for l in others) for it in hers)
+            unsure = {l["sha"] for l in self.by["put"] if l["outcome"] == "unknown" and file_of(l) == file_of(line) and l["t0"] < line["t1"]}
+            others += [l for l in self.by["get"] if l["outcome"] == "ok" and file_of(l) == file_of(line) and l["sha"] in unsure]  # Only a read gives such a save's number.
             if was_latest and any(l["version"] == line["version"] for l in others):
                 line["outcome"] = "conflict"
         # Likewise a restore, if that user's own command was given that very number, for the same bytes.

@@ -269,7 +269,7 @@ def saw_only():
             "mv": ["mv", url("mv", "x"), url("mv", "moved")],
             "mv-r": ["mv", "-r", url("mv-r"), url("moved")],
             "mv-ring": ["mv", "-r", url("mv-ring"), url("zz")],
-            "mv-project": ["mv", url("mv-project", "x"), f"keel://q/{name}"],
+            "mv-project": ["mv", "--yes", url("mv-project", "x"), f"keel://q/{name}"],
             "undelete": ["restore", url("undelete", "x")],
             "undelete-r": ["restore", "-r", url("undelete-r")],
             "version": ["restore", "--version", 1, url("version", "x")],
