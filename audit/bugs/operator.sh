@@ -1,4 +1,4 @@
-# Sourced by scripts that run a cluster on loopback as docs/run/operations.md says, from the administrator's profile.
+# Sourced by scripts that run a cluster on loopback as docs/run/set-up.md says, from the administrator's profile.
 # A server's site is the part of its name before the dash.
 top=$(mktemp -d); cd "$top" || exit 2; export KEEL_HOME=$top/admin; unset KEEL_SITE
 ip=127.$((RANDOM % 200 + 20)).$((RANDOM % 250)).1 port=7400; declare -A pid line

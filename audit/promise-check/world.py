@@ -1,6 +1,6 @@
 """A cluster in which every server has a process, a network namespace and a disk of its own, and the faults that hit it.
 
-It is installed as docs/run/operations.md says: `admin prepare`, `cluster.toml`, `admin init`. The caller must be in private
+It is installed as docs/run/set-up.md says: `admin prepare`, `cluster.toml`, `admin init`. The caller must be in private
 mount, network and PID namespaces (run.py sees to that), so that nothing outlives it.
 """
 

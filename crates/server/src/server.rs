@@ -152,7 +152,7 @@ impl Server {
         if keel_net::congestion_control() != Some("bbr") {
             tracing::warn!(
                 "TCP BBR is not in use, so saves will be slow on paths that lose packets; \
-                 see \"Allow BBR\" in docs/run/operations.md"
+                 see \"Allow BBR\" in docs/run/set-up.md"
             );
         }
         Ok(Self { world, fatal, runtime })

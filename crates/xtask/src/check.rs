@@ -18,9 +18,9 @@ use super::{lint, promises, python, spec, system, tools};
 const NEXTEST: &str = "cargo-nextest@0.9.132";
 
 /// All that the steps need. They are installed first, since apt runs only once at a time.
-const PROGRAMS: [Program; 11] = {
+const PROGRAMS: [Program; 12] = {
     use system::*;
-    [BROWSER, CURL, FAKETIME, FUSE, IP, MKFS, NFT, NPM, NTFS, SCRIPT, SHELLCHECK]
+    [BROWSER, CURL, FAKETIME, FUSE, IP, JQ, MKFS, NFT, NPM, NTFS, SCRIPT, SHELLCHECK]
 };
 
 type Step<'a> = (&'a str, &'a (dyn Fn() -> Result<()> + Sync));
@@ -106,8 +106,10 @@ fn run_tests() -> Result<()> {
         }
     }
     if !system::is_root() || !Path::new("/dev/fuse").exists() {
-        eprintln!("NOT RUN, since they need root and /dev/fuse: the tests of mounts, and of mounted disks");
-        nextest.args(["--skip", "folders::mounts::", "--skip", "mounted::"]);
+        eprintln!(
+            "NOT RUN, since they need root and /dev/fuse: the tests of mounts, mounted disks and the manual"
+        );
+        nextest.args(["--skip", "folders::mounts::", "--skip", "mounted::", "--skip", "the_manual_works"]);
     }
     run(&mut nextest)
 }

@@ -17,6 +17,8 @@ const CARGO_FUZZ: &str = "cargo-fuzz@0.13.2";
 pub enum Part {
     /// The scripts that show the open bugs.
     Bugs,
+    /// The manual's slow pages, such as the runbook.
+    Drills,
     /// A thousand simulated storms of each kind.
     Storms,
     /// Every scenario and probe of the outside checker, with real processes and disks. It needs root.
@@ -35,6 +37,7 @@ pub fn check(parts: &[Part]) -> Result<()> {
     all_of(parts.iter().map(|part| {
         timed(&format!("{part:?}").to_lowercase(), || match part {
             Part::Bugs => build_programs().and_then(|()| python::show_bugs(&[])),
+            Part::Drills => build_programs().and_then(|()| python::paste_manual(&["-mslow".into()])),
             Part::Storms => storms(),
             Part::Soaks => build_programs().and_then(|()| promises::check_all()),
             Part::Fuzzers => fuzzers(),

@@ -67,6 +67,12 @@ enum Task {
         #[arg(trailing_var_arg = true, allow_hyphen_values = true)]
         arguments: Vec<String>,
     },
+    /// Paste the manual's commands into demos. Further arguments go to pytest.
+    #[command(disable_help_flag = true)]
+    Manual {
+        #[arg(trailing_var_arg = true, allow_hyphen_values = true)]
+        arguments: Vec<String>,
+    },
     /// Record what users get while servers fail, for one round, and check it against the promises. It needs root.
     Promises,
     /// Run the scripts that show the open bugs, as tests that are expected to fail.
@@ -114,6 +120,7 @@ fn perform(Arguments { built, task }: Arguments) -> anyhow::Result<()> {
             python::test("web", &arguments)
         }
         Task::Python { arguments } => build().and_then(|()| python_package::test(&arguments)),
+        Task::Manual { arguments } => build().and_then(|()| python::paste_manual(&arguments)),
         Task::Promises => build().and_then(|()| promises::check_briefly()),
         Task::Bugs { ids } => build().and_then(|()| python::show_bugs(&ids)),
         Task::Bench(args) => bench::command(&args),

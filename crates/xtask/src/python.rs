@@ -21,6 +21,12 @@ pub fn prepare(name: &str) -> Result<PathBuf> {
     install(name, Path::new(&format!("crates/{name}/tests/requirements.txt")))
 }
 
+/// Pastes the manual's commands into demos. Some of them need the S3 tools.
+pub fn paste_manual(arguments: &[String]) -> Result<()> {
+    system::require(&[system::CURL, system::FUSE, system::IP, system::JQ])?;
+    run(pytest_with(prepare("s3")?, "crates/xtask/tests/manual")?.args(arguments))
+}
+
 /// Runs the scripts of these open bugs and prints their output, or runs those of all.
 pub fn show_bugs(ids: &[String]) -> Result<()> {
     system::require(&[system::CURL, system::IP, system::NFT, system::PGREP])?;
@@ -29,7 +35,10 @@ pub fn show_bugs(ids: &[String]) -> Result<()> {
 }
 
 pub fn pytest(name: &str, tests: &str) -> Result<Command> {
-    let tools = install(name, &Path::new(tests).join("requirements.txt"))?;
+    pytest_with(install(name, &Path::new(tests).join("requirements.txt"))?, tests)
+}
+
+fn pytest_with(tools: PathBuf, tests: &str) -> Result<Command> {
     let mut pytest = Command::new(tools.join("pytest"));
     pytest.arg(tests).env("PATH", path_with([programs()?, tools])?);
     Ok(pytest)

@@ -18,6 +18,7 @@ pub const CURL: Program = Program("curl", "curl");
 pub const FAKETIME: Program = Program("faketime", "faketime");
 pub const FUSE: Program = Program("fusermount3", "fuse3");
 pub const IP: Program = Program("ip", "iproute2");
+pub const JQ: Program = Program("jq", "jq");
 pub const MKFS: Program = Program("mkfs.ext4", "e2fsprogs");
 pub const NFT: Program = Program("nft", "nftables");
 pub const NPM: Program = Program("npm", "npm");

@@ -27,6 +27,11 @@ fn the_python_package_works() {
     succeeds(Command::new(XTASK).args(["--built", "python"]));
 }
 
+#[test]
+fn the_manual_works_when_pasted() {
+    succeeds(Command::new(XTASK).args(["--built", "manual"]));
+}
+
 /// Checks every byte, but no rate.
 #[test]
 fn a_large_file_is_saved_and_read() {

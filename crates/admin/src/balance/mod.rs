@@ -1,5 +1,5 @@
 //! The parts of automatic balancing that run outside the catalog's execution: publishing the policy, observing the
-//! cluster, and carrying out the catalog's decisions. `docs/run/balancing.md` has the design.
+//! cluster, and carrying out the catalog's decisions. `docs/inside/balancing.md` has the design.
 
 mod balancer;
 mod observer;

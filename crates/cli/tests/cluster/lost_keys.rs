@@ -12,7 +12,7 @@ use keel_proof::{Order, Verifier};
 use crate::harness::{Cluster, KEEL, fails, succeeds};
 use crate::projects::Shell;
 
-const RUNBOOK: &str = include_str!("../../../../docs/run/runbook.md");
+const RUNBOOK: &str = include_str!("../../../../docs/run/users.md");
 
 /// Runs the commands under this heading of the runbook on a new demo, and gives what they printed.
 pub fn rehearse(heading: &str) -> String {

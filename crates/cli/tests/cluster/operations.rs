@@ -1,4 +1,4 @@
-//! What docs/run/operations.md promises: installing, users, watching, growing and shrinking.
+//! What the pages in docs/run promise: installing, users, watching, growing and shrinking.
 
 use std::fs;
 use std::io::{BufRead, BufReader, Read, Write};

@@ -1,4 +1,4 @@
-//! A cluster that is installed as docs/run/operations.md says, with each machine a folder.
+//! A cluster that is installed as docs/run/set-up.md says, with each machine a folder.
 
 use std::collections::BTreeMap;
 use std::fs;

@@ -148,8 +148,8 @@ mod tests {
     }
 
     #[test]
-    fn the_guarantees_name_only_mutants_that_exist() {
-        let (mutants, text) = (all().unwrap(), include_str!("../../../../docs/understand/guarantees.md"));
+    fn the_defences_name_only_mutants_that_exist() {
+        let (mutants, text) = (all().unwrap(), include_str!("../../../../docs/inside/defences.md"));
         let last_cells = text.lines().filter_map(|line| line.rsplit('|').nth(1));
         for part in last_cells.flat_map(|cell| cell.split('`').skip(1).step_by(2)) {
             assert!(mutants.keys().any(|name| name.contains(part)), "no mutant is named {part}");

@@ -31,7 +31,7 @@ pub struct Prepare {
 
 #[derive(clap::Args)]
 pub struct Files {
-    /// The cluster's file, which lists the administrators, sites and servers. docs/run/operations.md has an example.
+    /// The cluster's file, which lists the administrators, sites and servers. docs/run/set-up.md has an example.
     file: PathBuf,
     /// Where to write a folder for each new server. Copy its files into that server's own folder.
     #[arg(long, value_name = "FOLDER", default_value = "keel-servers")]

@@ -115,7 +115,7 @@ impl Sign {
             Objection::Unproven(_) | Objection::Unconfirmed(_) if self.unproven => say!("WARNING: {why}"),
             Objection::Unproven(_) => bail!(
                 "nothing was signed, since {why}. The file may be forged. If your profile is only out of date, run \
-                 `keel admin users` and try again; see docs/run/operations.md"
+                 `keel admin users` and try again; see docs/run/orders.md"
             ),
             _ => bail!("nothing was signed, since {why}"),
         }

@@ -90,7 +90,7 @@ impl Path {
             ),
             Some(_) => None,
         };
-        let no_bbr = "This user may not use BBR, so any loss lowers these rates. See \"Allow BBR\" in docs/run/operations.md.";
+        let no_bbr = "This user may not use BBR, so any loss lowers these rates. See \"Allow BBR\" in docs/run/set-up.md.";
         loss.into_iter().chain((probe::congestion_control() != "BBR").then_some(no_bbr)).collect()
     }
 
