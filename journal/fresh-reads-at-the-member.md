@@ -56,6 +56,8 @@ The longest fresh read in `sim/tests/attacks/own_member.rs`, where a healthy one
 - **A download paid for each silent cache with a whole chunk,** 2.5 s. The read before it used to find those caches cheaply, and now went to the member. A chunk's first hedge now pings the site's other servers.
 - **A crowded member first sent every reader away,** for 30 s, once any answer had queued for 300 ms. The pacer starts slowly, so a rise in load was enough, and the secondaries' links were cold. Now only a reader whose own answers queue is told, and she stays away for 2 s at first.
 - **At a site that is cut off,** fresh reads with no quorum make every local server look silent, and a plain read then went only abroad. Probing later in the read broke the bound on requests in an overload. The read's first hedge now goes to its own site, which adds no request.
+- **Behind a firewall that drops a user's packets to primaries,** each new command's fresh read took 2.7 s, where it had taken 0.1. It tried every member before its own secondary. The probe `saw_only` found that, two sessions later.
+  A member that has not connected now sends the hedge to the site's secondary, so the price is one hedge. Beginning at the secondary until the member has connected would save that too, but would send the first read of every new process there.
 
 ## What it costs elsewhere
 

@@ -582,6 +582,18 @@ fn fresh_reads_go_to_the_sites_member_unless_it_is_crowded() {
 }
 
 #[test]
+fn a_late_fresh_read_goes_to_the_sites_secondary_only_if_its_member_has_not_connected() {
+    for (is_connected, role) in [(true, Role::Primary), (false, Role::Secondary)] {
+        let (ring, _, _, mut stage) = two_versions();
+        stage.core.cluster_view().set_connected(ServerId(0), is_connected);
+        assert_eq!(stage.read(&ring, Recency::Fresh).0, ServerId(0));
+        stage.wait();
+        let next = &ring.directory.servers[&stage.asked().0];
+        assert_eq!((next.role, next.site == HOME), (role, !is_connected));
+    }
+}
+
+#[test]
 fn a_user_whose_floor_is_not_pushed_yet_reads_at_the_member_but_does_not_stay() {
     let (mut ring, _, two, mut stage) = two_versions();
     let (member, read) = stage.read(&ring, Recency::Fresh);

@@ -6,6 +6,7 @@
 //!
 //! A read that needs the newest state begins at the site's member, unless that has said that it is crowded. If such a
 //! read is late, it goes to another member, since the site's secondaries get their blocks from the member that was late.
+//! That does not follow if no connection to it has opened, as behind a firewall that lets users reach only secondaries.
 //!
 //! When the secondaries that follow the ring fail, the site's member serves the reads, but only briefly. Then the
 //! reads go to a spare secondary, which makes that secondary start to follow the ring.
@@ -164,6 +165,9 @@ impl Route {
             && !urgency.is_bulk
             && !urgency.is_for_member
             && !self.candidates[..self.local].iter().any(|candidate| asked(candidate.server));
+        let is_unreached =
+            |it: &Candidate| it.kind == Kind::Member && servers.unconnected.contains(&it.server);
+        let is_for_member = urgency.is_for_member && !self.candidates[..self.local].iter().any(is_unreached);
         // The servers that may be asked, each with a rank. The lowest rank is best, and ties go to the nearest.
         let open = (self.candidates.iter().enumerate())
             .filter(|(_, candidate)| !asked(candidate.server) && !servers.is_down(candidate.server))
@@ -176,7 +180,7 @@ impl Route {
                         servers.is_shunned(now, candidate.server),
                         is_out_of_reach,
                         is_unfit,
-                        !self.suits(index, urgency),
+                        !self.suits(index, Urgency { is_for_member, ..urgency }),
                     ),
                     index,
                 )
