@@ -13,6 +13,7 @@ use keel_wire::Inline;
 use keel_wire::consensus::FullBlock;
 
 use super::offload::{End, reach};
+use super::output::Checked;
 use super::serve_blocks::FETCH_BYTES;
 use super::{Output, Replica, rules};
 use crate::blocks::BlockId;
@@ -38,14 +39,6 @@ const JOB_WEIGHT: usize = 512 * ENTRY_WEIGHT;
 
 /// A job of this weight may have the next wait behind it. After a shorter one, the blocks that wait share a job.
 const LONG_JOB_WEIGHT: usize = 128 * ENTRY_WEIGHT;
-
-/// The result of executing one orphan.
-pub(crate) struct Checked {
-    hash: Hash,
-    orphan: Orphan,
-    /// `None` if the block was not executed because an ancestor failed.
-    result: Option<Result<Executed, Error>>,
-}
 
 impl Replica {
     /// Takes in a proposed or fetched block, to be executed once its parent is held.

@@ -28,6 +28,7 @@ mod liveness;
 mod membership;
 mod offload;
 mod orders;
+mod output;
 mod prefetch;
 mod propose;
 mod proposer;
@@ -52,9 +53,9 @@ use keel_wire::{Message, Tag};
 
 use self::catch_up::CatchUp;
 use self::membership::Membership;
-pub(crate) use self::offload::Output;
 use self::offload::RunningJob;
 pub(crate) use self::orders::{Opens, check_order};
+pub(crate) use self::output::Output;
 use self::proposer::Proposer;
 use self::restart::Restart;
 pub use self::roll_call::SILENCE;

@@ -14,8 +14,7 @@ use keel_machine::{Action, Instant, Job};
 use keel_proof::Hash;
 
 use super::Replica;
-use super::execute::Checked;
-use super::propose::Drafted;
+use super::output::Output;
 use crate::ctx::Ctx;
 use crate::pool::window::AMPLE;
 
@@ -40,11 +39,6 @@ impl RunningJob {
     pub fn lag(&self, now: Instant) -> Duration {
         now.since(self.began).mul_f64(AMPLE as f64 / self.weight.max(AMPLE) as f64)
     }
-}
-
-pub(crate) enum Output {
-    Checked(Vec<Checked>),
-    Drafted(Box<Drafted>),
 }
 
 impl Replica {

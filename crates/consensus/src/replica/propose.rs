@@ -10,10 +10,11 @@ use keel_execution::{Draft, ENTRY_WEIGHT, Error, Executed};
 use keel_machine::{IDLE_BLOCK_INTERVAL, Instant, idle_block_interval};
 use keel_proof::limits::BATCH_BYTES;
 use keel_proof::map::MissingNode;
-use keel_proof::{Epoch, Height, RequestKey, Time, View};
+use keel_proof::{Height, RequestKey, Time};
 use keel_wire::consensus::{FullBlock, ToMember, Update};
 
 use super::offload::{End, reach};
+use super::output::{Drafted, Filled, Weights};
 use super::{Output, Replica};
 use crate::blocks::BlockId;
 use crate::ctx::Ctx;
@@ -37,35 +38,6 @@ const STANDING_BACKLOG: Duration = Duration::from_millis(50);
 
 /// A leader says that it is busy for this long after it last had a backlog.
 const BUSY_FOR: Duration = Duration::from_millis(300);
-
-/// The weight of a block's requests, or the room for them.
-#[derive(Clone, Copy, Default)]
-struct Weights {
-    all: usize,
-    /// The bytes that the requests take on the wire to one member.
-    bytes: usize,
-}
-
-/// A block that has been executed, and is yet to be proposed.
-pub(crate) struct Drafted {
-    epoch: Epoch,
-    view: View,
-    /// All the requests that were taken from the queue for the block.
-    requests: Vec<RequestKey>,
-    weight: Weights,
-    /// The parent, and the result. `None` if the draft before this one gave nothing to build on.
-    built: Option<(BlockId, Result<Filled, MissingNode>)>,
-}
-
-/// What the execution of a draft gave.
-struct Filled {
-    full_block: FullBlock,
-    executed: Executed,
-    /// The requests that were left out because they have expired, or are in an earlier block.
-    invalid: Vec<RequestKey>,
-    /// The requests that were left out because the batch had closed.
-    left_over: Vec<RequestKey>,
-}
 
 impl Replica {
     /// When the next block should be proposed. `None` if we do not lead, or must wait for something other than
