@@ -13,7 +13,7 @@ use keel_wire::{Message, Tag};
 
 use crate::budget::Budget;
 use crate::prefetch::Prefetches;
-use crate::serve::{Answers, Recipient};
+use crate::serve::answers::{Answers, Recipient};
 use crate::topology::Topology;
 
 pub struct Ctx<'a> {

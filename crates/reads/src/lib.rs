@@ -23,6 +23,7 @@ mod layout;
 mod mirror;
 mod mirrors;
 mod prefetch;
+mod prefetch_plan;
 mod pulls;
 mod read_server;
 mod reservations;

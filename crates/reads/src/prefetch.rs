@@ -6,15 +6,10 @@ use std::sync::Arc;
 
 use keel_execution::{Rules, has_upkeep};
 use keel_machine::{Action, Context, Lookup, Peer, PrefetchClass, Prefetcher, Snapshot, Ticket};
-use keel_proof::content::ChunkId;
-use keel_proof::map::Node;
 use keel_proof::{Block, RingId};
 use keel_wire::reads::{Purpose, ToMirror, ToReads};
 
-use crate::mirror::Mirror;
-use crate::pulls::CHUNKS_A_FETCH;
-use crate::serve::ColdRead;
-use crate::state_transfer::NODES_A_FETCH;
+use crate::serve::cold::ColdRead;
 
 /// What each large chunk is charged against the prefetcher's memory. About 250 chunks of downloads can then wait.
 /// The rest are read on the machine's own thread.
@@ -58,15 +53,14 @@ impl Prefetches {
         self.prefetcher.start(Waiting::Pushes(base.ring()), 0, dry_runs(context, base, blocks), out).is_none()
     }
 
-    /// Starts prefetching for a message, or returns it if it can be handled now.
+    /// Starts these lookups for a message, or returns it if it can be handled now.
     pub fn hold(
         &mut self,
         context: &Context,
-        mirror: &Mirror,
+        mut lookups: Vec<Lookup>,
         (from, message): (Peer, ToReads),
         out: &mut Vec<Action>,
     ) -> Option<(Peer, ToReads)> {
-        let mut lookups = lookups_for(mirror, &message);
         lookups.retain(|lookup| !context.disk.try_in_memory(lookup));
         if lookups.is_empty() {
             return Some((from, message));
@@ -108,43 +102,6 @@ fn class_of(message: &ToReads) -> (PrefetchClass, usize) {
 
 fn size_of(message: &ToReads) -> usize {
     borsh::object_length(message).unwrap_or(0)
-}
-
-/// The lookups that handling this message will make. Not for reads or pushes.
-fn lookups_for(mirror: &Mirror, message: &ToReads) -> Vec<Lookup> {
-    let read_chunk = |&chunk: &ChunkId| Lookup::new(move |disk| drop(disk.chunk(&chunk)));
-    match (message, mirror.served()) {
-        (ToReads::ReadChunk { delegation, chunk, .. }, Some(snapshot))
-            if mirror.hot_chunks().all(|hot| hot != *chunk) =>
-        {
-            let (state, user, chunk) = (snapshot.state.clone(), delegation.user, *chunk);
-            vec![Lookup::new(move |disk| {
-                if matches!(state.right(chunk.project, &user), Ok(Some(_))) {
-                    disk.chunk(&chunk);
-                }
-            })]
-        }
-        (ToReads::Mirror { message: ToMirror::FetchChunks(_, chunks), .. }, _) => {
-            chunks.iter().take(CHUNKS_A_FETCH).map(read_chunk).collect()
-        }
-        (ToReads::Mirror { ring, message: ToMirror::FetchNodes { hashes, .. } }, _) => {
-            let (ring, hashes) = (*ring, hashes[..hashes.len().min(NODES_A_FETCH)].to_vec());
-            vec![Lookup::new(move |disk| disk.load_nodes(ring, &hashes))]
-        }
-        // A state transfer looks on its own disk for each child of each node that it receives.
-        (ToReads::Mirror { ring, message: ToMirror::Nodes { nodes, .. } }, _) if mirror.is_copying() => {
-            let branches = nodes.iter().filter_map(|(_, bytes)| Node::decode(bytes.clone()).ok());
-            branches.take(NODES_A_FETCH).map(|node| read_children(*ring, node)).collect()
-        }
-        _ => Vec::new(),
-    }
-}
-
-fn read_children(ring: RingId, node: Node) -> Lookup {
-    Lookup::new(move |disk| {
-        let nodes = disk.nodes(ring);
-        node.children().for_each(|child| drop(nodes.node(&child)));
-    })
 }
 
 /// One dry run for each request in these blocks, and one for the ring's periodic upkeep.

@@ -19,6 +19,7 @@ use crate::layout::Layout;
 use crate::mirror::{Checked, Mirror};
 use crate::mirrors::Mirrors;
 use crate::prefetch::Waiting;
+use crate::prefetch_plan::lookups_for;
 use crate::reservations::Reservations;
 use crate::serve::{ChunkRead, is_enrolled};
 use crate::topology::Topology;
@@ -143,7 +144,9 @@ impl ReadServer {
             | ToReads::Reserve(..) => None,
         };
         let ready = match ring.and_then(|ring| self.mirrors.get(ring)) {
-            Some(mirror) => self.shared.prefetches.hold(context, mirror, (from, message), out),
+            Some(mirror) => {
+                self.shared.prefetches.hold(context, lookups_for(mirror, &message), (from, message), out)
+            }
             None => Some((from, message)),
         };
         if let Some((from, message)) = ready {

@@ -6,13 +6,14 @@
 use std::collections::VecDeque;
 
 use keel_machine::{Action, Event, Instant, Part, Write};
-use keel_proof::content::{ChunkId, Slice, Slicer};
+use keel_proof::content::{ChunkId, Slicer};
 use keel_proof::limits::INLINE_BYTES;
-use keel_proof::{Answer, Blob, Certificate, Freshness, Proof, Role, ServerId};
+use keel_proof::{Blob, Role, ServerId};
 use keel_wire::reads::{Purpose, Span, ToMirror};
 use keel_wire::reply::{Declined, Reply};
 
-use super::Recipient;
+use super::answers::Recipient;
+use super::lookup::Proved;
 use crate::ctx::Ctx;
 use crate::pulls::{CHUNKS_A_FETCH, Pulls};
 
@@ -43,22 +44,6 @@ pub struct Delivery {
     pub span: Span,
     /// `None` for a read of a bare chunk.
     pub answer: Option<Proved>,
-}
-
-/// The proof of an answer.
-pub enum Proved {
-    Whole(Answer, Option<Freshness>),
-    /// See [`Reply::Abridged`].
-    Abridged(Option<Certificate>, Proof),
-}
-
-impl Proved {
-    pub fn into_reply(self, slice: Option<Slice>) -> Reply {
-        match self {
-            Self::Whole(answer, freshness) => Reply::Answer { answer, freshness, slice },
-            Self::Abridged(certificate, proof) => Reply::Abridged { certificate, proof, slice },
-        }
-    }
 }
 
 impl Delivery {

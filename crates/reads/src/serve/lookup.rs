@@ -3,14 +3,32 @@
 use keel_machine::Snapshot;
 use keel_machine::admission::KnownUser;
 use keel_proof::catalog::{Record, user_key};
-use keel_proof::content::ChunkId;
+use keel_proof::content::{ChunkId, Slice};
 use keel_proof::map::MissingNode;
 use keel_proof::state::Mark;
-use keel_proof::{Answer, Blob, Directory, Epoch, Found, ProjectId, PublicKey, Query};
+use keel_proof::{
+    Answer, Blob, Certificate, Directory, Epoch, Found, Freshness, ProjectId, Proof, PublicKey, Query,
+};
 use keel_wire::reads::Read;
+use keel_wire::reply::Reply;
 
-use super::content::Proved;
 use super::recent::name_of;
+
+/// The proof of an answer.
+pub enum Proved {
+    Whole(Answer, Option<Freshness>),
+    /// See [`Reply::Abridged`].
+    Abridged(Option<Certificate>, Proof),
+}
+
+impl Proved {
+    pub fn into_reply(self, slice: Option<Slice>) -> Reply {
+        match self {
+            Self::Whole(answer, freshness) => Reply::Answer { answer, freshness, slice },
+            Self::Abridged(certificate, proof) => Reply::Abridged { certificate, proof, slice },
+        }
+    }
+}
 
 pub enum LookedUp {
     /// The proof that the reader has no right.

@@ -3,8 +3,8 @@
 //! Honest servers serve a project only to users with a right in it. The newest header always decides that, even if
 //! an older, [`recent`] header proves the answer. A denial is proved like any other answer.
 
-mod answers;
-mod cold;
+pub mod answers;
+pub mod cold;
 mod content;
 mod fresh;
 mod lookup;
@@ -27,12 +27,12 @@ use keel_wire::reads::{MOST_HELD_NODES, Read, Span};
 use keel_wire::reply::{Declined, Reply};
 
 use crate::ctx::Ctx;
-pub use answers::{Answers, Recipient};
-pub use cold::ColdRead;
-use content::{Contents, Delivery, Proved};
+use answers::Recipient;
+use cold::ColdRead;
+use content::{Contents, Delivery};
 use fresh::Rounds;
 pub use lookup::is_enrolled;
-use lookup::{Bytes, LookedUp, denial, look_up};
+use lookup::{Bytes, LookedUp, Proved, denial, look_up};
 use reader::Reader;
 use recent::{RecentHeaders, name_of};
 use reserve::Reserve;
@@ -68,6 +68,12 @@ pub struct ChunkRead {
     pub delegation: Delegation,
     pub chunk: ChunkId,
     pub span: Span,
+}
+
+impl Reader {
+    pub fn decline(self, ctx: &mut Ctx, why: Declined) {
+        ctx.decline(self.link, self.read.tag, why);
+    }
 }
 
 impl Reads {

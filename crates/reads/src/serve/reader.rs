@@ -2,10 +2,8 @@
 
 use keel_machine::Link;
 use keel_wire::reads::Read;
-use keel_wire::reply::Declined;
 
 use super::reserve::Place;
-use crate::ctx::Ctx;
 
 /// A read whose delegation has been verified.
 pub struct Reader {
@@ -13,10 +11,4 @@ pub struct Reader {
     pub read: Box<Read>,
     /// `None` while the read has one of the ordinary places, or needs none.
     pub place: Option<Place>,
-}
-
-impl Reader {
-    pub fn decline(self, ctx: &mut Ctx, why: Declined) {
-        ctx.decline(self.link, self.read.tag, why);
-    }
 }

@@ -1,0 +1,48 @@
+//! What to [prefetch](crate::prefetch) for a message.
+
+use keel_machine::Lookup;
+use keel_proof::RingId;
+use keel_proof::content::ChunkId;
+use keel_proof::map::Node;
+use keel_wire::reads::{ToMirror, ToReads};
+
+use crate::mirror::Mirror;
+use crate::pulls::CHUNKS_A_FETCH;
+use crate::state_transfer::NODES_A_FETCH;
+
+/// The lookups that handling this message will make. Not for reads or pushes.
+pub fn lookups_for(mirror: &Mirror, message: &ToReads) -> Vec<Lookup> {
+    let read_chunk = |&chunk: &ChunkId| Lookup::new(move |disk| drop(disk.chunk(&chunk)));
+    match (message, mirror.served()) {
+        (ToReads::ReadChunk { delegation, chunk, .. }, Some(snapshot))
+            if mirror.hot_chunks().all(|hot| hot != *chunk) =>
+        {
+            let (state, user, chunk) = (snapshot.state.clone(), delegation.user, *chunk);
+            vec![Lookup::new(move |disk| {
+                if matches!(state.right(chunk.project, &user), Ok(Some(_))) {
+                    disk.chunk(&chunk);
+                }
+            })]
+        }
+        (ToReads::Mirror { message: ToMirror::FetchChunks(_, chunks), .. }, _) => {
+            chunks.iter().take(CHUNKS_A_FETCH).map(read_chunk).collect()
+        }
+        (ToReads::Mirror { ring, message: ToMirror::FetchNodes { hashes, .. } }, _) => {
+            let (ring, hashes) = (*ring, hashes[..hashes.len().min(NODES_A_FETCH)].to_vec());
+            vec![Lookup::new(move |disk| disk.load_nodes(ring, &hashes))]
+        }
+        // A state transfer looks on its own disk for each child of each node that it receives.
+        (ToReads::Mirror { ring, message: ToMirror::Nodes { nodes, .. } }, _) if mirror.is_copying() => {
+            let branches = nodes.iter().filter_map(|(_, bytes)| Node::decode(bytes.clone()).ok());
+            branches.take(NODES_A_FETCH).map(|node| read_children(*ring, node)).collect()
+        }
+        _ => Vec::new(),
+    }
+}
+
+fn read_children(ring: RingId, node: Node) -> Lookup {
+    Lookup::new(move |disk| {
+        let nodes = disk.nodes(ring);
+        node.children().for_each(|child| drop(nodes.node(&child)));
+    })
+}
