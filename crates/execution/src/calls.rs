@@ -8,7 +8,7 @@ use keel_proof::call::{Action, Call, Effect};
 use keel_proof::{Hash, Outcome, Refusal, Request, RequestId, Right, Versioning};
 
 use crate::execution::{Execution, Step, Stop, require};
-use crate::files::Write;
+use crate::write::Write;
 
 impl Execution {
     pub(crate) fn call(&mut self, id: RequestId, request: &Request, call: &Call) -> Step<Outcome> {

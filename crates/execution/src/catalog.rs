@@ -24,7 +24,8 @@ use keel_proof::{Server, ServerId, VersionNumber, encode};
 
 use crate::balance::Balancer;
 use crate::execution::{Execution, Step, require};
-use crate::files::{Write, is_live, number_of};
+use crate::files::{is_live, number_of};
+use crate::write::Write;
 
 /// The catalog's first state, in which the founding administrators are version 1 of their record.
 pub(crate) fn genesis_state(empty: &State, directory: &Directory) -> Result<State, MissingNode> {

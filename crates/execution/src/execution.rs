@@ -18,7 +18,7 @@ use keel_proof::{Batch, Block, Committee, Entry, Header, Invalid, Op, Outcome, P
 use keel_proof::{Height, Ledger, ProvenOrder, RequestId, RequestKey, Right, Ruleset, Time, View};
 
 use crate::admit::encoded_size;
-use crate::files::Write;
+use crate::write::Write;
 use crate::{ENTRY_WEIGHT, Error, Executed, Rules, weight};
 
 /// How often expired outcomes are dropped, in microseconds. Most batches then need not touch that part of the map.

@@ -1,34 +1,12 @@
 //! Saves and deletes. A delete is a version too, so a file's version numbers never restart.
 
 use keel_proof::content::Content;
-use keel_proof::upload::UploadId;
 use keel_proof::{Condition, Metadata, Outcome, ProjectId, Refusal, Request, RequestId, StackInfo};
 use keel_proof::{Version, VersionNumber};
 
 use crate::execution::{Execution, Step};
 use crate::overlaps;
-
-/// What a request asks a file's next version to be.
-pub(crate) struct Write {
-    pub condition: Condition,
-    /// `None` for a delete.
-    pub content: Option<Content>,
-    pub metadata: Metadata,
-    /// Whether a delete makes a version even if the file is absent, as an S3 delete marker does.
-    pub even_if_absent: bool,
-    /// The multipart upload that this version completes.
-    pub completes: Option<UploadId>,
-}
-
-impl Write {
-    pub(crate) fn save(condition: Condition, content: Content, metadata: &Metadata) -> Self {
-        Self { content: Some(content), metadata: metadata.clone(), ..Self::delete(condition) }
-    }
-
-    pub(crate) fn delete(condition: Condition) -> Self {
-        Self { condition, content: None, metadata: Metadata::new(), even_if_absent: false, completes: None }
-    }
-}
+use crate::write::Write;
 
 impl Execution {
     /// Makes the file's next version, if the write's condition holds. The caller has checked the author's right.

@@ -53,6 +53,7 @@ mod upgrade;
 mod uploads;
 mod vouching;
 mod weight;
+mod write;
 
 use std::sync::Arc;
 

@@ -4,15 +4,12 @@
 //! goes when the rights do.
 
 use super::Changes;
-use super::rights::{Entries, right_while_open};
+use super::reading::Entries;
+use super::rights::{closure, right_while_open};
 use super::schema::{KEPT, PAST_ALL, Part, section};
 use crate::map::MissingNode;
 use crate::removal::{Closure, Standing};
 use crate::{ProjectId, PublicKey};
-
-pub(super) fn closure(map: &mut impl Entries, project: ProjectId) -> Result<Option<Closure>, MissingNode> {
-    map.entry(&section(project, Part::Rights), &[])
-}
 
 pub(super) fn standing(
     map: &mut impl Entries,

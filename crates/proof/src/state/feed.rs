@@ -3,7 +3,7 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use super::latest::{Paths, Walk, Wanted};
-use super::lookup::is_full;
+use super::reading::is_full;
 use super::terms::{self, Mark};
 use crate::limits::PAGE_ITEMS;
 use crate::map::{Fetch, MissingNode, Reader};

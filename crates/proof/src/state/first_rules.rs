@@ -1,6 +1,6 @@
 //! The parts of the state that only [old blocks](crate::first_rules) read and write.
 
-use super::rights::Entries;
+use super::reading::Entries;
 use super::schema::{self, Note, Part, section, transfers_key};
 use super::{Changes, long_values};
 use crate::first_rules::{Cuts, Limit, Transfers};

@@ -1,7 +1,7 @@
 //! A project's keyring: a log of entries that only clients interpret (see `docs/use/private-projects.md`).
 
 use super::Changes;
-use super::lookup::is_full;
+use super::reading::is_full;
 use super::schema::{Part, section};
 use crate::limits::PAGE_ITEMS;
 use crate::map::{Fetch, MissingNode, Reader};

@@ -9,7 +9,7 @@ use std::io;
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use super::Changes;
-use super::rights::Entries;
+use super::reading::Entries;
 use crate::map::MissingNode;
 use crate::{Hash, encode};
 

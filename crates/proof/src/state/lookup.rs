@@ -2,9 +2,10 @@
 
 use super::earlier::{EarlierState, NotKept};
 use super::latest::{Paths, Walk, Wanted};
+use super::reading::is_full;
 use super::schema::{self, OUTCOMES, Part, RING, section};
 use super::{Moment, Note, Timeline, closure, keyring, long_values, propagation, rights, snapshots, uploads};
-use crate::limits::{PAGE_ITEMS, PAGE_PROOF_BYTES};
+use crate::limits::PAGE_ITEMS;
 use crate::map::{Fetch, MissingNode, Reader};
 use crate::snapshot::At;
 use crate::{Found, Key, KeyRange, Listed, Outcome, ProjectId, PublicKey, Query, RequestKey};
@@ -174,11 +175,6 @@ fn has_moved_since(map: &mut Reader<impl Fetch>, project: ProjectId, moment: Mom
     let timeline: Timeline = long_values::get(map, RING, &encode(&Note::Timeline))?.unwrap_or_default();
     let moved: Option<Time> = map.get(&section(project, Part::Ledger), schema::MOVED)?;
     Ok(moved.is_some_and(|moved| moved >= moment.time && timeline.is_present(moved)))
-}
-
-/// Whether a page should end. The proof's size counts too, since a deleted file adds to the proof and adds no item.
-pub(super) fn is_full(map: &Reader<impl Fetch>, items: usize, limit: u32) -> bool {
-    items >= limit.clamp(1, PAGE_ITEMS) as usize || map.fetched_bytes() > PAGE_PROOF_BYTES
 }
 
 struct Listing<'a> {

@@ -18,6 +18,7 @@ mod moment;
 mod overlaps;
 mod propagation;
 mod publications;
+mod reading;
 mod register;
 mod rights;
 mod room;

@@ -4,11 +4,12 @@ use std::collections::BTreeMap;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use super::closure::closure;
+use super::reading::Entries;
 use super::schema::{LOST_REMOVALS, MEMBERS_SINCE, MEMBERSHIPS, Part, REVOKED, WATERMARKS, section};
 use super::{Changes, long_values};
 use crate::group::Membership;
-use crate::map::{Editor, Fetch, MissingNode, Reader};
+use crate::map::MissingNode;
+use crate::removal::Closure;
 use crate::{Epoch, ProjectId, PublicKey, Right, VersionNumber};
 
 /// The groups that a user is in or has left.
@@ -23,23 +24,6 @@ struct KnownMembership {
     is_member: bool,
 }
 
-/// Reading one entry, from a proof or from a batch's changes, so that both use the same [`right`].
-pub(super) trait Entries {
-    fn entry<T: BorshDeserialize>(&mut self, section: &[u8], key: &[u8]) -> Result<Option<T>, MissingNode>;
-}
-
-impl<F: Fetch> Entries for Reader<F> {
-    fn entry<T: BorshDeserialize>(&mut self, section: &[u8], key: &[u8]) -> Result<Option<T>, MissingNode> {
-        self.get(section, key)
-    }
-}
-
-impl Entries for &Editor {
-    fn entry<T: BorshDeserialize>(&mut self, section: &[u8], key: &[u8]) -> Result<Option<T>, MissingNode> {
-        self.get(section, key)
-    }
-}
-
 /// The user's right in the project. Nobody has one while it is closed.
 pub(super) fn right(
     map: &mut impl Entries,
@@ -50,6 +34,10 @@ pub(super) fn right(
     let may_be_closed = right.is_some() && project != ProjectId::CATALOG;
     let is_closed = may_be_closed && closure(map, project)?.is_some_and(|closure| closure.owners.is_some());
     Ok(right.filter(|_| !is_closed))
+}
+
+pub(super) fn closure(map: &mut impl Entries, project: ProjectId) -> Result<Option<Closure>, MissingNode> {
+    map.entry(&section(project, Part::Rights), &[])
 }
 
 /// A group gives at most the right to write. Otherwise the group's manager could take the project over.

@@ -1,6 +1,6 @@
 //! A ring's books under a split project's limit. See [`crate::room`].
 
-use super::rights::Entries;
+use super::reading::Entries;
 use super::schema::{BOOKS, Part, section};
 use super::{Changes, long_values};
 use crate::ProjectId;

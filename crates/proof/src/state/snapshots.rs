@@ -3,7 +3,7 @@
 use std::ops::Range;
 
 use super::Changes;
-use super::lookup::is_full;
+use super::reading::is_full;
 use super::schema::{self, Part, section};
 use crate::map::{Fetch, MissingNode, Reader};
 use crate::snapshot::{Cited, Snapshot};

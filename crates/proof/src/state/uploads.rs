@@ -1,7 +1,7 @@
 //! Unfinished uploads and their parts: changing them, and the lookups that list them.
 
 use super::Changes;
-use super::lookup::is_full;
+use super::reading::is_full;
 use super::schema::{self, Part, part_key, section, upload_key};
 use crate::map::{Fetch, MissingNode, Reader};
 use crate::upload::{PartsPage, Upload, UploadId, UploadsPage};
