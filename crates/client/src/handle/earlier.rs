@@ -14,8 +14,7 @@ use keel_wire::reads::Span;
 use tokio::time::{Instant, sleep};
 
 use super::propagation::PAUSE;
-use super::reads::READ_PATIENCE;
-use super::{Mode, User};
+use super::{Mode, READ_PATIENCE, User};
 use crate::core::Reading;
 use crate::{Certified, Error, Recency};
 

@@ -71,6 +71,10 @@ pub use publication::Publication;
 pub use reads::{File, Page, Paging, Pick, WHOLE};
 pub use snapshots::{ListedSnapshot, TakenSnapshot};
 
+/// How long a call waits for the cluster, unless its user says otherwise.
+const READ_PATIENCE: Duration = Duration::from_secs(10);
+const UPDATE_PATIENCE: Duration = Duration::from_secs(30);
+
 /// How often links are kept from going idle. It is well within the time after which an idle link closes.
 const REWARM: Duration = Duration::from_secs(15);
 const LONGEST_WARMING: Duration = Duration::from_secs(3);

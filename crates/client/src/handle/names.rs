@@ -15,8 +15,7 @@ use keel_proof::catalog::Project;
 use keel_proof::{Key, ProjectId, Time};
 use tokio::sync::Mutex;
 
-use super::updates::UPDATE_PATIENCE;
-use super::{Client, User};
+use super::{Client, UPDATE_PATIENCE, User};
 use crate::{Error, Recency};
 
 /// A confirmation rests on an answer that is at most this old, and then holds for as long again.

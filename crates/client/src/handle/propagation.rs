@@ -12,8 +12,7 @@ use keel_proof::reconciliation::{Register, Registered};
 use keel_proof::{Answer, Found, Key, KeyRange, Op, ProjectId, Query, Refusal};
 use tokio::time::{Instant, sleep};
 
-use super::User;
-use super::updates::UPDATE_PATIENCE;
+use super::{UPDATE_PATIENCE, User};
 use crate::{Certified, Error, Recency};
 
 /// The pause between two looks at a ring that has yet to apply a change.

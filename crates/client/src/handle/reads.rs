@@ -1,7 +1,6 @@
 //! Reading files, histories and listings. "Not found" is a certified answer like any other.
 
 use std::ops::Range;
-use std::time::Duration;
 
 use bytes::Bytes;
 use keel_proof::limits::{PAGE_ITEMS, QUERY_BYTES};
@@ -10,11 +9,9 @@ use keel_wire::reads::Span;
 
 use super::private::stored_span;
 use super::start::Start;
-use super::{Mode, User};
+use super::{Mode, READ_PATIENCE, User};
 use crate::core::{Done, Operation, Reading};
 use crate::{Certified, Error, Recency};
-
-pub(super) const READ_PATIENCE: Duration = Duration::from_secs(10);
 
 /// The range that covers any file.
 pub const WHOLE: Range<u64> = 0..u64::MAX;

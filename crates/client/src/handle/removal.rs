@@ -13,8 +13,7 @@ use keel_proof::removal::{FreezeProof, History, Progress, Removal};
 use keel_proof::{Hash, Key, KeyRange, Ledger, Op, Outcome, ProjectId, Query, Refusal};
 use tokio::time::{Instant, sleep};
 
-use super::updates::UPDATE_PATIENCE;
-use super::{Pick, User};
+use super::{Pick, UPDATE_PATIENCE, User};
 use crate::{Certified, Error, Recency};
 
 /// How often a proof is tried. It is tried again only if the catalog did not know the ring's current epoch.

@@ -13,9 +13,8 @@ use keel_proof::{Found, Key, Ledger, Op, Outcome, ProjectId, Query, Refusal, Req
 use tokio::sync::RwLock;
 use tokio::time::{Instant, sleep, timeout_at};
 
-use super::User;
 use super::propagation::PAUSE;
-use super::updates::UPDATE_PATIENCE;
+use super::{UPDATE_PATIENCE, User};
 use crate::driver::lock;
 use crate::{Certified, Error, Recency};
 

@@ -4,18 +4,14 @@
 //! update may yet apply: submit the same [`SignedUpdate`] again, or ask for its outcome with [`User::recall`].
 
 use std::sync::atomic::Ordering;
-use std::time::Duration;
 
 use bytes::Bytes;
 use keel_proof::{Blob, Condition, Invalid, Key, Metadata, Op, Order, Outcome, ProjectId, Refusal};
 
-use super::reads::READ_PATIENCE;
 use super::room::is_share_full;
-use super::{Mode, User};
+use super::{Mode, READ_PATIENCE, UPDATE_PATIENCE, User};
 use crate::core::{Done, Operation};
 use crate::{Certified, Error, SignedUpdate, Ticket};
-
-pub(super) const UPDATE_PATIENCE: Duration = Duration::from_secs(30);
 
 /// How often a request that a frozen project or a full ring refused is replaced by a new one, its *successor*. More would
 /// be needed only if an owner kept trying to remove the project. Room under a quota is held for the last.

@@ -2,9 +2,10 @@
 
 use anyhow::Result;
 use keel_admin::{Operator, Remote};
-use keel_proof::{Directory, PublicKey, Server, ServerId};
+use keel_proof::{Directory, PublicKey, ServerId};
 
 use super::keyring::Keyring;
+use super::server_names::servers;
 use super::signing::{Signing, confirm};
 use crate::commands::user::Options;
 use crate::commands::user::exit::{note, usage};
@@ -48,26 +49,4 @@ impl AdminCtx {
     pub fn confirm(&self, question: &str) -> Result<()> {
         confirm(self.yes, question)
     }
-}
-
-/// Resolves the names of servers. A site's name stands for all its servers. A removed server keeps its name, and
-/// its site's, until another takes it. So a removal can be run again.
-pub fn servers(directory: &Directory, names: &[String]) -> Result<Vec<ServerId>> {
-    let mut found = Vec::new();
-    for name in names {
-        let (site, before) = (directory.site_named(name), found.len());
-        let is_named = |server: &&Server| server.name == *name || Some(server.site) == site;
-        found.extend(directory.servers.values().filter(is_named).map(|server| server.id));
-        if found.len() == before {
-            found.extend(directory.departed.values().filter(is_named).map(|server| server.id));
-        }
-        if found.len() == before {
-            return usage(format!(
-                "no server is named {name:?}, or is at a site of that name; see `keel status`"
-            ));
-        }
-    }
-    found.sort_unstable();
-    found.dedup();
-    Ok(found)
 }

@@ -13,8 +13,9 @@ use keel_proof::catalog::Record;
 use keel_proof::{Directory, Document, Layout, RingId, RingPlan, Server, ServerId, SiteId, VotingKeys};
 use keel_server::Folder;
 
-use super::admin_ctx::{AdminCtx, servers};
+use super::admin_ctx::AdminCtx;
 use super::cluster_spec::{ClusterSpec, Keys, Numbered};
+use super::server_names::servers;
 use super::words;
 use crate::commands::files;
 use crate::commands::user::exit::{unavailable, usage};

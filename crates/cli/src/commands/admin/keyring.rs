@@ -86,7 +86,7 @@ pub fn sign(args: &Sign, signing: &Signing) -> Result<()> {
     let profile = Profile::open(Profile::usual_place()?)?;
     let (directory, keys) = (profile.directory(), keys_of(&profile, &signing.keys)?);
     let Orders { mut orders, grounds } = files::read(&args.file)?;
-    let lost = super::admin_ctx::servers(directory, &args.lost)?;
+    let lost = super::server_names::servers(directory, &args.lost)?;
     for order in &orders {
         ensure!(order.cluster == directory.cluster, "these orders are for another cluster than yours");
         say!("{}", words::order(directory, order));

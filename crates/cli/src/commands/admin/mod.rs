@@ -24,6 +24,7 @@ mod projects;
 mod reconcile;
 mod recover;
 mod seats;
+mod server_names;
 mod signing;
 mod split;
 mod status;

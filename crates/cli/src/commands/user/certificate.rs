@@ -8,8 +8,8 @@ use anyhow::{Context, Result, anyhow};
 use keel_client::{Paging, split_name};
 use keel_proof::citation::Citation;
 use keel_proof::content::{Builder, CHUNK_BYTES, Content};
-use keel_proof::{Certificate, Committee, Founding, Unreadable};
 use keel_proof::{ClusterId, Directory, Document, Hash, Metadata, ProvenSave, SaveProof, Verifier};
+use keel_proof::{Founding, Unreadable};
 use serde_json::json;
 
 use super::address::Address;
@@ -186,7 +186,7 @@ fn describe(
 ) -> Result<Line> {
     let directory = Directory::new(save_proof.founding.clone())?;
     let address = Address { project: project.name.clone(), path: save_proof.path.clone() };
-    let signers = signers(&directory, committee, certificate);
+    let signers = show::signing_sites(&directory, committee, certificate);
     let remark = if project.id.is_private() { " when encrypted" } else { "" };
     let saved = format!("version {} of {address}, {} bytes{remark}", version.number, version.size());
     let rows = [
@@ -201,10 +201,4 @@ fn describe(
     let mut json = show::version(&address, version);
     (json["signers"], json["cluster"]) = (signers.into(), directory.cluster.to_string().into());
     Ok(Line { text: show::table(&rows), json })
-}
-
-/// The sites whose members signed.
-pub fn signers(directory: &Directory, committee: &Committee, certificate: &Certificate) -> Vec<String> {
-    let members = certificate.votes.iter().filter_map(|(server, _)| committee.member(*server).ok());
-    members.map(|member| directory.site_name(member.site)).collect()
 }

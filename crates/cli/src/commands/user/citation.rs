@@ -13,7 +13,6 @@ use keel_sync::LocalPath;
 use serde_json::json;
 
 use super::address::Address;
-use super::certificate::signers;
 use super::exit::{mismatch, usage};
 use super::show::{self, Line};
 use super::user_ctx::UserCtx;
@@ -98,7 +97,8 @@ pub fn describe(
     proven @ ProvenCitation { cited, committee, certificate, .. }: &ProvenCitation,
 ) -> Result<Line> {
     let (directory, address) = (Directory::new(citation.founding.clone())?, address_of(citation, proven));
-    let (signers, cluster) = (signers(&directory, committee, certificate), directory.cluster.to_string());
+    let (signers, cluster) =
+        (show::signing_sites(&directory, committee, certificate), directory.cluster.to_string());
     let rows = [
         ("cites", format!("{address}, {} file{}", cited.files, if cited.files == 1 { "" } else { "s" })),
         ("id", citation.id.to_string()),

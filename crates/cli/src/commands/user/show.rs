@@ -4,13 +4,11 @@ use std::io::{self, BufWriter, Write};
 use std::time::Duration;
 
 pub use keel_admin::words::{date, signers, size};
-use keel_client::Certified;
 pub use keel_client::printable;
-use keel_proof::{Directory, Outcome, Version};
+use keel_client::{Attributes, Certified};
+use keel_proof::{Certificate, Committee, Directory, Outcome, Version};
+use keel_sync::Address;
 use serde_json::{Value, json};
-
-use super::address::Address;
-use super::folder::Attributes;
 
 /// One result, in both forms.
 pub struct Line {
@@ -100,6 +98,12 @@ pub fn update(
             "certificate": certificate(directory, outcome),
         }),
     })
+}
+
+/// The sites whose members signed.
+pub fn signing_sites(directory: &Directory, committee: &Committee, certificate: &Certificate) -> Vec<String> {
+    let members = certificate.votes.iter().filter_map(|(server, _)| committee.member(*server).ok());
+    members.map(|member| directory.site_name(member.site)).collect()
 }
 
 #[cfg(test)]

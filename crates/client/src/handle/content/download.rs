@@ -19,8 +19,8 @@ use tokio::sync::mpsc;
 
 use super::sparse::SparseWriter;
 use crate::core::{Direction, Done, Operation, Transfer};
+use crate::handle::READ_PATIENCE;
 use crate::handle::private::stored_piece;
-use crate::handle::reads::READ_PATIENCE;
 use crate::private::encoder::Encoder;
 use crate::{Draft, Error, Pick, Recency, User, WHOLE};
 

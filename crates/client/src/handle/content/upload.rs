@@ -24,7 +24,7 @@ use tokio_util::io::InspectReader;
 use super::growth::NewIndexes;
 use crate::core::{Direction, Done, Flight, Operation, Stored, Transfer};
 use crate::driver::Unspread;
-use crate::handle::updates::UPDATE_PATIENCE;
+use crate::handle::UPDATE_PATIENCE;
 use crate::private::encoder::{Builder, Encoder, Outgoing, Roots};
 use crate::{Error, FailureReport, Md5, PrivacyError, Recency, ServerError, SignedUpdate, User, WHOLE};
 

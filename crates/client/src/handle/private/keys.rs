@@ -11,8 +11,8 @@ use futures_util::future::BoxFuture;
 use keel_proof::{Found, Key, ProjectId, Query, Time};
 use parking_lot::Mutex;
 
+use crate::handle::UPDATE_PATIENCE;
 use crate::handle::turns::Turns;
-use crate::handle::updates::UPDATE_PATIENCE;
 use crate::private::cipher::{Keys, ProjectKey};
 use crate::private::encoder::Encoder;
 use crate::private::keyring::Keyring;

@@ -1,0 +1,28 @@
+//! Servers as an administrator names them.
+
+use anyhow::Result;
+use keel_proof::{Directory, Server, ServerId};
+
+use crate::commands::user::exit::usage;
+
+/// Resolves the names of servers. A site's name stands for all its servers. A removed server keeps its name, and
+/// its site's, until another takes it. So a removal can be run again.
+pub fn servers(directory: &Directory, names: &[String]) -> Result<Vec<ServerId>> {
+    let mut found = Vec::new();
+    for name in names {
+        let (site, before) = (directory.site_named(name), found.len());
+        let is_named = |server: &&Server| server.name == *name || Some(server.site) == site;
+        found.extend(directory.servers.values().filter(is_named).map(|server| server.id));
+        if found.len() == before {
+            found.extend(directory.departed.values().filter(is_named).map(|server| server.id));
+        }
+        if found.len() == before {
+            return usage(format!(
+                "no server is named {name:?}, or is at a site of that name; see `keel status`"
+            ));
+        }
+    }
+    found.sort_unstable();
+    found.dedup();
+    Ok(found)
+}
