@@ -2,7 +2,7 @@
 
 **Decided.** Within a ring, `keel mv` is one request, `Op::Move`, of up to 256 files. It names the latest version at every source and every
 destination, and applies whole or not at all (`execution/src/moves.rs`). The collector meets the content that moves during its walk
-(`chunks/src/reconcile.rs`). Between rings or projects a move is still a copy and a delete, and the command says so.
+(`chunks/src/reconcile/`). Between rings or projects a move is still a copy and a delete, and the command says so.
 **Status:** holds.
 
 ## The problem

@@ -1,0 +1,283 @@
+//! Reconciling a ring's chunks with its versions: fetching the chunks that are missing, and then collecting the
+//! garbage.
+//!
+//! A *pass* is a mark and sweep. It lists the kept chunks in the index's order, walks all the ring's versions, marks
+//! their chunks as needed, and [refills](crate::refill) those that are missing. It then sweeps
+//! the disk and discards the unmarked chunks, even if some chunks are missing, or a full disk could never be emptied.
+//! Only a project with a missing index chunk is left out, since that index may list any of its chunks.
+//! The store's background thread makes all its reads.
+//!
+//! A ring that drops many versions gets extra passes that only collect, and take every data chunk for present. After a
+//! member has left, a pass that lacks nothing has the ring [read back](crate::scrub), which drops the damaged chunks.
+//! Only a pass that begins after that vouches for the content (rule M3).
+//!
+//! ⚠ A chunk is discarded only if nothing can need it. None of these arguments depends on our own clock:
+//!
+//! - A version that exists throughout the pass is marked, since a version only ever moves forward in the order of
+//!   the walk.
+//! - A moved file may land behind the walk, and its old name may lose the content before the walk gets there. So
+//!   content that moves during a walk is marked at the walk's end. A later move can only move content that is safe
+//!   already.
+//! - A save that relies on our receipt has a time no later than the end of the receipt's lease. So if the lease
+//!   ended before the header at which the pass began, the save is in that header's state.
+//! - Content that travels in a block is pinned before it is written. It stays pinned until after we are told of the
+//!   block, or of a later header that rules the block out. The content of blocks that become final during a pass is
+//!   marked.
+//! - During a state transfer, all of the ring's chunks are pinned.
+//! - The rings of a project that has split share the project's chunks. One of these rings collects for all that
+//!   this server holds, and its pass walks the versions of the others, its *neighbours*, too. If this server is a
+//!   member of a ring that this part has not yet been told of, all that ring's chunks are pinned (rule S4).
+
+mod needed;
+mod pass;
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::sync::Arc;
+use std::time::Duration;
+
+use keel_machine::{Action, Event, Instant, Part, Snapshot, Ticket, Write};
+use keel_proof::{Block, Committee, Hash, Height, RingId, Time};
+use keel_wire::admin::Inventory;
+
+use crate::by_size::BySize;
+use crate::ctx::Ctx;
+use crate::gather::Gap;
+use crate::periods::Periods;
+use crate::scrub::Scrub;
+use needed::Needed;
+use pass::{Pass, Purpose, STEPS};
+
+/// How many passes may be under way at once, so that a long pass holds up no other ring.
+const PASSES: usize = 4;
+
+const SOON: Duration = Duration::from_secs(1);
+const AFTER_FAILURE: Duration = Duration::from_secs(30);
+
+/// A pass that only collects begins once the ring has dropped an eighth of the bytes that the last pass counted.
+const RELEASED_ONE_IN: u64 = 8;
+
+pub struct Reconciler {
+    /// For each ring's last pass: the ring's total of released bytes when the pass began, and the bytes that the
+    /// pass counted.
+    last: BTreeMap<RingId, (u64, u64)>,
+    /// When each ring's next full pass is due.
+    due: BTreeMap<RingId, Instant>,
+    /// The rings that are due for a pass that only collects, and since when.
+    collection_due: BTreeMap<RingId, Instant>,
+    /// The passes under way. There is at most one among the rings that descend from the same founded ring, since
+    /// those may share chunks.
+    passes: VecDeque<Pass>,
+    /// The results of passes. Each is reported to the consensus part once the chunks that the pass fetched are
+    /// synced.
+    unsynced: BTreeMap<RingId, (Ticket, (Inventory, Height))>,
+    /// The rings whose result has been reported, and not withdrawn since.
+    counted: BTreeSet<RingId>,
+    /// Each ring's versions, as its last pass sampled them.
+    pub by_size: BTreeMap<RingId, BySize>,
+    salt: Hash,
+    periods: Periods,
+}
+
+impl Reconciler {
+    pub fn new(salt: Hash, periods: Periods) -> Self {
+        let (last, due, collection_due, unsynced, counted) = Default::default();
+        Self {
+            last,
+            due,
+            collection_due,
+            passes: VecDeque::new(),
+            unsynced,
+            counted,
+            by_size: BTreeMap::new(),
+            salt,
+            periods,
+        }
+    }
+
+    /// Tells a pass under way about blocks that have become final, whose versions may lie behind its walk.
+    pub fn take_in(&mut self, snapshot: &Snapshot, blocks: &[Arc<Block>]) {
+        let ring = snapshot.ring();
+        let Some(pass) = self.passes.iter_mut().find(|pass| pass.ring.founded() == ring.founded()) else {
+            return;
+        };
+        pass.take_in(snapshot, blocks);
+    }
+
+    /// Releases the pins that the checkpoint makes unnecessary, and schedules a pass if the ring has dropped enough
+    /// content to make one worth its cost.
+    pub fn on_checkpoint(
+        &mut self,
+        now: Instant,
+        ring: RingId,
+        time: Time,
+        ctx: &Ctx,
+        out: &mut Vec<Action>,
+    ) {
+        let Some(snapshot) = ctx.seats.get(ring) else { return };
+        out.push(Action::Write(Write::Unpin(
+            ring,
+            time.min(snapshot.certificate.header.time) - self.periods.grace,
+        )));
+        if let (Some((before, counted)), Ok(released)) =
+            (self.last.get(&ring), snapshot.state.released_bytes())
+            && released.wrapping_sub(*before) > counted / RELEASED_ONE_IN
+        {
+            self.collection_due.entry(ring).or_insert(now);
+            self.schedule_collectors(now, snapshot.epoch_chain.committee(), ctx);
+        }
+    }
+
+    /// Schedules passes to collect the shared chunks that only a ring which we have left needed.
+    pub fn on_left(&mut self, now: Instant, committee: &Committee, ctx: &Ctx) {
+        self.doubt(committee.ring);
+        self.by_size.remove(&committee.ring);
+        self.schedule_collectors(now, committee, ctx);
+    }
+
+    /// Schedules a pass for each ring that collects a project at either end of this range. Only those projects can
+    /// be shared with other rings.
+    fn schedule_collectors(&mut self, now: Instant, Committee { range, .. }: &Committee, ctx: &Ctx) {
+        let shared =
+            [range.start.project, range.end.project].into_iter().filter(|project| range.meets(*project));
+        for ring in shared.filter_map(|project| ctx.seats.collector(project)) {
+            self.collection_due.entry(ring).or_insert(now);
+        }
+    }
+
+    /// Keeps any pass of a related ring from sweeping, because it may have missed some of this ring's chunks.
+    fn doubt(&mut self, ring: RingId) {
+        let is_related = |pass: &&mut Pass| pass.ring != ring && pass.ring.founded() == ring.founded();
+        self.passes.iter_mut().filter(is_related).for_each(|pass| pass.in_doubt = true);
+    }
+
+    /// Begins a new pass soon, for a ring with versions that we were never told of. A pass under way may have gone
+    /// by them.
+    pub fn start_over(&mut self, now: Instant, ring: RingId, out: &mut Vec<Action>) {
+        self.doubt(ring);
+        self.retract(ring, out);
+        self.passes.retain(|pass| pass.ring != ring);
+        self.schedule(ring, now + SOON);
+    }
+
+    /// Schedules another pass, for a ring in which some content could not be fetched. What was not walked was not
+    /// leased either.
+    pub fn retry(&mut self, now: Instant, ring: RingId, gap: Gap, out: &mut Vec<Action>) {
+        self.retract(ring, out);
+        for pass in self.passes.iter_mut().filter(|pass| pass.ring.founded() == ring.founded()) {
+            pass.note(ring, gap);
+        }
+        self.expedite(now, ring);
+    }
+
+    /// Brings the ring's next pass forward. One chunk was found missing, so others may be missing too.
+    pub fn expedite(&mut self, now: Instant, ring: RingId) {
+        self.schedule(ring, now + AFTER_FAILURE.min(self.periods.rest));
+    }
+
+    /// Schedules a pass that only collects.
+    pub fn collect(&mut self, now: Instant, ring: RingId) {
+        self.collection_due.entry(ring).or_insert(now);
+    }
+
+    pub fn has_counted(&self, ring: RingId) -> bool {
+        self.counted.contains(&ring)
+    }
+
+    pub fn poll(&mut self, now: Instant, ctx: &mut Ctx, scrub: &mut Scrub, out: &mut Vec<Action>) {
+        if let Some((_, ring)) = self.next_due().filter(|(due, _)| *due <= now) {
+            let pass = self.begin(now, ring, ctx, scrub);
+            self.passes.extend(pass);
+        }
+        let may_list =
+            self.passes.iter().map(|pass| pass.listed_bytes).sum::<usize>() < self.periods.pass_bytes;
+        for mut pass in std::mem::take(&mut self.passes) {
+            pass.listed_to.take_if(|_| !may_list);
+            self.advance(now, pass, ctx, scrub, out);
+        }
+    }
+
+    fn advance(
+        &mut self,
+        now: Instant,
+        mut pass: Pass,
+        ctx: &mut Ctx,
+        scrub: &mut Scrub,
+        out: &mut Vec<Action>,
+    ) {
+        let Some(snapshot) = ctx.seats.get(pass.ring).cloned() else { return };
+        let was_counting = pass.is_counting();
+        pass.refill.pause = if pass.earned >= STEPS { Duration::ZERO } else { self.periods.tick };
+        pass.poll(now, &snapshot, ctx, out);
+        if was_counting && !pass.is_counting() {
+            if pass.purpose != Purpose::Collect {
+                pass.ask_to_read_back(&snapshot, ctx, scrub);
+                let height = snapshot.certificate.header.height;
+                self.unsynced.insert(pass.ring, (ctx.local_chunks.sync(out), (pass.found, height)));
+            }
+            self.last.insert(pass.ring, (pass.released, pass.found.bytes));
+            self.by_size.insert(pass.ring, std::mem::take(&mut pass.by_size));
+        }
+        let may_sweep = !pass.in_doubt;
+        let whole = may_sweep && pass.found.lacking == 0 && pass.unwalked.is_empty();
+        if pass.is_counting() || may_sweep && pass.swept_to.is_some() {
+            if pass.deadline().is_some_and(|at| at <= now) {
+                pass.step(now + self.periods.tick, ctx, out);
+            }
+            self.passes.push_back(pass);
+        } else if !whole {
+            self.expedite(now, pass.ring);
+        } else if pass.purpose != Purpose::Collect {
+            self.schedule(pass.ring, now + self.periods.rest);
+        }
+    }
+
+    pub fn on_synced(&mut self, synced: Ticket, out: &mut Vec<Action>) {
+        for (ring, (_, found)) in self.unsynced.extract_if(.., |_, (ticket, _)| *ticket <= synced) {
+            self.counted.insert(ring);
+            out.push(Action::Tell(Part::Consensus, Event::Counted(ring, Some(found))));
+        }
+    }
+
+    pub fn deadline(&self) -> Option<Instant> {
+        self.passes
+            .iter()
+            .flat_map(|pass| [pass.deadline(), pass.refill.deadline()])
+            .flatten()
+            .chain(self.next_due().map(|(due, _)| due))
+            .min()
+    }
+
+    /// Withdraws the result of the ring's last pass.
+    fn retract(&mut self, ring: RingId, out: &mut Vec<Action>) {
+        self.unsynced.remove(&ring);
+        self.counted.remove(&ring);
+        out.push(Action::Tell(Part::Consensus, Event::Counted(ring, None)));
+    }
+
+    /// Has a full pass begin by this time.
+    pub fn schedule(&mut self, ring: RingId, at: Instant) {
+        self.due.entry(ring).and_modify(|due| *due = at.min(*due)).or_insert(at);
+    }
+
+    /// The ring whose pass can begin soonest, and when.
+    fn next_due(&self) -> Option<(Instant, RingId)> {
+        let has_room = |ring: &RingId| {
+            self.passes.len() < PASSES && self.passes.iter().all(|pass| pass.ring.founded() != ring.founded())
+        };
+        self.due
+            .iter()
+            .chain(&self.collection_due)
+            .filter(|(ring, _)| has_room(ring))
+            .map(|(ring, due)| (*due, *ring))
+            .min()
+    }
+
+    fn begin(&mut self, now: Instant, ring: RingId, ctx: &Ctx, scrub: &Scrub) -> Option<Pass> {
+        let is_due = self.due.extract_if(ring..=ring, |_, due| *due <= now).next().is_some();
+        let purpose = if is_due { Purpose::CheckAndCollect } else { Purpose::Collect };
+        self.collection_due.remove(&ring);
+        self.last.remove(&ring);
+        self.salt = Hash::of("keel/census/1", &self.salt);
+        Pass::begin(now, ring, purpose, Needed::new(self.salt, self.periods.pass_bytes / PASSES), ctx, scrub)
+    }
+}
