@@ -14,19 +14,11 @@ use keel_wire::chunks::{Relay, Transfer};
 
 use crate::fetch::{Fetched, Fetcher, transfer};
 use crate::local_chunks::LocalChunks;
-use crate::periods::Periods;
+use crate::periods::{Periods, RECEIPT_LIFETIME};
 use crate::seats::Seats;
 use crate::supply::{Found, Request, Supply};
 use crate::unsaved::{self, Unsaved};
 use crate::unstored::Unstored;
-
-/// How long a receipt is valid, which is well over a request's lifetime. Chunks are kept this long even if their
-/// version expires sooner.
-pub const RECEIPT_LIFETIME: Duration = Duration::from_secs(300);
-
-/// Only an upload's lease outlasts a new receipt by this much, or that of a receipt whose gathering is very slow.
-/// Another ring's receipt may do so by a little.
-pub const LEASE_MARGIN: Duration = Duration::from_secs(60);
 
 /// The unfinished uploads that one leaver hands to us may take our free space divided by this. Nothing proves that a
 /// writer sent them.

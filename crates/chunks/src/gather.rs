@@ -11,7 +11,8 @@ use keel_proof::content::{ChunkId, Content, DistinctWalk, Visited};
 use keel_proof::{Blob, Hash, Invalid, ProjectId, RingId, ServerId, Time};
 
 use crate::aside::Aside;
-use crate::ctx::{Ctx, LEASE_MARGIN};
+use crate::ctx::Ctx;
+use crate::periods::LEASE_MARGIN;
 use crate::read_back::{Asker, Reading};
 
 /// The most chunks that one gathering waits for.

@@ -17,8 +17,9 @@ use keel_proof::{Committee, Hash, RingId, ServerId};
 use keel_wire::chunks::Transfer;
 
 use crate::aside::Pager;
-use crate::ctx::{Ctx, LEASE_MARGIN};
+use crate::ctx::Ctx;
 use crate::fetch::transfer;
+use crate::periods::LEASE_MARGIN;
 
 const AT_ONCE: usize = 512;
 const ASK_EVERY: Duration = Duration::from_millis(500);

@@ -1,7 +1,15 @@
-//! The timing of the background work.
+//! The timing of receipts, and of the background work.
 
 use std::num::NonZero;
 use std::time::Duration;
+
+/// How long a receipt is valid, which is well over a request's lifetime. Chunks are kept this long even if their
+/// version expires sooner.
+pub const RECEIPT_LIFETIME: Duration = Duration::from_secs(300);
+
+/// Only an upload's lease outlasts a new receipt by this much, or that of a receipt whose gathering is very slow.
+/// Another ring's receipt may do so by a little.
+pub const LEASE_MARGIN: Duration = Duration::from_secs(60);
 
 /// The durations, rates and memory of the background work. The simulator shortens them.
 #[derive(Clone, Copy, Debug)]

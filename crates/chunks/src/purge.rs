@@ -10,8 +10,9 @@ use keel_proof::content::ChunkId;
 use keel_proof::{Committee, Hash, RingId, ServerId, Time};
 
 use crate::aside::Pager;
-use crate::ctx::{Ctx, RECEIPT_LIFETIME};
+use crate::ctx::Ctx;
 use crate::handoff::Handoff;
+use crate::periods::RECEIPT_LIFETIME;
 
 /// [`STEPS`] chunks are looked at in two ticks, which is about 5,000 chunks a second.
 const TICK: Duration = Duration::from_millis(25);

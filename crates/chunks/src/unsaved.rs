@@ -16,7 +16,7 @@ use keel_proof::content::ChunkId;
 use keel_proof::{Hash, ProjectId, RingId, Time};
 
 use crate::aside::Pager;
-use crate::ctx::{LEASE_MARGIN, RECEIPT_LIFETIME};
+use crate::periods::{LEASE_MARGIN, RECEIPT_LIFETIME};
 use crate::seats::Seats;
 
 /// A writer may have this much unsaved beyond its quota, and an eighth of the quota, for index chunks and for

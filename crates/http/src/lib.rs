@@ -12,3 +12,5 @@ pub use listener::{Listener, keep_connection};
 pub use options::{Options, cannot_serve};
 pub use secret::{new_secret, renew_secret, secret};
 pub use tls::Tls;
+
+type AnyError = Box<dyn std::error::Error + Send + Sync>;

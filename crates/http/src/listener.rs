@@ -13,6 +13,7 @@ use keel_net::{Claim, Places};
 use socket2::{SockRef, TcpKeepalive};
 use tokio::net::{TcpListener, TcpStream};
 
+use crate::AnyError;
 use crate::tls::{Renewing, Tls};
 
 /// The most connections that are open at once. A further one displaces a stranger's, or else waits.
@@ -29,8 +30,6 @@ const IDLE: Duration = Duration::from_secs(60);
 
 /// How long a client may go on sending after its last answer.
 const LINGER: Duration = Duration::from_secs(30);
-
-pub(crate) type AnyError = Box<dyn std::error::Error + Send + Sync>;
 
 pub struct Listener {
     socket: TcpListener,

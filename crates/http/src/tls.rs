@@ -10,7 +10,7 @@ use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, PrivateKeyDer};
 use tokio_rustls::TlsAcceptor;
 
-use crate::listener::AnyError;
+use crate::AnyError;
 
 /// The PEM files of a certificate chain and its private key.
 #[derive(Clone)]

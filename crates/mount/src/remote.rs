@@ -4,7 +4,6 @@
 //! any answer that came before it began.
 
 use std::any::Any;
-use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -15,6 +14,7 @@ use keel::exact::{Content, Renaming, Round};
 use keel::{Attributes, Timestamp, VersionNumber};
 
 use crate::Result;
+pub(crate) use crate::journal::Reader;
 use crate::journal::{Attempt, Contents, Source, Token};
 
 /// A version in Keel that is not a delete.
@@ -93,9 +93,4 @@ pub trait Remote: Send + Sync + 'static {
 
     /// Returns each file's new version. It fails with `EXDEV`, and moves nothing, if a file would change rings.
     async fn rename(&self, files: &[Renaming]) -> Result<Vec<VersionNumber>>;
-}
-
-#[async_trait]
-pub trait Reader: Send + Sync {
-    async fn read(&self, range: Range<u64>) -> Result<Bytes>;
 }

@@ -11,8 +11,11 @@ use keel_proof::content::CHUNK_BYTES;
 use tokio::io::{AsyncRead, AsyncReadExt};
 use tokio_util::io::InspectReader;
 
-use crate::upload::Changed;
 use crate::{LocalEntry, on_disk};
+
+#[derive(Debug, thiserror::Error)]
+#[error("it changed while it was being read, so it was not saved; try again")]
+pub(crate) struct Changed;
 
 /// Stages the file up to the size that it had in `before`.
 ///

@@ -11,12 +11,8 @@ use tokio::io::AsyncRead;
 
 use crate::done::without_proof;
 use crate::entry::write_back;
-use crate::growing::stage_start;
+use crate::growing::{Changed, stage_start};
 use crate::{Copied, Done, Entry, LocalEntry, Remote, State, Stored, on_disk};
-
-#[derive(Debug, thiserror::Error)]
-#[error("it changed while it was being read, so it was not saved; try again")]
-pub(crate) struct Changed;
 
 pub enum Source {
     /// An entry that was found in a folder. A link is saved as a link.

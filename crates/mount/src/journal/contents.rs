@@ -7,14 +7,20 @@ use std::ops::Range;
 use std::os::unix::fs::FileExt;
 use std::sync::Arc;
 
+use async_trait::async_trait;
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::{Bytes, BytesMut};
 use keel::exact::Content;
 use rustix::io::Errno;
 
 use super::spool::Run;
-use crate::remote::Reader;
 use crate::{Error, Result};
+
+/// Reads a [`Source`]'s bytes from Keel.
+#[async_trait]
+pub trait Reader: Send + Sync {
+    async fn read(&self, range: Range<u64>) -> Result<Bytes>;
+}
 
 /// Content in Keel, and a path that has had it.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]

@@ -23,7 +23,7 @@ use std::path::{Path, PathBuf};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 pub(crate) use change::{Attempt, Change, Event, Token};
-pub(crate) use contents::{Contents, Plan, Source};
+pub(crate) use contents::{Contents, Plan, Reader, Source};
 pub(crate) use log::Log;
 pub use rescue::Rescued;
 pub(crate) use spool::Spool;

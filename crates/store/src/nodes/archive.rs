@@ -13,7 +13,8 @@ use keel_proof::Hash;
 use keel_proof::map::Node;
 use parking_lot::Mutex;
 
-use super::places::{Place, Places};
+use super::places::Places;
+use super::run::Place;
 use super::segment::{self, Label, Table, Tag, Writer};
 use crate::device::{self, Device};
 use crate::page_cache::{self, PageCache};

@@ -11,12 +11,9 @@ use std::sync::Arc;
 
 use parking_lot::{Mutex, RwLock};
 
-use super::run::Run;
+use super::run::{Place, Run};
 use super::segment::{Label, Tag};
 use crate::page_cache::PageCache;
-
-/// A node's label, and the number of its segment.
-pub type Place = (Label, u32);
 
 /// The memory of a place that has not been spilled.
 const PLACE_BYTES: u64 = 32;

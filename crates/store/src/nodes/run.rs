@@ -10,9 +10,11 @@ use std::sync::Arc;
 use borsh::BorshSerialize;
 use crc_fast::crc32_iscsi;
 
-use super::places::Place;
-use super::segment::Tag;
+use super::segment::{Label, Tag};
 use crate::page_cache::{self, PageCache};
+
+/// A node's label, and the number of its segment.
+pub type Place = (Label, u32);
 
 const ENCODED_BYTES: usize = 20;
 const BLOCK_PLACES: usize = 64;

@@ -8,7 +8,7 @@ use std::{fmt, io};
 
 use anyhow::{Context, Result, bail, ensure};
 use keel_client::{Draft, Kind, printable};
-use rustix::fs::{Mode, OFlags};
+use rustix::fs::{AtFlags, Mode, OFlags, Stat};
 use rustix::io::Errno;
 
 use super::kept;
@@ -173,6 +173,10 @@ impl fmt::Display for LocalPath {
         }
         Ok(())
     }
+}
+
+pub(super) fn stat_in(folder: &OwnedFd, name: &OsStr) -> rustix::io::Result<Stat> {
+    rustix::fs::statat(folder, name, AtFlags::SYMLINK_NOFOLLOW)
 }
 
 #[cfg(test)]

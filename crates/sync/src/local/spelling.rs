@@ -12,8 +12,7 @@ use rustix::fs::{AtFlags, Dir, Mode, mkdirat, unlinkat};
 use rustix::io::Errno;
 use unicode_normalization::UnicodeNormalization;
 
-use super::path::open_subfolder;
-use super::walk::stat_in;
+use super::path::{open_subfolder, stat_in};
 use crate::listing::split;
 use crate::{Entry, Listing, LocalEntry, LocalPath};
 

@@ -15,6 +15,7 @@ use rustix::io::Errno;
 
 use super::kept;
 use super::links::has_inward_form;
+use super::path::stat_in;
 use crate::entry::Special;
 use crate::listing::folders_above;
 use crate::scope::Scope;
@@ -278,8 +279,4 @@ fn all_parts(folder: &OwnedFd) -> rustix::io::Result<Vec<(OsString, FileType)>> 
 fn parts_found<'a>(folder: &OwnedFd, parts: impl Iterator<Item = &'a String>) -> Vec<(OsString, FileType)> {
     let found = parts.filter(|part| stat_in(folder, part.as_ref()).err() != Some(Errno::NOENT));
     found.map(|part| (part.into(), FileType::Unknown)).collect()
-}
-
-pub(super) fn stat_in(folder: &OwnedFd, name: &OsStr) -> rustix::io::Result<Stat> {
-    rustix::fs::statat(folder, name, AtFlags::SYMLINK_NOFOLLOW)
 }

@@ -3,10 +3,10 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use super::schedule::Schedule;
+use crate::growing::Changed;
 use crate::pair::apply::is_conflict;
 use crate::pair::doubt::is_dated_back;
 use crate::pair::{Change, Plan};
-use crate::upload::Changed;
 use crate::{Doubt, UntrustedLink};
 
 #[derive(Default)]

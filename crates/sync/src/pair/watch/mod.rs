@@ -13,8 +13,8 @@ use anyhow::{Result, anyhow, ensure};
 use keel_client::Kind;
 
 use super::{Change, FLUSH_EVERY, Pair, Plan, Report};
+use crate::growing::Changed;
 use crate::scope::Scope;
-use crate::upload::Changed;
 use crate::{Entry, Excludes, Exclusions, Listing, LocalEntry, OutwardLink};
 use held::Held;
 use schedule::{Event, Names, Schedule, next_try};
