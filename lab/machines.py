@@ -5,9 +5,9 @@ Give every machine the same command, but for --me:
 
     lab/machines.py --hosts hosts --me NAME --out run/ -- lab/workloads/peak.toml --wan none
 
-The last machine in the hosts file gathers. It waits for the others, compares their clocks with its own, and names the time
-of the start. After the run they send it their folders, and it prints the report and what each machine's cores did.
-Nothing is authenticated, so use a private network.
+The last machine in the hosts file gathers. It waits for the others, compares their clocks with its own, and names
+the time of the start. After the run they send it their folders, and it prints the report and what each machine's cores
+did. Nothing is authenticated, so use a private network.
 """
 
 import argparse
@@ -26,6 +26,7 @@ from typing import NamedTuple
 
 NUMBER = struct.Struct("!d")
 CLOCK_READINGS = 8
+CLOCK_ERROR_MS = 2
 MEETING_S = 600
 
 
@@ -111,15 +112,15 @@ def join(args: argparse.Namespace, hosts: list[Host]) -> int:
     return status
 
 
-def clock_bounds(link: socket.socket) -> tuple[float, float]:
-    """The least and the most by which the other machine's clock is ahead of this one's, in seconds."""
+def clock_ahead(link: socket.socket) -> float:
+    """How far the other machine's clock is ahead, in seconds, if the link's two ways take equally long."""
     readings = []
     for _ in range(CLOCK_READINGS):
         asked = time.time()
         send(link, asked)
         theirs = receive(link)
         readings.append((theirs - time.time(), theirs - asked))
-    return max(least for least, _ in readings), min(most for _, most in readings)
+    return (max(least for least, _ in readings) + min(most for _, most in readings)) / 2
 
 
 def take_folder(link: socket.socket, folder: Path) -> int:
@@ -139,21 +140,22 @@ def print_cores(hosts: list[Host], out: Path) -> None:
 
 
 def gather(args: argparse.Namespace, hosts: list[Host]) -> int:
-    links, ahead = {}, [0.0]
+    links = {}
     with socket.create_server(("", args.port), backlog=len(hosts)) as listener:
         listener.settimeout(MEETING_S)
         for _ in hosts[:-1]:
             link = listener.accept()[0]
             links[args.out / hosts[int(receive(link))].name] = link
-            ahead.extend(clock_bounds(link))
+    with ThreadPoolExecutor(len(hosts)) as pool:
+        ahead = [0.0, *pool.map(clock_ahead, links.values())]
     start = time.time() + args.lead_s
     for link in links.values():
         send(link, start)
     statuses = [run_lab(args, start)]
-    with ThreadPoolExecutor() as pool:
+    with ThreadPoolExecutor(len(hosts)) as pool:
         statuses += pool.map(take_folder, links.values(), links)
-    slack_ms = f"{1000 * (max(ahead) - min(ahead)):.1f}"
-    print(f"The clocks were at most {slack_ms} ms apart.", flush=True)
+    slack_ms = f"{1000 * (max(ahead) - min(ahead)) + CLOCK_ERROR_MS:.1f}"
+    print(f"The clocks are taken to be within {slack_ms} ms of each other.", flush=True)
     folders = [args.out / host.name for host in hosts]
     for verb in ("check", "report"):
         statuses.append(subprocess.call(["keel-lab", verb, *folders, "--clock-slack-ms", slack_ms]))

@@ -37,8 +37,7 @@ pub(super) fn check<'a>(
         .filter_map(|update| update.request)
         .collect();
     let is_open = |update: &&Operation| {
-        update.outcome == Outcome::Unknown
-            && update.request.is_none_or(|request| !answered.contains(&request))
+        update.is_in_doubt() && update.request.is_none_or(|request| !answered.contains(&request))
     };
     let mut open: Vec<&Operation> = file.updates().filter(is_open).collect();
     let mut unexplained = Vec::new();
@@ -165,6 +164,9 @@ impl<'a> UnattributedVersion<'a> {
         let (promise, whose) = match sender.outcome {
             Outcome::Refused | Outcome::Conflict | Outcome::Absent => {
                 (Promise::HonestOutcomes, "was told it did not apply")
+            }
+            Outcome::Unknown if !sender.is_in_doubt() => {
+                (Promise::HonestOutcomes, "was told it was not saved")
             }
             _ if sender.start_us > self.begun_by_us => (Promise::NothingForged, "had not yet begun"),
             _ => (Promise::AtMostOnce, "applied elsewhere, or named another version"),

@@ -7,7 +7,7 @@ use std::collections::HashMap;
 
 use super::file::{File, made_a_version};
 use super::{Promise, Violation};
-use crate::formats::history::{Operation, Phase};
+use crate::formats::history::{Operation, Outcome, Phase};
 
 pub(super) fn check<'a>(file: &File<'a, '_>, violations: &mut Vec<Violation<'a>>) {
     let audit =
@@ -19,6 +19,8 @@ pub(super) fn check<'a>(file: &File<'a, '_>, violations: &mut Vec<Violation<'a>>
         let found = |read: &Operation| read.outcome.is_answer() && read.version == update.version;
         violations.push(match last_attempts.get(&number) {
             Some(read) if found(read) => continue,
+            Some(read) if read.outcome == Outcome::Failed && is_silence(read) => Promise::AuditAnswered
+                .broken(format!("the audit got no answer about version {number}"), [*read, update]),
             Some(read) => Promise::NothingLost
                 .broken(format!("the audit did not get version {number}"), [*read, update]),
             None => {
@@ -32,4 +34,10 @@ pub(super) fn check<'a>(file: &File<'a, '_>, violations: &mut Vec<Violation<'a>>
     {
         violations.push(Promise::NothingLost.broken("the audit found nothing", [*read]));
     }
+}
+
+/// Whether a failed read got no answer at all. Any other error, such as that the bytes are lost, counts as a loss.
+fn is_silence(read: &Operation) -> bool {
+    let error = read.details().error.as_deref().unwrap_or_default();
+    ["no server gave an answer in time", "not tried"].iter().any(|words| error.starts_with(words))
 }

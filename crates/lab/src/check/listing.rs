@@ -60,7 +60,7 @@ impl<'a> Entry<'a> {
             file.updates().filter(|update| update.op == Op::Delete).filter_map(|delete| {
                 match delete.outcome {
                     Outcome::Ok => Some((delete.start_us, delete.version?)),
-                    Outcome::Unknown => Some((delete.start_us, u64::MAX)),
+                    Outcome::Unknown if delete.is_in_doubt() => Some((delete.start_us, u64::MAX)),
                     _ => None,
                 }
             });

@@ -63,8 +63,12 @@ pub fn judge(history: &History, tolerance: Tolerance) -> Verdict<'_> {
     violations.par_sort_by_key(|violation| {
         (violation.promise, violation.operations[0].end_us, violation.operations[0].line)
     });
-    let unjudged =
-        [(!audited, Promise::NothingLost), (tolerance.lag_us.is_none(), Promise::BoundedStaleness)];
+    let has_gaps = violations.iter().any(|violation| violation.promise == Promise::AuditAnswered);
+    let unjudged = [
+        (!audited || has_gaps, Promise::NothingLost),
+        (!audited, Promise::AuditAnswered),
+        (tolerance.lag_us.is_none(), Promise::BoundedStaleness),
+    ];
     Verdict {
         operations: operations.len(),
         violations,

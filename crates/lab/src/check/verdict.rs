@@ -18,9 +18,11 @@ pub enum Promise {
     FreshReads,
     BoundedStaleness,
     NothingLost,
+    /// A read of the audit that got no answer shows no loss, but it fails the run too, since it could hide one.
+    AuditAnswered,
 }
 
-const PROMISES: [(Promise, &str); 9] = [
+const PROMISES: [(Promise, &str); 10] = [
     (Promise::OneOrder, "one order for each file"),
     (Promise::NoConflictingVersions, "no conflicting versions"),
     (Promise::NeverBackward, "never backward"),
@@ -30,6 +32,7 @@ const PROMISES: [(Promise, &str); 9] = [
     (Promise::FreshReads, "fresh reads are linearizable"),
     (Promise::BoundedStaleness, "plain reads lag within bounds"),
     (Promise::NothingLost, "nothing saved is lost"),
+    (Promise::AuditAnswered, "the audit is answered"),
 ];
 
 #[derive(Debug)]
@@ -63,7 +66,12 @@ impl Verdict<'_> {
     pub fn summary(&self) -> Vec<(&'static str, String)> {
         let result = |promise| match self.violations_of(promise).count() {
             0 if !self.unjudged.contains(&promise) => "kept".into(),
-            0 if promise == Promise::NothingLost => "not judged: the history has no audit".into(),
+            0 if promise == Promise::NothingLost && !self.unjudged.contains(&Promise::AuditAnswered) => {
+                "not judged: the audit has gaps".into()
+            }
+            0 if matches!(promise, Promise::NothingLost | Promise::AuditAnswered) => {
+                "not judged: the history has no audit".into()
+            }
             0 => "not judged: give --max-stale-s".into(),
             1 => "BROKEN once".into(),
             count => format!("BROKEN {count} times"),

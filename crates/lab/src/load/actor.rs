@@ -140,7 +140,11 @@ impl OpenOperation<'_> {
         if lost_reply {
             self.record.due_us = self.clock.now();
             let answer = self.user().submit(&prepared).await;
-            let Some(again) = self.ok_or_record_error(answer).map(|answer| answer.value) else { return };
+            let Some(again) = self.ok_or_record_error(answer).map(|answer| answer.value) else {
+                // The checker would take "not saved" to mean that the first attempt did not apply either.
+                self.record.error.get_or_insert_default().insert_str(0, "the retry: ");
+                return;
+            };
             if again != outcome {
                 self.record.wrong =
                     Some(format!("the first answer was {outcome:?}, and the retry's {again:?}"));

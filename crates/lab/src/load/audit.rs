@@ -37,6 +37,8 @@ const WINDOW_UNIT_BYTES: u64 = 64 * 1024;
 
 /// A read that fails is tried again: the audit asks whether a version exists, and not how soon it comes.
 const ATTEMPTS: usize = 3;
+/// An auditor repeats only this many reads at once, since its own reads may be what fills a narrow link.
+const REPEATS_AT_ONCE: usize = 16;
 
 /// An auditor that has had no answer for this long records its remaining reads as failed, without trying them.
 const GIVE_UP_AFTER_US: i64 = 45 * SECOND;
@@ -129,19 +131,24 @@ impl Auditor {
             });
         }
         let answered = Cell::new(self.clock.now());
-        let read = |saved: Saved| self.read(&owners[&saved.file.project], saved, &answered);
+        let repeats = Semaphore::new(REPEATS_AT_ONCE);
+        let read = |saved: Saved| self.read(&owners[&saved.file.project], saved, &answered, &repeats);
         stream::iter(share).for_each_concurrent(AUDITOR_WINDOW, read).await;
         Ok(())
     }
 
-    async fn read(&self, owner: &Actor, saved: Saved, answered: &Cell<i64>) {
+    async fn read(&self, owner: &Actor, saved: Saved, answered: &Cell<i64>, repeats: &Semaphore) {
         let (clock, units) = (self.clock, (1 + saved.size / WINDOW_UNIT_BYTES).min(MACHINE_WINDOW));
         let _room = self.window.acquire_many(units as u32).await;
         let context = OperationContext { clock, phase: Phase::Audit, stream: None, due: clock.now() };
         let mut operation = owner.begin(Op::ReadVersion, saved.file, saved.size, context);
         operation.record.asked = Some(saved.version);
         operation.record.error = Some("not tried, since the reads before it had no answer".into());
-        for _ in (0..ATTEMPTS).take_while(|_| clock.now() < answered.get() + GIVE_UP_AFTER_US) {
+        for attempt in 0..ATTEMPTS {
+            let _turn = if attempt > 0 { repeats.acquire().await.ok() } else { None };
+            if clock.now() >= answered.get() + GIVE_UP_AFTER_US {
+                return;
+            }
             if operation.read(Some(saved.version), None, Recency::Fresh).await.is_some() {
                 return answered.set(clock.now());
             }

@@ -6,6 +6,7 @@ use std::io::Write;
 
 use flate2::Compression;
 use flate2::write::GzEncoder;
+use keel_client::Error;
 use serde_json::{Value, json};
 
 use super::broken;
@@ -120,6 +121,8 @@ fn every_doctored_history_is_caught() {
         (HonestOutcomes, "second delete", json!({"version": 0})),
         (HonestOutcomes, "after unknown", json!({"hash": hash(5)})),
         (HonestOutcomes, "after unknown", json!({"hash": hash(4)})),
+        (HonestOutcomes, "unknown seen", json!({"error": Error::NotSent.to_string()})),
+        (AtMostOnce, "unknown unseen", json!({"error": Error::NotSent.to_string()})),
         (FreshReads, "fresh", json!({"version": 1, "hash": hash(1)})),
         (FreshReads, "before unknown", json!({"user": 9, "start_us": 420, "end_us": 430})),
         (BoundedStaleness, "late read", json!({"outcome": "ok", "version": 3, "hash": hash(3)})),
@@ -131,6 +134,16 @@ fn every_doctored_history_is_caught() {
         let found = broken(&doctored(target, changes.clone()), TOLERANCE);
         assert!(found.contains(&promise), "{target} with {changes} broke {found:?}, not {promise:?}");
     }
+}
+
+#[test]
+fn an_audit_with_no_answer_fails_the_run_but_shows_no_loss() {
+    let failed = |error: Error| {
+        let changes = json!({"outcome": "failed", "version": null, "error": error.to_string()});
+        broken(&doctored("audit 2", changes), TOLERANCE)
+    };
+    assert_eq!(failed(Error::Unavailable(Default::default())), BTreeSet::from([AuditAnswered]));
+    assert_eq!(failed(Error::Gone(keel_proof::VersionNumber(2))), BTreeSet::from([NothingLost]));
 }
 
 #[test]

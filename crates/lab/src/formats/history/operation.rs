@@ -100,6 +100,13 @@ impl Operation {
         self.details.as_deref().unwrap_or(&NO_DETAILS)
     }
 
+    /// Whether the update may have applied, though its client was not told so. An error that begins with "not saved"
+    /// promises that it never will.
+    pub fn is_in_doubt(&self) -> bool {
+        let is_ruled_out = self.details().error.as_ref().is_some_and(|error| error.starts_with("not saved"));
+        self.outcome == Outcome::Unknown && !is_ruled_out
+    }
+
     pub(super) fn rename(&mut self, new: impl Fn(NameId) -> NameId) {
         let listed = self.details.iter_mut().flat_map(|details| details.listed.iter_mut().flatten());
         let own = [&mut self.user, &mut self.site, &mut self.project, &mut self.home, &mut self.path];
