@@ -15,10 +15,7 @@ use crate::Frame;
 use crate::outbox::{Outbox, Pool};
 use crate::wan::Path;
 
-/// Above this many connections, or a third of the limit, an account that holds a large part of them starts to lose
-/// them.
-const CROWD: usize = 2048;
-/// How many connections are sampled to find such an account.
+/// How many connections are sampled to find an account that holds too many.
 const SAMPLE: usize = 32;
 
 pub(crate) struct Clients {
@@ -44,9 +41,12 @@ impl Clients {
     /// Adds a connection, and returns its outbox. A full table makes room, so this is `None` only if the table has no
     /// places at all.
     ///
-    /// Connections cost nothing to open, so one stranger or user could otherwise take them all. When there are many, an
-    /// account that holds over a third of a sample loses one. A sponsor may well have many users, so its users count as
-    /// one account only when the table is nearly full. When it is full, the largest holder loses one, whatever its share.
+    /// Connections cost nothing to open, so one stranger or user could otherwise take them all. So an account that holds
+    /// over a third of the table's places loses one. A sponsor may well have many users, so its users count as one account
+    /// only when the table is nearly full. When it is full, the largest holder loses one, whatever its share.
+    ///
+    /// ⚠ A share of the connections proves nothing while places are free. A crowd of honest clients is one account until a
+    /// busy server has read their introductions, and each that is closed dials again.
     pub(super) fn admit(
         &self,
         link: Link,
@@ -55,9 +55,9 @@ impl Clients {
         account: impl Fn(Link) -> Account,
     ) -> Option<Arc<Outbox>> {
         let (count, most) = (self.count(), self.most.load(Relaxed));
-        if count > CROWD.min(most / 3).max(SAMPLE) {
+        if count > (most / 3).max(SAMPLE) {
             let hoard = self.largest_holder(link, count >= most / 4 * 3, &account);
-            if let Some((_, oldest)) = hoard.filter(|(held, _)| *held > SAMPLE / 3) {
+            if let Some((_, oldest)) = hoard.filter(|(held, _)| held * count / SAMPLE > most / 3) {
                 self.remove(oldest);
             }
         }
@@ -128,6 +128,20 @@ mod tests {
     use tokio::sync::oneshot::{self, error::TryRecvError};
 
     use super::*;
+
+    #[test]
+    fn a_crowd_of_newcomers_keeps_its_connections_up_to_a_third_of_the_table() {
+        let clients = Clients::default();
+        clients.limit(15_000, 0);
+        let connect = |number| {
+            let link = Link { number, key: PublicKey([0; 32]) };
+            clients.admit(link, None, oneshot::channel().0, |_| Account::Newcomers);
+        };
+        (0..5000).for_each(connect);
+        assert_eq!(clients.count(), 5000);
+        (5000..6000).for_each(connect);
+        assert_eq!(clients.count(), 5001);
+    }
 
     #[test]
     fn a_full_table_makes_room_at_the_cost_of_its_largest_holders() {
