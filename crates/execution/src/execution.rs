@@ -18,8 +18,9 @@ use keel_proof::{Batch, Block, Committee, Entry, Header, Invalid, Op, Outcome, P
 use keel_proof::{Height, Ledger, ProvenOrder, RequestId, RequestKey, Right, Ruleset, Time, View};
 
 use crate::admit::encoded_size;
+use crate::weight::weight_in_a_batch;
 use crate::write::Write;
-use crate::{ENTRY_WEIGHT, Error, Executed, Rules, weight};
+use crate::{ENTRY_WEIGHT, Error, Executed, Rules};
 
 /// How often expired outcomes are dropped, in microseconds. Most batches then need not touch that part of the map.
 const FORGET_EVERY: u64 = 1_000_000;
@@ -222,7 +223,7 @@ impl Execution {
         self.state.set_outcome(&key, outcome)?;
         self.outcomes.push((key, outcome));
         self.updates += u64::from(is_file_update(&request.op) && outcome.is_applied());
-        self.weight += weight(entry);
+        self.weight += weight_in_a_batch(entry);
         self.bytes +=
             encoded_size(entry) + request.inline_content().map_or(0, |content| content.size as usize);
         Ok(outcome)

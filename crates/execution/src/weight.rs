@@ -20,8 +20,11 @@ const RECEIPT_WEIGHT: usize = 4 * 1024;
 const MOVE_WEIGHT: usize = ENTRY_WEIGHT + METADATA_BYTES;
 
 /// The weight of one metadata label. Each is decoded into its own allocation, in every copy of the request and of
-/// its version.
-const LABEL_WEIGHT: usize = 128;
+/// its version. A save with 400 labels takes as long as 25 small saves.
+const LABEL_WEIGHT: usize = 512;
+
+/// What a label counts as towards the end of its batch. ⚠ Stored blocks are replayed by this figure, so it never changes.
+const LABEL_WEIGHT_IN_A_BATCH: usize = 128;
 
 /// The weight of looking up a call's token, and of recording it at a random place in the map.
 const TOKEN_WEIGHT: usize = ENTRY_WEIGHT / 2;
@@ -36,6 +39,15 @@ const WEIGHT_PER_BYTE: usize = 32;
 const PUBLISHED_SAVES: usize = 64;
 
 pub fn weight(entry: &Entry) -> usize {
+    weight_with(entry, LABEL_WEIGHT)
+}
+
+/// The weight that counts against a batch's limit, on which all members must agree.
+pub(crate) fn weight_in_a_batch(entry: &Entry) -> usize {
+    weight_with(entry, LABEL_WEIGHT_IN_A_BATCH)
+}
+
+fn weight_with(entry: &Entry, per_label: usize) -> usize {
     let request = &entry.signed.request;
     let per_byte = match request.op.plain() {
         // Most of these requests' bytes are metadata, which is only stored.
@@ -53,7 +65,7 @@ pub fn weight(entry: &Entry) -> usize {
         + moved * MOVE_WEIGHT
         + published.min(PUBLISHED_SAVES) * ENTRY_WEIGHT
         + content
-        + request.metadata().map_or(0, |metadata| metadata.len() * LABEL_WEIGHT)
+        + request.metadata().map_or(0, |metadata| metadata.len() * per_label)
         + encoded_size(entry) * per_byte
         + entry.receipts.len() * RECEIPT_WEIGHT
 }

@@ -153,3 +153,22 @@ fn a_batch_holds_few_costly_entries() {
     }
     assert!(entries <= 6, "{entries}");
 }
+
+#[test]
+fn labels_weigh_what_they_cost_and_a_batch_holds_as_many_as_it_always_has() {
+    let mut ring = Ring::with_project();
+    let metadata = Metadata::from_iter((0..400).map(|label| {
+        (format!("{}{:x}", char::from(b'a' + (label / 16) as u8), label % 16), Blob::default())
+    }));
+    let op = Op::Save { condition: Condition::Always, content: content::Content::of_chunk(b""), metadata };
+    let weight = keel_execution::weight(&ring.entry(OWNER, file("a"), op.clone()));
+    let (mut draft, mut entries) = (ring.draft(), 0);
+    while !draft.is_closed() {
+        draft.push(ring.entry(OWNER, file("a"), op.clone())).unwrap();
+        entries += 1;
+    }
+    let limit = BATCH_ENTRIES * keel_execution::ENTRY_WEIGHT + BATCH_BYTES;
+    let bytes = encode(&ring.entry(OWNER, file("a"), op)).len();
+    assert_eq!(entries, limit.div_ceil(keel_execution::ENTRY_WEIGHT + bytes + 400 * 128));
+    assert!(weight >= 25 * keel_execution::ENTRY_WEIGHT);
+}
