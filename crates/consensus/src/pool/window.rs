@@ -41,6 +41,8 @@ pub(crate) struct Window {
     /// How long a block takes when none of our own work is queued ahead of it. If that is more than the members
     /// allow, a smaller window would not help.
     quickest: Option<Duration>,
+    /// The time that the members allow a block, less any delay that has come since the window filled.
+    expected: Duration,
 }
 
 struct InFlight {
@@ -59,7 +61,7 @@ impl Window {
     pub fn for_load(weight_per_second: f64, expected: Duration) -> Self {
         let in_flight = weight_per_second * (expected + QUEUEING).as_secs_f64();
         let size = ((in_flight * GROWTH) as usize).clamp(AMPLE, MOST);
-        Self { size, blocks: VecDeque::new(), weight: 0, quickest: None }
+        Self { size, blocks: VecDeque::new(), weight: 0, quickest: None, expected }
     }
 
     pub fn on_proposed(&mut self, now: Instant, height: Height, weight: usize) {
@@ -77,6 +79,10 @@ impl Window {
     /// before any slack. `is_full` says whether our link or our disk is.
     pub fn on_certified(&mut self, now: Instant, height: Height, expected: Duration, is_full: bool) {
         let least = if is_full { LEAST } else { AMPLE.min(self.size + self.size / 8) };
+        // Busy members measure the delay that our own load causes. Aiming for that too would only cause more.
+        let may_be_ours = !is_full && self.blocks.iter().any(|block| block.filled_window);
+        let expected = if may_be_ours { expected.min(self.expected) } else { expected };
+        self.expected = expected;
         while let Some(block) = self.blocks.pop_front_if(|block| block.height <= height) {
             self.weight -= block.weight;
             let took = now.since(block.proposed);
@@ -192,6 +198,24 @@ mod tests {
             window.size
         });
         assert_eq!(sizes, [AMPLE, LEAST]);
+    }
+
+    #[test]
+    fn a_leader_does_not_fill_the_delay_that_its_own_load_causes() {
+        for other_delay in [Duration::ZERO, BASE] {
+            let (mut window, mut now) = (Window::for_load(0.0, BASE), Instant::default());
+            let mut took = BASE + other_delay;
+            for height in (1..50).map(Height) {
+                // The members get through 100 MB a second, and measure all that the last block took.
+                let (weight, expected) =
+                    (if height.0 == 1 { BLOCK } else { window.size }, took.min(5 * BASE));
+                window.on_proposed(now, height, weight);
+                took = Duration::from_secs_f64(weight as f64 / 1e8).max(BASE + other_delay);
+                now = now + took;
+                window.on_certified(now, height, expected, false);
+            }
+            assert!(took > BASE + other_delay && took < BASE + other_delay + QUEUEING * 2, "{took:?}");
+        }
     }
 
     #[test]
