@@ -229,3 +229,12 @@ fn a_gateway_that_stays_short_of_credit_hoards_no_saves_though_no_member_calls_i
         "{failed:?}"
     );
 }
+
+#[test]
+fn a_silent_member_is_asked_about_one_save_however_many_wait_for_it() {
+    let (ring, mut stage) = staged(false);
+    (0..10).for_each(|_| _ = stage.save_another(&ring));
+    let sent = stage.replying(&[], &overloaded(), 20 * SECOND);
+    let repeats = sent.iter().filter(|member| **member == 0).count() - 10;
+    assert!((6..=16).contains(&repeats), "{repeats}");
+}

@@ -71,9 +71,8 @@ impl Update {
         if let Some(told) = self.told.get_mut(&from) {
             (told.has_kept, told.quiet_until) =
                 (Some(has_kept), ctx.now.instant + wait.retry().min(LONGEST_PAUSE));
-            if !has_kept {
-                ctx.cluster_view.ring(self.ring).probes.on_reached(from, told.at);
-            }
+            let probes = &mut ctx.cluster_view.ring(self.ring).probes;
+            if has_kept { probes.on_kept(from) } else { probes.on_reached(from, told.at) }
         }
     }
 
