@@ -11,6 +11,7 @@ Then come the problem, the options, the figures, and our wrong guesses. Those ar
 - [A leader on a full link](a-leader-on-a-full-link.md): witnesses, retries by id, and a window sized by delay
 - [Pacing by what TCP delivers](pacing-by-what-tcp-delivers.md): why real links deposed leaders, and each mechanism switched off in turn
 - [Credit](credit.md): one model in place of the timers between a caller and a block
+- [Crowds and floods](crowds-and-floods.md): evicted newcomers, a window that fed itself, and what still starves a crowd
 - [A long overload](a-long-overload.md): why each new leader failed in turn, and what padding shows of a link
 - [One tick](one-tick.md): how far apart blocks, syncs, signatures and timers are
 - [One deadline for a leader](one-deadline.md): measured delay with no cap, and late blocks that get fewer
