@@ -2,6 +2,7 @@
 
 Why Keel is built as it is. Each entry opens with what was decided, whether that still holds, and where the code is, under `crates/`.
 Then come the problem, the options, the figures, and our wrong guesses. Those are of the day on which the entry was written, and [docs/understand/benchmarks.md](../docs/understand/benchmarks.md) has the current ones.
+Language models wrote every entry, and made every review and check that one reports.
 
 **Agreement**
 - [Our own agreement core](own-agreement-core.md): the engines that we weighed first

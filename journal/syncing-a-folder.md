@@ -3,7 +3,7 @@
 **Decided.** `sync` keeps a record of what its two folders held when they last agreed, and changes only what still matches that record.
 Permissions and times are S3 user metadata, a link is a file that holds its target, and every folder has a marker. A download
 reaches each path through open folders and follows no link. The code is in `crates/cli/src/commands/user`: the rules are in
-`sync/judge.rs`, the record is in `sync/record.rs`, and the rest is in `folder/`. [docs/reference/cli.md](../docs/reference/cli.md) has the promises.
+`sync/judge.rs`, the record is in `sync/record.rs`, and the rest is in `folder/`. [docs/use/sync.md](../docs/use/sync.md) has the promises.
 **Status:** the record and the way of writing hold, and the code is now in `crates/sync`. Times no longer decide ([KE3](bugs/KE3.md)). What a sync replaces is [never a last copy](never-a-last-copy.md), and a download makes [no outward link of another author's](links-that-leave-the-folder.md).
 
 ## The problem

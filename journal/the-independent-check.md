@@ -15,16 +15,16 @@ From what Keel was asked to do, the README and `docs/`. The rules are functions 
 
 | promise | made in | judged by |
 |---|---|---|
-| A saved version survives f faulty members, a lost site and any power cut, and splits and moves. | brief, operations | `saved_versions_survive` |
-| A version goes only when it was replaced, and then erased or over a limit. The latest never goes. | brief, operations | `only_retention_removes` |
+| A saved version survives f faulty members, a lost site and any power cut, and splits and moves. | requirements, operations | `saved_versions_survive` |
+| A version goes only when it was replaced, and then erased or over a limit. The latest never goes. | requirements, operations | `only_retention_removes` |
 | What is erased is no longer served, nor what has outlasted its limit. | operations, cli | `retention_removes` |
-| A file has one order of versions, deletes included, and a number has one content, by any tool. | brief, s3 | `one_order_of_versions` |
-| Forged or damaged bytes are never returned, whole or as a range. A failed download leaves no file. | brief, cli | `nothing_is_forged` |
+| A file has one order of versions, deletes included, and a number has one content, by any tool. | requirements, s3 | `one_order_of_versions` |
+| Forged or damaged bytes are never returned, whole or as a range. A failed download leaves no file. | requirements, cli | `nothing_is_forged` |
 | A refused update never applies, and `keel outcome` tells the truth. | guarantees, cli | `nothing_is_forged` |
-| An update applies at most once, and only if its condition holds, be that a version or an ETag. | brief, s3 | `updates_apply_at_most_once` |
+| An update applies at most once, and only if its condition holds, be that a version or an ETag. | requirements, s3 | `updates_apply_at_most_once` |
 | An SDK's retry gets the first success, through a gateway that was killed, or through another. | s3 | `updates_apply_at_most_once` |
-| A user's reads never go backward within a ring: across files, listings and absences, and across the commands and gateways of one profile. | brief, s3 | `reads_never_go_backward` |
-| A fresh read reflects every update saved before it began. | brief | `fresh_reads_miss_nothing` |
+| A user's reads never go backward within a ring: across files, listings and absences, and across the commands and gateways of one profile. | requirements, s3 | `reads_never_go_backward` |
+| A fresh read reflects every update saved before it began. | requirements | `fresh_reads_miss_nothing` |
 | A plain read is no older than `--max-stale` and 3 s. | guarantees | `plain_reads_keep_their_bound` |
 | What `keel sync`, `aws` or `rclone` copied in, the others copy out unchanged. | cli, s3 | `folders_come_back` |
 | Within a ring, `mv` is seen whole or not at all, even if it is killed or races another. | cli | `moves_are_atomic` |
@@ -33,7 +33,7 @@ From what Keel was asked to do, the README and `docs/`. The rules are functions 
 | An add, split, rebalance, drain, replace or recover succeeds, if it is run again when interrupted. | operations, runbook | `orders_are_carried_out` |
 | No honest server is proved a liar. | guarantees | `keel status`, after the storm |
 | A user who can reach a quorum gets a definite answer, during splits and moves too. | guarantees, operations | `updates_get_answers` |
-| Without a quorum nothing forks, and a recovery loses nothing and reuses no number. | brief, runbook | the runs `partitions`, `recovery` and `storm` |
+| Without a quorum nothing forks, and a recovery loses nothing and reuses no number. | requirements, runbook | the runs `partitions`, `recovery` and `storm` |
 | A wiped primary is admitted again by itself. We allow it 20 s. | runbook | the runs `return-f1` and `return-f2` |
 
 Promised, and not checked here:

@@ -14,7 +14,7 @@ Signing out replaced only the cookie.
 
 It replaces the token too, and with HTTPS the file `web.token`.
 
-What a gateway's reads show to servers is unchanged, and breaks no promise. The brief asks for no secrecy from servers, P51 leaves out names even in a private project, and a read's hints go only to servers.
+What a gateway's reads show to servers is unchanged, and breaks no promise. Keel does not promise secrecy from servers, P51 leaves out names even in a private project, and a read's hints go only to servers.
 
 ### A split's boundary
 

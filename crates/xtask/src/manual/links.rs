@@ -81,3 +81,13 @@ fn every_page_that_is_named_exists() {
     }
     assert!(missing.is_empty(), "these pages do not exist:\n{missing}");
 }
+
+#[test]
+fn the_index_lists_every_page() {
+    let index = include_str!("../../../../docs/README.md");
+    for (path, _) in texts() {
+        let Some(page) = path.to_str().and_then(|path| path.strip_prefix("docs/")) else { continue };
+        let is_listed = index.contains(&format!("]({page})"));
+        assert!(is_listed || !page.ends_with(".md") || page == "README.md", "docs/README.md lacks {page}");
+    }
+}
