@@ -50,7 +50,9 @@ def cases():
 
 
 def script_of(number, mark, code):
-    assert re.fullmatch("|slow|(runs on; )?prints: .+", mark), f"no such mark: {mark}"
+    assert re.fullmatch("|slow|(slow; )?asks|(runs on; )?prints: .+", mark), f"no such mark: {mark}"
+    if mark in ("asks", "slow; asks"):
+        code = f"printf 'y\\ny\\ny\\n' | script -qec {shlex.quote('set -e; ' + code)} /dev/null\n"
     if mark.startswith("runs on"):
         log, text = f"$TMPDIR/block-{number}", shlex.quote(mark.partition("prints: ")[2])
         code = f"({code}) > {log} 2>&1 &\n"
