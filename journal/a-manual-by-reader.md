@@ -5,7 +5,7 @@ This holds. The tests are `xtask/tests/manual/` and `xtask/src/manual/`.
 
 ## The problem
 
-There were 28 pages in one folder, with 75,000 words. The page on operations began with installing, and also held the rules of quotas, which users need. The page on the command was a list of 19 promises, with no way in.
+There were 30 pages in one folder, with 76,000 words. The page on operations began with installing, and also held the rules of quotas, which users need. The page on the command was a list of 21 promises, with no way in.
 The guarantees were half for someone choosing a store, and half a list of planted bugs. CI ran the tutorial and parts of two other pages.
 
 ## Running the blocks
