@@ -80,8 +80,8 @@ mod tests {
 
     #[test]
     fn every_file_that_the_guides_name_exists() {
-        for guide in ["docs/protocol.md", "docs/understand/architecture.md", "CONTRIBUTING.md"] {
-            let text = fs::read_to_string(crate::command::root().join(guide)).unwrap();
+        for guide in ["protocol", "inside/tour", "inside/server", "inside/leaders", "inside/testing"] {
+            let text = fs::read_to_string(crate::command::root().join(format!("docs/{guide}.md"))).unwrap();
             for file in text.split('`').filter(|text| text.ends_with(".rs") && !text.contains([' ', '{'])) {
                 assert!(crate::command::root().join("crates").join(file).exists(), "{guide} names {file}");
             }
