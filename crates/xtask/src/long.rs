@@ -42,10 +42,10 @@ pub fn check(parts: &[Part]) -> Result<()> {
             Part::Soaks => build_programs().and_then(|()| promises::check_all()),
             Part::Fuzzers => fuzzers(),
             Part::Wheel => python_package::test_installs(),
-            // A build keeps about eight cores busy.
+            // A cluster needs about two cores.
             Part::Mutants => mutants::try_all(
                 &[],
-                NonZero::new(available_parallelism()?.get() / 8).unwrap_or(NonZero::<usize>::MIN),
+                NonZero::new(available_parallelism()?.get() / 2).unwrap_or(NonZero::<usize>::MIN),
             ),
         })
     }))

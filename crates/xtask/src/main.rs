@@ -94,8 +94,8 @@ enum Task {
     Mutants {
         /// Only those whose name contains one of these.
         names: Vec<String>,
-        /// How many to try at once. Each has its own copy of the tree in target/mutants, whose build takes about 3 GB.
-        #[arg(long, default_value = "1")]
+        /// How many tests to run at once.
+        #[arg(long, default_value = "4")]
         jobs: NonZero<usize>,
     },
 }

@@ -4,21 +4,26 @@
 //! folder has one file for each source file that is patched. `find` must occur once in `file`, whatever the spacing,
 //! and is replaced by `put`. A ⚠ marks a rule that closes a known attack.
 //!
-//! Patches go only into a scratch copy of the tree, which has a build folder of its own.
+//! Patches go only into a scratch copy of the tree, which has a build folder of its own. Most share one build there,
+//! each behind a [switch]. The others are planted one at a time, and so is any that survives behind its switch.
 
 mod patch;
 mod scratch;
+mod switch;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::num::NonZero;
 use std::thread;
 use std::time::Instant;
 
-use anyhow::{Context, ensure};
+use anyhow::{Context, anyhow, ensure};
 use parking_lot::Mutex;
 use serde::Deserialize;
 
+use crate::command::all_of;
 use scratch::Scratch;
+
+type Named = (String, Mutant);
 
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -70,49 +75,66 @@ pub fn try_all(names: &[String], jobs: NonZero<usize>) -> anyhow::Result<()> {
     let wanted = |name: &str| names.is_empty() || names.iter().any(|part| name.contains(part));
     let mut mutants = Vec::from_iter(all()?.into_iter().filter(|(name, _)| wanted(name)));
     ensure!(!mutants.is_empty(), "no mutant has such a name; see crates/xtask/mutants");
-    // Sorting by file keeps each crate's mutants together, so that little has to be built again.
     mutants.sort_by_key(|(_, mutant)| mutant.file.clone());
 
-    let began = Instant::now();
-    let scratches: Vec<_> =
-        (0..jobs.get().min(mutants.len())).map(Scratch::refresh).collect::<Result<_, _>>()?;
-    eprintln!("Running the tests with no bug planted. The first build takes a few minutes.");
+    let (began, scratch) = (Instant::now(), Scratch::refresh()?);
+    let [switched, others] = scratch.plant_switches(&mutants)?;
+    eprintln!(
+        "{} share one build, which takes a few minutes. {} need a build each.",
+        switched.len(),
+        others.len()
+    );
     let tests = BTreeSet::from_iter(mutants.iter().map(|(_, mutant)| &mutant.caught_by));
-    for_each_in_parallel(&scratches, tests, |scratch, test| {
-        ensure!(scratch.passes(test)?, "{} fails with no bug planted", test.name);
-        Ok(())
-    })?;
-    let survivors = Mutex::new(Vec::new());
-    for_each_in_parallel(&scratches, &mutants, |scratch, (name, mutant)| {
-        let passes = scratch.with(mutant, || scratch.passes(&mutant.caught_by));
-        let survived = passes.with_context(|| format!("cannot try {name}"))?;
-        println!("{name:<40} {} {}", if survived { "SURVIVED" } else { "caught by" }, mutant.caught_by.name);
-        if survived {
-            survivors.lock().push(name.as_str());
+    let programs = scratch.build(tests.iter().copied())?;
+
+    let (failures, alone) = (Mutex::new(Vec::new()), Mutex::new(Vec::new()));
+    let report = |(name, mutant): &Named, passes: anyhow::Result<bool>| {
+        let verdict = passes.as_ref().map_or("NOT TRIED", |it| if *it { "SURVIVED" } else { "caught by" });
+        println!("{name:<40} {verdict} {}", mutant.caught_by.name);
+        match passes {
+            Ok(false) => {}
+            Ok(true) => failures.lock().push(anyhow!("no test stands behind {name}")),
+            Err(error) => failures.lock().push(error.context(format!("cannot try {name}"))),
         }
-        Ok(())
-    })?;
-    let survivors = survivors.into_inner();
-    println!("{} of {} caught in {:.0?}", mutants.len() - survivors.len(), mutants.len(), began.elapsed());
-    ensure!(survivors.is_empty(), "no test stands behind these rules: {}", survivors.join(", "));
-    Ok(())
+    };
+    for_each_in_parallel(jobs, tests, |test| {
+        let is_for_this_test = |(_, mutant): &&&Named| mutant.caught_by == *test;
+        let (switched, others) =
+            (switched.iter().filter(is_for_this_test), others.iter().filter(is_for_this_test));
+        if !programs.passes(test, None).unwrap_or(false) {
+            let error = || Err(anyhow!("{} fails with no bug planted", test.name));
+            return switched.chain(others).for_each(|named| report(named, error()));
+        }
+        alone.lock().extend(others.copied());
+        for named in switched {
+            match programs.passes(test, Some(&named.0)) {
+                // The test may have started a program with an empty environment.
+                Ok(true) => alone.lock().push(named),
+                passes => report(named, passes),
+            }
+        }
+    });
+
+    let (scratch, mut alone) = (Scratch::refresh()?, alone.into_inner());
+    alone.sort_by_key(|(_, mutant)| &mutant.file);
+    eprintln!("Planting these one at a time: {}", Vec::from_iter(alone.iter().map(|it| &*it.0)).join(" "));
+    for named @ (_, mutant) in alone {
+        let test = &mutant.caught_by;
+        report(named, scratch.with(mutant, || scratch.build([test])?.passes(test, None)));
+    }
+    let failures = failures.into_inner();
+    println!("{} of {} caught in {:.0?}", mutants.len() - failures.len(), mutants.len(), began.elapsed());
+    all_of(failures.into_iter().map(Err))
 }
 
-/// Gives each item to the next scratch copy that is free. After an error, no further item is begun.
 fn for_each_in_parallel<T: Send>(
-    scratches: &[Scratch],
+    threads: NonZero<usize>,
     items: impl IntoIterator<Item = T>,
-    work: impl Fn(&Scratch, T) -> anyhow::Result<()> + Sync,
-) -> anyhow::Result<()> {
+    work: impl Fn(T) + Sync,
+) {
     let queue = Mutex::new(VecDeque::from_iter(items));
-    let drain = |scratch| {
-        let mut items = std::iter::from_fn(|| queue.lock().pop_front());
-        items.try_for_each(|item| work(scratch, item)).inspect_err(|_| queue.lock().clear())
-    };
-    thread::scope(|scope| {
-        let workers = Vec::from_iter(scratches.iter().map(|scratch| scope.spawn(|| drain(scratch))));
-        workers.into_iter().try_for_each(|worker| worker.join().expect("running a test does not panic"))
-    })
+    let drain = || std::iter::from_fn(|| queue.lock().pop_front()).for_each(&work);
+    thread::scope(|scope| (0..threads.get()).for_each(|_| drop(scope.spawn(drain))));
 }
 
 #[cfg(test)]
