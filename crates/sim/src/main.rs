@@ -7,6 +7,9 @@ use std::time::Instant;
 use clap::{Parser, Subcommand};
 use keel_sim::{Detail, Faults, batch, storm, trial};
 
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
 /// Runs simulated clusters under random faults, and checks every promise. Each seed's run is called a storm.
 #[derive(Parser)]
 #[command(bin_name = "cargo xtask sim")]
