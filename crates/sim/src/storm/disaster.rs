@@ -101,15 +101,34 @@ impl Disaster {
 }
 
 /// Checks that a recovery from the loss of these servers ends.
-pub fn recover_from(sim: &mut Sim, lost: Vec<ServerId>) -> Verdict {
-    let mut results = Vec::new();
-    let has_ended = (0..RUNS).any(|_| {
+pub fn recover_from(sim: &mut Sim, mut lost: Vec<ServerId>) -> Verdict {
+    let (mut results, mut failed_runs) = (Vec::new(), 0);
+    while failed_runs < RUNS {
         let job = begin_recovery(sim, lost.clone());
-        results.push(sim.finish(&job, RECOVERY_LIMIT));
-        sim.trace_fault(format_args!("the recovery gives {:?}", results.last()));
-        matches!(results.last(), Some(Some(Ok(()))))
-    });
-    require(has_ended, "a recovery ends", || format!("with {lost:?} lost: {results:?}"))
+        let result = sim.finish(&job, RECOVERY_LIMIT);
+        sim.trace_fault(format_args!("the recovery gives {result:?}"));
+        let blamed = match &result {
+            Some(Ok(())) => break,
+            Some(Err(error)) => blamed_secondaries(sim, error, &lost),
+            None => Vec::new(),
+        };
+        failed_runs += usize::from(blamed.is_empty());
+        lost.extend(blamed);
+        results.push(result);
+    }
+    require(failed_runs < RUNS, "a recovery ends", || format!("with {lost:?} lost: {results:?}"))
+}
+
+/// After a restore, only lying secondaries may be left with the highest header, and withhold it. The command must
+/// then stop and say to name them (rule F3). Returns them, if it blames nobody else and they are not named yet.
+fn blamed_secondaries(sim: &Sim, error: &JobError, named: &[ServerId]) -> Vec<ServerId> {
+    let JobError::Stuck { what, .. } = error else { return Vec::new() };
+    let (_, sources) = what.split_once("to fetch the highest header from ").unwrap_or_default();
+    let mut blamed = sim.shape.servers();
+    blamed.retain(|it| sources.split([',', ' ']).any(|name| name == sim.directory.servers[it].name));
+    let is_excused =
+        |it: &ServerId| sim.is_liar(*it) && !sim.shape.primaries().contains(it) && !named.contains(it);
+    if sim.may_drop_histories() && blamed.iter().all(is_excused) { blamed } else { Vec::new() }
 }
 
 fn begin_recovery(sim: &mut Sim, lost: Vec<ServerId>) -> Job<Result<(), JobError>> {

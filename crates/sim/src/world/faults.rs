@@ -201,6 +201,10 @@ impl Sim {
         self.vote_monitor.may_drop_histories = true;
     }
 
+    pub(crate) fn may_drop_histories(&self) -> bool {
+        self.vote_monitor.may_drop_histories
+    }
+
     /// Makes the server's disk report that it is nearly full.
     pub fn fill_disk(&mut self, server: ServerId) {
         self.trace_fault(format_args!("s{server}'s disk is nearly full"));
