@@ -147,7 +147,7 @@ impl Cluster {
     /// A handover in which the ring's last server changes its voting key.
     pub fn handover(&self) -> EpochChange {
         let (_, Executed { header, successors, .. }) = self.ring.execute(&self.steps[self.steps.len() - 1..]);
-        EpochChange::Handover { certificate: self.ring.certify(header), successors, split: None }
+        EpochChange::Handover { certificate: self.ring.certify(header), successors, order: None }
     }
 
     /// A recovery in which the administrator restarts the ring from its tip.
@@ -155,8 +155,12 @@ impl Cluster {
         let (last, committee) = (&self.ring.tip.header, &self.ring.rules.committee);
         let next = committee.successor(View(0)).recovering_from(last.hash());
         let command = Command::Recover { last: last.clone().into(), next: next.into(), position: None };
-        let order = Order::new(committee.cluster, command).signed_by(&key(USER));
-        EpochChange::Recovery(ProvenOrder::new(self.founding.founding_summary(), Vec::new(), order).into())
+        EpochChange::Recovery(self.order(command).into())
+    }
+
+    pub fn order(&self, command: Command) -> ProvenOrder {
+        let order = Order::new(self.ring.rules.committee.cluster, command).signed_by(&key(USER));
+        ProvenOrder::new(self.founding.founding_summary(), Vec::new(), order)
     }
 }
 

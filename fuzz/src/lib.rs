@@ -1,6 +1,7 @@
 //! What the targets share: a small cluster that makes valid inputs, and the code that writes them to a corpus.
 
 mod cluster;
+mod damage;
 mod scales;
 
 use std::fs;
@@ -10,6 +11,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use keel_proof::encode;
 
 pub use cluster::{CLUSTER, Cluster, NONCE, Step, key};
+pub use damage::{Damage, damage};
 pub use scales::{Scales, Weight};
 
 /// Writes valid inputs to this target's corpus. They are made at every start, so they follow the formats.

@@ -39,3 +39,9 @@ pub use private::{Fingerprint, Holder, PrivacyError, Role};
 pub use profile::{HOME_VARIABLE, Profile};
 pub use text::{are_twins, is_plain_path, printable, tidy_name};
 pub use ticket::Ticket;
+
+/// What the fuzzers call. It is no part of this crate's interface.
+#[doc(hidden)]
+pub mod fuzzed {
+    pub use crate::handle::{earlier::parse_time, feed::cursor::Cursor};
+}

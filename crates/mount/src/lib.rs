@@ -31,3 +31,9 @@ mod volume;
 pub use error::{Error, Result};
 pub use journal::{About, Journal, Notice, Rescued, Unsaved};
 pub use mount::{Message, Mount, Options, is_mounted, unmount};
+
+/// What the fuzzers call. It is no part of this crate's interface.
+#[doc(hidden)]
+pub mod fuzzed {
+    pub use crate::journal::{Attempt, Change, Event, Log, Spool, Token};
+}

@@ -19,6 +19,12 @@ mod front;
 pub use front::{AccessKey, Gateway, PublicFolder, REGION};
 pub use keel_http::{Options, Tls};
 
+/// What the fuzzers call. It is no part of this crate's interface.
+#[doc(hidden)]
+pub mod fuzzed {
+    pub use crate::api::{resume::Resume, seal::Seals};
+}
+
 /// The sizes of the parts that a version with this metadata was uploaded in, if the gateway noted them.
 pub fn part_sizes(metadata: &keel_proof::Metadata) -> Option<Vec<u64>> {
     bucket::Labels(metadata.clone()).part_sizes()

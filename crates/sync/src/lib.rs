@@ -49,6 +49,12 @@ pub use pair::{Change, Options, Pair, Plan, Report, Round, Side, Step, Watch};
 pub use stored::{Session, Stored};
 pub use upload::{Source, upload};
 
+/// What the fuzzers call. It is no part of this crate's interface.
+#[doc(hidden)]
+pub mod fuzzed {
+    pub use crate::pair::record::{Agreed, Record};
+}
+
 /// Runs file system calls off the thread that drives the transfers.
 async fn on_disk<T: Send + 'static>(
     work: impl FnOnce() -> anyhow::Result<T> + Send + 'static,

@@ -29,7 +29,7 @@ pub fn name_at(name: &str, time: Time) -> String {
 }
 
 /// Times are shown in whole seconds, so one without a fraction means the end of that second.
-fn parse_time(text: &str, now: Time) -> Result<Time, Invalid> {
+pub fn parse_time(text: &str, now: Time) -> Result<Time, Invalid> {
     let micros = text.parse::<Timestamp>().ok().and_then(|stamp| stamp.as_microsecond().try_into().ok());
     let flaw = "after the @ comes a snapshot's name, or a time such as 2027-03-01T09:00:00Z";
     let micros: u64 = micros.ok_or(Invalid::Malformed(flaw))?;

@@ -22,11 +22,11 @@ use std::os::unix::fs::{DirBuilderExt, FileExt, MetadataExt};
 use std::path::{Path, PathBuf};
 
 use borsh::{BorshDeserialize, BorshSerialize};
-pub(crate) use change::{Attempt, Change, Event, Token};
+pub use change::{Attempt, Change, Event, Token};
 pub(crate) use contents::{Contents, Plan, Reader, Source};
-pub(crate) use log::Log;
+pub use log::Log;
 pub use rescue::Rescued;
-pub(crate) use spool::Spool;
+pub use spool::Spool;
 
 const ABOUT: &str = "about";
 const NOTICES: &str = "notices";

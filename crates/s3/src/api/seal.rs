@@ -26,7 +26,7 @@ const SEPARATOR: &str = "~seal~";
 const LEAST_BYTES: usize = 8 + 16;
 
 #[derive(Clone)]
-pub struct Seals(Arc<str>);
+pub struct Seals(pub Arc<str>);
 
 /// The seal of one listing.
 pub struct Seal {

@@ -10,7 +10,7 @@ mod apply;
 mod doubt;
 mod judge;
 mod plan;
-mod record;
+pub(crate) mod record;
 mod watch;
 
 use std::cell::RefCell;

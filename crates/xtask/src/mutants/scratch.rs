@@ -14,8 +14,18 @@ use super::{Mutant, Named, Test, patch};
 use crate::command::{cargo_command, root};
 
 /// All that it takes to build and run the tests.
-const COPIED: [&str; 10] =
-    [".cargo", "CHANGELOG.md", "Cargo.lock", "Cargo.toml", "README.md", "crates", "deploy", "docs", "lab", "spec"];
+const COPIED: [&str; 10] = [
+    ".cargo",
+    "CHANGELOG.md",
+    "Cargo.lock",
+    "Cargo.toml",
+    "README.md",
+    "crates",
+    "deploy",
+    "docs",
+    "lab",
+    "spec",
+];
 
 /// As under nextest.
 const TEST_LIMIT: &str = "15m";

@@ -2,7 +2,7 @@
 //!
 //! A *round* asks each ring that has some of those files what has changed since the cursor.
 
-mod cursor;
+pub(crate) mod cursor;
 
 use std::collections::BTreeMap;
 use std::time::Duration;

@@ -96,7 +96,7 @@ impl Record {
         open.await.with_context(|| format!("cannot use {}", path.display()))
     }
 
-    fn load(
+    pub fn load(
         path: PathBuf,
         lock: File,
         is_reversed: bool,
