@@ -24,6 +24,9 @@ A wrong turn: we first added `--yes` to the runbook, so that a script could run 
 Blocks that need root, a package or a second machine are marked and not run. They are nearly all about installing, so the page on setting up gained a rehearsal of the same steps in folders, which is run.
 Every command and option that any page names is also looked up in `--help`. The runbook's drill takes one to two minutes, so it is among the long checks.
 
+The 21 pages take 158 s of processor time. On a machine with a load of over 200, one run in three had two pages fail, with reads that found no quorum. In the next run the scheduler's own counts showed
+the suite's 51 to 68 processes getting 0.4 to 1.3 cores in all. So it reserves two cores for each demo, as the other tests of clusters do.
+
 ## Bugs and rules
 
 Forty-five ids named both a bug and a rule, and new bugs took R11 and up, beside the rules R1 to R4.
