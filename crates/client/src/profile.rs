@@ -4,7 +4,7 @@
 
 mod format_5;
 mod memory;
-mod shelf;
+pub(crate) mod shelf;
 
 use std::fs::{self, DirBuilder};
 use std::io::{self, ErrorKind};
@@ -174,6 +174,7 @@ impl Profile {
             memory.records.merge(Records::of_layout(layout));
         }
         client.learn(memory.records);
+        client.keep_rosters_in(self.folder.clone());
         client.put_off_confirmation(memory.confirmation_due);
         // A child ring becomes known only once its parent's epoch changes have been followed.
         let (mut epoch_chains, knows) = (memory.epoch_changes, |ring| {

@@ -454,3 +454,17 @@ fn forget(profile: &std::path::Path) {
         }
     }
 }
+
+#[test]
+fn a_profile_finds_no_user_whose_enrolment_a_recovery_has_dropped() {
+    let mut scene = Scene::new();
+    let find = |scene: &Scene, name| scene.call(async |una| una.key_named(name).await);
+    scene.lose(&SPARES, |scene| {
+        succeeds(&mut scene.0.order(&["invite", "eve"]));
+        scene.run("eve", "login eve.invite");
+        find(scene, "eve").unwrap();
+    });
+    assert!(scene.0.path("una/users.cache").exists());
+    assert!(matches!(find(&scene, "eve"), Err(keel_client::Error::NotFound(_))));
+    find(&scene, "ada").unwrap();
+}

@@ -249,9 +249,9 @@ impl Client {
 
     /// Everyone whom the administrators have enrolled.
     pub async fn users(&self, recency: Recency) -> Result<Vec<catalog::User>, Error> {
-        let records = self.visitor().records_under(catalog::USERS.into(), recency).await?;
-        let users = records.all().filter_map(|record| match record {
-            Record::User(user) => Some(user.clone()),
+        let records = self.visitor().roster(catalog::USERS, recency).await?;
+        let users = records.into_iter().filter_map(|record| match record {
+            Record::User(user) => Some(user),
             _ => None,
         });
         Ok(users.collect())

@@ -27,6 +27,7 @@ mod publication;
 mod reads;
 mod removal;
 mod room;
+mod roster;
 mod save_proof;
 mod settings;
 mod snapshots;
@@ -36,8 +37,9 @@ mod updates;
 mod upkeep;
 
 use std::collections::BTreeMap;
+use std::path::PathBuf;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
-use std::sync::{Arc, Mutex, Weak};
+use std::sync::{Arc, Mutex, OnceLock, Weak};
 use std::time::Duration;
 
 use keel_net::Endpoint;
@@ -92,6 +94,8 @@ struct Shared {
     records: Mutex<Records>,
     /// The name of every project that the catalog has shown, even if the name now belongs to another project.
     names: Mutex<BTreeMap<ProjectId, String>>,
+    /// Where [rosters](roster) are kept, if the client has a profile.
+    roster_folder: OnceLock<PathBuf>,
     confirmation: Confirmation,
     searches: newest::Searches,
     windows: Windows,
@@ -150,6 +154,7 @@ impl Client {
             visitor_patience: Mutex::default(),
             records: Mutex::default(),
             names: Mutex::default(),
+            roster_folder: OnceLock::new(),
             confirmation: Confirmation::default(),
             searches: Default::default(),
             windows: Windows::default(),
@@ -210,6 +215,10 @@ impl Client {
     /// The network endpoint, whose meter counts the bytes sent and received.
     pub fn endpoint(&self) -> &Endpoint {
         self.driver().endpoint()
+    }
+
+    pub(crate) fn keep_rosters_in(&self, folder: PathBuf) {
+        self.0.roster_folder.get_or_init(|| folder);
     }
 
     pub(crate) fn driver(&self) -> &Arc<Driver> {

@@ -100,15 +100,11 @@ impl User {
 
     /// The invitations that are [open](Invitation::is_open), sorted by name.
     pub async fn open_invitations(&self, recency: Recency) -> Result<Vec<Invitation>, Error> {
-        let (records, _) = tokio::try_join!(
-            self.records_under(INVITATIONS.into(), recency),
-            self.client.read_layout(recency)
-        )?;
+        let (records, _) =
+            tokio::try_join!(self.roster(INVITATIONS, recency), self.client.read_layout(recency))?;
         let (now, appointment) = (keel_net::now(), self.client.directory().appointment());
-        let mut open = Vec::from_iter(records.all().filter_map(|record| match record {
-            Record::Invitation(invitation) if invitation.is_open(now, appointment) => {
-                Some(*invitation.clone())
-            }
+        let mut open = Vec::from_iter(records.into_iter().filter_map(|record| match record {
+            Record::Invitation(invitation) if invitation.is_open(now, appointment) => Some(*invitation),
             _ => None,
         }));
         open.sort_by(|a, b| a.name.cmp(&b.name));

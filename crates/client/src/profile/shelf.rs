@@ -98,7 +98,7 @@ pub(super) fn list(folder: &Path, kinds: &[&str]) -> io::Result<Vec<PathBuf>> {
 }
 
 /// Writes a file whole and durably, in place of any that has its name.
-pub(super) fn replace(path: &Path, bytes: &[u8]) -> io::Result<()> {
+pub(crate) fn replace(path: &Path, bytes: &[u8]) -> io::Result<()> {
     // Another writer takes the draft for abandoned if this one is paused for long, or if its clock is far ahead.
     while let Err(failure) = draft(path, bytes)?.persist(path) {
         if failure.error.kind() != ErrorKind::NotFound {

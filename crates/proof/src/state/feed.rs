@@ -7,7 +7,7 @@ use super::reading::is_full;
 use super::terms::{self, Mark};
 use crate::limits::PAGE_ITEMS;
 use crate::map::{Fetch, MissingNode, Reader};
-use crate::{Header, Height, Key, KeyRange, Version};
+use crate::{Header, Height, Key, KeyRange, ProjectId, Version};
 
 /// The state up to which changes have been read.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -56,6 +56,9 @@ impl FeedQuery {
         let paths = Paths { prefix: &self.prefix, from: &self.from, end: end.map(String::as_str) };
         let wanted = self.since.map_or(Wanted::All, |since| Wanted::Since(since.serial));
         let (mut files, mut walk) = (Vec::new(), Walk::new(map, paths, wanted, wanted)?);
+        // The catalog's records have no height, so all those in a newer leaf are given.
+        let old_height =
+            self.since.map(|since| since.height).filter(|_| self.prefix.project != ProjectId::CATALOG);
         let next = loop {
             let Some(place) = walk.place(map)? else {
                 break end.filter(|end| end.starts_with(&self.prefix.path)).cloned();
@@ -64,7 +67,7 @@ impl FeedQuery {
                 break Some(place.to_owned());
             }
             if let Some((path, version)) = walk.take(map)?
-                && self.since.is_none_or(|since| version.born > since.height)
+                && old_height.is_none_or(|height| version.born > height)
             {
                 files.push((path, version));
             }

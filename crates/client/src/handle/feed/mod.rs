@@ -10,7 +10,7 @@ use std::time::Duration;
 use futures_util::{StreamExt, TryStreamExt, stream};
 use keel_proof::limits::PAGE_ITEMS;
 use keel_proof::state::{FeedPage, FeedQuery, Mark, Position};
-use keel_proof::{Found, Height, Invalid, Key, KeyRange, Query, Ruleset, Version};
+use keel_proof::{Found, Height, Invalid, Key, KeyRange, ProjectId, Query, Ruleset, Version};
 use tokio::time::{Instant, sleep};
 
 use super::User;
@@ -218,7 +218,9 @@ impl Feed {
         latest: Version,
         since: Option<Position>,
     ) -> Result<Vec<(String, Version)>, Error> {
-        let Some(since) = since else { return Ok(vec![(path, latest)]) };
+        let Some(since) = since.filter(|_| self.prefix.project != ProjectId::CATALOG) else {
+            return Ok(vec![(path, latest)]);
+        };
         let given = since.height.max(self.early.get(&path).copied().unwrap_or_default());
         let (key, mut news) = (Key::new(self.prefix.project, &path), Vec::new());
         let (mut page, mut limit) = (vec![latest], 1);

@@ -1,0 +1,76 @@
+//! A *roster* is a profile's copy of the catalog's users, or of its invitations.
+//!
+//! The catalog has no index by name, so only a whole list shows that a name is one person's. A roster is fetched once,
+//! and each use brings it up to date by a fresh round of the [feed](super::feed). That proves as much as a fresh listing.
+//! A roster's file is only a cache: one that is missing, damaged or old costs time, and never a wrong answer.
+
+use std::collections::BTreeMap;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use keel_proof::catalog::Record;
+use keel_proof::{Document, Era, Key, ProjectId, RingId, Ruleset};
+use tokio::task::spawn_blocking;
+
+use super::User;
+use super::feed::{Changed, Feed};
+use crate::profile::shelf;
+use crate::{Error, Recency};
+
+#[derive(Default, BorshSerialize, BorshDeserialize)]
+struct Roster {
+    /// The catalog's era before the last round began.
+    era: Era,
+    cursor: String,
+    records: BTreeMap<String, Record>,
+}
+
+impl Document for Roster {
+    const KIND: &'static str = "roster";
+    const FORMAT: u32 = 1;
+}
+
+impl Roster {
+    fn apply(&mut self, Changed { versions, reset }: Changed) {
+        // The catalog is never split, so a reset is of all its paths.
+        if reset.is_some() {
+            self.records.clear();
+        }
+        for (path, version) in versions {
+            let has_ended = |record: &Record| matches!(record, Record::Invitation(it) if it.is_ended());
+            match Record::from_metadata(&version.metadata).filter(|record| !has_ended(record)) {
+                Some(record) => self.records.insert(path, record),
+                None => self.records.remove(&path),
+            };
+        }
+    }
+}
+
+impl User {
+    /// The catalog's records in this folder, by path. Invitations that have ended may be left out.
+    pub(super) async fn roster(&self, folder: &str, recency: Recency) -> Result<Vec<Record>, Error> {
+        let catalog = self.client.committee(RingId::CATALOG);
+        let can_follow = recency == Recency::Fresh && catalog.ruleset > Ruleset::FIRST;
+        let Some(profile) = self.client.0.roster_folder.get().filter(|_| can_follow) else {
+            return Ok(self.records_under(folder.into(), recency).await?.all().cloned().collect());
+        };
+        let path = profile.join(folder.trim_end_matches('/')).with_extension("cache");
+        let (prefix, text) = (Key::new(ProjectId::CATALOG, folder), tokio::fs::read(&path).await);
+        // ⚠ A round that a recovery cut in two may have mixed the two histories, so no roster outlives its era.
+        let kept =
+            text.ok().and_then(|text| Roster::from_text(&text).ok()).filter(|it| it.era == catalog.era);
+        let resumed = kept.and_then(|it| Some((Feed::resume(self, prefix.clone(), &it.cursor).ok()?, it)));
+        let (mut feed, mut roster) =
+            resumed.unwrap_or_else(|| (Feed::from_start(self, prefix), Roster::default()));
+        let mut has_changed = false;
+        while let Some(changed) = Box::pin(feed.next()).await? {
+            has_changed |= changed.reset.is_some() || !changed.versions.is_empty();
+            roster.apply(changed);
+        }
+        if has_changed {
+            (roster.era, roster.cursor) = (catalog.era, feed.cursor());
+            let text = roster.to_text();
+            _ = spawn_blocking(move || shelf::replace(&path, text.as_bytes())).await;
+        }
+        Ok(roster.records.into_values().collect())
+    }
+}
