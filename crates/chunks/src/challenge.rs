@@ -6,8 +6,8 @@
 //! - Every other challenge picks its version by size, and the rest pick any version alike. So neither a few huge files
 //!   nor many small ones can be dropped unnoticed.
 //! - A member that lacks the chunk has failed only if the ring still keeps the version at that member's height.
-//! - A member that is behind, or has not yet checked its own chunks, says so. Neither that nor silence is a
-//!   failure, but a long run of either is reported too.
+//! - A member that is behind, has not yet checked its own chunks, or reports that it lacks some, says so. Neither that
+//!   nor silence is a failure, but a long run of either is reported too.
 //! - A verdict is only this server's opinion. It is shown to the operator, and changes nothing in the ring.
 
 use std::collections::BTreeMap;

@@ -168,7 +168,7 @@ impl Machine for ChunkServer {
             },
             Input::Message(Peer::Server(from), Message::Chunks(ToChunks::Challenge(tag, asked))) => {
                 let has_all_content =
-                    || self.reconciler.has_counted(asked.ring) && !self.backfill.is_filling(asked.ring);
+                    || self.reconciler.lacks_nothing(asked.ring) && !self.backfill.is_filling(asked.ring);
                 self.responder.on_challenge((from, tag), asked, has_all_content, &self.ctx, out);
             }
             Input::Message(Peer::Server(from), Message::Chunks(ToChunks::Response(tag, response))) => {

@@ -231,3 +231,17 @@ fn a_member_that_has_lost_its_content_or_its_whole_disk_shows_how_long_its_refil
         );
     }
 }
+
+#[test]
+fn a_member_is_not_blamed_for_content_that_its_full_disk_declined() {
+    let mut sim = cluster(challenging);
+    sim.resize_disk(HOLDER, 20_000_000);
+    save_files(&mut sim, [30_000_000]);
+    sim.run_for(secs(70));
+    assert!(!sim.holds_all(HOLDER));
+    sim.resize_disk(HOLDER, 100_000_000);
+    assert!(is_whole_within(&mut sim, 60));
+    sim.run_for(secs(5));
+    assert!(!sim.rare.contains_key(&FAILED), "it has failed a challenge");
+    assert_eq!(doubted(&mut sim, |_| true), []);
+}

@@ -70,8 +70,8 @@ pub struct Reconciler {
     /// The results of passes. Each is reported to the consensus part once the chunks that the pass fetched are
     /// synced.
     unsynced: BTreeMap<RingId, (Ticket, (Inventory, Height))>,
-    /// The rings whose result has been reported, and not withdrawn since.
-    counted: BTreeSet<RingId>,
+    /// The rings whose last result lacked nothing, and has not been withdrawn.
+    whole: BTreeSet<RingId>,
     /// Each ring's versions, as its last pass sampled them.
     pub by_size: BTreeMap<RingId, BySize>,
     salt: Hash,
@@ -80,14 +80,14 @@ pub struct Reconciler {
 
 impl Reconciler {
     pub fn new(salt: Hash, periods: Periods) -> Self {
-        let (last, due, collection_due, unsynced, counted) = Default::default();
+        let (last, due, collection_due, unsynced, whole) = Default::default();
         Self {
             last,
             due,
             collection_due,
             passes: VecDeque::new(),
             unsynced,
-            counted,
+            whole,
             by_size: BTreeMap::new(),
             salt,
             periods,
@@ -179,8 +179,8 @@ impl Reconciler {
         self.collection_due.entry(ring).or_insert(now);
     }
 
-    pub fn has_counted(&self, ring: RingId) -> bool {
-        self.counted.contains(&ring)
+    pub fn lacks_nothing(&self, ring: RingId) -> bool {
+        self.whole.contains(&ring)
     }
 
     pub fn poll(&mut self, now: Instant, ctx: &mut Ctx, scrub: &mut Scrub, out: &mut Vec<Action>) {
@@ -233,7 +233,11 @@ impl Reconciler {
 
     pub fn on_synced(&mut self, synced: Ticket, out: &mut Vec<Action>) {
         for (ring, (_, found)) in self.unsynced.extract_if(.., |_, (ticket, _)| *ticket <= synced) {
-            self.counted.insert(ring);
+            if found.0.lacking == 0 {
+                self.whole.insert(ring);
+            } else {
+                self.whole.remove(&ring);
+            }
             out.push(Action::Tell(Part::Consensus, Event::Counted(ring, Some(found))));
         }
     }
@@ -250,7 +254,7 @@ impl Reconciler {
     /// Withdraws the result of the ring's last pass.
     fn retract(&mut self, ring: RingId, out: &mut Vec<Action>) {
         self.unsynced.remove(&ring);
-        self.counted.remove(&ring);
+        self.whole.remove(&ring);
         out.push(Action::Tell(Part::Consensus, Event::Counted(ring, None)));
     }
 
