@@ -142,6 +142,26 @@ fn a_first_sync_does_not_undo_a_newer_change_of_permissions() {
     assert_eq!(shell.script("keel cp -r keel://demo/d back >&2; stat -c %a back/a"), "600\n");
 }
 
+#[test]
+fn an_upload_that_is_killed_meets_no_conflict_with_its_own_saves() {
+    let cluster = Cluster::start();
+    let shell = Shell::new(&cluster);
+    for turn in 0..4 {
+        // The last file is sparse, and keeps the sync busy.
+        shell.script("mkdir -p d; for n in $(seq 100); do echo 1 > d/$n; done; truncate -s 1T d/zeros");
+        let line = format!("sync d keel://demo/d{turn}");
+        let sync = Process(shell.command(&line).stdout(Stdio::null()).spawn().unwrap());
+        let is_saved =
+            || shell.command(&format!("stat keel://demo/d{turn}/1")).output().unwrap().status.success();
+        eventually("a file is saved", is_saved);
+        sync.signal(Signal::KILL);
+        drop(sync);
+        shell.script("rm d/zeros; for n in $(seq 100); do echo two > d/$n; done");
+        shell.run(&line);
+        shell.run(&format!("verify -r keel://demo/d{turn} --local d"));
+    }
+}
+
 // Known issue K17.
 #[test]
 #[should_panic(expected = "no sync has copied it")]

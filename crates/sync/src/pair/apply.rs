@@ -314,13 +314,9 @@ impl Applier<'_> {
         self.pair.record.borrow_mut().note(name, agreed);
     }
 
-    /// Only a watch is likely to change a name again before it has seen what became of its last change.
     fn note_sent(&self, name: &str, update: &SignedUpdate) -> Result<()> {
-        if self.pair.is_watched {
-            let noted = self.pair.record.borrow_mut().sent.note(name, update.request_key().id);
-            noted.context("cannot write the sync's record")?;
-        }
-        Ok(())
+        let noted = self.pair.record.borrow_mut().sent.note(name, update.request_key().id);
+        noted.context("cannot write the sync's record")
     }
 
     fn local_path(&self, name: &str, kind: Kind) -> Result<LocalPath> {

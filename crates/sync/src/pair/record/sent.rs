@@ -1,4 +1,4 @@
-//! The requests that a watch has sent, and whose results are not in the record yet.
+//! The requests that a sync has sent, and whose results are not in the record yet.
 //!
 //! If an answer is lost, in an outage or a kill, this shows that the version in Keel is the sync's own work. It is
 //! written before each request is sent. It is not synced, since without it a sync only reports a conflict.
@@ -16,6 +16,8 @@ const MOST_FOR_A_NAME: usize = 32;
 
 pub struct Sent {
     path: PathBuf,
+    /// It stays open, since a network file system sends a file's writes when the file is closed.
+    file: Option<File>,
     requests: BTreeMap<String, Vec<RequestId>>,
     /// Whether the file may hold anything else, such as a torn end.
     is_outdated: bool,
@@ -25,8 +27,10 @@ impl Sent {
     pub fn beside(record: &Path) -> io::Result<Self> {
         let path = record.with_extension("sent");
         let bytes = if path.try_exists()? { fs::read(&path)? } else { Vec::new() };
-        let (mut sent, mut rest) =
-            (Self { path, requests: BTreeMap::new(), is_outdated: !bytes.is_empty() }, &bytes[..]);
+        let (mut sent, mut rest) = (
+            Self { path, file: None, requests: BTreeMap::new(), is_outdated: !bytes.is_empty() },
+            &bytes[..],
+        );
         while let Ok((name, request)) = BorshDeserialize::deserialize(&mut rest) {
             sent.insert(name, request);
         }
@@ -39,7 +43,10 @@ impl Sent {
 
     pub fn note(&mut self, name: &str, request: RequestId) -> io::Result<()> {
         self.insert(name.into(), request);
-        let mut file = File::options().create(true).append(true).open(&self.path)?;
+        let file = match &mut self.file {
+            Some(file) => file,
+            closed => closed.insert(File::options().create(true).append(true).open(&self.path)?),
+        };
         file.write_all(&encode(&(name, request))).inspect_err(|_| self.is_outdated = true)
     }
 
@@ -51,6 +58,7 @@ impl Sent {
                 self.requests.iter().flat_map(|(name, all)| all.iter().map(move |request| (name, request)));
             let draft = self.path.with_extension("sent-new");
             fs::write(&draft, Vec::from_iter(all.flat_map(|item| encode(&item))))?;
+            self.file = None;
             fs::rename(draft, &self.path)?;
             self.is_outdated = false;
         }
