@@ -1,12 +1,14 @@
 //! More than f liars: members 0 and 1 both lie. They commit a header, and then begin a view whose base leaves it
 //! out.
 
-use keel_machine::{Action, Notice};
+use std::time::Duration;
+
+use keel_machine::{Action, Notice, RareEvent};
 use keel_proof::Phase::{Commit, Prepare};
 use keel_proof::{Certificate, Epoch, EpochChain, EpochChange, Header, ServerId, Verifier, View};
 use keel_wire::consensus::{SyncInfo, ToConsensus, ToMember};
 
-use crate::peers::RING;
+use crate::peers::{RING, key};
 use crate::stage::Stage;
 
 /// The members against which the member has sent evidence that anyone can check.
@@ -100,4 +102,37 @@ fn a_liar_is_convicted_again_in_a_later_epoch_and_only_once_in_each() {
     // in its other rings.
     let blamed = stage.actions.iter().filter(|it| matches!(it, Action::Notice(Notice::Misbehaved { .. })));
     assert_eq!(blamed.count(), 1);
+}
+
+/// The thief shows one honest member a handover with a false key for the other, and then changes the view again and again.
+// Known issue K39.
+#[test]
+#[should_panic(expected = "an honest server is throttled in all its rings")]
+fn a_stolen_ring_gets_no_honest_member_throttled() {
+    let [mut sender, mut hearer] = [2, 3].map(|me| {
+        let mut stage = Stage::new(me);
+        let mut successors = vec![stage.peers.rules.committee.successor(View(0))];
+        if me == 3 {
+            successors[0].members[2].voting = key("false", 2).public();
+        }
+        let [header] = stage.chain(0);
+        let last = Header { handover: Some(Header::digest_of_successors(&successors)), ..header };
+        let certificate = Certificate(stage.peers.quorum(&[0, 1, 5 - me], Commit, 0, &last));
+        let epoch_changes = vec![EpochChange::Handover { certificate, successors, order: None }];
+        stage.answer(&[0], SyncInfo { epoch_changes, ..stage.sync_info() });
+        assert!(stage.noticed(RareEvent::EnteredEpoch));
+        stage
+    });
+    let in_next_epoch = |message| ToConsensus::Member { ring: RING, epoch: Epoch(1), message };
+    sender.peers.rules.committee = sender.peers.rules.committee.successor(View(0)).into();
+    for view in 1..200 {
+        sender.actions.clear();
+        for liar in [0, 1] {
+            sender.receive(liar, in_next_epoch(sender.peers.view_change(liar, view, None)));
+        }
+        let step = Duration::from_millis(2);
+        [&mut sender, &mut hearer].into_iter().for_each(|stage| stage.run_in_steps(step, step));
+        sender.said().for_each(|message| hearer.receive(2, in_next_epoch(message.clone())));
+        assert!(!hearer.throttles(2), "an honest server is throttled in all its rings");
+    }
 }

@@ -212,6 +212,11 @@ impl Stage {
         self.run_for(STEP);
     }
 
+    pub fn throttles(&self, server: u32) -> bool {
+        let now = self.now.instant;
+        self.admission.is_limited(now, self.admission.account(now, Peer::Server(ServerId(server))))
+    }
+
     pub fn others(&self) -> Vec<u32> {
         (0..MEMBERS).filter(|server| *server != self.me).collect()
     }

@@ -348,3 +348,22 @@ fn a_leaver_lets_go_although_the_whole_cluster_is_paused_for_days_just_after_the
         );
     }
 }
+
+#[test]
+fn a_leaver_gives_up_its_copy_though_the_cluster_stops_for_two_days_just_after_its_handover() {
+    let leaver = ServerId(3);
+    for millis in [0, 100, 500, 2000] {
+        let mut sim = cluster(1, [3]);
+        save(&mut sim, 1, LARGE);
+        let _job = begin_replacing(&mut sim, vec![leaver]);
+        assert!(sim.run_until(JOB, |sim| !sim.members(RING).contains(&leaver)));
+        sim.run_for(Duration::from_millis(millis));
+        for server in servers(0..=sim.shape.spare(0).0) {
+            sim.kill(server);
+            sim.set_clock(server, 2 * 24 * 3600 * 1000);
+            sim.start(server);
+        }
+        let is_free = sim.run_until(secs(100), |sim| sim.holds_nothing_of(leaver, sim.projects[0]));
+        assert!(is_free, "it keeps its copy after a stop at {millis} ms");
+    }
+}

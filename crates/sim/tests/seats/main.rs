@@ -13,6 +13,7 @@ mod lost_votes;
 mod moves;
 mod observations;
 mod orphans_memory;
+mod overloaded_moves;
 mod past_keys_stall;
 mod recoveries;
 mod replays;
