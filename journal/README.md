@@ -26,6 +26,8 @@ Language models wrote every entry, and made every review and check that one repo
 - [Seats and recovery](seats-and-recovery.md): new members, with a quorum or without
 - [Every recovery begins an era](eras.md): why no version's number is used again
 - [A floor names a term](terms.md): telling a user of any lost save, with no catalog and no extra round trip
+- [Finding a user by name](finding-a-user-by-name.md): a copy of the users, which the feed keeps current
+- [Circles of imports](circles-of-imports.md): what moved, and what is left
 - [A profile has no lock](profile-without-a-lock.md): merging files in place of `flock`
 - [Resuming on evidence](resuming-on-evidence.md): followers, and no timer, show that old disks are old
 - [The highest era wins](the-highest-era-wins.md): epochs that leap, and saves that are set aside

@@ -20,7 +20,8 @@ For a private file it reads the label from the opened version, and cuts and encr
 
 **Open:** that check cannot match a joined file whose parts were copied from ranges, have over 16 runs of sizes, or were encrypted under different keys. Those need the indexes in the certificate.
 
-The conflict after a kill stays, and P64 allows it: "A killed sync at worst causes a conflict." Recording each copy before it is made would be worse. Let a download be recorded, and killed before its rename.
+A sync now notes each request before it sends it, as a watch already did, and so knows its own saves after a kill. That costs one write for each file, which is not synced.
+The conflict stays after a power cut, and after a killed download, and P64 allows it: "A killed sync at worst causes a conflict." Recording each copy before it is made would be worse. Let a download be recorded, and killed before its rename.
 The user edits the old local file, and the next upload takes that for an edit of the new version, which it replaces.
 
 ## Cost
@@ -32,4 +33,5 @@ A first sync between copies that were made under different umasks may need `--fo
 `sync::a_first_sync_does_not_undo_a_newer_change_of_permissions` in `cli/tests/cluster`. Planted: `first-sync-undoes-a-chmod`.
 `s3::the_certificate_of_a_file_that_was_joined_from_parts_matches_its_bytes`. Planted: `certificate-ignores-where-parts-end`.
 `s3::the_certificate_of_a_private_file_that_was_joined_from_parts_matches_its_bytes`. Planted: `private-certificate-ignores-where-parts-end`.
-`sync::a_sync_that_was_killed_before_it_recorded_a_copy_meets_no_conflict_later` is expected to fail.
+`sync::an_upload_that_is_killed_meets_no_conflict_with_its_own_saves`.
+`sync::a_sync_that_was_killed_before_it_recorded_a_copy_meets_no_conflict_later` is expected to fail. It leaves what a power cut does.
