@@ -5,7 +5,7 @@
 ## The problem
 
 `keel share`, `keel group add` and the web site listed every user to find one. An invitation listed them twice, and every invitation too, of which the catalog keeps one for each name.
-A list of 2,500 users took 708 kB, so 12,000 take about 3.4 MB, in twelve pages in turn.
+A list of 5,000 users takes 1.42 MB, so 12,000 take about 3.4 MB, in twelve pages in turn.
 
 | option | why not |
 |---|---|
@@ -15,7 +15,7 @@ A list of 2,500 users took 708 kB, so 12,000 take about 3.4 MB, in twelve pages 
 | Remember the names that were found, and check each again | It misses a namesake who came later. |
 | **A copy that the feed keeps current** | Chosen. It adds no query, and the client runs the feed's walk, so no change can be left out. |
 
-Among 2,500 users, a search now receives 1.5 kB if nothing has changed. After three changes it received 68 kB, on a crowded machine. A profile's first search still fetches all, and so does every search of a client with no profile.
+Among 5,000 users, a search now receives 1.9 kB if nothing has changed, and 72 kB after three changes. So some 60 changes since the last search cost as much as the whole list. A profile's first search still fetches all, and so does every search of a client with no profile.
 
 ## A wrong guess
 

@@ -3,7 +3,10 @@
 **State:** fixed in part
 
 Under ruleset 1 the balancer keeps a moving average of how far each rate falls below its mean. It splits and moves only for what exceeds that, and a half's first measurement no longer replaces its average if a surge explains it.
-The expected failure passes unchanged, and `an_overload_that_comes_in_surges_is_still_spread` shows that the load is still spread. What the necessary moves cost in an overload was not measured again, and stays a stated limit. The rest of this entry is from before that.
+The expected failure passes unchanged, and `an_overload_that_comes_in_surges_is_still_spread` shows that the load is still spread. The necessary moves still cost saves.
+`a_move_costs_an_overloaded_ring_under_a_tenth_of_its_saves` in `sim/tests/seats/overloaded_moves.rs` is expected to fail: with primaries' links of 10 Mbit/s, moving the leader's seat cut the saves of 20 s from 225 to 168.
+A first draft narrowed the sites' links and moved another member, which cut them from 201 to 181. An operator orders the move, since the simulator runs no balancer.
+The rest of this entry is from before that.
 
 ## How it showed
 

@@ -2,7 +2,8 @@
 
 **State:** fixed in part
 
-A handover carries its order. A stolen ring can still get its own members throttled, which no test shows, and which the guarantees state as a limit. See [chains that do not grow](../chains-that-do-not-grow.md). The rest of this entry is from before that.
+A handover carries its order. A stolen ring can still get its own members throttled, which `a_stolen_ring_gets_no_honest_member_throttled` in `consensus/tests/member/forks.rs` shows, as an expected failure.
+The thief shows one honest member a false key for another, and then has that one sign a VIEW-CHANGE every 2 ms. See [chains that do not grow](../chains-that-do-not-grow.md). The rest of this entry is from before that.
 
 ## How it showed
 
