@@ -6,11 +6,15 @@
 use std::cmp::Reverse;
 use std::collections::{BinaryHeap, VecDeque};
 use std::hash::Hash;
+use std::time::Duration;
 
 use foldhash::HashMap;
 
 /// The room for items that a queue keeps once it is empty.
 const SPARE_ITEMS: usize = 16;
+
+/// A timed item is passed by later ones only until all of those together have cost this many times as much as it has.
+const FORGIVEN_AFTER: u64 = 8;
 
 /// Groups get equal shares, and each group's share is divided among its senders. A sender is in one group.
 pub struct GroupFairQueue<Group, Sender, Item> {
@@ -19,6 +23,8 @@ pub struct GroupFairQueue<Group, Sender, Item> {
     groups: Queues<Group, (), Order>,
     senders: Queues<Sender, Item, ()>,
     len: usize,
+    /// How far timed items have moved the clocks on.
+    aged: u64,
 }
 
 /// Self-clocked fair queueing among numbered queues.
@@ -28,6 +34,7 @@ struct Order {
     next: BinaryHeap<Reverse<(u64, u64, usize)>>,
     clock: u64,
     scheduled: u64,
+    aged: u64,
 }
 
 /// Numbered queues, of which those that have items can be found by key.
@@ -45,15 +52,22 @@ struct Queue<Key, Item, Extra> {
 
 impl<Group, Sender, Item> Default for GroupFairQueue<Group, Sender, Item> {
     fn default() -> Self {
-        Self { order: Order::default(), groups: Queues::new(), senders: Queues::new(), len: 0 }
+        Self { order: Order::default(), groups: Queues::new(), senders: Queues::new(), len: 0, aged: 0 }
     }
 }
 
 impl<Group: Copy + Eq + Hash, Sender: Copy + Eq + Hash, Item> GroupFairQueue<Group, Sender, Item> {
     pub fn push_costing(&mut self, group: Group, sender: Sender, item: Item, cost: usize) {
-        let group = self.groups.push(group, (), cost, &mut self.order);
-        self.senders.push(sender, item, cost, &mut group.extra);
+        let group = self.groups.push(group, (), cost, self.order.aged_to(self.aged));
+        self.senders.push(sender, item, cost, group.extra.aged_to(self.aged));
         self.len += 1;
+    }
+
+    /// For a cost that was read from the clock, and so may include a wait for a core. Among thousands of senders, it would take
+    /// minutes until each of them had had as much. So such a cost is also [forgiven](FORGIVEN_AFTER) by their work together.
+    pub fn push_timed(&mut self, group: Group, sender: Sender, item: Item, took: Duration) {
+        self.aged += took.as_nanos() as u64 / FORGIVEN_AFTER;
+        self.push_costing(group, sender, item, took.as_nanos() as usize);
     }
 
     pub fn pop(&mut self) -> Option<(Sender, Item)> {
@@ -73,6 +87,11 @@ impl<Group: Copy + Eq + Hash, Sender: Copy + Eq + Hash, Item> GroupFairQueue<Gro
 }
 
 impl Order {
+    fn aged_to(&mut self, aged: u64) -> &mut Self {
+        self.clock += aged - std::mem::replace(&mut self.aged, aged);
+        self
+    }
+
     fn schedule(&mut self, queue: usize, cost: usize) {
         self.scheduled += 1;
         self.next.push(Reverse((self.clock + cost as u64, self.scheduled, queue)));

@@ -37,6 +37,9 @@ pub const STEP_MESSAGES: usize = 64;
 /// The least that a step counts as. If a new connection's first were free, a group could get ahead by opening thousands.
 const LEAST_STEP: Duration = Duration::from_micros(5);
 
+/// The most. A longer step has most likely lost its core, and its sender would sit out many passes beside a flood.
+const LONGEST_STEP: Budget = [Duration::from_micros(250), Duration::from_millis(4), FOR_CLIENTS];
+
 type Key = (Account, Lane);
 
 pub struct Turns<T> {
@@ -63,8 +66,8 @@ impl<T> Turns<T> {
             // A client chooses its connections' lanes, and gains no share by that.
             _ => (CLIENTS, Lane::Batches),
         };
-        let cost = last_step.max(LEAST_STEP).as_nanos() as usize;
-        self.classes[class].push_costing((account.group(), lane), (account, lane), item, cost);
+        let cost = last_step.clamp(LEAST_STEP, LONGEST_STEP[class]);
+        self.classes[class].push_timed((account.group(), lane), (account, lane), item, cost);
     }
 
     pub fn is_empty(&self) -> bool {
@@ -169,5 +172,29 @@ mod tests {
             let liars = (1..1000).map(|id| Account::Server(ServerId(id)));
             assert!((1..=400).contains(&steps_beside(other, liars, STEP)));
         }
+    }
+
+    /// How many steps these busy connections take before one whose last step lost the core for 10 ms.
+    fn steps_after_a_preemption(other: Key, busy: impl Iterator<Item = Account>) -> usize {
+        let mut turns = Turns::default();
+        turns.push(other, None, 10 * MS);
+        busy.for_each(|account| turns.push((account, other.1), Some(account), STEP));
+        turns.begin_pass(reading(FOR_CLIENTS));
+        let step = || turns.next_turn()?.map(|account| turns.push((account, other.1), Some(account), STEP));
+        std::iter::from_fn(step).count()
+    }
+
+    #[test]
+    fn one_long_step_costs_a_client_in_a_crowd_at_most_one_round() {
+        let crowd = (1..3000).map(|user| account((user, user % 40)));
+        let steps = steps_after_a_preemption((account((0, 0)), Lane::Batches), crowd);
+        assert!(steps <= 6000, "{steps}");
+    }
+
+    #[test]
+    fn one_long_step_holds_no_members_votes_back_for_long() {
+        let members = (1..7).map(|id| Account::Server(ServerId(id)));
+        let steps = steps_after_a_preemption((MEMBER, Lane::Votes), members);
+        assert!(steps <= 30, "{steps}");
     }
 }
