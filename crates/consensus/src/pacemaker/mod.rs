@@ -31,7 +31,7 @@ use keel_proof::{Committee, Epoch, Height, RequestKey, ServerId, View};
 use keel_wire::consensus::Progress;
 
 use self::deadline::Clocks;
-pub(crate) use self::deadline::Requests;
+pub(crate) use self::deadline::{Requests, SLACK};
 pub(crate) use self::delay::MeasuredDelay;
 pub(crate) use self::peers::Peers;
 pub(crate) use self::throughput::Throughput;

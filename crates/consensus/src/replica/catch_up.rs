@@ -26,6 +26,7 @@ use crate::blocks::block_tree::{BlockTree, RECENT, RECENT_BLOCKS};
 use crate::blocks::orphans::{Origin, full_block_bytes};
 use crate::blocks::ranges::Ranges;
 use crate::ctx::Ctx;
+use crate::pacemaker::SLACK;
 
 /// How long to wait for the answer to a fetch, beyond the round trip.
 const FETCH_TIMEOUT: Duration = Duration::from_millis(500);
@@ -45,6 +46,13 @@ const SERVE_BURST_MS: u64 = 100;
 /// While proposals arrive at least this often, and trail the certificates by no more than this, any missing blocks
 /// are assumed to be on their way. Fetching them too would double the traffic just when it is heaviest.
 const PROPOSALS_FLOWING: Duration = Duration::from_millis(200);
+
+/// Behind a full link or processor, proposals lag by seconds while heartbeats pass them. So they may trail by this many times
+/// the delay that we measure beyond a leader's slack. The leader cannot raise that figure by its word (rule L7).
+const TRAIL_PER_DELAY: u32 = 30;
+
+/// The same for the time between two proposals. It is short, since one that was lost must be fetched.
+const GAP_PER_DELAY: u32 = 4;
 
 /// The least time between two SYNCs to the peers that are ahead.
 const INQUIRY_SPACING: Duration = Duration::from_millis(100);
@@ -181,13 +189,13 @@ impl CatchUp {
     }
 
     /// Whether the leader's proposals are keeping us up to date: see [`PROPOSALS_FLOWING`].
-    fn is_kept_up_by_proposals(&self, now: Instant) -> bool {
-        let trails =
-            |stamp| self.best.as_ref().is_some_and(|best| best.header.time.since(stamp) > PROPOSALS_FLOWING);
+    fn is_kept_up_by_proposals(&self, now: Instant, delay: Duration) -> bool {
+        let [trail, gap] = [TRAIL_PER_DELAY, GAP_PER_DELAY]
+            .map(|times| (PROPOSALS_FLOWING + delay.saturating_sub(SLACK) * times).min(RECENT / 3));
+        let trails = |stamp| self.best.as_ref().is_some_and(|best| best.header.time.since(stamp) > trail);
         // Proposals that have passed our goal's time without reaching the goal are on a fork.
         let forked = |stamp| self.goal.as_ref().is_some_and(|goal| goal.header.time < stamp);
-        self.last_proposal
-            .is_some_and(|(at, stamp)| now.since(at) <= PROPOSALS_FLOWING && !trails(stamp) && !forked(stamp))
+        self.last_proposal.is_some_and(|(at, stamp)| now.since(at) <= gap && !trails(stamp) && !forked(stamp))
     }
 
     pub fn may_serve(&self, now: Instant, peer: ServerId) -> bool {
@@ -257,7 +265,8 @@ impl Replica {
         let noticed = self.catch_up.noticed.take();
         self.catch_up.noticed = self.wanted();
         if let Some(wanted) = self.catch_up.noticed
-            && !self.catch_up.is_kept_up_by_proposals(ctx.instant())
+            && let delay = ctx.delay.on_a_save(ctx.instant(), self.pbft.committee())
+            && !self.catch_up.is_kept_up_by_proposals(ctx.instant(), delay)
             && noticed.is_some_and(|noticed| self.first_missing(Height(u64::MAX), noticed.hash).is_some())
         {
             self.fetch(ctx, wanted);

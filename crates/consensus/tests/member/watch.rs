@@ -850,3 +850,37 @@ fn a_leader_that_lags_alone_hands_over_once_an_honest_member_complains() {
         assert_eq!(stage.complaint().is_some(), hands_over, "{step:?}, {complainers:?}");
     }
 }
+
+/// Whether the member fetches blocks while some echoes take half a second, and proposals trail their certificates by a second.
+fn fetches_trailing_blocks(late_echoes: &[u32], proposals_go_on: bool) -> bool {
+    let (mut stage, mut tip) = settled();
+    let mut on_their_way = std::collections::VecDeque::new();
+    let sync_info = stage.sync_info();
+    stage.actions.clear();
+    for step in 0..60 {
+        echo_late(&mut stage, late_echoes, Duration::from_millis(500));
+        tip = stage.child(&tip, 0);
+        on_their_way.push_back(stage.peers.full_block(&tip.hash()).unwrap());
+        for voter in stage.others() {
+            stage.hear(voter, ToMember::Vote(stage.peers.vote(voter, Commit, 0, &tip)));
+        }
+        let one_arrives = if step < 20 { step % 2 == 0 } else { proposals_go_on };
+        if one_arrives {
+            stage.hear(0, ToMember::Propose { view: View(0), full_block: on_their_way.pop_front().unwrap() });
+        }
+        let certificate = Some(Certificate(stage.peers.quorum(&[0, 1, 2], Commit, 0, &tip)));
+        stage.hear(1, ToMember::SyncInfo(Box::new(SyncInfo { certificate, ..sync_info.clone() })));
+        stage.run_for(MOMENT / 3);
+    }
+    stage.said().any(|said| matches!(said, ToMember::Fetch { .. }))
+}
+
+#[test]
+fn a_member_that_measures_a_delay_does_not_fetch_the_blocks_that_are_on_their_way() {
+    assert!(!fetches_trailing_blocks(&[0, 1, 2], true));
+}
+
+#[test]
+fn it_fetches_them_if_only_the_leader_is_slow_or_once_proposals_stop() {
+    assert!(fetches_trailing_blocks(&[0], true) && fetches_trailing_blocks(&[0, 1, 2], false));
+}
