@@ -13,6 +13,7 @@ Language models wrote every entry, and made every review and check that one repo
 - [Pacing by what TCP delivers](pacing-by-what-tcp-delivers.md): why real links deposed leaders, and each mechanism switched off in turn
 - [Credit](credit.md): one model in place of the timers between a caller and a block
 - [Crowds and floods](crowds-and-floods.md): evicted newcomers, a window that fed itself, and what still starves a crowd
+- [An overloaded narrow link](an-overloaded-narrow-link.md): a loss that was a timeout, and why a slower pacer made each save dearer
 - [A long overload](a-long-overload.md): why each new leader failed in turn, and what padding shows of a link
 - [One tick](one-tick.md): how far apart blocks, syncs, signatures and timers are
 - [One deadline for a leader](one-deadline.md): measured delay with no cap, and late blocks that get fewer

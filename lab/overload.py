@@ -16,6 +16,7 @@ import contextlib
 import json
 import math
 import os
+import shutil
 import subprocess
 import sys
 import tempfile
@@ -71,7 +72,10 @@ def run(args: argparse.Namespace, seconds: int, streams: list[str]) -> Run:
     workload += f"[cluster]\nsecondaries_per_site = 1\n[preload]\n{SIZE}\n"
     workload += "".join(f'[[traffic]]\nop = "save"\nat_home = 0.8\n{SIZE}\n{stream}\n' for stream in streams)
     sites = Path(__file__).resolve().with_name("four-sites.toml" if args.faults == 1 else "tidewater.toml")
-    with tempfile.TemporaryDirectory(dir="/dev/shm") as folder:
+    with contextlib.ExitStack() as cleanup:
+        folder = tempfile.mkdtemp(dir=args.keep or "/dev/shm")
+        if not args.keep:
+            cleanup.callback(shutil.rmtree, folder)
         Path(folder, "load.toml").write_text(workload)
         command = ["taskset", "-c", ",".join(cores[args.cores :]), "keel-lab", "run", "load.toml", "--any-core"]
         command += ["--topology", str(sites), "--sharing", "user" if args.separate else "lab"]
@@ -142,6 +146,7 @@ def main() -> None:
     parser.add_argument("--set", action="append", default=[], help="a line of workload: network.primary_mbit_s=25")
     parser.add_argument("--wan", default="builtin", help="packets, as root, if links are the limit")
     parser.add_argument("--seed", type=int, default=5)
+    parser.add_argument("--keep", metavar="FOLDER", help="leave each run's history and data in this folder")
     parser.add_argument("--verbose", action="store_true", help="print the lab's report, and a line for each 5 s")
     args = parser.parse_args()
     carried = args.carried or find_carried(args)

@@ -39,6 +39,10 @@ const NARROW_GAIN: f64 = 1.5;
 /// The most traffic that is sent at once, as a time at the present rate.
 const BURST: Duration = Duration::from_millis(20);
 
+/// A link pays for each block too: in votes, and in a certificate and a proof for each client. So while such traffic crowds
+/// proposals out, a block may send this many bytes to all members together, if the rate allows ten such blocks a second.
+const AMPLE_BLOCK: f64 = 150_000.0;
+
 /// A link counts as the limit for this long after it was last found full.
 const LIMITING_FOR: Duration = Duration::from_secs(3);
 
@@ -55,11 +59,16 @@ pub(super) struct Pacer {
     last_full: Option<Full>,
     /// When TCP last showed a queue, whether or not the rate was in use.
     last_queued: Option<Instant>,
+    /// Since when a queue has stood.
+    queued_since: Option<Instant>,
+    /// When the rate was last at its floor, behind a queue that an overshoot of its own would not have kept for so long.
+    last_crowded: Option<Instant>,
     /// The highest rate that was delivered. Other traffic can keep a queue standing whatever the pacer does, so the
     /// rate does not fall below half of this.
     best: f64,
     /// Whether the padding of new connections queued on the link, and the link has not proved [`FAST`] since.
     is_narrow: bool,
+    is_probed: bool,
 }
 
 /// What TCP shows when a block is proposed.
@@ -100,8 +109,11 @@ impl Default for Pacer {
             recent: VecDeque::new(),
             last_full: None,
             last_queued: None,
+            queued_since: None,
+            last_crowded: None,
             best: 0.0,
             is_narrow: false,
+            is_probed: false,
         }
     }
 }
@@ -109,7 +121,10 @@ impl Default for Pacer {
 impl Pacer {
     /// The bytes that a block may send, if blocks are at least this far apart.
     pub fn block_bytes(&self, spacing: Duration) -> usize {
-        (self.rate * spacing.max(BURST / 2).as_secs_f64()) as usize
+        let bytes_in = |time: Duration| self.rate * time.as_secs_f64();
+        let is_crowded = self.last_crowded.is_some_and(|at| self.current.began.since(at) < LIMITING_FOR);
+        let least = if is_crowded { bytes_in(SPAN * 2 / 3).min(AMPLE_BLOCK) } else { 0.0 };
+        bytes_in(spacing.max(BURST / 2)).max(least) as usize
     }
 
     /// Accounts for a block, and returns when its ring may send the next. Rings with a backlog so take turns, and a
@@ -150,11 +165,19 @@ impl Pacer {
     /// a longer queue than the members allow.
     fn learn_from_probe(&mut self, probe: LinkProbe) {
         self.is_narrow = probe.queueing > FULL_AT && self.best < FAST;
+        let shown = (probe.bytes_per_s as f64).clamp(LEAST_RATE, FAST / 2.0);
         if self.best == 0.0 {
-            self.best = (probe.bytes_per_s as f64).clamp(LEAST_RATE, FAST / 2.0);
+            self.best = shown;
             self.rate =
                 if self.is_narrow { NARROW_GAIN * self.best } else { FIRST_RATE.max(2.0 * self.best) };
+        } else if !self.is_probed {
+            // Blocks that went before the probe met TCP's slow start, and showed far too little.
+            self.best = self.best.max(shown);
+            if self.is_narrow {
+                self.rate = self.rate.min(NARROW_GAIN * self.best);
+            }
         }
+        self.is_probed = true;
     }
 
     fn end_period(&mut self, now: Instant, delivered_bytes: u64) {
@@ -168,6 +191,7 @@ impl Pacer {
         let proposed = self.recent.iter().map(|period| period.proposed_bytes).sum::<f64>() / seconds;
         let delivered = (delivered_bytes - oldest.delivered_bytes) as f64 / seconds;
         let queueing = Duration::from_secs_f64(ended.weighted_queueing / ended.proposed_bytes.max(1.0));
+        self.queued_since = (queueing > FULL_AT).then(|| self.queued_since.unwrap_or(now));
         if queueing > FULL_AT {
             self.last_queued = Some(now);
         }
@@ -199,6 +223,9 @@ impl Pacer {
         self.last_full = Some(Full { until: now, capacity });
         let draining = delivered * SPAN.div_duration_f64(SPAN + queueing);
         self.rate = draining.max(self.best / 2.0).max(LEAST_RATE);
+        if self.rate > draining && self.queued_since.is_some_and(|since| now.since(since) > 3 * SPAN) {
+            self.last_crowded = Some(now);
+        }
     }
 
     /// As in CUBIC, the rate grows slowly near the capacity that was last found, and quickly far from that capacity.
@@ -311,6 +338,29 @@ mod tests {
         assert_eq!(first_rate(3_000_000, 50), 4_500_000.0);
         assert_eq!(first_rate(3_000_000, 0), FIRST_RATE);
         assert_eq!(first_rate(u64::MAX, 0), FAST);
+    }
+
+    /// Answers and clients' requests keep a queue standing on a link of 40 Mbit/s, so the rate is at its floor.
+    #[test]
+    fn a_backlog_behind_a_full_narrow_link_goes_in_few_blocks() {
+        let mut pacer = Pacer { rate: 3e6, best: 3e6, ..Pacer::default() };
+        let (mut now, mut blocks, mut delivered_bytes) = (Instant::default(), 0, 0);
+        while now.0.as_secs() < 10 {
+            let bytes = pacer.block_bytes(Duration::ZERO);
+            let feedback = Feedback { queueing: Duration::from_millis(120), delivered_bytes, probe: None };
+            now = pacer.on_proposed(now, bytes, feedback);
+            (blocks, delivered_bytes) = (blocks + 1, delivered_bytes + bytes as u64);
+        }
+        assert!(blocks < 150 && delivered_bytes > 14_000_000, "{delivered_bytes} bytes in {blocks} blocks");
+    }
+
+    #[test]
+    fn a_probe_counts_even_if_blocks_were_sent_before_it() {
+        let mut pacer = Pacer { best: LEAST_RATE, ..Pacer::default() };
+        let probe = Some(LinkProbe { bytes_per_s: 3_000_000, queueing: Duration::from_millis(50) });
+        let feedback = Feedback { queueing: Duration::ZERO, delivered_bytes: 0, probe };
+        pacer.on_proposed(Instant::default(), 1, feedback);
+        assert_eq!((pacer.rate, pacer.best), (4.5e6, 3e6));
     }
 
     #[test]
