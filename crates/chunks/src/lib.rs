@@ -138,6 +138,7 @@ impl ChunkServer {
             | Event::Counted(..)
             | Event::Introduced(_)
             | Event::Tick(_)
+            | Event::Crowd(_)
             | Event::Stop => {}
             Event::Doubts(_)
             | Event::Damaged(_)

@@ -11,7 +11,7 @@ use keel_machine::{
 };
 use keel_proof::{Hash, Invalid, OfferedKey, RingId, ServerId, encode};
 use keel_wire::consensus::{Echo, ToConsensus};
-use keel_wire::reply::Reply;
+use keel_wire::reply::{Reply, Wait};
 use keel_wire::{Message, Tag};
 
 use crate::blocks::orphans::ORPHAN_BYTES;
@@ -48,6 +48,7 @@ pub(crate) struct Ctx<'a> {
     pub liars: &'a mut BanList,
     pub suspects: &'a mut BanList,
     pub tick: Tick,
+    pub crowd: Option<Wait>,
     pub prefetcher: &'a mut Prefetcher<Prefetching>,
     pub offload_weight: usize,
     pub orphan_bytes: usize,
@@ -72,6 +73,8 @@ pub(crate) struct Shared {
     suspects: BanList,
     /// As the driver last told us.
     pub tick: Tick,
+    /// What to tell clients while a crowd of them waits to be read, and until when.
+    pub crowd: (Wait, Instant),
     pub prefetcher: Prefetcher<Prefetching>,
     pub offload_weight: usize,
     pub orphan_bytes: usize,
@@ -98,6 +101,7 @@ impl Shared {
             liars: BanList::default(),
             suspects: BanList::default(),
             tick: Tick::default(),
+            crowd: Default::default(),
             prefetcher: Prefetcher::default(),
             offload_weight: OFFLOAD_WEIGHT,
             orphan_bytes: ORPHAN_BYTES,
@@ -120,6 +124,7 @@ impl Shared {
             liars: &mut self.liars,
             suspects: &mut self.suspects,
             tick: self.tick,
+            crowd: (now.instant < self.crowd.1).then_some(self.crowd.0),
             prefetcher: &mut self.prefetcher,
             offload_weight: self.offload_weight.saturating_mul(self.tick.patience()),
             orphan_bytes: self.orphan_bytes,

@@ -6,6 +6,7 @@
 
 use std::time::Duration;
 
+use keel_machine::flow::credit::QUEUE_TIME;
 use keel_machine::{
     Action, Context, Event, Input, Instant, Machine, Notice, Now, Part, Peer, RareEvent, Recovered, Write,
 };
@@ -272,6 +273,7 @@ impl Consensus {
             }
             Event::Doubts(doubts) => self.doubts = doubts,
             Event::Tick(tick) => self.shared.tick = tick,
+            Event::Crowd(wait) => self.shared.crowd = (wait, now.instant + QUEUE_TIME),
             Event::Stop => {
                 self.replicas.iter_mut().for_each(Replica::step_down);
                 self.stop_at = Some(now.instant + LINGER);

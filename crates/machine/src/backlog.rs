@@ -70,6 +70,10 @@ impl<Item> Backlog<Item> {
         self.0.push_back(Waiting { item, arrived: now, patience: patience.into() });
     }
 
+    pub fn len(&self) -> usize {
+        self.0.len()
+    }
+
     pub fn is_empty(&self) -> bool {
         self.0.is_empty()
     }

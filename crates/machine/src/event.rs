@@ -10,6 +10,7 @@ use keel_proof::{
 use keel_proof::{EpochChange, Header, Height, PublicKey, Verified, View};
 use keel_wire::Tag;
 use keel_wire::admin::{Copying, Doubt, Inventory};
+use keel_wire::reply::Wait;
 
 use crate::peer::KnownUser;
 use crate::{Context, Instant, Link, Peer, RareEvent, Tick};
@@ -109,6 +110,8 @@ pub enum Event {
     Stop,
     /// The driver to a part: the server's tick has changed. It is zero at first.
     Tick(Tick),
+    /// The driver to consensus, twice a second: many clients' updates wait long to be read. This is what to tell them.
+    Crowd(Wait),
 }
 
 #[derive(Clone)]

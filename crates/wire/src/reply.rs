@@ -57,7 +57,7 @@ pub enum Reply {
     Crowded(RingId),
     /// The answers to several updates, each with its own tag. The reply's tag is ignored.
     Outcomes(Outcomes),
-    /// Advice: the sender holds the update, whose outcome will be late.
+    /// Advice: the sender holds the update, whose outcome will be late. It says that it is full only if a crowd waits for it.
     Kept(Wait),
 }
 

@@ -267,7 +267,8 @@ impl Core {
             if age > CHECK_LAYOUT_AFTER && self.next_layout_check <= now.instant {
                 // Every client's reads of the layout would add to an overload. But members that have left may be lying.
                 let ctx = &mut Ctx { now, tag, deadline, cluster_view: &mut self.cluster_view, out };
-                if age > deadline.since(now.instant) || !task.is_held_up(ctx) {
+                let is_long_ago = self.next_layout_check + age / 2 <= now.instant;
+                if age > deadline.since(now.instant) && is_long_ago || !task.is_held_up(ctx) {
                     self.next_layout_check = now.instant + CHECK_LAYOUT_AFTER;
                     out.push(Output::LayoutOutdated);
                 }
@@ -305,7 +306,9 @@ impl Core {
         if !was_spreading && pending.task.is_spreading() {
             out.push(Output::Spreading(pending.call.tag));
         }
-        let introduce = |output| self.introductions.before(now.instant, &pending.call, output);
+        let is_crowded = matches!(pending.call.operation, Operation::Update(_))
+            && self.cluster_view.ring(pending.ring).credit.is_crowded(now.instant);
+        let introduce = |output| self.introductions.before(now.instant, &pending.call, output, is_crowded);
         let introductions = Vec::from_iter(out[first..].iter().filter_map(introduce));
         out.splice(first..first, introductions);
         if let Some(result) = result {

@@ -238,3 +238,37 @@ fn a_silent_member_is_asked_about_one_save_however_many_wait_for_it() {
     let repeats = sent.iter().filter(|member| **member == 0).count() - 10;
     assert!((6..=16).contains(&repeats), "{repeats}");
 }
+
+/// A client whose one save has taken 2 s, and was kept by these members with word of a crowd.
+fn in_a_crowd(members: &[u32]) -> (Ring, Stage) {
+    let (mut ring, mut stage) = staged(false);
+    let first = stage.save(&ring);
+    stage.replying(members, &Reply::Kept(Wait::new(6 * SECOND, SECOND)), 2 * SECOND);
+    let moment = order(&mut ring, &stage, &first);
+    stage.answer_introduction(LEADER, answer(&moment, &first));
+    stage.reply(LEADER, answer(&moment, &first));
+    assert!(stage.result().unwrap().is_ok());
+    stage.sent();
+    (ring, stage)
+}
+
+#[test]
+fn a_late_save_is_followed_by_a_rest_only_if_f_plus_one_members_tell_of_a_crowd() {
+    for (members, rests) in [(&[0][..], false), (&[0, 10], true)] {
+        let (ring, mut stage) = in_a_crowd(members);
+        stage.save_another(&ring);
+        assert_eq!(stage.replying(&[], &overloaded(), 2 * SECOND).is_empty(), rests);
+        assert!(!rests || !stage.replying(&[], &overloaded(), 3 * SECOND / 2).is_empty());
+    }
+}
+
+#[test]
+fn in_a_crowd_a_save_goes_to_f_plus_one_members_with_no_introduction_until_the_word_lapses() {
+    let (ring, mut stage) = in_a_crowd(&[0, 10]);
+    stage.pass_time(3 * SECOND);
+    stage.save_another(&ring);
+    assert_eq!(stage.sent_in_all().iter().filter(|(to, _)| *to == LEADER).count(), 1);
+    let spreads_within =
+        |stage: &mut Stage, time| stage.replying(&[], &overloaded(), time).iter().any(|to| *to > 10);
+    assert!(!spreads_within(&mut stage, 5 * SECOND / 2) && spreads_within(&mut stage, 4 * SECOND));
+}

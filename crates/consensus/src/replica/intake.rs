@@ -93,7 +93,7 @@ impl Replica {
         if is_open {
             match self.take_in(ctx, request, update, source) {
                 Err(refusal) => ctx.reply(link, reply_to.tag, Reply::Declined(refusal)),
-                Ok(()) if self.pool.room.is_slow() => {
+                Ok(()) if self.pool.room.is_slow() || ctx.crowd.is_some() => {
                     ctx.reply(link, reply_to.tag, self.word_of_keeping(ctx))
                 }
                 Ok(()) => {}
@@ -134,7 +134,7 @@ impl Replica {
         if self.lacks_a_quorum(ctx) {
             Reply::Declined(Declined::NoQuorum)
         } else {
-            Reply::Kept(self.pool.room.estimate())
+            Reply::Kept(self.pool.room.estimate(ctx.crowd.unwrap_or_default()))
         }
     }
 

@@ -2,11 +2,11 @@
 
 use std::time::Duration;
 
-use keel_machine::Action;
+use keel_machine::{Action, Event, Input};
 use keel_proof::Entry;
 use keel_wire::Message;
 use keel_wire::consensus::{Intent, ToMember};
-use keel_wire::reply::{Declined, Reply};
+use keel_wire::reply::{Declined, Reply, Wait};
 
 use crate::peers::futile;
 use crate::stage::{MOMENT, Stage};
@@ -74,4 +74,16 @@ fn a_witness_answers_a_request_that_is_decided_already() {
     let is_answer =
         |action: &Action| matches!(action, Action::Send(_, Message::Reply(_, Reply::Answer { .. })));
     assert!(stage.actions.iter().any(is_answer));
+}
+
+#[test]
+fn a_member_tells_of_a_crowd_for_as_long_as_it_hears_of_one() {
+    let (mut stage, mut tip) = settled();
+    let wait = Wait::new(Duration::from_secs(4), Duration::from_secs(9));
+    stage.handle(Input::Event(Event::Crowd(wait)));
+    for word in [Some(Reply::Kept(wait)), None] {
+        let entry = request(&mut stage);
+        assert_eq!(reply_to(&mut stage, entry), word);
+        lead(&mut stage, &mut tip, Duration::from_secs(1));
+    }
 }

@@ -3,6 +3,7 @@
 //! Connections take [`turns`] to be read. A message then joins its account's line in the part's [`queue`]. If that line has
 //! no room, the connection is left [`waiting`], and is not read. The [`pace`] says how much of a pass clients get.
 
+mod door;
 pub mod pace;
 pub mod queue;
 pub mod turns;

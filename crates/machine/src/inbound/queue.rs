@@ -7,17 +7,18 @@
 //! - The accounts of one [group](Account::group) together get one share of the thread, and a limited part of the
 //!   memory.
 //! - An account's [`Backlog`] picks its next message, and drops reads and updates that have waited too long.
-//! - An update that would wait for half a second is [refused](Queue::refusal) before any work is done on it.
+//! - An update that would wait for half a second is [refused](Queue::refusal) before any work is done on it, unless it is
+//!   one of a crowd.
 
 use std::collections::BTreeMap;
 use std::collections::btree_map::Entry;
 use std::sync::Arc;
 use std::time::Duration;
 
+use super::door::Door;
 use crate::admission::Account;
-use crate::flow::RateLimit;
-use crate::flow::credit::{QUEUE_TIME, Spell};
-use crate::{Backlog, GroupFairQueue, Input, Instant, Link, Next, Patience, Peer};
+use crate::flow::credit::QUEUE_TIME;
+use crate::{Backlog, Event, GroupFairQueue, Input, Instant, Link, Next, Patience, Peer};
 use keel_wire::consensus::ToConsensus;
 use keel_wire::reply::{Declined, Reply};
 use keel_wire::{FRAME_BYTES, Lane, Message, Tag};
@@ -45,16 +46,12 @@ const FIRST_TURN: Duration = Duration::from_micros(10);
 /// pool full keep nobody else out.
 const LIGHT_GROUP_BYTES: usize = 256 * 1024;
 
-/// So many updates are queued however late they are. Fewer show a slow server, and no backlog that refusals would clear.
-const LATE_UPDATES_A_SECOND: u64 = 64;
-
 pub struct Queue {
     own: Vec<Input>,
     /// The messages of servers, and those of clients.
     classes: [Class; 2],
     unhandled: BTreeMap<Link, Unhandled>,
-    refusing: Spell,
-    late_updates: RateLimit<1000>,
+    door: Door,
 }
 
 /// The sender of a message, and the account that is charged for it.
@@ -145,8 +142,7 @@ impl Queue {
             own: Vec::new(),
             classes: [bytes; 2].map(Class::new),
             unhandled: BTreeMap::new(),
-            refusing: Spell::default(),
-            late_updates: RateLimit::default(),
+            door: Door::default(),
         }
     }
 
@@ -177,23 +173,17 @@ impl Queue {
         unread_for: Duration,
     ) -> Option<Message> {
         let (tag, class) = (tag_of_update(message)?, &self.classes[payer.class()]);
-        let queued_since =
-            class.lines.get(&(payer.account, message.lane())).and_then(|line| line.backlog.since());
+        let line = class.lines.get(&(payer.account, message.lane()));
+        let queued_since = line.and_then(|line| line.backlog.since());
         let queueing = match (queued_since, class.slow_groups.get(&payer.account.group())) {
             (Some(since), _) => now.since(since),
             (None, Some(&(wait, at))) if now.since(at) < wait / 8 => wait,
             (None, _) => Duration::ZERO,
         };
-        let is_late = unread_for + queueing >= QUEUE_TIME / 2;
-        if is_late && self.late_updates.is_open(now) {
-            self.late_updates.spend(now, 1, LATE_UPDATES_A_SECOND);
-            return None;
-        }
-        is_late.then(|| {
-            self.refusing.end_if_over(now);
-            self.refusing.extend(now, now);
-            Message::Reply(tag, Reply::Declined(Declined::Busy(self.refusing.wait(now))))
-        })
+        let queued = line.map_or(0, |line| line.backlog.len());
+        let wait = self.door.refusal(now, payer.account, unread_for + queueing, queued);
+        self.own.extend(self.door.news.take().map(|wait| Input::Event(Event::Crowd(wait))));
+        Some(Message::Reply(tag, Reply::Declined(Declined::Busy(wait?))))
     }
 
     /// Queues a message for which there [is room](Self::has_room).
@@ -224,7 +214,8 @@ impl Queue {
     pub fn next(&mut self, now: Instant, run: &mut Run) -> Option<(Payer, Message)> {
         loop {
             if let Some((key, from, took)) = run.last.take() {
-                self.classes[run.class].give_turn(key, took);
+                // A client's message that takes longer than a run has most likely lost its core.
+                self.classes[run.class].give_turn(key, [took, took.min(run.for_clients)][run.class]);
                 self.handled(from);
                 (run.messages, run.time) = (run.messages + 1, run.time + took);
             }
@@ -313,7 +304,7 @@ impl Class {
     }
 
     fn give_turn(&mut self, (account, lane): Key, took: Duration) {
-        self.turns.push_costing((account.group(), lane), (account, lane), (), took.as_nanos() as usize);
+        self.turns.push_timed((account.group(), lane), (account, lane), (), took);
     }
 
     /// Gives their turns back to the lines whose first message has been checked.

@@ -43,8 +43,9 @@ struct Next {
 }
 
 impl Introductions {
-    /// The introduction to send before `output`, if one is due.
-    pub fn before(&mut self, now: Instant, call: &Call, output: &Output) -> Option<Output> {
+    /// The introduction to send before `output`, if one is due. A server that a crowd waits for is sent no more, once it has
+    /// answered one.
+    pub fn before(&mut self, now: Instant, call: &Call, output: &Output, is_crowded: bool) -> Option<Output> {
         let Output::Send(server, message) = output else { return None };
         if !call.session.is_anonymous() {
             self.last_user = Some(call.session.delegation());
@@ -70,6 +71,11 @@ impl Introductions {
             Operation::Read { query, .. } => query.project()?,
             Operation::Recall { .. } | Operation::Fetch { .. } => return None,
         };
+        let is_answered =
+            |((known, _), next): (&(ServerId, RingId), &Next)| known == server && !next.spacing.is_zero();
+        if is_crowded && self.next.iter().any(is_answered) {
+            return None;
+        }
         let due = &mut self.next.entry((*server, ring)).or_default().due;
         if now < *due {
             return None;

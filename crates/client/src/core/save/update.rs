@@ -15,6 +15,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use keel_machine::Instant;
+use keel_machine::flow::credit::Grant;
 use keel_proof::state::Past;
 use keel_proof::{Certificate, Epoch, Found, Invalid, Outcome, Proof, Query, RingId, ServerId, Verified};
 use keel_wire::Message;
@@ -54,6 +55,7 @@ pub(crate) struct Update {
     /// How long the update should take on the configured network.
     network: Duration,
     standing: Standing,
+    grant: Grant,
     /// The members that were sent or offered the update.
     told: BTreeMap<ServerId, Told>,
     /// Whether the client has had many updates open beside this one. The last of a copy's updates end with few.
@@ -105,6 +107,7 @@ impl Update {
             began: now,
             network: Duration::ZERO,
             standing: Standing::Without,
+            grant: Grant::default(),
             told: BTreeMap::new(),
             is_one_of_many: false,
             can_renew: false,
@@ -318,7 +321,7 @@ impl Update {
         let excess = now.since(self.began + self.network);
         ctx.cluster_view.save_slack.observe(excess);
         let ring = ctx.cluster_view.ring(self.ring);
-        ring.credit.on_outcome(now, excess);
+        ring.credit.on_outcome(now, excess, self.grant);
         ring.last_failure = None;
         ring.probes.on_reached(outcome.server, self.began);
         ring.unpushed.note(now, &outcome.certificate.header);
@@ -389,6 +392,7 @@ impl Task for Update {
     fn on_credit(&mut self, ctx: &mut Ctx) -> Step {
         let now = ctx.now.instant;
         self.standing = Standing::Granted;
+        self.grant = Grant { at: now, open: ctx.cluster_view.ring(self.ring).credit.open() };
         self.stop_the_clock(ctx);
         if self.sent_in.is_some() {
             self.retry(ctx);
@@ -397,7 +401,9 @@ impl Task for Update {
         } else {
             (self.began, self.network) = (now, ctx.cluster_view.ring(self.ring).save_time);
             self.known = ctx.cluster_view.committee(self.ring).epoch;
-            self.next_try = now + self.network + ctx.cluster_view.save_slack.allowed();
+            let is_crowded = ctx.cluster_view.ring(self.ring).credit.is_crowded(now);
+            let slack = if is_crowded { 2 * FIRST_PAUSE } else { ctx.cluster_view.save_slack.allowed() };
+            self.next_try = now + self.network + slack;
             self.begin(ctx);
         }
         None
@@ -442,6 +448,7 @@ impl Task for Update {
         let is_quiet = |told: &&Told| now < told.quiet_until;
         let quiet = self.told.values().filter(is_quiet).count();
         ring.credit.is_full(now) && (quiet >= ring.committee().faults() || self.told.is_empty())
+            || ring.credit.is_crowded(now) && self.told.len() > ring.committee().faults()
             || self.told.get(&ring.leader()).filter(is_quiet).is_some() && quiet > ring.committee().faults()
     }
 

@@ -84,12 +84,11 @@ impl Room {
         self.full.wait(self.now)
     }
 
-    /// What to tell the client of a request that is kept.
-    pub fn estimate(&self) -> Wait {
-        Wait::new(
-            (2 * self.usual_wait()).max(QUEUE_TIME * u32::from(self.is_short())),
-            self.refusal().full_for(),
-        )
+    /// What to tell the client of a request that is kept. The server calls itself full only if there is a `crowd`, since others
+    /// learn of that from refusals.
+    pub fn estimate(&self, crowd: Wait) -> Wait {
+        let in_the_ring = (2 * self.usual_wait()).max(QUEUE_TIME * u32::from(self.is_short()));
+        Wait::new(in_the_ring.max(crowd.retry()), crowd.full_for())
     }
 }
 

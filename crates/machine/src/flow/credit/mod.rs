@@ -10,7 +10,7 @@ mod spell;
 
 use std::time::Duration;
 
-pub use client::Credit;
+pub use client::{Credit, Grant};
 pub use member::Room;
 pub(crate) use spell::Spell;
 

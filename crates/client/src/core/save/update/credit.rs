@@ -71,8 +71,13 @@ impl Update {
         if let Some(told) = self.told.get_mut(&from) {
             (told.has_kept, told.quiet_until) =
                 (Some(has_kept), ctx.now.instant + wait.retry().min(LONGEST_PAUSE));
-            let probes = &mut ctx.cluster_view.ring(self.ring).probes;
-            if has_kept { probes.on_kept(from) } else { probes.on_reached(from, told.at) }
+            let ring = ctx.cluster_view.ring(self.ring);
+            if has_kept {
+                ring.probes.on_kept(from);
+                ring.credit.on_kept(ctx.now.instant, from, wait, ring.committee().faults());
+            } else {
+                ring.probes.on_reached(from, told.at);
+            }
         }
     }
 
