@@ -73,7 +73,7 @@ use owner::Owner;
 use pack_writer::PackWriter;
 use provenance::Tally;
 use queue::Queue;
-use readers::{BULK_THREADS, REST_PER_WORK, Readers, SMALL_THREADS};
+use readers::{BULK_THREADS, Readers, SMALL_THREADS};
 use shared::Shared;
 use wal_writer::thread::WalThread;
 
@@ -141,8 +141,8 @@ impl Store {
         let (provenance, tally) = log.as_ref().map(examine).transpose().map_err(at)?.unzip();
         let [consensus_readers, other_readers, bulk_readers] =
             [("prefetch-ring", SMALL_THREADS), ("prefetch", SMALL_THREADS), ("prefetch-bulk", BULK_THREADS)]
-                .map(|(name, threads)| Readers::new(name, threads, 0, shared.clone()));
-        let background_reader = Readers::new("store-scan", 1, REST_PER_WORK, shared.clone());
+                .map(|(name, threads)| Readers::new(name, threads, false, shared.clone()));
+        let background_reader = Readers::new("store-scan", 1, true, shared.clone());
         let mut store = Self {
             shared,
             consensus_readers,

@@ -16,9 +16,8 @@ pub const SMALL_THREADS: usize = 16;
 /// Fewer threads, because reading large chunks keeps a processor busy. Each thread reads over a gigabyte a second.
 pub const BULK_THREADS: usize = 4;
 
-/// After each lookup, the one background thread rests this many times as long as that took. So all background work
-/// together takes at most a third of a disk's time, and another read waits behind at most one of its reads.
-pub const REST_PER_WORK: u32 = 2;
+/// A step that would earn a longer rest met a paused machine or a hung disk, and shows nothing of the disk's speed.
+const LONGEST_REST: Duration = Duration::from_secs(10);
 
 const LONGEST_IDLE: Duration = Duration::from_secs(5);
 
@@ -30,7 +29,7 @@ pub struct Readers {
 
 struct Pool {
     disk: Arc<dyn Disk>,
-    rest_per_work: u32,
+    rests: bool,
     state: Mutex<State>,
     queued: Condvar,
 }
@@ -56,11 +55,11 @@ impl Drop for OnFinish {
 }
 
 impl Readers {
-    pub fn new(name: &'static str, most_threads: usize, rest_per_work: u32, disk: Arc<dyn Disk>) -> Self {
+    pub fn new(name: &'static str, most_threads: usize, rests: bool, disk: Arc<dyn Disk>) -> Self {
         Self {
             name,
             most_threads,
-            pool: Arc::new(Pool { disk, rest_per_work, state: Mutex::default(), queued: Condvar::new() }),
+            pool: Arc::new(Pool { disk, rests, state: Mutex::default(), queued: Condvar::new() }),
         }
     }
 
@@ -83,6 +82,12 @@ impl Readers {
             state.lookups.drain(..).for_each(|(lookup, _)| lookup.run(&*self.pool.disk));
         }
     }
+}
+
+/// How long background work rests after a step that took this long. So it takes at most a third of a disk's time, and
+/// another read waits behind at most one of its reads.
+pub fn rest_after(step: Duration) -> Duration {
+    LONGEST_REST.min(2 * step)
 }
 
 /// Runs lookups on threads of their own, and returns after the last.
@@ -119,12 +124,8 @@ impl Pool {
                         lookup.run(&*self.disk);
                         began.elapsed()
                     });
-                    if self.rest_per_work > 0 {
-                        self.queued.wait_while_for(
-                            &mut state,
-                            |state| !state.is_closed,
-                            took * self.rest_per_work,
-                        );
+                    if self.rests {
+                        self.queued.wait_while_for(&mut state, |state| !state.is_closed, rest_after(took));
                     }
                 }
                 None if self.queued.wait_for(&mut state, LONGEST_IDLE).timed_out()
@@ -136,5 +137,16 @@ impl Pool {
             }
         }
         state.running -= 1;
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_step_that_a_paused_machine_drew_out_does_not_stop_background_work() {
+        assert_eq!(rest_after(Duration::from_millis(700)), Duration::from_millis(1400));
+        assert!(rest_after(Duration::from_secs(3700)) <= Duration::from_secs(10));
     }
 }

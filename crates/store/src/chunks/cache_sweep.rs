@@ -15,14 +15,15 @@ use keel_proof::{KeyRange, ProjectId, RingId};
 use parking_lot::Mutex;
 
 use super::cache::Position;
-use crate::readers::REST_PER_WORK;
+use crate::readers::rest_after;
 use crate::shared::Shared;
 
 const PIECE_VERSIONS: usize = 256;
 
-/// The pause between two sweeps: at least this long, and this many times as long as the first took.
-const PAUSE: Duration = Duration::from_secs(1);
+/// The pause between two sweeps: this many times as long as the first took, within these bounds.
 const PAUSE_PER_SWEEP: u32 = 20;
+const PAUSE: Duration = Duration::from_secs(1);
+const LONGEST_PAUSE: Duration = Duration::from_secs(3600);
 
 #[derive(Default)]
 pub struct CacheSweep(Mutex<BTreeMap<RingId, Latest>>);
@@ -60,7 +61,7 @@ impl CacheSweep {
                     swept.insert(ring, released);
                 }
             }
-            pause = PAUSE.max(began.elapsed() * PAUSE_PER_SWEEP);
+            pause = (began.elapsed() * PAUSE_PER_SWEEP).clamp(PAUSE, LONGEST_PAUSE);
         }
     }
 
@@ -87,7 +88,7 @@ impl CacheSweep {
                 (began, state) = (Instant::now(), self.0.lock().get(&ring)?.state.clone());
                 (contents, next) = state.contents(&range, &from, PIECE_VERSIONS).ok()?;
                 contents.into_iter().for_each(|content| spare(shared, content, visited, &mut unneeded));
-                rest(began.elapsed() * REST_PER_WORK)?;
+                rest(rest_after(began.elapsed()))?;
             }
         }
         unneeded.iter().for_each(|key| cache.erase(*key, cached));

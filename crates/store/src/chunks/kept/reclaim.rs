@@ -19,7 +19,7 @@ use super::{Kept, OPEN, PACK_BYTES, key};
 use crate::chunks::pack::{Labels, Place, Writer};
 use crate::device;
 use crate::index::{Batch, Table};
-use crate::readers::REST_PER_WORK;
+use crate::readers::rest_after;
 
 /// A pack is rewritten once a third of it is waste. So each byte freed costs at most two bytes written.
 const WASTE_ONE_IN: u64 = 3;
@@ -210,7 +210,7 @@ impl Compactor {
             }
         };
         self.copy(kept, &live)?;
-        let pause = if victim.is_moving { began.elapsed() * REST_PER_WORK } else { PAUSE };
+        let pause = if victim.is_moving { rest_after(began.elapsed()) } else { PAUSE };
         if is_last {
             kept.delete_pack(pack)?;
         } else {
