@@ -117,11 +117,13 @@ mod tests {
         let chunks = ToMirror::Chunks(Purpose::Stream, vec![(chunk, Some(bytes.clone())); 2]);
         let answer = BorshDeserialize::deserialize_reader(&mut io::repeat(0)).unwrap();
         let slice = Some(Slice(bytes.clone()));
+        let push = Transfer::Push { relays: Vec::new(), bytes: bytes.clone() };
         for message in [
             Message::Reply(Tag(3), Reply::Slice(Slice(bytes.clone()))),
             Message::Reply(Tag(3), Reply::Answer { answer, freshness: None, slice: slice.clone() }),
             Message::Reply(Tag(3), Reply::Abridged { certificate: None, proof: Default::default(), slice }),
             Message::Chunks(ToChunks::Member { ring, chunk, message: Transfer::Here(bytes.clone()) }),
+            Message::Chunks(ToChunks::Member { ring, chunk, message: push }),
             Message::Chunks(ToChunks::Upload(
                 uploader,
                 Step::Put { relays: Vec::new(), bytes: bytes.clone() },

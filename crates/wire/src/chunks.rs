@@ -101,8 +101,8 @@ pub struct Relay {
 pub enum Transfer {
     /// A chunk that was not asked for, with the hops that it has yet to make.
     Push {
-        bytes: Blob,
         relays: Vec<Relay>,
+        bytes: Blob,
     },
     /// Asks for the chunk. With `wait`, a member that is itself about to get the chunk answers once the chunk has
     /// arrived.

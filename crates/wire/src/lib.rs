@@ -76,7 +76,10 @@ impl Message {
             | Self::Reply(_, Reply::Answer { slice: Some(Slice(bytes)), .. })
             | Self::Reply(_, Reply::Abridged { slice: Some(Slice(bytes)), .. })
             | Self::Chunks(ToChunks::Upload(_, Step::Put { bytes, .. }))
-            | Self::Chunks(ToChunks::Member { message: Transfer::Here(bytes), .. }) => Some(bytes),
+            | Self::Chunks(ToChunks::Member {
+                message: Transfer::Push { bytes, .. } | Transfer::Here(bytes),
+                ..
+            }) => Some(bytes),
             Self::Reads(ToReads::Mirror { message: ToMirror::Chunks(_, chunks), .. }) => {
                 chunks.last()?.1.as_ref()
             }
