@@ -32,6 +32,7 @@ mod cache;
 mod entry;
 mod error;
 mod handle;
+mod just_listed;
 mod listing;
 mod next_files;
 mod project;

@@ -48,6 +48,10 @@ impl Listing {
                 return self.exists.then_some(None).ok_or_else(absent);
             };
             self.keel.note_listing(self.project, &items);
+            if let Some((listed, shown)) = self.keel.just_listed(self.project).zip(self.lister.shown.clone())
+            {
+                listed.note(self.project, &items, shown);
+            }
             self.exists |= !items.is_empty();
             let entries = items.into_iter().filter_map(Entry::of_listed);
             self.page = Vec::from_iter(entries.filter(|entry| entry.path != self.prefix)).into_iter();

@@ -1,6 +1,6 @@
 //! Fetching files ahead of a user who opens them in the order of a listing, as pyarrow and DuckDB do.
 //!
-//! A listing is only a hint of what to put in the cache. Each open still looks its file up, and so is as fresh as ever.
+//! Here a listing is only a hint of what to put in the cache, and does not decide which version an open gets.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -12,7 +12,7 @@ use parking_lot::Mutex;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
 /// The most files that are remembered, and the most that are fetched at once.
-const MOST_FILES: usize = 10_000;
+pub(crate) const MOST_FILES: usize = 10_000;
 const AHEAD: usize = 16;
 
 /// An open is in order if it is at most this many files from the last, since threads overtake each other.

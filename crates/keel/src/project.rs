@@ -40,7 +40,7 @@ impl Project {
         let ((user, recency), prefix) = ((&self.keel.reader, self.keel.recency), folder_prefix(path));
         let find = async {
             if path != prefix
-                && let Some(version) = user.stat(&self.key(path)?, Pick::Latest, recency).await?.value
+                && let Some(version) = self.latest(&self.key(path)?).await?
                 && let Some(entry) = Entry::of_version(path.into(), version)
             {
                 return Ok(entry);
@@ -169,6 +169,13 @@ impl Project {
             }
         };
         self.keel.updating(ask).await
+    }
+
+    async fn latest(&self, key: &Key) -> Result<Option<Version>> {
+        match self.keel.listed_version(key) {
+            None => Ok(self.keel.reader.stat(key, Pick::Latest, self.keel.recency).await?.value),
+            listed => Ok(listed),
+        }
     }
 
     /// A small file's bytes come in the same round trip as its version.

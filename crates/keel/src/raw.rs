@@ -18,6 +18,7 @@ use keel_proof::{Directory, Key, Listed, Metadata, ProjectId, Version};
 use tokio::io::AsyncRead;
 
 use crate::cache::Cache;
+use crate::just_listed::JustListed;
 use crate::next_files::NextFiles;
 use crate::read_ahead::{Places, Source};
 use crate::{Entry, Reader};
@@ -36,6 +37,7 @@ pub struct Handle {
     shared: Arc<Shared>,
     floors: Arc<FloorStore>,
     next_files: Arc<NextFiles>,
+    just_listed: Arc<JustListed>,
 }
 
 /// What all the users of one set of connections share.
@@ -82,7 +84,8 @@ impl Handle {
         let user = patience.map_or(user.clone(), |patience| user.with_patience(patience));
         let reader = if is_fresh_once { user.since_now() } else { user.clone() };
         let floors = FloorStore::new(profile.clone(), user.clone());
-        Self { profile: Arc::new(profile), user, reader, recency, shared, floors, next_files: Arc::default() }
+        let (next_files, just_listed) = Default::default();
+        Self { profile: Arc::new(profile), user, reader, recency, shared, floors, next_files, just_listed }
     }
 
     /// Fails if the profile cannot be written. A program that runs for long asks at its start.
@@ -133,13 +136,30 @@ impl Handle {
                 _ = reader.read_parts_at(0, usize::MAX).await;
             });
         };
-        if pick == Pick::Latest
-            && self.cache().is_worth_keeping(4 * CHUNK_BYTES)
-            && self.next_files.opened(key, fetch)
-        {
-            return Ok((user.stat(key, pick, recency).await?.value, None));
+        if pick == Pick::Latest {
+            let is_fetched =
+                self.cache().is_worth_keeping(4 * CHUNK_BYTES) && self.next_files.opened(key, fetch);
+            match self.listed_version(key) {
+                Some(version) if is_fetched || version.size() > CHUNK_BYTES => {
+                    return Ok((Some(version), None));
+                }
+                None if is_fetched => return Ok((user.stat(key, pick, recency).await?.value, None)),
+                _ => {}
+            }
         }
         Ok(user.peek(key, pick, range, recency).await?.value)
+    }
+
+    /// `None` unless reads are of the present, and fresh once. A private project's listing shows a version that cannot be
+    /// decrypted, where a lookup fails.
+    pub(crate) fn just_listed(&self, project: ProjectId) -> Option<&JustListed> {
+        let is_job = self.shared.settings.is_fresh_once && self.recency == Recency::Fresh;
+        (is_job && self.reader.earlier().is_none() && !project.is_private()).then_some(&self.just_listed)
+    }
+
+    /// The latest version, if a [`Listing`](crate::Listing) has just shown it.
+    pub(crate) fn listed_version(&self, key: &Key) -> Option<Version> {
+        self.just_listed(key.project)?.version(&self.reader, key)
     }
 
     /// A reader of this content, whose entry has no version. Nothing is sent.

@@ -15,7 +15,7 @@ use crate::{Entry, Result};
 /// A read that skips at most this many blocks is still in order. Concurrent reads of one pass may overtake each other.
 const SKIPPED_BLOCKS: u64 = 16;
 
-/// A reader is read ahead of once it has gone through this many bytes in order.
+/// A reader is read ahead of once two or more reads in order have asked for this many bytes.
 const RUN_BYTES: u64 = 2 * BLOCK_BYTES;
 
 /// A download goes only this many times as far as its reader has come in order, so one who soon stops wastes little.
@@ -112,7 +112,7 @@ impl Reader {
     fn extend_run(&self, read: &Range<u64>) -> bool {
         let mut run = self.run.lock();
         let goes_on = read.start == run.end;
-        let is_in_order = goes_on && run.end - run.start >= RUN_BYTES;
+        let is_in_order = goes_on && !run.is_empty() && read.end - run.start >= RUN_BYTES;
         *run = if goes_on { run.start..read.end } else { read.clone() };
         is_in_order
     }

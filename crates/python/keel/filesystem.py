@@ -32,7 +32,7 @@ _keels: dict[frozenset[tuple[str, object]], Keel] = {}
 
 
 class KeelFileSystem(AsyncFileSystem):  # type: ignore[misc]
-    """Its options are those of `keel.Keel`. No listing is cached, and an outage is never taken for a missing file.
+    """Its options are those of `keel.Keel`. Each listing is read anew, and no outage is taken for a missing file.
 
     As in S3, a folder exists while it has files, so `mkdir` does nothing.
     """

@@ -222,6 +222,47 @@ async fn q6_a_job_needs_a_quorum_for_its_first_read_of_each_ring_and_for_no_othe
     assert_eq!(others, (true, true, true));
 }
 
+/// Rule Q6.
+#[tokio::test(flavor = "multi_thread")]
+async fn q6_a_listing_hides_no_save_that_a_later_lookup_must_show() {
+    let cluster = Cluster::start();
+    let (shell, elsewhere) = (Shell::new(&cluster), Shell::elsewhere(&cluster));
+    let job = keel_with(&shell, |options| options.freshness = Freshness::SinceOpen).await;
+    let (job, always) = (job.project("demo").await.unwrap(), open(&shell, "demo").await);
+    let colleague = open(&elsewhere, "demo").await;
+    job.write("a", noise(0, 2 * MIB), Condition::Absent).await.unwrap();
+    for (reader, writer) in [(&job, &job), (&job, &always), (&always, &colleague)].repeat(3) {
+        let source = writer.open("a").await.unwrap();
+        reader.list("").collect().await.unwrap();
+        let saved = writer.copy(&source, "a", Condition::Always).await.unwrap().version;
+        assert_eq!(reader.stat("a").await.unwrap().version.unwrap().number, saved);
+        assert_eq!(reader.open("a").await.unwrap().version(), saved);
+    }
+
+    // Nothing raises the job's floor here, and it still comes to see the delete.
+    job.list("").collect().await.unwrap();
+    colleague.remove("a", Condition::Always).await.unwrap();
+    let until_deleted = async {
+        while kind(job.stat("a").await) != Some(ErrorKind::NotFound) {
+            tokio::time::sleep(Duration::from_millis(20)).await;
+        }
+    };
+    tokio::time::timeout(PATIENCE, until_deleted).await.unwrap();
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_listing_of_the_present_and_a_lookup_in_a_snapshot_do_not_mix() {
+    let cluster = Cluster::start();
+    let shell = Shell::new(&cluster);
+    shell.script("echo 1 | keel cp - keel://demo/a; keel snapshot create keel://demo then; echo 22 | keel cp - keel://demo/a");
+    let job = keel_with(&shell, |options| options.freshness = Freshness::SinceOpen).await;
+    let (now, then) = (job.project("demo").await.unwrap(), job.project("demo@then").await.unwrap());
+    for (listed, asked, size) in [(&now, &then, 2), (&then, &now, 3)] {
+        listed.list("").collect().await.unwrap();
+        assert_eq!(asked.stat("a").await.unwrap().size, size);
+    }
+}
+
 #[tokio::test(flavor = "multi_thread")]
 async fn what_a_program_has_seen_is_in_the_profile_before_its_call_returns() {
     let cluster = Cluster::start();

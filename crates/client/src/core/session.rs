@@ -156,6 +156,13 @@ impl Session {
         self.0.floors.lock().1
     }
 
+    /// Whether this header is the last that the user has seen of its keys, so that a plain read would take it.
+    pub fn is_at(&self, header: &Floor) -> bool {
+        let is_same = |it: &Floor| (it.era, it.epoch, it.mark) == (header.era, header.epoch, header.mark);
+        let floors = self.floors_in(&header.range);
+        !floors.is_empty() && floors.iter().all(is_same)
+    }
+
     pub(crate) fn floors_in(&self, range: &KeyRange) -> Vec<Floor> {
         self.0.floors.lock().0.meeting(range).cloned().collect()
     }

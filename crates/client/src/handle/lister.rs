@@ -4,6 +4,7 @@ use keel_proof::state::Moment;
 use keel_proof::{Found, Hash, Key, KeyRange, Listed, PublicKey, Query, Refusal};
 
 use super::{Page, Paging, User};
+use crate::core::Floor;
 use crate::{Certified, Error, Recency};
 
 /// How often a listing may start again because a page was torn.
@@ -28,6 +29,8 @@ pub struct Lister<'a> {
     /// The moment of the items that were returned last, and the range that is listed at that moment. Set it to go on
     /// with a listing that another `Lister` began.
     pub fixed: Option<(Moment, KeyRange)>,
+    /// The header of that moment, if this `Lister` fixed it.
+    pub shown: Option<Floor>,
     restarts: u8,
 }
 
@@ -50,6 +53,7 @@ impl<'a> Lister<'a> {
             asked: recency,
             next,
             fixed: None,
+            shown: None,
             restarts: 0,
         }
     }
@@ -106,8 +110,9 @@ impl<'a> Lister<'a> {
         }
         let header = &page.certificate.header;
         // An earlier state is one moment already.
-        if self.user.earlier().is_none() {
-            self.fixed.get_or_insert_with(|| (Moment::of(header, &page.proof), header.range.clone()));
+        if self.user.earlier().is_none() && self.fixed.is_none() {
+            self.fixed = Some((Moment::of(header, &page.proof), header.range.clone()));
+            self.shown = Some(Floor::at(header));
         }
         self.has_read = true;
         self.in_doubt.take_if(|_| !page.items.is_empty());
