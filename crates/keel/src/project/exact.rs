@@ -9,7 +9,7 @@ use futures_util::future::try_join_all;
 use futures_util::{StreamExt, TryStreamExt, stream};
 use keel_client::{Error as Cause, Feed, Kind, Lister, Pick, Recency, Staged, origin_of};
 use keel_proof::content::CHUNK_BYTES;
-pub use keel_proof::content::Content;
+pub use keel_proof::content::{CONTENT_BYTES, Content};
 use keel_proof::{Condition, Hash, Key, Metadata, Move, Right, Version, VersionNumber};
 use parking_lot::Mutex;
 use tokio::io::AsyncRead;

@@ -153,3 +153,13 @@ fn a_save_from_before_a_power_cut_is_not_taken_for_later_writes() {
         assert_eq!(listing(&store), "f=0AAAA f.conflict=0B");
     });
 }
+
+#[test]
+fn a_file_cannot_grow_past_what_keel_can_save() {
+    with_seeds(1, async |store| {
+        let site = Site::new(&store).await;
+        let inode = site.open("f").await.unwrap();
+        assert!(site.volume.write(inode, keel::exact::CONTENT_BYTES, b"x").is_err());
+        assert_eq!(site.volume.stat(inode).unwrap().size, 0);
+    });
+}

@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
+use keel::exact::CONTENT_BYTES;
 use keel::{Attributes, Kind, Timestamp};
 use rustix::io::Errno;
 
@@ -13,9 +14,6 @@ use crate::journal::{Attempt, Contents, Event, Plan, Source, Token};
 use crate::remote::Reader;
 use crate::tree::{Inode, Standing, wall_time};
 use crate::{Error, Result};
-
-/// S3's limit. A file's holes are hashed as zeros, so a far larger one would never be saved.
-const FILE_BYTES: u64 = 5 << 40;
 
 /// What to change of an inode.
 #[derive(Clone, Copy, Debug, Default)]
@@ -79,7 +77,7 @@ impl Volume {
 
     /// Fails with `ENOSPC` if the journal's disk is nearly full. [`Self::make_room`] may then help.
     pub fn write(self: &Arc<Self>, inode: Inode, offset: u64, bytes: &[u8]) -> Result<()> {
-        if offset.saturating_add(bytes.len() as u64) > FILE_BYTES {
+        if offset.saturating_add(bytes.len() as u64) > CONTENT_BYTES {
             return Err(Errno::FBIG.into());
         } else if bytes.is_empty() {
             return Ok(());
@@ -105,7 +103,7 @@ impl Volume {
         let (stat, node) = (state.stat(inode)?, state.tree.node_mut(inode)?);
         if node.opens == 0 && matches!(node.standing, Standing::Superseded | Standing::Displaced) {
             return Err(Errno::STALE.into());
-        } else if size > Some(FILE_BYTES) {
+        } else if size > Some(CONTENT_BYTES) {
             return Err(Errno::FBIG.into());
         }
         (node.changed, node.accessed) = (time, accessed.or(node.accessed).or(stat.attributes.modified));
