@@ -229,7 +229,8 @@ fn a_sync_that_is_killed_has_recorded_no_save_that_the_floors_lack() {
     };
     let records = shell.profile.folder().join("syncs");
     let is_recorded = || {
-        let mut files = fs::read_dir(&records).unwrap().flatten().flat_map(|file| fs::read(file.path()));
+        let paths = fs::read_dir(&records).unwrap().flatten().map(|file| file.path());
+        let mut files = paths.filter(|path| path.extension() != Some("sent".as_ref())).flat_map(fs::read);
         files.any(|bytes| bytes.windows(5).any(|name| name == b"notes"))
     };
     let runtime = tokio::runtime::Runtime::new().unwrap();
