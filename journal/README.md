@@ -56,6 +56,7 @@ Language models wrote every entry, and made every review and check that one repo
 - [One budget for a gateway](one-budget-for-a-gateway.md): the gateways on the library, and downloads that never wait for memory
 - [Serving outsiders](serving-outsiders.md): a public gateway, and what tokens and certificates would have leaked
 - [Python, and jobs](python.md): surviving a fork, `keel run`, and hashing outside the lock
+- [A listing answers lookups](a-listing-answers-lookups.md): only at the floor, and why two reading jobs stay slower than plain S3
 - [The trees of secondaries](the-trees-of-secondaries.md): who follows whom
 - [Pushing or pulling content](pushing-or-pulling-content.md): we built both
 - [Fresh reads without proofs](fresh-reads-without-proofs.md): what a member attests
@@ -72,6 +73,7 @@ Language models wrote every entry, and made every review and check that one repo
 - [Abridged answers](abridged-answers.md): a read names what its client holds
 - [Moving large files](moving-large-files.md): one uplink, seven members
 - [Pushing every chunk](pushing-every-chunk.md): a tree while it is quicker, and windows that outlive files
+- [What a saved gigabyte costs](a-saved-gigabyte.md): one copy fewer, and a flat profile
 - [A new process](a-new-process.md): receipts by errand, and an upload of one part
 - [Syncing a folder](syncing-a-folder.md): which side changed, and links that lead outside
 - [Never a last copy](never-a-last-copy.md): a sync that guesses nothing, and keeps what it replaces

@@ -56,3 +56,16 @@ The ring must then tell an upload that has ended from one that never began.
 | a mark for every upload, for ever | Both promises hold. But the state grows without bound, outside quotas, and a mark keeps an erased file's name, since it must follow the file through splits. |
 
 With either, a listing through another gateway can miss an upload that was just created.
+
+### Without a change of format
+
+We asked again whether 3.5 can be had with no change to what is signed or stored. It cannot. A release build takes 1.5 for each of the three calls, which is the least for an update.
+The client sends them in turn, and by P71 the part and the completion each need a certificate. That leaves half a round trip for the creation, so only its own site can know of it when it is answered.
+
+| the creation is answered | why not |
+|---|---|
+| at once, and sent to the ring behind the answer | If the gateway dies first, the upload is gone, against P75. |
+| once the site's member has it | That member may lie, or be lost with the gateway. |
+| with the signed request inside the id, for any gateway to send | A request expires after about a minute, and a first part may come later. |
+| with the headers inside the id, for any gateway to sign | The ring must tell an upload that ended from one that never began, which is the stored mark above. |
+| once a quorum holds the request, before it is ordered | That takes one round trip, so the sum is 4.0. |

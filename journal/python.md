@@ -78,7 +78,7 @@ The whole jobs, as medians of three runs with their ranges. They shared 16 cores
 Three reading jobs are still slower than on plain S3. Fewer copies did nothing for numpy or the column. The column's time is nearly all the client's processor, and we suspect page faults on new buffers, but did not profile it.
 xarray's load is slower than in the one earlier run. Its files are too small to be fetched ahead, the servers changed in between, and we did not find the cause.
 
-Answering a job's `isfile` from its listing would save another lookup. It was not built: the answer could be older than what the profile has seen since, against P111.
+[A listing answers lookups](a-listing-answers-lookups.md) goes on from here.
 
 ## What went wrong
 
