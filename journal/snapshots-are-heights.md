@@ -44,6 +44,13 @@ The price is that members cannot compute it: they sign an owner's record of it, 
 
 The last row is the worst case: each save keeps a version that it would have dropped, and so costs what a save with history does.
 
+Through the command, `lab/beside-snapshots.sh` finds no cost. It ran a release build of 2972340d on the simulated wide area, with projects that keep their history, as is the default. The two projects took turns, and the machine was busy.
+
+| seconds, in four runs | no snapshot | 100 snapshots |
+|---|---|---|
+| 26 saves, one by one | 4.14, 4.14, 4.19, 4.20 | 4.13, 4.14, 4.19, 4.23 |
+| 10,000 saves at once | 2.06, 2.10, 2.13, 2.15 | 2.04, 2.07, 2.09, 2.10 |
+
 ## Not built
 
 Labels that move from one snapshot to the next, and holds that bind an owner. `keel diff` lists both sides, though the feed's walk could skip what has not changed.

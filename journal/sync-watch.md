@@ -58,7 +58,18 @@ The two were not measured apart. With 100,000 files the peak is now 420 MB, of w
 | a frame, from its close to the far disk: median, p99 | 0.96, 1.47 | 0.29, 1.81 | 2.35, **15.3** |
 | idle, share of a core: up, down, `keel watch` | 0.2%, 0.4%, 0.4% | 0.2%, 0.45%, 0.4% | 0.25%, 0.55%, 0.5% |
 
-At a million, the uploading watch took 2.7 GB, and a snapshot 0.28 s. One stall of 16 s in the saves was not traced. The script also timed a frame from the watch's report of its save, which came out negative, since a round reports at its end. It now times single `keel cp`s for that.
+At a million, the uploading watch took 2.7 GB, and a snapshot 0.28 s. The script also timed a frame from the watch's report of its save, which came out negative, since a round reports at its end. It now times single `keel cp`s for that.
+
+**The stall of 16 s** came just after the first scan. The watch's copy of the side in Keel learns of the watch's own saves from the feed, and it read the feed only when a round began. So the second round first read a million changes.
+Now the feed is read beside the round, once a second. Putting each save straight into the copy was the other way, but the feed would still have had to pass those saves.
+
+| one run each, simulated wide area | 200,000, before | after | a million, before | after |
+|---|---|---|---|---|
+| a frame, from its close to the far disk: p99 | 3.17 | 1.71 | 15.3 | 1.49 |
+| a byte of the growing file: the most | 6.4 | 6.4 | 17.1 | 6.5 |
+| a file, from the end of its `cp` to a watcher elsewhere: the most of 100 | 0.43 | 0.42 | | 0.43 |
+
+No test shows this, since it changes only a time. `lab/follow.py` does. A later scan still holds up the rounds for as long as it takes, which by default is once in 300 times that long, or once an hour. These runs were too short to meet one.
 
 A frame waits for the round before it, then for a fresh read, and then for its own save. Rounds that overlap would about halve that, and would also keep a huge file from delaying small ones. They need a record that two plans can share, and were not tried.
 
