@@ -58,6 +58,7 @@ was found while checking the fix of the bug before that letter. *Narrowed* means
 ## Fixed
 
 - [KR97](KR97.md): a member was said to have lost content that its full disk had declined
+- [KR63](KR63.md): a server kept its copy of a ring that it had left, which was never reproduced
 - [KR100](KR100.md): a paused machine stopped background work for twice as long
 - [K36](K36.md): balancing makes a sudden overload worse
 - [KH13c](KH13c.md): `admin sign` refuses an honest recovery after a higher lock has turned up
