@@ -21,6 +21,7 @@ CRASHES = ["kill", "power", "power", "power", "pause", "cut", "cut_in", "cut_out
 
 
 class Run:
+    taken = set()  # The rings of `robbed` that have more than f liars. Nothing is promised of them.
     tolerated = []  # Further findings of `keel status` that a calm may have.
 
     def __init__(self, args, scratch):
@@ -235,7 +236,7 @@ class Run:
         t0, expected = now(), ["caught lying", "run `keel admin announce`", "run `keel admin rebalance`", "run `keel admin balance set`", *self.tolerated, *[f"{name} " for name in self.gone]]
         while True:
             code, status = self.look()
-            left = [f"{f['text']} {f['rings']}" for f in status.get("findings", []) if (f["severity"] != "fine" or "votes, and" in f["text"]) and not any(e in f["text"] for e in expected) and f["rings"] != [self.stolen]]
+            left = [f"{f['text']} {f['rings']}" for f in status.get("findings", []) if (f["severity"] != "fine" or "votes, and" in f["text"]) and not any(e in f["text"] for e in expected) and not (f["rings"] and self.taken.issuperset(f["rings"]))]
             servers = self.live() + self.live(False)
             left += [f"{s.name} /health {answer}" for s, answer in zip(servers, each(Server.health, servers)) if answer[0] != 200 and not self.is_known(s, answer[1], status)]
             if not self.added_again and any("run `keel admin add` again" in text for text in left):  # It ran while the catalog had no quorum.
@@ -252,7 +253,7 @@ class Run:
 
     def is_known(self, server, troubles, status):
         """A joiner whose order predates a change of administrators waits for good. It is noted, and the run goes on."""
-        if self.stolen and troubles and all(line.startswith(f"ring {self.stolen}:") for line in troubles.splitlines()):
+        if self.stolen and troubles and all(line.startswith(tuple(f"ring {ring}:" for ring in self.taken)) for line in troubles.splitlines()):
             return True  # Nothing is promised of a ring that is taken over.
         joining = {ring for f in status.get("findings", []) if f["text"].startswith(f"{server.name} is joining, and is ready") for ring in f["rings"]}
         known = self.rotated and all(any(line == f"ring {ring}: not voting: AwaitingEpoch" for ring in joining) for line in troubles.splitlines())
@@ -688,6 +689,7 @@ class Run:
             ring = ring_of(f"prey{n}")
             if three := next((three for three in itertools.combinations(sorted(members[ring]), 3) if all(len(members[other] & set(three)) <= 1 for other in used)), None):
                 self.stolen, self.prey, w.liars = ring, f"prey{n}", [w.hosts[name] for name in three]
+                self.taken = {it["ring"] for it in self.status["rings"] if len(members[it["ring"]] & set(three)) > it["faults"]}
                 sh(f"cp -a {owner.profile} {w.scratch}/prey")
                 w.note("stolen", ring=ring, servers=three)
                 break
