@@ -64,6 +64,7 @@ pub(crate) struct Update {
     can_renew: bool,
     next_try: Instant,
     retries: u32,
+    first_retried: Option<Instant>,
     tally: Tally,
     server_errors: ServerErrors,
 }
@@ -113,6 +114,7 @@ impl Update {
             can_renew: false,
             next_try: now,
             retries: 0,
+            first_retried: None,
             tally: Tally::default(),
             server_errors: ServerErrors::default(),
         }
@@ -174,6 +176,7 @@ impl Update {
         let (now, is_held_up) = (ctx.now.instant, self.is_held_up(ctx));
         let ring = ctx.cluster_view.ring(self.ring);
         ring.witnesses.on_late(now, self.began);
+        self.first_retried.get_or_insert(now);
         // If the delay is on our link or the leader's, more copies only add to it. So no member is added at the
         // first retry if there are f witnesses, nor while f+1 members ask us to wait.
         let (leader, witnesses, faults) = (ring.leader(), self.told.len() - 1, ring.committee().faults());
@@ -322,6 +325,7 @@ impl Update {
         ctx.cluster_view.save_slack.observe(excess);
         let ring = ctx.cluster_view.ring(self.ring);
         ring.credit.on_outcome(now, excess, self.grant);
+        self.first_retried.inspect(|at| ring.witnesses.on_outcome(now.since(*at), self.network));
         ring.last_failure = None;
         ring.probes.on_reached(outcome.server, self.began);
         ring.unpushed.note(now, &outcome.certificate.header);

@@ -2,7 +2,10 @@
 //!
 //! The nearest member is the quickest witness, but may be the leader's accomplice. If the leader lies, one of any f
 //! other members is honest. Each witness costs a copy of the content, though, and a single late update seldom has a liar
-//! behind it: a new connection is enough. So the client first changes its witness, and takes f only once a second update is late.
+//! behind it: a new connection is enough. So the client takes f only once a second update is late.
+//!
+//! Until then it changes its witness, if the first update needed its retry. A slow leader makes updates late whoever the witness
+//! is, and must not drive the client from an honest one to its accomplice.
 
 use std::ops::Range;
 use std::time::Duration;
@@ -19,16 +22,23 @@ pub(crate) struct Witnesses {
     wary_until: Instant,
     /// Whether another update has been late since.
     was_late_again: bool,
+    /// Whether the nearest witness seems to have done nothing for a late update.
+    has_failed: bool,
 }
 
 impl Witnesses {
     /// An update that `began` then is late.
     pub fn on_late(&mut self, now: Instant, began: Instant) {
         if now >= self.wary_until {
-            (self.first_began, self.was_late_again) = (began, false);
+            *self = Self { first_began: began, ..Self::default() };
         }
         self.was_late_again |= began != self.first_began;
         self.wary_until = now + WARY_FOR;
+    }
+
+    /// An update has its outcome, this long after its first retry. No retry brings one sooner than the `network` allows.
+    pub fn on_outcome(&mut self, after_retry: Duration, network: Duration) {
+        self.has_failed |= after_retry >= network;
     }
 
     /// The witnesses' places among the members other than the leader, nearest first.
@@ -37,8 +47,10 @@ impl Witnesses {
             0..1
         } else if self.was_late_again {
             0..faults
-        } else {
+        } else if self.has_failed {
             1..2
+        } else {
+            0..1
         }
     }
 }
@@ -47,16 +59,28 @@ impl Witnesses {
 mod tests {
     use super::*;
 
+    const NETWORK: Duration = Duration::from_millis(150);
+
+    #[test]
+    fn a_witness_is_kept_if_the_late_update_did_not_need_its_retry() {
+        let (mut witnesses, at) = (Witnesses::default(), |ms| Instant(Duration::from_millis(ms)));
+        witnesses.on_late(at(251), at(1));
+        witnesses.on_outcome(NETWORK / 2, NETWORK);
+        assert_eq!(witnesses.places(at(400), 2), 0..1);
+    }
+
     #[test]
     fn one_late_spell_changes_the_witness_and_a_second_brings_in_f_of_them() {
         let (mut witnesses, at) = (Witnesses::default(), |seconds| Instant(Duration::from_secs(seconds)));
         assert_eq!(witnesses.places(at(1), 2), 0..1);
         witnesses.on_late(at(2), at(1));
         witnesses.on_late(at(3), at(1));
+        witnesses.on_outcome(Duration::from_secs(1), NETWORK);
         assert_eq!([1, 2].map(|faults| witnesses.places(at(4), faults)), [0..1, 1..2]);
         witnesses.on_late(at(5), at(4));
         assert_eq!([64, 65].map(|seconds| witnesses.places(at(seconds), 2)), [0..2, 0..1]);
         witnesses.on_late(at(70), at(69));
+        witnesses.on_outcome(NETWORK, NETWORK);
         assert_eq!(witnesses.places(at(71), 2), 1..2);
     }
 
