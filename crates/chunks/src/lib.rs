@@ -139,6 +139,7 @@ impl ChunkServer {
             | Event::Introduced(_)
             | Event::Tick(_)
             | Event::Crowd(_)
+            | Event::Hurry
             | Event::Stop => {}
             Event::Doubts(_)
             | Event::Damaged(_)

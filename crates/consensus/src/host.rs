@@ -274,6 +274,11 @@ impl Consensus {
             Event::Doubts(doubts) => self.doubts = doubts,
             Event::Tick(tick) => self.shared.tick = tick,
             Event::Crowd(wait) => self.shared.crowd = (wait, now.instant + QUEUE_TIME),
+            Event::Hurry => {
+                self.replicas.count_votes(ctx);
+                self.start_child_rings(now, out);
+                self.replicas.propose(&mut self.shared.ctx(now, out));
+            }
             Event::Stop => {
                 self.replicas.iter_mut().for_each(Replica::step_down);
                 self.stop_at = Some(now.instant + LINGER);

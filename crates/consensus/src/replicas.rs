@@ -104,10 +104,22 @@ impl Replicas {
         }
     }
 
-    /// Calls `poll` with each replica that has been touched, or is due.
-    pub fn poll(&mut self, now: Instant, mut poll: impl FnMut(&mut Replica)) {
+    /// Starts the blocks that are due in the rings that we lead.
+    pub fn propose(&mut self, ctx: &mut Ctx) {
+        self.touch_due(ctx.instant());
+        for ring in &self.touched {
+            self.all.entry(*ring).and_modify(|replica| replica.draft_if_due(ctx));
+        }
+    }
+
+    fn touch_due(&mut self, now: Instant) {
         let due = self.soonest_first.iter().take_while(|(deadline, _)| *deadline <= now);
         self.touched.extend(due.map(|(_, ring)| ring));
+    }
+
+    /// Calls `poll` with each replica that has been touched, or is due.
+    pub fn poll(&mut self, now: Instant, mut poll: impl FnMut(&mut Replica)) {
+        self.touch_due(now);
         self.touched.retain(|ring| {
             let replica = self.all.get_mut(ring).expect("a replica is never closed");
             poll(replica);

@@ -112,6 +112,9 @@ pub enum Event {
     Tick(Tick),
     /// The driver to consensus, twice a second: many clients' updates wait long to be read. This is what to tell them.
     Crowd(Wait),
+    /// A busy driver to consensus, before a poll: answer and propose now, so that neither waits for the execution of other
+    /// leaders' blocks. Without this event, the poll does both.
+    Hurry,
 }
 
 #[derive(Clone)]

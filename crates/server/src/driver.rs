@@ -37,7 +37,8 @@ impl Driver {
         recycle_on_this_thread();
         self.world.parts.get(self.part).map(|inputs| inputs.thread.set(thread::current()));
         loop {
-            self.run(MOST_FOR_CLIENTS);
+            self.handle_inputs(MOST_FOR_CLIENTS);
+            self.poll();
             match self.next_run() {
                 Some(due) => thread::park_timeout(due.saturating_duration_since(Instant::now())),
                 None => thread::park(),
@@ -54,10 +55,14 @@ impl Driver {
         }
     }
 
-    /// Handles one run of inputs, and polls the machine if that is due. Clients' messages get twice `for_clients`.
-    pub fn run(&mut self, for_clients: Duration) -> Run {
+    /// Handles one run of inputs. Clients' messages get twice `for_clients`.
+    pub fn handle_inputs(&mut self, for_clients: Duration) -> Run {
         self.handle_own();
-        let run = self.handle_messages(Run::giving_clients(2 * for_clients));
+        self.handle_messages(Run::giving_clients(2 * for_clients))
+    }
+
+    /// Polls the machine, if that is due.
+    pub fn poll(&mut self) {
         // The poll can then start the next job or sync in place of one that has just finished.
         self.handle_own();
         if self.is_unpolled || self.deadline.is_some_and(|deadline| deadline <= Instant::now()) {
@@ -68,7 +73,6 @@ impl Driver {
                 self.machine.deadline().and_then(|due| self.world.clock.origin.checked_add(due.0));
             self.world.parts.wake();
         }
-        run
     }
 
     /// Handles the server's own completions and events. Returns whether there were any.

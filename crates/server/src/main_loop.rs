@@ -62,7 +62,14 @@ fn run(mut sockets: Sockets, mut driver: Driver) {
         finish(&mut sockets, &mut driver);
         sockets.read();
         finish(&mut sockets, &mut driver);
-        let run = driver.run(pace.for_clients());
+        let run = driver.handle_inputs(pace.for_clients());
+        if pace.should_hurry() {
+            driver.handle_own();
+            driver.handle(Input::Event(Event::Hurry));
+            driver.world.parts.wake();
+            sockets.write();
+        }
+        driver.poll();
         sockets.write();
         if next_routine <= began {
             next_routine = began + ROUTINE_SPACING;

@@ -102,7 +102,7 @@ impl Replica {
         }
     }
 
-    pub(super) fn draft_if_due(&mut self, ctx: &mut Ctx) {
+    pub fn draft_if_due(&mut self, ctx: &mut Ctx) {
         if self.next_proposal().is_some_and(|due| due <= ctx.instant()) {
             if !self.may_vote(ctx) {
                 self.proposer = None;

@@ -20,6 +20,9 @@ const WAIT_A_STRETCH: Duration = Duration::from_micros(75);
 const MOST_STRETCH: f64 = 10.0;
 const LONGEST_STRETCHED: Duration = Duration::from_millis(8);
 
+/// Half of a shorter pass is not worth another write.
+const LONG_PASS: Duration = Duration::from_micros(500);
+
 /// What is usual is averaged over about this many passes.
 const PASSES: u32 = 32;
 
@@ -54,6 +57,11 @@ impl Pace {
         let most = if self.part == Part::Consensus { 0.0 } else { MOST_STRETCH };
         let stretched = self.usual_pass.mul_f64(self.usual_wait.div_duration_f64(WAIT_A_STRETCH).min(most));
         self.meter.tick().length(self.part).max(stretched.min(LONGEST_STRETCHED))
+    }
+
+    /// Whether answers and proposals should be [sent in the middle of a pass](crate::Event::Hurry).
+    pub fn should_hurry(&self) -> bool {
+        self.part == Part::Consensus && self.usual_pass >= LONG_PASS
     }
 
     /// All clients' work in a pass then takes about one tick, which a vote may have to wait anyway.
