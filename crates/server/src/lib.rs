@@ -9,6 +9,7 @@ mod checks;
 mod claims;
 mod clock;
 mod config;
+mod cores;
 mod driver;
 mod error;
 mod folder;

@@ -14,6 +14,7 @@ use keel_net::Sockets;
 use crate::Error;
 use crate::allocator::recycle_on_this_thread;
 use crate::clock::Clock;
+use crate::cores::Cores;
 use crate::driver::Driver;
 use keel_machine::inbound::pace::Pace;
 
@@ -45,7 +46,7 @@ pub(crate) fn start(sockets: Sockets, driver: Driver, stop: mpsc::Sender<Error>)
 fn run(mut sockets: Sockets, mut driver: Driver) {
     let (mut pace, clock) = (Pace::new(driver.part), Clock::start());
     let (mut next_pass, mut busy) = (Instant::now(), Duration::ZERO);
-    let mut next_routine = next_pass;
+    let (mut next_routine, mut cores) = (next_pass, Cores::default());
     loop {
         while sockets.rest(next_pass) {
             let woke = Instant::now();
@@ -82,7 +83,7 @@ fn run(mut sockets: Sockets, mut driver: Driver) {
         {
             driver.handle(Input::Event(Event::Tick(tick)));
         }
-        pace.time_pass(waited, ended - began);
+        pace.time_pass(waited, ended - began, || cores.are_full(ended));
         let is_behind = run.is_cut_short || sockets.is_behind();
         next_pass = if is_behind { ended } else { ended.max(began + pace.tick()) };
     }

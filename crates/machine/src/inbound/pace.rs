@@ -3,7 +3,7 @@
 //! A longer [`Tick`] saves the work that each pass, sync and block costs. It saves none of the work that each client's
 //! message costs. So on a primary that work does not lengthen the tick, or anyone could slow all saves by sending reads.
 //!
-//! A secondary that is short of cores rests for longer still. Others have emptied the processor's caches by each of its
+//! A secondary whose cores are full rests for longer still. Others have emptied the processor's caches by each of its
 //! passes, and no save waits for it.
 
 use std::time::Duration;
@@ -18,6 +18,7 @@ const LEAST_FOR_CLIENTS: Duration = Duration::from_micros(250);
 /// lone reader, whose passes are short, from waiting much.
 const WAIT_A_STRETCH: Duration = Duration::from_micros(75);
 const MOST_STRETCH: f64 = 10.0;
+const LEAST_STRETCHED: Duration = Duration::from_millis(1);
 const LONGEST_STRETCHED: Duration = Duration::from_millis(8);
 
 /// Half of a shorter pass is not worth another write.
@@ -32,18 +33,24 @@ pub struct Pace {
     meter: TickMeter,
     usual_pass: Duration,
     usual_wait: Duration,
+    stretched: Duration,
 }
 
 impl Pace {
     pub fn new(part: Part) -> Self {
-        Self { part, meter: TickMeter::default(), usual_pass: Duration::ZERO, usual_wait: Duration::ZERO }
+        let (meter, usual_pass, usual_wait, stretched) = Default::default();
+        Self { part, meter, usual_pass, usual_wait, stretched }
     }
 
     /// Notes how long a pass waited for a core after its tick, and how long it then took.
-    pub fn time_pass(&mut self, waited: Duration, took: Duration) {
+    pub fn time_pass(&mut self, waited: Duration, took: Duration, cores_are_full: impl FnOnce() -> bool) {
         for (usual, last) in [(&mut self.usual_wait, waited), (&mut self.usual_pass, took)] {
             *usual = (*usual * (PASSES - 1) + last.min(LONGEST_STRETCHED)) / PASSES;
         }
+        let most = if self.part == Part::Consensus { 0.0 } else { MOST_STRETCH };
+        let stretched = self.usual_pass.mul_f64(self.usual_wait.div_duration_f64(WAIT_A_STRETCH).min(most));
+        let is_needed = stretched > self.meter.tick().length(self.part).max(LEAST_STRETCHED) && cores_are_full();
+        self.stretched = stretched.min(LONGEST_STRETCHED) * u32::from(is_needed);
     }
 
     /// Counts the loop's work since the last call, and the part of it that was for clients. Returns the tick if it has
@@ -54,9 +61,7 @@ impl Pace {
     }
 
     pub fn tick(&self) -> Duration {
-        let most = if self.part == Part::Consensus { 0.0 } else { MOST_STRETCH };
-        let stretched = self.usual_pass.mul_f64(self.usual_wait.div_duration_f64(WAIT_A_STRETCH).min(most));
-        self.meter.tick().length(self.part).max(stretched.min(LONGEST_STRETCHED))
+        self.meter.tick().length(self.part).max(self.stretched)
     }
 
     /// Whether answers and proposals should be [sent in the middle of a pass](crate::Event::Hurry).
@@ -79,12 +84,19 @@ mod tests {
         let tick_us = |part, waited_us, took_us| {
             let (mut pace, [waited, took]) =
                 (Pace::new(part), [waited_us, took_us].map(Duration::from_micros));
-            (0..1000).for_each(|_| pace.time_pass(waited, took));
+            (0..1000).for_each(|_| pace.time_pass(waited, took, || true));
             pace.tick().as_micros()
         };
         assert_eq!(tick_us(Part::Reads, 2000, 1000), 8000);
         assert_eq!([tick_us(Part::Reads, 0, 1000), tick_us(Part::Consensus, 2000, 1000)], [0, 0]);
         assert!(tick_us(Part::Reads, 2000, 50) <= 500);
+    }
+
+    #[test]
+    fn a_secondary_that_waits_beside_idle_cores_does_not_rest_long() {
+        let mut pace = Pace::new(Part::Reads);
+        (0..1000).for_each(|_| pace.time_pass(Duration::from_millis(2), Duration::from_millis(1), || false));
+        assert_eq!(pace.tick(), Duration::ZERO);
     }
 
     #[test]
