@@ -45,6 +45,8 @@ pub struct Stage {
     pub blocks_are_withheld: bool,
     /// While set, no job runs.
     pub workers_are_stuck: bool,
+    /// While set, the member is told to hurry, and is not polled.
+    pub only_hurries: bool,
     jobs: Vec<Job>,
     /// The certified height that the others' heartbeats claim. By default they claim the member's own.
     pub claimed_height: Option<Height>,
@@ -146,6 +148,7 @@ impl Stage {
             disk_is_stuck: false,
             blocks_are_withheld: false,
             workers_are_stuck: false,
+            only_hurries: false,
             jobs: Vec::new(),
             claimed_height: None,
             all_say_busy: false,
@@ -261,7 +264,10 @@ impl Stage {
         while !inputs.is_empty() {
             let mut out = Vec::new();
             inputs.drain(..).for_each(|input| self.member.handle(self.now, input, &mut out));
-            self.member.poll(self.now, &mut out);
+            match self.only_hurries {
+                true => self.member.handle(self.now, Input::Event(keel_machine::Event::Hurry), &mut out),
+                false => self.member.poll(self.now, &mut out),
+            }
             inputs.extend(out.iter().filter_map(|action| self.carry_out(action)));
             self.actions.extend(out);
             if let Some(ticket) = self.sync.take_if(|_| !self.disk_is_stuck) {

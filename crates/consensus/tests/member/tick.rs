@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use keel_machine::{Action, Event, Input, Tick};
-use keel_proof::Phase::Prepare;
+use keel_proof::Phase::{Commit, Prepare};
 use keel_proof::{Header, View};
 use keel_wire::consensus::ToMember;
 
@@ -46,6 +46,35 @@ fn a_forged_vote_in_a_batch_counts_for_nothing_and_spoils_no_other_quorum() {
     assert_eq!((stage.committed(0, &a), stage.committed(0, &b)), (true, false));
     stage.votes(&[2], Prepare, 0, &b);
     assert!(stage.committed(0, &b));
+}
+
+#[test]
+fn a_member_that_hurries_certifies_before_it_executes_the_next_block() {
+    let mut stage = Stage::new(3);
+    let [a, b] = stage.chain(0);
+    stage.propose(0, &a);
+    stage.only_hurries = true;
+    stage.propose(0, &b);
+    stage.votes(&[0, 1, 2], Commit, 0, &a);
+    let is_final = |action: &Action| matches!(action, Action::Tell(_, Event::Certified { blocks, .. }) if blocks.iter().any(|block| block.header == a));
+    assert!(stage.actions.iter().any(is_final) && !stage.prepared(0, &b));
+    stage.only_hurries = false;
+    stage.wake();
+    assert!(stage.prepared(0, &b));
+}
+
+#[test]
+fn a_leader_that_hurries_proposes_and_votes_only_after_the_polls_sync() {
+    let (mut stage, gap) = (Stage::leading_users(), Duration::from_millis(10));
+    stage.run_in_steps(gap, gap);
+    stage.actions.clear();
+    stage.only_hurries = true;
+    let entry = stage.peers.entry(0, stage.now.time, futile());
+    stage.submit(entry);
+    assert!(matches!(Vec::from_iter(stage.said())[..], [ToMember::Propose { .. }]));
+    stage.only_hurries = false;
+    stage.wake();
+    assert!(matches!(Vec::from_iter(stage.said())[..], [ToMember::Propose { .. }, ToMember::Vote(_)]));
 }
 
 #[test]
