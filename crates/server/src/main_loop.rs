@@ -78,9 +78,9 @@ fn run(mut sockets: Sockets, mut driver: Driver) {
         }
 
         let (ended, of_clients) = (Instant::now(), sockets.take_time_of_clients() + run.of_clients);
-        if let Some(tick) =
-            pace.on_pass(clock.instant(), std::mem::take(&mut busy) + (ended - began), of_clients)
-        {
+        let worked = std::mem::take(&mut busy) + (ended - began);
+        pace.keep_from_clients(worked.saturating_sub(of_clients));
+        if let Some(tick) = pace.on_pass(clock.instant(), worked, of_clients) {
             driver.handle(Input::Event(Event::Tick(tick)));
         }
         pace.time_pass(waited, ended - began, || cores.are_full(ended));

@@ -14,6 +14,11 @@ use crate::{Instant, Part, Tick, TickMeter};
 pub const MOST_FOR_CLIENTS: Duration = Duration::from_millis(1);
 const LEAST_FOR_CLIENTS: Duration = Duration::from_micros(250);
 
+/// A primary that is short of cores has long passes, and reads clients for this part of the time of its other work, up to a bound.
+/// With a fixed time it would fall behind with their saves, and refuse them, though its ring has room.
+const PART_OF_A_LONG_PASS: u32 = 8;
+const MOST_IN_A_LONG_PASS: Duration = Duration::from_millis(4);
+
 /// For each such time that it usually waits for a core, a secondary's tick grows by the length of a pass. The bounds keep a
 /// lone reader, whose passes are short, from waiting much.
 const WAIT_A_STRETCH: Duration = Duration::from_micros(75);
@@ -34,12 +39,13 @@ pub struct Pace {
     usual_pass: Duration,
     usual_wait: Duration,
     stretched: Duration,
+    owed_to_clients: Duration,
 }
 
 impl Pace {
     pub fn new(part: Part) -> Self {
-        let (meter, usual_pass, usual_wait, stretched) = Default::default();
-        Self { part, meter, usual_pass, usual_wait, stretched }
+        let (meter, usual_pass, usual_wait, stretched, owed_to_clients) = Default::default();
+        Self { part, meter, usual_pass, usual_wait, stretched, owed_to_clients }
     }
 
     /// Notes how long a pass waited for a core after its tick, and how long it then took.
@@ -51,6 +57,14 @@ impl Pace {
         let stretched = self.usual_pass.mul_f64(self.usual_wait.div_duration_f64(WAIT_A_STRETCH).min(most));
         let is_needed = stretched > self.meter.tick().length(self.part).max(LEAST_STRETCHED) && cores_are_full();
         self.stretched = stretched.min(LONGEST_STRETCHED) * u32::from(is_needed);
+    }
+
+    /// Notes for how long a pass, and the wait for a core before it, kept the loop from its clients.
+    pub fn keep_from_clients(&mut self, time: Duration) {
+        if self.part == Part::Consensus {
+            let owed = (time / PART_OF_A_LONG_PASS).min(MOST_IN_A_LONG_PASS);
+            self.owed_to_clients = owed.max(self.owed_to_clients * 3 / 4);
+        }
     }
 
     /// Counts the loop's work since the last call, and the part of it that was for clients. Returns the tick if it has
@@ -71,7 +85,7 @@ impl Pace {
 
     /// All clients' work in a pass then takes about one tick, which a vote may have to wait anyway.
     pub fn for_clients(&self) -> Duration {
-        (self.tick() / 3).clamp(LEAST_FOR_CLIENTS, MOST_FOR_CLIENTS)
+        (self.tick() / 3).clamp(LEAST_FOR_CLIENTS, MOST_FOR_CLIENTS).max(self.owed_to_clients)
     }
 }
 
@@ -97,6 +111,16 @@ mod tests {
         let mut pace = Pace::new(Part::Reads);
         (0..1000).for_each(|_| pace.time_pass(Duration::from_millis(2), Duration::from_millis(1), || false));
         assert_eq!(pace.tick(), Duration::ZERO);
+    }
+
+    #[test]
+    fn clients_keep_their_part_of_a_primarys_long_passes() {
+        let mut pace = Pace::new(Part::Consensus);
+        let mut after = |passes, ms| {
+            (0..passes).for_each(|_| pace.keep_from_clients(Duration::from_millis(ms)));
+            pace.for_clients().as_micros()
+        };
+        assert_eq!([after(1, 2), after(1, 24), after(1, 10_000), after(10, 2)], [250, 3000, 4000, 250]);
     }
 
     #[test]
