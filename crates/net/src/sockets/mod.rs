@@ -35,7 +35,7 @@ use crate::session::Sent;
 use crate::{Arrival, Inbox, LinkError, Meter};
 
 /// The least time between a helper's passes. Its connections are busy ones, whose every frame would otherwise wake it.
-const HELPERS_TICK: Duration = Duration::from_millis(1);
+const HELPERS_TICK: Duration = Duration::from_micros(300);
 
 const BELL: Token = Token(0);
 

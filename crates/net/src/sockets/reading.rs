@@ -34,7 +34,7 @@ impl Sockets {
             }
             self.readers.took(now - began);
         }
-        let is_full = self.is_full || self.duty != Duty::Loop;
+        let is_full = self.is_full || self.duty == Duty::Bulk;
         self.inbox.iter().for_each(|inbox| inbox.flush(is_full));
     }
 
