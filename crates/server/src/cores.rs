@@ -28,7 +28,8 @@ impl Cores {
     pub fn are_full(&mut self, now: Instant) -> bool {
         if self.last.is_none_or(|(at, _)| at + PERIOD <= now) {
             let times = Times::of_our_cores().unwrap_or_default();
-            self.are_full = self.last.replace((now, times)).is_some_and(|(_, last)| times.is_full_since(last));
+            self.are_full =
+                self.last.replace((now, times)).is_some_and(|(_, last)| times.is_full_since(last));
         }
         self.are_full
     }

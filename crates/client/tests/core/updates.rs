@@ -113,6 +113,23 @@ fn a_save_goes_to_the_leader_and_the_nearest_witness_and_is_awaited_where_the_an
 }
 
 #[test]
+fn only_the_tiny_saves_of_a_client_that_goes_on_saving_begin_with_f_witnesses() {
+    let mut ring = Ring::of_seven();
+    let mut stage = Stage::new(&ring, HOME, owner());
+    for (pause_s, size, witnesses) in [(0, 3, 1), (0, 3072, 2), (0, 3073, 1), (5, 4, 1), (0, 5, 2)] {
+        stage.pass_time(std::time::Duration::from_secs(pause_s));
+        let bytes = vec![7; size];
+        let prepared =
+            stage.session.prepare(stage.now.time, 0, ring.key("a"), save_op(&bytes), bytes.into()).unwrap();
+        stage.start(Operation::Update(prepared.clone()));
+        assert_eq!(stage.told(&prepared).witnesses, [10, 20][..witnesses], "{size}");
+        let moment = order(&mut ring, &stage, &prepared);
+        stage.reply(LEADER, answer(&moment, &prepared));
+        assert!(stage.outcome().is_some());
+    }
+}
+
+#[test]
 fn a_certificate_ends_a_save_raises_the_floor_and_names_the_leader() {
     let mut ring = Ring::new();
     let mut stage = Stage::new(&ring, HOME, owner());

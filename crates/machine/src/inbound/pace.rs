@@ -55,7 +55,8 @@ impl Pace {
         }
         let most = if self.part == Part::Consensus { 0.0 } else { MOST_STRETCH };
         let stretched = self.usual_pass.mul_f64(self.usual_wait.div_duration_f64(WAIT_A_STRETCH).min(most));
-        let is_needed = stretched > self.meter.tick().length(self.part).max(LEAST_STRETCHED) && cores_are_full();
+        let is_needed =
+            stretched > self.meter.tick().length(self.part).max(LEAST_STRETCHED) && cores_are_full();
         self.stretched = stretched.min(LONGEST_STRETCHED) * u32::from(is_needed);
     }
 

@@ -23,6 +23,7 @@ use keel_wire::consensus::{Intent, ReplyTo, ToConsensus};
 use keel_wire::reply::{Declined, Reply, millis};
 
 use super::tally::{Tally, Vote};
+use super::witnesses::is_cheap;
 use crate::core::operation::Done;
 use crate::core::read::query::proof_of;
 use crate::core::session::{Session, SignedUpdate};
@@ -155,7 +156,10 @@ impl Update {
     fn witnesses(&self, ctx: &mut Ctx) -> Vec<ServerId> {
         let nearest = self.untold(ctx);
         let ring = ctx.cluster_view.ring(self.ring);
-        let places = ring.witnesses.places(ctx.now.instant, ring.committee().faults());
+        let (now, faults) = (ctx.now.instant, ring.committee().faults());
+        let bytes = self.signed_update.request().inline_content().map_or(0, |content| content.size);
+        let takes_all = is_cheap(now, bytes, &ring.credit);
+        let places = if takes_all { 0..faults.max(1) } else { ring.witnesses.places(now, faults) };
         nearest.into_iter().take(places.end).skip(places.start).collect()
     }
 

@@ -6,14 +6,27 @@
 //!
 //! Until then it changes its witness, if the first update needed its retry. A slow leader makes updates late whoever the witness
 //! is, and must not drive the client from an honest one to its accomplice.
+//!
+//! A [cheap](is_cheap) update always has f, so it never waits for a retry.
 
 use std::ops::Range;
 use std::time::Duration;
 
 use keel_machine::Instant;
+use keel_machine::flow::credit::Credit;
 
 /// The client returns to the nearest member alone once no update has been late for this long.
 const WARY_FOR: Duration = Duration::from_secs(60);
+
+const CHEAP_BYTES: u64 = 3 * 1024;
+const MANY_UPDATES: usize = 64;
+
+/// Whether one more copy of an update costs only a few packets, where there is room for them. A client that seldom saves
+/// would also pay for a connection.
+pub(super) fn is_cheap(now: Instant, content_bytes: u64, credit: &Credit) -> bool {
+    let has_room = credit.wanted() < MANY_UPDATES && !credit.is_full(now) && !credit.is_crowded(now);
+    content_bytes <= CHEAP_BYTES && credit.is_answered(now) && has_room
+}
 
 #[derive(Default)]
 pub(crate) struct Witnesses {
