@@ -12,7 +12,7 @@ Language models wrote every entry, and made every review and check that one repo
 - [A leader on a full link](a-leader-on-a-full-link.md): witnesses, retries by id, and a window sized by delay
 - [Pacing by what TCP delivers](pacing-by-what-tcp-delivers.md): why real links deposed leaders, and each mechanism switched off in turn
 - [Credit](credit.md): one model in place of the timers between a caller and a block
-- [Crowds and floods](crowds-and-floods.md): evicted newcomers, a window that fed itself, and what still starves a crowd
+- [Crowds and floods](crowds-and-floods.md): evicted newcomers, turns charged for a lost core, why a crowd is not refused, and a window that feeds itself
 - [An overloaded narrow link](an-overloaded-narrow-link.md): a loss that was a timeout, and why a slower pacer made each save dearer
 - [A long overload](a-long-overload.md): why each new leader failed in turn, and what padding shows of a link
 - [One tick](one-tick.md): how far apart blocks, syncs, signatures and timers are

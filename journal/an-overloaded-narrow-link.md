@@ -1,8 +1,9 @@
 # An overloaded narrow link
 
 **Decided:** while other traffic holds the pacer at its floor, a block may send 150 kB. A link's probe counts even if it comes after the first blocks.
-**Status:** the causes are known, and the fix is not finished. Only a set of trial switches has passed 90%.
-**Code:** `machine/src/flow/uplink/pacer.rs`. The branch `narrow-knobs` has every trial below, each behind a variable such as `KA=1`, and the counters.
+A member that measures a delay waits for trailing proposals.
+**Status:** the target is missed. About 60% is answered, and leaders are still replaced.
+**Code:** `machine/src/flow/uplink/pacer.rs`, `consensus/src/replica/catch_up.rs`. The branch `narrow-knobs` has every trial below, each behind a variable such as `KA=1`, and the counters.
 
 ## The problem
 
@@ -62,8 +63,7 @@ In the rows with L, A goes by the leader's hard work, and covers copies too. L a
 final form applies only within 3 s of the rate's being at its floor.
 
 That form with F answered 49, 60 and 74%, with 10, 6 and 3 leaders replaced, on a quieter machine and with no old build beside it. That is no proven gain, and may cost leaders.
-The best row shows the second cause: with large blocks, X is worth over twenty points. So `catch_up.rs` now lets proposals trail by 30 times the network's measured delay, up to 10 s.
-That change compiles, but has no test and has not been run.
+The best row shows the second cause: with large blocks, X is worth over twenty points.
 
 Behind 10 Mbit/s with shaped packets, the unchanged code answered 19% of 300, and 13 leaders were replaced. Its audit passed.
 
@@ -72,9 +72,28 @@ Behind 10 Mbit/s with shaped packets, the unchanged code answered 19% of 300, an
 - **That duplicate answers were the cause.** There are about two answers for each save, but removing some gave ten points at most. Requests that came after their outcome were about 13,000 in a run, and only 400 of them were witnesses' copies.
 - **That the floor was too low.** It was: a server that proposed before its padding ended ignored the probe, and one had a floor of 540 kB a second after carrying 840. But a higher floor alone gained nothing.
 
+## What was kept
+
+Proposals may trail by 30 times the member's measured delay, up to 5 s. The gap between two may be only four times that delay, since a lost proposal must be fetched.
+Large blocks begin only once a queue has stood for 450 ms. Without that, the pacer's own overshoot set them off, and a simulated link of 50 Mbit/s was reported as 39.
+
+Each figure is one run, four times 1,326, in a release build on an idle machine unless it says otherwise.
+
+| change | answered, % | leaders replaced |
+|---|---|---|
+| F alone | 60 | 5 |
+| F, large blocks at once, and both trail and gap at 30 times | 89, and 76 on later code | 2, 9 |
+| that, with A, B and D | 63 | 11 |
+| that, with B and a shorter D | 61 | 7 |
+| **as kept** | 65 | 3 |
+| as kept, dev profile on a crowded machine | 63, 60 | 4, 6 |
+| none, beside those two | 40, and no recovery | 6 |
+
+A, B and D did not repeat their gain, so they are left out. The two limits above seem to cost much of the second row's gain, and were not measured apart.
+
 ## What is left
 
-- A member whose incoming link is full fetches blocks that are already on their way, at up to 2.3 MB a second, and can stay behind after the overload. X shows the gain, but would let a lying leader keep a member 10 s behind.
+- Most complaints are of a late guaranteed request. Why it is late was not traced.
 - D has no argument yet for a client whose first f+1 members are unreachable.
 - Saves of the overload's first seconds still wait up to 30 s, since each connection starts with credit for 4,096.
 - Answers to reads keep 10 Mbit/s, which is all of a 10 Mbit/s link.
