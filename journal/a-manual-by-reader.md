@@ -25,7 +25,7 @@ Blocks that need root, a package or a second machine are marked and not run. The
 Every command and option that any page names is also looked up in `--help`. The runbook's drill takes one to two minutes, so it is among the long checks.
 
 The 21 pages take 158 s of processor time. On a machine with a load of over 200, one run in three had two pages fail, with reads that found no quorum. In the next run the scheduler's own counts showed
-the suite's 51 to 68 processes getting 0.4 to 1.3 cores in all. So it reserves two cores for each demo, as the other tests of clusters do.
+the suite's 51 to 68 processes getting 0.4 to 1.3 cores in all. So it reserves two cores for each demo, as the other tests of clusters do. At a load of about 60 it took 19 s.
 
 ## Bugs and rules
 
