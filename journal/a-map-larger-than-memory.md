@@ -80,7 +80,7 @@ The killed primary voted 2.9 and 2.2 s after its restart. Before the kill, reads
 
 ### On separate machines, at the full load
 
-With each server held to 2 GiB by a control group, [the bar is missed by far](../docs/understand/scaling.md#ten-million-files-in-2-gib). We had expected the disk to be the limit. The machines spent under 2% of their time waiting for it:
+With each server held to 2 GiB by a control group, the bar is missed by far: saves' p99 was 68 times that of 100,000 files, and reads' 31 times. We had expected the disk to be the limit. The machines spent under 2% of their time waiting for it:
 a cold primary took twice the processor time of a warm one, and that filled a machine of 4 cores. The primary's own memory, 1.3 to 1.6 GB, left little for the page cache. A smaller heap and a cheaper collector are the next things to try.
 
 ## What still waits for the device

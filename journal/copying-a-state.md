@@ -38,7 +38,7 @@ Three things were changed for large rings (3ae3ca2). They were found by reading 
   most. A longer copy of a busy ring would have lost its source, and begun again, for ever.
 - **A later round skips the versions that are older than the round before.** A changed leaf has about eight, and each was read from our disk again.
 - **The window follows the delay.** It was 4 MiB a ring, or 80 MB/s over 50 ms. A fixed wide one would time out on a slow link. It now
-  widens until answers are 120 ms late, from 2 to 64 MiB. [docs/understand/scaling.md](../docs/understand/scaling.md) has the rate.
+  widens until answers are 120 ms late, from 2 to 64 MiB. `docs/scaling.md` at 2972340d has the rate.
 
 **Another wrong guess:** that the second descent could stop at any stored node as old as our root. The first descent may just have stored it, if
 we held it in memory only, and then its content need not be durable. `a_wiped_member_copies_the_state_and_all_content_across_a_handover`

@@ -5,7 +5,7 @@
 
 The design meant that nothing should grow with the cluster: trees of bounded fan-out, two followers a site for each ring, and
 primaries in groups that never talk to each other. In a calm cluster that held. What broke was all in the paths for when
-something is wrong or new, which a small cluster never strains. [docs/understand/scaling.md](../docs/understand/scaling.md) has the figures.
+something is wrong or new, which a small cluster never strains. `docs/scaling.md` at 2972340d has the figures.
 
 ## Looking for a ring that may have moved
 

@@ -52,7 +52,7 @@ off the next round until the ring had grown again.
   primary reached 2.8 GiB, and we think that the nodes waiting for the next checkpoint were most of it. Each now has 2 s, and 40,000 updates
   cut a period short (b9f9cd3). A run to three million then peaked at 1.45 GiB, against 1.2 before, though it also ran 40% faster. So the cause is not proven.
 - **That one read for each cold node is cheap enough.** It is while the kernel has the files. Without that, three million files did not carry
-  5,000 updates a second. [docs/understand/scaling.md](../docs/understand/scaling.md) has the figures, and this is still open.
+  5,000 updates a second. `docs/scaling.md` at 2972340d has the figures, and this is still open.
 
 ## What holds the memory
 
@@ -77,7 +77,7 @@ A preload in random order takes a quarter of an hour, and one secondary audits s
 the order of the names, and audits a large project from every site (e299d86). We expected 400 to 500 s for the preload. It began at 30,000 saves a second, fell to
 13,000 after three minutes for a reason that we have not found, and took 610 s. The audit ran at 80,000 reads a second and ended at 15,000, presumably when only
 the farthest site's share was left. Our time limit cut off its last few seconds. Such a preload is kinder to memory than a real flood, and
-[docs/understand/scaling.md](../docs/understand/scaling.md#files) gives both.
+`docs/scaling.md` at 2972340d gives both.
 
 ## Reading ahead: built, and not kept
 

@@ -4,7 +4,7 @@
 
 ## How it showed
 
-In [scaling.md](../../docs/understand/scaling.md), 12,000 separate clients on 8 primaries got 55% of their answers, where half of their load was carried. And 1,000 processes on 32 machines answered a tenth of their load. Neither run was repeated at its size.
+In `docs/scaling.md` at 2972340d, 12,000 separate clients on 8 primaries got 55% of their answers, where half of their load was carried. And 1,000 processes on 32 machines answered a tenth of their load. Neither run was repeated at its size.
 
 At 8b2922b7, 1,000 processes on one machine ran a twentieth of `quiet.toml`'s load for 30 s, with 160 files and no faults. All 411 saves were answered, and the audit passed to its end. The servers took 29 of the 32 cores and a save about 1 s,
 so the lab did not count the load as carried.

@@ -18,7 +18,7 @@ Those were made once each unless a count is given, with the development build, o
 | K76 | the test and its whole cluster on one core, beside 0, 6 and 20 busy loops, at a later commit | It passed, passed, and ended when boto3 gave up on its timeouts of 0.6 s. Nothing promises an answer in that time. |
 | K75 | `many-files.toml` with 300,000 files, at a tenth of its load | No leader was replaced, in a preload of 75 s or after it. The longest stall was 112 ms. Ten million files were not tried. |
 | K73 | `churn 4000 32 40 30` | The four members went from 140 to 148 MiB in minute 5 to 192 to 202 MiB in minute 30, in steps, and had not levelled off. No save failed. [K73](K73.md) has the cause. |
-| K68 | nothing at those sizes | Both audits were stopped before their end, as [scaling.md](../../docs/understand/scaling.md) says. The audits of the runs above found every version. |
+| K68 | nothing at those sizes | Both audits were stopped before their end, as `docs/scaling.md` at 2972340d says. The audits of the runs above found every version. |
 
 K66's storm, `audit/machines.py storm` with its seed of 1, was later run three times at b440e34e:
 

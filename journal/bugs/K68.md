@@ -8,7 +8,7 @@ The audit of a run on 200 machines lacked 162 versions, and that of a run with t
 
 ## Cause
 
-We stopped both audits before their end, and each lacks as many versions as it had yet to read: see [scaling.md](../../docs/understand/scaling.md). The 162 reads found the servers stopped. We saw only the first two entries of the other list, which had never been read. A later run of ten million files was read back in full.
+We stopped both audits before their end, and each lacks as many versions as it had yet to read: see `docs/scaling.md` at 2972340d. The 162 reads found the servers stopped. We saw only the first two entries of the other list, which had never been read. A later run of ten million files was read back in full.
 
 The other size was tried with many processes on one machine, at b440e34e, with f = 2 and no fault. Each row is one run, with a warm-up of 20 s and 60 s of load. The counts include the warm-up.
 

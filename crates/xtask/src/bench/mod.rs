@@ -1,7 +1,7 @@
-//! Repeats the benchmarks that fit one machine, and draws the plots of `docs/understand/benchmarks.md`.
+//! Repeats the benchmarks that fit one machine, and draws their plots in `target/bench`.
 //!
 //! `lab/bench.toml` lists the runs and the plots. The figures of every run are kept beside the plots, so a plot
-//! can be drawn again without a run, and a new measurement shows up as a difference in git.
+//! can be drawn again without a run.
 
 mod plan;
 mod plot;
@@ -29,10 +29,12 @@ pub fn command(args: &Args) -> anyhow::Result<()> {
     for name in &args.names {
         ensure!(plan.runs.contains_key(name), "lab/bench.toml has no run named {name}");
     }
-    let folder = root().join("docs/understand/benchmarks");
+    let folder = root().join("target/bench");
+    fs::create_dir_all(&folder)?;
     let file = folder.join("figures.toml");
-    let mut figures: Figures = toml::from_str(&fs::read_to_string(&file)?)
-        .with_context(|| format!("cannot read {}", file.display()))?;
+    let kept = if file.exists() { fs::read_to_string(&file)? } else { String::new() };
+    let mut figures: Figures =
+        toml::from_str(&kept).with_context(|| format!("cannot read {}", file.display()))?;
     if args.repeats > 0 {
         figures.extend(measure(&plan, args)?);
         fs::write(&file, toml::to_string(&figures)?)?;
@@ -40,9 +42,7 @@ pub fn command(args: &Args) -> anyhow::Result<()> {
     for (name, plot) in &plan.plots {
         fs::write(folder.join(name).with_extension("svg"), plot::draw(plot, &figures)?)?;
     }
-    println!(
-        "The plots and their figures are in docs/understand/benchmarks, and the reports in target/bench."
-    );
+    println!("The plots, their figures and the reports are in target/bench.");
     Ok(())
 }
 
