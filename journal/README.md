@@ -17,6 +17,7 @@ Language models wrote every entry, and made every review and check that one repo
 - [A long overload](a-long-overload.md): why each new leader failed in turn, and what padding shows of a link
 - [One tick](one-tick.md): how far apart blocks, syncs, signatures and timers are
 - [One deadline for a leader](one-deadline.md): measured delay with no cap, and late blocks that get fewer
+- [Two slow leaders](two-slow-leaders.md): the attack's first 300 ms, and what a second witness costs
 - [One scheduler for a link](one-scheduler-for-a-link.md): bulk goes last, and why reads stayed slow after a pause
 - [One busy ring](one-busy-ring.md): what bounds it, and what several cores can do for a serial chain
 - [Tests that a change of format flipped](tests-that-a-format-flipped.md): a third complaint that waited, and rounds that gained nothing
@@ -102,6 +103,7 @@ Language models wrote every entry, and made every review and check that one repo
 
 **Speed and size**
 - [Links, lanes and threads](links-lanes-and-threads.md): a vote never waits behind anything
+- [Long passes](long-passes.md): runs that failed on a busy host, a write halfway, and the causes of the missed targets
 - [A primary's cost](a-primarys-cost.md): what handing work to other threads cost, a flatter tick, and hashing in lanes
 - [One loop for each server](one-loop.md): passes in place of tasks and mailboxes, with every guard kept
 - [What a secondary costs](cold-caches.md): cold caches, joined pushes, and a longer rest that went in, out and in again
