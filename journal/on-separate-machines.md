@@ -106,15 +106,36 @@ No policy balanced the rings. The answers level off at 31,000 a second. Nearly a
 
 The 32 are four groups of eight, and the busiest group has about 30% of the updates. So 20,000 a second already give it more than the peak's 5,000, and its loops were as busy as in question 1.
 75,000 would give each of its members 22,000 executions a second, with 140 MB/s in and as much out. That is more than one ring of four reached on these machines, so the target needs more groups or a cheaper update.
-With 32 primaries, one always loses half its cores, and a leader that is slow for that reason keeps its place while its clients give up.
+In every run some primary lost about half its cores.
 
 ## 4. Large files
 
 On 32 primaries, 32 secondaries and 40 machines of users, 1.2 GB/s of saves and 12 of reads were offered in closed loops. Within the 20 s, 0.74 and 7.9 GB/s of those due were answered. Counting saves from the warm-up, the goodput was 0.95 GB/s.
 
 - **Reads are limited by the machines' links.** Secondaries sent 265 MB/s each on average, unevenly, against the 370 of plain TCP. The busiest used 0.56 of a core for Keel, and 0.72 for the tunnel. We did not try more of them.
-- **Saves were limited by two sick machines.** The primaries in Bergen and Lisbon of one group each lost 2.5 of 4 cores, so its rings had no healthy quorum. They gave up on chunks as overdue, and 4 large saves of the run and 3 of the warm-up timed out after 49 to 97 s.
+- **The saves that failed had two sick machines in common.** The primaries in Bergen and Lisbon of one group each lost 2.5 of 4 cores, so its rings had no healthy quorum. They gave up on chunks as overdue, and 4 large saves of the run and 3 of the warm-up timed out after 49 to 97 s.
   We did not trace why those did not finish once the load had ended.
-- **Small saves** had a p99 excess of 184 ms, where the bare echo's was 142. They wait in the tunnels' queues.
+- **Small saves** had a p99 excess of 184 ms, where the bare echo's was 142. So they probably wait in the tunnels' queues.
 
 A first run, on 72 machines, added small saves to `many-large-files.toml`. Its reads then drew the new small files, and moved 0.19 GB/s. It saved 0.68 GB/s, with all answered, and a p99 excess of 152. `large-beside-small.toml` skews the reads to avoid that.
+
+## 5. A thousand servers and 12,000 clients
+
+One run of 45 s at 71bbed62, on 80 machines with 400 cores. That is more than we planned, since each lab's 300 clients got a machine, for their descriptors: the busiest had 10,532 connections. Boston's 125 servers and its users were killed at 15 s.
+
+**It did not collapse, and it was not carried.** Of 2.58 million operations, 3,584 got no answer, and 17 of those were saves. The policy made 484 decisions, the last of which ended 80 s after the loss. All members then voted in all 513 rings. The audit ran to its end, and every promise was kept.
+
+| from | 0 s | 5 s | 10 s | 15 s | 20 s | 30 s | 40 s |
+|---|---|---|---|---|---|---|---|
+| saves' median excess, ms | 1,307 | 821 | 150 | 134 | 86 | 78 | 82 |
+| p99, s | 9.2 | 9.3 | 10.5 | 11.5 | 10.8 | 9.6 | 8.9 |
+
+**We gave the load too little.** A lab's clients share one thread, on a machine of 2 cores with its tunnel. The three such threads that we sampled ran for 0.7 of the time, and waited for a core for the rest. The lab began operations 3 s late at p99.
+After 20 s, 7% of the creates and saves took over 2 s. Half of those came from one machine in Seattle, all of whose saves were that slow, whatever their project. Miami's saves to its busiest project were 38% more, from all its machines, so that ring may have been slow as well. We did not trace it.
+The stall of 8.6 s came after the load's end. This run does not show what stall the site's loss itself caused.
+
+Primaries took 60 cores, secondaries 47 and clients 31. A primary had up to 7,230 connections, and the largest took 431 MB. The next run should give separate users several threads a lab, and 4 cores.
+
+## Not done
+
+No question was repeated on the round's last changes to the loop, which end at b720e317. The attacks, and questions 2 to 5, have one run at each load.
