@@ -152,6 +152,7 @@ Language models wrote every entry, and made every review and check that one repo
 - [A review of credit and the deadline](review-of-flow.md): which tests got looser, and whether the closed issues stay closed on other seeds
 - [A review of the faster signatures, hashes and caches](review-of-shortcuts.md): why only the batch has our own equation, and which readers missed a gathered save
 - [A manual by reader](a-manual-by-reader.md): running its commands in CI, and parting bugs' ids from rules'
+- [A first trial of the manual](a-trial-of-the-manual.md): a newcomer's mistakes, and the one that lost a file
 - [Earlier figures](earlier-figures.md): the benchmarks of older commits
 - [Bugs that the fault tests found](bugs-found.md): symptom, cause, fix and test
 - [One file for each bug](bugs/README.md) in recovery, in changes of members and rights, in the tools, and in missing bounds

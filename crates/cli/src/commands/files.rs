@@ -1,13 +1,15 @@
 //! Reading and writing the files that people pass to each other, such as invitations, orders and key backups.
 
 use std::fs;
-use std::io::Write;
+use std::io::{Read, Write};
 use std::path::Path;
 
 use anyhow::{Context, Result};
 use encoding_rs::UTF_8;
 use keel_proof::Document;
 use tempfile::NamedTempFile;
+
+use super::user::exit::usage;
 
 pub fn read<T: Document>(path: &Path) -> Result<T> {
     let parse = || anyhow::Ok(T::from_text(&document_in(&fs::read(path)?))?);
@@ -29,6 +31,21 @@ pub fn document_in(file: &[u8]) -> Vec<u8> {
         |line: &&&str| line.chars().all(|it| matches!(it, '0'..='9' | 'a'..='f') || it.is_whitespace());
     let length = lines[heading + 1..].iter().take_while(is_hex).count();
     lines[heading..=heading + length].join("\n").into()
+}
+
+/// Refuses a name for a new document if it holds anything but a document of these kinds, since that may be a last copy.
+pub fn require_replaceable(path: &Path, kinds: &[&str]) -> Result<()> {
+    if !fs::metadata(path).is_ok_and(|found| found.is_file() && found.len() > 0) {
+        return Ok(());
+    }
+    let mut start = Vec::new();
+    fs::File::open(path)
+        .and_then(|file| file.take(64).read_to_end(&mut start))
+        .with_context(|| format!("cannot read {}", path.display()))?;
+    if kinds.iter().any(|kind| start.starts_with(format!("keel {kind} ").as_bytes())) {
+        return Ok(());
+    }
+    usage(format!("{} exists already, and is no {}; choose another name", path.display(), kinds.join(" or ")))
 }
 
 /// Writes a file atomically and durably. Only its owner can read it.

@@ -56,3 +56,20 @@ async fn a_deletions_certificate_does_not_read_as_an_empty_file() {
     shell.run("certificate export keel://demo/empty empty.cert");
     assert!(shell.run("certificate check empty.cert --local empty").contains("0 bytes"));
 }
+
+#[test]
+fn a_certificate_or_an_invitation_replaces_only_its_like() {
+    let cluster = Cluster::start();
+    let shell = Shell::new(&cluster);
+    shell.script("keel snapshot create keel://demo paper; echo 42 > counts.csv");
+    for command in [
+        "certificate export keel://demo/hello.txt",
+        "certificate export keel://demo@paper",
+        "admin invite ada --yes --out",
+    ] {
+        shell.fails(&format!("{command} counts.csv"), 2, "exists already");
+        shell.script("grep -qx 42 counts.csv && : > out");
+        shell.run(&format!("{command} out"));
+        shell.run(&format!("{command} out"));
+    }
+}

@@ -79,6 +79,7 @@ pub async fn invite(admin_ctx: &AdminCtx, args: &Invite) -> Result<()> {
     ensure!(!taken, "{name} is enrolled already; revoke that key first, or choose another name");
     refuse_twin(&admin_ctx.user_ctx, name).await?;
     let file = args.out.clone().unwrap_or_else(|| format!("{name}.invite").into());
+    files::require_replaceable(&file, &[keel_admin::Invite::KIND])?;
     files::write(&file, &admin_ctx.operator.invite(&admin_ctx.keyring, name, expires).await?.to_text())?;
     say!("Send {} to {name} privately. `keel login` takes it once, until {}.", file.display(), date(expires));
     Ok(())

@@ -58,6 +58,7 @@ pub struct Check {
 }
 
 pub async fn export(user_ctx: &UserCtx, Export { address, file, version }: &Export) -> Result<()> {
+    files::require_replaceable(file, &[SaveProof::KIND, Citation::KIND])?;
     if address.path.is_empty() || address.is_folder() && address.is_earlier() {
         return citation::export(user_ctx, address, file).await;
     }

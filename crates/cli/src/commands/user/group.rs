@@ -165,8 +165,9 @@ async fn invite(user_ctx: &UserCtx, args: &Invitee) -> Result<()> {
     }
     refuse_twin(user_ctx, &name).await?;
     let expires = keel_net::now() + args.valid;
-    let invite = Invite::by_manager(&user_ctx.user, &group, &name, expires).await;
     let file = args.out.clone().unwrap_or_else(|| format!("{name}.invite").into());
+    files::require_replaceable(&file, &[Invite::KIND])?;
+    let invite = Invite::by_manager(&user_ctx.user, &group, &name, expires).await;
     files::write(&file, &invite.map_err(|error| explain(error, &group.name))?.to_text())?;
     let (file, expires) = (file.display().to_string(), date(expires));
     user_ctx.show([Line {
