@@ -7,6 +7,9 @@
 There are three files, and a page has one. Between any two pages a ring may save a file, split, or be recovered from any
 earlier header. The watcher may restart from its cursor on a machine with no floor, where a server can answer from any
 older header. The property: each file's present version has been given, or a later round will give it.
+
+The catalog's feed gives at least what this one does. Its reader does not stop at a recovery, but begins its stretch
+again with no position, and so misses no more than a watcher that restarts.
 """
 
 import argparse

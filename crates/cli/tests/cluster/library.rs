@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use futures_util::FutureExt;
 use keel::{
     Attributes, Condition, ErrorKind, Freshness, Keel, Kind, Options, Project, Timestamp, VersionNumber,
 };
@@ -248,6 +249,26 @@ async fn q6_a_listing_hides_no_save_that_a_later_lookup_must_show() {
         }
     };
     tokio::time::timeout(PATIENCE, until_deleted).await.unwrap();
+}
+
+#[tokio::test]
+async fn q6_a_jobs_listing_answers_a_lookup_with_no_request() {
+    let cluster = Cluster::start();
+    let shell = Shell::new(&cluster);
+    shell.script("echo 1 | keel cp - keel://demo/a");
+    let job = keel_with(&shell, |options| options.freshness = Freshness::SinceOpen).await;
+    let job = job.project("demo").await.unwrap();
+    // The runtime has one thread, so no request is answered within one poll. A pause may outlast a listing.
+    let without_waiting = async {
+        loop {
+            job.list("").collect().await.unwrap();
+            if let Some(entry) = job.stat("a").now_or_never() {
+                return entry.unwrap();
+            }
+        }
+    };
+    let entry = tokio::time::timeout(PATIENCE, without_waiting).await.unwrap();
+    assert_eq!(entry, open(&shell, "demo").await.stat("a").await.unwrap());
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -127,7 +127,14 @@ impl Feed {
                     self.stretch = None;
                     return Ok(Some(Changed::default()));
                 }
-                stretch.position.mark = Mark::of(&page.certificate.header);
+                let mark = Mark::of(&page.certificate.header);
+                if self.user.session().is_forgetful() && !mark.reaches(stretch.position.mark) {
+                    // ⚠ Such a user gives up a lost floor silently, so this page may be of another history.
+                    self.cursor.advance(stretch.start.clone(), until.clone(), None);
+                    (self.from, self.stretch) = (Some(stretch.start.clone()), None);
+                    return Ok(Some(Changed { versions: Vec::new(), reset: Some((stretch.start, until)) }));
+                }
+                stretch.position.mark = mark;
                 (stretch, page.value)
             }
             None => self.begin_stretch(from, until.clone(), known).await?,
