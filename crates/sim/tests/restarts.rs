@@ -191,3 +191,14 @@ fn a_ring_resumes_within_seconds_if_all_its_members_are_killed_and_one_stays_dow
     }
     assert_eq!(sim.check(), Ok(()));
 }
+
+/// Only their machines' memory can show that the logs are whole.
+#[test]
+fn killed_members_resume_with_one_down_and_no_follower() {
+    let mut sim = Sim::new(1, Shape { secondaries: Vec::new(), ..Shape::tolerating(1) }, Detail::Nothing);
+    sim.run_for(Duration::from_secs(30));
+    sim.shape.primaries().into_iter().for_each(|server| sim.kill(server));
+    [1, 2, 3].into_iter().for_each(|id| sim.start(ServerId(id)));
+    let call = save_text(&mut sim, 1, "one");
+    assert!(sim.run_until(Duration::from_secs(15), |sim| sim.history.call(call).outcome().is_some()));
+}

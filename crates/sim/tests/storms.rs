@@ -61,6 +61,25 @@ fn a_ring_that_waits_for_the_operator_fails_no_listing_in_another_ring() {
     assert_listings_are_answered(&[870_212]);
 }
 
+// Known issue K110.
+#[test]
+#[should_panic(expected = "the audit's listing got no answer")]
+fn rings_whose_roll_call_has_ended_vote_in_time_for_a_listing() {
+    assert_listings_are_answered(&[9_101_309]);
+}
+
+// Known issue K111.
+#[test]
+#[should_panic(expected = "honest members vote again")]
+fn a_member_goes_on_voting_after_it_lost_power_beside_a_wiped_one() {
+    assert_eq!(storm(9_101_857, Faults::Any, Detail::Nothing).verdict, Ok(()));
+}
+
+#[test]
+fn a_recovery_ends_once_the_secondary_that_it_blames_is_named() {
+    assert_eq!(storm(9_000_001, Faults::Disasters, Detail::Nothing).verdict, Ok(()));
+}
+
 #[test]
 fn a_seed_replays_exactly() {
     let reports = |()| (0..6).map(|seed| storm(seed, Faults::Any, Detail::Nothing)).collect::<Vec<_>>();

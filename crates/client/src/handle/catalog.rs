@@ -505,6 +505,14 @@ mod tests {
     }
 
     #[test]
+    fn a_record_from_after_a_recovery_replaces_a_lost_one_with_a_higher_number() {
+        let known =
+            |number, epoch| Known { number: VersionNumber(number), recovery: Epoch(epoch), record: None };
+        let (lost, later) = (known(3, 0), known(1, 1));
+        assert!(later.is_newer_than(&lost) && !lost.is_newer_than(&later));
+    }
+
+    #[test]
     fn a_recovery_of_the_catalog_brings_back_no_retired_keys() {
         let announced = |epoch| {
             let mut announcement: Announcement = zeroed();

@@ -79,3 +79,18 @@ impl RollCall {
         is_over
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn r1_members_that_start_together_wait_for_a_silent_follower() {
+        let (members, follower) = ([1, 2, 3].map(ServerId), ServerId(4));
+        let roll = Roll { members: members.into(), faults: 1, followers: vec![vec![follower]] };
+        let mut call = RollCall::default();
+        members.into_iter().for_each(|member| call.on_answer(member, false));
+        let times = [Duration::ZERO, SILENCE - Duration::from_millis(1), SILENCE];
+        assert_eq!(times.map(|time| call.is_over(Instant(time), &roll, false)), [false, false, true]);
+    }
+}

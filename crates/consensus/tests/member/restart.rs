@@ -280,3 +280,21 @@ fn t3_a_leader_cannot_carry_a_term_across_a_members_outage() {
     stage.propose(0, &after_a_gap);
     assert!(after_a_gap.term != first.term && stage.prepared(0, &after_a_gap));
 }
+
+#[test]
+fn f4_a_reservation_outlasts_a_power_cut_though_no_other_member_repeats_it() {
+    let mut stage = Stage::new(3);
+    let last = stage.peers.genesis.clone();
+    let next = stage.peers.rules.committee.successor(View(0)).recovering_from(last.hash());
+    let firm = Reservation { attempt: 0, is_firm: true, last, next, position: None, may_lose_saves: false };
+    let directory = &stage.peers.rules.directory;
+    let order =
+        directory.order(stage.now.time, Command::Reserve(firm.into())).signed_by(&key("administrator", 0));
+    let order = ProvenOrder::new(directory.founding.founding_summary(), Vec::new(), order);
+    stage.instruct(stage.peers.fence());
+    let before = stage.send_order(order, None).unwrap().seats.remove(0);
+    stage.run_for(MOMENT);
+    stage.restart();
+    let after = stage.send_order(stage.peers.fence(), None).unwrap().seats.remove(0);
+    assert!(!before.reservations.is_empty() && after.reservations == before.reservations);
+}

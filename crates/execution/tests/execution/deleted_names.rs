@@ -14,7 +14,7 @@ fn list(from: String, deleted: bool) -> Query {
     Query::List { prefix: file(""), from, delimiter: None, deleted, limit: 7 }
 }
 
-fn list_at(moment: Moment) -> impl Fn(String) -> Query {
+pub fn list_at(moment: Moment) -> impl Fn(String) -> Query {
     move |from| Query::ListAt { prefix: file(""), from, delimiter: None, deleted: false, limit: 7, moment }
 }
 

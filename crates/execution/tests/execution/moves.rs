@@ -135,3 +135,15 @@ fn a_move_does_not_make_content_of_an_earlier_era_count_as_stored_in_this_one() 
     let restoration = latest(&ring, "old 3");
     assert_eq!((restoration.is_restoration(), restoration.stored_in()), (true, Era(0)));
 }
+
+#[test]
+fn a_listing_is_torn_by_a_move_whose_source_is_not_kept_and_not_by_a_delete() {
+    let mut ring = Ring::with_files(&["a", "b"]);
+    ring.run(OWNER, file(""), Op::Configure(vec![Setting::KeepVersions(Some(0))]));
+    let query = crate::deleted_names::list_at(ring.moment())(String::new());
+    let page = |ring: &Ring| ring.tip.state.prove(&ring.tip.header.range, &query).unwrap().0;
+    ring.run(OWNER, file("b"), Op::Delete { condition: Condition::Always });
+    assert_ne!(page(&ring), Found::Torn);
+    assert_eq!(ring.move_files(OWNER, &[first("a", "x")]), saved(1));
+    assert_eq!(page(&ring), Found::Torn);
+}

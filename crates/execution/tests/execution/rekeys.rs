@@ -151,3 +151,14 @@ fn a_liar_that_is_never_replaced_cannot_take_a_rings_epoch_chain_past_a_frame() 
         assert!(bytes <= 8 << 20, "the epoch chain has outgrown a frame after {} weeks", voting - 100);
     }
 }
+
+/// Under the first rules a recovery takes the very epoch that the handover would have begun.
+#[test]
+fn f3_a_recovered_ring_builds_on_no_handover_that_it_passed_over() {
+    let mut ring = Ring::with_project_under(Ruleset::FIRST);
+    assert_eq!(ring.rekey(50), DONE);
+    let (block, _) = ring.draft().finish().unwrap();
+    assert!(ring.check(&block).is_ok());
+    std::sync::Arc::make_mut(&mut ring.rules.committee).recovered_from = Some(ring.tip.header.parent);
+    assert!(ring.check(&block).is_err());
+}

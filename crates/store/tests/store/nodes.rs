@@ -105,8 +105,12 @@ fn a_node_that_was_read_in_its_grace_leaves_the_cache_with_its_segment() {
     (3..6).for_each(|height| running.checkpoint(server.certify(height, &new)));
     wait_for_the_collector(&running);
     let while_running = size_of_state(&running, root);
+    let has_root = |running: &Running| running.store.disk().nodes(RING).node(&root).is_ok();
+    let had_root = has_root(&running);
     drop((running, old, new));
-    assert_eq!((while_running, size_of_state(&server.start(), root)), (None, None));
+    let restarted = server.start();
+    assert_eq!((while_running, size_of_state(&restarted, root)), (None, None));
+    assert_eq!(had_root, has_root(&restarted), "the root was only in the cache");
 }
 
 #[test]
