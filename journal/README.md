@@ -138,6 +138,7 @@ Language models wrote every entry, and made every review and check that one repo
 - [A review of the tools](review-of-the-tools.md): links that changed hands, markers, and old lines that failed for no gain
 - [A review of the server](review-of-the-server.md): a stale table, and tests that had stopped catching their bugs
 - [A review of snapshots, jobs and the Python package](review-of-snapshots-and-python.md): a snapshot under the old rules, and text files that were saved in part
+- [The long campaigns](long-campaigns.md): seeds, fuzzers, and planted bugs in one build
 - [What the storms of restores found](storms-of-restores.md): a forgotten certificate, and a runbook step that lost saves
 - [Versions without bytes](versions-without-bytes.md): what a listed version proves after a recovery
 - [A feed without a log](a-feed-without-a-log.md): following changes by the map's serial numbers, and two holes that a model found

@@ -66,7 +66,7 @@ A shorter wait would answer the read, but gives the waiting ring less time to sh
 ## Two limits of the storm itself
 
 **Seed 7801363** fails, since its operator names only primaries. All members were restored, and a lying secondary showed the highest certificate and withheld its state. `recover` stops and says to name that server, as rule F3 wants.
-With it named from the start, the seed is clean. A test now shows both steps, and the storm's operator is unchanged.
+With it named from the start, the seed is clean. A test now shows both steps, and the storm's operator [has since learnt to name it](long-campaigns.md).
 
 **Seed 7801065** takes many minutes of real time, in the wait for a disturbed run of `recover`, while liars fill blocks with junk. A job's result can be taken only once, so if that run has already ended, the second wait lasts all of its 600 s. That is the likely cause, and we did not confirm it. The seed ends clean.
 
