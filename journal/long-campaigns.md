@@ -20,7 +20,7 @@ Disasters count from 9000000, and every other one ends with a restore. The other
 No seed lost data or gave a wrong answer.
 
 - **Seed 9000001** failed at first as [7801363](storms-of-restores.md) once did, and is counted above by its second run. `recover` rightly said to name a lying secondary, and the storm's operator never did. It now does, if the storm has restored disks and every blamed server is a lying secondary that is not named yet. Seed 7801363 itself had come to pass without that.
-- **K110: seeds 9101309, 9300432 and 9300459.** After a power cut, two rings end their roll calls at 5 s, and a third does not. The two resume only at 10 s, just after a listing has given up. That fits rule R2's wait for a server's other rings, which is a rule of safety. It is not fixed.
+- **K110: seeds 9101309, 9300432, 9300459 and 9401139.** After a power cut, two rings end their roll calls at 5 s, and a third does not. The two resume only at 10 s, just after a listing has given up. That fits rule R2's wait for a server's other rings, which is a rule of safety. It is not fixed.
 - **K111: seed 9101857.** Two members lose power and a third its disk, at f = 2. One of the two then fails the check that it votes again. It has every block of its project's ring to the end, but its roll call in the catalog is never seen to end. We did not find out whether the system or the check is wrong.
 
 | build | an ordinary seed | a disaster |
