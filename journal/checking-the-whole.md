@@ -24,7 +24,8 @@ Reading the manual again added P193 to P203. The rule for P190 now excuses no na
 
 - **Background work could sleep for hours** (seed 9005). One member stayed at "checking that it has all content". Its last swept chunk was logged at the very moment when the clocks jumped by 3,700 s.
   The store's one background thread rested for twice the time of its last step, with no bound. A paused machine does the same. dfe6dba6 bounds the rest.
-- **`months` failed P42 once.** A member collected nothing after a restart and a jump of a day. The same cause fits, but was not shown.
+- **`months` fails P42, and is open.** The first guess was the same rest. That was wrong: it failed four times of four after the fix, and once of once on 59e05953. It is always the member that joined the split project's three rings.
+  It collects about 30 chunks where another collects 58, and none after a restart and two further days. Its one pack of 67 MB still takes 54 MB. A joiner's unindexed tail, or second copies that count as waste, would fit. Neither was shown.
 - **A fresh read took 2.7 s where only the secondary was in reach** (`saw_only`). On 59e05953 it took 0.1 s, in four tries of each. The read began at the site's member, and went on to others that had never connected. dff794d4 fixes it.
   That probe had also missed that a move out of a private project now needs `--yes`.
 - **`stays_full` failed P36,** as before, until 6de83567.
@@ -50,7 +51,7 @@ The records of 9011 and 9012 hold under the new rules. Three mistakes in the new
 ## The lab needs cores
 
 Five of its runs at once, at a load of 250, were a mistake. Nine of twelve failed P31, with the bare echo 36 to 2,636 ms late at p99. No other rule failed. One at a time, with the processor's priority, eight of those nine held.
-`return-f1` did not: 81 saves were refused, and the wiped member voted again only after 22.5 s. Its echo was on time, but saves took 505 to 644 ms before any fault. Its folders were on a disk that builds shared, which is a guess at the cause.
+`return-f1` did not: 81 saves were refused, and the wiped member voted again only after 22.5 s. Its echo was on time, but saves took 505 to 644 ms before any fault. Its folders were on a disk that builds shared, which is a guess at the cause. It held on f9843a61.
 
 At half of the peak, with kills, a wipe and a pause, 3,537 of 94,921 updates got no certificate, most of them from the restart at 6 s until 18 s. The run used 11.2 of its 12 cores.
 Four rings of four also went without the wiped member, and then without the one whose disk was old, which is beyond f.
@@ -67,3 +68,12 @@ Four rings of four also went without the wiped member, and then without the one 
 | 2972340d | six scripts that had shown bugs of 59e05953, such as the fork after all members are restored | 6 | |
 | 480e65be | `disaster --rough`, seeds 9410 to 9429, ten at each f | 20 | |
 | 480e65be | `robbed`, `saw_only` | 2 | |
+| 2a5b4ad5 | seeds 9501 and 9502 of 9005's scenario, 9504, 9505, `stays_full`, `weather.py`, and `months` three times | 6 | `months` |
+
+## What the last run left open
+
+It ended too late for fixes. These causes are read from the records and the code, and were not tested.
+
+- **A mount's exit code** (seed 9624). The mount's own error keeps an outage as text, so the command probably loses its class.
+- **A restore that is killed** (`closings`, two projects of twelve). The catalog seems to have had the name again before the ring had reopened the project. The second command took that name for another project's, and did not wait.
+- **K17 in a downloading watch** (seed 9631). The stricter rule for P190 found it. The earlier rule would have excused it.
