@@ -88,6 +88,18 @@ That last run is `many-files.toml` at a quarter of its load for 20 s, on 16 core
 In the middle run the preload fell from 20,000 to 7,000 saves a second for 25 s, and we did not find out why. Ten million files were not run, for lack of disk. A model at one eighth (`lab/many-files.sh OUT 8`) was
 starved of cores, and we stopped it at 476,000 files, with primaries at 120 to 130 MiB.
 
+## Two hours
+
+`lab/soak.py 120` ran once on a release build of 2972340d, with every server at 128 MiB, on a crowded machine. Both audits passed.
+
+| files at first | the highest peak | the steepest rise from the third half hour to the fourth |
+|---|---|---|
+| 20,000 | 128 MiB | 3.3 MiB |
+| 200,000 | 137 MiB | 2.2 MiB |
+
+That passes the script, which allows 3.8 MiB and judges the servers that no fault restarts. Primaries are flat from minute 15. Secondaries creep toward the 112 MiB at which free pages are returned, and none passed that.
+A run of 100 minutes on an earlier build had failed, with 145 MiB and a rise of 6.6. We changed nothing for that, so the margin is thin.
+
 ## Not bounded
 
 - The index's filters take 2.5 bytes for each chunk, and a round of the map's collector 8 bytes for each live node. The caches give way to them, so 128 MiB suffices for about ten million files, by arithmetic.
