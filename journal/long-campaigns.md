@@ -7,7 +7,7 @@ All times are processor time on a crowded machine, and vary by a third.
 
 ## Seeds
 
-The goal was 10,000 disasters and 10,000 other storms. **5,829 and 5,837 had run when this was written.** The rest lacked cores: we had 2 to 11 of them for two hours, and builds took much of that.
+The goal was 10,000 disasters and 10,000 other storms. All ran, but on five commits, since they took two hours. Every disaster passed.
 Disasters count from 9000000, and every other one ends with a restore. The others count from 9100000 (`any`), 9200000 (`forgeries`), 9300000 (`handovers`) and 9400000 (`full-disks`), in the ratio 2:1:1:1.
 
 | commit | disasters | others | failed |
@@ -15,12 +15,13 @@ Disasters count from 9000000, and every other one ends with a restore. The other
 | 2972340d | 42 | 44 | 0 |
 | db6a6088, with the storm's new operator | 538 | 536 | 0 |
 | 9410ab2a | 2,615 | 2,618 | 2 |
-| 2e679666 | 2,634 | 2,639 | 3 |
+| 2e679666 | 5,040 | 5,041 | 5 |
+| ace76ca0 | 1,765 | 1,761 | 1 |
 
 No seed lost data or gave a wrong answer.
 
 - **Seed 9000001** failed at first as [7801363](storms-of-restores.md) once did, and is counted above by its second run. `recover` rightly said to name a lying secondary, and the storm's operator never did. It now does, if the storm has restored disks and every blamed server is a lying secondary that is not named yet. Seed 7801363 itself had come to pass without that.
-- **K110: seeds 9101309, 9300432, 9300459 and 9401139.** After a power cut, two rings end their roll calls at 5 s, and a third does not. The two resume only at 10 s, just after a listing has given up. That fits rule R2's wait for a server's other rings, which is a rule of safety. It is not fixed.
+- **K110: seeds 9101309, 9300432, 9300459 and 9401139.** After a power cut, two rings end their roll calls at 5 s, and a third does not. The two resume only at 10 s, just after a listing has given up. That fits rule R2's wait for a server's other rings, which is a rule of safety. It is not fixed. Seeds 9103880, 9401217 and 9401251 fail with the same message, and were not traced.
 - **K111: seed 9101857.** Two members lose power and a third its disk, at f = 2. One of the two then fails the check that it votes again. It has every block of its project's ring to the end, but its roll call in the catalog is never seen to end. We did not find out whether the system or the check is wrong.
 
 | build | an ordinary seed | a disaster |
