@@ -36,10 +36,11 @@ fn marked(folders: &[&str]) -> BTreeSet<String> {
 #[test]
 fn no_bug_has_the_letter_of_a_rule() {
     let bold = RULES.iter().flat_map(|page| page.split("**").skip(1).step_by(2));
-    let letters = Vec::from_iter(bold.filter_map(|text| leading_id(text)?.chars().next()));
-    assert!(letters.contains(&'R') && letters.contains(&'L'));
+    let letters_of = |id: &str| String::from_iter(id.chars().take_while(char::is_ascii_uppercase));
+    let letters = BTreeSet::from_iter(bold.filter_map(leading_id).map(|id| letters_of(&id)));
+    assert!(letters.contains("R") && letters.contains("L"));
     let bugs = &listed() | &marked(&["audit/bugs", "journal/bugs"]);
-    let shared = Vec::from_iter(bugs.iter().filter(|id| id.starts_with(&letters[..])));
+    let shared = Vec::from_iter(bugs.iter().filter(|id| letters.contains(&letters_of(id))));
     assert!(shared.is_empty(), "these bugs could be taken for rules, so begin their ids with K: {shared:?}");
 }
 
