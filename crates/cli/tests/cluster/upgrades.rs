@@ -7,24 +7,89 @@ use std::process::{Command, Stdio};
 use keel_client::HOME_VARIABLE;
 use keel_proof::{Document, Ruleset, SaveProof};
 use sha2::{Digest, Sha256};
+use tempfile::TempDir;
 
-use crate::harness::{Process, eventually, keel, succeeds};
+use crate::harness::{KEEL, Process, eventually, keel, succeeds};
 
 const FIXTURES: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/fixtures");
 
 /// Each release, with the SHA-256 of its archive.
-const RELEASES: [(&str, &str); 1] =
-    [("0.1.0", "11ef3dcacfeca5551487c0c4688b7a0d39ff0fcb3e2718610b6217bd45e76f8b")];
+const RELEASES: [(&str, &str); 2] = [
+    ("0.1.0", "11ef3dcacfeca5551487c0c4688b7a0d39ff0fcb3e2718610b6217bd45e76f8b"),
+    ("00a1d654", "52aa30c571dfb0d3913cd1c55493f3687fc42355833d45bb8a0ffb57e4c84f35"),
+];
 
-/// Prints advice if the test fails while this exists.
-struct Advice<'a>(&'a Path);
+const SERVERS: [&str; 5] = ["a-1", "b-1", "c-1", "d-1", "a-cache"];
 
-impl Drop for Advice<'_> {
+/// A release's cluster, unpacked.
+struct Archive {
+    release: &'static str,
+    servers: Vec<Process>,
+    folder: TempDir,
+    /// A cluster's addresses are part of its id, so two runs of one archive on one machine must take turns.
+    _turn: File,
+}
+
+impl Archive {
+    fn unpack((release, sha256): (&'static str, &str)) -> Self {
+        let turn = File::create(std::env::temp_dir().join(format!("keel-fixture-{release}.lock"))).unwrap();
+        turn.lock().unwrap();
+        let (archive, folder) =
+            (Path::new(FIXTURES).join(format!("{release}.tar.xz")), TempDir::new().unwrap());
+        let found = hex::encode(Sha256::digest(fs::read(&archive).unwrap()));
+        assert_eq!(found, sha256, "the archive of {release} has been made again; put it back");
+        succeeds(Command::new("tar").arg("-xf").arg(archive).current_dir(&folder));
+        let settings = folder.path().join("servers/a-1/server.toml");
+        let with_disks =
+            fs::read_to_string(&settings).unwrap().replace("TOP", folder.path().to_str().unwrap());
+        fs::write(settings, with_disks).unwrap();
+        Self { release, servers: Vec::new(), folder, _turn: turn }
+    }
+
+    fn start(&mut self) {
+        let serve = |name| {
+            let mut command = self.command("nobody", &format!("serve --exit-with-parent servers/{name}"));
+            let log = File::create(self.folder.path().join(format!("{name}.log"))).unwrap();
+            Process(command.stdin(Stdio::piped()).stderr(log).spawn().unwrap())
+        };
+        let mut servers = SERVERS.map(serve);
+        eventually("every server takes its part", || {
+            for (name, server) in SERVERS.iter().zip(&mut servers) {
+                assert!(server.0.try_wait().unwrap().is_none(), "{name} stopped: {}", self.log_of(name));
+            }
+            self.command("admin", "status").output().unwrap().status.success()
+        });
+        self.servers = servers.into();
+    }
+
+    fn command(&self, person: &str, line: &str) -> Command {
+        let mut command = keel(&Vec::from_iter(line.split(' ')));
+        command
+            .env(HOME_VARIABLE, self.folder.path().join("profiles").join(person))
+            .current_dir(&self.folder);
+        command
+    }
+
+    #[track_caller]
+    fn run(&self, person: &str, line: &str) -> String {
+        succeeds(self.command(person, line).args(["--timeout", "60"]))
+    }
+
+    fn read(&self, name: &str) -> String {
+        fs::read_to_string(self.folder.path().join(name)).unwrap()
+    }
+
+    fn log_of(&self, server: &str) -> String {
+        self.read(&format!("{server}.log"))
+    }
+}
+
+impl Drop for Archive {
     fn drop(&mut self) {
         if std::thread::panicking() {
             eprintln!(
-                "This build cannot use the cluster in {}. Make it read those formats, and never make the archive again.",
-                self.0.display()
+                "This build cannot use the cluster of {}. Make it read those formats, and never make the archive again.",
+                self.release
             );
         }
     }
@@ -32,14 +97,75 @@ impl Drop for Advice<'_> {
 
 #[test]
 fn the_folders_of_every_release_open_with_all_that_they_held() {
-    // A cluster's addresses are part of its id, so two runs of this test on one machine must take turns.
-    let turn = File::create(std::env::temp_dir().join("keel-fixtures.lock")).unwrap();
-    turn.lock().unwrap();
-    for (release, sha256) in RELEASES {
-        let archive = Path::new(FIXTURES).join(format!("{release}.tar.xz"));
-        let found = hex::encode(Sha256::digest(fs::read(&archive).unwrap()));
-        assert_eq!(found, sha256, "the archive of {release} has been made again; put it back");
-        check(&archive);
+    RELEASES.into_iter().for_each(|release| check(Archive::unpack(release)));
+}
+
+#[test]
+fn the_snapshots_removed_projects_eras_and_cursors_of_every_release_go_on() {
+    for &release in &RELEASES[1..] {
+        let mut archive = Archive::unpack(release);
+        archive.run("vera", "certificate check recovered.certificate");
+        archive.run("vera", "certificate check paper-1.citation --local paper-1");
+        archive.start();
+        let run = |line: &str| archive.run("vera", line);
+        let [first, second] = ["first", "second"].map(|era| archive.read(&format!("{era}-era.cursor")));
+        for (cursor, saved) in
+            [(first, &["after-the-recovery", "before-the-crash"][..]), (second, &["before-the-crash"])]
+        {
+            let changes = run(&format!("watch keel://reef --once --since {}", cursor.trim()));
+            assert!(
+                changes.matches("keel://").count() == saved.len()
+                    && saved.iter().all(|it| changes.contains(it)),
+                "{changes}"
+            );
+        }
+        assert_eq!(run("cat keel://reef/after-the-recovery"), "recovered\n");
+
+        run("rm keel://reef/notes keel://reef/several-chunks");
+        run("cp -r keel://reef@paper-1/ fetched");
+        run("certificate check paper-1.citation --local fetched");
+        run("certificate export keel://reef@paper-1/ new.citation");
+        run("certificate check new.citation --local paper-1");
+
+        assert_eq!(run("cat keel://second-name/file"), "kept in first-name\n");
+        run("project restore removed");
+        run("restore keel://removed/file");
+        assert_eq!(run("cat keel://removed/file"), "kept in removed\n");
+        for project in ["second-name", "removed"] {
+            run(&format!("certificate export keel://{project}/file {project}.certificate"));
+            run(&format!("certificate check {project}.certificate"));
+        }
+
+        let log = archive.log_of("a-1");
+        assert!(!log.contains("damaged"), "the server with content folders: {log}");
+    }
+}
+
+/// These need root and `/dev/fuse`.
+mod mounted {
+    use super::*;
+
+    #[test]
+    fn the_pending_changes_in_a_journal_of_every_release_are_saved() {
+        for &release in &RELEASES[1..] {
+            let mut archive = Archive::unpack(release);
+            assert!(archive.run("vera", "pending").contains("keel://bench/folder/new"));
+            archive.start();
+            let run = |line: &str| archive.run("vera", line);
+            run("project set bench --quota unlimited");
+            let mut mount = Command::new("unshare");
+            mount.args(["--mount", "--pid", "--fork", "--mount-proc", "sh", "-ec"]);
+            mount
+                .args([r#""$0" mount -b keel://bench m; "$0" unmount m"#, KEEL])
+                .current_dir(&archive.folder);
+            succeeds(mount.env(HOME_VARIABLE, archive.folder.path().join("profiles/vera")));
+            run("cp -r keel://bench saved");
+            assert_eq!(
+                [archive.read("saved/log"), archive.read("saved/folder/link")],
+                ["old\nappended\n", "pending\n"]
+            );
+            assert_eq!(run("pending"), "");
+        }
     }
 }
 
@@ -88,31 +214,10 @@ fn a_certificate_of_an_unknown_format_is_not_called_a_forgery() {
     }
 }
 
-fn check(archive: &Path) {
-    let (_advice, folder) = (Advice(archive), tempfile::tempdir().unwrap());
-    succeeds(Command::new("tar").arg("-xf").arg(archive).current_dir(&folder));
-    let command = |person: &str, line: &str| {
-        let mut command = keel(&Vec::from_iter(line.split(' ')));
-        command.env(HOME_VARIABLE, folder.path().join("profiles").join(person)).current_dir(&folder);
-        command
-    };
-    let run = |person, line| succeeds(command(person, line).args(["--timeout", "60"]));
-    run("vera", "certificate check notes.certificate");
-
-    let serve = |name| {
-        let mut command = command("nobody", &format!("serve --exit-with-parent servers/{name}"));
-        let log = File::create(folder.path().join(format!("{name}.log"))).unwrap();
-        (name, Process(command.stdin(Stdio::piped()).stderr(log).spawn().unwrap()))
-    };
-    let log_of = |name| fs::read_to_string(folder.path().join(format!("{name}.log"))).unwrap();
-    let mut servers = ["a-1", "b-1", "c-1", "d-1", "a-cache"].map(serve);
-    eventually("every server takes its part", || {
-        for (name, server) in &mut servers {
-            assert!(server.0.try_wait().unwrap().is_none(), "{name} stopped: {}", log_of(*name));
-        }
-        command("admin", "status").output().unwrap().status.success()
-    });
-
+fn check(mut archive: Archive) {
+    archive.run("vera", "certificate check notes.certificate");
+    archive.start();
+    let (folder, run) = (&archive.folder, |person, line| archive.run(person, line));
     assert_eq!(run("vera", "cat keel://reef/before-the-crash"), "last\n");
     assert_eq!(run("ada", "cat keel://reef/notes"), "second\n");
     assert_eq!(run("ada", "cat --version 1 keel://reef/notes"), "first\n");
@@ -120,7 +225,8 @@ fn check(archive: &Path) {
     assert_eq!(run("vera", "cat keel://trial/results"), "secret\n");
     assert!(run("ada", "log keel://reef/notes").contains("by vera"));
     assert!(run("admin", "admin projects").contains("1.0 GB (set by the administrators)"));
-    assert!(run("vera", "restore keel://reef/deleted").contains("as version 3"));
+    let number = if archive.release == "0.1.0" { 3 } else { 1_000_000_003 };
+    assert!(run("vera", "restore keel://reef/deleted").contains(&format!("as version {number}")));
     assert_eq!(run("ada", "cat keel://reef/deleted"), "gone\n");
     run("vera", "cp keel://reef/notes keel://reef/z");
 
@@ -149,7 +255,7 @@ fn check(archive: &Path) {
     }
 
     // A server takes what it cannot decode for damage, and its peers would hide the loss from the reads above.
-    for log in servers.each_ref().map(|(name, _)| log_of(*name)) {
+    for log in SERVERS.map(|name| archive.log_of(name)) {
         assert!(!log.contains("without a vote log") && !log.contains("damaged"), "{log}");
     }
 }
