@@ -19,7 +19,7 @@ from verify_certificate import Invalid, Reader, look_up, record_in
 u32, u64, u128 = (lambda n, width=width: n.to_bytes(width, "little") for width in (4, 8, 16))
 blob = lambda data: u32(len(data)) + data
 many = lambda items: u32(len(items)) + b"".join(items)
-RULES = u32(1) + u64(0)  # The ruleset of a new cluster, and its first era.
+RULES = u32(2) + u64(0)  # The ruleset of a new cluster, and its first era.
 micros = lambda later=0: u64(int((now() + later) * 1e6))
 
 

@@ -11,7 +11,8 @@ use std::time::Duration;
 use keel_proof::catalog::{Record, rotation_key};
 use keel_proof::state::Note;
 use keel_proof::{
-    Committee, Hash, Order, ProvenOrder, Refusal, Request, RequestId, RingId, Ruleset, Time, encode,
+    Committee, Hash, Order, ProvenOrder, Refusal, Request, RequestId, RingId, Ruleset, Time, VersionNumber,
+    encode,
 };
 
 use crate::catalog::fits;
@@ -20,6 +21,24 @@ use crate::execution::{Execution, Step, require};
 /// How long a project's later ring has, after a change of administrators, to apply what the first ring took from the
 /// retired ones. It needs about a second.
 const CATCHING_UP: Duration = Duration::from_secs(600);
+
+/// How often the administrators have been replaced. It cannot be made from a bare number, which might include an era
+/// (rule T2).
+#[derive(Clone, Copy)]
+pub(crate) struct Generation(u64);
+
+impl Generation {
+    pub(crate) const FOUNDERS: Self = Self(0);
+
+    pub(crate) fn after(rotations: &[Order]) -> Self {
+        Self(rotations.len() as u64)
+    }
+
+    /// The generation in this version of the administrators' record. The founders are its first version.
+    pub(crate) fn of_record(number: VersionNumber) -> Self {
+        Self(number.count().saturating_sub(1))
+    }
+}
 
 impl Execution {
     /// Ends the epoch, with the last of these orders as the next committee's appointment. If the ring has that
@@ -30,7 +49,7 @@ impl Execution {
         if appointment == current.appointment {
             return self.list_rotations(id, request, rotations);
         }
-        require(appointment == self.published_appointment(rotations.len() as u64)?, Refusal::Outdated)?;
+        require(appointment == self.published_appointment(Generation::after(rotations))?, Refusal::Outdated)?;
         let verdict =
             self.rules.verifier.rotations(current.cluster, founders, current.appointment, rotations);
         verdict.map_err(|_| Refusal::Denied)?;
@@ -75,7 +94,7 @@ impl Execution {
 
     /// The digest of the order that the catalog has published for this generation of administrators. The catalog
     /// reads it from its own record. Any other ring takes it from the newest catalog committee that it knows.
-    pub(crate) fn published_appointment(&self, generation: u64) -> Step<Option<Hash>> {
+    pub(crate) fn published_appointment(&self, Generation(generation): Generation) -> Step<Option<Hash>> {
         if self.rules.committee.ring != RingId::CATALOG {
             return Ok(self.state.note::<Committee>(Note::Catalog)?.and_then(|catalog| catalog.appointment));
         }

@@ -10,8 +10,9 @@
 use keel_proof::catalog::{Invitation, Record, User, administrators_key, invitation_key, user_key};
 use keel_proof::group::{Inviter, Membership};
 use keel_proof::state::Note;
-use keel_proof::{OfferedKey, ProjectId, PublicKey, Refusal, Request, RequestId};
+use keel_proof::{Era, OfferedKey, ProjectId, PublicKey, Refusal, Request, RequestId, Ruleset};
 
+use crate::appoint::Generation;
 use crate::execution::{Execution, Step, require};
 use crate::files::number_of;
 
@@ -87,11 +88,13 @@ impl Execution {
 
     /// Whether this invitation, which is its name's latest, can be used.
     pub(crate) fn is_open(&self, invitation: &Invitation) -> Step<bool> {
-        // The founders are version 1 of the administrators' record.
-        let rotations = number_of(self.state.latest(&administrators_key())?.as_ref()).0.saturating_sub(1);
+        let record = number_of(self.state.latest(&administrators_key())?.as_ref());
+        // Earlier rules took administrators who came after a recovery for the founders.
+        let is_misread = !self.follows(Ruleset::THIRD) && record.era() != Era(0);
+        let generation = if is_misread { Generation::FOUNDERS } else { Generation::of_record(record) };
         let made = self.state.latest(&invitation_key(&invitation.name))?.map_or(self.time, |it| it.time);
         let time = self.timeline.latest_since(made, self.time);
-        Ok(invitation.is_open(time, self.published_appointment(rotations)?))
+        Ok(invitation.is_open(time, self.published_appointment(generation)?))
     }
 
     fn invitation_in_name_of(&self, user: &PublicKey) -> Step<Option<Invitation>> {

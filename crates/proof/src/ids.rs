@@ -129,8 +129,10 @@ impl Ruleset {
     pub const FIRST: Self = Self(0);
     /// The rules of Keel 0.2. `docs/reference/formats.md` lists what they change.
     pub const SECOND: Self = Self(1);
+    /// The rules after those, which the same page lists.
+    pub const THIRD: Self = Self(2);
     /// The latest rules that this build knows. New rings begin under them.
-    pub const NEWEST: Self = Self::SECOND;
+    pub const NEWEST: Self = Self::THIRD;
 }
 
 impl RingId {

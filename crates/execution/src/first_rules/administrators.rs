@@ -2,6 +2,7 @@
 
 use keel_proof::{Committee, ProvenOrder, Refusal, RingId, Ruleset};
 
+use crate::appoint::Generation;
 use crate::execution::{Execution, Step, require};
 
 impl Execution {
@@ -11,6 +12,9 @@ impl Execution {
             return Ok(());
         }
         require(ours.ring == RingId::CATALOG, Refusal::Invalid)?;
-        require(self.published_appointment(recovery.rotations.len() as u64)? == theirs, Refusal::Outdated)
+        require(
+            self.published_appointment(Generation::after(&recovery.rotations))? == theirs,
+            Refusal::Outdated,
+        )
     }
 }

@@ -464,3 +464,36 @@ fn a_jump_of_the_clocks_neither_revives_a_dismissed_managers_invitation_nor_ends
         assert_eq!(catalog.enrol(TICKETS[0], offer(NEWCOMER, TICKETS[0])), expected);
     }
 }
+
+/// What becomes of an invitation from before a rotation, and of one from after it, in a catalog that was recovered first.
+fn enrolments_around_a_rotation(ruleset: Ruleset) -> [Outcome; 2] {
+    [false, true].map(|is_invited_afterwards| {
+        let mut catalog = recover(Ring::catalog_under(ruleset));
+        catalog.rules.committee = Committee { ruleset, ..Committee::clone(&catalog.rules.committee) }.into();
+        let invite = |catalog: &mut Ring| {
+            let appointment = catalog.directory().rotations.values().last().map(Order::digest);
+            let invitation =
+                Invitation { inviter: None, appointment, ..catalog.invitation(MANAGER, TICKETS[0]) };
+            assert_eq!(catalog.publish(&[(0, Record::Invitation(invitation.into()))]), DONE);
+        };
+        if !is_invited_afterwards {
+            invite(&mut catalog);
+        }
+        let successors = Administrators { keys: [20, 21, 23].map(public).into(), threshold: 2 };
+        assert_eq!(catalog.publish(&[(1, Record::Administrators(successors))]), DONE);
+        if is_invited_afterwards {
+            invite(&mut catalog);
+        }
+        catalog.enrol(TICKETS[0], offer(NEWCOMER, TICKETS[0]))
+    })
+}
+
+#[test]
+fn only_the_present_administrators_invitations_work_after_a_recovery_too() {
+    assert_eq!(enrolments_around_a_rotation(Ruleset::NEWEST), [OUTDATED, DONE]);
+}
+
+#[test]
+fn e5_enrolments_under_the_second_rules_replay_as_they_ran() {
+    assert_eq!(enrolments_around_a_rotation(Ruleset::SECOND), [DONE, OUTDATED]);
+}

@@ -43,3 +43,14 @@ fn e5_only_a_member_raises_the_rules_and_only_to_later_ones_that_are_known() {
         assert_eq!(ring.run(IDENTITY, file(""), raise(1, ruleset)), OUTDATED);
     }
 }
+
+#[test]
+fn e5_a_ring_goes_on_to_the_newest_rules_from_any_earlier_ones() {
+    for earlier in (0..Ruleset::NEWEST.0).map(Ruleset) {
+        let mut ring = Ring::with_project_under(earlier);
+        assert_eq!(ring.put("a", 1), saved(1));
+        assert_eq!(ring.run(IDENTITY, file(""), raise(0, Ruleset::NEWEST)), DONE);
+        assert_eq!(ring.put("a", 2), saved(2));
+        assert_eq!((ring.tip.header.ruleset, ring.numbers("a")), (Ruleset::NEWEST, vec![2, 1]));
+    }
+}
