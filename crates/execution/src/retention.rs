@@ -4,7 +4,8 @@
 //! - Only a file's older versions are ever dropped. Its latest version stays, even a delete, so numbers never
 //!   restart.
 //! - The limit on the number of versions is applied by the save that crosses it. It counts the versions that are
-//!   still kept. The limit on age, and a limit on number that has been lowered, are applied by `sweep`.
+//!   still kept, and drops the one that was current longest ago. The limit on age, and a limit on number that has been
+//!   lowered, are applied by `sweep`.
 //! - Rings never wait for each other, so each ring has its own part of a project's quota. The parts add up to no
 //!   more than the quota, and [a writer can move room between them](crate::room).
 //! - A ledger is written once for each batch, however many of its project's files changed.
@@ -16,6 +17,10 @@ use keel_proof::upload::Upload;
 use keel_proof::{Key, Ledger, ProjectId, Refusal, Request, Right, Ruleset, Version, VersionNumber, records};
 
 use crate::execution::{Execution, Step, require};
+
+/// Bounds the search for the version that was current longest ago, among versions that have all been restored. S3's
+/// rollbacks pass over only replaced `null` versions, which never come back, so there it is one of the first two.
+const MOST_COMPARED: usize = 16;
 
 /// The changes that one new version makes to its file. They are worked out before anything is written, so that a
 /// refusal changes nothing.
@@ -74,10 +79,16 @@ impl Execution {
             Some(restored) => self.state.old_version(key, restored.number)?,
             None => None,
         };
-        restored.iter_mut().for_each(|restored| restored.stack.replaced_again = Some(self.time));
+        if let Some((restored, restoration)) = restored.as_mut().zip(previous) {
+            restored.stack.replaced_again = Some(self.time);
+            if self.follows(Ruleset::THIRD) {
+                restored.stack.last_current_as = restoration.number;
+            }
+        }
         let surplus = match keep_versions {
             Some(count) if self.state.history_length(key)? + u64::from(kept.is_some()) > count => {
-                self.state.oldest_version(key, VersionNumber(0))?
+                let current = restored.as_ref().filter(|_| self.follows(Ruleset::THIRD));
+                self.least_recent_version(key, current.map(|it| it.number))?.or_else(|| current.cloned())
             }
             _ => None,
         };
@@ -103,6 +114,32 @@ impl Execution {
         }
         let overlaps = self.plan_overlaps(ledger, key, overlap, gone.into_iter().flatten())?;
         Ok(Replacement { key, previous, version, kept, restored, surplus, pinned, overlaps, released_bytes })
+    }
+
+    /// The version in the file's history that was current longest ago, which the limit on number drops first. `restored`
+    /// is current now, and is passed over.
+    pub(crate) fn least_recent_version(
+        &self,
+        key: &Key,
+        restored: Option<VersionNumber>,
+    ) -> Result<Option<Version>, MissingNode> {
+        let (mut least, mut above) = (None, VersionNumber(0));
+        for _ in 0..MOST_COMPARED {
+            let Some(old) = self.state.oldest_version(key, above)? else { break };
+            above = old.number;
+            if Some(old.number) == restored {
+                continue;
+            }
+            // All that follows a version which was never restored was current later. Earlier rules went by numbers.
+            let ends_search = old.stack.replaced_again.is_none() || !self.follows(Ruleset::THIRD);
+            if least.as_ref().is_none_or(|least| old.was_current_before(least)) {
+                least = Some(old);
+            }
+            if ends_search {
+                break;
+            }
+        }
+        Ok(least)
     }
 
     /// Applies all of the replacements that `ledger` counts, or none if together they exceed the quota.

@@ -95,7 +95,7 @@ impl Execution {
         Ok(self.state.latest(key)?.is_some_and(|latest| latest.original_number() == old.number))
     }
 
-    /// The file's oldest version, if it has more old versions than the limit on number allows. A version that is
+    /// The next version to drop, if the file has more old versions than the limit on number allows. A version that is
     /// current again is not old.
     fn surplus_version(&self, settings: &Settings, key: &Key) -> Result<Option<VersionNumber>, MissingNode> {
         let Some(count) = settings.keep_versions else { return Ok(None) };
@@ -108,11 +108,7 @@ impl Execution {
         if length - u64::from(restored.is_some()) <= count {
             return Ok(None);
         }
-        let oldest = |above| Ok(self.state.oldest_version(key, above)?.map(|old| old.number));
-        match oldest(VersionNumber(0))? {
-            Some(number) if Some(number) == restored => oldest(number),
-            number => Ok(number),
-        }
+        Ok(self.least_recent_version(key, restored)?.map(|old| old.number))
     }
 
     /// Whether an old version is past the limit on age. `replaced` is the time of the next kept version, or `None`

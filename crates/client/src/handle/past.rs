@@ -17,7 +17,7 @@ pub struct DeletedFile {
     pub path: String,
     /// The file's latest version, which says who deleted it and when.
     pub delete: Version,
-    /// The newest version that has content. `None` if all of those have expired or been erased.
+    /// The version with content that was current last. `None` if all of those have expired or been erased.
     pub last_kept: Option<Version>,
 }
 
@@ -76,9 +76,21 @@ impl User {
         stream::iter(files).map(search).buffered(HISTORIES_AT_ONCE).try_collect().await
     }
 
-    /// The newest kept version below `latest` that has content. This user must have read `latest`.
+    /// Of the kept versions below `latest` that have content, the one that was current last. This user must have read
+    /// `latest`.
     pub async fn last_kept(&self, key: &Key, latest: &Version) -> Result<Option<Version>, Error> {
-        Ok(self.search_history(key, latest, |version| version.content.is_some()).await?.0)
+        let (mut last, mut above, mut has_gap) = (None::<Version>, latest.number, false);
+        let is_settled = |version: &Version| {
+            // A restoration leaves a gap in the counts, and may have stood for any version below it.
+            has_gap |= !std::mem::replace(&mut above, version.number).follows(version.number);
+            if version.content.is_some() && last.as_ref().is_none_or(|last| last.was_current_before(version))
+            {
+                last = Some(version.clone());
+            }
+            last.is_some() && !has_gap
+        };
+        self.search_history(key, latest, is_settled).await?;
+        Ok(last)
     }
 
     /// The files that are not as they were at `moment`, among items that this user has listed, deletes included.

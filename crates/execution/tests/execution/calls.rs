@@ -225,6 +225,48 @@ fn a_version_that_is_current_again_counts_towards_no_limit_and_shields_no_other(
     assert_eq!(ring.numbers("a"), [6, 4, 3, 1]);
 }
 
+/// What is kept under a limit of one old version, once version 1 has been current again after version 2.
+fn kept_after_a_rollback(ruleset: Ruleset, is_limited_first: bool) -> Vec<u64> {
+    let mut ring = Ring::with_project_under(ruleset);
+    (0..3).for_each(|_| _ = ring.put("a", 1));
+    assert_eq!(ring.act("a", roll_back(3, 1)), ERASED);
+    ring.set(Setting::KeepVersions(is_limited_first.then_some(1)));
+    assert!(ring.act("a", DELETE).is_applied());
+    ring.set(Setting::KeepVersions(Some(1)));
+    ring.beat(1);
+    ring.numbers("a")
+}
+
+#[test]
+fn the_limit_on_versions_drops_the_one_that_was_current_longest_ago() {
+    for is_limited_first in [true, false] {
+        assert_eq!(kept_after_a_rollback(Ruleset::NEWEST, is_limited_first), [5, 1]);
+    }
+}
+
+#[test]
+fn e5_the_second_rules_drop_the_lowest_number() {
+    for is_limited_first in [true, false] {
+        assert_eq!(kept_after_a_rollback(Ruleset::SECOND, is_limited_first), [5, 2]);
+    }
+}
+
+#[test]
+fn a_version_that_was_restored_under_earlier_rules_keeps_its_place() {
+    let mut ring = Ring::with_project_under(Ruleset::SECOND);
+    (0..3).for_each(|_| _ = ring.put("a", 1));
+    assert_eq!(ring.act("a", roll_back(3, 1)), ERASED);
+    ring.beat(1);
+    (0..2).for_each(|_| _ = ring.put("a", 1));
+    let raise = Op::RaiseRules { epoch: Epoch(0), ruleset: Ruleset::NEWEST };
+    assert_eq!(ring.run(IDENTITY, file(""), raise), DONE);
+    for (limit, kept) in [(2, &[6, 5, 1][..]), (1, &[6, 5])] {
+        ring.set(Setting::KeepVersions(Some(limit)));
+        ring.beat(1);
+        assert_eq!(ring.numbers("a"), kept);
+    }
+}
+
 #[test]
 fn a_rollback_is_a_conflict_unless_both_its_versions_are_as_it_says() {
     let mut ring = Ring::with_project();
@@ -403,7 +445,9 @@ fn no_mix_of_changes_drops_a_version_that_the_limit_on_versions_has_room_for() {
     // The versions in a file's history, newest first.
     let history = |ring: &Ring, path| ring.numbers(path).split_off(1);
     PATHS.iter().for_each(|path| _ = ring.put(path, 1));
+    let mut last_current = std::collections::BTreeMap::new();
     for step in 0..1500u64 {
+        last_current.extend(PATHS.map(|path| ((path, ring.latest(path).original_number().0), step)));
         let [kind, at, pick, ..] = Hash::of("dice", &step).0;
         let (path, other) = (PATHS[usize::from(at) % 3], PATHS[usize::from(at / 3) % 3]);
         let (latest, before) = (ring.latest(path), PATHS.map(|path| history(&ring, path)));
@@ -436,6 +480,12 @@ fn no_mix_of_changes_drops_a_version_that_the_limit_on_versions_has_room_for() {
             // Only an erasure or a rollback may take a version while there is room.
             let has_lost = before.iter().any(|number| !kept.contains(number));
             assert!(!has_lost || count == limit || kind % 12 < 3, "step {step}: {before:?} to {kept:?}");
+            let when = |number: &u64| last_current[&(path, *number)];
+            let last_lost = before.iter().filter(|number| !kept.contains(number)).map(when).max();
+            assert!(
+                kind % 12 < 3 || kept.iter().all(|it| Some(when(it)) > last_lost),
+                "step {step}: {kept:?}"
+            );
         }
     }
     assert_eq!(ring.split(Some("aa")), DONE);

@@ -65,6 +65,9 @@ pub struct StackInfo {
     pub restores: Option<Restored>,
     /// Set in an old version that was restored and then replaced again. Its age runs from that time.
     pub replaced_again: Option<Time>,
+    /// Set with `replaced_again`, from [`Ruleset::THIRD`](crate::Ruleset::THIRD) on: the number under which the version
+    /// was last current. Otherwise 0.
+    pub last_current_as: VersionNumber,
     /// Rule T6: whether a move or a rollback gave the version content that was last stored in an earlier era.
     pub is_inherited: bool,
 }
@@ -72,15 +75,36 @@ pub struct StackInfo {
 impl BorshSerialize for StackInfo {
     fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
         (self.versioning, self.earlier_null, self.restores).serialize(writer)?;
-        extension::write(&self.replaced_again, self.is_inherited, writer)
+        let Self { is_inherited, last_current_as, .. } = *self;
+        extension::write(&self.replaced_again, AddedToStack { is_inherited, last_current_as }, writer)
     }
 }
 
 impl BorshDeserialize for StackInfo {
     fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
         let (versioning, earlier_null, restores) = BorshDeserialize::deserialize_reader(reader)?;
-        let (replaced_again, is_inherited) = extension::read(reader)?;
-        Ok(Self { versioning, earlier_null, restores, replaced_again, is_inherited })
+        let (replaced_again, AddedToStack { is_inherited, last_current_as }) = extension::read(reader)?;
+        Ok(Self { versioning, earlier_null, restores, replaced_again, last_current_as, is_inherited })
+    }
+}
+
+/// The fields that a [`StackInfo`] has gained. A `bool` has the bytes of an `Option<()>`, so the second extends the first.
+#[derive(Default, PartialEq)]
+struct AddedToStack {
+    is_inherited: bool,
+    last_current_as: VersionNumber,
+}
+
+impl BorshSerialize for AddedToStack {
+    fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
+        extension::write(&self.is_inherited.then_some(()), self.last_current_as, writer)
+    }
+}
+
+impl BorshDeserialize for AddedToStack {
+    fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
+        let (inherited, last_current_as) = extension::read::<(), _>(reader)?;
+        Ok(Self { is_inherited: inherited.is_some(), last_current_as })
     }
 }
 
@@ -101,6 +125,7 @@ impl StackInfo {
                 .filter(|_| versioning == Versioning::Enabled),
             restores: None,
             replaced_again: None,
+            last_current_as: VersionNumber(0),
             is_inherited: false,
         }
     }
@@ -146,6 +171,16 @@ impl Version {
         self.stack.restores.is_some_and(|restored| restored.number.0 > 0)
     }
 
+    /// Whether this kept version of a file was last current before `other` was. That is the order of their numbers,
+    /// unless a rollback has made the lower one current again.
+    pub fn was_current_before(&self, other: &Self) -> bool {
+        let place = |it: &Self| it.number.max(it.stack.last_current_as);
+        // Earlier rules noted only the time at which a restoration was replaced.
+        let is_exact = |it: &Self| it.stack.replaced_again.is_none() || it.stack.last_current_as >= it.number;
+        let date = |it: &Self| (it.stack.replaced_again.unwrap_or(it.time), it.number);
+        if is_exact(self) && is_exact(other) { place(self) < place(other) } else { date(self) < date(other) }
+    }
+
     pub fn is_of_first_rules(&self) -> bool {
         self.born == Height(0)
     }
@@ -175,6 +210,7 @@ impl Version {
             earlier_null: self.null_version(),
             restores: Some(restored.unwrap_or_default()),
             replaced_again: None,
+            last_current_as: VersionNumber(0),
             is_inherited: false,
         }
     }

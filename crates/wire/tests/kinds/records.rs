@@ -316,6 +316,7 @@ fn state(pins: &mut Pins) {
         content,
         metadata: metadata(),
         stack: StackInfo {
+            last_current_as: VersionNumber(0),
             is_inherited: false,
             versioning: Versioning::Enabled,
             earlier_null: Some(VersionNumber(1)),

@@ -62,12 +62,21 @@ async fn history(user: &User, key: Key) -> Result<Vec<Version>> {
     Ok(versions)
 }
 
-/// The sizes of a file's old versions that these settings do not keep. A version's age runs from the next one.
+/// The sizes of a file's old versions that these settings do not keep. A version's age runs from the next one, or from
+/// when it was replaced again.
 fn past_limits(newest_first: &[Version], settings: Settings, now: Time) -> impl Iterator<Item = u64> {
-    let is_past = move |newer_ones: u64, replaced: Time| {
-        settings.keep_versions.is_some_and(|most| newer_ones >= most)
+    let mut by_recency = Vec::<(&Version, Time)>::new();
+    for (next, old) in newest_first.iter().zip(newest_first.iter().skip(1)) {
+        if old.number != newest_first[0].original_number() {
+            let place = by_recency.partition_point(|(other, _)| old.was_current_before(other));
+            by_recency.insert(place, (old, next.time.max(old.stack.replaced_again.unwrap_or_default())));
+        }
+    }
+    let is_past = move |later_ones: u64, replaced: Time| {
+        settings.keep_versions.is_some_and(|most| later_ones >= most)
             || settings.keep_for().is_some_and(|age| now.since(replaced) >= age)
     };
-    let old = newest_first.windows(2).zip(0..);
-    old.filter(move |(pair, newer_ones)| is_past(*newer_ones, pair[0].time)).map(|(pair, _)| pair[1].size())
+    let old = by_recency.into_iter().zip(0..);
+    old.filter(move |((_, replaced), later_ones)| is_past(*later_ones, *replaced))
+        .map(|((old, _), _)| old.size())
 }
