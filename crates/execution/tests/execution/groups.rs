@@ -369,7 +369,7 @@ fn catalog_and_recovered(past: &[bool]) -> [Ring; 2] {
 /// The administrators recover this catalog at its last header.
 fn recover(mut recovered: Ring) -> Ring {
     let (ended, last) = (recovered.rules.committee.clone(), recovered.tip.header.clone());
-    let next = ended.successor(VIEW).recovering_from(last.hash());
+    let next = Committee { ruleset: ended.ruleset, ..ended.successor(VIEW).recovering_from(last.hash()) };
     let order = Order::new(
         ended.cluster,
         Command::Recover { last: last.into(), next: next.clone().into(), position: None },
@@ -469,7 +469,6 @@ fn a_jump_of_the_clocks_neither_revives_a_dismissed_managers_invitation_nor_ends
 fn enrolments_around_a_rotation(ruleset: Ruleset) -> [Outcome; 2] {
     [false, true].map(|is_invited_afterwards| {
         let mut catalog = recover(Ring::catalog_under(ruleset));
-        catalog.rules.committee = Committee { ruleset, ..Committee::clone(&catalog.rules.committee) }.into();
         let invite = |catalog: &mut Ring| {
             let appointment = catalog.directory().rotations.values().last().map(Order::digest);
             let invitation =
