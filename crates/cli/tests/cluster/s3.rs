@@ -2,6 +2,7 @@
 
 mod memory;
 mod public;
+mod shared_ids;
 
 use std::io::{BufRead, BufReader, Read, Write};
 use std::net::TcpStream;
@@ -111,8 +112,14 @@ impl Gateway {
     }
 
     /// Sends one attempt of the only call that has this line.
-    fn attempt(&self, line: &str, number: u8) -> u16 {
+    fn attempt(&self, line: &str, number: u32) -> u16 {
         self.status(line, &["amz-sdk-invocation-id:one", &format!("amz-sdk-request:attempt={number}")], "")
+    }
+
+    /// As [`Self::attempt`], from an SDK that never repeats an id. So a proxy may send its first attempt twice.
+    fn attempt_of_boto(&self, line: &str, number: u32) -> u16 {
+        let number = format!("amz-sdk-request:attempt={number}");
+        self.status(line, &["amz-sdk-invocation-id:one", &number, "user-agent:Botocore/1.44"], "")
     }
 }
 
@@ -490,7 +497,7 @@ fn a_retry_does_not_apply_again_in_a_new_bucket_of_the_same_name() {
     let cluster = Cluster::start();
     let shell = Shell::new(&cluster);
     let gateway = Gateway::start(&shell, "");
-    let attempt = |line, number| gateway.attempt(line, number);
+    let attempt = |line, number| gateway.attempt_of_boto(line, number);
     shell.run("project create reef");
     let calls = [("PUT /reef/a", 200), ("DELETE /reef/a", 204), ("DELETE /reef", 204)];
     calls.iter().for_each(|(line, status)| assert_eq!(attempt(line, 1), *status, "{line}"));
@@ -614,13 +621,13 @@ fn a_bucket_stays_once_a_retry_is_told_that_it_was_not_deleted() {
     let gateway = Gateway::start(&shell, "");
     let fill = "keel project create reef; echo precious | keel cp - keel://reef/a";
     shell.script(fill);
-    assert_eq!(gateway.attempt("DELETE /reef", 2), 409);
+    assert_eq!(gateway.attempt_of_boto("DELETE /reef", 2), 409);
     shell.run("rm keel://reef/a");
-    assert_eq!(gateway.attempt("DELETE /reef", 1), 409);
+    assert_eq!(gateway.attempt_of_boto("DELETE /reef", 1), 409);
     assert_eq!(shell.run("cat --version 1 keel://reef/a"), "precious\n");
 
     shell.script(&format!("keel project rm --erase-history reef; {fill}; keel rm keel://reef/a"));
-    gateway.attempt("DELETE /reef", 1);
+    gateway.attempt_of_boto("DELETE /reef", 1);
     assert_eq!(shell.run("cat --version 1 keel://reef/a"), "precious\n");
 }
 

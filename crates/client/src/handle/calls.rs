@@ -13,7 +13,7 @@ use keel_proof::upload::{PartsPage, UploadId, UploadsPage};
 use keel_proof::{Found, Hash, Invalid, Key, Op, Outcome, ProjectId, Query, Setting, Versioning};
 
 use super::User;
-use crate::{Certified, Error, Recency, Staged};
+use crate::{Certified, Error, Recency, SignedUpdate, Staged};
 
 /// No ring remembers a call for this long.
 const REMEMBERED: Duration = CALL_RETENTION.saturating_mul(2);
@@ -116,22 +116,35 @@ impl User {
     }
 
     /// Whether the ring remembers this token. It answers even while the project is frozen.
-    pub(super) async fn is_used_up(&self, key: Key, token: Hash) -> Result<bool, Error> {
+    pub async fn is_used_up(&self, key: Key, token: Hash) -> Result<bool, Error> {
         Ok(matches!(self.submit_bare(key, token, Action::Recall).await?.value, Outcome::Repeated(_)))
     }
 
     /// Has the ring remember this token, even while the project is frozen.
     pub async fn use_up(&self, key: Key, token: Hash) -> Result<(), Error> {
-        match self.submit_bare(key, token, Action::Cancel).await?.value {
+        self.submit_use_up(&self.prepare_use_up(key, token)?).await.map(drop)
+    }
+
+    /// Signs the request of [`Self::use_up`], and sends nothing.
+    pub fn prepare_use_up(&self, key: Key, token: Hash) -> Result<SignedUpdate, Error> {
+        self.prepare_bare(key, token, Action::Cancel)
+    }
+
+    /// Returns whether another request had used the token up before this one. It may be called again, and says the same.
+    pub async fn submit_use_up(&self, request: &SignedUpdate) -> Result<bool, Error> {
+        match self.submit_once(request).await?.value {
             Outcome::Refused(refusal) => Err(Error::Refused(refusal)),
-            _ => Ok(()),
+            outcome => Ok(matches!(outcome, Outcome::Repeated(_))),
         }
     }
 
-    /// Submits a call that carries nothing to encrypt.
     async fn submit_bare(&self, key: Key, token: Hash, action: Action) -> Result<Certified<Outcome>, Error> {
-        let call = Call { token: Some(token), alias: None, action };
-        self.submit_once(&self.prepare(key, Op::Call(Box::new(call)))?).await
+        self.submit_once(&self.prepare_bare(key, token, action)?).await
+    }
+
+    /// Signs a call that carries nothing to encrypt.
+    fn prepare_bare(&self, key: Key, token: Hash, action: Action) -> Result<SignedUpdate, Error> {
+        self.prepare(key, Op::Call(Box::new(Call { token: Some(token), alias: None, action })))
     }
 
     /// The versioning state in the ring that holds this key. Each change reaches the project's first ring first.

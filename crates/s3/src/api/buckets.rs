@@ -99,13 +99,16 @@ pub async fn create_bucket(
     account: &Account,
     request: S3Request<CreateBucketInput>,
 ) -> Reply<CreateBucketOutput> {
-    let attempt = Attempt::of(&request.headers, "create bucket");
-    let is_bad_name = check_new_name(&request.input.bucket).is_err();
-    try_to_create(account, request.input, &attempt).await.map_err(|failure| {
+    let (name, what) = (request.input.bucket.clone(), "create bucket");
+    let attempt = account.attempt_on_bucket(&name, &request.headers, what).await?;
+    let is_bad_name = check_new_name(&name).is_err();
+    let created = try_to_create(account, request.input, &attempt).await.map_err(|failure| {
         // With these, the call has been cancelled, or no attempt can succeed. After any other, a late one still may.
         let is_settled = is_bad_name || *failure.0.code() == S3ErrorCode::BucketAlreadyOwnedByYou;
         if failure.is_final() && attempt.is_retry && !is_settled { failure.of_one_attempt() } else { failure }
-    })
+    })?;
+    account.note_creation(&name, &request.headers, what).await?;
+    Ok(created)
 }
 
 async fn try_to_create(
@@ -214,7 +217,8 @@ pub async fn delete_bucket(
         }
         Result::<()>::Ok(())
     };
-    let (name, attempt) = (&request.input.bucket, Attempt::of(&request.headers, "delete bucket"));
+    let name = &request.input.bucket;
+    let attempt = account.attempt_on_bucket(name, &request.headers, "delete bucket").await?;
     let removed = account.user.remove_project_once(name, History::Keep, attempt.token, shows_no_versions);
     if let Err(failure) = removed.await {
         // The SDK will report a final failure, so any attempt that is still in transit must be cancelled.
@@ -266,10 +270,8 @@ pub async fn put_bucket_versioning(
         Some(BucketVersioningStatus::SUSPENDED) => Versioning::Suspended,
         _ => fail!(MalformedXML, "versioning is either Enabled or Suspended"),
     };
-    let (bucket, attempt) = (
-        account.fresh_bucket(&request.input.bucket).await?,
-        Attempt::of(&request.headers, &format!("{state:?}")),
-    );
+    let bucket = account.fresh_bucket(&request.input.bucket).await?;
+    let attempt = bucket.attempt(&bucket.key(""), &request.headers, &format!("{state:?}")).await?;
     if bucket.applied_in_removed(&bucket.key(""), attempt).await?.is_none() {
         bucket.user.configure_once(bucket.project, Setting::Versioning(state), attempt.token).await?;
     }

@@ -17,7 +17,7 @@ use super::get::{Found, find};
 use super::multipart::part_number;
 use super::render;
 use super::render::Reply;
-use crate::bucket::{Account, Attempt, Change, Conditions, Labels, Part, Verdict, Written};
+use crate::bucket::{Account, Change, Conditions, Labels, Part, Verdict, Written};
 use crate::bucket::{ROUNDS, contended};
 use crate::checksum::{Algorithm, Checksum, Hasher, with_checksum};
 use crate::failure::{Result, fail};
@@ -45,7 +45,8 @@ pub async fn copy_object(account: &Account, request: S3Request<CopyObjectInput>)
     restore_bucket(&mut input.copy_source, &extensions);
     let bucket = account.fresh_bucket(&input.bucket).await?;
     let (key, conditions) = (bucket.key(&input.key), Conditions::of(&headers, "")?);
-    let (attempt, mut own) = (Attempt::of(&headers, &input.copy_source.format_to_string()), None);
+    let (attempt, mut own) =
+        (bucket.attempt(&key, &headers, &input.copy_source.format_to_string()).await?, None);
     // The source is read within the attempt, since an earlier attempt may have replaced it.
     let copy = async {
         for _ in 0..ROUNDS {
@@ -123,7 +124,7 @@ pub async fn upload_part_copy(
     let (bucket, number) = (account.fresh_bucket(&input.bucket).await?, part_number(input.part_number)?);
     let key = bucket.key(&input.key);
     let what = format!("part {} {number} {}", input.upload_id, input.copy_source.format_to_string());
-    let (attempt, mut own) = (Attempt::of(&headers, &what), None);
+    let (attempt, mut own) = (bucket.attempt(&key, &headers, &what).await?, None);
     // The source is read within the attempt, since it may have changed after an earlier attempt read it.
     let copy = async {
         let (upload, (source, is_of_a_version, _)) = tokio::try_join!(

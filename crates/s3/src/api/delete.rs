@@ -122,7 +122,7 @@ async fn delete(
 ) -> Result<Deletion> {
     let key = bucket.key(path);
     let id = version_id.as_deref().map(str::parse).transpose()?;
-    let attempt = Attempt::of(headers, &format!("delete {id:?}"));
+    let attempt = bucket.attempt(&key, headers, &format!("delete {id:?}")).await?;
     let work = async {
         // The null version of a bucket that was never versioned is the object itself, which any writer may delete.
         if id == Some(VersionId::Null)

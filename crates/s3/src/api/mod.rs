@@ -91,9 +91,11 @@ macro_rules! operations {
             $(async fn $name(&self, mut request: S3Request<$input>) -> S3Result<S3Response<$output>> {
                 Forwarded::restore(&mut request);
                 XmlBody::check(&request).map_err(|failure| failure.0)?;
-                let (account, names) = (&self.account(&request)?.clone(), NamedBuckets::by(&request));
-                let answer = names.run(account, $module::$name(account, request));
-                account.remembering(answer).await.map_err(|failure| failure.0)
+                let account = &self.account(&request)?.for_request(&request).map_err(|failure| failure.0)?;
+                let answer = NamedBuckets::by(&request).run(account, $module::$name(account, request));
+                let answer = account.remembering(answer).await;
+                account.note_answer(answer.as_ref().err());
+                answer.map_err(|failure| failure.0)
             })*
         }
     };

@@ -33,7 +33,8 @@ pub async fn create_multipart_upload(
     };
     let plan = Plan { description: Labels::of_request(&headers)?, algorithm, full_object };
     let checksum_type = plan.checksum_type();
-    let id = bucket.begin_upload(&bucket.key(&input.key), plan, Attempt::of(&headers, "begin")).await?;
+    let key = bucket.key(&input.key);
+    let id = bucket.begin_upload(&key, plan, bucket.attempt(&key, &headers, "begin").await?).await?;
     Ok(S3Response::new(CreateMultipartUploadOutput {
         bucket: Some(input.bucket),
         key: Some(input.key),
@@ -58,7 +59,8 @@ pub async fn upload_part(account: &Account, request: S3Request<UploadPartInput>)
     let body = Body { bytes: input.body, headers: &headers, trailers, extensions, budget: &account.budget };
     let Received { staged, etag, checksum, share: _share } = body.stage(bucket, &key, algorithm).await?;
     let labels = Labels::default().with_digests(&etag, checksum.as_ref());
-    let attempt = Attempt::of(&headers, &format!("part {} {number} {etag}", input.upload_id));
+    let attempt =
+        bucket.attempt(&key, &headers, &format!("part {} {number} {etag}", input.upload_id)).await?;
     let save = async { bucket.save_part(&upload?, number, staged, labels, attempt).await };
     Part::saved_at(bucket.once(&key, attempt, save).await?)?;
     Ok(S3Response::new(with_checksum!(
@@ -194,9 +196,10 @@ pub async fn abort_multipart_upload(
     request: S3Request<AbortMultipartUploadInput>,
 ) -> Reply<AbortMultipartUploadOutput> {
     let S3Request { input, headers, .. } = request;
-    let (bucket, attempt) =
-        (account.fresh_bucket(&input.bucket).await?, Attempt::of(&headers, &input.upload_id));
-    bucket.abort_upload(&bucket.key(&input.key), &input.upload_id, attempt).await?;
+    let bucket = account.fresh_bucket(&input.bucket).await?;
+    let key = bucket.key(&input.key);
+    let attempt = bucket.attempt(&key, &headers, &input.upload_id).await?;
+    bucket.abort_upload(&key, &input.upload_id, attempt).await?;
     Ok(S3Response::new(Default::default()))
 }
 

@@ -6,7 +6,7 @@ use s3s::{S3Request, S3Response};
 use super::body::{Body, Received};
 use super::render;
 use super::render::Reply;
-use crate::bucket::{Account, Attempt, Change, Conditions, Labels, Written};
+use crate::bucket::{Account, Change, Conditions, Labels, Written};
 use crate::checksum::with_checksum;
 
 pub async fn put_object(account: &Account, request: S3Request<PutObjectInput>) -> Reply<PutObjectOutput> {
@@ -20,7 +20,8 @@ pub async fn put_object(account: &Account, request: S3Request<PutObjectInput>) -
     let Received { staged, etag, checksum, share: _share } =
         body.stage(bucket, &key, Some(algorithm)).await?;
     let labels = labels.with_digests(&etag, checksum.as_ref());
-    let (change, attempt) = (Change::Save { staged, labels, completes: None }, Attempt::of(&headers, &etag));
+    let change = Change::Save { staged, labels, completes: None };
+    let attempt = bucket.attempt(&key, &headers, &etag).await?;
     let written =
         Written::of(bucket.once(&key, attempt, bucket.write(&key, change, &conditions, attempt)).await?)?;
 

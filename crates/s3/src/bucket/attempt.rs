@@ -1,7 +1,8 @@
 //! Applies an SDK's call once, however often it is sent and through whichever gateways.
 //!
 //! The attempts of a call share a token, made from the SDK's id for the call. The ring applies the first attempt
-//! that reaches it, and answers the others with the first one's effect. So the gateway keeps no state for retries.
+//! that reaches it, and answers the others with the first one's effect. Where two calls may have one id,
+//! [`shared_ids`](super::shared_ids) tells them apart.
 
 use http::HeaderMap;
 use keel_client::{Applied, Error, Staged};
@@ -12,6 +13,11 @@ use s3s::s3_error;
 use super::Bucket;
 use crate::failure::{Failure, Result};
 
+/// How the SDKs that never repeat an id name themselves in `User-Agent`. They draw each id from the operating system, or
+/// their processes cannot fork. If a first attempt of theirs comes twice, a proxy has sent it again.
+const UNIQUE_IDS: [&str; 6] =
+    ["Botocore/", "aiobotocore/", "aws-cli/", "aws-sdk-go-v2/", "aws-sdk-java/", "rclone/"];
+
 /// One sending of an SDK's call. A retry is another attempt of the same call.
 #[derive(Clone, Copy)]
 pub struct Attempt {
@@ -21,22 +27,36 @@ pub struct Attempt {
     alias: Option<Hash>,
     /// Whether another attempt with this token may have been sent.
     pub is_retry: bool,
+    /// Whether the SDK may give this id to another call too, and numbers its attempts.
+    may_share_id: bool,
 }
 
 impl Attempt {
-    /// `what` describes the call, and tells it apart from any other call to which an SDK gives the same id.
+    /// `what` describes the call, and tells it apart from any other call to which an SDK gives the same id. An attempt
+    /// that is to be applied comes from [`Bucket::attempt`], which tells equal calls apart too.
     pub fn of(headers: &HeaderMap, what: &str) -> Self {
         let text = |name| headers.get(name).and_then(|value| value.to_str().ok());
         let is_first =
             text("amz-sdk-request").is_some_and(|it| it.split(';').any(|it| it.trim() == "attempt=1"));
         let token = text("amz-sdk-invocation-id").map(|id| Hash::of("keel/s3/call/1", &(id, what)));
-        Self { token, alias: None, is_retry: token.is_some() && !is_first }
+        let is_unique =
+            text("user-agent").is_some_and(|agent| UNIQUE_IDS.iter().any(|sdk| agent.contains(sdk)));
+        let may_share_id = !is_unique && text("amz-sdk-request").is_some();
+        Self { token, alias: None, is_retry: token.is_some() && !is_first, may_share_id }
+    }
+
+    pub(super) fn token_if_shareable(&self) -> Option<Hash> {
+        self.token.filter(|_| self.may_share_id)
+    }
+
+    pub(super) fn random_token() -> Hash {
+        Hash::of("keel/s3/call/1", &keel_http::new_secret())
     }
 
     /// The token for the claim of a new bucket's name. A call with no id gets one too, since a token is what marks a
     /// project as made by S3.
     pub fn token_of_claim(&self) -> Hash {
-        self.token.unwrap_or_else(|| Hash::of("keel/s3/call/1", &keel_http::new_secret()))
+        self.token.unwrap_or_else(Self::random_token)
     }
 
     /// An attempt to complete an upload. Once the upload is complete, every request to complete it with the same

@@ -11,12 +11,13 @@ mod history;
 mod labels;
 mod listing;
 mod reading;
+mod shared_ids;
 mod stack;
 mod uploads;
 mod write;
 
 use std::ops::Deref;
-use std::sync::OnceLock;
+use std::sync::{Arc, OnceLock};
 
 use keel::raw::Handle;
 use keel_client::{Recency, User, name_at};
@@ -45,6 +46,9 @@ pub struct Account {
     /// The user who reads the earlier state that a request names. Each request has its own clone of the account, and names
     /// at most one such state: its bucket, or the source of its copy.
     earlier: OnceLock<User>,
+    open_calls: shared_ids::OpenCalls,
+    /// The request's call, if it is one of those.
+    call: Option<Arc<shared_ids::OpenCall>>,
 }
 
 #[derive(Clone, Copy)]
@@ -56,6 +60,7 @@ pub struct Bucket<'a> {
     /// The recency of the request's first read. That read raises the user's floor, so later reads need not limit
     /// the age.
     pub recency: Recency,
+    call: Option<&'a shared_ids::OpenCall>,
 }
 
 impl Deref for Account {
@@ -68,7 +73,16 @@ impl Deref for Account {
 
 impl Account {
     pub fn new(keel: Handle, budget: Budget, at: Option<Time>) -> Self {
-        Self { keel, budget, readers: Default::default(), at, only: None, earlier: OnceLock::new() }
+        Self {
+            keel,
+            budget,
+            readers: Default::default(),
+            at,
+            only: None,
+            earlier: OnceLock::new(),
+            open_calls: Default::default(),
+            call: None,
+        }
     }
 
     pub fn confined_to(&self, folder: Key) -> Self {
@@ -95,7 +109,7 @@ impl Account {
             fail!(NoSuchBucket, "another project has taken the name of the public one");
         }
         let user = if reader.earlier().is_some() { self.earlier.get_or_init(|| reader) } else { user };
-        Ok(Bucket { keel: &self.keel, user, project: project.id, name, recency })
+        Ok(Bucket { keel: &self.keel, user, project: project.id, name, recency, call: None })
     }
 
     /// Keel's name for a bucket. Most tools allow no `@` in one, so `.AT.` stands for it. No project's name has capitals.
@@ -108,7 +122,14 @@ impl Account {
     pub async fn fresh_bucket<'a>(&'a self, name: &'a str) -> Result<Bucket<'a>> {
         let project = self.user.project(&self.in_keel(name), Recency::Fresh).await?.id;
         self.reader.begin_fresh_round(project);
-        Ok(Bucket { keel: &self.keel, user: &self.user, project, name, recency: Recency::Fresh })
+        Ok(Bucket {
+            keel: &self.keel,
+            user: &self.user,
+            project,
+            name,
+            recency: Recency::Fresh,
+            call: self.call.as_deref(),
+        })
     }
 }
 
