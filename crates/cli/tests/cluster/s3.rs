@@ -1,5 +1,6 @@
 //! `keel s3`, asked by hand. The tests in `crates/s3/tests` use real S3 tools.
 
+mod history;
 mod memory;
 mod public;
 mod shared_ids;

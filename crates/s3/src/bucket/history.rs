@@ -10,7 +10,7 @@ use keel_proof::catalog::{Record, project_key, token_of_claim};
 use keel_proof::{Key, Version, Versioning};
 
 use super::{Bucket, Object, VersionId};
-use crate::failure::Result;
+use crate::failure::{Result, fail};
 
 impl Bucket<'_> {
     /// Whether the history is shown, going by the ring that holds this key.
@@ -28,7 +28,11 @@ impl Bucket<'_> {
             }
         };
         let (claim, versioning) = tokio::try_join!(claim, self.user.versioning_at(key, self.recency))?;
-        let is_made_by_s3 = claim.is_some_and(|claim| token_of_claim(&claim.metadata).is_some());
+        // A ring still answers for a moment after the catalog has removed its project.
+        let Some(claim) = claim.filter(is_ours) else {
+            fail!(NoSuchBucket, "the project {} has been removed", self.name)
+        };
+        let is_made_by_s3 = token_of_claim(&claim.metadata).is_some();
         Ok(versioning == Versioning::Never && !is_made_by_s3)
     }
 
