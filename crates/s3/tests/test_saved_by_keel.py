@@ -120,7 +120,7 @@ def test_s3_can_read_keels_history_and_cannot_erase_it(user, project):
             kind: [(it["Key"], it["VersionId"], it["IsLatest"]) for page in pages for it in page.get(kind, [])]
             for kind in ["Versions", "DeleteMarkers"]
         }
-        assert found["Versions"] == [("a", "null", True), ("a", "2", False), ("a", "1", False), ("b", "1", False)]
+        assert found["Versions"] == [("a", "3", True), ("a", "2", False), ("a", "1", False), ("b", "1", False)]
         assert found["DeleteMarkers"] == [("b", "2", True)]
     project.copy_object(Key="c", CopySource={"Bucket": project.name, "Key": "a", "VersionId": "2"})
     assert project.get("c") == b"2"

@@ -1,9 +1,9 @@
 //! Shows Keel's history to S3 in a project that has no S3 versioning.
 //!
 //! A tool that asks for a folder as it was lists the versions, and leaves out each object that has none so old. So a
-//! project that `keel` made shows all that it keeps: the current version as `null`, and the others under their numbers.
-//! Those can only be read, since tools that tidy up delete every version that they see. A bucket that S3 made has no
-//! history, as in S3.
+//! project that `keel` made shows all that it keeps, each version under its number, since `null` would soon mean another.
+//! All but the current one can only be read, since tools that tidy up delete every version that they see.
+//! A bucket that S3 made has no history, as in S3.
 
 use keel_client::{Pick, Recency};
 use keel_proof::catalog::{Record, project_key, token_of_claim};

@@ -118,11 +118,11 @@ impl FromStr for VersionId {
 impl Stack<'_> {
     pub async fn next(&mut self) -> Result<Option<Object>> {
         while let Some(version) = self.next_version().await? {
-            if self.shows_history && (Some(version.number) != self.null || version.content.is_none()) {
+            if self.shows_history {
                 let id = VersionId::Number(version.number);
                 return Ok(Some(Object::with_id(version, id)));
             }
-            if version.stack.versioning == Versioning::Never && !self.shows_history {
+            if version.stack.versioning == Versioning::Never {
                 // Every older version was a null version too, and has been replaced, so the iteration ends here.
                 (self.page, self.reached) = Default::default();
             }

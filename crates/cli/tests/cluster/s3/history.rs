@@ -28,3 +28,24 @@ async fn a_bucket_shows_no_history_while_it_is_being_deleted() {
     let (_, page) = gateway.ask("GET /reef?versions=", &[], "");
     assert!(page.contains("NoSuchBucket"), "{page}");
 }
+
+#[test]
+fn a_listed_id_stays_with_its_version() {
+    let cluster = Cluster::start();
+    let gateway = Gateway::start(&Shell::new(&cluster), "");
+    let ids = |query: &str| {
+        let (_, page) = gateway.ask(&format!("GET /demo?{query}&versions="), &[], "");
+        Vec::from_iter(
+            page.split("<VersionId>").skip(1).map(|rest| rest.split_once('<').unwrap().0.to_owned()),
+        )
+    };
+    let by_id = |method, id: &str| gateway.ask(&format!("{method} /demo/a?versionId={id}"), &[], "");
+    assert_eq!(["sunday", "monday"].map(|day| gateway.status("PUT /demo/a", &[], day)), [200; 2]);
+    let listed = ids("prefix=a");
+    assert_eq!(gateway.status("PUT /demo/a", &[], "tuesday"), 200);
+    assert_eq!(by_id("GET", &listed[0]).1, "monday");
+    assert_eq!(ids(&format!("key-marker=a&prefix=a&version-id-marker={}", listed[0])), listed[1..]);
+    assert_eq!([by_id("DELETE", &listed[0]).0, gateway.status("HEAD /demo/a", &[], "")], [400, 200]);
+    assert_eq!([by_id("DELETE", &ids("prefix=a")[0]).0, gateway.status("HEAD /demo/a", &[], "")], [204, 404]);
+    assert_eq!(by_id("GET", "3").1, "tuesday");
+}
