@@ -1174,3 +1174,12 @@ fn a_bucket_whose_name_was_used_before_takes_writes_while_the_catalog_has_no_quo
     cluster.kill(&["tokyo-primary", "miami-primary", "seattle-primary"]);
     assert_eq!(gateway.attempt("PUT /demo/b", 1), 200);
 }
+
+#[test]
+fn a_bulk_delete_whose_outcome_is_unknown_is_a_503() {
+    let cluster = Cluster::start();
+    let gateway = Gateway::start(&Shell::new(&cluster), "--timeout 2s");
+    eventually("the gateway knows the bucket", || gateway.status("HEAD /demo", &[], "") == 200);
+    cluster.kill_all();
+    assert_eq!(gateway.status("POST /demo?delete=", &[], DELETE), 503);
+}

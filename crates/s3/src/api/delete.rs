@@ -14,7 +14,7 @@ use s3s::{S3ErrorCode, S3Request, S3Response};
 use super::render;
 use super::render::Reply;
 use crate::bucket::{Account, Attempt, Bucket, Change, Conditions, VersionId, Written};
-use crate::failure::{Result, fail};
+use crate::failure::{Failure, Result, fail};
 
 const MOST_OBJECTS: usize = 1000;
 const KEYS_AT_ONCE: usize = 256;
@@ -75,15 +75,18 @@ pub async fn delete_objects(
         match result {
             Ok(_) if input.delete.quiet == Some(true) => {}
             Ok(deletion) => deleted.push(deletion.reply),
-            // No SDK retries an error inside a success, and the name may now mean another project.
-            Err(error) if error.code.as_deref() == Some(S3ErrorCode::NoSuchBucket.as_str()) => {
-                fail!(NoSuchBucket, "{}", error.message.unwrap_or_default())
-            }
+            // No SDK retries an error inside a success, and some tools never look at one.
+            Err((_, failure)) if !failure.is_final() => return Err(failure),
+            // The name may now mean another project.
+            Err((_, failure)) if *failure.0.code() == S3ErrorCode::NoSuchBucket => return Err(failure),
             // A retry that is denied cannot cancel its call, so it must not report a failure for good.
-            Err(error) if is_retry && error.code.as_deref() == Some(S3ErrorCode::AccessDenied.as_str()) => {
-                fail!(AccessDenied, "{}", error.message.unwrap_or_default())
-            }
-            Err(error) => errors.push(error),
+            Err((_, failure)) if is_retry && failure.is_denial() => return Err(failure),
+            Err((object, Failure(error))) => errors.push(Error {
+                code: Some(error.code().as_str().to_owned()),
+                message: error.message().map(str::to_owned),
+                key: Some(object.key),
+                version_id: object.version_id,
+            }),
         }
     }
     Ok(S3Response::new(DeleteObjectsOutput {
@@ -97,18 +100,14 @@ async fn delete_in_turn(
     bucket: Bucket<'_>,
     objects: Vec<ObjectIdentifier>,
     headers: &HeaderMap,
-) -> Vec<Result<Deletion, Error>> {
+) -> Vec<Result<Deletion, (ObjectIdentifier, Failure)>> {
     let mut results = Vec::new();
-    for ObjectIdentifier { key, version_id, e_tag, last_modified_time, size } in objects {
+    for object in objects {
+        let ObjectIdentifier { key, version_id, e_tag, last_modified_time, size } = object.clone();
         let conditions =
             Conditions::of_delete(e_tag.map(ETag::into_value), size, last_modified_time.map(render::date_of));
-        let result = delete(bucket, &key, version_id.clone(), &conditions, headers).await;
-        results.push(result.map_err(|failure| Error {
-            code: Some(failure.0.code().as_str().to_owned()),
-            message: failure.0.message().map(str::to_owned),
-            key: Some(key),
-            version_id,
-        }));
+        let result = delete(bucket, &key, version_id, &conditions, headers).await;
+        results.push(result.map_err(|failure| (object, failure)));
     }
     results
 }
