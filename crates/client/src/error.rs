@@ -278,6 +278,7 @@ impl PrivacyError {
             | Self::NoKeyring
             | Self::NotAccepted
             | Self::Renamed(_)
+            | Self::WouldExpose
             | Self::NotOwner => Class::Denied,
             Self::Undecryptable
             | Self::Malformed

@@ -108,8 +108,17 @@ impl Project {
     }
 
     /// Saves a copy of an open file or link, with its labels, if the condition holds. Within a ring, no bytes move.
+    /// A copy from a private project into a plain one is [denied](crate::ErrorKind::Denied), but for [`Self::in_the_clear`].
     pub async fn copy(&self, source: &Reader, to: &str, condition: Condition) -> Result<Saved> {
         self.create(to, condition)?.commit_copy(source).await
+    }
+
+    /// The same project, into which [`Self::copy`] takes a private project's files even if this one is plain. The operator
+    /// of any server can then read them.
+    pub fn in_the_clear(&self) -> Self {
+        let mut project = self.clone();
+        project.keel.user = self.keel.user.in_the_clear();
+        project
     }
 
     /// Deletes a file, a link or a folder's marker, if the condition holds. Its history stays.

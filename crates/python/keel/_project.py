@@ -7,7 +7,6 @@ from functools import partial
 from typing import Literal
 
 from . import _native
-from ._errors import Denied
 from ._process import PerProcess, native
 from ._reader import Reader
 from ._values import Entry, Saved, Version, entry_of, version_of
@@ -136,8 +135,8 @@ class Project:
         in_the_clear: bool = False,
     ) -> Saved:
         """Saves a copy of an open file, of any project. Out of a private project, that needs `in_the_clear`."""
-        require_consent(source.project.is_private and not self.is_private, in_the_clear)
-        return Saved(self, to, self._native.get().copy(source._native.get(), to, (if_version, if_absent)).wait())
+        copy = self._native.get().copy(source._native.get(), to, (if_version, if_absent), bool(in_the_clear))
+        return Saved(self, to, copy.wait())
 
     def remove(self, path: str, *, if_version: int | None = None) -> Saved:
         """Deletes a file, a link or a folder's marker. Its history stays."""
@@ -164,14 +163,6 @@ class Project:
         while goes_on:
             page, goes_on = listing.get().page().wait()
             yield from map(entry_of, page)
-
-
-def require_consent(is_exposed: bool, in_the_clear: bool) -> None:
-    if is_exposed and not in_the_clear:
-        raise Denied(
-            "the source's project is private and the destination's is not, so the operator of any server could read "
-            "the copy; if you mean that, pass in_the_clear=True"
-        )
 
 
 def _no_listing() -> _native.Listing:

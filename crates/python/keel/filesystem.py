@@ -16,7 +16,7 @@ from fsspec.callbacks import DEFAULT_CALLBACK, Callback
 from . import _native, _transfers
 from ._awaiting import finish
 from ._errors import Conflict, CrossesRings, Invalid, NotFound, ReadOnly
-from ._project import Keel, require_consent
+from ._project import Keel
 from ._reader import Reader
 from ._values import Entry, entry_of
 from ._writer import PIECE_BYTES, Writer, labels_of
@@ -164,7 +164,7 @@ class KeelFileSystem(AsyncFileSystem):  # type: ignore[misc]
             if (await self._info(path1))["type"] != "directory":
                 plan.append((path1, path2))
         elif reader := await self._open_unless_folder(path1, None):
-            await self._save_copy(reader, path1, path2, in_the_clear)
+            await self._save_copy(reader, path2, in_the_clear)
 
     async def _mv_file(self, path1: str, path2: str, in_the_clear: bool = False) -> None:
         (source, old), (name, new) = self._locate(path1), self._split(path2)
@@ -176,7 +176,7 @@ class KeelFileSystem(AsyncFileSystem):  # type: ignore[misc]
                     await finish(source.rename(old, new, ALWAYS))
                 return
         reader = await finish(source.open(old, None))
-        await self._save_copy(reader, path1, path2, in_the_clear)
+        await self._save_copy(reader, path2, in_the_clear)
         if copied := entry_of(reader.entry()).version:
             await finish(source.remove(old, (copied.number, False)))
 
@@ -312,10 +312,9 @@ class KeelFileSystem(AsyncFileSystem):  # type: ignore[misc]
                 return None
             raise
 
-    async def _save_copy(self, reader: _native.Reader, path1: str, path2: str, in_the_clear: bool) -> None:
-        (source, _), (target, new) = self._locate(path1), self._locate(path2)
-        require_consent(await finish(source.is_private()) and not await finish(target.is_private()), in_the_clear)
-        await finish(target.copy(reader, new, ALWAYS))
+    async def _save_copy(self, reader: _native.Reader, path: str, in_the_clear: bool) -> None:
+        target, new = self._locate(path)
+        await finish(target.copy(reader, new, ALWAYS, bool(in_the_clear)))
 
     async def _create(
         self,

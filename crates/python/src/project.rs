@@ -115,9 +115,12 @@ impl Project {
         Ok(self.call(async move |project| project.create(&path, condition).map(Writer::new)))
     }
 
-    fn copy(&self, source: &Reader, to: String, guard: Guard) -> PyResult<Call> {
+    fn copy(&self, source: &Reader, to: String, guard: Guard, in_the_clear: bool) -> PyResult<Call> {
         let (source, condition) = (source.shared(), condition(guard)?);
-        Ok(self.call(async move |project| Ok(project.copy(&source, &to, condition).await?.version.0)))
+        Ok(self.call(async move |project| {
+            let project = if in_the_clear { project.in_the_clear() } else { project };
+            Ok(project.copy(&source, &to, condition).await?.version.0)
+        }))
     }
 
     fn remove(&self, path: String, guard: Guard) -> PyResult<Call> {

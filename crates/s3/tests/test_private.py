@@ -71,7 +71,12 @@ def test_uploads_in_parts_and_copies_work_within_into_and_out_of_a_private_bucke
     cut = dict(CopySource=f"{private.name}/whole", CopySourceRange=f"bytes=1000-{PART + 999}")
     upload(private, "spliced", [cut, b"end"])
     private.copy_object(Key="copy", CopySource=f"{private.name}/whole")
-    bucket.copy_object(Key="out", CopySource=f"{private.name}/copy")
+    with refused("AccessDenied"):
+        bucket.copy_object(Key="out", CopySource=f"{private.name}/copy")
+    with refused("AccessDenied"):
+        upload(bucket, "out", [cut])
+    assert bucket.keys() == []
+    bucket.put("out", private.get("copy"), Metadata=private.head_object(Key="copy")["Metadata"])
     private.copy_object(Key="in", CopySource=f"{bucket.name}/out")
     assert private.get("spliced") == body[1000 : PART + 1000] + b"end"
     assert private.get("in") == bucket.get("out") == body

@@ -335,3 +335,18 @@ async fn no_way_of_naming_a_project_saves_into_a_strangers_project_of_the_same_n
     assert!(matches!(refused, Err(keel_client::Error::ChangedHands { .. })), "{refused:?}");
     assert_eq!(shell.script("KEEL_HOME=$PWD/ada keel ls keel://trial/"), "");
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_copy_leaves_a_private_project_only_with_consent() {
+    let cluster = Cluster::start();
+    let shell = Shell::new(&cluster);
+    shell.script("keel project create trial --private; echo secret | keel cp - keel://trial/a");
+    let keel = keel_with(&shell, |_| ()).await;
+    let (plain, private) = (keel.project("demo").await.unwrap(), keel.project("trial").await.unwrap());
+    let source = private.open("a").await.unwrap();
+    plain.in_the_clear().copy(&source, "meant", Condition::Always).await.unwrap();
+    assert_eq!(kind(plain.copy(&source, "a", Condition::Always).await), Some(ErrorKind::Denied));
+    let gateway = crate::s3::Gateway::start(&shell, "");
+    assert_eq!(gateway.status("PUT /demo/a", &["x-amz-copy-source:trial/a"], ""), 403);
+    assert_eq!(shell.run("ls keel://demo"), "hello.txt\nmeant\n");
+}

@@ -330,6 +330,7 @@ impl Client {
             start: None,
             mode: None,
             is_relaying: false,
+            may_expose: Arc::default(),
             client: self.clone(),
             session: self.0.visitor.clone(),
             patience: *lock(&self.0.visitor_patience),

@@ -10,6 +10,7 @@ mod content;
 mod creation;
 mod defaults;
 pub(crate) mod earlier;
+mod exposure;
 pub(crate) mod feed;
 mod groups;
 mod left_behind;
@@ -118,6 +119,8 @@ pub struct User {
     mode: Option<Arc<Mode>>,
     /// Set while one transfer downloads bytes and uploads them again.
     is_relaying: bool,
+    /// Whether the user has consented to [`exposure`].
+    may_expose: Arc<AtomicBool>,
 }
 
 /// What a user works on, if it is not the present files.
@@ -178,6 +181,7 @@ impl Client {
             start: None,
             mode: None,
             is_relaying: false,
+            may_expose: Arc::default(),
         }
     }
 

@@ -67,4 +67,9 @@ pub enum PrivacyError {
     InvalidHolders,
     #[error("that request would send plain text to a private project, or change its members without its key")]
     Bypassed,
+    #[error(
+        "the source's project is private and the destination's is not, so the operator of any server could read the \
+         copy; if you mean that, use `keel cp --yes`, or `in_the_clear` in Python or Rust"
+    )]
+    WouldExpose,
 }

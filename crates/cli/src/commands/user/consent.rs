@@ -62,17 +62,22 @@ impl Consent {
             );
             self.ask(user_ctx, &what, Script::IsRefused)?;
         }
+        let mut is_exposed = false;
         for from in BTreeMap::from_iter(sources.into_iter().map(|from| (&from.project, from))).into_values() {
-            if user_ctx.remote(from).await?.project.is_private()
-                && !user_ctx.key(to).await?.project.is_private()
-            {
+            let (source, destination) =
+                (user_ctx.remote(from).await?.project, user_ctx.key(to).await?.project);
+            if user_ctx.user.require_stays_private(source, destination).is_err() {
                 let what = format!(
                     "{} is private and {} is not, so this puts the files in the clear, where the operator of any server \
                      can read them",
                     from.project, to.project
                 );
                 self.ask(user_ctx, &what, Script::IsRefused)?;
+                is_exposed = true;
             }
+        }
+        if is_exposed {
+            user_ctx.user.consent_to_exposure();
         }
         Ok(())
     }

@@ -49,13 +49,14 @@ impl User {
         from.project == to.project && ring(from) == ring(to)
     }
 
-    /// Downloads the bytes, and uploads them again.
+    /// Downloads the bytes, and uploads them again. Every copy between two projects passes here.
     pub(super) async fn relay(
         &self,
         from: &Key,
         ranges: &[(Content, Range<u64>)],
         to: &Key,
     ) -> Result<Staged, Error> {
+        self.require_stays_private(from.project, to.project)?;
         let (reader, mut writer) = tokio::io::duplex(CHUNK_BYTES as usize);
         let user = &Self { is_relaying: true, ..self.clone() };
         let read = async move {
