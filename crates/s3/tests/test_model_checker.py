@@ -129,3 +129,21 @@ def test_a_doctored_record_fails(lie):
 
 def test_a_read_may_miss_a_write_that_has_not_ended():
     assert check(true_calls() | DOCTORED["a stale read"], seconds={"second": 1.6}) == []
+
+
+@pytest.mark.parametrize(
+    "first, id, is_true",
+    [
+        (complete(), "v5", True),
+        (complete(), "v4", False),
+        (complete(IfNoneMatch="*"), "v5", False),
+        (complete(code="ConditionalRequestConflict"), "v5", False),
+        (call("abort_multipart_upload", UploadId="u"), "v5", False),
+    ],
+    ids=["lost", "another's id", "a false condition", "refused", "aborted"],
+)
+def test_an_upload_is_gone_before_its_completion_only_if_the_same_one_lost_its_answer(first, id, is_true):
+    calls = {name: it for name, it in true_calls().items() if name not in ("complete", "abort", "remove", "last")}
+    gone = call("list_parts", code="NoSuchUpload", UploadId="u")
+    calls |= {"earlier": first, "gone": gone, "again": complete({"ETag": WHOLE, "VersionId": id})}
+    assert (check(calls) == []) == is_true

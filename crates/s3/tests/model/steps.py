@@ -66,6 +66,7 @@ class Check:
         self.shown, self.shown_uploads, self.given, self.begun = (defaultdict(set) for _ in range(4))
         # By bucket and key: the ETags that were sent there, the sources of its copies, and its last listing's order.
         self.sent, self.sources, self.depths = defaultdict(set), defaultdict(set), defaultdict(dict)
+        self.completed_as = defaultdict(set)  # by upload and ETag: the ids that the answers to its completions gave
         for call in sorted(record["calls"], key=lambda call: call["start"]):
             self.learn(call, call["args"], call.get("reply", {}))
 
@@ -77,6 +78,8 @@ class Check:
         if parts := args.get("MultipartUpload", {}).get("Parts"):
             self.contents[etag_of_parts(parts)] = [it for part in parts for it in self.contents.get(part["ETag"], [])]
             self.sent[bucket, key].add(etag_of_parts(parts))
+            if reply:
+                self.completed_as[args["UploadId"], etag_of_parts(parts)].add(id_of(reply))
         if source := args.get("CopySource"):
             source = source["Bucket"], source["Key"]
             copied = reply.get("CopyObjectResult", {}).get("ETag") or args.get("CopySourceIfMatch")
@@ -307,6 +310,9 @@ class Check:
             self.require(call, reply["ETag"] == etag and not is_small, "the parts do not make this object")
             self.read(call, key, lambda state: has_parts(state) or (upload, etag, id) in state.completed)
         ids = self.ids_for(call, key, id, [etag])
+        # If this call's answer was lost, the same completion by a later call was told which version it made.
+        if id is None and self.completed_as[upload, etag]:
+            ids = self.completed_as[upload, etag]
         self.write(call, key, id, s3.complete_upload, upload, etag, ids, condition_of(args))
 
     # Listings. One call in the record stands for all the pages of a listing.
