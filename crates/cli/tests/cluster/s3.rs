@@ -1183,3 +1183,35 @@ fn a_bulk_delete_whose_outcome_is_unknown_is_a_503() {
     cluster.kill_all();
     assert_eq!(gateway.status("POST /demo?delete=", &[], DELETE), 503);
 }
+
+/// Parts that are sent together are often saved at the very same time.
+#[test]
+fn the_retry_of_a_copied_part_never_gets_the_etag_of_another() {
+    let cluster = Cluster::start();
+    let gateway = Gateway::start(&Shell::new(&cluster), "");
+    let element =
+        |xml: &str, name| Some(xml.split_once(&format!("<{name}>"))?.1.split_once('<')?.0.to_owned());
+    let upload = element(&gateway.ask("POST /demo/big?uploads=", &[], "").1, "UploadId").unwrap();
+    let copy = |source: &str, round: u8, number: u8| {
+        let headers = [
+            &format!("amz-sdk-invocation-id:{round}"),
+            &format!("amz-sdk-request:attempt={number}"),
+            &format!("x-amz-copy-source:demo/{source}"),
+            "user-agent:Botocore/1.44",
+        ];
+        element(
+            &gateway.ask(&format!("PUT /demo/big?partNumber=1&uploadId={upload}"), &headers, "").1,
+            "ETag",
+        )
+    };
+    let sources = ["a", "b", "c", "d", "e", "f", "g", "h"];
+    assert_eq!(sources.map(|name| gateway.status(&format!("PUT /demo/{name}"), &[], name)), [200; 8]);
+    for round in 0..5 {
+        let first = thread::scope(|scope| {
+            sources.map(|name| scope.spawn(move || copy(name, round, 1))).map(|it| it.join().unwrap())
+        });
+        let again = sources.map(|name| copy(name, round, 2));
+        assert_eq!(again.iter().flatten().count(), 1, "{again:?}");
+        assert!(first.iter().zip(&again).all(|(first, again)| again.is_none() || first == again));
+    }
+}

@@ -150,7 +150,7 @@ pub async fn upload_part_copy(
     let time = Part::saved_at(applied)?;
     let (labels, source_id) = match own.filter(|_| !applied.is_repeat) {
         Some(own) => own,
-        None => (bucket.labels_of_part(&key, &input.upload_id, number, time).await?, None),
+        None => (bucket.labels_of_part(&key, &input.upload_id, number, attempt).await?, None),
     };
     let result = CopyPartResult {
         e_tag: labels.saved_etag().and_then(render::etag),

@@ -17,6 +17,8 @@ use crate::checksum::Algorithm;
 use crate::failure::{Failure, Result};
 
 const ALGORITHM: &str = "s3.algorithm";
+/// The label of a part, with the token of the call that saved it. Its time does not tell, since parts may share one.
+const CALL: &str = "s3.call";
 const FULL_OBJECT: &str = "s3.full-object";
 
 pub struct Upload {
@@ -139,19 +141,22 @@ impl Bucket<'_> {
         upload: &Upload,
         number: u16,
         staged: Staged,
-        Labels(metadata): Labels,
+        mut labels: Labels,
         attempt: Attempt,
     ) -> Result<Applied> {
-        let action = Action::SavePart { upload: upload.id, number, content: staged.content, metadata };
+        attempt.token.iter().for_each(|token| labels.set(CALL, token.to_string()));
+        let action =
+            Action::SavePart { upload: upload.id, number, content: staged.content, metadata: labels.0 };
         Ok(self.call(&upload.key, attempt, action, Some(staged)).await?)
     }
 
-    /// The labels of the part that another attempt saved at that time. They are empty if the part has been
+    /// The labels of the part that another attempt of this call saved. They are empty if the part has been
     /// replaced or removed.
-    pub async fn labels_of_part(&self, key: &Key, id: &str, number: u16, time: Time) -> Result<Labels> {
+    pub async fn labels_of_part(&self, key: &Key, id: &str, number: u16, attempt: Attempt) -> Result<Labels> {
         let page = self.user.parts(key, parse(id)?, number, 1, Recency::NEVER_BACKWARD).await?;
         let part = page.and_then(|page| page.parts.into_iter().next()).and_then(Part::of);
-        let part = part.filter(|part| (part.number, part.time) == (number.into(), time));
+        let token = attempt.token.map(|token| token.to_string());
+        let part = part.filter(|part| part.labels.text(CALL) == token.as_deref());
         Ok(part.map(|part| part.labels).unwrap_or_default())
     }
 
