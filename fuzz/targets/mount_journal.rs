@@ -90,6 +90,7 @@ fn check((steps, to_log, to_bytes, about, notices): Input) -> io::Result<()> {
 
     let recovered = match Log::open(folder, &Spool::open(folder)?) {
         Err(error) if !to_log.is_empty() && error.to_string().contains("is damaged") => return Ok(()),
+        Err(error) if !to_log.is_empty() && error.to_string().contains("is in format") => return Ok(()),
         opened => opened?.1,
     };
     let file = recovered.changes.first().map(|(_, change)| bytes_of(change)).transpose()?;

@@ -2,7 +2,7 @@
 
 use std::io;
 use std::ops::Range;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use async_trait::async_trait;
@@ -16,9 +16,9 @@ use rustix::time::{ClockId, clock_gettime};
 use tokio::io::AsyncRead;
 use tokio_util::io::StreamReader;
 
-use crate::Result;
 use crate::journal::{Attempt, Contents, Source, Token};
 use crate::remote::{Item, Label, Reader, Remote, Save, Stored, Uploaded};
+use crate::{Error, Result};
 
 const LABEL: &str = "keel.mount";
 
@@ -55,11 +55,11 @@ impl Cluster {
         Item { stored: version.and_then(|version| self.stored(&path, &version)), path }
     }
 
-    async fn upload_contents(&self, path: &str, contents: &Contents) -> keel::Result<Upload> {
-        let reader = contents.source().map(|source| self.open(source));
-        let bytes = |range| bytes_of(contents, reader.as_ref(), range);
+    async fn upload_contents(&self, path: &str, contents: &Contents) -> Result<Upload> {
+        let (reader, failure) = (contents.source().map(|source| self.open(source)), OnceLock::new());
+        let bytes = |range| bytes_of(contents, reader.as_ref(), range, &failure);
         let parts = parts_of(contents.written(), contents.size());
-        match contents.source() {
+        let upload = match contents.source() {
             Some(source) if contents.unchanged().is_some() => {
                 self.exact.reuse(&source.path, source.content, path).await
             }
@@ -71,7 +71,8 @@ impl Cluster {
                 self.exact.splice(&source.path, source.content, parts, path).await
             }
             _ => self.exact.upload(path, bytes(0..contents.size())).await,
-        }
+        };
+        upload.map_err(|error| failure.get().cloned().unwrap_or_else(|| error.into()))
     }
 }
 
@@ -114,11 +115,12 @@ impl Remote for Cluster {
         Ok(self.exact.latest(path).await?)
     }
 
-    async fn labelled(&self, path: &str, token: Token) -> Result<Option<(Attempt, Stored)>> {
-        Ok(or_none(self.project.history(path).await)?.into_iter().flatten().find_map(|version| {
+    async fn labelled(&self, path: &str, token: Token) -> Result<Vec<(Label, Stored)>> {
+        let versions = or_none(self.project.history(path).await)?.into_iter().flatten();
+        Ok(Vec::from_iter(versions.filter_map(|version| {
             let label = parse_label(version.metadata.get(LABEL)?).filter(|label| label.token == token)?;
-            Some((label.attempt, self.stored(path, &version)?))
-        }))
+            Some((label, self.stored(path, &version)?))
+        })))
     }
 
     fn open(&self, source: &Source) -> Arc<dyn Reader> {
@@ -135,12 +137,7 @@ impl Remote for Cluster {
             None => self.upload_contents(save.path, save.contents).await?,
         };
         let mut labels = save.attributes.to_labels();
-        labels.extend(save.label.map(|Label { token, attempt }| {
-            (
-                LABEL.into(),
-                format!("{:x}-{:x}-{:x}", token.0, attempt.run, attempt.revision).into_bytes().into(),
-            )
-        }));
+        labels.extend(save.label.map(|label| (LABEL.into(), label_text(label).into_bytes().into())));
         Ok(self.exact.commit(save.path, upload, save.replaces, labels).await?)
     }
 
@@ -170,21 +167,33 @@ fn or_none<T>(result: keel::Result<T>) -> keel::Result<Option<T>> {
     }
 }
 
+fn label_text(Label { token, attempt, replaces }: Label) -> String {
+    let numbers = [token.0, attempt.run, attempt.revision].into_iter().chain(replaces.map(|it| it.0));
+    Vec::from_iter(numbers.map(|number| format!("{number:x}"))).join("-")
+}
+
 fn parse_label(bytes: &[u8]) -> Option<Label> {
     let mut numbers =
         str::from_utf8(bytes).ok()?.split('-').map(|digits| u64::from_str_radix(digits, 16).ok());
     let (token, run, revision) = (Token(numbers.next()??), numbers.next()??, numbers.next()??);
-    Some(Label { token, attempt: Attempt { revision, run } })
+    Some(Label {
+        token,
+        attempt: Attempt { revision, run },
+        replaces: numbers.next().flatten().map(VersionNumber),
+    })
 }
 
+/// The library takes any error of a source for a fault of this machine, even an outage. So it is also put in `failure`.
 fn bytes_of<'a>(
     contents: &'a Contents,
     reader: Option<&'a Arc<dyn Reader>>,
     range: Range<u64>,
+    failure: &'a OnceLock<Error>,
 ) -> Box<dyn AsyncRead + Unpin + Send + 'a> {
     let end = range.end;
     let pieces = stream::iter(range.step_by(PIECE_BYTES as usize));
     let pieces = pieces.then(move |start| contents.plan(start..end.min(start + PIECE_BYTES)).read(reader));
+    let pieces = pieces.inspect_err(|error| _ = failure.set(error.clone()));
     Box::new(StreamReader::new(pieces.map_err(io::Error::other).boxed()))
 }
 
@@ -212,6 +221,14 @@ fn parts_of(written: impl Iterator<Item = Range<u64>>, size: u64) -> Vec<Part<Ra
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_label_is_read_with_or_without_the_version_that_it_replaces() {
+        for (text, replaces) in [("a-b-c", None), ("a-b-c-d", Some(VersionNumber(13)))] {
+            let label = Label { token: Token(10), attempt: Attempt { run: 11, revision: 12 }, replaces };
+            assert_eq!((parse_label(text.as_bytes()), &*label_text(label)), (Some(label), text));
+        }
+    }
 
     #[test]
     fn the_parts_make_up_the_file_and_keep_nothing_that_was_written() {

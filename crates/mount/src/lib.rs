@@ -30,7 +30,7 @@ mod volume;
 
 pub use error::{Error, Result};
 pub use journal::{About, Journal, Notice, Rescued, Unsaved};
-pub use mount::{Message, Mount, Options, is_mounted, unmount};
+pub use mount::{Message, Mount, Options, is_dead, is_mounted, unmount};
 
 /// What the fuzzers call. It is no part of this crate's interface.
 #[doc(hidden)]

@@ -152,6 +152,11 @@ pub fn is_mounted(folder: &Path) -> io::Result<bool> {
     }))
 }
 
+/// Whether a mount of Keel is at this absolute path, and its process has died.
+pub fn is_dead(folder: &Path) -> io::Result<bool> {
+    Ok(is_mounted(folder)? && rustix::fs::statvfs(folder).err() == Some(rustix::io::Errno::NOTCONN))
+}
+
 /// Unmounts a folder. If it is in use, that fails, unless it is `lazy`: then programs keep what they have open.
 pub fn unmount(folder: &Path, is_lazy: bool) -> io::Result<()> {
     // Root mounts without fusermount3, which may not be installed.

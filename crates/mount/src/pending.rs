@@ -130,9 +130,17 @@ impl Pending {
         events.into_iter().for_each(|(token, event)| self.apply(token, event, now));
         if self.log.is_long() {
             // If this fails, the long log is still right.
-            _ = self.log.rewrite(self.entries.iter().map(|(token, entry)| (*token, &entry.change)));
+            _ = self.rewrite_log();
         }
         Ok(())
+    }
+
+    pub fn log(&self) -> &Log {
+        &self.log
+    }
+
+    pub fn rewrite_log(&mut self) -> std::io::Result<()> {
+        self.log.rewrite(self.entries.iter().map(|(token, entry)| (*token, &entry.change)))
     }
 
     fn apply(&mut self, token: Token, event: Event, now: Duration) {

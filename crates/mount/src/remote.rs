@@ -40,6 +40,9 @@ pub struct Item {
 pub struct Label {
     pub token: Token,
     pub attempt: Attempt,
+    /// The version that the save replaces. A copy, a move or a restore keeps a label, and this tells them from the save
+    /// itself. The labels of release 00a1d654 lack it, and its journals may rest on them.
+    pub replaces: Option<VersionNumber>,
 }
 
 /// Bytes that are on a path's ring, in a form that only the [`Remote`] knows.
@@ -79,8 +82,8 @@ pub trait Remote: Send + Sync + 'static {
     /// The number of a path's latest version, and whether that is not a delete.
     async fn latest(&self, path: &str) -> Result<(VersionNumber, bool)>;
 
-    /// The newest kept version of this path whose label has this token.
-    async fn labelled(&self, path: &str, token: Token) -> Result<Option<(Attempt, Stored)>>;
+    /// The kept versions of this path whose labels have this token, newest first.
+    async fn labelled(&self, path: &str, token: Token) -> Result<Vec<(Label, Stored)>>;
 
     fn open(&self, source: &Source) -> Arc<dyn Reader>;
 

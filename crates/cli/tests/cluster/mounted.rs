@@ -1,6 +1,8 @@
 //! `keel mount`, with the real kernel. These need root and `/dev/fuse`. The mount's logic has tests in its own crate.
 
-use crate::harness::Cluster;
+use rustix::process::{Signal, kill_process};
+
+use crate::harness::{Cluster, eventually, pid_in};
 use crate::projects::Shell;
 
 /// `exits CODE TEXT COMMAND...` checks how a command fails. `start ADDRESS FOLDER` mounts, and sets `$pid`.
@@ -137,4 +139,56 @@ fn root_mounts_and_unmounts_without_fusermount() {
         bare="env PATH=/nowhere $(command -v keel)"; $bare mount -b keel://demo m; exec 3> m/f; echo saved >&3
         exits 1 'close the files' $bare unmount m; exec 3>&-; $bare unmount m
         test -z "$(ls m)"; test $(keel cat keel://demo/f) = saved"#);
+}
+
+/// The mount is stopped while the last file is closed, so the session ends before it has read of that.
+#[test]
+fn a_mount_ends_though_the_kernel_never_tells_it_of_the_last_close() {
+    run(r#"
+        start keel://demo m; echo first > m/f
+        python3 - $pid <<'END'
+import ctypes, os, signal, sys, time
+pid, libc, file = int(sys.argv[1]), ctypes.CDLL(None), os.open("m/f", os.O_RDWR)
+os.write(file, b"saved")
+# A mapping keeps the file open, and its end does not wait for the mount.
+libc.mmap.restype = ctypes.c_void_p
+mapped = ctypes.c_void_p(libc.mmap(None, 5, 1, 1, file, 0))
+os.close(file)
+os.kill(pid, signal.SIGTERM)
+while os.getcwd() + "/m " in open("/proc/mounts").read(): time.sleep(0.01)
+os.kill(pid, signal.SIGSTOP)
+while "stopped" not in open(f"/proc/{pid}/status").read(): time.sleep(0.01)
+libc.munmap(mapped, 5)
+os.kill(pid, signal.SIGCONT)
+END
+        soon test ! -e /proc/$pid/fd/0; wait $pid; test $(keel cat keel://demo/f) = saved"#);
+}
+
+#[test]
+fn a_killed_mount_is_unmounted_after_its_changes_were_listed() {
+    run(r#"start keel://demo m; kill -9 $pid; wait $pid || true; keel pending; keel unmount m; ls m"#);
+}
+
+#[test]
+fn an_append_waits_out_an_outage_though_its_old_bytes_cannot_be_read() {
+    let cluster = Cluster::start();
+    let shell = Shell::new(&cluster);
+    let script = r#"
+        seq 100000 | keel cp - keel://demo/log; start keel://demo m; exec 3>> m/log; touch opened; soon test -e stopped
+        echo last >&3; exec 3>&-; umount m
+        has_failed() { test -n "$(keel pending | grep 'log  (')"; }; soon has_failed; touch failed
+        wait $pid; test $(keel cat keel://demo/log | tail -1) = last"#;
+    let signal_all = |signal| {
+        for server in shell.profile.directory().servers.values() {
+            kill_process(pid_in(&cluster.server(&server.name)), signal).unwrap();
+        }
+    };
+    std::thread::scope(|scope| {
+        scope.spawn(|| run_in(&shell, script));
+        eventually("the file is open", || shell.path("opened").exists());
+        signal_all(Signal::STOP);
+        shell.write("stopped", "");
+        eventually("a save has failed", || shell.path("failed").exists());
+        signal_all(Signal::CONT);
+    });
 }

@@ -1,29 +1,40 @@
 //! The events of a mount's changes, in the order in which they happened.
 //!
 //! The file has a header and then frames. A frame has a length, a checksum, and events that count all together or not at
-//! all. It is written before the program is answered, so it outlives a kill. It is not synced, since `fsync` saves in
-//! Keel. After a power cut each change goes back to the last of its states that the disk has whole.
+//! all. It is written before the program is answered, so it outlives a kill. It is synced before `fsync` returns,
+//! since the end of a change that was never sent leaves no trace in Keel. After a power cut each change goes back to the
+//! last of its states that the disk has whole.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs::{self, File};
 use std::io::{self, Write};
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use parking_lot::Mutex;
 
 use super::change::{Change, Event, Token};
 use super::spool::{Run, Spool};
 
 const NAME: &str = "log";
 const HEADER: &[u8] = b"keel mount log 1\n";
+const BEFORE_FORMAT: &str = "keel mount log ";
 
 /// The log is rewritten once it has doubled and grown by this much.
 const SLACK_BYTES: u64 = if cfg!(test) { 8192 } else { 16 << 20 };
 
 pub struct Log {
     path: PathBuf,
-    file: File,
+    file: Arc<LogFile>,
     length: u64,
     rewritten_length: u64,
+}
+
+struct LogFile {
+    file: File,
+    /// How much of it outlives a power cut. `None` once a sync has failed, since the kernel reports a loss only once.
+    synced: Mutex<Option<u64>>,
 }
 
 /// What a log held when it was opened.
@@ -67,9 +78,33 @@ impl Log {
     /// A frame that was written in part is overwritten by the next.
     pub fn append(&mut self, events: &[(Token, Event)]) -> io::Result<()> {
         let frame = frame(events)?;
-        self.file.write_all_at(&frame, self.length)?;
+        self.file.file.write_all_at(&frame, self.length)?;
         self.length += frame.len() as u64;
         Ok(())
+    }
+
+    /// Returns a call that blocks until all that has been appended so far is on the disk. If that fails, only a
+    /// [rewrite](Self::rewrite) helps.
+    pub fn syncer(&self) -> impl FnOnce() -> io::Result<()> + use<> {
+        let (log, path, length) = (self.file.clone(), self.path.clone(), self.length);
+        move || {
+            let mut synced = log.synced.lock();
+            let before = synced.take().ok_or_else(|| io::Error::other("its disk has failed a write"))?;
+            if before < length && !cfg!(test) {
+                log.file.sync_data()?;
+                // An earlier log may still have the name.
+                if let Some(folder) = path.parent().filter(|_| before == 0) {
+                    File::open(folder)?.sync_all()?;
+                }
+            }
+            *synced = Some(before.max(length));
+            Ok(())
+        }
+    }
+
+    #[cfg(test)]
+    pub fn synced_length(&self) -> u64 {
+        self.file.synced.lock().unwrap()
     }
 
     pub fn is_long(&self) -> bool {
@@ -94,6 +129,7 @@ impl Log {
             file.sync_data()?;
         }
         fs::rename(draft, &path)?;
+        let file = Arc::new(LogFile { file, synced: Mutex::new(Some(0)) });
         Ok(Self { path, file, length: bytes.len() as u64, rewritten_length: bytes.len() as u64 })
     }
 }
@@ -110,13 +146,17 @@ fn read(folder: &Path) -> io::Result<BTreeMap<Token, Vec<Event>>> {
         Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(changes),
         bytes => bytes?,
     };
-    let unknown = || io::Error::other(format!("{} is damaged, or is from a later Keel", path.display()));
-    let mut rest = bytes.strip_prefix(HEADER).ok_or_else(unknown)?;
+    let damaged = || io::Error::other(format!("{} is damaged", path.display()));
+    let later = |format| {
+        let why = "which this version of Keel cannot read (it writes format 1)";
+        io::Error::other(format!("{} is in format {format}, {why}", path.display()))
+    };
+    let mut rest = bytes.strip_prefix(HEADER).ok_or_else(|| format_of(&bytes).map_or_else(damaged, later))?;
     while let Ok((check, body)) = <(u64, Vec<u8>) as borsh::BorshDeserialize>::deserialize(&mut rest)
         && !body.is_empty()
         && crc_fast::crc64_nvme(&body) == check
     {
-        for (token, event) in borsh::from_slice::<Vec<(Token, Event)>>(&body).map_err(|_| unknown())? {
+        for (token, event) in borsh::from_slice::<Vec<(Token, Event)>>(&body).map_err(|_| damaged())? {
             match event {
                 Event::Ended => _ = changes.remove(&token),
                 event => changes.entry(token).or_default().push(event),
@@ -124,6 +164,11 @@ fn read(folder: &Path) -> io::Result<BTreeMap<Token, Vec<Event>>> {
         }
     }
     Ok(changes)
+}
+
+fn format_of(log: &[u8]) -> Option<u32> {
+    let line = log.split_inclusive(|byte| *byte == b'\n').next()?;
+    str::from_utf8(line).ok()?.strip_prefix(BEFORE_FORMAT)?.strip_suffix('\n')?.parse().ok()
 }
 
 fn replay(events: &[Event]) -> Option<Change> {

@@ -94,3 +94,49 @@ fn a_rename_onto_a_version_that_was_never_shown_keeps_both() {
         assert_eq!(matches!(here.notices.lock()[..], [Notice::TheirsKept { .. }]), !is_shown);
     });
 }
+
+#[test]
+fn a_conflict_that_is_over_fails_the_next_fsync_of_its_name_and_of_each_folder_above() {
+    with_seeds(10, async |store| {
+        let there = Site::new(&store).await;
+        for folder in ["d", "e"] {
+            there.mkdir(folder).await.unwrap();
+        }
+        there.save("d/f", "0").await;
+        there.settle().await;
+        let here = Site::new(&store).await;
+        for way in ["write", "chmod", "remove"] {
+            let (folder, inode) = (here.find("d").await.unwrap(), here.open("d/f").await.unwrap());
+            there.save("d/f", "T").await;
+            let mode = Description { mode: Some(0o700), ..Default::default() };
+            match way {
+                "write" => here.add(inode, "H"),
+                "chmod" => _ = here.volume.describe(inode, mode).unwrap(),
+                _ => here.volume.remove(folder, "f", false).await.unwrap(),
+            }
+            here.volume.close(inode, true);
+            pass(10_000).await;
+            for (path, first) in [("e", None), ("", Some(())), ("d", Some(())), ("d/f", Some(()))] {
+                let inode = here.find(path).await.unwrap();
+                assert_eq!(
+                    here.volume.sync(inode).await.err(),
+                    first.map(|()| Error::Conflict),
+                    "{way} {path}"
+                );
+                assert_eq!(here.volume.sync(inode).await, Ok(()));
+            }
+        }
+    });
+}
+
+#[test]
+fn a_removal_that_was_refused_fails_the_next_fsync_of_its_folder() {
+    with_seeds(3, async |store| {
+        let (site, denied) = (Site::new(&store).await, Error::Refused(Errno::ACCESS, "no right".into()));
+        site.save("f", "0").await;
+        store.lock().failure = Some(denied.clone());
+        site.remove("f", false).await.unwrap();
+        pass(10_000).await;
+        assert_eq!(site.volume.sync(ROOT).await, Err(denied));
+    });
+}

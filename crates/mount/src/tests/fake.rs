@@ -16,7 +16,7 @@ use keel::{Attributes, Timestamp, VersionNumber};
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep};
 
-use crate::journal::{Attempt, Source, Token};
+use crate::journal::{Source, Token};
 use crate::remote::{Item, Label, Reader, Remote, Save, Stored, Uploaded};
 use crate::{Error, Result};
 
@@ -29,6 +29,8 @@ pub struct Store {
     pub loses_answers: bool,
     /// What every update fails with.
     pub failure: Option<Error>,
+    /// Whether saves are labelled as by release 00a1d654.
+    pub has_first_labels: bool,
     pub reads: usize,
     pub updates: usize,
 }
@@ -63,6 +65,13 @@ impl Store {
     pub fn live(&self) -> BTreeMap<String, Vec<u8>> {
         let all = self.at(u64::MAX, "").into_iter();
         all.map(|(path, stored)| (path, self.chunks[&stored.content].to_vec())).collect()
+    }
+
+    /// Saves a version again, with its labels, as `keel restore` does.
+    pub fn restore(&mut self, path: &str, number: usize) {
+        self.height += 1;
+        let versions = self.files.get_mut(path).unwrap();
+        versions.push(Version { height: self.height, ..versions[number - 1] });
     }
 
     fn at(&self, height: u64, prefix: &str) -> BTreeMap<String, Stored> {
@@ -214,11 +223,13 @@ impl Remote for Fake {
         .await
     }
 
-    async fn labelled(&self, path: &str, token: Token) -> Result<Option<(Attempt, Stored)>> {
+    async fn labelled(&self, path: &str, token: Token) -> Result<Vec<(Label, Stored)>> {
         self.read(|store, height| {
             let history = store.history(height, path);
-            let index = history.iter().rposition(|it| it.label.is_some_and(|label| label.token == token))?;
-            Some((history[index].label?.attempt, stored(&history[..=index])?))
+            let labelled = |index: usize| {
+                history[index].label.filter(|label| label.token == token).zip(stored(&history[..=index]))
+            };
+            Vec::from_iter((0..history.len()).rev().filter_map(labelled))
         })
         .await
     }
@@ -234,11 +245,13 @@ impl Remote for Fake {
     async fn save(&self, save: Save<'_>) -> Result<(VersionNumber, Content)> {
         self.pause(1..30).await;
         let source = save.contents.source().map(|source| self.open(source));
-        let bytes = save.contents.plan(0..u64::MAX).read(source.as_ref()).await.unwrap();
+        let bytes = save.contents.plan(0..u64::MAX).read(source.as_ref()).await?;
         let bytes = save.uploaded.map_or(bytes, |uploaded| *uploaded.downcast().unwrap());
         let content = Content::of_chunk(&bytes);
         self.store.lock().chunks.insert(content, bytes);
-        let next = Next::Save(content, save.attributes, save.label);
+        let is_first = self.store.lock().has_first_labels;
+        let label = save.label.map(|it| Label { replaces: it.replaces.filter(|_| !is_first), ..it });
+        let next = Next::Save(content, save.attributes, label);
         self.update(vec![(save.path.into(), save.replaces, next)], save.label.is_some()).await?;
         Ok((VersionNumber(save.replaces.0 + 1), content))
     }

@@ -163,3 +163,103 @@ fn a_file_cannot_grow_past_what_keel_can_save() {
         assert_eq!(site.volume.stat(inode).unwrap().size, 0);
     });
 }
+
+/// As when the kernel has failed to write the journal back, and has then dropped those pages.
+#[test]
+fn bytes_that_fail_their_checksum_are_neither_read_nor_saved() {
+    with_seeds(40, async |store| {
+        let mut site = Site::new(&store).await;
+        site.append("f", &"x".repeat(3000)).await;
+        site.kill();
+        store.lock().failure = Some(Error::Unavailable("cut off".into()));
+        site.restart().await;
+        let inode = site.open("f").await.unwrap();
+        site.add(inode, &"y".repeat(3000));
+        let files = fs::read_dir(site.journal.path()).unwrap().map(|it| it.unwrap().path());
+        let letter = if fastrand::bool() { b'x' } else { b'y' };
+        for file in files.filter(|file| fs::read(file).unwrap()[0] == letter) {
+            let mut bytes = fs::read(&file).unwrap();
+            bytes[fastrand::usize(..3000)] = 0;
+            fs::write(file, bytes).unwrap();
+        }
+        store.lock().failure = None;
+        assert_eq!(site.volume.sync(inode).await.map_err(|error| error.errno()), Err(Errno::IO));
+        assert_eq!(site.read("f").await.map_err(|error| error.errno()), Err(Errno::IO));
+        assert!(!listing(&store).contains('\0'));
+    });
+}
+
+#[test]
+fn a_restored_version_is_not_taken_for_the_mounts_own_save() {
+    with_seeds(10, async |store| {
+        let mut site = Site::new(&store).await;
+        store.lock().has_first_labels = fastrand::bool();
+        let (inode, mut written) = (site.open("f").await.unwrap(), String::new());
+        // The writer never pauses, so all its saves are of one change.
+        for _ in 0..1300 {
+            site.add(inode, "x");
+            written.push('x');
+            pass(10).await;
+        }
+        site.kill();
+        store.lock().restore("f", 1);
+        let restored = listing(&store);
+        site.restart().await;
+        site.settle().await;
+        assert_eq!(listing(&store), format!("{restored} f.conflict={written}"));
+    });
+}
+
+#[test]
+fn removing_a_file_that_keel_has_refused_sends_nothing() {
+    with_seeds(3, async |store| {
+        let site = Site::new(&store).await;
+        store.lock().failure = Some(Error::Refused(Errno::DQUOT, "full".into()));
+        site.volume.sync(site.append("f", "x").await).await.unwrap_err();
+        site.remove("f", false).await.unwrap();
+        site.settle().await;
+        assert_eq!(store.lock().updates, 1);
+    });
+}
+
+#[test]
+fn a_save_with_a_label_of_the_first_kind_is_known_after_a_kill() {
+    with_seeds(3, async |store| {
+        let mut site = Site::new(&store).await;
+        store.lock().has_first_labels = true;
+        site.append("f", "x").await;
+        while store.lock().files.is_empty() {
+            pass(1).await;
+        }
+        site.restart().await;
+        site.settle().await;
+        assert_eq!(listing(&store), "f=x");
+    });
+}
+
+#[test]
+fn a_power_cut_undoes_no_removal_that_was_synced() {
+    for is_unmounted in [false, true] {
+        with_seeds(1, async |store| {
+            let mut site = Site::new(&store).await;
+            let log = site.journal.path().join("log");
+            site.append("scratch", "x").await;
+            let written_back = fs::metadata(&log).unwrap().len();
+            site.remove("scratch", false).await.unwrap();
+            if is_unmounted { site.volume.finish().await } else { site.volume.sync(ROOT).await }.unwrap();
+            let on_disk = written_back.max(site.volume.synced_length_of_log());
+            fs::File::options().write(true).open(log).unwrap().set_len(on_disk).unwrap();
+            site.restart().await;
+            site.settle().await;
+            assert_eq!(listing(&store), "");
+        });
+    }
+}
+
+#[test]
+fn a_journal_of_a_later_format_is_not_called_damaged() {
+    let folder = tempfile::tempdir().unwrap();
+    fs::write(folder.path().join("log"), "keel mount log 12\nmore").unwrap();
+    let why = crate::journal::Log::peek(folder.path()).unwrap_err().to_string();
+    assert!(why.contains("is in format 12") && !why.contains("damaged"), "{why}");
+}

@@ -4,16 +4,16 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use keel::exact::CONTENT_BYTES;
-use keel::{Attributes, Kind, Timestamp};
+use keel::{Attributes, Timestamp};
 use rustix::io::Errno;
 
 use super::early::EARLY_BYTES;
 use super::sending::SETTLE;
 use super::{Stat, State, Volume};
+use crate::Result;
 use crate::journal::{Attempt, Contents, Event, Plan, Source, Token};
 use crate::remote::Reader;
 use crate::tree::{Inode, Standing, wall_time};
-use crate::{Error, Result};
 
 /// What to change of an inode.
 #[derive(Clone, Copy, Debug, Default)]
@@ -121,26 +121,9 @@ impl Volume {
         state.stat(inode)
     }
 
-    /// Returns once Keel has certified all that has been done to a file, or to anything in or below a folder. It fails
-    /// with a conflict if that is not under the name that the caller knows.
-    pub async fn sync(&self, inode: Inode) -> Result<()> {
-        let tokens = {
-            let state = self.state.lock();
-            let node = state.tree.node(inode)?;
-            if node.attributes.kind == Kind::Folder {
-                state.changes_below(&node.path)
-            } else {
-                Vec::from_iter(node.token)
-            }
-        };
-        self.flush(tokens).await?;
-        let is_displaced = matches!(self.state.lock().tree.node(inode)?.standing, Standing::Displaced);
-        if is_displaced { Err(Error::Conflict) } else { Ok(()) }
-    }
-
     /// Applies events to a node's change, which is begun if there is none.
     pub(super) fn alter(&self, state: &mut State, inode: Inode, events: Vec<Event>) -> Result<()> {
-        let (State { tree, pending, .. }, now) = (state, self.remote.now());
+        let (State { tree, pending, unreported, .. }, now) = (state, self.remote.now());
         let node = tree.node_mut(inode)?;
         if let Standing::Unlinked(change) = &mut node.standing {
             events.into_iter().for_each(|event| change.apply(event));
@@ -163,16 +146,12 @@ impl Volume {
             (entry.inode, node.attributes) = (Some(inode), entry.change.attributes);
             if node.token.replace(token).is_none() {
                 self.schedule(pending, token, now + SETTLE);
+                if node.folder.is_none() {
+                    unreported.take(&node.path);
+                }
             }
         }
         node.changed = wall_time();
         Ok(())
-    }
-}
-
-impl State {
-    pub(super) fn changes_below(&self, folder: &str) -> Vec<Token> {
-        let all = self.pending.saves().below(folder).chain(self.pending.removals().below(folder));
-        Vec::from_iter(all.map(|(_, token)| token))
     }
 }

@@ -14,6 +14,7 @@ mod prefetch;
 mod recovery;
 mod rename;
 mod sending;
+mod sync;
 
 use std::path::Path;
 use std::sync::Arc;
@@ -84,6 +85,7 @@ struct State {
     /// The weight of the attempts that are under way.
     load: u64,
     prefetch: prefetch::Prefetch,
+    unreported: sync::Unreported,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -113,8 +115,8 @@ impl Volume {
         let (log, recovered) = Log::open(journal, &spool)?;
         recovered.cut_short.into_iter().for_each(|path| (settings.tell)(Notice::CutShort { path }));
         let pending = Pending::new(log, recovered.changes, remote.now());
-        let state =
-            Mutex::new(State { tree, pending, frozen: Vec::new(), load: 0, prefetch: Default::default() });
+        let (frozen, load, prefetch, unreported) = Default::default();
+        let state = Mutex::new(State { tree, pending, frozen, load, prefetch, unreported });
         let (spool, run, (naming, work, thawed, early_uploads)) =
             (Mutex::new(spool), fastrand::u64(..), Default::default());
         let volume = Arc::new(Self {

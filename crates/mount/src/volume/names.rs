@@ -200,6 +200,7 @@ impl State {
         if node.attributes.kind == Kind::File {
             (node.opens, node.writers) = (1, 1);
         }
+        self.unreported.take(&node.path);
         let inode = self.tree.add(parent, node)?;
         self.touch(parent)?;
         self.hand_out(inode)

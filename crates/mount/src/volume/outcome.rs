@@ -49,6 +49,10 @@ impl Volume {
                 state.tree.note_update(&path, stamp.filter(|_| is_named));
                 let entry = state.pending.entry(token);
                 let result = if entry.is_displaced { Err(Error::Conflict) } else { Ok(()) };
+                if let Err(error) = &result {
+                    // The copy itself is saved under its name.
+                    state.unreported.add(&path[..path.len() - name_of(&path).len()], error);
+                }
                 if is_done {
                     return self.end(state, token, &result);
                 }
@@ -78,20 +82,21 @@ impl Volume {
         let redirect =
             |path: &str, replaces| vec![(token, Event::Redirected { path: path.into(), replaces })];
         let notice = if change.is_removal {
-            if is_folder || theirs.is_none() || change.replaces.is_none() {
+            if theirs.is_none() || change.replaces.is_none() {
                 return self.end(state, token, &Ok(()));
             }
-            self.end(state, token, &Err(Error::Conflict))?;
+            self.give_up(state, token, &Error::Conflict)?;
             Notice::NotRemoved { path, why: "someone else has saved it since".into() }
         } else if is_folder {
             // Two sites that make one folder both get it. Of two changes to its mode or time, the later counts.
             return match change.replaces.and(theirs) {
                 Some(theirs) => state.pending.record(redirect(&path, Some(theirs)), now),
+                None if change.replaces.is_some() => self.give_up(state, token, &Error::Conflict),
                 None => self.end(state, token, &Ok(())),
             };
         } else if change.replaces.is_some() && change.contents.unchanged().is_some() {
             state.displace(token, &path)?;
-            self.end(state, token, &Err(Error::Conflict))?;
+            self.give_up(state, token, &Error::Conflict)?;
             Notice::NotDescribed { path }
         } else if theirs.is_none() {
             state.pending.record(redirect(&path, None), now)?;
@@ -101,6 +106,7 @@ impl Volume {
             let copy = copy_of(&path, &self.settings.top, fastrand::u32(..));
             state.pending.record(redirect(&copy, None), now)?;
             state.displace(token, &copy)?;
+            state.unreported.add(&path, &Error::Conflict);
             Notice::BothKept { path, copy }
         };
         (self.settings.tell)(notice);
@@ -116,7 +122,8 @@ impl Volume {
         if entry.change.is_removal
             && error.errno() == rustix::io::Errno::ACCESS
             && let was_saved = entry.change.replaces.is_some()
-            && self.end(state, token, &if was_saved { Err(Error::Conflict) } else { Ok(()) }).is_ok()
+            && if was_saved { self.give_up(state, token, &error) } else { self.end(state, token, &Ok(())) }
+                .is_ok()
         {
             state.tree.note_update(&path, None);
             if was_saved {
@@ -139,6 +146,12 @@ impl Volume {
             if is_refused { RETRY_REFUSED } else { RETRY.1.min(RETRY.0 * (1 << entry.failures.min(16))) };
         entry.failures += 1;
         self.schedule(&mut state.pending, token, now + wait);
+    }
+
+    /// Ends a change that Keel will never have.
+    fn give_up(&self, state: &mut State, token: Token, why: &Error) -> Result<()> {
+        state.unreported.add(&state.pending.entry(token).change.path, why);
+        self.end(state, token, &Err(Error::Conflict))
     }
 
     /// Ends a change, and gives this answer to all who wait for it.

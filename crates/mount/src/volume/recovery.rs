@@ -6,7 +6,7 @@ use super::sending::Outcome;
 use super::{State, Volume};
 use crate::Result;
 use crate::journal::{Attempt, Change, Token};
-use crate::remote::Stored;
+use crate::remote::{Label, Stored};
 use crate::tree::{Inode, Node, ROOT, folders_of, name_of, wall_time};
 
 const READS_AT_ONCE: usize = 64;
@@ -44,7 +44,7 @@ impl Volume {
             (change.path.clone(), change.replaces, change.in_doubt.clone())
         };
         let is_ours = |attempt| in_doubt.contains(&attempt) || !in_doubt.contains(&Attempt::FORGOTTEN);
-        match self.remote.labelled(&path, token).await? {
+        match self.last_own_save(&path, token).await? {
             Some((attempt, Stored { number, content, .. }))
                 if Some(number) > replaces && is_ours(attempt) =>
             {
@@ -53,6 +53,16 @@ impl Volume {
             }
             _ => Ok(()),
         }
+    }
+
+    /// The newest kept version of this path that this change has saved.
+    pub(super) async fn last_own_save(&self, path: &str, token: Token) -> Result<Option<(Attempt, Stored)>> {
+        let versions = self.remote.labelled(path, token).await?;
+        let is_original = |(label, stored): &&(Label, Stored)| match label.replaces {
+            Some(replaced) => stored.number.follows(replaced),
+            None => !versions.iter().any(|(same, older)| same == label && older.number < stored.number),
+        };
+        Ok(versions.iter().find(is_original).map(|(label, stored)| (label.attempt, *stored)))
     }
 
     async fn read_marker(&self, inode: Inode) -> Result<()> {

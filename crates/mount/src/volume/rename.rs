@@ -215,7 +215,9 @@ impl Volume {
         self.move_name(state, rename)
     }
 
-    fn move_name(&self, state: &mut State, Rename { inode, from, to, .. }: &Rename) -> Result<()> {
+    fn move_name(&self, state: &mut State, rename: &Rename) -> Result<()> {
+        let Rename { inode, from, to, old_path, new_path, .. } = rename;
+        state.unreported.follow_rename(old_path, new_path);
         state.tree.take(from.0, from.1)?;
         state.tree.attach(to.0, *inode)?;
         state.tree.node_mut(*inode)?.changed = wall_time();

@@ -85,7 +85,7 @@ impl Volume {
             self.drain().await?;
         }
         self.sweep();
-        Ok(())
+        self.sync_log().await
     }
 
     /// Saves what is pending, to free the journal's disk.
@@ -214,10 +214,16 @@ impl Volume {
         };
         // The job's segments must be unused by the time that a waiter sweeps.
         let Job { token, weight, change, .. } = job;
+        // A save that Keel has refused cannot apply, so its file can be removed with no update.
+        let is_refused = change.in_doubt.is_empty() && result.as_ref().is_err_and(Error::is_denial);
+        let no_doubt =
+            is_refused.then(|| Event::Redirected { path: change.path.clone(), replaces: change.replaces });
         drop(change);
         let mut state = self.state.lock();
         state.load -= weight;
         state.pending.entry(token).sending = None;
+        // If this cannot be recorded, the save only stays in doubt.
+        _ = state.pending.record(Vec::from_iter(no_doubt.map(|event| (token, event))), self.remote.now());
         if let Err(error) = result.and_then(|outcome| self.conclude(&mut state, token, outcome, stamp)) {
             self.note_failure(&mut state, token, error);
         }
@@ -243,7 +249,10 @@ impl Volume {
             self.remote.remove(path, replaces).await.map(|()| Outcome::Removed)
         } else {
             // A file that was removed with a save in doubt is saved empty, so that the other cannot apply afterwards.
-            let (label, empty) = (Some(Label { token: *token, attempt: *attempt }), Contents::default());
+            let (label, empty) = (
+                Some(Label { token: *token, attempt: *attempt, replaces: Some(replaces) }),
+                Contents::default(),
+            );
             let contents = if *is_removal { &empty } else { contents };
             let saved = self
                 .remote
@@ -267,7 +276,7 @@ impl Volume {
         // In this order, a save that applies between the two reads is later than `latest`.
         let (latest, is_live) = self.remote.latest(&change.path).await?;
         if !change.in_doubt.is_empty()
-            && let Some((attempt, stored)) = self.remote.labelled(&change.path, token).await?
+            && let Some((attempt, stored)) = self.last_own_save(&change.path, token).await?
             && change.in_doubt.contains(&attempt)
         {
             return Ok(Outcome::Saved {

@@ -9,11 +9,11 @@ use std::process::ExitCode;
 
 use anyhow::{Context, Result};
 use keel::{Freshness, Keel, Project};
-use keel_client::Profile;
+use keel_client::{Class, Profile};
 use keel_mount::Message;
 
 use super::user::Options;
-use super::user::exit::{self, note};
+use super::user::exit::{self, Reworded, note};
 
 #[derive(clap::Subcommand)]
 pub enum Command {
@@ -67,6 +67,18 @@ async fn open_project(name: &str, options: &Options) -> Result<Project> {
 fn real_path(folder: &Path) -> Result<PathBuf> {
     let without_slash = PathBuf::from_iter(folder.components());
     without_slash.canonicalize().with_context(|| format!("cannot find the folder {}", folder.display()))
+}
+
+fn not_started(error: keel_mount::Error) -> Reworded {
+    Reworded { why: error.to_string(), class: class_of(&error) }
+}
+
+fn class_of(error: &keel_mount::Error) -> Class {
+    match error {
+        keel_mount::Error::Unavailable(_) => Class::Unavailable,
+        error if error.is_denial() => Class::Denied,
+        _ => Class::Local,
+    }
 }
 
 fn say(message: Message) {

@@ -53,7 +53,10 @@ pub fn run(args: &Args, options: &Options) -> Result<()> {
                 journal.folder.display()
             );
         }
-        journal.remove_if_finished()?;
+        // `keel unmount` knows a killed mount by its journal.
+        if !journal.is_in_use()? && !keel_mount::is_dead(journal.about.mounted_at())? {
+            journal.remove_if_finished()?;
+        }
     }
     Ok(())
 }

@@ -11,10 +11,10 @@ use anyhow::{Context, Result};
 use keel::Kind;
 use keel_client::Recency;
 use keel_mount::{Mount, is_mounted};
-use rustix::io::Errno;
+use tokio::task::JoinHandle;
 
 use super::unmount::save_the_rest;
-use super::{Journals, open_project, real_path, say};
+use super::{Journals, not_started, open_project, real_path, say};
 use crate::commands::stop::Stop;
 use crate::commands::user::Options;
 use crate::commands::user::address::{Address, When};
@@ -87,27 +87,27 @@ pub async fn run(args: &Args, options: &Options) -> Result<ExitCode> {
         is_fresh: args.fresh,
         trusts_links: args.trust_links,
     };
-    let (mount, mut stop) = (Mount::start(project, wanted, say).await?, Stop::listen()?);
+    let (mount, mut stop) = (Mount::start(project, wanted, say).await.map_err(not_started)?, Stop::listen()?);
     let help = || {
         format!(
             "cannot mount at {}, which needs the package fuse3 and the right to open /dev/fuse",
             folder.display()
         )
     };
-    let session = mount.attach().with_context(help)?;
+    let mut session = mount.attach().with_context(help)?;
     let how = if mount.is_read_only() { ", read-only" } else { "" };
     note!("Mounted {address} at {0}{how}. `keel unmount {0}` ends that.", args.folder.display());
     if args.background {
         detach(&journals)?;
     }
     let is_unmounted = tokio::select! {
-        ended = session => ended?.map(|()| true)?,
+        ended = &mut session => ended?.map(|()| true)?,
         _ = stop.signalled() => false,
         () = told_to_end(&mount) => false,
     };
     let finish = async {
         if !is_unmounted {
-            leave(&mount, &folder).await?;
+            leave(&mount, &folder, &session).await?;
         }
         save_the_rest(&mount).await
     };
@@ -131,7 +131,7 @@ fn prepare(folder: &Path) -> Result<PathBuf> {
     }
     let folder = real_path(folder)?;
     if is_mounted(&folder)? {
-        if rustix::fs::statvfs(&folder).err() != Some(Errno::NOTCONN) {
+        if !keel_mount::is_dead(&folder)? {
             return usage(format!("{} is mounted already", folder.display()));
         }
         keel_mount::unmount(&folder, true)?;
@@ -149,16 +149,18 @@ async fn told_to_end(mount: &Mount) {
 }
 
 /// Takes the folder away, and waits for the programs that are still writing in it.
-async fn leave(mount: &Mount, folder: &Path) -> Result<()> {
+async fn leave(mount: &Mount, folder: &Path, session: &JoinHandle<io::Result<()>>) -> Result<()> {
     let folder = folder.to_owned();
     let unmount = move || if is_mounted(&folder)? { keel_mount::unmount(&folder, true) } else { Ok(()) };
     tokio::task::spawn_blocking(unmount).await??;
-    if mount.has_writers() {
+    // ⚠ The kernel tells of a `close` in the background, and drops that if the session ends first.
+    let has_writers = || mount.has_writers() && !session.is_finished();
+    if has_writers() {
         note!(
             "Waiting for programs to close the files that they are writing. A second signal stops at once."
         );
     }
-    while mount.has_writers() {
+    while has_writers() {
         tokio::time::sleep(Duration::from_millis(200)).await;
     }
     Ok(())

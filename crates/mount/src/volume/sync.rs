@@ -1,0 +1,90 @@
+//! `fsync`: its success outlives a power cut, and it reports each failure, even one that was over before it began.
+
+use std::collections::BTreeMap;
+use std::io;
+
+use keel::Kind;
+
+use super::{State, Volume};
+use crate::journal::Token;
+use crate::tree::{Inode, Standing, folders_of};
+use crate::{Error, Result};
+
+/// For each path, what its next `fsync` fails with. Linux does the same for a failed write-back.
+#[derive(Default)]
+pub struct Unreported(BTreeMap<String, Error>);
+
+impl Unreported {
+    /// Notes that a change at this path is not in Keel under that name, and never will be.
+    pub fn add(&mut self, path: &str, error: &Error) {
+        self.0.extend(folders_of(path).chain(["", path]).map(|path| (path.into(), error.clone())));
+    }
+
+    /// Also for a change that starts afresh at this path. The folders above it keep theirs.
+    pub fn take(&mut self, path: &str) -> Option<Error> {
+        self.0.remove(path)
+    }
+
+    pub fn follow_rename(&mut self, from: &str, to: &str) {
+        self.take(to);
+        let is_moved = |path: &String| path == from || (from.ends_with('/') && path.starts_with(from));
+        for (path, error) in Vec::from_iter(self.0.extract_if(.., |path, _| is_moved(path))) {
+            self.0.insert(format!("{to}{}", &path[from.len()..]), error);
+        }
+    }
+}
+
+impl Volume {
+    /// Returns once Keel has certified all that has been done to a file, or to anything in or below a folder. It fails
+    /// with a conflict if that is not under the name that the caller knows.
+    pub async fn sync(&self, inode: Inode) -> Result<()> {
+        let tokens = {
+            let state = self.state.lock();
+            let node = state.tree.node(inode)?;
+            if node.attributes.kind == Kind::Folder {
+                state.changes_below(&node.path)
+            } else {
+                Vec::from_iter(node.token)
+            }
+        };
+        let flushed = self.flush(tokens).await;
+        if matches!(flushed, Ok(()) | Err(Error::Conflict)) {
+            self.sync_log().await?;
+            let State { tree, unreported, .. } = &mut *self.state.lock();
+            let node = tree.node(inode)?;
+            let is_displaced = matches!(node.standing, Standing::Displaced);
+            if is_displaced {
+                return Err(Error::Conflict);
+            }
+            unreported.take(&node.path).map_or(Ok(()), Err)?;
+        }
+        flushed
+    }
+
+    /// Returns once no power cut can bring back a change that has ended.
+    pub(super) async fn sync_log(&self) -> Result<()> {
+        if self.try_to_sync_log().await.is_err() {
+            self.state.lock().pending.rewrite_log()?;
+            self.try_to_sync_log().await?;
+        }
+        Ok(())
+    }
+
+    async fn try_to_sync_log(&self) -> io::Result<()> {
+        let sync = self.state.lock().pending.log().syncer();
+        // A second thread would make simulated runs differ.
+        if cfg!(test) { sync() } else { tokio::task::spawn_blocking(sync).await? }
+    }
+
+    #[cfg(test)]
+    pub fn synced_length_of_log(&self) -> u64 {
+        self.state.lock().pending.log().synced_length()
+    }
+}
+
+impl State {
+    pub(super) fn changes_below(&self, folder: &str) -> Vec<Token> {
+        let all = self.pending.saves().below(folder).chain(self.pending.removals().below(folder));
+        Vec::from_iter(all.map(|(_, token)| token))
+    }
+}
