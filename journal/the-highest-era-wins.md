@@ -38,4 +38,4 @@ So a server keeps its state until the new era has certified a header. If it neve
 - A loser that has had later administrators than the order's does not follow it, or retired keys could take any ring. The next recovery settles that.
 - A server whose chain lacks a dropped handover cannot verify a state from that epoch. If the next recovery goes on from there, its joiners need empty disks.
 - The copy runs on the store's background thread, and reads the whole state once. Checkpoints wait for it.
-- Only final blocks are set aside, and only versions: no rights or settings.
+- Only versions are set aside: no rights or settings. At first only final blocks were ([OP12](bugs/OP12.md)).

@@ -43,6 +43,7 @@ pub use plan::Move;
 pub use publish::{Amendment, Invite};
 pub use reconcile::Outstanding;
 pub use recover::{Recovered, Recovery};
+pub use release::LastCopies;
 pub use remote::Remote;
 pub use split::{Halves, Limits};
 pub use survey::{RingSurvey, Seat, Survey};

@@ -13,7 +13,25 @@ use crate::{Error, Operator, Progress, RingSurvey, Stage, Survey, Transport, wor
 /// The slowest rate at which members are expected to read their content back.
 const BYTES_A_SECOND: u64 = 4 << 20;
 
+/// How long a leaver has to find out that its rings have gone on without it.
+const DEPARTURE_PATIENCE: Duration = Duration::from_secs(10);
+
+/// Why a disk must not be wiped although no ring needs it (rule F6).
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum LastCopies {
+    /// The server has set saves aside.
+    SetAside,
+    /// A recovery has gone on without the server, which has yet to set aside what that dropped.
+    NotSetAside,
+    /// The server does not answer, so it may have set saves aside.
+    Unknown,
+}
+
 impl RingSurvey {
+    fn was_recovered_since(&self, epoch: Epoch) -> bool {
+        self.epoch_chain.since(epoch).iter().any(|it| it.recovery_order().is_some())
+    }
+
     /// Rules M2 and M3: whether the ring may still need this former member's copy.
     fn needs_copy_of(&self, server: ServerId) -> bool {
         let has_left =
@@ -69,6 +87,32 @@ impl<T: Transport> Operator<T> {
             waiting();
             self.transport.pause(POLL).await;
         }
+    }
+
+    /// Those of these servers whose disks may have the last copies of dropped saves. Call it once they have no seats.
+    pub async fn last_copies(&self, leavers: &[ServerId]) -> Vec<(ServerId, LastCopies)> {
+        let has_yet_to_leave = |survey: &Survey, server: ServerId| {
+            survey.rings.values().any(|ring| {
+                let held = ring.seats.get(&server).and_then(|it| it.certificate.as_ref());
+                let unseen =
+                    ring.epoch_chain.last_epoch_with(server).filter(|_| !survey.voting.contains_key(&server));
+                held.map(|it| it.header.epoch).or(unseen).is_some_and(|epoch| ring.was_recovered_since(epoch))
+            })
+        };
+        let (mut survey, patience) = (self.survey().await, self.transport.now() + DEPARTURE_PATIENCE);
+        while leavers.iter().any(|it| survey.voting.contains_key(it) && has_yet_to_leave(&survey, *it))
+            && self.transport.now() < patience
+        {
+            self.transport.pause(POLL).await;
+            survey = self.survey().await;
+        }
+        let holdings = self.holdings(leavers).await;
+        let judge = |server: &ServerId| match holdings.get(server) {
+            _ if has_yet_to_leave(&survey, *server) => Some(LastCopies::NotSetAside),
+            Some((held, _)) => (held.set_aside > 0).then_some(LastCopies::SetAside),
+            None => Some(LastCopies::Unknown),
+        };
+        leavers.iter().filter_map(|server| Some((*server, judge(server)?))).collect()
     }
 
     fn still_needed(&self, survey: &Survey, surveyed: &RingSurvey, leaver: ServerId) -> Error {

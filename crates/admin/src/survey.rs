@@ -222,6 +222,11 @@ impl Survey {
         })
     }
 
+    /// Rule F6: whether a recovery has dropped the split which made this committee's ring.
+    pub(crate) fn has_displaced(&self, committee: &Committee) -> bool {
+        self.rings.values().flat_map(|ring| ring.epoch_chain.committees()).any(|it| it.displaces(committee))
+    }
+
     /// In how many rings this server is a member.
     pub fn seats_of(&self, server: ServerId) -> usize {
         self.rings.values().filter(|ring| ring.committee().member(server).is_ok()).count()

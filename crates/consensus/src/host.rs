@@ -344,6 +344,7 @@ impl Consensus {
             replica.tick(ctx);
         }
         self.replicas.pass_on_child_starts(ctx, &mut self.checkpoints.child_states);
+        self.replicas.set_displaced_aside(ctx);
         self.checkpoints.tick(ctx, &self.replicas);
         self.replicas.trim_recent_blocks(self.final_bytes);
         *ctx.unvouched = self.replicas.unvouched_by_leader();

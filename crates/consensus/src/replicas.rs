@@ -5,6 +5,7 @@
 
 use std::collections::btree_map::Entry;
 use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
 
 use keel_machine::{Context, Instant, Snapshot};
 use keel_proof::{Claimed, Epoch, EpochChain, EpochChange, RingId, ServerId};
@@ -15,7 +16,10 @@ use crate::ctx::Ctx;
 use crate::replica::{ChildStart, Replica};
 use crate::wal::record::ReplicaRecord;
 
-const NEVER: Instant = Instant(std::time::Duration::MAX);
+const NEVER: Instant = Instant(Duration::MAX);
+
+/// How often the replicas are searched for child rings whose split was dropped.
+const SEARCH_SPACING: Duration = Duration::from_secs(1);
 
 pub(crate) struct Replicas {
     all: BTreeMap<RingId, Box<Replica>>,
@@ -26,6 +30,10 @@ pub(crate) struct Replicas {
     soonest_first: BTreeSet<(Instant, RingId)>,
     /// The first pages of the chains of child rings that have no replica yet.
     traced: BTreeMap<Source, (RingId, EpochChain)>,
+    /// The child rings whose saves we have set aside since the start, each with its epoch then.
+    displaced: BTreeSet<(RingId, Epoch)>,
+    /// When to look for more of those.
+    next_search: Instant,
 }
 
 /// Who shows us a child ring's epoch chain. Each has room for one that is unfinished.
@@ -48,9 +56,9 @@ impl Replicas {
         let checkpointed = |snapshot: &Snapshot| {
             (snapshot.ring(), Replica::new(ctx, snapshot.epoch_chain.clone(), Some(snapshot)))
         };
-        let (touched, deadlines, soonest_first, traced) = Default::default();
+        let (touched, deadlines, soonest_first, traced, displaced, next_search) = Default::default();
         let all = snapshots.iter().map(checkpointed).collect();
-        let mut replicas = Self { all, touched, deadlines, soonest_first, traced };
+        let mut replicas = Self { all, touched, deadlines, soonest_first, traced, displaced, next_search };
         replicas.open_founded(ctx);
         // Replay parents before their children, since a child ring's log may build on a state that its parent's log
         // leads to.
@@ -219,6 +227,22 @@ impl Replicas {
                         }
                     }
                 }
+            }
+        }
+    }
+
+    /// Rule F6: sets aside the saves of each child ring whose split a recovery has dropped.
+    pub fn set_displaced_aside(&mut self, ctx: &mut Ctx) {
+        if ctx.instant() < self.next_search {
+            return;
+        }
+        self.next_search = ctx.instant() + SEARCH_SPACING;
+        for (ring, child) in self.all.iter().filter(|(ring, _)| **ring != ring.founded()) {
+            let (chain, replica_of) = (child.epoch_chain(), |it| self.all.get(&it).map(Box::as_ref));
+            let ancestors = Vec::from_iter(chain.ancestors().into_iter().filter_map(replica_of));
+            let id = (*ring, chain.committee().epoch);
+            if !self.displaced.contains(&id) && child.set_aside_if_displaced(ctx, &ancestors) {
+                self.displaced.insert(id);
             }
         }
     }

@@ -4,14 +4,28 @@ use std::fmt;
 
 use keel_proof::map::MissingNode;
 use keel_proof::state::{Bookmark, State};
-use keel_proof::{Epoch, EpochChain, Header, Height, Key, KeyRange, RingId, Term, Time, Version};
+use keel_proof::{Epoch, EpochChain, Hash, Header, Height, Key, KeyRange, RingId, Term, Time, Version};
 
 use crate::Snapshot;
 
 /// How many entries of the state are read at once.
 const STEP: usize = 1024;
 
-/// A final state that its ring does not go on from.
+/// A state that a server holds, whether or not it has a certificate.
+#[derive(Clone, Copy)]
+pub struct Branch<'a> {
+    pub epoch_chain: &'a EpochChain,
+    pub header: &'a Header,
+    pub state: &'a State,
+}
+
+impl<'a> From<&'a Snapshot> for Branch<'a> {
+    fn from(Snapshot { epoch_chain, certificate, state }: &'a Snapshot) -> Self {
+        Self { epoch_chain, header: &certificate.header, state }
+    }
+}
+
+/// A state that its ring does not go on from.
 #[derive(Clone)]
 pub struct Dropped {
     pub ring: RingId,
@@ -27,26 +41,26 @@ pub struct Dropped {
 
 impl Dropped {
     /// `None` if the chain goes on from this state.
-    pub fn of(snapshot: &Snapshot, chain: &EpochChain) -> Option<Box<Self>> {
-        let header = &snapshot.certificate.header;
+    pub fn of<'a>(branch: impl Into<Branch<'a>>, chain: &EpochChain) -> Option<Box<Self>> {
+        let branch @ Branch { header, .. } = branch.into();
         let cut = chain.cut_below(header.epoch, header.height)?;
         // If our chain had left the cut's epoch by a handover, the histories may part there.
-        let ours = snapshot.epoch_chain.since(cut.last_header().epoch).first();
+        let ours = branch.epoch_chain.since(cut.last_header().epoch).first();
         let last = ours.into_iter().chain([cut]).map(|it| it.last_header()).min_by_key(|it| it.height)?;
         // If the ring had forked below the cut, only the other state could show where.
-        let had_forked = term_at(snapshot, last.height).is_some_and(|ours| ours != last.term);
+        let had_forked = term_at(branch, last.height).is_some_and(|ours| ours != last.term);
         let kept = if had_forked { Default::default() } else { (last.height, last.time) };
-        Some(Self::new(snapshot, cut.ends().ok()?.next(), kept))
+        Some(Self::new(branch, cut.ends().ok()?.next(), kept))
     }
 
     /// `None` unless the two states are on different branches, which members with old disks can make with no recovery.
-    pub fn beside(ours: &Snapshot, theirs: &Snapshot) -> Option<Box<Self>> {
+    pub fn beside<'a>(ours: impl Into<Branch<'a>>, theirs: &Snapshot) -> Option<Box<Self>> {
+        let (ours, theirs) = (ours.into(), Branch::from(theirs));
         let differ = |height| {
             let terms = term_at(ours, Height(height)).zip(term_at(theirs, Height(height)));
             terms.is_some_and(|(ours, theirs)| ours != theirs)
         };
-        let (mut shared, mut parted) =
-            (0, ours.certificate.header.height.min(theirs.certificate.header.height).0);
+        let (mut shared, mut parted) = (0, ours.header.height.min(theirs.header.height).0);
         if !differ(parted) {
             return None;
         }
@@ -54,17 +68,27 @@ impl Dropped {
             let middle = shared.midpoint(parted);
             *(if differ(middle) { &mut parted } else { &mut shared }) = middle;
         }
-        Some(Self::new(ours, theirs.certificate.header.epoch, (Height(shared), Time(u64::MAX))))
+        Some(Self::new(ours, theirs.header.epoch, (Height(shared), Time(u64::MAX))))
     }
 
     /// For a state that is proved to be on another branch than a header of this epoch. Nothing shows where the two part.
-    pub fn whole(ours: &Snapshot, by: Epoch) -> Box<Self> {
+    pub fn whole(ours: Branch, by: Epoch) -> Box<Self> {
         Self::new(ours, by, Default::default())
     }
 
-    fn new(snapshot: &Snapshot, by: Epoch, kept: (Height, Time)) -> Box<Self> {
-        let Header { term, range, .. } = snapshot.certificate.header.clone();
-        Box::new(Self { ring: snapshot.ring(), by, term, range, state: snapshot.state.clone(), kept })
+    /// What such a state has beyond one of its own ancestors.
+    pub fn above(ours: Branch, ancestor: &Header, by: Epoch) -> Box<Self> {
+        Self::new(ours, by, (ancestor.height, ancestor.time))
+    }
+
+    fn new(branch: Branch, by: Epoch, kept: (Height, Time)) -> Box<Self> {
+        let Header { term, range, .. } = branch.header.clone();
+        Box::new(Self { ring: branch.epoch_chain.ring(), by, term, range, state: branch.state.clone(), kept })
+    }
+
+    /// The same digest means the same [`Self::versions`].
+    pub fn digest(&self) -> Hash {
+        Hash::of("keel/dropped/1", &(self.ring, self.state.root(), &self.range, self.kept))
     }
 
     /// The versions that the other history may lack. An error ends them.
@@ -89,8 +113,8 @@ impl Dropped {
 }
 
 /// `None` if the state is damaged, or does not list that height.
-fn term_at(snapshot: &Snapshot, height: Height) -> Option<Term> {
-    snapshot.state.term_at(&snapshot.certificate.header, height).ok()?
+fn term_at(branch: Branch, height: Height) -> Option<Term> {
+    branch.state.term_at(branch.header, height).ok()?
 }
 
 impl fmt::Debug for Dropped {

@@ -44,7 +44,7 @@ pub use backlog::{Backlog, Next, Patience};
 pub use clock::{Instant, Now};
 pub use context::Context;
 pub use disk::{Disk, Kept, Lookup, Scrubbed};
-pub use dropped::Dropped;
+pub use dropped::{Branch, Dropped};
 pub use event::{Event, Notice, RefillOrder, Refilled, Snapshot};
 pub use flow::uplink::{BulkLast, Spare, Uplink};
 pub use idle::{IDLE_BLOCK_INTERVAL, idle_block_interval};

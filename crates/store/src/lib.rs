@@ -205,7 +205,7 @@ impl Store {
             Write::Pin(ring, time, pinned) => return kept.with_pins(|pins| pins.pin(*ring, *time, pinned)),
             Write::Unpin(ring, before) => return kept.with_pins(|pins| pins.release(*ring, *before)),
             Write::SetAside(dropped) => {
-                let (holder, time) = set_aside::pins_of(dropped.ring);
+                let (holder, time) = set_aside::pins_of(dropped);
                 kept.with_pins(|pins| pins.pin(holder, time, &Pinned::All(dropped.range.clone())));
             }
             Write::Abandon(ring) => {

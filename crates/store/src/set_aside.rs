@@ -4,23 +4,31 @@
 //! set-aside/ring-R-before-epoch-E-T/versions.tsv   one line for each version, with the name of its content
 //! set-aside/ring-R-before-epoch-E-T/HASH           a version's content
 //! set-aside/ring-R-before-epoch-E-T/HASH.chunk     one chunk of a content that could not be joined
+//! copied-out/DIGEST                                 an empty file for each dropped state that needs no further copy
 //! ```
 
+use std::collections::HashSet;
 use std::fs::{self, File};
-use std::io::{self, BufWriter, Write};
+use std::io::{self, BufRead, BufReader, BufWriter, Write};
 use std::path::Path;
 
 use keel_machine::{Disk, Dropped};
 use keel_proof::content::{ChunkId, Content, DistinctWalk, Need, Visited, Walk};
-use keel_proof::{ProjectId, RingId, Time};
+use keel_proof::{Hash, Key, ProjectId, RingId, Time, Version};
 
 use crate::shared::Shared;
 
 const FOLDER: &str = "set-aside";
 
-/// The pins of a ring's copy are not the ring's own, which the other parts release as they please.
-pub fn pins_of(ring: RingId) -> (RingId, Time) {
-    (RingId(!ring.0), Time(0))
+/// A server may keep a dropped state, and ask again after each start. A copy that the operator has deleted stays deleted.
+const COPIED_OUT: &str = "copied-out";
+
+const LIST: &str = "versions.tsv";
+
+/// The pins of a copy are not its ring's, which the other parts release as they please, nor those of another copy.
+pub fn pins_of(dropped: &Dropped) -> (RingId, Time) {
+    let bits = *dropped.digest().0.first_chunk().expect("a hash has eight bytes");
+    (RingId(u64::from_le_bytes(bits)), Time(0))
 }
 
 pub fn count(data: &Path) -> u32 {
@@ -29,36 +37,79 @@ pub fn count(data: &Path) -> u32 {
 
 /// An error stops the server, whose log still leads to this state. So no copy is lost to a full disk.
 pub fn store(shared: &Shared, dropped: &Dropped) -> io::Result<()> {
-    let name = format!("ring-{}-before-epoch-{}-{:016x}", dropped.ring, dropped.by, dropped.term.0);
-    let done = shared.folder.join(FOLDER).join(name);
-    let mut versions = dropped.versions().peekable();
-    if !done.exists() && versions.peek().is_some() {
-        let draft = done.with_extension("unfinished");
-        fs::create_dir_all(&draft)?;
-        let mut list = BufWriter::new(File::create(draft.join("versions.tsv"))?);
-        writeln!(list, "project\tpath\tversion\tmicroseconds\tauthor\tcontent")?;
-        for version in versions {
-            let Ok((key, version)) = version else {
-                writeln!(list, "the rest of the state is damaged")?;
-                break;
-            };
+    let marks = shared.folder.join(COPIED_OUT);
+    let mark = marks.join(dropped.digest().to_string());
+    if !mark.try_exists()? && copy_out(shared, dropped)? {
+        fs::create_dir_all(marks).and_then(|()| File::create(mark))?;
+    }
+    shared.kept.with_pins(|pins| pins.release(pins_of(dropped).0, Time(u64::MAX)));
+    Ok(())
+}
+
+/// Copies the versions that no folder of this ring lists yet into a new folder. Returns false if the state is damaged.
+fn copy_out(shared: &Shared, dropped: &Dropped) -> io::Result<bool> {
+    let (all, of_ring) = (shared.folder.join(FOLDER), format!("ring-{}-before-", dropped.ring));
+    let name = format!("{of_ring}epoch-{}-{:016x}", dropped.by, dropped.term.0);
+    let (mut done, mut nth) = (all.join(&name), 1);
+    while done.try_exists()? {
+        nth += 1;
+        done = all.join(format!("{name}-{nth}"));
+    }
+    // The search may take minutes, and the operator must not wipe this disk meanwhile.
+    let draft = done.with_extension("unfinished");
+    fs::create_dir_all(&draft)?;
+    let (listed, mut has_news, mut is_whole) = (listed(&all, &of_ring)?, false, true);
+    let mut list = BufWriter::new(File::create(draft.join(LIST))?);
+    writeln!(list, "project\tpath\tversion\tmicroseconds\tauthor\tcontent")?;
+    for version in dropped.versions() {
+        let Ok((key, version)) = version else {
+            writeln!(list, "the rest of the state is damaged")?;
+            (has_news, is_whole) = (has_news || nth == 1, false);
+            break;
+        };
+        let line = describe(&key, &version);
+        if !listed.contains(&Hash::of_bytes(line.as_bytes())) {
             let content =
                 version.content.map(|content| copy(shared, &draft, key.project, content)).transpose()?;
-            let (path, content) = (key.path.escape_debug(), content.as_deref().unwrap_or("deleted"));
-            writeln!(
-                list,
-                "{}\t{path}\t{}\t{}\t{}\t{content}",
-                key.project, version.number, version.time.0, version.author
-            )?;
+            writeln!(list, "{line}\t{}", content.as_deref().unwrap_or("deleted"))?;
+            has_news = true;
         }
-        shared.device.sync(&list.into_inner()?)?;
-        shared.device.sync_folder(&draft)?;
-        fs::rename(&draft, &done)?;
-        shared.device.sync_folder(&shared.folder.join(FOLDER))?;
-        shared.device.sync_folder(&shared.folder)?;
     }
-    shared.kept.with_pins(|pins| pins.release(pins_of(dropped.ring).0, Time(u64::MAX)));
-    Ok(())
+    let list = list.into_inner()?;
+    if !has_news {
+        // An earlier run may have left content here.
+        fs::remove_file(draft.join(LIST))?;
+        _ = fs::remove_dir(&draft);
+        return Ok(is_whole);
+    }
+    shared.device.sync(&list)?;
+    shared.device.sync_folder(&draft)?;
+    fs::rename(&draft, &done)?;
+    shared.device.sync_folder(&all)?;
+    shared.device.sync_folder(&shared.folder).map(|()| is_whole)
+}
+
+/// A version's line in the list, but for its content.
+fn describe(Key { project, path }: &Key, Version { number, time, author, .. }: &Version) -> String {
+    format!("{project}\t{}\t{number}\t{}\t{author}", path.escape_debug(), time.0)
+}
+
+/// The hash of the [description](describe) of each version in the finished folders whose names have this prefix.
+fn listed(all: &Path, prefix: &str) -> io::Result<HashSet<Hash>> {
+    let mut listed = HashSet::new();
+    for folder in fs::read_dir(all)? {
+        let (name, path) = folder.map(|it| (it.file_name(), it.path()))?;
+        // A list that cannot be read costs only a second copy.
+        if name.to_string_lossy().starts_with(prefix)
+            && path.extension().is_none()
+            && let Ok(list) = File::open(path.join(LIST))
+        {
+            let lines = BufReader::new(list).lines().map_while(Result::ok);
+            listed
+                .extend(lines.filter_map(|line| Some(Hash::of_bytes(line.rsplit_once('\t')?.0.as_bytes()))));
+        }
+    }
+    Ok(listed)
 }
 
 /// Returns what the list says of this content.

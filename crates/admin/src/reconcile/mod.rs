@@ -87,7 +87,9 @@ impl<T: Transport> Operator<T> {
     fn due(&self, survey: &Survey) -> BTreeSet<RingId> {
         if survey.rings[&RingId::CATALOG].committee().is_provisional {
             // A child ring is known only from its members' answers, or from an announcement.
-            survey.rings.keys().chain(self.directory.announcements.keys()).copied().collect()
+            let announced = self.directory.announcements.values().map(|it| &it.committee);
+            let living = announced.filter(|it| !survey.has_displaced(it)).map(|it| it.ring);
+            survey.rings.keys().copied().chain(living).collect()
         } else {
             provisional(survey).chain(self.directory.passed_over()).collect()
         }

@@ -10,7 +10,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use keel_machine::flow::RateLimit;
-use keel_machine::{Action, Dropped, Event, Instant, Part, Peer, RareEvent, Snapshot, Write};
+use keel_machine::{Action, Dropped, Event, Instant, Part, Peer, RareEvent, Snapshot};
 use keel_proof::{
     Certificate, Epoch, EpochChain, EpochChange, Hash, Header, Height, Invalid, Phase, ProvenOrder, ServerId,
     Time, Verified,
@@ -537,15 +537,14 @@ impl Replica {
     pub(super) fn jump_to(&mut self, ctx: &mut Ctx, snapshot: &Snapshot) {
         // More than f liars can fork a ring's epochs. That must not stop this server's other rings.
         let news = snapshot.epoch_chain.since(self.pbft.committee().epoch);
+        let mut extended = self.epoch_chain.clone();
         if self.epoch_chain.conflicts_with(&snapshot.epoch_chain)
-            || self.epoch_chain.clone().extend(&ctx.context.verifier, news).is_err()
+            || extended.extend(&ctx.context.verifier, news).is_err()
         {
             return ctx.rare(self.ring(), RareEvent::SawForkedEpochs);
         }
-        if let Some(dropped) = self.snapshot().and_then(|ours| Dropped::beside(&ours, snapshot)) {
-            ctx.rare(self.ring(), RareEvent::SetStateAside);
-            ctx.out.push(Action::Write(Write::SetAside(dropped)));
-        }
+        self.set_aside_what_is_cut_by(ctx, &extended);
+        self.set_aside(ctx, |ours| Dropped::beside(ours, snapshot));
         // The candidates were built on the old state. Some may be prepared, so they are kept and executed again
         // (rule H4).
         let candidates = self.blocks.take_candidates();

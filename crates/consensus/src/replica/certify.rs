@@ -100,6 +100,7 @@ impl Replica {
     /// server's other parts.
     fn finalize(&mut self, ctx: &mut Ctx, certificate: &Verified<Certificate>, logged: bool) {
         let before = self.blocks.last().header.time;
+        self.set_aside_what_is_passed_by(ctx, &certificate.header);
         let finals = self.blocks.finalize(certificate);
         if finals.is_empty() {
             return ctx.rare(self.ring(), RareEvent::SawForkedCertificate);
@@ -146,6 +147,7 @@ impl Replica {
     pub(super) fn on_final_header_moved(&mut self, ctx: &mut Ctx, weight: usize) {
         let height = self.blocks.height();
         self.pbft.on_finalized(height);
+        self.earlier_locks.retain(|lock| lock.header.height > height);
         let last = self.blocks.last();
         let interval = keel_machine::idle_block_interval(&last.header, &last.state);
         self.pacemaker.on_finalized(ctx.instant(), last.header.epoch, weight, interval);

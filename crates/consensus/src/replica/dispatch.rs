@@ -44,6 +44,7 @@ impl Replica {
             me: ctx.context.me,
             pbft: Pbft::new(ctx.context.me, Arc::clone(&committee), last_header.into()),
             pacemaker: Pacemaker::new(ctx.instant(), ctx.context.me, committee),
+            earlier_locks: Vec::new(),
             proposer: None,
             certified_weight: Rate::default(),
             blocks: BlockTree::new(genesis),
@@ -105,7 +106,7 @@ impl Replica {
             }
             ToMember::SyncInfo(sync_info) => self.on_sync_info(ctx, from, epoch, *sync_info)?,
             ToMember::GetPast(mark) => self.on_get_past(ctx, from, mark),
-            ToMember::Past { certificate, proof } => self.on_past(ctx, certificate, &proof)?,
+            ToMember::Past { certificate, proof } => self.on_past(ctx, from, certificate, &proof)?,
             ToMember::Fetched { header, full_blocks } => self.on_fetched(ctx, from, header, full_blocks)?,
             ToMember::Fetch { header, above } => self.on_fetch(ctx, from, header, above),
             ToMember::Range { above, full_blocks, certificate } => {

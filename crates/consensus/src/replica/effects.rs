@@ -28,7 +28,14 @@ impl Replica {
             may_sign: self.may_sign(ctx),
             effects: pbft::Effects::default(),
         };
+        let before = self.pbft.held_lock().cloned();
         let result = rule(&mut self.pbft, &mut pbft_ctx);
+        // A lock of another term may be on another branch (rule T3).
+        if let Some((before, now)) = before.zip(self.pbft.held_lock())
+            && before.header.term != now.header.term
+        {
+            self.earlier_locks.insert(0, before.into_inner());
+        }
         let pbft::Effects { records, statements, messages, events, certificates } = pbft_ctx.effects;
         for record in records {
             ctx.log(self.ring(), ReplicaRecord::from(record));

@@ -4,7 +4,7 @@
 use std::iter::successors;
 use std::sync::Arc;
 
-use keel_machine::{Action, Dropped, Event, Part, RareEvent, Snapshot, Write};
+use keel_machine::{Action, Dropped, Event, Part, RareEvent, Snapshot};
 use keel_proof::{Epoch, EpochChange, Invalid};
 
 use super::catch_up::CatchUp;
@@ -24,7 +24,10 @@ impl Replica {
         epoch_changes: &[EpochChange],
     ) -> Result<(), Invalid> {
         let old = self.pbft.committee().epoch;
-        let verdict = self.epoch_chain.extend(&ctx.context.verifier, epoch_changes);
+        let mut extended = self.epoch_chain.clone();
+        let verdict = extended.extend(&ctx.context.verifier, epoch_changes);
+        self.set_aside_what_is_cut_by(ctx, &extended);
+        self.epoch_chain = extended;
         let new = self.epoch_chain.since(old).to_vec();
         let Some(last) = new.last() else { return verdict };
         ctx.rare(self.ring(), RareEvent::EnteredEpoch);
@@ -36,6 +39,7 @@ impl Replica {
             (Arc::clone(self.pbft.committee()), Arc::clone(self.epoch_chain.committee()));
         self.proposer = None;
         self.catch_up.choices = Default::default();
+        self.earlier_locks = self.held_locks().cloned().collect();
         self.pbft = Pbft::new(self.me, Arc::clone(&committee), BlockId::from(last.last_header()));
         self.pacemaker.on_epoch(ctx.instant(), Arc::clone(&committee));
         self.carry_leader_over(ctx);
@@ -69,9 +73,7 @@ impl Replica {
         }) {
             return;
         }
-        ctx.rare(self.ring(), RareEvent::SetStateAside);
-        let dropped = self.snapshot().and_then(|snapshot| Dropped::of(&snapshot, &self.epoch_chain));
-        ctx.out.extend(dropped.map(|dropped| Action::Write(Write::SetAside(dropped))));
+        self.set_aside(ctx, |ours| Dropped::of(ours, &self.epoch_chain));
         ctx.out.push(Action::Tell(Part::Reads, Event::Left(self.epoch_chain.clone())));
         self.membership.inventory = None;
         self.forget_state(ctx);
@@ -83,6 +85,7 @@ impl Replica {
         self.on_state_replaced();
         (self.orphans, self.catch_up) = (Orphans::new(ctx.orphan_bytes), CatchUp::default());
         self.pbft.on_blocks_deleted();
+        self.earlier_locks.clear();
     }
 
     /// Tells the pacemaker which member led when the last handover was certified, if that was not in this epoch's

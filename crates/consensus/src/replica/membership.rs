@@ -4,7 +4,7 @@
 //!   content of every version.
 //! - M2. A server that has lost its seat deletes the ring's data only on a recent certificate of an epoch that
 //!   leaves it out. Until then the ring may still need a recovery, and this copy of the data. It also needs proof
-//!   that the ring has gone on from its own final header, or else it sets its versions aside first (rule F6).
+//!   that the ring has gone on from all that it has voted to commit, or else it sets its versions aside first (rule F6).
 //! - M3. The leaver also waits until 2f+1 members have read back all the content from its time, in this ring and in
 //!   each that has split off from it. Large files that were saved just before the handover rely on the leavers'
 //!   receipts, and the joiners have yet to fetch them.
@@ -15,11 +15,11 @@ use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;
 
 use keel_execution::{ENTRY_WEIGHT, READY_FOR, weight};
-use keel_machine::{Action, Dropped, Event, Instant, Part, RareEvent, Ticket, Write};
+use keel_machine::{Action, Branch, Dropped, Event, Instant, Part, RareEvent, Ticket, Write};
 use keel_proof::limits::CLOCK_TOLERANCE;
 use keel_proof::state::{Mark, Past};
 use keel_proof::{
-    Certificate, Entry, Header, Height, Invalid, Op, Phase, Proof, ProvenOrder, RingId, ServerId, Time,
+    Certificate, Entry, Hash, Header, Height, Invalid, Op, Phase, Proof, ProvenOrder, RingId, ServerId, Time,
 };
 use keel_wire::admin::Inventory;
 use keel_wire::consensus::ToMember;
@@ -75,6 +75,8 @@ pub(super) struct Membership {
     weighed_updates: u64,
     /// How many checks of the ring's content in a row have ended with something missing.
     failed_searches: u32,
+    /// Our headers that the ring is proved to have gone on from, or whose saves we have set aside (rule M2).
+    settled: BTreeSet<Hash>,
     /// Whether we have left the ring, and deleted its data.
     left: bool,
     /// Whether the server is about to stop.
@@ -219,16 +221,23 @@ impl Replica {
         if !self.may_depart(ctx, certified) {
             return;
         }
-        if self.snapshot().is_none() || self.plainly_leads_to(certified) {
-            self.depart(ctx);
-        } else if self.pbft.committee().member(from).is_ok() {
-            self.send(ctx, from, ToMember::GetPast(Mark::of(&self.blocks.last().header)));
+        match self.header_in_doubt(certified) {
+            None => self.depart(ctx),
+            Some(ours) if self.pbft.committee().member(from).is_ok() => {
+                self.send(ctx, from, ToMember::GetPast(Mark::of(ours)))
+            }
+            Some(_) => {}
         }
     }
 
-    /// Whether this header of the present epoch descends from our final header, by its term or by handovers alone.
-    fn plainly_leads_to(&self, certified: &Header) -> bool {
-        let ours = &self.blocks.last().header;
+    /// The highest of our headers that may have saves which the history of `certified` lacks.
+    fn header_in_doubt(&self, certified: &Header) -> Option<&Header> {
+        let mut ours = self.voted_states().into_iter().map(|it| it.header);
+        ours.find(|it| !self.membership.settled.contains(&it.hash()) && !self.plainly_leads_to(it, certified))
+    }
+
+    /// Whether this header of the present epoch descends from ours, by its term or by handovers alone.
+    fn plainly_leads_to(&self, ours: &Header, certified: &Header) -> bool {
         let changes = self.epoch_chain.since(ours.epoch);
         let next = changes.first().map_or(certified, |change| change.last_header());
         changes.iter().all(|change| change.recovery_order().is_none())
@@ -247,6 +256,7 @@ impl Replica {
     pub(super) fn on_past(
         &mut self,
         ctx: &mut Ctx,
+        from: ServerId,
         certificate: Certificate,
         proof: &Proof,
     ) -> Result<(), Invalid> {
@@ -255,18 +265,22 @@ impl Replica {
             return Ok(());
         }
         self.on_unverified_quorum_cert(ctx, certificate.0.clone())?;
-        let ours = &self.blocks.last().header;
+        let Some(ours) = self.header_in_doubt(certified).cloned() else { return Ok(()) };
         // A joiner whose order has lapsed may be ahead of the sender.
         let is_stale = ours.epoch == certified.epoch && ours.height > certified.height;
-        let holds = Past::new(certified, &proof.0)?.holds(Mark::of(ours));
+        let holds = Past::new(certified, &proof.0)?.holds(Mark::of(&ours));
         let Some(holds) = holds.filter(|_| !is_stale && self.may_depart(ctx, certified)) else {
             return Ok(());
         };
-        if let Some(ours) = self.snapshot().filter(|_| !holds) {
-            ctx.rare(self.ring(), RareEvent::SetStateAside);
-            ctx.out.push(Action::Write(Write::SetAside(Dropped::whole(&ours, certified.epoch))));
+        if !holds {
+            let (last, by) = (&self.blocks.last().header, certified.epoch);
+            let dropped = |it: Branch| {
+                if ours == *last { Dropped::whole(it, by) } else { Dropped::above(it, last, by) }
+            };
+            self.set_aside(ctx, |it| (*it.header == ours).then(|| dropped(it)));
         }
-        self.depart(ctx);
+        self.membership.settled.insert(ours.hash());
+        self.consider_departing(ctx, from, certified);
         Ok(())
     }
 

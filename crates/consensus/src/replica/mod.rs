@@ -9,7 +9,7 @@
 //! | [`catch_up`], [`fetch_ranges`], [`restart`], [`membership`] | catch up, restart, join and leave |
 //! | [`intake`], [`propose`], [`execute`], [`liveness`] | turn requests into blocks, and time the leader |
 //! | [`certify`], [`epoch`], [`effects`] | run PBFT, and act on its certificates |
-//! | [`renewal`], [`forward`], [`answer`], [`evidence`] | send what the files above have decided |
+//! | [`renewal`], [`forward`], [`answer`], [`evidence`], [`set_aside`] | send or store what the files above have decided |
 //! | [`prefetch`], [`serve_blocks`], [`offload`], [`proposer`], [`roll_call`] | read blocks, run jobs, and keep the state of a leader or a restart |
 
 mod answer;
@@ -36,6 +36,7 @@ mod renewal;
 mod restart;
 mod roll_call;
 mod serve_blocks;
+mod set_aside;
 mod split;
 mod upgrade;
 
@@ -76,6 +77,8 @@ pub(crate) struct Replica {
     epoch_chain: EpochChain,
     /// PBFT's state in the newest epoch that we know of.
     pbft: Pbft,
+    /// The held locks of earlier terms, the latest first, while their blocks are not final (rule F6).
+    earlier_locks: Vec<Arc<keel_proof::QuorumCert>>,
     pacemaker: Pacemaker,
     /// Set while we lead, and may propose.
     proposer: Option<Proposer>,
@@ -111,7 +114,7 @@ pub(crate) struct Replica {
     /// (rules F1 and F4).
     fence_sync: Ticket,
     reservations: Reservations,
-    /// Whether a recovery has dropped the split that made this ring. Its state is kept as it is (rule F6).
+    /// Whether a recovery has dropped the split that made this ring. Its saves are set aside, and its state is kept (rule F6).
     is_displaced: bool,
 }
 

@@ -16,8 +16,8 @@ use std::time::Duration;
 
 use keel_machine::{Action, Event, Instant, Part, RareEvent};
 use keel_proof::{
-    BatchSignature, Block, Claim, Epoch, Hash, Height, Member, Op, Phase, Position, ProvenOrder, ServerId,
-    Time, View,
+    BatchSignature, Block, Claim, Epoch, Hash, Height, Member, Op, Phase, Position, ProvenOrder, QuorumCert,
+    ServerId, Time, View,
 };
 use keel_wire::Message;
 use keel_wire::consensus::{SyncInfo, ToMember};
@@ -188,7 +188,7 @@ impl Replica {
             match record {
                 ReplicaRecord::Block(block) => self.recover_block(ctx, block),
                 ReplicaRecord::VoteState(vote_state) => logged_state = Some(vote_state),
-                ReplicaRecord::QuorumCert(quorum) => _ = self.on_unverified_quorum_cert(ctx, quorum),
+                ReplicaRecord::QuorumCert(quorum) => self.recover_quorum_cert(ctx, quorum),
                 ReplicaRecord::EpochChange(epoch_change) => _ = self.follow(ctx, &[epoch_change]),
                 ReplicaRecord::Evidence(evidence) => _ = self.on_evidence(ctx, *evidence),
                 ReplicaRecord::Joining(proven_order) => self.membership.hold(*proven_order),
@@ -214,6 +214,16 @@ impl Replica {
         if logged_state.is_some() {
             self.restart.high_water =
                 Some(HighWater { vote_state: self.pbft.state(), lock: self.pbft.locked_at() });
+        }
+    }
+
+    fn recover_quorum_cert(&mut self, ctx: &mut Ctx, quorum: Arc<QuorumCert>) {
+        if self.on_unverified_quorum_cert(ctx, Arc::clone(&quorum)).is_ok()
+            && self.blocks.holds(&quorum.header.hash())
+            && quorum.header.height > self.blocks.height()
+            && self.held_locks().all(|lock| lock.header.term != quorum.header.term)
+        {
+            self.earlier_locks.push(quorum);
         }
     }
 
@@ -255,6 +265,8 @@ impl Replica {
             .held_lock()
             .into_iter()
             .chain(self.pbft.lock())
+            .map(|lock| &**lock)
+            .chain(&self.earlier_locks)
             .map(|lock| ReplicaRecord::QuorumCert(Arc::clone(lock)));
         let evidence =
             self.evidence.values().map(|proof| ReplicaRecord::Evidence(Box::new(proof.clone().into_inner())));

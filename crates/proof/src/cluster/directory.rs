@@ -13,7 +13,7 @@ use crate::{
     Time,
 };
 use crate::{Epoch, EpochChange, Op, Placement, RingId, Role, Server, ServerId, Site, SiteId, Verifier};
-use crate::{LayoutProof, ProvenLayout};
+use crate::{Era, LayoutProof, ProvenLayout, Ruleset};
 use crate::{ProvenOrder, VersionNumber};
 
 /// The round trip that is assumed between two sites if none is configured.
@@ -255,7 +255,9 @@ impl Directory {
             Some(Record::Reconciled(reconciled)) => Some(&reconciled.passed_over),
             _ => None,
         };
-        listed.into_iter().flatten().copied()
+        let is_displaced =
+            |ring: &RingId| self.announcements.get(ring).is_some_and(|it| self.has_displaced(&it.committee));
+        listed.into_iter().flatten().copied().filter(move |ring| !is_displaced(ring))
     }
 
     /// Whether the catalog has published administrators who came after those of this committee.
@@ -288,11 +290,15 @@ impl Directory {
         }
     }
 
-    /// The newest committee of each ring that the catalog knows. `catalog` is its own.
+    /// The newest committee of each ring that the catalog knows. `catalog` is its own. From the third rules on, a child ring
+    /// whose split was dropped is left out (rule F6).
     pub fn committees<'a>(&'a self, catalog: &'a Committee) -> BTreeMap<RingId, &'a Committee> {
         let founded = self.rings.values().map(|committee| &**committee);
         let announced = self.announcements.values().map(|announcement| &announcement.committee);
-        founded.chain(announced).chain([catalog]).map(|committee| (committee.ring, committee)).collect()
+        let drops_splits = |it: &&Committee| it.era > Era(0) && catalog.ruleset >= Ruleset::THIRD;
+        let recovered = Vec::from_iter(announced.clone().filter(drops_splits));
+        let living = announced.filter(|it| !recovered.iter().any(|later| later.displaces(it)));
+        founded.chain(living).chain([catalog]).map(|committee| (committee.ring, committee)).collect()
     }
 
     pub fn epoch_chain(&self, ring: RingId) -> Option<EpochChain> {

@@ -382,6 +382,10 @@ impl Chunk {
 }
 
 impl Disk for SimulatedDisk {
+    fn set_aside(&self) -> u32 {
+        u32::from(!self.contents.lock().set_aside.is_empty())
+    }
+
     fn nodes(&self, ring: RingId) -> Arc<dyn NodeSource> {
         Arc::new(Nodes(Arc::clone(&self.contents), ring))
     }

@@ -18,6 +18,7 @@ mod past_keys_stall;
 mod recoveries;
 mod replays;
 mod restores;
+mod set_aside;
 mod snapshots;
 mod stolen_ring;
 mod successors;

@@ -47,3 +47,38 @@ fn the_dropped_versions_are_copied_out_once_with_the_bytes_that_the_disk_has() {
     assert!(fs::read(folder.join(lines[0][5])).unwrap() == large[..]);
     assert_eq!([lines[1][5], lines[2][5]], [&format!("0 chunks of {}", absent.root), "deleted"]);
 }
+
+/// Both states are of one term, and are dropped by one epoch.
+#[test]
+fn each_dropped_state_adds_what_no_folder_lists_and_a_deleted_copy_is_not_made_again() {
+    let server = Server::new(Role::Primary);
+    let running = server.start();
+    let mut states = vec![saved(&State::empty(running.store.disk().nodes(RING)), 0..2)];
+    for file in 0..2 {
+        let (old, mut changes) =
+            (states[0].latest(&key(file)).unwrap().unwrap(), states.last().unwrap().change());
+        let new = Version { number: old.number.next(), time: Time(1), born: Height(2), ..old.clone() };
+        changes.add_version(&key(file), Some(&old), &new).unwrap();
+        states.push(changes.finish().unwrap());
+    }
+    let chain = server.recover(&server.certify(1, &states[0]));
+    let set_aside = || {
+        for (height, state) in (2..).zip(&states[1..]) {
+            let dropped = Dropped::of(&server.certify(height, state), &chain).unwrap();
+            running.store.write(Part::Consensus, Write::SetAside(dropped));
+        }
+        running.store.checkpoint(Part::Consensus, keel_machine::Ticket(1), Vec::new());
+        running.completions.recv().unwrap();
+        let folders = fs::read_dir(server.path("set-aside")).unwrap();
+        Vec::from_iter(folders.map(|folder| folder.unwrap().path()))
+    };
+    let mut paths = Vec::new();
+    for folder in set_aside() {
+        let list = fs::read_to_string(folder.join("versions.tsv")).unwrap();
+        paths.extend(list.lines().skip(1).map(|line| line.split('\t').nth(1).unwrap().to_owned()));
+        fs::remove_dir_all(folder).unwrap();
+    }
+    paths.sort();
+    assert_eq!(paths, [0, 1].map(|file| key(file).path));
+    assert!(set_aside().is_empty());
+}

@@ -310,6 +310,7 @@ pub async fn remove(admin_ctx: &AdminCtx, args: &Remove) -> Result<()> {
     let directory = admin_ctx.directory();
     let mut leavers = admin_ctx.servers(&args.names)?;
     check_removal(admin_ctx, &leavers, args).await?;
+    let has_last_copies = !args.stolen && super::seats::warn_of_last_copies(admin_ctx, &leavers).await;
     leavers.retain(|server| directory.servers.contains_key(server));
     if leavers.is_empty() {
         check_removed(admin_ctx, &args.names).await?;
@@ -327,7 +328,7 @@ pub async fn remove(admin_ctx: &AdminCtx, args: &Remove) -> Result<()> {
             check_removed(admin_ctx, &args.names).await?;
         }
     }
-    let wipe = if args.lost { "" } else { " wipe their disks," };
+    let wipe = if args.lost || has_last_copies { "" } else { " wipe their disks," };
     say!("Removed. Stop them,{wipe} and take their lines out of the cluster's file.");
     admin_ctx.user_ctx.remember()
 }

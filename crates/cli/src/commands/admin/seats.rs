@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 
 use anyhow::Result;
-use keel_admin::{Error, Move, Progress, Stage, Survey};
+use keel_admin::{Error, LastCopies, Move, Progress, Stage, Survey};
 use keel_proof::{Directory, ServerId};
 
 use super::admin_ctx::AdminCtx;
@@ -76,7 +76,29 @@ async fn replace_by_plan(admin_ctx: &AdminCtx, mut survey: Survey, leavers: &[Se
         "No ring that they have left needs the copies on {}.",
         admin_ctx.directory().server_names(leavers.iter().copied())
     );
+    warn_of_last_copies(admin_ctx, leavers).await;
     Ok(())
+}
+
+/// Names each of these servers whose disk must be kept although no ring needs it. Returns whether there is one.
+pub async fn warn_of_last_copies(admin_ctx: &AdminCtx, leavers: &[ServerId]) -> bool {
+    let keepers = admin_ctx.operator.last_copies(leavers).await;
+    for (server, copies) in &keepers {
+        let name = admin_ctx.directory().server_name(*server);
+        match copies {
+            LastCopies::SetAside => say!(
+                "{name} keeps saves that a recovery dropped, in data/set-aside. Keep its disk until their authors have them."
+            ),
+            LastCopies::NotSetAside => say!(
+                "{name} may have the last copies of saves that a recovery dropped. If its disk is left, keep it: the \
+                 server sets them aside only while it runs, and is not removed."
+            ),
+            LastCopies::Unknown => {
+                say!("{name} does not answer. If its disk is left, keep whatever is in its data/set-aside.")
+            }
+        }
+    }
+    !keepers.is_empty()
 }
 
 /// Waits until the rings that these servers have left can do without their copies.

@@ -1,0 +1,51 @@
+//! Servers come back with saves that a recovery has dropped (rule F6).
+
+use std::fs;
+
+use rustix::process::Signal;
+
+use crate::harness::{eventually, succeeds};
+use crate::site_by_site::Installation;
+
+const LOST: [&str; 3] = ["a-1", "b-1", "c-1"];
+
+fn has_set_aside(cluster: &Installation, server: &str, text: &str) -> bool {
+    let entries = |folder| fs::read_dir(folder).into_iter().flatten().flatten().map(|entry| entry.path());
+    let mut files = entries(cluster.path(server).join("data/set-aside")).flat_map(entries);
+    files.any(|file| fs::read(file).is_ok_and(|bytes| bytes == text.as_bytes()))
+}
+
+#[test]
+fn the_servers_of_a_dropped_split_set_both_halves_aside_and_are_removed_without_advice_to_wipe_them() {
+    let (mut cluster, spares) = (Installation::running(), ["a-2", "b-2", "c-2"]);
+    succeeds(&mut cluster.order(&["invite", "una"]));
+    succeeds(&mut cluster.keel("una", &["login", "una.invite"]));
+    succeeds(&mut cluster.keel("una", &["project", "create", "p"]));
+    spares.iter().for_each(|name| cluster.prepare(name, &[]));
+    succeeds(&mut cluster.order(&["add", "cluster.toml"]));
+    spares.iter().for_each(|name| cluster.install(name));
+    cluster.await_all_well();
+
+    cluster.stop("d-1", Signal::KILL);
+    let save = |name: &str| {
+        fs::write(cluster.path(name), name).unwrap();
+        succeeds(&mut cluster.keel("una", &["cp", name, &format!("keel://p/{name}")]));
+    };
+    ["apple", "yew"].into_iter().for_each(save);
+    succeeds(&mut cluster.order(&["split", "--at", "p/m"]));
+    ["birch", "zinnia"].into_iter().for_each(save);
+    LOST.iter().for_each(|name| _ = cluster.stop(name, Signal::KILL));
+    cluster.start("d-1");
+    succeeds(&mut cluster.order(&["recover", "--lost", &LOST.join(",")]));
+    succeeds(&mut cluster.keel("ann", &["accept-loss"]));
+
+    LOST.iter().for_each(|name| cluster.start(name));
+    for text in ["apple", "yew", "birch", "zinnia"] {
+        let is_kept = || LOST.iter().all(|server| has_set_aside(&cluster, server, text));
+        eventually(&format!("{text} is set aside"), is_kept);
+    }
+    for job in ["drain", "remove"] {
+        let said = succeeds(&mut cluster.order(&[&[job], &LOST[..]].concat()));
+        assert!(said.contains("a-1 keeps saves") && !said.contains("wipe"), "{said}");
+    }
+}

@@ -1,0 +1,83 @@
+//! Rule F6: whatever we have voted to commit is set aside before it is dropped.
+//!
+//! ⚠ The final state is not enough. A client gathers the commit votes itself, so its save may be confirmed in a block that
+//! is final at no member.
+
+use std::sync::Arc;
+
+use keel_execution::{Executed, LONGEST_GAP};
+use keel_machine::{Action, Branch, Dropped, RareEvent, Write};
+use keel_proof::{EpochChain, Header, QuorumCert};
+
+use super::Replica;
+use crate::ctx::Ctx;
+
+impl Replica {
+    /// Our held locks above the final header, one for each term. The latest is first.
+    pub(super) fn held_locks(&self) -> impl Iterator<Item = &Arc<QuorumCert>> {
+        let all = self.pbft.held_lock().map(|lock| &**lock).into_iter().chain(&self.earlier_locks);
+        all.filter(|it| it.header.height > self.blocks.height() && self.blocks.holds(&it.header.hash()))
+    }
+
+    /// The states that may have confirmed saves, the highest first. The last is the final state, if there is one.
+    pub(super) fn voted_states(&self) -> Vec<Branch<'_>> {
+        let above = self.held_locks().filter_map(|lock| self.blocks.executed(&lock.header.hash()));
+        let all = above.chain(self.blocks.certificate().map(|_| self.blocks.last()));
+        all.map(|Executed { header, state, .. }| Branch { epoch_chain: &self.epoch_chain, header, state })
+            .collect()
+    }
+
+    /// Has the store copy out what `dropped` finds in each of the [`Self::voted_states`].
+    pub(super) fn set_aside(&self, ctx: &mut Ctx, dropped: impl Fn(Branch) -> Option<Box<Dropped>>) {
+        for dropped in self.voted_states().into_iter().filter_map(dropped) {
+            ctx.rare(self.ring(), RareEvent::SetStateAside);
+            ctx.out.push(Action::Write(Write::SetAside(dropped)));
+        }
+    }
+
+    /// Sets aside what the recoveries in this chain have left out. Call it before we follow the chain: from then on a
+    /// restart does not execute those blocks again.
+    pub(super) fn set_aside_what_is_cut_by(&self, ctx: &mut Ctx, epoch_chain: &EpochChain) {
+        if epoch_chain.since(self.pbft.committee().epoch).iter().any(|it| it.recovery_order().is_some()) {
+            self.set_aside(ctx, |ours| Dropped::of(ours, epoch_chain));
+        }
+    }
+
+    /// Sets aside the locks that this header drops as it becomes final. A view change drops only what was never saved, but
+    /// members with old disks may drop more. They go on only after a gap (rule T3), which leaves out most view changes.
+    pub(super) fn set_aside_what_is_passed_by(&self, ctx: &mut Ctx, certified: &Header) {
+        if self.held_locks().all(|lock| lock.header.term == certified.term) {
+            return;
+        }
+        let last = &self.blocks.last().header;
+        let descends = |it: &Header, from: &Header| self.blocks.descends(it.hash(), from.into());
+        self.set_aside(ctx, |ours @ Branch { header, .. }| {
+            let is_passed = certified.time.since(last.time) > LONGEST_GAP
+                && [header, certified].iter().all(|it| descends(it, last))
+                && !descends(certified, header)
+                && !descends(header, certified);
+            is_passed.then(|| Dropped::above(ours, last, certified.epoch))
+        });
+    }
+
+    /// Sets a child ring's saves aside if a recovery has dropped its split, and returns whether it did. `ancestors` are
+    /// our replicas of the rings that it split off from.
+    pub fn set_aside_if_displaced(&self, ctx: &mut Ctx, ancestors: &[&Self]) -> bool {
+        let ours = self.pbft.committee();
+        let mut chains = ancestors.iter().map(|it| &it.epoch_chain);
+        let recovered = chains.find(|chain| chain.committees().iter().any(|it| it.displaces(ours)));
+        // Only an ancestor's chain shows where the histories part, so one that is still to learn of it is waited for.
+        let is_behind = |it: &&Self| {
+            let announced = ctx.context.directory.announcements.get(&it.ring());
+            announced.is_some_and(|announced| announced.committee.displaces(ours))
+        };
+        let is_due = recovered.is_some() || self.is_displaced && !ancestors.iter().any(is_behind);
+        if is_due {
+            let cut = |state: Branch| Dropped::of(state, recovered?);
+            self.set_aside(ctx, |state| {
+                cut(state).or_else(|| Some(Dropped::whole(state, ours.epoch.next())))
+            });
+        }
+        is_due
+    }
+}
