@@ -28,6 +28,7 @@ use crate::steady_clock::SteadyClock;
 use crate::timers::Timers;
 use crate::wal::checkpoint::Checkpoints;
 use crate::wal::record::Log;
+use crate::wal::unreplayed::Unreplayed;
 use crate::{heartbeat, report};
 
 /// How long a stopping server stays up after it has stepped down, so that the requests which reached it can be
@@ -74,6 +75,7 @@ impl Consensus {
         // Recovery only repeats what was done before the restart, so its actions are dropped. The exception is
         // pins and unfinished copies of dropped saves, which a restart loses.
         let mut pins = Vec::new();
+        checkpoints.unreplayed = Unreplayed::of(&logs);
         let replicas = Replicas::recover(
             &mut shared.ctx(now, &mut pins),
             &recovered.snapshots,
@@ -81,6 +83,8 @@ impl Consensus {
             &mut checkpoints.child_states,
         );
         pins.retain(|action| matches!(action, Action::Write(Write::Pin(..) | Write::SetAside(_))));
+        checkpoints.unreplayed.drop_replaced(&replicas);
+        pins.extend(checkpoints.unreplayed.pins());
         let ctx = &shared.ctx(now, &mut pins);
         let unchecked = replicas.iter().filter(|replica| replica.may_have_lost_votes(ctx));
         shared.unchecked = unchecked.map(Replica::ring).collect();

@@ -448,12 +448,13 @@ impl Mirror {
         match (message, &mut self.transfer) {
             (ToMirror::Pin(epoch), _) => {
                 // A ring without a quorum may never make us current, and ours may be its only copy. A state proves
-                // itself, and the copier takes the newest that it is offered.
+                // itself, and the copier takes the newest that it is offered. A damaged one is offered too: every
+                // member's may be, and each may have what another lacks.
                 let offered = if self.current {
                     self.chain.as_ref()
                 } else {
                     let is_needed = ctx.topology.is_primary(from) && ctx.topology.role == Role::Primary;
-                    self.held.as_ref().or(self.chain.as_ref()).filter(|_| is_needed && !self.damaged)
+                    self.held.as_ref().or(self.chain.as_ref()).filter(|_| is_needed)
                 };
                 if let Some(chain) = offered {
                     self.supply.on_pin(ctx, from, epoch, chain);

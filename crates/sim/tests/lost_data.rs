@@ -245,3 +245,63 @@ fn a_member_is_not_blamed_for_content_that_its_full_disk_declined() {
     assert!(!sim.rare.contains_key(&FAILED), "it has failed a challenge");
     assert_eq!(doubted(&mut sim, |_| true), []);
 }
+
+/// A ring whose last save is in every member's log, and in no checkpoint. Its other files are in nodes that are only on disk.
+fn with_a_save_in_the_logs() -> (Sim, Vec<ServerId>) {
+    let mut sim = cluster(|_| ());
+    save_files(&mut sim, [64; 150]);
+    sim.run_for(secs(25));
+    save(&mut sim, "zz", 999, 64);
+    let members = sim.members(RingId(1));
+    (sim, members)
+}
+
+/// Every member fails to read its map, for a second.
+fn fail_every_map(sim: &mut Sim, members: &[ServerId]) {
+    let (leader, others) = members.split_first().unwrap();
+    for (servers, path) in [(others, "file1"), (&[*leader], "file50")] {
+        servers.iter().for_each(|server| sim.hide_nodes(*server, true));
+        sim.ask(1, Ask::Save(sim.file(path), vec![1; 64].into(), Condition::Always));
+        sim.run_for(Duration::from_millis(500));
+    }
+    assert!(sim.rare[&RareEvent::FoundStateDamaged] >= 4);
+}
+
+#[track_caller]
+fn restart_and_find_the_save(sim: &mut Sim, members: &[ServerId]) {
+    members.iter().for_each(|server| sim.kill(*server));
+    members.iter().for_each(|server| sim.hide_nodes(*server, false));
+    members.iter().for_each(|server| sim.start(*server));
+    sim.run_for(secs(20));
+    let call = sim.call(1, Ask::Save(sim.file("zz"), vec![2; 64].into(), Condition::Always));
+    assert!(matches!(call.outcome(), Some(Outcome::Saved(number)) if number.0 == 2), "{:?}", call.ended);
+    assert_eq!(sim.check(), Ok(()));
+}
+
+#[test]
+fn a_ring_goes_on_after_every_member_has_failed_to_read_its_map() {
+    let (mut sim, members) = with_a_save_in_the_logs();
+    fail_every_map(&mut sim, &members);
+    members.iter().for_each(|server| sim.hide_nodes(*server, false));
+    sim.run_for(secs(20));
+    save(&mut sim, "later", 0, 64);
+    assert_eq!(sim.check(), Ok(()));
+}
+
+#[test]
+fn no_log_is_forgotten_without_the_checkpoint_of_a_damaged_state() {
+    let (mut sim, members) = with_a_save_in_the_logs();
+    fail_every_map(&mut sim, &members);
+    sim.run_for(secs(40));
+    restart_and_find_the_save(&mut sim, &members);
+}
+
+#[test]
+fn blocks_that_a_start_could_not_replay_stay_in_the_log() {
+    let (mut sim, members) = with_a_save_in_the_logs();
+    members.iter().for_each(|server| sim.kill(*server));
+    members.iter().for_each(|server| sim.hide_nodes(*server, true));
+    members.iter().for_each(|server| sim.start(*server));
+    sim.run_for(secs(40));
+    restart_and_find_the_save(&mut sim, &members);
+}

@@ -38,10 +38,10 @@ fn no_storm_breaks_a_promise() {
 }
 
 /// Runs these storms. Any other failure is reported before that of a listing, so that it cannot pass for one.
-fn assert_listings_are_answered(seeds: &[u64]) {
+fn assert_listings_are_answered(faults: Faults, seeds: &[u64]) {
     let (listings, others): (Vec<_>, Vec<_>) = seeds
         .iter()
-        .filter_map(|&seed| Some((seed, storm(seed, Faults::Any, Detail::Nothing).verdict.err()?)))
+        .filter_map(|&seed| Some((seed, storm(seed, faults, Detail::Nothing).verdict.err()?)))
         .partition(|(_, broken)| {
             broken.promise == "what is saved can be read" && broken.evidence.contains("ask: List(")
         });
@@ -52,20 +52,21 @@ fn assert_listings_are_answered(seeds: &[u64]) {
 /// The ring resumes some 5 s after a power cut, and the listing must not spend the rest of its time on faulty servers.
 #[test]
 fn a_listing_that_begins_at_a_power_cut_is_answered_past_a_faulty_member_and_secondary() {
-    assert_listings_are_answered(&[53_195, 870_371, 870_375]);
+    assert_listings_are_answered(Faults::Any, &[53_195, 870_371, 870_375]);
 }
 
 /// After a power cut, rule R1 leaves one ring to the operator. Rule R2 then holds its members' other rings for a while.
 #[test]
 fn a_ring_that_waits_for_the_operator_fails_no_listing_in_another_ring() {
-    assert_listings_are_answered(&[870_212]);
+    assert_listings_are_answered(Faults::Any, &[870_212]);
 }
 
 // Known issue K110.
 #[test]
 #[should_panic(expected = "the audit's listing got no answer")]
 fn rings_whose_roll_call_has_ended_vote_in_time_for_a_listing() {
-    assert_listings_are_answered(&[9_101_309]);
+    assert_listings_are_answered(Faults::Any, &[9_101_309]);
+    assert_listings_are_answered(Faults::Handovers, &[9_300_432, 9_300_459]);
 }
 
 // Known issue K111.

@@ -15,9 +15,11 @@ use keel_proof::state::State;
 use keel_proof::{Certificate, Directory, Epoch, Header};
 use keel_proof::{EpochChange, RingId, Verifier};
 
-use crate::index::{Index, Table};
+use crate::checkpoint_file::{CheckpointFile, Stored};
+use crate::index::{Batch, Index, Table};
 use crate::inherited_nodes::InheritedNodes;
 use crate::nodes::{Collection, Collector, Nodes, size_of_all};
+use crate::shared::Shared;
 
 /// What is stored of a [`Snapshot`] besides its nodes. It is not trusted until it has been verified again.
 #[derive(Clone, BorshSerialize, BorshDeserialize)]
@@ -43,7 +45,7 @@ impl Checkpoint {
         let mut snapshots = Vec::new();
         for (ring, checkpoint) in checkpoints {
             let Some(snapshot) = checkpoint.verify(ring, &directory, verifier, nodes(ring)) else {
-                tracing::warn!("the checkpoint of ring {ring} is damaged, and is dropped");
+                tracing::warn!("the checkpoint of ring {ring} is damaged or unreadable, and is not used");
                 continue;
             };
             // The catalog is ring 0, so it comes first. Its state names the rings that were made after the
@@ -74,6 +76,9 @@ impl Checkpoint {
 /// Stores checkpoints, and decides when map nodes may be collected.
 pub struct Checkpointer {
     index: Index,
+    file: Option<CheckpointFile>,
+    /// What the file holds. A checkpoint that could not be used at the start stays there until it is replaced.
+    stored: Stored,
     nodes: Arc<Nodes>,
     collections: Sender<Vec<Collection>>,
     /// The header of each ring's stored checkpoint.
@@ -88,22 +93,47 @@ pub struct Checkpointer {
 
 impl Checkpointer {
     pub fn open(
-        index: Index,
-        nodes: Arc<Nodes>,
+        shared: &Shared,
         collections: Sender<Vec<Collection>>,
         directory: &Directory,
         verifier: &Verifier,
-    ) -> (Self, Vec<Snapshot>) {
-        let inherited_nodes = InheritedNodes::open(index.clone(), Arc::clone(&nodes));
-        let stored = index.all(Table::Checkpoints).collect();
-        let snapshots = Checkpoint::verify_all(stored, directory, verifier, |ring| nodes.source(ring));
+    ) -> io::Result<(Self, Vec<Snapshot>)> {
+        let (index, file, nodes) =
+            (shared.index.clone(), shared.checkpoint_file.clone(), Arc::clone(&shared.nodes));
+        let stored = match file.as_ref().map(CheckpointFile::read).transpose()?.flatten() {
+            Some(stored) => stored,
+            None => Stored {
+                checkpoints: index.intact(Table::Checkpoints)?,
+                ancestors: index.intact(Table::InheritedNodes)?,
+            },
+        };
+        file.iter().try_for_each(|file| file.write(&stored))?;
+        let inherited_nodes =
+            InheritedNodes::open(index.clone(), Arc::clone(&nodes), stored.ancestors.clone(), shared.role);
+        for (ring, checkpoint) in &stored.checkpoints {
+            nodes.archive(*ring).read(&checkpoint.certificate.header.root)?;
+        }
+        let snapshots = Checkpoint::verify_all(stored.checkpoints.clone(), directory, verifier, |ring| {
+            nodes.source(ring)
+        });
         let latest =
             snapshots.iter().map(|snapshot| (snapshot.ring(), snapshot.certificate.header.clone())).collect();
         let (written, collectors, abandoned) = Default::default();
-        (
-            Self { index, nodes, collections, latest, written, collectors, abandoned, inherited_nodes },
+        Ok((
+            Self {
+                index,
+                file,
+                stored,
+                nodes,
+                collections,
+                latest,
+                written,
+                collectors,
+                abandoned,
+                inherited_nodes,
+            },
             snapshots,
-        )
+        ))
     }
 
     /// Stores the snapshots durably. A crash keeps all of them or none. A checkpoint `is_periodic` if it is of the part
@@ -139,11 +169,19 @@ impl Checkpointer {
             }
             let written = self.nodes.flush(ring, &snapshot.state.map().unflushed(), whole)?;
             self.written.extend((!goes_back).then_some((ring, written)));
-            batch.insert(Table::Checkpoints, &ring, &Checkpoint::of(snapshot));
+            let checkpoint = Checkpoint::of(snapshot);
+            batch.insert(Table::Checkpoints, &ring, &checkpoint);
+            self.stored.checkpoints.insert(ring, checkpoint);
             self.latest.insert(ring, header.clone());
         }
+        self.commit(batch)
+    }
+
+    fn commit(&mut self, batch: Batch) -> io::Result<()> {
         batch.commit()?;
-        self.index.sync()
+        self.index.sync()?;
+        self.stored.ancestors = self.nodes.ancestors();
+        self.file.iter().try_for_each(|file| file.write(&self.stored))
     }
 
     /// Deletes a ring's checkpoint now, and its nodes once no child ring needs them. Does nothing if the ring has
@@ -153,12 +191,14 @@ impl Checkpointer {
             return Ok(());
         }
         self.cancel_collector(ring);
-        let mut batch = self.index.batch();
+        let index = self.index.clone();
+        let mut batch = index.batch();
         batch.remove(Table::Checkpoints, &ring);
+        self.stored.checkpoints.remove(&ring);
         self.inherited_nodes.end(ring, &mut batch);
         self.latest.remove(&ring);
         self.abandoned.insert(ring);
-        batch.commit().and_then(|()| self.index.sync()).and_then(|()| self.collect())
+        self.commit(batch).and_then(|()| self.collect())
     }
 
     /// The work that follows a checkpoint. It copies some inherited nodes, deletes the nodes of abandoned rings,

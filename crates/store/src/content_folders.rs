@@ -14,7 +14,7 @@ use std::collections::BTreeMap;
 use std::ffi::OsString;
 use std::fs::{self, File};
 use std::hash::{BuildHasher, RandomState};
-use std::io::{self, Write};
+use std::io;
 use std::os::unix::ffi::{OsStrExt, OsStringExt};
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
@@ -60,28 +60,29 @@ impl ContentFolders {
         }
         let is_named = found.remove(&data.canonicalize().map_err(at_data)?).is_some() || named.is_empty();
         fs::create_dir_all(data.join(RECORDS)).map_err(at_data)?;
-        for id in names_in(&data.join(RECORDS)).map_err(at_data)?.into_iter().filter(|id| !id.contains('.')) {
-            let (record, has_it) =
-                (data.join(RECORDS).join(&id), |path: &PathBuf| id_of(path).as_ref() == Some(&id));
-            if !found.keys().any(has_it) {
+        let named_ids = found.keys().map(|path| id_of(path)).collect::<Result<Vec<_>, _>>()?;
+        for id in names_in(&data.join(RECORDS)).map_err(at_data)?.into_iter().filter(|id| is_id(id)) {
+            let (record, id) = (data.join(RECORDS).join(&id), Some(id));
+            if !named_ids.contains(&id) {
                 let folder = PathBuf::from(OsString::from_vec(fs::read(&record).map_err(at_data)?));
-                if !has_it(&folder) {
+                if id_of(&folder)? != id {
                     return Err(Error::ContentIsMissing { folder, record });
                 }
                 found.insert(folder, true);
             }
         }
         let mut folders = vec![ContentFolder::open(data, !is_named).map_err(at_data)?];
+        let mut opened = BTreeMap::from_iter(id_of(data)?.map(|id| (id, data.to_owned())));
         for (path, is_retiring) in found {
             let (lock, at) = (crate::lock(&path, owners)?, |error| Error::at(&path, error));
-            let id = id_of(&path).unwrap_or_else(|| format!("{:016x}", random()));
-            if let Some(other) = folders.iter().find(|other| id_of(&other.path).as_ref() == Some(&id)) {
-                return Err(Error::ContentIsCopied { folder: path, other: other.path.clone() });
+            let id = id_of(&path)?.unwrap_or_else(|| format!("{:016x}", random()));
+            if let Some(other) = opened.insert(id.clone(), path.clone()) {
+                return Err(Error::ContentIsCopied { folder: path, other });
             }
             File::create(path.join(format!("{MARK}{id}"))).map_err(at)?;
             let (folder, record) =
                 (ContentFolder::open(&path, is_retiring).map_err(at)?, data.join(RECORDS).join(id));
-            remember(&record, &path).map_err(at_data)?;
+            Device::default().replace(&record, path.as_os_str().as_bytes()).map_err(at_data)?;
             folders.push(ContentFolder { claim: Some((record, lock)).into(), ..folder });
         }
         Ok(Self { folders, homes: Mutex::default() })
@@ -213,21 +214,16 @@ fn together(disks: &[Space]) -> Option<Space> {
     Some(Space { free: room + disks.iter().map(left).max()? as u64, total })
 }
 
-fn id_of(folder: &Path) -> Option<String> {
-    let is_id = |id: &&str| id.len() == 16 && id.bytes().all(|digit| digit.is_ascii_hexdigit());
-    names_in(folder).ok()?.iter().find_map(|name| Some(name.strip_prefix(MARK).filter(is_id)?.to_owned()))
+fn id_of(folder: &Path) -> Result<Option<String>, Error> {
+    let names = device::if_found(names_in(folder)).map_err(|error| Error::at(folder, error))?;
+    Ok(names
+        .iter()
+        .flatten()
+        .find_map(|name| Some(name.strip_prefix(MARK).filter(|id| is_id(id))?.to_owned())))
 }
 
-fn remember(record: &Path, folder: &Path) -> io::Result<()> {
-    let (draft, device) = (record.with_extension("draft"), Device::default());
-    // Write nothing if the record is there, so that a server with a full disk can start.
-    if fs::read(record).ok().as_deref() != Some(folder.as_os_str().as_bytes()) {
-        let mut file = File::create(&draft)?;
-        file.write_all(folder.as_os_str().as_bytes())?;
-        device.sync(&file)?;
-        fs::rename(draft, record)?;
-    }
-    device.sync_name(record)
+fn is_id(name: &str) -> bool {
+    name.len() == 16 && name.bytes().all(|digit| digit.is_ascii_hexdigit())
 }
 
 fn random() -> u64 {

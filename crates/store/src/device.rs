@@ -65,16 +65,28 @@ impl Device {
 
     /// Does [`Self::open_as_stored`] to every file below a folder, if there is such a folder.
     pub fn keep_only_stored(self, folder: &Path) -> io::Result<()> {
-        if !folder.is_dir() {
-            return Ok(());
-        }
-        for entry in fs::read_dir(folder)? {
-            match entry?.path() {
-                path if path.is_file() => drop(self.open_as_stored(&path)?),
-                path => self.keep_only_stored(&path)?,
+        for entry in if_found(fs::read_dir(folder))?.into_iter().flatten() {
+            let path = entry?.path();
+            match if_found(fs::metadata(&path))? {
+                Some(found) if found.is_file() => drop(self.open_as_stored(&path)?),
+                Some(found) if found.is_dir() => self.keep_only_stored(&path)?,
+                _ => {}
             }
         }
         Ok(())
+    }
+
+    /// Gives a small file these bytes, atomically and durably.
+    pub fn replace(self, path: &Path, bytes: &[u8]) -> io::Result<()> {
+        // Write nothing if they are there, so that a server with a full disk can start.
+        if fs::read(path).ok().as_deref() != Some(bytes) {
+            let draft = path.with_extension("draft");
+            let file = File::create(&draft)?;
+            file.write_all_at(bytes, 0)?;
+            self.sync(&file)?;
+            fs::rename(draft, path)?;
+        }
+        self.sync_name(path)
     }
 
     pub fn delay(self) {
@@ -117,10 +129,35 @@ pub fn next_hole(file: &File, offset: u64) -> io::Result<u64> {
     Ok(rustix::fs::seek(file, rustix::fs::SeekFrom::Hole(offset))?)
 }
 
-/// Whether a failed read means that the data is gone, as opposed to, say, a lack of permission.
-pub fn is_damage(error: &io::Error) -> bool {
+/// Whether a read failed because of the bytes that it asked for, as on a bad sector, and not for want of a descriptor, say.
+///
+/// ⚠ That is a reason to get another copy, and none to drop this one: the error may pass, and may have hit every member.
+/// Only bytes that were read, and failed their check, are damaged.
+pub fn is_unreadable(error: &io::Error) -> bool {
     matches!(error.kind(), io::ErrorKind::NotFound | io::ErrorKind::UnexpectedEof)
         || matches!(Errno::from_io_error(error), Some(Errno::IO | Errno::BADMSG))
+}
+
+/// Repeats a read that fails. [Unreadable](is_unreadable) bytes get one more try, since a bad sector is slow and stays bad.
+/// A shortage gets a few seconds to pass.
+pub fn patiently<T>(read: impl Fn() -> io::Result<T>) -> io::Result<T> {
+    for pause_ms in [10, 40, 150, 300, 500, 1000, 1000] {
+        match read() {
+            Err(error) if is_unreadable(&error) => break,
+            Err(error) if error.kind() != io::ErrorKind::WouldBlock => page_cache::ask_to_wait()?,
+            done => return done,
+        }
+        thread::sleep(Duration::from_millis(pause_ms));
+    }
+    read()
+}
+
+/// `None` if there is no such file. Unlike [`Path::exists`], it takes no other error for that.
+pub fn if_found<T>(result: io::Result<T>) -> io::Result<Option<T>> {
+    match result {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(None),
+        result => result.map(Some),
+    }
 }
 
 /// Reads a range of a file, up to the file's end. Pages that the device cannot read come out as zeros, and the
@@ -131,14 +168,14 @@ pub fn read_around_damage(file: &File, range: Range<u64>) -> io::Result<(Vec<u8>
     let Range { start, end } = range.start..range.end.min(file.metadata()?.len());
     let (mut bytes, mut first_bad) = (vec![0; end.saturating_sub(start) as usize], None);
     match file.read_exact_at(&mut bytes, start) {
-        Err(error) if is_damage(&error) => page_cache::read_page_by_page(file)?,
+        Err(error) if is_unreadable(&error) => page_cache::read_page_by_page(file)?,
         read => return read.map(|()| (bytes, None)),
     }
     for page in start / PAGE..end.div_ceil(PAGE) {
         let at = start.max(page * PAGE);
         let piece = &mut bytes[(at - start) as usize..(end.min((page + 1) * PAGE) - start) as usize];
         match file.read_exact_at(piece, at) {
-            Err(error) if is_damage(&error) => {
+            Err(error) if is_unreadable(&error) => {
                 piece.fill(0);
                 first_bad.get_or_insert(at);
             }
@@ -152,21 +189,27 @@ pub fn numbered(folder: &Path, number: u64) -> PathBuf {
     folder.join(format!("{number:010}"))
 }
 
+/// The numbers of the files that [`numbered`] names. Any other file is somebody else's.
 pub fn numbers_in(folder: &Path) -> io::Result<Vec<u64>> {
     let mut numbers = Vec::new();
     for entry in fs::read_dir(folder)? {
-        numbers.extend(entry?.file_name().to_str().and_then(|name| name.parse::<u64>().ok()));
+        let entry = entry?;
+        let number = entry.file_name().to_str().and_then(|name| name.parse::<u64>().ok());
+        numbers.extend(number.filter(|number| numbered(folder, *number) == entry.path()));
     }
     Ok(numbers)
 }
 
-/// Renames a damaged folder to `NAME.damaged`, for the operator to inspect. This replaces any earlier such folder.
+/// Renames a damaged folder to `NAME.damaged`, or else to `NAME.damaged-2` and so on. Only the operator deletes those.
 pub fn set_aside(folder: &Path) -> io::Result<()> {
-    let aside = folder.with_extension("damaged");
-    remove_folder(&aside)?;
+    let (mut aside, mut nth) = (folder.with_extension("damaged"), 1);
+    while aside.try_exists()? {
+        nth += 1;
+        aside = folder.with_extension(format!("damaged-{nth}"));
+    }
     fs::rename(folder, aside)
 }
 
 pub fn remove_folder(folder: &Path) -> io::Result<()> {
-    if folder.exists() { fs::remove_dir_all(folder) } else { Ok(()) }
+    if_found(fs::remove_dir_all(folder)).map(drop)
 }

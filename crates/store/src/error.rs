@@ -4,6 +4,8 @@
 use std::io;
 use std::path::{Path, PathBuf};
 
+use rustix::io::Errno;
+
 #[derive(Debug, thiserror::Error)]
 pub enum Error {
     #[error("another server is using {0}: stop it, or give this one a folder of its own")]
@@ -37,6 +39,20 @@ pub enum Error {
     ContentIsMissing { folder: PathBuf, record: PathBuf },
     #[error("the content folder {folder} is a copy of {other}: name only one of them in content_folders")]
     ContentIsCopied { folder: PathBuf, other: PathBuf },
+    #[error(
+        "{0} is not Keel's, and keeps the index from opening; nothing was changed. Remove it, and anything else that was put \
+         in the index's folders, and start the server again"
+    )]
+    Stray(PathBuf),
+    #[error(
+        "cannot read {path}: {why}; nothing was changed. Check the disk, and start the server again. Only if that lasts, \
+         and `keel status` shows every ring saving, move it out of its folder: the server then does without it"
+    )]
+    Unreadable { path: PathBuf, why: io::Error },
+    #[error(
+        "cannot use {folder}: {why}; raise that limit, and start the server again; nothing saved is lost"
+    )]
+    Shortage { folder: PathBuf, why: io::Error },
     #[error("the working directory is gone: `cd` to another, and start the server again")]
     NoWorkingDirectory,
     #[error("cannot use {folder}: {why}")]
@@ -59,7 +75,22 @@ impl Error {
                 Self::Full(folder.into())
             }
             io::ErrorKind::Unsupported => Self::Format { folder: folder.into(), why: source },
+            _ if matches!(
+                Errno::from_io_error(&source),
+                Some(Errno::MFILE | Errno::NFILE | Errno::NOMEM)
+            ) =>
+            {
+                Self::Shortage { folder: folder.into(), why: source }
+            }
             _ => Self::Disk { folder: folder.into(), why: source },
+        }
+    }
+
+    /// Names a part of the store that a start needs, if this error says that it is [unreadable](crate::device::is_unreadable).
+    pub(crate) fn reading(path: &Path, why: io::Error) -> io::Error {
+        match crate::device::is_unreadable(&why) {
+            true => io::Error::other(Self::Unreadable { path: path.into(), why }),
+            false => why,
         }
     }
 }

@@ -1,13 +1,15 @@
 //! The index: the tables that grow with the number of files, in an LSM tree (fjall).
 //!
-//! Nothing here is irreplaceable. The chunks' locations can be rebuilt from the packs, and a ring's state can be
-//! copied from peers. So a damaged entry reads as "not found", and is written again. The whole index is set aside
-//! if it no longer opens, or if it stopped the server and then fails a full read.
+//! Nothing here is irreplaceable. The chunks' locations can be rebuilt from the packs, and a primary has its
+//! checkpoints [in a file too](crate::checkpoint_file). So a damaged entry reads as "not found", and is written again. The
+//! whole index is set aside if it is [damaged](damage) so that it no longer opens, or if it stopped the server and then fails a
+//! full read.
+
+mod damage;
 
 use std::collections::BTreeMap;
 use std::ops::Bound::Excluded;
-use std::panic::{self, AssertUnwindSafe};
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 use std::sync::Arc;
 use std::{fs, io};
 
@@ -17,6 +19,7 @@ use fjall::{AbstractTree, Database, Keyspace, KeyspaceCreateOptions, PersistMode
 use keel_proof::encode;
 
 use crate::device::{self, Device};
+pub use damage::end_journal_where_unreadable;
 
 /// The name of a marker file in the index's folder. If it exists, the next start reads the whole index to check for
 /// damage.
@@ -28,9 +31,6 @@ const KEYSPACE_OF_FORMAT_8: &str = "entries";
 
 /// A key above every table's, which says that the copy is complete.
 const COPIED: [u8; 1] = [u8::MAX];
-
-/// How much of the journal is read at once.
-const STEP_BYTES: usize = 1 << 20;
 
 #[derive(Clone, Copy, BorshSerialize)]
 pub enum Table {
@@ -70,17 +70,10 @@ pub struct Batch<'a> {
 impl Index {
     pub fn open(folder: PathBuf, device: Device, memory_bytes: u64) -> io::Result<Self> {
         device.keep_only_stored(&folder)?;
-        end_journal_where_unreadable(&folder)?;
         let folder = Arc::new(folder);
-        let attempt = || Self::open_as_is(Arc::clone(&folder), device, memory_bytes).map_err(to_io);
-        let why = match panic::catch_unwind(AssertUnwindSafe(attempt)) {
-            Ok(Err(error)) if is_damage(&error) => error.to_string(),
-            Ok(opened) => return opened,
-            Err(_) => "opening it panicked".into(),
-        };
-        tracing::error!("the index is damaged ({why}): it is set aside, and rebuilt from packs and peers");
-        device::set_aside(&folder)?;
-        attempt()
+        damage::open_or_set_aside(&folder, || {
+            Self::open_as_is(Arc::clone(&folder), device, memory_bytes).map_err(to_io)
+        })
     }
 
     fn open_as_is(folder: Arc<PathBuf>, device: Device, memory_bytes: u64) -> fjall::Result<Self> {
@@ -101,7 +94,7 @@ impl Index {
             drop((entries, database));
             return Self::open_as_is(folder, device, memory_bytes);
         }
-        if folder.join(SUSPECT).exists() {
+        if folder.join(SUSPECT).try_exists()? {
             entries.iter().try_for_each(|entry| entry.into_inner().map(drop))?;
             fs::remove_file(folder.join(SUSPECT))?;
         }
@@ -160,6 +153,15 @@ impl Index {
             visit(borsh::from_slice(&key[1..])?, borsh::from_slice(&value)?);
             Ok(())
         })
+    }
+
+    /// The entries of a table, up to any damage. Unlike [`Self::all`], it fails if a read does.
+    pub fn intact<K: BorshDeserialize + Ord, V: BorshDeserialize>(
+        &self,
+        table: Table,
+    ) -> io::Result<BTreeMap<K, V>> {
+        let mut entries = BTreeMap::new();
+        unless_damaged(self.for_each(table, |key, value| drop(entries.insert(key, value)))).map(|()| entries)
     }
 
     /// The entries from `first` to `last`, both included. Unlike [`Self::after`], it fails if any is unreadable.
@@ -252,36 +254,17 @@ fn copy_once(old: &Keyspace, new: &Keyspace) -> fjall::Result<()> {
     copy.finish()
 }
 
-/// Whether the library failed to open the index because of what its files hold. If one is missing, it may try to make
-/// the others again, and if one is empty, it seeks to before its start.
-fn is_damage(error: &io::Error) -> bool {
-    error.raw_os_error().is_none()
-        || device::is_damage(error)
-        || matches!(error.kind(), io::ErrorKind::AlreadyExists | io::ErrorKind::InvalidInput)
+/// Has a read of the index find nothing where it met damage. Any other failure stays one.
+pub fn unless_damaged<T: Default>(read: io::Result<T>) -> io::Result<T> {
+    read.or_else(|error| if damage::is_damage(&error) { Ok(T::default()) } else { Err(error) })
 }
 
-/// Cuts the newest journal short at its first unreadable page. That is what a failed sync may leave, and the library
-/// would refuse the whole index for it, with the checkpoints.
-fn end_journal_where_unreadable(folder: &Path) -> io::Result<()> {
-    let number = |entry: fs::DirEntry| entry.file_name().to_str()?.strip_suffix(".jnl")?.parse::<u64>().ok();
-    let Some(newest) = fs::read_dir(folder).into_iter().flatten().flatten().filter_map(number).max() else {
-        return Ok(());
-    };
-    let journal = fs::File::options().read(true).write(true).open(folder.join(format!("{newest}.jnl")))?;
-    for start in (0..journal.metadata()?.len()).step_by(STEP_BYTES) {
-        if let (_, Some(end)) = device::read_around_damage(&journal, start..start + STEP_BYTES as u64)? {
-            return journal.set_len(end);
-        }
-    }
-    Ok(())
-}
-
-/// Converts the library's error. Any error that did not come from the operating system is taken to mean damaged
-/// data.
+/// Converts the library's error. Bytes that fail its checks give [`io::ErrorKind::InvalidData`].
 fn to_io(error: fjall::Error) -> io::Error {
     match error {
         fjall::Error::Io(error) | fjall::Error::Storage(fjall::LsmError::Io(error)) => error,
         fjall::Error::Locked => io::Error::from(rustix::io::Errno::BUSY),
+        fjall::Error::Poisoned => io::Error::other("the index could not be written"),
         other => io::Error::new(io::ErrorKind::InvalidData, other),
     }
 }

@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 use std::io;
 use std::sync::Arc;
 
-use keel_proof::{EpochChain, Hash, RingId};
+use keel_proof::{EpochChain, Hash, RingId, Role};
 
 use crate::index::{Batch, Index, Table};
 use crate::nodes::{Nodes, size_of_all};
@@ -19,19 +19,30 @@ const STEPS: usize = 50_000;
 pub struct InheritedNodes {
     index: Index,
     nodes: Arc<Nodes>,
-    /// The child rings that are still copying, each with the nodes that its walk has yet to visit. `None` before
-    /// the walk has begun. After a restart the walk begins again, at the latest root.
-    open: BTreeMap<RingId, Option<Vec<Hash>>>,
+    /// The child rings that are still copying.
+    open: BTreeMap<RingId, Walk>,
+    role: Role,
+}
+
+/// A walk of a child ring's map. It begins again, at the latest root, after a restart or if it has missed a node.
+#[derive(Default)]
+struct Walk {
+    /// The nodes that it has yet to visit. `None` before it has begun.
+    wanted: Option<Vec<Hash>>,
+    has_missed: bool,
+    failures: u64,
 }
 
 impl InheritedNodes {
-    pub fn open(index: Index, nodes: Arc<Nodes>) -> Self {
-        let mut open = BTreeMap::new();
-        for (ring, ancestors) in index.all(Table::InheritedNodes) {
-            nodes.set_ancestors(ring, ancestors);
-            open.insert(ring, None);
-        }
-        Self { index, nodes, open }
+    pub fn open(
+        index: Index,
+        nodes: Arc<Nodes>,
+        ancestors: BTreeMap<RingId, Vec<RingId>>,
+        role: Role,
+    ) -> Self {
+        let open = ancestors.keys().map(|ring| (*ring, Walk::default())).collect();
+        ancestors.into_iter().for_each(|(ring, ancestors)| nodes.set_ancestors(ring, ancestors));
+        Self { index, nodes, open, role }
     }
 
     /// Records which ancestors a ring inherits nodes from, in the batch that stores the ring's first checkpoint.
@@ -40,7 +51,7 @@ impl InheritedNodes {
         if !ancestors.is_empty() {
             batch.insert(Table::InheritedNodes, &ring, &ancestors);
             self.nodes.set_ancestors(ring, ancestors);
-            self.open.insert(ring, None);
+            self.open.insert(ring, Walk::default());
         }
     }
 
@@ -58,19 +69,28 @@ impl InheritedNodes {
 
     /// Copies the next inherited nodes of one child ring. `root` gives the root of a ring's checkpoint.
     pub fn copy_some(&mut self, root: impl Fn(RingId) -> Option<Hash>) -> io::Result<()> {
-        let Some((&ring, walk)) = self.open.iter_mut().next() else { return Ok(()) };
-        let (wanted, mut inherited) = (walk.get_or_insert_with(|| Vec::from_iter(root(ring))), Vec::new());
+        let next = self.open.iter_mut().min_by_key(|(_, walk)| walk.failures);
+        let Some((&ring, walk)) = next else { return Ok(()) };
+        let (wanted, mut inherited) =
+            (walk.wanted.get_or_insert_with(|| Vec::from_iter(root(ring))), Vec::new());
+        walk.has_missed |= root(ring).is_none();
         for _ in 0..STEPS {
             let Some(hash) = wanted.pop() else { break };
-            // A node that no ring has is damage. The ring repairs that when it next needs the node.
             let inherit =
                 || self.nodes.inherited(ring, &hash).inspect(|node| inherited.push(Arc::clone(node)));
-            if let Some(node) = self.nodes.own(ring, &hash).or_else(inherit) {
-                wanted.extend(node.children());
+            match self.nodes.own(ring, &hash).or_else(inherit) {
+                Some(node) => wanted.extend(node.children()),
+                None => walk.has_missed = true,
             }
         }
         self.nodes.flush(ring, &inherited, size_of_all(&inherited))?;
         if !wanted.is_empty() {
+            return Ok(());
+        }
+        // ⚠ An ancestor may have the node after all, and has those below it. If it is lost, the ring repairs that.
+        // A secondary may never, and has no last copy.
+        if walk.has_missed && self.role == Role::Primary {
+            *walk = Walk { failures: walk.failures + 1, ..Walk::default() };
             return Ok(());
         }
         let index = self.index.clone();

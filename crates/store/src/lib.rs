@@ -6,7 +6,8 @@
 //! tables/  the list of each pack's chunks       never synced; made again from the pack if damaged
 //! content/ where the other content folders are  each has its own packs/ and tables/
 //! nodes/   each ring's Merkle map               append-only; compacted when mostly dead; copied from peers if damaged
-//! index/   chunk locations, leases, checkpoints rebuilt from the tables and from peers if damaged
+//! index/   chunk locations, leases, checkpoints rebuilt from the tables if damaged
+//! checkpoints   a primary's checkpoints         replaced whole; taken from the index if damaged
 //! cache/   cached chunks                        never synced; checked by their hashes after a start
 //! set-aside/ saves that a recovery dropped     plain files, which only the operator deletes
 //! format-N an empty file, whose name gives the version of this layout
@@ -22,6 +23,7 @@ pub mod wal_writer;
 
 mod background;
 mod checkpoint;
+mod checkpoint_file;
 mod chunks;
 mod completion;
 mod config;
@@ -128,9 +130,9 @@ impl Store {
         let owners = [Owner::server(identity), Owner::cluster(directory.cluster)];
         let _lock = lock(folder, &owners)?;
         let shared = Arc::new(Shared::open(folder, config, &owners, Box::new(report)).map_err(at)?);
-        let (index, nodes) = (shared.index.clone(), Arc::clone(&shared.nodes));
         let (to_collect, collections) = mpsc::channel();
-        let (checkpointer, snapshots) = Checkpointer::open(index, nodes, to_collect, directory, verifier);
+        let (checkpointer, snapshots) =
+            Checkpointer::open(&shared, to_collect, directory, verifier).map_err(at)?;
         shared.cache_sweep.iter().for_each(|sweep| sweep.note(&snapshots, None));
         let log = (config.role == Role::Primary).then(|| open_log(folder, identity, shared.device));
         let (log, contents) = log.transpose().map_err(at)?.unzip();

@@ -12,14 +12,15 @@ use keel_proof::map::NodeSource;
 use keel_proof::{Blob, Hash, KeyRange, RingId, Role};
 use parking_lot::Mutex;
 
+use crate::checkpoint_file::CheckpointFile;
 use crate::chunks::{self, Cache, CacheSweep, Hot, Kept};
 use crate::content_folders::ContentFolders;
 use crate::device::{self, Device};
-use crate::index::{Index, Table};
+use crate::index::{self, Index, Table};
 use crate::nodes::Nodes;
 use crate::owner::Owner;
 use crate::page_cache::{self, PageCache};
-use crate::{Completion, Config, readers};
+use crate::{Completion, Config, Error, readers};
 
 /// How often the file system is asked for its free space. The answer is cached because every save needs it.
 const SPACE_CHECK_SPACING: Duration = Duration::from_millis(20);
@@ -29,13 +30,15 @@ pub struct Shared {
     pub role: Role,
     pub device: Device,
     pub index: Index,
+    /// A secondary has none, since it can copy every state again.
+    pub checkpoint_file: Option<CheckpointFile>,
     pub kept: Arc<Kept>,
     pub cache: Cache,
     pub cache_sweep: Option<CacheSweep>,
     pub hot: Hot,
     pub hot_bytes: u64,
     pub nodes: Arc<Nodes>,
-    pub report: Box<dyn Fn(Completion) + Send + Sync>,
+    pub report: Arc<dyn Fn(Completion) + Send + Sync>,
     page_cache: Arc<PageCache>,
     /// When the file system was last asked, and how much of its room is not yet spoken for.
     space_check: Mutex<Option<(Instant, u64)>>,
@@ -60,16 +63,29 @@ impl Shared {
         let cache_bytes = config.cache_bytes - config.hot_bytes();
         let cache =
             Cache::open(folder.join("cache"), cache_bytes, config.memory_bytes / 2, Arc::clone(&page_cache))?;
+        let checkpoint_file = (config.role == Role::Primary).then(|| CheckpointFile::new(folder, device));
+        if checkpoint_file.as_ref().map(CheckpointFile::read).transpose()?.is_none_or(|it| it.is_some()) {
+            index::end_journal_where_unreadable(&folder.join("index"), device)?;
+        }
         let index = Index::open(folder.join("index"), device, config.memory_bytes / 4)?;
         let kept = Arc::new(Kept::open(folders, device, Arc::clone(&page_cache), index.clone())?);
-        let nodes =
-            Nodes::open(folder.join("nodes"), device, Arc::clone(&page_cache), config.memory_bytes / 2)?;
+        let report: Arc<dyn Fn(Completion) + Send + Sync> = report.into();
+        let (to, data) = (Arc::clone(&report), folder.to_owned());
+        let stop = Box::new(move |error| to(Completion::Failed(Error::at(&data, error))));
+        let nodes = Nodes::open(
+            folder.join("nodes"),
+            device,
+            Arc::clone(&page_cache),
+            config.memory_bytes / 2,
+            stop,
+        )?;
         device.sync_folder(folder)?;
         Ok(Self {
             folder: folder.into(),
             role: config.role,
             device,
             index,
+            checkpoint_file,
             kept,
             cache,
             cache_sweep: (config.role == Role::Secondary).then(CacheSweep::default),

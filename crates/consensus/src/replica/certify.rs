@@ -155,11 +155,11 @@ impl Replica {
         self.on_proposals_certified(ctx, height);
     }
 
-    /// Tells the reads and chunks parts of the final state. Until we have caught up after a start (rule R1), the
-    /// state is only for other members to copy (rule M6).
+    /// Tells the reads and chunks parts of the final state. Until we have caught up after a start (rule R1), and while
+    /// it is damaged, the state is only for other members to copy (rule M6).
     pub fn publish(&self, ctx: &mut Ctx, blocks: Vec<Arc<Block>>) {
-        let Some(snapshot) = self.snapshot() else { return };
-        if self.restart.is_done() {
+        let Some(snapshot) = self.snapshot_to_store() else { return };
+        if self.restart.is_done() && !self.catch_up.is_damaged() {
             let event = Event::Certified { snapshot, blocks };
             ctx.out.push(Action::Tell(Part::Reads, event.clone()));
             ctx.out.push(Action::Tell(Part::Chunks, event));

@@ -181,7 +181,13 @@ impl Replica {
 
     /// The final state, unless there is none yet or it is damaged.
     pub fn snapshot(&self) -> Option<Snapshot> {
-        let certificate = self.blocks.certificate().filter(|_| !self.catch_up.is_damaged())?.clone();
+        self.snapshot_to_store().filter(|_| !self.catch_up.is_damaged())
+    }
+
+    /// The final state, even if it is damaged. The node that it lacks is an earlier checkpoint's, and may be read or copied
+    /// later. But its newer nodes are only in memory once the log is forgotten.
+    pub fn snapshot_to_store(&self) -> Option<Snapshot> {
+        let certificate = self.blocks.certificate()?.clone();
         Some(Snapshot {
             epoch_chain: self.epoch_chain.clone(),
             certificate,

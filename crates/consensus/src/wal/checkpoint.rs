@@ -2,8 +2,8 @@
 //!
 //! 1. Mark the end of the log.
 //! 2. Log again everything that a restart needs beyond the final states: keys, fences, vote states, and blocks that
-//!    are not yet final.
-//! 3. Store each ring's final state.
+//!    are not yet final or [could not be replayed](super::unreplayed).
+//! 3. Store each ring's final state, even a damaged one.
 //! 4. Once those states are durable, forget the records before the mark.
 
 use std::time::Duration;
@@ -11,6 +11,7 @@ use std::time::Duration;
 use keel_machine::{Action, Event, Instant, Part, RareEvent, Snapshot, Ticket, Write};
 use keel_proof::{RingId, Time};
 
+use super::unreplayed::Unreplayed;
 use crate::ctx::Ctx;
 use crate::replica::Replica;
 use crate::replicas::Replicas;
@@ -52,6 +53,7 @@ pub(crate) struct Checkpoints {
     storing: Vec<(RingId, Time)>,
     /// See [`UNSTORED_UPDATES`].
     pub most_unstored: u64,
+    pub unreplayed: Unreplayed,
 }
 
 impl Checkpoints {
@@ -69,6 +71,7 @@ impl Checkpoints {
             due: Some(now + PERIOD * u32::from(phase) / 256),
             storing: Vec::new(),
             most_unstored: UNSTORED_UPDATES,
+            unreplayed: Unreplayed::default(),
         }
     }
 
@@ -96,12 +99,14 @@ impl Checkpoints {
         ctx.out.push(Action::Write(Write::Mark));
         ctx.log_key();
         ctx.log_fences();
+        self.unreplayed.drop_replaced(replicas);
         for replica in replicas.iter() {
             replica.log_again(ctx);
+            self.unreplayed.log_again(ctx, replica.ring());
         }
         self.last.0 += 1;
         self.marked = Some(self.last);
-        let snapshots: Vec<_> = replicas.iter().filter_map(Replica::snapshot).collect();
+        let snapshots: Vec<_> = replicas.iter().filter_map(Replica::snapshot_to_store).collect();
         self.storing =
             snapshots.iter().map(|snapshot| (snapshot.ring(), snapshot.certificate.header.time)).collect();
         ctx.out.push(Action::Checkpoint(self.last, snapshots));

@@ -57,6 +57,8 @@ struct Contents {
     /// The epoch and height of each ring's checkpoint, if it verified at the last start or was made since.
     heights: BTreeMap<RingId, (Epoch, Height)>,
     nearly_full: bool,
+    /// Whether every read of a node fails for now.
+    hides_nodes: bool,
     /// The size of the disk, of which only chunks take any. `None` is without limit.
     capacity: Option<u64>,
     scrubbed: Option<Blob>,
@@ -335,6 +337,10 @@ impl SimulatedDisk {
         self.contents.lock().chunks.remove(id);
     }
 
+    pub fn hide_nodes(&self, hides: bool) {
+        self.contents.lock().hides_nodes = hides;
+    }
+
     pub fn drop_chunks(&self) {
         self.contents.lock().chunks.clear();
     }
@@ -451,6 +457,6 @@ impl NodeSource for Nodes {
     fn node(&self, hash: &Hash) -> Result<Arc<Node>, MissingNode> {
         let mut contents = self.0.lock();
         let node = contents.nodes.get(&(self.1, *hash)).cloned();
-        node.filter(|_| contents.may_read(*hash)).ok_or(MissingNode(*hash))
+        node.filter(|_| !contents.hides_nodes && contents.may_read(*hash)).ok_or(MissingNode(*hash))
     }
 }

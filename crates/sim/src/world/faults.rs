@@ -245,6 +245,12 @@ impl Sim {
         self.hosts[server.0 as usize].disk.drop_nodes_with(text)
     }
 
+    /// Has every read of a Merkle node from the disk fail, or succeed again.
+    pub fn hide_nodes(&mut self, server: ServerId, hides: bool) {
+        self.trace_fault(format_args!("s{server}'s disk hides its nodes: {hides}"));
+        self.change(server, |host| host.disk.hide_nodes(hides));
+    }
+
     /// Copies the disk of a running server, as a power cut at this moment would leave it.
     pub fn back_up(&mut self, server: ServerId) -> Backup {
         self.trace_fault(format_args!("s{server}'s disk is backed up"));

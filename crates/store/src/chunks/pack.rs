@@ -13,7 +13,6 @@ use bytes::Bytes;
 use keel_proof::content::ChunkId;
 use keel_proof::{Blob, Hash, encode};
 
-use crate::device;
 use crate::page_cache::PageCache;
 
 /// The start of every label. The last byte is the format's version.
@@ -56,31 +55,24 @@ impl Place {
     /// Like [`Self::read`], but from the device.
     pub fn read_stored(self, page_cache: &PageCache, pack: &Path) -> io::Result<Option<(ChunkId, Blob)>> {
         let entry = page_cache.read_stored(pack, self.offset.into(), LABEL_BYTES + self.size as usize);
-        Ok(self.decode(entry)?.filter(matches_its_hash))
+        Ok(self.decode(entry?).filter(matches_its_hash))
     }
 
     /// Like [`Self::read`], but does not check the hash of the bytes.
     pub fn read_unchecked(self, page_cache: &PageCache, pack: &File) -> io::Result<Option<(ChunkId, Blob)>> {
-        self.decode(
-            page_cache.read(pack, self.offset.into(), LABEL_BYTES + self.size as usize).map(Bytes::from),
-        )
+        Ok(self.decode(page_cache.read(pack, self.offset.into(), LABEL_BYTES + self.size as usize)?.into()))
     }
 
     /// The bytes of this chunk, if they are intact in a stretch of the pack that begins at `start`.
     pub fn find_in(self, stretch: &Bytes, start: u32, id: &ChunkId) -> Option<Blob> {
         let entry = stretch.slice((self.offset - start) as usize..(self.end() - u64::from(start)) as usize);
-        let (_, bytes) =
-            self.decode(Ok(entry)).ok()?.filter(|found| found.0 == *id && matches_its_hash(found))?;
+        let (_, bytes) = self.decode(entry).filter(|found| found.0 == *id && matches_its_hash(found))?;
         Some(bytes)
     }
 
-    fn decode(self, read: io::Result<Bytes>) -> io::Result<Option<(ChunkId, Blob)>> {
-        let entry = match read {
-            Err(error) if device::is_damage(&error) => return Ok(None),
-            read => read?,
-        };
+    fn decode(self, entry: Bytes) -> Option<(ChunkId, Blob)> {
         let id = labelled(&entry).filter(|(_, size)| *size == self.size).map(|(id, _)| id);
-        Ok(id.map(|id| (id, entry.slice(LABEL_BYTES..).into())))
+        id.map(|id| (id, entry.slice(LABEL_BYTES..).into()))
     }
 }
 

@@ -7,6 +7,7 @@ use std::path::PathBuf;
 
 use keel_proof::PublicKey;
 
+use crate::Error;
 use crate::device::{self, Device};
 
 /// A folder of files that are named by numbers. A crash may undo any part of any change that has not been synced.
@@ -18,10 +19,10 @@ pub trait Files {
 
     fn list(&self) -> io::Result<Vec<u64>>;
 
-    /// `None` if there is no such file, or the disk cannot read all of it.
+    /// `None` if there is no such file.
     ///
-    /// ⚠ An unreadable page must not pass for a torn write. After a power cut, the last group that was synced lies
-    /// beyond the point that its header knows of.
+    /// ⚠ An unreadable page is an error. It must not pass for a torn write: after a power cut, the last group that was synced
+    /// lies beyond the point that its header knows of. Nor for damage, or one passing fault could cost every member its votes.
     fn read(&self, file: u64) -> io::Result<Option<Vec<u8>>>;
 
     /// Creates the file if need be.
@@ -83,10 +84,7 @@ impl Files for Folder {
     }
 
     fn read(&self, file: u64) -> io::Result<Option<Vec<u8>>> {
-        match File::open(self.path_of(file)).and_then(|file| device::read_around_damage(&file, 0..u64::MAX)) {
-            Err(error) if device::is_damage(&error) => Ok(None),
-            read => read.map(|(bytes, first_bad)| first_bad.is_none().then_some(bytes)),
-        }
+        device::if_found(fs::read(self.path_of(file))).map_err(|error| Error::reading(&self.path, error))
     }
 
     fn write(&mut self, file: u64, offset: u64, bytes: &[u8]) -> io::Result<()> {

@@ -5,8 +5,8 @@
 //! voting keys are lost too.
 //!
 //! - Only one group at a time is written and not yet synced, so only the last group can be torn.
-//! - A segment's header says how far the segment was synced. Anything unreadable before that point is damage, and
-//!   not a torn write. So is a read error anywhere in the segment.
+//! - A segment's header says how far the segment was synced. A bad group before that point is damage, and
+//!   not a torn write. A read error is neither: the log does not open, and stays as it is.
 //! - A group also carries the chunks that were written with its records. Recovery returns those chunks until they
 //!   have been *flushed*, which means synced in a pack.
 //! - A segment gets its file name only once its header and its first group are synced.

@@ -96,7 +96,8 @@ impl Archive {
         self.places.spill(&self.folder, &self.files.page_cache).inspect_err(warn).is_ok()
     }
 
-    pub fn read(&self, hash: &Hash) -> Option<Node> {
+    /// `None` if no copy is intact and readable. Any other failure that lasts is an error.
+    pub fn read(&self, hash: &Hash) -> io::Result<Option<Node>> {
         self.read_among(hash, |_| true)
     }
 
@@ -118,7 +119,10 @@ impl Archive {
             self.files
                 .page_cache
                 .read_stored(&self.path(*number), label.offset.into(), label.size as usize)
-                .map_or_else(|error| device::is_damage(&error), |bytes| label.decode(bytes.into()).is_none())
+                .map_or_else(
+                    |error| device::is_unreadable(&error),
+                    |bytes| label.decode(bytes.into()).is_none(),
+                )
         };
         let mut damaged = self.places_of(Tag::of(hash));
         damaged.retain(|place| seems_damaged(place) && seems_damaged(place));
@@ -130,9 +134,11 @@ impl Archive {
     /// at once, and are durable after [`Self::sync`].
     pub fn append(&self, nodes: &[Arc<Node>]) -> io::Result<()> {
         let mut open = self.writer.lock();
-        let counts = |number| self.segments.lock().get(&number).is_none_or(|segment| !segment.is_retired);
-        let is_new = |node: &&Node| self.read_among(&node.hash(), counts).is_none();
-        let new: Vec<&Node> = nodes.iter().map(|node| &**node).filter(is_new).collect();
+        let counts = |number| !self.is_retired(number);
+        let mut new = Vec::new();
+        for node in nodes {
+            new.extend(self.read_among(&node.hash(), counts)?.is_none().then_some(&**node));
+        }
         if new.is_empty() {
             return Ok(());
         }
@@ -181,10 +187,18 @@ impl Archive {
         self.segments.lock().iter().map(weighed).collect()
     }
 
-    /// Retires a segment, and returns its labels. The caller must append again whichever of its nodes are live.
-    pub fn retire(&self, number: u32) -> io::Result<Vec<Label>> {
+    /// Retires a segment, and returns its table. The caller must append again whichever of its nodes are live.
+    pub fn retire(&self, number: u32) -> io::Result<Table> {
         self.segments.lock().entry(number).and_modify(|segment| segment.is_retired = true);
-        Ok(self.table(number)?.labels)
+        self.table(number)
+    }
+
+    /// Undoes [`Self::retire`] unless each of these nodes is in a segment that stays. Returns whether it did.
+    pub fn reinstate_for(&self, number: u32, needed: &[Tag]) -> bool {
+        let is_lacking = |tag: &Tag| self.places_of(*tag).iter().all(|(_, of)| self.is_retired(*of));
+        let is_needed = needed.iter().any(is_lacking);
+        self.segments.lock().entry(number).and_modify(|segment| segment.is_retired = !is_needed);
+        is_needed
     }
 
     /// Undoes [`Self::retire`] for every segment.
@@ -192,14 +206,14 @@ impl Archive {
         self.segments.lock().values_mut().for_each(|segment| segment.is_retired = false);
     }
 
-    /// Reads one node. `None` if it is damaged. Any other failure may be temporary, and is an error.
+    /// Reads one node. `None` if it is damaged or unreadable.
     fn read_at(&self, label: Label, number: u32) -> io::Result<Option<Node>> {
         let bytes = self.read_bytes(number, label.offset, label.size)?;
         Ok(bytes.and_then(|bytes| label.decode(bytes)))
     }
 
-    /// Reads several nearby nodes with one read. `labels` must be in the order of their offsets. Damaged nodes are
-    /// left out.
+    /// Reads several nearby nodes with one read. `labels` must be in the order of their offsets. Damaged or unreadable
+    /// nodes are left out.
     pub fn read_together(&self, labels: &[Label], number: u32) -> io::Result<Vec<Node>> {
         let (Some(first), Some(last)) = (labels.first(), labels.last()) else { return Ok(Vec::new()) };
         let Some(bytes) = self.read_bytes(number, first.offset, last.offset + last.size - first.offset)?
@@ -215,9 +229,15 @@ impl Archive {
 
     fn read_bytes(&self, number: u32, offset: u32, length: u32) -> io::Result<Option<Vec<u8>>> {
         let open = || page_cache::open_for_random_reads(&self.path(number)).map(Arc::new);
-        let file = self.files.readers.get_or_insert_with(&number, open);
-        match file.and_then(|file| self.files.page_cache.read(&file, offset.into(), length as usize)) {
-            Err(error) if device::is_damage(&error) => Ok(None),
+        let read = || {
+            let file = self.files.readers.get_or_insert_with(&number, open)?;
+            self.files.page_cache.read(&file, offset.into(), length as usize)
+        };
+        match device::patiently(read) {
+            Err(error) if device::is_unreadable(&error) => {
+                tracing::warn!("cannot read {}: {error}", self.path(number).display());
+                Ok(None)
+            }
             read => read.map(Some),
         }
     }
@@ -242,17 +262,19 @@ impl Archive {
         device::remove_folder(&self.folder)
     }
 
-    fn read_among(&self, hash: &Hash, segments: impl Fn(u32) -> bool) -> Option<Node> {
-        let places = self.places_of(Tag::of(hash)).into_iter().filter(|(_, number)| segments(*number));
-        let read = |(label, number)| {
-            let warn = |error: &io::Error| {
-                if error.kind() != io::ErrorKind::WouldBlock {
-                    tracing::warn!("cannot read {}: {error}", self.path(number).display());
-                }
-            };
-            self.read_at(label, number).inspect_err(warn).ok()?
-        };
-        places.filter_map(read).find(|node| node.hash() == *hash)
+    fn read_among(&self, hash: &Hash, segments: impl Fn(u32) -> bool) -> io::Result<Option<Node>> {
+        for (label, number) in self.places_of(Tag::of(hash)).into_iter().filter(|(_, it)| segments(*it)) {
+            match self.read_at(label, number) {
+                Ok(Some(node)) if node.hash() == *hash => return Ok(Some(node)),
+                Err(error) if error.kind() != io::ErrorKind::WouldBlock => return Err(error),
+                _ => {}
+            }
+        }
+        Ok(None)
+    }
+
+    fn is_retired(&self, number: u32) -> bool {
+        self.segments.lock().get(&number).is_some_and(|segment| segment.is_retired)
     }
 
     fn places_of(&self, tag: Tag) -> Vec<Place> {

@@ -25,7 +25,7 @@ use keel_proof::{Hash, Header, RingId};
 use parking_lot::Mutex;
 
 use super::archive::{Archive, LEAST_SEGMENT_BYTES, STRETCH_BYTES, Segment};
-use super::segment::Tag;
+use super::segment::{Table, Tag};
 use super::{Nodes, size_of_all, write_paced};
 
 /// A segment is retired when less than this share of it is live. So three bytes freed cost at most two written.
@@ -79,7 +79,7 @@ struct Uncached<'a>(&'a Archive);
 
 impl NodeSource for Uncached<'_> {
     fn node(&self, hash: &Hash) -> Result<Arc<Node>, MissingNode> {
-        self.0.read(hash).map(Arc::new).ok_or(MissingNode(*hash))
+        self.0.read(hash).ok().flatten().map(Arc::new).ok_or(MissingNode(*hash))
     }
 }
 
@@ -186,7 +186,8 @@ impl Progress {
 
     /// Retires a segment, and appends its live nodes again. Returns their size.
     fn retire(&mut self, archive: &Archive, number: u32, quota: usize) -> io::Result<usize> {
-        let (mut live, mut nodes, mut moved) = (archive.retire(number)?, Vec::new(), 0);
+        let Table { labels: mut live, is_partial, .. } = archive.retire(number)?;
+        let (mut nodes, mut moved) = (Vec::new(), 0);
         live.retain(|label| self.is_live(label.tag));
         for stretch in
             live.chunk_by(|label, next| label.offset / STRETCH_BYTES == next.offset / STRETCH_BYTES)
@@ -198,7 +199,12 @@ impl Progress {
             }
         }
         write_paced(archive, &nodes, quota, |_| ())?;
-        self.retired.push_back((number, Instant::now(), self.checkpoints));
-        Ok(moved + size_of_all(&nodes))
+        moved += size_of_all(&nodes);
+        // ⚠ A node that could not be read may be readable later, and this may be its last copy.
+        let is_in_doubt = is_partial || moved < live.iter().map(|label| label.size as usize).sum();
+        if !(is_in_doubt && archive.reinstate_for(number, &self.live)) {
+            self.retired.push_back((number, Instant::now(), self.checkpoints));
+        }
+        Ok(moved)
     }
 }

@@ -7,7 +7,7 @@ mod places;
 mod run;
 mod segment;
 
-use std::collections::{HashMap, HashSet};
+use std::collections::{BTreeMap, HashMap, HashSet};
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
@@ -71,7 +71,11 @@ pub struct Nodes {
     /// For each ring that has had a recovery, the epoch chain of its latest state transfer. The chain tells whether
     /// the recovery has dropped the state of a checkpoint.
     copied: Mutex<HashMap<RingId, EpochChain>>,
+    stop: Stop,
 }
+
+/// Stops the server. A reader of the map can be told only that a node is missing, and would take that for damage.
+type Stop = Box<dyn Fn(io::Error) + Send + Sync>;
 
 #[derive(Clone)]
 struct BySize;
@@ -110,6 +114,7 @@ impl Nodes {
         device: Device,
         page_cache: Arc<PageCache>,
         memory_bytes: u64,
+        stop: Stop,
     ) -> io::Result<Self> {
         fs::create_dir_all(&folder)?;
         let files = Arc::new(Files::new(device, page_cache));
@@ -134,6 +139,7 @@ impl Nodes {
             left,
             deleting,
             copied,
+            stop,
         };
         for ring in device::numbers_in(&nodes.folder)? {
             let (folder, files) = (device::numbered(&nodes.folder, ring), Arc::clone(&nodes.files));
@@ -200,6 +206,10 @@ impl Nodes {
     pub fn inherited(&self, ring: RingId, hash: &Hash) -> Option<Arc<Node>> {
         let ancestors = self.ancestors.lock().get(&ring)?.clone();
         ancestors.into_iter().find_map(|ancestor| self.own(ancestor, hash))
+    }
+
+    pub fn ancestors(&self) -> BTreeMap<RingId, Vec<RingId>> {
+        self.ancestors.lock().clone().into_iter().filter(|(_, ancestors)| !ancestors.is_empty()).collect()
     }
 
     pub fn set_ancestors(&self, ring: RingId, ancestors: Vec<RingId>) {
@@ -331,7 +341,7 @@ impl Nodes {
         let queued = self.queued.lock().get(&(ring, *hash)).cloned();
         let node = Arc::new(match queued {
             Some(bytes) => Node::decode(bytes).ok().filter(|node| node.hash() == *hash)?,
-            None => self.archive(ring).read(hash)?,
+            None => self.archive(ring).read(hash).map_err(&self.stop).ok()??,
         });
         self.decoded.insert((ring, *hash), Arc::clone(&node));
         Some(node)

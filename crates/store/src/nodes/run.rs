@@ -11,6 +11,7 @@ use borsh::BorshSerialize;
 use crc_fast::crc32_iscsi;
 
 use super::segment::{Label, Tag};
+use crate::device;
 use crate::page_cache::{self, PageCache};
 
 /// A node's label, and the number of its segment.
@@ -75,7 +76,7 @@ impl Run {
         found: &mut Vec<Place>,
     ) {
         let [start, end] = [blocks.start, blocks.end].map(|block| self.bytes.min(block * BLOCK_BYTES));
-        let bytes = match page_cache.read(&self.file, start as u64, end - start) {
+        let bytes = match device::patiently(|| page_cache.read(&self.file, start as u64, end - start)) {
             Ok(bytes) => bytes,
             Err(error) if error.kind() == io::ErrorKind::WouldBlock => return,
             Err(error) => return tracing::warn!("cannot read the list of the map's nodes: {error}"),

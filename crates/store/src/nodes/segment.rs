@@ -39,6 +39,9 @@ pub struct Table {
     /// The highest serial number of any node in the segment.
     pub newest: u64,
     pub labels: Vec<Label>,
+    /// Whether some of the segment could not be read. Such a table is never stored, since the error may pass.
+    #[borsh(skip)]
+    pub is_partial: bool,
 }
 
 pub struct Writer {
@@ -74,9 +77,12 @@ impl Table {
         if let Some(table) = checked.and_then(|(_, rest)| borsh::from_slice(rest).ok()) {
             return Ok(table);
         }
-        let (bytes, _) = device::read_around_damage(&device.open_as_stored(segment)?, 0..u32::MAX.into())?;
-        let table = Self::scan(&bytes);
-        table.store(segment);
+        let (bytes, first_bad) =
+            device::read_around_damage(&device.open_as_stored(segment)?, 0..u32::MAX.into())?;
+        let table = Self { is_partial: first_bad.is_some(), ..Self::scan(&bytes) };
+        if !table.is_partial {
+            table.store(segment);
+        }
         Ok(table)
     }
 

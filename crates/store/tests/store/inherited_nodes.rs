@@ -56,3 +56,29 @@ fn a_child_ring_keeps_its_state_through_restarts_when_its_parent_moves_on_or_is_
     assert_eq!((snapshot.ring(), snapshot.state.root()), (ring, root));
     assert!(whole(snapshot.state.clone()));
 }
+
+#[test]
+fn a_parents_nodes_stay_while_its_child_ring_cannot_read_them() {
+    let server = Server::new(Role::Primary);
+    let running = server.start();
+    running.checkpoint(server.certify(1, &saved(&State::empty(running.store.disk().nodes(RING)), 0..2000)));
+    drop(running);
+    let running = server.start();
+    let Snapshot { mut epoch_chain, state, .. } = running.recovered.snapshots[0].clone();
+    let successors = epoch_chain.committee().halves(&key(1000), View(0)).unwrap().to_vec();
+    let last = certify(epoch_chain.clone(), 2, &state, Some(Header::digest_of_successors(&successors)));
+    let (certificate, order) = (last.certificate.clone().into_inner(), Some(server.order_split()));
+    epoch_chain
+        .extend(&Verifier::default(), &[EpochChange::Handover { certificate, successors, order }])
+        .unwrap();
+    let child_ring = epoch_chain.child_rings(Epoch(0)).next().unwrap();
+    let branch = state.branch(running.store.disk().nodes(child_ring.ring()));
+
+    let mend = crate::passing_errors::cut_short(&server.path("nodes/0000000000/0000000001"), 0);
+    running.checkpoint(Snapshot { epoch_chain: child_ring, state: branch, certificate: last.certificate });
+    running.store.write(Part::Reads, Write::Abandon(RING));
+    drop((running, state, last.state));
+    mend();
+    let running = server.start();
+    assert!((0..2000).all(|file| running.recovered.snapshots[0].state.latest(&key(file)).is_ok()));
+}

@@ -36,7 +36,11 @@ fn start_victim(test: &str, server: &Server) -> (Child, impl Iterator<Item = u64
 
 /// Copies the folder for inspection, so that the next process finds the original as the last one left it.
 fn copy_of(server: &Server) -> Server {
-    let copy = Server::new(Role::Primary);
+    copy_into(server, tempfile::tempdir().unwrap())
+}
+
+pub fn copy_into(server: &Server, folder: tempfile::TempDir) -> Server {
+    let copy = Server { folder, ..Server::new(Role::Primary) };
     for file in crate::files_in(server.folder.path()) {
         let to = copy.folder.path().join(file.strip_prefix(server.folder.path()).unwrap());
         fs::create_dir_all(to.parent().unwrap()).and_then(|()| fs::copy(&file, &to)).unwrap();

@@ -2,12 +2,14 @@
 
 mod cache;
 mod content_folders;
+mod failed_calls;
 mod failed_syncs;
 mod fixture;
 mod inherited_nodes;
 mod kills;
 mod leases;
 mod nodes;
+mod passing_errors;
 mod prefetch;
 mod reclaim;
 mod set_aside;
@@ -253,7 +255,7 @@ fn a_ruined_index_is_rebuilt_from_the_packs_past_any_damage() {
     files_in(&server.path("index")).iter().for_each(|file| scribble(file, 0));
     scribble(&files_in(&server.path("packs"))[0], 10);
     let running = server.start();
-    assert!(running.recovered.snapshots.is_empty());
+    assert_eq!(running.recovered.snapshots.len(), 1, "the checkpoint went with the index");
     assert_eq!(running.recovered.records, [record("vote")]);
     assert!((0..10).all(|number| running.store.disk().keeps(&chunk(number, 1000).0) == (number > 0)));
 }

@@ -27,7 +27,7 @@ use super::Pins;
 use super::pack::{Place, Writer};
 use crate::content_folders::ContentFolders;
 use crate::device::{self, Device};
-use crate::index::{Index, Table};
+use crate::index::{self, Index, Table};
 use crate::page_cache::{self, PageCache};
 
 pub use reclaim::Compactor;
@@ -54,6 +54,9 @@ pub struct Kept {
     unindexed: Mutex<BTreeMap<ChunkId, Unindexed>>,
     /// The size of those that are still queued.
     queued_bytes: AtomicU64,
+    /// The copies that the device could not read when it was last asked. They do not count as kept, so others are fetched.
+    /// But the index has them until then, and reads still try them.
+    unreadable: Mutex<BTreeMap<ChunkId, Place>>,
     /// Each pack's length: [`OPEN`] for an open pack, and 0 for a pack that is gone.
     lengths: Mutex<BTreeMap<u64, u64>>,
     readers: quick_cache::sync::Cache<u64, Arc<File>>,
@@ -105,6 +108,10 @@ fn key(id: &ChunkId) -> Key {
     (id.project.0.to_be_bytes(), id.hash)
 }
 
+fn id_of((project, hash): &Key) -> ChunkId {
+    ChunkId { project: ProjectId(u128::from_be_bytes(*project)), hash: *hash }
+}
+
 impl Kept {
     pub fn open(
         folders: ContentFolders,
@@ -112,7 +119,7 @@ impl Kept {
         page_cache: Arc<PageCache>,
         index: Index,
     ) -> io::Result<Self> {
-        let covered: BTreeMap<u64, u64> = index.all(Table::Packs).collect();
+        let covered: BTreeMap<u64, u64> = index.intact(Table::Packs)?;
         // A pack that the index knows and that is gone gets length 0, so that its number is not used again.
         let mut lengths: BTreeMap<_, _> = covered.keys().map(|pack| (*pack, 0)).collect();
         lengths.extend(folders.find_packs()?);
@@ -123,6 +130,7 @@ impl Kept {
             index,
             unindexed: Mutex::default(),
             queued_bytes: 0.into(),
+            unreadable: Mutex::default(),
             lengths: Mutex::new(lengths.clone()),
             readers: quick_cache::sync::Cache::new(OPEN_PACKS),
             indexing: Mutex::default(),
@@ -153,11 +161,16 @@ impl Kept {
 
     pub fn size(&self, id: &ChunkId) -> Option<u64> {
         let unindexed = self.unindexed.lock().get(id).cloned();
-        match unindexed {
-            Some(Unindexed::Queued(bytes)) => Some(bytes.len() as u64),
-            Some(Unindexed::Placed(place)) => Some(place.size.into()),
-            None => Some(self.indexed(id)?.size.into()),
-        }
+        let place = match unindexed {
+            Some(Unindexed::Queued(bytes)) => return Some(bytes.len() as u64),
+            Some(Unindexed::Placed(place)) => place,
+            None => self.indexed(id)?,
+        };
+        (!self.is_unreadable(id, place)).then_some(place.size.into())
+    }
+
+    fn is_unreadable(&self, id: &ChunkId, place: Place) -> bool {
+        self.unreadable.lock().get(id) == Some(&place)
     }
 
     pub fn describe(&self, id: &ChunkId) -> Option<keel_machine::Kept> {
@@ -170,13 +183,15 @@ impl Kept {
         let recent =
             Vec::from_iter(self.unindexed.lock().range((start, Unbounded)).take(limit).map(|(id, _)| *id));
         let places = self.index.after::<Key, Place>(Table::Chunks, after.as_ref().map(key));
-        let places = Vec::from_iter(places.filter(|(_, place)| self.exists(*place)).take(limit));
+        let is_kept =
+            |(key, place): &(Key, Place)| self.exists(*place) && !self.is_unreadable(&id_of(key), *place);
+        let places = Vec::from_iter(places.filter(is_kept).take(limit));
         // Few chunks have leases, so one range scan is cheaper than a lookup for each chunk.
         let span = places.first().zip(places.last());
         let leases =
             span.and_then(|((first, _), (last, _))| self.index.between(Table::Leases, first, last).ok());
-        let indexed = places.iter().map(|(key @ (project, hash), place)| {
-            let id = ChunkId { project: ProjectId(u128::from_be_bytes(*project)), hash: *hash };
+        let indexed = places.iter().map(|(key, place)| {
+            let id = id_of(key);
             let lease = leases.as_ref().map_or_else(|| self.lease_of(&id), |all| all.get(key).copied());
             (id, keel_machine::Kept::new(place.size.into(), lease))
         });
@@ -186,7 +201,7 @@ impl Kept {
 
     /// Adds a lease to a kept chunk. The lease is durable after the index's next sync.
     pub fn lease(&self, id: &ChunkId, lease: Lease) -> io::Result<()> {
-        let before: Option<Leases> = self.index.get(Table::Leases, &key(id));
+        let before: Option<Leases> = index::unless_damaged(self.index.try_get(Table::Leases, &key(id)))?;
         let after = before.unwrap_or_default().with(lease);
         if before == Some(after) || self.size(id).is_none() {
             return Ok(());
@@ -257,7 +272,10 @@ impl Kept {
         chunks.iter().for_each(|(id, place)| batch.insert(Table::Chunks, &key(id), place));
         batch.insert(Table::Packs, &pack, &end);
         batch.commit()?;
-        chunks.iter().for_each(|(id, place)| self.unplace(id, *place));
+        for (id, place) in &chunks {
+            self.unplace(id, *place);
+            self.unreadable.lock().extract_if(id..=id, |_, old| old != place).for_each(drop);
+        }
         if is_last {
             self.close(pack, end);
         }
@@ -306,24 +324,31 @@ impl Kept {
         self.judge(id, place, place.read_stored(&self.page_cache, &self.folders.pack(place.pack)))
     }
 
-    /// Returns the bytes if the read found this chunk, and drops the chunk if it found damage. An error may pass, and
-    /// this may be the last good copy, so damage counts only if a second read from the device finds it too.
+    /// Returns the bytes if the read found this chunk, and drops the chunk if it found other bytes. This may be the last
+    /// good copy, so a failure counts only if a second read from the device has it too.
     fn judge(&self, id: &ChunkId, place: Place, read: io::Result<Option<(ChunkId, Blob)>>) -> Option<Blob> {
-        let seems_damaged = read.as_ref().map_or_else(device::is_damage, Option::is_none);
+        let seems_damaged = read.as_ref().map_or_else(device::is_unreadable, Option::is_none);
         let again = || place.read_stored(&self.page_cache, &self.folders.pack(place.pack));
         match if seems_damaged { again() } else { read } {
-            Ok(Some((found, bytes))) if found == *id => return Some(bytes),
+            Ok(Some((found, bytes))) if found == *id => {
+                self.unreadable.lock().extract_if(id..=id, |_, at| *at == place).for_each(drop);
+                return Some(bytes);
+            }
+            Ok(_) => self.forget(id, place),
             Err(error) if error.kind() == io::ErrorKind::WouldBlock => {}
-            // Running out of file descriptors, say, is no reason to forget a chunk.
-            Err(error) if !device::is_damage(&error) => tracing::warn!("cannot read a pack: {error}"),
-            // The compactor is about to find that too, and stops the server.
-            _ if self.folders.check().is_err() => {}
-            _ => self.forget(id, place),
+            // Running out of file descriptors, say, is no reason to fetch another copy.
+            Err(error) if !device::is_unreadable(&error) => tracing::warn!("cannot read a pack: {error}"),
+            // The pack was compacted meanwhile. Or its folder has gone, for which the compactor is about to stop the server.
+            Err(_) if !self.exists(place) || self.folders.check().is_err() => {}
+            Err(error) => {
+                tracing::warn!("chunk {:?} in pack {} cannot be read: {error}", id.hash, place.pack);
+                self.unreadable.lock().insert(*id, place);
+            }
         }
         None
     }
 
-    /// Drops a chunk that could not be read from this place, so that it is fetched again.
+    /// Drops a chunk whose bytes at this place are wrong, so that it is fetched again.
     fn forget(&self, id: &ChunkId, place: Place) {
         let _indexing = self.indexing.lock();
         if !self.exists(place) {

@@ -57,9 +57,13 @@ impl Kept {
             return Ok(());
         }
         self.folders.sync_name(pack, self.device).map_err(blame)?;
-        let (tail, _) =
+        let (tail, first_bad) =
             device::read_around_damage(&file, covered..covered + 2 * PACK_BYTES).map_err(blame)?;
         let chunks = pack::scan(pack, covered as u32, &tail);
+        // ⚠ The error may pass. So the next start reads this stretch again, and the compactor leaves the pack alone.
+        if first_bad.is_some() {
+            return self.enter_found(pack, covered, chunks);
+        }
         if listed == covered {
             table.cut(table_end);
             table.append(covered, length, &chunks);

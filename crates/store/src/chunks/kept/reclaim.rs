@@ -147,6 +147,12 @@ impl Kept {
         batch.commit()
     }
 
+    /// Whether the index has had all of a closed pack's chunks.
+    fn is_covered(&self, pack: u64) -> bool {
+        let covered: u64 = self.index.get(Table::Packs, &pack).unwrap_or(0);
+        self.lengths.lock().get(&pack).is_some_and(|length| *length <= covered)
+    }
+
     fn delete_pack(&self, pack: u64) -> io::Result<()> {
         self.index.sync()?;
         // Keep the pack's number taken, since a reader may still hold a place in it.
@@ -211,10 +217,16 @@ impl Compactor {
         };
         self.copy(kept, &live)?;
         let pause = if victim.is_moving { rest_after(began.elapsed()) } else { PAUSE };
-        if is_last {
+        if !is_last {
+            self.victim = Some(victim);
+        } else if kept.is_covered(pack) {
             kept.delete_pack(pack)?;
         } else {
-            self.victim = Some(victim);
+            tracing::warn!(
+                "{} could not be read at the start, so it stays",
+                kept.folders.pack(pack).display()
+            );
+            self.doubtful.insert(pack);
         }
         Ok(pause)
     }

@@ -73,12 +73,12 @@ impl Kept {
         let stretch = self.page_cache.read_stored(&self.folders.pack(pack), offset.into(), bytes as usize);
         let mut scrubbed = Scrubbed { bytes, ..Scrubbed::default() };
         for (id, place) in chunks {
-            let is_intact =
-                stretch.as_ref().is_ok_and(|stretch| place.find_in(stretch, offset, id).is_some());
+            let is_intact = !self.is_unreadable(id, *place)
+                && stretch.as_ref().is_ok_and(|stretch| place.find_in(stretch, offset, id).is_some());
             if is_intact || !self.is_at(id, *place) || self.read_stored_at(id, *place).is_some() {
                 continue;
             }
-            scrubbed.has_unread |= self.is_at(id, *place);
+            scrubbed.has_unread |= self.is_at(id, *place) && !self.is_unreadable(id, *place);
             scrubbed.damaged.extend(self.size(id).is_none().then_some(*id));
         }
         scrubbed
