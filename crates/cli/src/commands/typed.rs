@@ -93,7 +93,14 @@ fn timestamp(text: &str) -> Option<Timestamp> {
     }
     let joined = text.replace(" UTC", "Z").replace(" +", "+").replace(" -", "-");
     let in_utc = || TimeZone::UTC.to_timestamp(joined.parse::<DateTime>().ok()?).ok();
-    joined.parse().ok().or_else(in_utc).or_else(|| Some(rfc2822::parse(text).ok()?.timestamp()))
+    joined.parse().ok().or_else(in_utc).or_else(|| as_in_mail(text))
+}
+
+/// What `date -R` prints. Its parser takes a zone's name for UTC or for an American zone, so only UTC's own pass.
+fn as_in_mail(text: &str) -> Option<Timestamp> {
+    let zone = text.split('(').next()?.split_whitespace().last()?.to_ascii_uppercase();
+    let is_plain = zone.starts_with(['+', '-']) || ["UTC", "UT", "GMT", "Z"].contains(&&*zone);
+    Some(rfc2822::parse(text).ok().filter(|_| is_plain)?.timestamp())
 }
 
 fn limit(text: &str, parse: impl Fn(&str) -> Result<u64, String>) -> Result<Limit, String> {
@@ -181,6 +188,12 @@ mod tests {
         }
         for text in ["2020-03-01 09:00", "2020-03-01 10:00+0100", "Sun, 01 Mar 2020 10:00:00 +0100"] {
             assert_eq!(moment(text), Ok(Time(nine + 999_999)), "{text}");
+        }
+        for zone in ["GMT", "utc", "UT", "Z", "+0000 (WET)"] {
+            assert_eq!(moment(&format!("1 Mar 2020 09:00 {zone}")), Ok(Time(nine + 999_999)), "{zone}");
+        }
+        for zone in ["CET", "jst", "AEST", "CST", "A", "CET (UTC +0100)"] {
+            assert!(moment(&format!("1 Mar 2020 09:00 {zone}")).is_err(), "{zone}");
         }
         assert_eq!(moment("2020-03-01"), moment("2020-03-01T00:00:00Z"));
         assert!(moment("2 hours ago").is_ok());
