@@ -63,11 +63,12 @@ impl User {
     /// and kept as far as they match.
     pub async fn download_draft(&self, key: &Key, content: Content, draft: &Draft) -> Result<(), Error> {
         let failed = || Error::io("cannot write what was read");
-        let copy = || draft.file().try_clone().map_err(failed());
+        draft.forget_unstored().await.map_err(failed())?;
         let sound = self.sound_length(key, content, draft.file()).await?;
         draft.file().set_len(sound).map_err(failed())?;
-        self.download(key, content, sound..content.size, SparseWriter::new(copy()?, sound)).await?;
-        tokio::fs::File::from_std(copy()?).sync_data().await.map_err(failed())
+        let writer = SparseWriter::new(draft.file().try_clone().map_err(failed())?, sound);
+        self.download(key, content, sound..content.size, writer).await?;
+        draft.sync().await.map_err(failed())
     }
 
     /// Whether a local file has exactly this content. Only a large file's indexes are fetched.

@@ -8,7 +8,7 @@ use std::os::unix::fs::MetadataExt;
 use std::time::{Duration, UNIX_EPOCH};
 
 use keel_proof::Hash;
-use rustix::fs::{AtFlags, FileType, Mode, OFlags};
+use rustix::fs::{Advice, AtFlags, FileType, Mode, OFlags};
 use rustix::io::Errno;
 
 use super::sparse::write_sparse;
@@ -141,6 +141,23 @@ impl Draft {
     /// The name that the draft has until then.
     pub fn hidden(&self) -> &str {
         &self.hidden
+    }
+
+    /// Makes reads of the draft show what is on the disk.
+    ///
+    /// ⚠ After a failed sync, Linux keeps the lost pages in its cache as if they were stored, and no later sync writes them.
+    pub(super) async fn forget_unstored(&self) -> io::Result<()> {
+        if self.file.metadata()?.len() > 0 {
+            self.sync().await?;
+            rustix::fs::fadvise(&self.file, 0, None, Advice::DontNeed)?;
+        }
+        Ok(())
+    }
+
+    /// Empties the draft if that fails, since nobody knows which of its bytes are lost.
+    pub(super) async fn sync(&self) -> io::Result<()> {
+        let synced = tokio::fs::File::from_std(self.file.try_clone()?).sync_data().await;
+        synced.inspect_err(|_| _ = self.file.set_len(0))
     }
 
     /// Makes these bytes all that the draft holds, and syncs it.
