@@ -7,11 +7,15 @@
 use std::collections::BTreeMap;
 use std::fs::{self, DirBuilder, File};
 use std::io::{self, ErrorKind, Write};
-use std::os::unix::fs::DirBuilderExt;
+use std::os::unix::fs::{DirBuilderExt, MetadataExt};
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
+use rustix::fs::RawDir;
 use tempfile::NamedTempFile;
+
+/// Room for the names of 16,000 drafts.
+const LISTING_BYTES: usize = 512 * 1024;
 
 const DRAFT: &str = "draft";
 
@@ -80,21 +84,34 @@ impl Shelf {
 }
 
 /// The files of these kinds, in order. Their names are never used again, so the same list means the same contents.
+///
+/// ⚠ A listing that takes several steps can miss both a file and the one that replaces it meanwhile. So it counts only
+/// if the one before it had the same names, and the folder has not changed in between.
 pub(super) fn list(folder: &Path, kinds: &[&str]) -> io::Result<Vec<PathBuf>> {
-    let entries = match fs::read_dir(folder) {
-        Err(error) if error.kind() == ErrorKind::NotFound => return Ok(Vec::new()),
-        entries => entries?,
-    };
-    let mut paths = Vec::new();
-    for entry in entries {
-        let name = entry?.file_name();
-        if name.to_str().and_then(|name| name.split_once('-')).is_some_and(|(kind, _)| kinds.contains(&kind))
+    let mut last = None;
+    loop {
+        match list_once(folder, kinds) {
+            Err(error) if error.kind() == ErrorKind::NotFound => return Ok(Vec::new()),
+            Ok(listed) if Some(&listed) == last.as_ref() => return Ok(listed.0),
+            listed => last = Some(listed?),
+        }
+    }
+}
+
+/// Also returns the folder's change time, as it was afterwards. A local file system lists it in one step.
+fn list_once(folder: &Path, kinds: &[&str]) -> io::Result<(Vec<PathBuf>, [i64; 2])> {
+    let (opened, mut buffer, mut paths) =
+        (File::open(folder)?, Vec::with_capacity(LISTING_BYTES), Vec::new());
+    let mut entries = RawDir::new(&opened, buffer.spare_capacity_mut());
+    while let Some(entry) = entries.next() {
+        if let Ok(name) = entry?.file_name().to_str()
+            && name.split_once('-').is_some_and(|(kind, _)| kinds.contains(&kind))
         {
             paths.push(folder.join(name));
         }
     }
     paths.sort();
-    Ok(paths)
+    opened.metadata().map(|folder| (paths, [folder.ctime(), folder.ctime_nsec()]))
 }
 
 /// Writes a file whole and durably, in place of any that has its name.
@@ -180,6 +197,24 @@ mod tests {
         };
         std::thread::scope(|threads| (0..8).for_each(|writer| _ = threads.spawn(move || write(writer))));
         assert_eq!(read(folder.path()).1.len(), 240);
+    }
+
+    #[test]
+    fn a_reader_misses_nothing_in_a_crowded_folder() {
+        let folder = tempfile::tempdir().unwrap();
+        let name = |kind: &str, number: u32| folder.path().join(format!("{kind}-{number}"));
+        (0..4000).for_each(|number| fs::write(name(DRAFT, number), []).unwrap());
+        fs::write(name("set", 0), [1]).unwrap();
+        let replace = |number| {
+            fs::write(name("set", number + 1), [1]).and_then(|()| remove(&name("set", number))).unwrap();
+            std::thread::sleep(Duration::from_micros(500));
+        };
+        std::thread::scope(|threads| {
+            let writer = threads.spawn(|| (0..500).for_each(replace));
+            while !writer.is_finished() {
+                assert_eq!(read(folder.path()).1, [1].into());
+            }
+        });
     }
 
     #[test]
