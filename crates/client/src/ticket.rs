@@ -5,6 +5,8 @@ use std::str::FromStr;
 
 use keel_proof::{Hash, Key, RequestKey};
 
+use crate::Error;
+
 /// A request's key, tied to the file that the request was for. A ring indexes outcomes by request alone. Without
 /// the tie, asking about the wrong file could return another file's outcome, or a false "never applied" from
 /// another ring.
@@ -23,6 +25,14 @@ impl Ticket {
     /// Whether the ticket is for this file. It is also false if any part of the ticket was mistyped.
     pub fn is_for(&self, file: &Key) -> bool {
         *self == Self::new(file, self.request)
+    }
+}
+
+impl Error {
+    /// For a request that only prepares a change. That it took effect would not mean that the change has, so nobody is
+    /// given its ticket.
+    pub fn without_ticket(self) -> Self {
+        if let Self::Unknown { report, .. } = self { Self::Unavailable(report) } else { self }
     }
 }
 

@@ -8,7 +8,7 @@ use keel_client::{Error, Recency};
 use keel_proof::limits::PUBLISHED_CHANGES;
 use keel_proof::{Condition, Key, Refusal};
 
-use crate::harness::{Cluster, Process, eventually};
+use crate::harness::{Cluster, Process, RING, eventually};
 use crate::projects::Shell;
 
 /// More than a page of a listing.
@@ -126,4 +126,28 @@ fn no_file_replaces_a_folder_that_holds_something_excluded() {
     shell.fails("publish r2 keel://demo/d --exclude *.log --yes", 2, "both a file and a folder");
     shell.run("cp -r keel://demo/d back");
     shell.run("publish r2 keel://demo/d --yes");
+}
+
+/// `keel outcome` would say of such a request that it took effect, though the command has not.
+#[test]
+fn a_step_that_only_prepares_a_change_is_not_offered_as_its_request() {
+    let cluster = Cluster::start();
+    let shell = Shell::new(&cluster);
+    shell.script("mkdir r; echo 1 > r/a; keel publish r keel://demo/r; echo 2 > r/a");
+    cluster.kill(&RING[1..]);
+    let failure_of = |line: &str| {
+        let said = shell.command(&format!("{line} --json --timeout 5")).output().unwrap().stderr;
+        serde_json::from_str::<serde_json::Value>(str::from_utf8(&said).unwrap().lines().last().unwrap())
+            .unwrap()
+    };
+    let failure = failure_of("publish r keel://demo/r");
+    assert!(failure["code"] == 5 && failure["request"].is_null(), "{failure}");
+    assert!(failure["error"].as_str().unwrap().contains("nothing was published"), "{failure}");
+}
+
+#[test]
+fn a_project_that_is_not_found_is_no_proof_that_an_update_never_applied() {
+    let cluster = Cluster::start();
+    let request = format!("{}@1@0", "0".repeat(2 * size_of::<keel_proof::RequestId>()));
+    Shell::new(&cluster).fails(&format!("outcome keel://dmeo/a {request}"), 2, "no project named");
 }

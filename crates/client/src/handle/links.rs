@@ -33,7 +33,8 @@ impl User {
         if let Some(old) = latest.filter(|it| it.number == link.version && !it.metadata.contains_key(LINK_OF))
             && origin_of(&old) != Some(self.key())
         {
-            link.version = self.restore(&key, &old, old.number).await?.saved()?;
+            link.version =
+                self.restore(&key, &old, old.number).await.map_err(Error::without_ticket)?.saved()?;
         }
         Ok(())
     }

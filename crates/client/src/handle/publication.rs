@@ -21,12 +21,14 @@ impl User {
     pub async fn begin_publication(&self, folder: &Key) -> Result<Publication, Error> {
         let begin = async || {
             let update = self.prepare(folder.clone(), Op::BeginPublication)?;
-            let outcome = self.submit_once(&update).await?;
+            let outcome = self.submit_once(&update).await.map_err(Error::without_ticket)?;
             let (id, era) = (update.request().id(), outcome.certificate.header.era);
             outcome.saved().map(|_| Publication { author: self.clone(), folder: folder.clone(), id, era })
         };
         match begin().await {
-            Err(Error::Refused(Refusal::Frozen)) => Box::pin(self.thaw(folder)).await?,
+            Err(Error::Refused(Refusal::Frozen)) => {
+                Box::pin(self.thaw(folder)).await.map_err(Error::without_ticket)?
+            }
             begun => return begun,
         }
         begin().await

@@ -51,6 +51,14 @@ pub fn is_unavailable(error: &anyhow::Error) -> bool {
     class(error) == Some(Class::Unavailable)
 }
 
+/// See [`Error::without_ticket`].
+pub fn without_ticket(error: anyhow::Error) -> anyhow::Error {
+    if !matches!(error.downcast_ref(), Some(Error::Unknown { .. })) {
+        return error;
+    }
+    error.downcast().map_or_else(|other| other, |unknown| Error::without_ticket(unknown).into())
+}
+
 pub fn is_unverified(error: &anyhow::Error) -> bool {
     class(error) == Some(Class::Unverified)
 }

@@ -10,7 +10,7 @@ use super::address::Address;
 use super::batch::Batch;
 use super::consent::{self, Consent, Script};
 use super::cp::{Source, save};
-use super::exit::{note, usage};
+use super::exit::{is_unavailable, note, usage, without_ticket};
 use super::folder::Kind;
 use super::rm;
 use super::show::{self, Line};
@@ -253,7 +253,11 @@ fn moved(user_ctx: &UserCtx, item: &Item, outcome: &Certified<Outcome>, atomic: 
 async fn copy_and_delete(user_ctx: &UserCtx, Item { file, to, replaces, .. }: Item) -> Result<Line> {
     let (from, key, number) = (file.address.clone(), file.key.clone(), file.number);
     let copied = save(user_ctx, &Source::Keel(file), &to, Condition::Version(replaces)).await;
-    let mut line = copied.with_context(|| to.to_string())?;
+    let mut line = copied.map_err(|error| match is_unavailable(&error) {
+        true => without_ticket(error)
+            .context(format!("{from} was not moved, though its copy may reach {to}; run the command again")),
+        false => error.context(to.to_string()),
+    })?;
     let deleted =
         user_ctx.user.delete(&key, Condition::Version(number)).await.and_then(|outcome| outcome.saved());
     deleted.with_context(|| format!("{from} was copied to {to}, but its delete is not confirmed"))?;

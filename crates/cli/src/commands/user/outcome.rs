@@ -1,12 +1,13 @@
 //! `keel outcome`
 
 use anyhow::Result;
-use keel_client::{Error, Recency, Ticket};
+use keel_client::{Class, Error, Recency, Ticket};
 use keel_proof::limits::{CLOCK_TOLERANCE, PAGE_ITEMS, REQUEST_LIFETIME};
 use keel_proof::{RequestKey, VersionNumber};
 use serde_json::json;
 
 use super::address::Address;
+use super::exit::usage;
 use super::show::Line;
 use super::user_ctx::UserCtx;
 
@@ -28,7 +29,12 @@ pub struct Args {
 }
 
 pub async fn run(user_ctx: &UserCtx, Args { address, request }: &Args) -> Result<()> {
-    let number = match user_ctx.user.recall(&user_ctx.key(address).await?, *request).await {
+    // Exit code 3 would say that the update never applies.
+    let key = user_ctx.key(address).await.or_else(|error| match error.downcast_ref().map(Error::class) {
+        Some(Class::NotFound) => usage(format!("{error:#}")),
+        _ => Err(error),
+    })?;
+    let number = match user_ctx.user.recall(&key, *request).await {
         Err(unknown @ Error::Unknown { .. }) => {
             made_by(user_ctx, address, &request.request).await?.ok_or(unknown)?
         }

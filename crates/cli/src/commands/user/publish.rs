@@ -52,8 +52,8 @@ pub async fn run(user_ctx: &UserCtx, args: &Args) -> Result<()> {
     if let Some(unstorable) = local.unstorable.pop() {
         return Err(unstorable).context("nothing was published");
     }
-    let publication =
-        user_ctx.user.begin_publication(&to.key()).await.map_err(|error| explain(error.into(), args))?;
+    let publication = user_ctx.user.begin_publication(&to.key()).await.context("nothing was published");
+    let publication = publication.map_err(|error| explain(error, args))?;
     let result = publish(user_ctx, args, &publication, local, &to).await;
     // What is left of a publication ends by itself in a day.
     if result.as_ref().is_err_and(|error| !exit::is_unavailable(error)) {
@@ -177,7 +177,7 @@ async fn stage(user_ctx: &UserCtx, stager: &User, changes: Vec<Difference>, to: 
                     .map(drop)
                     .map_err(Into::into),
             };
-            staged.map_err(as_unpublished).with_context(|| to.address.to_string())
+            staged.map_err(exit::without_ticket).with_context(|| to.address.to_string())
         })
     };
     let sizes = changes.iter().map(|change| change.second.as_ref().map_or(0, |entry| entry.size()));
@@ -193,14 +193,6 @@ async fn stage(user_ctx: &UserCtx, stager: &User, changes: Vec<Difference>, to: 
     };
     let failure = progress.shown_during(user_ctx, first_failure).await;
     failure.or(failures.try_recv().ok()).map_or(Ok(()), |error| Err(error.context("nothing was published")))
-}
-
-/// Whether a change was staged does not matter, so its outcome is not worth asking for.
-fn as_unpublished(error: anyhow::Error) -> anyhow::Error {
-    match error.downcast_ref() {
-        Some(Error::Unknown { report, .. }) => Error::Unavailable(report.clone()).into(),
-        _ => error,
-    }
 }
 
 fn explain(error: anyhow::Error, Args { folder, destination, .. }: &Args) -> anyhow::Error {
