@@ -47,6 +47,9 @@ impl Profile {
     /// The format in which a profile keeps what it has seen.
     pub const FORMAT: u32 = memory::FORMAT;
 
+    /// A folder that has these is a profile.
+    pub const FILES: [&str; 2] = [KEY, FOUNDING];
+
     /// `$KEEL_HOME`, or else `keel` in the XDG state directory.
     pub fn usual_place() -> Result<PathBuf, Error> {
         path_in(HOME_VARIABLE)

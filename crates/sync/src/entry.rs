@@ -3,8 +3,8 @@
 use std::ffi::OsStr;
 use std::fs::File;
 use std::io;
-use std::os::fd::AsFd;
-use std::path::PathBuf;
+use std::os::fd::{AsFd, OwnedFd};
+use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, bail};
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -14,6 +14,7 @@ use keel_proof::{Era, Hash, Key, ProjectId, VersionNumber, extension};
 use rustix::fs::{AtFlags, FileType, Mode, OFlags, Stat};
 use rustix::io::Errno;
 
+use crate::local::may_change_unseen;
 use crate::{LocalPath, Stored, on_disk};
 
 /// The coarsest tick of a file system's clock. Two writes within one tick can leave the same stamp.
@@ -32,7 +33,7 @@ pub struct LocalEntry {
     pub path: LocalPath,
     pub attributes: Attributes,
     pub stamp: Stamp,
-    /// Whether the last change was over a tick before the stamp was taken, so that any later change shows.
+    /// Whether any later change shows: the last was over a tick before the stamp was taken, and no writer has been found.
     pub(crate) is_settled: bool,
     /// Whether it was listed in a file system that lives in memory. There a write through a mapping may leave the
     /// stamp as it was.
@@ -186,6 +187,17 @@ impl Entry {
         }
     }
 
+    /// Call this before reading bytes for which the entry's stamp is to stand.
+    pub(crate) async fn look_for_writer(&mut self) -> Result<()> {
+        if let Self::Local(local) = self
+            && local.is_settled
+            && local.attributes.kind == Kind::File
+        {
+            local.is_settled = is_at_rest(local.path.to_path()).await?;
+        }
+        Ok(())
+    }
+
     /// The content that two entries share, if they are of one kind and have the same bytes.
     pub async fn shared_content(&self, other: &Self, user: &User) -> Result<Option<Content>> {
         if self.attributes().kind != other.attributes().kind {
@@ -306,8 +318,7 @@ impl LocalEntry {
 /// A write through a mapping moves the file's times only if the page was clean.
 pub(crate) async fn write_back(path: PathBuf) -> Result<()> {
     on_disk(move || {
-        let file =
-            rustix::fs::open(&path, OFlags::RDONLY | OFlags::NONBLOCK | OFlags::CLOEXEC, Mode::empty());
+        let file = open(&path);
         match file.and_then(rustix::fs::fdatasync) {
             // A file system that cannot sync has no pages to write.
             Ok(()) | Err(Errno::INVAL | Errno::ROFS | Errno::NOTSUP | Errno::NOSYS) => Ok(()),
@@ -317,6 +328,15 @@ pub(crate) async fn write_back(path: PathBuf) -> Result<()> {
         }
     })
     .await
+}
+
+/// ⚠ Whether a file's stamp will show every change of its bytes. Call it after taking the stamp, and before reading them.
+pub(crate) async fn is_at_rest(path: PathBuf) -> Result<bool> {
+    on_disk(move || Ok(open(&path).is_ok_and(|file| !may_change_unseen(&file.into())))).await
+}
+
+fn open(path: &Path) -> rustix::io::Result<OwnedFd> {
+    rustix::fs::open(path, OFlags::RDONLY | OFlags::NONBLOCK | OFlags::CLOEXEC, Mode::empty())
 }
 
 fn is_over_a_tick_ago(time: Timestamp) -> bool {

@@ -20,6 +20,8 @@ pub struct Excludes {
 pub struct Exclusions {
     /// A folder stands for all that it holds.
     pub names: BTreeSet<String>,
+    /// The local profiles and keys, which need no pattern.
+    pub secrets: BTreeSet<String>,
     patterns: BTreeSet<String>,
 }
 
@@ -86,6 +88,7 @@ impl Excludes {
 impl Exclusions {
     pub fn extend(&mut self, other: &Self) {
         self.names.extend(other.names.iter().cloned());
+        self.secrets.extend(other.secrets.iter().cloned());
         self.patterns.extend(other.patterns.iter().cloned());
     }
 }

@@ -3,12 +3,15 @@
 use std::ffi::OsString;
 use std::io::ErrorKind::{PermissionDenied, ReadOnlyFilesystem};
 use std::os::unix::ffi::OsStringExt;
+use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use keel_client::{Attributes, Error, Kind, LeftBehind, Lister, Profile, Recency, User, WHOLE, origin_of};
 use keel_proof::content::Content;
 use keel_proof::limits::PAGE_ITEMS;
-use keel_proof::{Era, Key, Listed, Metadata, ProjectId, PublicKey, RequestId, Time, Version, VersionNumber};
+use keel_proof::{
+    Era, Key, Listed, Metadata, ProjectId, PublicKey, RequestId, Settings, Time, Version, VersionNumber,
+};
 
 use crate::{Address, Remote, State};
 
@@ -17,6 +20,9 @@ const LINK_BYTES: u64 = 4095;
 
 /// How many versions each read of a history asks for. The one that is sought is nearly always the last but one.
 const HISTORY_PAGES: [u32; 2] = [2, PAGE_ITEMS];
+
+/// How long a project must keep an old version, for its user to notice that it was replaced.
+const LEAST_HISTORY: Duration = Duration::from_secs(7 * 24 * 3600);
 
 /// A profile's user, and how recent that user's listings must be.
 #[derive(Clone, Copy)]
@@ -132,19 +138,37 @@ impl Stored {
     }
 }
 
-/// Whether Keel proves that one of this file's recent versions has this content.
+/// Whether Keel proves that one of this file's recent versions has this content, and stays for [`LEAST_HISTORY`].
 ///
 /// ⚠ A version that was stored in an earlier era proves nothing, since a recovery can keep a version whose bytes are lost.
+/// Nor does being listed, since a version that is past a limit is listed until the ring drops it.
 pub(crate) async fn is_in_history(user: &User, key: &Key, content: Content) -> Result<bool> {
-    let mut before = None;
+    let (mut later, mut successor) = (0, None::<(VersionNumber, Time)>);
     for limit in HISTORY_PAGES {
-        let page = user.history(key, before, limit, Recency::NEVER_BACKWARD).await?;
-        if let Some(version) = page.iter().find(|version| version.content == Some(content)) {
+        let page = user.history(key, successor.map(|it| it.0), limit, Recency::NEVER_BACKWARD).await?;
+        for version in page.iter() {
+            if version.content != Some(content) {
+                (later, successor) = (later + 1, Some((version.number, version.time)));
+                continue;
+            }
             let is_of_this_era = version.stored_in() == page.certificate.header.era;
+            if let Some((number, time)) = successor {
+                // If the version that replaced it has gone, only its own time is certainly early enough.
+                let replaced = if number.count() == version.number.count() + 1 { time } else { version.time };
+                let settings = user.ledger_at(key, Recency::NEVER_BACKWARD).await?.value.settings;
+                let now = keel_net::now().max(page.certificate.header.time);
+                if !keeps_long_enough(&settings, later, now.since(replaced)) {
+                    return Ok(false);
+                }
+            }
             return Ok(is_of_this_era && user.is_kept(key, version.number, content).await?);
         }
-        let Some(oldest) = page.last() else { break };
-        before = Some(oldest.number);
     }
     Ok(false)
+}
+
+/// Whether an old version has [`LEAST_HISTORY`] left, if it has this many `later` ones and was replaced this long ago.
+pub(crate) fn keeps_long_enough(settings: &Settings, later: u64, replaced: Duration) -> bool {
+    settings.keep_versions.is_none_or(|count| later <= count)
+        && settings.keep_for().is_none_or(|age| age >= replaced + LEAST_HISTORY)
 }

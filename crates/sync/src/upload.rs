@@ -10,7 +10,7 @@ use keel_proof::{Condition, Key, Metadata, Outcome, VersionNumber};
 use tokio::io::AsyncRead;
 
 use crate::done::without_proof;
-use crate::entry::write_back;
+use crate::entry::{is_at_rest, write_back};
 use crate::growing::{Changed, stage_start};
 use crate::{Copied, Done, Entry, LocalEntry, Remote, State, Stored, on_disk};
 
@@ -52,7 +52,8 @@ impl Source {
     async fn stage(&self, user: &User, key: &Key, md5: &mut Md5) -> Result<(Staged, State)> {
         let (staged, attributes) = match self {
             Self::Growing(listed) if listed.attributes.kind == Kind::File => {
-                let before = look_again(listed).await?;
+                let mut before = look_again(listed).await?;
+                before.is_settled &= is_at_rest(before.path.to_path()).await?;
                 write_back(before.path.to_path()).await?;
                 let staged = stage_start(user, key, &before, md5).await?;
                 let state = before.state(staged.content);
@@ -61,10 +62,10 @@ impl Source {
             Self::Local(listed) | Self::Growing(listed) => return stage_local(user, key, listed, md5).await,
             Self::Typed { path, .. } => {
                 let before = attributes_of(path);
-                if before.modified.is_some() {
-                    write_back(path.clone()).await?;
-                }
-                let staged = user.stage_file(key, path, md5).await?;
+                let staged = match before.modified {
+                    Some(_) => stage_whole(user, key, path.clone(), md5).await?.0,
+                    None => user.stage_file(key, path, md5).await?,
+                };
                 ensure!(attributes_of(path) == before, Changed);
                 (staged, before)
             }
@@ -141,12 +142,13 @@ async fn stage_local(user: &User, key: &Key, listed: &LocalEntry, md5: &mut Md5)
     let (entry, staged) = match listed.attributes.kind {
         Kind::Folder => (listed.clone(), user.stage(key, tokio::io::empty()).await?),
         kind => {
-            let before = look().await?;
+            let mut before = look().await?;
             let staged = match kind {
                 Kind::Link => user.stage(key, md5.watch(&before.read_link()?[..])).await?,
                 _ => {
-                    write_back(before.path.to_path()).await?;
-                    user.stage_file(key, &before.path.to_path(), md5).await?
+                    let (staged, was_at_rest) = stage_whole(user, key, before.path.to_path(), md5).await?;
+                    before.is_settled &= was_at_rest;
+                    staged
                 }
             };
             ensure!(look().await?.stamp == before.stamp, Changed);
@@ -155,6 +157,20 @@ async fn stage_local(user: &User, key: &Key, listed: &LocalEntry, md5: &mut Md5)
     };
     let state = entry.state(staged.content);
     Ok((staged, state))
+}
+
+/// Stages a regular file, and returns whether it was [at rest](is_at_rest). One that was not is read a second time, and
+/// must be the same.
+async fn stage_whole(user: &User, key: &Key, path: PathBuf, md5: &mut Md5) -> Result<(Staged, bool)> {
+    let was_at_rest = is_at_rest(path.clone()).await?;
+    write_back(path.clone()).await?;
+    let staged = user.stage_file(key, &path, md5).await?;
+    if !was_at_rest {
+        let (user, project) = (user.clone(), key.project);
+        let again = on_disk(move || Ok(user.contents_of(project, fs::File::open(path)?)?)).await?;
+        ensure!(again.contains(&staged.content), Changed);
+    }
+    Ok((staged, was_at_rest))
 }
 
 async fn look_again(listed: &LocalEntry) -> Result<LocalEntry> {

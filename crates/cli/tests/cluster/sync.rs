@@ -1,6 +1,7 @@
 //! `keel sync` never destroys newer work, and never takes a new version for an old one.
 
 mod last_copy;
+mod secrets;
 mod three_way;
 mod watching;
 
@@ -505,4 +506,28 @@ fn a_sync_that_is_killed_or_run_twice_at_once_loses_nothing() {
 
     shell.script(&format!("echo edited > {down}/0/0"));
     shell.fails(&format!("sync keel://demo/s {down}"), 4, CHANGED);
+}
+
+#[test]
+fn a_mapped_file_in_memory_is_never_saved_as_a_mix_of_two_states() {
+    let cluster = Cluster::start();
+    let (shell, in_memory) = (Shell::new(&cluster), tempfile::tempdir_in("/dev/shm").unwrap());
+    // The count goes first to the start, and then to the end. So in each state they differ by one at most.
+    shell.write(
+        "job.py",
+        "import mmap, subprocess, sys
+with open(sys.argv[1] + '/array', 'w+b') as file:
+    file.write(bytes(8 << 20)); file.flush()
+    array, count = mmap.mmap(file.fileno(), 0), 0
+    for words in ['sync', sys.argv[1], 'keel://demo/d'], ['cp', file.name, 'keel://demo/d/array']:
+        save = subprocess.Popen(['keel', *words])
+        while save.poll() is None:
+            count += 1
+            array[:8] = array[-8:] = count.to_bytes(8)
+        if save.returncode == 0:
+            saved = subprocess.check_output(['keel', 'cat', 'keel://demo/d/array'])
+            assert int.from_bytes(saved[:8]) - int.from_bytes(saved[-8:]) in (0, 1)",
+    );
+    let top = in_memory.path().display();
+    shell.script(&format!("python3 job.py {top}; keel sync --force {top} keel://demo/d; keel verify -r keel://demo/d --local {top}"));
 }

@@ -8,7 +8,7 @@ use std::os::unix::ffi::{OsStrExt, OsStringExt};
 use std::path::PathBuf;
 
 use anyhow::{Context, Result, ensure};
-use keel_client::{Draft, Error, Kind};
+use keel_client::{Draft, Error, Kind, Profile};
 use keel_proof::limits::PATH_BYTES;
 use rustix::fs::{Access, AtFlags, Dir, DirEntry, FileType, Stat};
 use rustix::io::Errno;
@@ -16,13 +16,14 @@ use rustix::io::Errno;
 use super::kept;
 use super::links::has_inward_form;
 use super::path::stat_in;
+use super::secrets::is_secret;
 use crate::entry::Special;
 use crate::listing::folders_above;
 use crate::scope::Scope;
 use crate::{Address, Entry, Excludes, Listing, LocalEntry, LocalPath, OutwardLink, Unstorable};
 
 /// The `statfs` types of tmpfs, ramfs and hugetlbfs.
-const IN_MEMORY: [u32; 3] = [0x0102_1994, 0x8584_58f6, 0x9584_58f6];
+pub(super) const IN_MEMORY: [u32; 3] = [0x0102_1994, 0x8584_58f6, 0x9584_58f6];
 
 const OWNER_READS: u32 = 0o400;
 
@@ -50,6 +51,14 @@ struct Folder {
     links: Vec<PathBuf>,
 }
 
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Purpose {
+    /// Secrets and kept files are left out.
+    Copying,
+    /// Those are listed like any other file.
+    Comparing,
+}
+
 struct Walk<'a> {
     listing: Listing,
     folders: Vec<Folder>,
@@ -59,6 +68,8 @@ struct Walk<'a> {
     in_keel: &'a Address,
     excludes: &'a Excludes,
     follows_links: bool,
+    purpose: Purpose,
+    spares_secrets: bool,
     scope: &'a Scope,
     on_folder: &'a mut dyn FnMut(&str, &LocalPath),
 }
@@ -72,7 +83,38 @@ impl Listing {
         excludes: &Excludes,
         follows_links: bool,
     ) -> Result<Self> {
-        Self::of_local_part(path, in_keel, excludes, follows_links, &Scope::whole(), &mut |_, _| {})
+        Self::of_local_part(
+            path,
+            in_keel,
+            excludes,
+            follows_links,
+            Purpose::Copying,
+            &Scope::whole(),
+            &mut |_, _| {},
+        )
+    }
+
+    /// As [`Self::of_local`], with all that deleting the folder would destroy: profiles, keys and kept files too.
+    pub fn of_all_local(
+        path: &LocalPath,
+        in_keel: &Address,
+        excludes: &Excludes,
+        follows_links: bool,
+    ) -> Result<Self> {
+        let whole = &Scope::whole();
+        let mut listing = Self::of_local_part(
+            path,
+            in_keel,
+            excludes,
+            follows_links,
+            Purpose::Comparing,
+            whole,
+            &mut |_, _| {},
+        )?;
+        listing
+            .entries
+            .retain(|name, entry| !(entry.is_folder() && name.split('/').any(kept::is_folder_name)));
+        Ok(listing)
     }
 
     /// As [`Self::of_local`], for a part of the folder. `on_folder` is called before each folder is read.
@@ -81,6 +123,7 @@ impl Listing {
         in_keel: &Address,
         excludes: &Excludes,
         follows_links: bool,
+        purpose: Purpose,
         scope: &Scope,
         on_folder: &mut dyn FnMut(&str, &LocalPath),
     ) -> Result<Self> {
@@ -89,7 +132,9 @@ impl Listing {
             return Err(Error::NotFound(format!("{}: there is no such local folder", top.display())).into());
         }
         let (top, user) = (top.canonicalize()?, rustix::process::geteuid().as_raw());
+        let is_named_profile = Profile::FILES.iter().all(|file| top.join(file).exists());
         let mut walk = Walk {
+            spares_secrets: purpose == Purpose::Copying && !is_named_profile,
             listing: Self::default(),
             folders: Vec::new(),
             top,
@@ -97,6 +142,7 @@ impl Listing {
             in_keel,
             excludes,
             follows_links,
+            purpose,
             scope,
             on_folder,
         };
@@ -163,9 +209,10 @@ impl Walk<'_> {
                 }
                 kind => kind,
             };
-            if kept::is_folder_name(&text) {
+            let is_copying = self.purpose == Purpose::Copying;
+            if is_copying && kept::is_folder_name(&text) {
                 self.listing.kept.push(name);
-            } else if kept::is_aside_name(&text) {
+            } else if is_copying && kept::is_aside_name(&text) {
                 self.listing.asides.push(path);
             } else if Draft::is_hidden_name(&text) {
                 self.listing.drafts.push((name, path));
@@ -246,6 +293,10 @@ impl Walk<'_> {
         entry.is_in_memory = disk.is_in_memory;
         let kind = entry.attributes.kind;
         let name = if kind == Kind::Folder { format!("{name}/") } else { name.to_owned() };
+        if self.spares_secrets && is_secret(folder, part, kind) {
+            self.listing.excluded.secrets.insert(name);
+            return Ok(());
+        }
         let in_keel = self.in_keel.join(&name).path;
         ensure!(in_keel.len() <= PATH_BYTES, "its path in Keel would have over {PATH_BYTES} bytes");
         let is_own_to_read = stat.st_uid == self.user && stat.st_mode & OWNER_READS != 0;

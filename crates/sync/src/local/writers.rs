@@ -8,6 +8,9 @@ use std::os::fd::{AsRawFd, OwnedFd};
 use std::os::unix::fs::PermissionsExt;
 use std::path::Path;
 
+use rustix::fs::SeekFrom;
+
+use super::walk::IN_MEMORY;
 use super::write::open_file;
 use crate::LocalPath;
 
@@ -51,8 +54,21 @@ impl LocalPath {
     }
 }
 
+/// Whether this file's bytes may change from now on while its stamp stays as it is. It first waits for a `write` that is
+/// under way, since that moved the file's times when it began, and does not when it ends.
+pub(crate) fn may_change_unseen(file: &File) -> bool {
+    let Err(refusal) = try_lease(file) else { return is_on(file, &IN_MEMORY) };
+    // This takes the lock that a write holds, so it works on another user's file too. Its answer does not matter.
+    _ = rustix::fs::seek(file, SeekFrom::Data(i64::MAX as u64));
+    refusal.kind() == io::ErrorKind::WouldBlock && !is_on(file, &REMOTE) || is_on(file, &IN_MEMORY)
+}
+
+fn is_on(file: &File, types: &[u32]) -> bool {
+    rustix::fs::fstatfs(file).is_ok_and(|it| types.contains(&(it.f_type as u32)))
+}
+
 fn judge(file: &File, lease: io::Result<()>) -> Writer {
-    let is_on = |types: &[u32]| rustix::fs::fstatfs(file).is_ok_and(|it| types.contains(&(it.f_type as u32)));
+    let is_on = |types: &[u32]| is_on(file, types);
     match lease {
         Ok(()) if is_on(&CLUSTERED) => Writer::Unknown,
         Ok(()) => Writer::Absent,

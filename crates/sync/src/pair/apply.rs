@@ -214,7 +214,8 @@ impl Applier<'_> {
             return download(self.user(), file, path, async { Ok(expect) }, &LinkRule::new(true)).await;
         }
         let (done, shown) = (Done::Local(LocalChange::Updated, path.clone(), Kind::File), path.to_string());
-        let updated = on_disk(move || path.set_attributes(attributes, expect)).await.context(shown)?;
+        let mut updated = on_disk(move || path.set_attributes(attributes, expect)).await.context(shown)?;
+        updated.is_settled &= old.is_settled;
         Ok(Copied { done, source: source.state(*content), destination: updated.state(*content) })
     }
 

@@ -14,13 +14,11 @@ use tokio::sync::OnceCell;
 
 use super::Options;
 use super::record::{Agreed, Record};
+use crate::stored::keeps_long_enough;
 use crate::{Conflict, Entry, Remote, State};
 
 /// The permission bits that a running or killed download may have added to a folder.
 const OWNER_ALL: u32 = 0o700;
-
-/// How long a project must keep an old version, for its user to notice that it was replaced.
-const LEAST_HISTORY: Duration = Duration::from_secs(7 * 24 * 3600);
 
 pub enum Action {
     /// The two sides agree.
@@ -49,8 +47,8 @@ pub struct Judge<'a> {
 
 impl Judge<'_> {
     /// Decides on a name that the source has. An error is a [`Conflict`], or a failure to compare.
-    pub async fn update(&self, name: &str, source: &Entry, old: Option<&Entry>) -> Result<Action> {
-        let last = self.unanswered(name, old).or(self.last(name));
+    pub async fn update(&self, name: &str, source: &mut Entry, old: Option<&mut Entry>) -> Result<Action> {
+        let last = self.unanswered(name, old.as_deref()).or(self.last(name));
         let Some(old) = old else {
             if let Some((folder, last)) = self.destination.filter(|_| self.respects_deletes).zip(last) {
                 ensure!(
@@ -71,7 +69,10 @@ impl Judge<'_> {
             {
                 Some(if source.stored().is_some() { last.source.content } else { last.destination.content })
             }
-            _ => source.shared_content(old, self.user).await?,
+            _ => {
+                tokio::try_join!(source.look_for_writer(), old.look_for_writer())?;
+                source.shared_content(old, self.user).await?
+            }
         };
         if let Some(mut agreed) = shared.and_then(|content| agreement(source, old, content, last)) {
             let Some(era) = self.era_with_bytes(old, last).await? else { return Ok(Action::Copy(None)) };
@@ -139,10 +140,7 @@ impl Judge<'_> {
         let read = async || {
             let settings =
                 self.user.ledger_at(&folder.join("").key(), Recency::NEVER_BACKWARD).await?.value.settings;
-            anyhow::Ok(
-                settings.keep_versions != Some(0)
-                    && settings.keep_for().is_none_or(|age| age >= LEAST_HISTORY),
-            )
+            anyhow::Ok(keeps_long_enough(&settings, 1, Duration::ZERO))
         };
         self.keeps_history.get_or_try_init(read).await.copied()
     }

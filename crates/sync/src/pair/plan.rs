@@ -189,6 +189,11 @@ impl Plan {
     fn take_findings(&mut self, source: &mut Listing, destination: &mut Listing, is_source_local: bool) {
         self.excluded.extend(&source.excluded);
         self.excluded.extend(&destination.excluded);
+        let mut secrets = Subtrees::default();
+        self.excluded.secrets.iter().for_each(|name| secrets.insert(name));
+        for listing in [&mut *source, &mut *destination] {
+            listing.entries.retain(|name, _| !secrets.hold(name));
+        }
         self.asides = std::mem::take(&mut destination.asides);
         let local = if is_source_local { source } else { destination };
         (self.disks, self.outward_links) = (local.disks.clone(), std::mem::take(&mut local.outward_links));
@@ -252,7 +257,10 @@ impl Plan {
         let (mut unknown, mut blocked) = (Subtrees::default(), Subtrees::default());
         source.unstorable.iter().for_each(|entry| unknown.insert(&entry.name));
         let unlisted = destination.unstorable.iter().map(|entry| &entry.name);
-        let unlisted = unlisted.chain(&destination.excluded.names).chain(&destination.kept);
+        let unlisted = unlisted
+            .chain(&destination.excluded.names)
+            .chain(&self.excluded.secrets)
+            .chain(&destination.kept);
         // The folders that hold something that stays.
         let mut occupied: BTreeSet<String> =
             unlisted.flat_map(|name| folders_above(name)).map(Into::into).collect();
@@ -331,9 +339,9 @@ impl Plan {
         sources: BTreeMap<String, Entry>,
         mut old: BTreeMap<String, Entry>,
     ) {
-        let judged = async |(old, name, source): (Option<Entry>, String, Entry)| {
+        let judged = async |(mut old, name, mut source): (Option<Entry>, String, Entry)| {
             let action =
-                judge.update(&name, &source, old.as_ref()).await.with_context(|| printable(&name))?;
+                judge.update(&name, &mut source, old.as_mut()).await.with_context(|| printable(&name))?;
             Ok(Update { name, source, old, action })
         };
         let pairs = sources.into_iter().map(|(name, source)| (old.remove(&name), name, source));

@@ -119,7 +119,7 @@ async fn entries_in(
             Listing::of_keel(user_ctx.session(), &user_ctx.remote(folder).await?, &excludes).await?
         }
         Place::Local(top) => {
-            Listing::of_local(&LocalPath::anchored(top)?, in_keel, &excludes, picking.follow_links)?
+            Listing::of_all_local(&LocalPath::anchored(top)?, in_keel, &excludes, picking.follow_links)?
         }
         Place::Standard => unreachable!("it was refused as a file"),
     };

@@ -61,6 +61,12 @@ pub fn tell_findings(
         let text = format!("excluded {} and {}", counted(files, "file"), counted(folders, "folder"));
         tell(user_ctx, &text, json!({ "excluded_files": files, "excluded_folders": folders }));
     }
+    for name in &excluded.secrets {
+        let text = format!(
+            "left out {name}, which holds a secret key of Keel's; only a copy that names it takes it along"
+        );
+        tell(user_ctx, &text, json!({ "secret": name }));
+    }
     for pattern in excludes.unused(excluded) {
         tell(
             user_ctx,

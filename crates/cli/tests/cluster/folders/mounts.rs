@@ -61,9 +61,67 @@ fn a_name_that_only_changes_its_case_is_deleted_on_neither_side() {
            for name in draft.txt edited figures/one other; do keel cp a $at/$name; done; keel sync $at $here
            keel mv $at/draft.txt $at/Draft.txt; keel mv -r $at/figures $at/Figures; keel rm $at/edited; keel cp b $at/Edited
            keel sync --delete $force $at $here; cmp a $here/Draft.txt; cmp a $here/Figures/one; cmp b $here/Edited
-           cp b $here/figures/two; keel sync --delete $here $at; keel verify -r $at --local $here > said || true
+           cp b $here/figures/two; keel sync --delete $here $at; keel verify -r $at --local $here --exclude '.keel-kept-*' > said || true
            test \"$(grep 'NOT SAVED' said | grep -v 'other permissions')\" = ''
            test \"$(keel ls -r $at | cut -d/ -f2- | xargs)\" = 'Draft.txt Edited Figures/one Figures/two other'
          done"
     ));
+}
+
+#[test]
+fn a_download_resumes_only_from_bytes_that_the_disk_has() {
+    // The pool is that of a thin volume, whose writes fail while it is full.
+    with_own_mounts(
+        "mkdir pool disk; head -c 24M /dev/urandom > scan; keel cp scan keel://demo/d/scan
+         mount -t tmpfs -o size=400M pool pool; truncate -s 320M pool/image
+         mkfs.ext4 -q -b 4096 -E lazy_itable_init=0,lazy_journal_init=0,nodiscard pool/image; fallocate -l 320M pool/image
+         mount -o loop pool/image disk; mkdir disk/d; sync -f disk; fstrim disk
+         mount -o remount,size=$(($(du -m pool/image | cut -f1) + 8))M pool
+         exits 1 'cannot write' keel sync keel://demo/d disk/d
+         mount -o remount,size=400M pool; keel sync keel://demo/d disk/d
+         umount disk; mount -o loop pool/image disk; cmp disk/d/scan scan",
+    );
+}
+
+#[test]
+fn a_file_is_not_saved_in_the_middle_of_one_write() {
+    // The second half of the write comes from a mount that is stopped, so the call lasts until that goes on.
+    with_own_mounts(
+        r#"mkdir d; head -c 2M /dev/zero > d/array; head -c 2M /dev/urandom > new; keel cp new keel://demo/new
+         keel mount keel://demo m & mount=$!; trap 'kill -9 $mount' EXIT; until mountpoint -q m; do sleep 0.1; kill -0 $mount; done
+         python3 - $mount <<'END' &
+import mmap, os, signal, sys
+new = mmap.mmap(os.open("m/new", os.O_RDONLY), 0, prot=mmap.PROT_READ)
+os.kill(int(sys.argv[1]), signal.SIGSTOP)
+os.writev(os.open("d/array", os.O_WRONLY), [open("new", "rb").read(1 << 20), memoryview(new)[1 << 20:]])
+END
+         writer=$!; until cmp -s -n 4096 new d/array; do sleep 0.1; kill -0 $writer; done; sleep 3.2
+         (sleep 3; kill -CONT $mount) & keel cp d/array keel://demo/copy & copy=$!
+         keel sync d keel://demo/d; wait $copy; wait $writer; keel sync d keel://demo/d
+         keel cat keel://demo/d/array | cmp - new; keel cat --version 1 keel://demo/d/array | cmp - new
+         keel cat keel://demo/copy | cmp - new"#,
+    );
+}
+
+#[test]
+fn a_stamp_is_not_trusted_if_a_program_had_the_file_open() {
+    // In an overlay on a tmpfs, a second write through a mapping moves no time.
+    with_own_mounts(
+        r#"mkdir memory top; mount -t tmpfs memory memory; mkdir memory/lower memory/upper memory/work
+         mount -t overlay -o lowerdir=memory/lower,upperdir=memory/upper,workdir=memory/work top top
+         printf draft | tee top/uploaded > top/compared; touch -d 2020-01-01 top/compared; keel cp top/compared keel://demo/d/
+         python3 - <<'END'
+import mmap, os, subprocess, time
+files = [open(f"top/{name}", "r+b") for name in ("uploaded", "compared")]
+maps = [mmap.mmap(file.fileno(), 5) for file in files]
+for mapped in maps:
+    mapped[:] = b"draft"
+subprocess.run("touch -d 2020-01-01 top/compared".split(), check=True)
+time.sleep(3.2)
+subprocess.run("keel sync top keel://demo/d".split(), check=True)
+for mapped in maps:
+    mapped[:] = b"final"
+END
+         keel sync top keel://demo/d; test $(keel cat keel://demo/d/uploaded keel://demo/d/compared) = finalfinal"#,
+    );
 }

@@ -129,7 +129,9 @@ fn a_local_file_is_kept_unless_keel_proves_that_it_has_its_bytes() {
              for name in replaced sub/erased busy busy busy; do echo new | keel cp - {at}/$name; done
              keel rm --erase-version 1 {at}/sub/erased {at}/sub/lost {at}/link"
         ));
-        let said = shell.script(&format!("keel sync --delete {at} d 2>&1; keel verify -r {at} --local d"));
+        let said = shell.script(&format!(
+            "keel sync --delete {at} d 2>&1; keel verify -r {at} --local d --exclude '.keel-kept-*'"
+        ));
         assert!(said.contains("Keel may lack: 3 files"), "{said}");
         assert_eq!(kept(&shell, "d"), "sub/erased\nsub/lost\n");
         shell.script("ls d/.keel-kept-*/sub/*.lost; readlink d/.keel-kept-*/*.link | grep erased-link");
@@ -200,4 +202,35 @@ fn a_file_is_not_deleted_if_its_new_name_cannot_be_written() {
         }
         from = to;
     }
+}
+
+#[test]
+fn a_version_that_is_about_to_expire_is_no_reason_to_unlink_a_file() {
+    let cluster = Cluster::start();
+    let shell = Shell::new(&cluster);
+    for (limit, stays) in [("0s", "deleted\nreplaced\n"), ("1h", "deleted\nreplaced\n"), ("8d", "")] {
+        let at = format!("keel://p{limit}/d");
+        shell.script(&format!(
+            "keel project create p{limit}; keel project set p{limit} --yes --keep-for {limit}; mkdir {limit}
+             for name in deleted replaced; do echo $name > {limit}/$name; done; keel sync {limit} {at}
+             keel rm {at}/deleted; echo new | keel cp - {at}/replaced; keel sync --delete {at} {limit}"
+        ));
+        assert_eq!(kept(&shell, limit), stays, "{limit}");
+    }
+}
+
+#[test]
+fn verify_vouches_for_no_folder_that_has_a_last_copy() {
+    let cluster = Cluster::start();
+    let (shell, verify) = (Shell::new(&cluster), "verify -r keel://demo/d --local d");
+    shell.script(
+        "mkdir -p d/sub; echo 1 > d/sub/a; keel sync d keel://demo/d; echo edit > d/sub/a
+         keel sync --force keel://demo/d d",
+    );
+    shell.fails(verify, 7, "1 local files are not saved");
+    assert!(shell.run(&format!("{verify} --exclude .keel-kept-*")).contains("but for what is excluded"));
+    // That is where a killed sync leaves it.
+    shell.script("mv d/.keel-kept-*/sub/* d/sub/.keel-0123456789abcdef.part.old");
+    shell.fails(verify, 7, "1 local files are not saved");
+    shell.script(&format!("rm d/sub/.keel-*; keel {verify}"));
 }

@@ -7,7 +7,7 @@ use anyhow::{Context, Result};
 use super::followed::Followed;
 use super::notices::Notices;
 use crate::Listing;
-use crate::local::fold;
+use crate::local::{Purpose, fold};
 use crate::pair::plan::if_found;
 use crate::pair::{Pair, Side};
 use crate::scope::Scope;
@@ -39,6 +39,7 @@ impl View {
             &in_keel.address,
             &pair.options.excludes,
             follows_links,
+            Purpose::Copying,
             scope,
             &mut |name, path| notices.iter_mut().for_each(|notices| notices.watch(name, path)),
         )

@@ -71,7 +71,7 @@ pub async fn run(user_ctx: &UserCtx, args: &Args) -> Result<()> {
     let unsaved = match (&args.local, &listing) {
         (Some(top), Some(saved)) => {
             let top = LocalPath::top(top);
-            let mut listing = Listing::of_local(&top, address, &excludes, args.picking.follow_links)?;
+            let mut listing = Listing::of_all_local(&top, address, &excludes, args.picking.follow_links)?;
             listing.respell(&top, saved);
             excluded.extend(&listing.excluded);
             outward_links = std::mem::take(&mut listing.outward_links);
