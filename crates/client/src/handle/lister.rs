@@ -31,6 +31,8 @@ pub struct Lister<'a> {
     pub fixed: Option<(Moment, KeyRange)>,
     /// The header of that moment, if this `Lister` fixed it.
     pub shown: Option<Floor>,
+    /// The provenance of the page that was read last.
+    pub evidence: Option<Certified<()>>,
     restarts: u8,
 }
 
@@ -54,8 +56,14 @@ impl<'a> Lister<'a> {
             next,
             fixed: None,
             shown: None,
+            evidence: None,
             restarts: 0,
         }
+    }
+
+    /// The path at which the listing goes on, unless it has ended.
+    pub fn rest(&self) -> Option<&str> {
+        self.next.as_ref().map(|(from, _)| from.as_str())
     }
 
     /// The next items, which may be none, or `None` at the end.
@@ -117,7 +125,9 @@ impl<'a> Lister<'a> {
         self.has_read = true;
         self.in_doubt.take_if(|_| !page.items.is_empty());
         self.next = page.next.clone().map(|from| (from, page.next_recency(&self.prefix, self.asked)));
-        Ok(page.value.items)
+        let (page, evidence) = page.split();
+        self.evidence = Some(evidence);
+        Ok(page.items)
     }
 
     /// ⚠ Fails if the listing is empty because the project is gone. A liar can prove that a ring has no files of a

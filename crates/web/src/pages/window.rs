@@ -3,8 +3,9 @@
 //! A ring lists only by prefix. So a page reads a *window* of names, and searches and counts those. Most folders fit
 //! in one.
 
-use keel_client::{Certified, Error, Page, Paging};
-use keel_proof::Listed;
+use keel_client::{Certified, Error, Lister, Paging};
+use keel_proof::state::Moment;
+use keel_proof::{KeyRange, Listed};
 use maud::{Markup, html};
 use serde::Deserialize;
 
@@ -35,7 +36,9 @@ pub struct Window {
     /// The path at which the next window starts.
     pub next: Option<String>,
     /// The first of the answers that it came in. The others are no older.
-    pub first: Certified<Page>,
+    pub first: Certified<()>,
+    /// The moment at which each ring was listed, and that ring's range.
+    pub moments: Vec<(Moment, KeyRange)>,
 }
 
 fn path_of((Listed::File { path, .. } | Listed::Folder { path }): &Listed) -> &str {
@@ -43,21 +46,22 @@ fn path_of((Listed::File { path, .. } | Listed::Folder { path }): &Listed) -> &s
 }
 
 impl View {
-    /// Reads the window under the target. `paging` says what is listed.
+    /// Reads the window under the target, at one moment of each ring. `paging` says what is listed.
     pub async fn read(&self, target: &Target, paging: Paging<'_>) -> Result<Window, Error> {
-        let (user, key, asked) = (target.user(), &target.key, target.account.recency);
-        let mut first = user.list(key, Paging { from: &self.from, ..paging }, asked).await?;
-        let (mut items, mut next) = (std::mem::take(&mut first.value.items), first.next.clone());
-        let mut recency = first.next_recency(key, asked);
-        // A page of deleted files may have no items, so the reads are limited too.
-        for _ in 0..WINDOW_NAMES / 100 {
-            let Some(from) = next.as_deref().filter(|_| items.len() < WINDOW_NAMES) else { break };
-            let limit = paging.limit.min((WINDOW_NAMES - items.len()) as u32);
-            let page = user.list(key, Paging { from, limit, ..paging }, recency).await?;
-            (recency, next) = (page.next_recency(key, asked), page.value.next);
-            items.extend(page.value.items);
+        let mut lister = Lister::new(target.user(), target.key.clone(), &self.from, target.account.recency);
+        (lister.delimiter, lister.deleted) = (paging.delimiter, paging.deleted);
+        let (mut items, mut moments, mut first) = (Vec::new(), Vec::new(), None);
+        while items.len() < WINDOW_NAMES
+            && let Some(more) = lister.next_of(WINDOW_NAMES - items.len()).await?
+        {
+            if items.is_empty() {
+                first = lister.evidence.take().or(first);
+            }
+            items.extend(more);
+            moments.extend(lister.fixed.clone());
         }
-        Ok(Window { items, next, first })
+        let first = first.expect("a listing reads a page");
+        Ok(Window { items, next: lister.rest().map(str::to_owned), first, moments })
     }
 
     /// Whether the window has the whole listing.
