@@ -53,8 +53,19 @@ async function keepFresh(pause, warning) {
 
 // --- Uploads ---
 
+// The page has paths as the hex of their bytes, which HTML cannot alter, and which sorts as Keel sorts them.
+const hex = (text) => Array.from(new TextEncoder().encode(text), (byte) => byte.toString(16).padStart(2, "0")).join("");
+
+// Whether a version was made after this page was first shown. Only times of one ring can be compared.
+function isAfterPage(path, { time, height }) {
+  const page = [...document.querySelectorAll(".moment")].findLast((ring) => ring.dataset.from <= path).dataset;
+  return time > Number(page.time) || (time === Number(page.time) && height > Number(page.height));
+}
+
 class Uploads {
   #panel;
+  // By path, the last version that this page saved.
+  #saved = new Map();
   #waiting = [];
   #running = 0;
   #counts = { total: 0, saved: 0, unsaved: 0 };
@@ -66,8 +77,9 @@ class Uploads {
 
   // Each entry is a file, and its path below the folder that is shown.
   add(entries) {
+    const rows = [...document.querySelectorAll("tr[data-version]")].map(({ dataset }) => [dataset.path, dataset.version]);
     // The user is asked about existing files once for each batch.
-    const batch = { replaces: undefined, listed: Number(document.getElementById("listed").value) };
+    const batch = { replaces: undefined, shown: new Map(rows) };
     for (const { file, path } of entries) {
       const row = document.getElementById("upload-row").content.firstElementChild.cloneNode(true);
       const cancel = new AbortController();
@@ -108,18 +120,22 @@ class Uploads {
       });
     });
     if (!response.ok) throw new Error(failureIn(await response.text()));
-    const { latest, live, time } = await response.json();
+    const { latest, live, ...made } = await response.json();
     if (live && upload.path.endsWith("/")) return "The folder exists.";
-    if (time > upload.batch.listed) {
+    const path = this.#panel.dataset.folder + hex(upload.path);
+    const shown = upload.batch.shown.get(path);
+    if (latest !== this.#saved.get(path) && (shown ? latest !== shown : isAfterPage(path, made))) {
       const change = live ? "saved" : "deleted";
-      throw new Error(`Skipped, since it was ${change} after this page was shown. Look at it, and upload it again.`);
+      throw new Error(`Skipped, since it was ${change} after this page was shown. Reload, look at it, and upload it again.`);
     }
     if (live) {
       const question = `${upload.path} exists. Save over it, and over any others that exist?`;
       upload.batch.replaces ??= confirm(`${question} ${this.#panel.dataset.retention}`);
       if (!upload.batch.replaces) throw new Error("Skipped, since it exists.");
     }
-    return put(`${this.#panel.dataset.content}${name}&latest=${latest}`, upload);
+    const receipt = await put(`${this.#panel.dataset.content}${name}&latest=${latest}`, upload);
+    this.#saved.set(path, receipt.querySelector("data").value);
+    return receipt.textContent;
   }
 
   #summarise() {
@@ -147,7 +163,7 @@ function put(address, { file, row, signal }) {
     };
     request.onload = () =>
       request.status === 200
-        ? resolve(parse(request.responseText).body.textContent)
+        ? resolve(parse(request.responseText).body)
         : reject(new Error(failureIn(request.responseText)));
     request.onabort = () =>
       reject(new Error("Cancelled. If it was nearly sent, its history shows whether it was saved."));

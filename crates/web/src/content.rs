@@ -82,7 +82,7 @@ fn wanted_range(request: &HeaderMap, tag: &ETag, size: u64) -> Option<Range<u64>
 }
 
 /// Tells the script which version an upload would replace: the latest version's number, whether that is a live
-/// file, and when it was saved. It fails if a new file of that name would clash with a folder.
+/// file, and the time and the height of its block. It fails if a new file of that name would clash with a folder.
 pub async fn latest(target: Target) -> Result<impl IntoResponse> {
     let stat = async { Ok(target.user().stat(&target.key, Pick::Latest, Recency::Fresh).await?.value) };
     let (found, clash) =
@@ -91,9 +91,9 @@ pub async fn latest(target: Target) -> Result<impl IntoResponse> {
     if found.as_ref().is_none_or(|version| version.content.is_none()) {
         clash?;
     }
-    let (number, is_live, time) =
-        found.map_or((0, false, 0), |version| (version.number.0, version.content.is_some(), version.time.0));
-    let json = format!(r#"{{"latest":{number},"live":{is_live},"time":{time}}}"#);
+    let (number, is_live, time, height) =
+        found.map_or((0, false, 0, 0), |it| (it.number.0, it.content.is_some(), it.time.0, it.born.0));
+    let json = format!(r#"{{"latest":"{number}","live":{is_live},"time":{time},"height":{height}}}"#);
     Ok(([(header::CONTENT_TYPE, "application/json")], json))
 }
 

@@ -3,6 +3,7 @@
 import threading
 from concurrent.futures import ThreadPoolExecutor
 
+import pytest
 from test_mishaps import visit
 
 
@@ -33,3 +34,25 @@ def test_a_long_folder_shows_all_of_a_publication_or_none(cluster, browser, proj
         finally:
             stop.set()
     publisher.result()
+
+
+@pytest.mark.parametrize("splits", [[], ["data/g", "data/t"]], ids=["one ring", "a ring that the page does not list"])
+def test_an_earlier_upload_does_not_make_an_unseen_save_count_as_seen(cluster, browser, project, tmp_path, splits):
+    (tmp_path / "data").mkdir()
+    for name in ["data/a", "data/old", "data/r", "data/z"]:
+        cluster.save(f"{project}/{name}", b"first")
+        (tmp_path / name).write_bytes(b"mine")
+    for path in splits:
+        cluster.keel("admin", "split", "--at", f"{project}/{path}", "--yes")
+    browser.refresh()
+    browser.execute_script("window.confirm = () => true")
+    cluster.save(f"{project}/data/r", b"a colleague's")
+    (tmp_path / "other").touch()
+    browser.find("#pick-files").send_keys(str(tmp_path / "other"))
+    browser.shows("other", "#listing")
+    # The second time, the page's own saves are the latest.
+    for summary in ["Saved 4 of 5. The 1 not saved", "Saved 7 of 9. The 2 not saved"]:
+        browser.find("#pick-folder").send_keys(str(tmp_path / "data"))
+        browser.shows(summary)
+        assert "saved after this page was shown" in browser.text("#uploads li")
+        assert [cluster.keel("cat", f"keel://{project}/data/{name}") for name in ["old", "r"]] == [b"mine", b"a colleague's"]

@@ -3,7 +3,8 @@
 use axum::extract::Query;
 use keel_admin::words::size;
 use keel_client::{Certified, Paging};
-use keel_proof::{Listed, Outcome, Right, Version, VersionNumber};
+use keel_proof::state::Moment;
+use keel_proof::{Height, KeyRange, Listed, Outcome, Right, Time, Version, VersionNumber};
 use maud::{Markup, html};
 
 use super::frame::{Tab, project_page};
@@ -36,6 +37,7 @@ pub async fn folder(target: Target, Query(view): Query<View>) -> Result<Markup> 
     }
     let people = People::of(user, files.iter().map(|(_, version)| version.author)).await;
     let may_write = right >= Some(Right::Write);
+    let moments = if may_write { moments(&target, &window.moments).await } else { Vec::new() };
 
     let main = html! {
         div.tools {
@@ -60,11 +62,37 @@ pub async fn folder(target: Target, Query(view): Query<View>) -> Result<Markup> 
                 @if window.items.len() > ROWS_IN_SIGHT { (pager) }
             }
             (verified(user, "This listing", &window.first))
-            // The time of this listing. The script does not overwrite a file that has changed since.
-            data #listed value=(window.first.certificate.header.time.0) {}
+        }
+        // ⚠ These stay outside the live part, since a refresh shows nothing of subfolders or of other pages.
+        @for (from, Moment { time, height, .. }) in &moments {
+            span.moment hidden data-from=(hex::encode(from)) data-time=(time.0) data-height=(height.0) {}
         }
     };
     Ok(project_page(&target, Tab::Files, main))
+}
+
+/// The page's moment in each ring that holds part of the folder, with the path at which that part begins. The script
+/// saves over no file that has changed since, unless a row has shown that version.
+async fn moments(target: &Target, listed: &[(Moment, KeyRange)]) -> Vec<(String, Moment)> {
+    let (mut moments, mut key) = (Vec::new(), target.key.clone());
+    while key.project == target.key.project && key.path.starts_with(target.path()) {
+        let (moment, range) = match listed.iter().find(|(_, range)| range.contains(&key)) {
+            Some(listed) => listed.clone(),
+            None => match target.user().ledger_at(&key, target.account.recency).await {
+                Ok(ledger) => (
+                    Moment::of(&ledger.certificate.header, &ledger.proof),
+                    ledger.certificate.header.range.clone(),
+                ),
+                // The page does not need this ring. Every file from here on then counts as changed.
+                Err(_) => {
+                    moments.push((key.path, Moment { time: Time(0), height: Height(0), serial: 0 }));
+                    break;
+                }
+            },
+        };
+        moments.push((std::mem::replace(&mut key, range.end).path, moment));
+    }
+    moments
 }
 
 fn table(target: &Target, folders: &[&str], files: &[(&str, &Version)], people: &People) -> Markup {
@@ -94,7 +122,7 @@ fn table(target: &Target, folders: &[&str], files: &[(&str, &Version)], people: 
                     }
                 }
                 @for (path, version) in files {
-                    tr {
+                    tr data-path=(hex::encode(path)) data-version=(version.number.0) {
                         td {
                             a.entry href=(links.file(path)) { (icon_of(path)) (name(name_of(path))) }
                         }
@@ -137,6 +165,7 @@ fn tools(target: &Target, retention: &Retention) -> Markup {
             .card
             hidden
             aria-label="Uploads"
+            data-folder=(hex::encode(folder))
             data-content=(links.upload_into(folder))
             data-latest=(links.latest_in(folder))
             data-retention=(retention.in_words())
@@ -162,7 +191,7 @@ fn tools(target: &Target, retention: &Retention) -> Markup {
 pub fn receipt(target: &Target, number: VersionNumber, outcome: &Certified<Outcome>) -> Markup {
     html! {
         "Saved as version "
-        (number)
+        data value=(number.0) { (number) }
         ". Signed by "
         (signers(target.user(), outcome).join(", "))
         "."
