@@ -4,6 +4,7 @@ use std::ops::Deref;
 use std::sync::{Arc, OnceLock};
 
 use axum::extract::{FromRequestParts, Path, Query, Request, State};
+use axum::http::StatusCode;
 use axum::http::request::Parts;
 use axum::middleware::Next;
 use axum::response::Response;
@@ -46,6 +47,8 @@ struct TargetQuery {
     #[serde(default)]
     path: String,
     version: Option<u64>,
+    /// The id of the project that the page showed.
+    id: Option<String>,
 }
 
 impl Deref for Account {
@@ -85,7 +88,7 @@ impl FromRequestParts<Arc<Account>> for Target {
     async fn from_request_parts(parts: &mut Parts, account: &Arc<Account>) -> Result<Self> {
         let Path(name) =
             Path::<String>::from_request_parts(parts, account).await.map_err(Failure::malformed)?;
-        let Query(TargetQuery { path, version }) =
+        let Query(TargetQuery { path, version, id }) =
             Query::try_from_uri(&parts.uri).map_err(Failure::malformed)?;
         // A page links to each folder on the path, so its size grows with the square of the path's length.
         if path.len() > PATH_BYTES {
@@ -95,6 +98,10 @@ impl FromRequestParts<Arc<Account>> for Target {
         let (reader, project) = account.user.open_project(&name, recency).await?;
         if reader.earlier().is_some() && !parts.method.is_safe() {
             return Err(Error::ReadOnly.into());
+        }
+        if id.is_some_and(|id| id != project.id.to_string()) {
+            let advice = "this name has passed to another project since the page was shown, so nothing was changed; reload the page";
+            return Err(Failure::new(StatusCode::CONFLICT, advice));
         }
         let pick = version.map(VersionNumber).map_or(Pick::Latest, Pick::Version);
         Ok(Self {
@@ -126,7 +133,7 @@ impl Target {
     }
 
     pub fn links(&self) -> ProjectLinks<'_> {
-        self.account.links().project(&self.name)
+        self.account.links().project(&self.name).showing(self.project.id)
     }
 
     /// The user's right in the project. It only decides which buttons are shown: the ring enforces it.

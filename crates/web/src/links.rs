@@ -2,7 +2,7 @@
 //!
 //! A file's path goes in the query, because a path in Keel may hold `..` or `//`, which a browser would resolve.
 
-use keel_proof::{RingId, ServerId, VersionNumber};
+use keel_proof::{ProjectId, RingId, ServerId, VersionNumber};
 use percent_encoding::{AsciiSet, NON_ALPHANUMERIC, utf8_percent_encode};
 
 const ESCAPED_IN_NAMES: &AsciiSet = &NON_ALPHANUMERIC.remove(b'.').remove(b'-').remove(b'_');
@@ -17,6 +17,8 @@ pub struct Links<'a> {
 pub struct ProjectLinks<'a> {
     prefix: &'a str,
     project: &'a str,
+    /// The project that the page shows. Each address that changes anything has it, since the name may pass to another.
+    shown: Option<ProjectId>,
 }
 
 pub fn escape_name(name: &str) -> String {
@@ -38,7 +40,7 @@ impl<'a> Links<'a> {
     }
 
     pub fn project(self, project: &'a str) -> ProjectLinks<'a> {
-        ProjectLinks { prefix: self.prefix, project }
+        ProjectLinks { prefix: self.prefix, project, shown: None }
     }
 
     pub fn cluster(self) -> String {
@@ -59,9 +61,26 @@ impl<'a> Links<'a> {
 }
 
 impl ProjectLinks<'_> {
+    pub fn showing(self, project: ProjectId) -> Self {
+        Self { shown: Some(project), ..self }
+    }
+
     fn to(self, route: &str, path: &str) -> String {
         let path = utf8_percent_encode(path, ESCAPED_IN_QUERIES);
         format!("{}/projects/{}{route}?path={path}", self.prefix, escape_name(self.project))
+    }
+
+    fn to_change(self, route: &str, path: &str) -> String {
+        let shown = self.shown.map(|id| format!("id={id}&")).unwrap_or_default();
+        self.to(route, path).replacen('?', &format!("?{shown}"), 1)
+    }
+
+    pub fn create_in(self, folder: &str) -> String {
+        self.to_change("", folder)
+    }
+
+    pub fn share(self) -> String {
+        self.to_change("/people", "")
     }
 
     pub fn folder(self, path: &str) -> String {
@@ -86,11 +105,11 @@ impl ProjectLinks<'_> {
 
     /// The script appends an escaped file name to this address, and to that of [`Self::latest_in`].
     pub fn upload_into(self, folder: &str) -> String {
-        self.to("/content", folder)
+        self.to_change("/content", folder)
     }
 
     pub fn latest_in(self, folder: &str) -> String {
-        self.to("/latest", folder)
+        self.to_change("/latest", folder)
     }
 
     pub fn deleted(self, folder: &str) -> String {
@@ -106,14 +125,14 @@ impl ProjectLinks<'_> {
     }
 
     pub fn delete(self, path: &str, latest: VersionNumber) -> String {
-        with(&self.to("/delete", path), "latest", latest)
+        with(&self.to_change("/delete", path), "latest", latest)
     }
 
     pub fn delete_folder(self, folder: &str) -> String {
-        self.to("/delete-folder", folder)
+        self.to_change("/delete-folder", folder)
     }
 
     pub fn restore(self, path: &str, version: VersionNumber, latest: VersionNumber) -> String {
-        with(&with(&self.to("/restore", path), "version", version), "latest", latest)
+        with(&with(&self.to_change("/restore", path), "version", version), "latest", latest)
     }
 }

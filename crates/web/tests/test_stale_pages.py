@@ -56,3 +56,21 @@ def test_an_earlier_upload_does_not_make_an_unseen_save_count_as_seen(cluster, b
         browser.shows(summary)
         assert "saved after this page was shown" in browser.text("#uploads li")
         assert [cluster.keel("cat", f"keel://{project}/data/{name}") for name in ["old", "r"]] == [b"mine", b"a colleague's"]
+
+
+@pytest.mark.parametrize("change", ["delete", "upload"])
+def test_a_page_changes_nothing_in_a_later_project_of_its_name(cluster, browser, project, tmp_path, change):
+    cluster.save(f"{project}/x", b"old")
+    visit(browser, project, "/file?path=x" if change == "delete" else "")
+    browser.execute_script("window.confirm = () => true")
+    cluster.keel("rm", f"keel://{project}/x")
+    cluster.keel("project", "rm", "--erase-history", "--yes", project)
+    cluster.keel("project", "create", project)
+    cluster.save(f"{project}/x", b"new")
+    if change == "delete":
+        browser.press("Delete")
+    else:
+        (tmp_path / "x").touch()
+        browser.find("#pick-files").send_keys(str(tmp_path / "x"))
+    browser.shows("has passed to another project")
+    assert cluster.keel("cat", f"keel://{project}/x") == b"new"

@@ -154,7 +154,7 @@ fn buttons(target: &Target, exists: bool) -> Markup {
 fn tools(target: &Target, retention: &Retention) -> Markup {
     let (links, folder) = (target.links(), target.path());
     html! {
-        form #new-folder.card popover method="post" action=(links.folder(folder)) {
+        form #new-folder.card popover method="post" action=(links.create_in(folder)) {
             h2 { "New folder" }
             label for="folder-name" { "Name" }
             input #folder-name name="name" required autofocus pattern=r"[^\/]+";

@@ -62,7 +62,7 @@ async fn through_groups(
 }
 
 async fn show(target: &Target, changed: Option<PublicKey>, slip: Option<Slip<'_>>) -> Result<Markup> {
-    let (user, action) = (target.user(), target.links().people());
+    let (user, action) = (target.user(), target.links().share());
     let (members, right) =
         tokio::try_join!(user.access(target.project.id, target.account.recency), target.right())?;
     let (is_owner, is_private) = (right == Some(Right::Own), target.project.id.is_private());
@@ -165,7 +165,7 @@ fn share_form(target: &Target, slip: Option<&Slip>) -> Markup {
         "A name, a @group or a key"
     };
     html! {
-        form.card.share method="post" action=(target.links().people()) {
+        form.card.share method="post" action=(target.links().share()) {
             div {
                 label for="who" { "Share with, or change the access of" }
                 input #who name="who" required autocapitalize="none" placeholder=(hint) value=[slip.map(|slip| slip.who)];
