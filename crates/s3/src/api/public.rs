@@ -152,6 +152,9 @@ impl S3 for PublicApi {
         let mut reply =
             self.read(&bucket, |account| async move { list::list_objects(&account, request).await }).await?;
         let (output, is_escaped) = (&mut reply.output, encoding_type.is_some());
+        // ⚠ The reply would otherwise repeat the marker as it was opened.
+        let sent = marker.unwrap_or_default();
+        output.marker = Some(if is_escaped { render::escaped(&sent) } else { sent });
         if let Some(next) = &mut output.next_marker {
             let unescaped = percent_encoding::percent_decode_str(next).decode_utf8_lossy();
             let plain = if is_escaped { &*unescaped } else { &**next };

@@ -214,3 +214,15 @@ fn a_private_projects_folder_is_served_decrypted_and_no_answer_has_a_version_id(
     let (status, answer) = gateway.unsigned("GET /reef/open/%3Cb%3E", &["if-none-match:*"]);
     assert!(status == 304 && !answer.contains("version-id"), "{answer}");
 }
+
+#[test]
+fn a_page_repeats_its_marker_still_sealed() {
+    let cluster = Cluster::start();
+    let shell = Shell::new(&cluster);
+    shell.script(FILES);
+    let gateway = Gateway::public(&shell, "keel://demo/a/open");
+    let first = gateway.unsigned("GET /demo?max-keys=1", &[]).1;
+    let sealed = elements(&first, "NextMarker");
+    let second = gateway.unsigned(&format!("GET /demo?marker={}", sealed[0]), &[]).1;
+    assert_eq!(elements(&second, "Marker"), sealed);
+}
