@@ -58,6 +58,8 @@ def test_a_listing_has_only_the_markers_of_empty_folders_and_those_that_s3_made(
 
 @pytest.mark.parametrize("tool", ["aws", "rclone", "bulk"])
 def test_a_tool_that_deletes_all_that_it_sees_leaves_nothing(user, project, tmp_path, tool):
+    # pytest makes it 700, and a folder with such permissions is deleted only by name.
+    tmp_path.chmod(0o755)
     save(user, project, tmp_path, [f"{a}/{b}/{c}" for a in "ab" for b in "cd" for c in "efg"] + ["h/i/empty/"])
     project.put("top/a/by/s3")
     for name in ["e", "f", "g"]:

@@ -1215,3 +1215,47 @@ fn the_retry_of_a_copied_part_never_gets_the_etag_of_another() {
         assert!(first.iter().zip(&again).all(|(first, again)| again.is_none() || first == again));
     }
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_folder_with_its_own_permissions_or_labels_outlasts_its_last_object() {
+    let cluster = Cluster::start();
+    let shell = Shell::new(&cluster);
+    let gateway = Gateway::start(&shell, "");
+    shell.script(
+        "mkdir -m 700 own; touch own/a; keel cp -r own keel://demo/own; keel cp own/a keel://demo/labelled/a",
+    );
+    let user = cluster.profile().connect().unwrap();
+    let marker = keel_proof::Key::new(
+        user.project("demo", keel_client::Recency::Fresh).await.unwrap().id,
+        "labelled/",
+    );
+    let labels = [("kept".into(), Vec::new().into())].into();
+    let save = user.prepare_save(&marker, Default::default(), Condition::Absent, labels).await.unwrap();
+    user.submit(&save).await.unwrap().saved().unwrap();
+    for name in ["own", "labelled"] {
+        assert_eq!(gateway.status(&format!("DELETE /demo/{name}/a"), &[], ""), 204);
+        assert_eq!(gateway.status(&format!("HEAD /demo/{name}/"), &[], ""), 200, "{name}");
+    }
+}
+
+#[test]
+fn a_delete_that_removes_no_object_removes_no_folder() {
+    let cluster = Cluster::start();
+    let shell = Shell::new(&cluster);
+    let gateway = Gateway::start(&shell, "");
+    assert_eq!(
+        [gateway.status("PUT /demo/d/a", &[], ""), gateway.attempt("DELETE /demo/d/a", 1)],
+        [200, 204]
+    );
+    shell.script("mkdir -m 755 d; keel cp -r d keel://demo/d");
+    assert_eq!(
+        [gateway.attempt("DELETE /demo/d/a", 2), gateway.status("HEAD /demo/d/", &[], "")],
+        [204, 200]
+    );
+    let enable = "<VersioningConfiguration><Status>Enabled</Status></VersioningConfiguration>";
+    assert_eq!(gateway.status("PUT /demo?versioning=", &[], enable), 200);
+    for name in ["a", "never", "never"] {
+        assert_eq!(gateway.status(&format!("DELETE /demo/d/{name}"), &[], ""), 204);
+        assert_eq!(gateway.status("HEAD /demo/d/", &[], ""), 200, "{name}");
+    }
+}

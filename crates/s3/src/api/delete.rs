@@ -22,14 +22,14 @@ const KEYS_AT_ONCE: usize = 256;
 struct Deletion {
     reply: DeletedObject,
     /// False if there was nothing to delete, or a version was erased.
-    is_a_version: bool,
+    left_a_folder: bool,
 }
 
 impl Deletion {
     /// The path, if its folder's marker may go with it. A tool that erases versions is shown the marker's too, and
     /// would not expect one more.
     fn emptied_path(&self) -> Option<&str> {
-        self.reply.key.as_deref().filter(|_| self.is_a_version)
+        self.reply.key.as_deref().filter(|_| self.left_a_folder)
     }
 }
 
@@ -144,11 +144,12 @@ async fn delete(
         Effect::Erased { was_delete } => id.filter(|_| was_delete),
         _ => Written::of(applied)?.id,
     };
+    let left_a_folder = bucket.removed_from_folder(&key, applied).await;
     let reply = DeletedObject {
         key: Some(key.path),
         version_id,
         delete_marker: marker.map(|_| true),
         delete_marker_version_id: render::id(marker),
     };
-    Ok(Deletion { reply, is_a_version: matches!(applied.effect, Effect::Version { .. }) })
+    Ok(Deletion { reply, left_a_folder })
 }

@@ -3,13 +3,14 @@
 //! Keel keeps each folder's permissions in a *marker*: an empty file whose path ends in a slash. S3 tools write a
 //! marker only for an empty folder, and some readers take any other for a member of the folder. So a listing leaves
 //! out a marker of Keel's while the folder holds anything. No tool deletes what it was not shown, so the gateway
-//! deletes such a marker with the folder's last object.
+//! deletes such a marker with the folder's last object, but only if a download would make the same folder without it.
 
 use std::collections::BTreeSet;
 
 use futures_util::{StreamExt, stream};
-use keel_client::Recency;
-use keel_proof::{Condition, Listed, VersionNumber};
+use keel_client::{Applied, Attributes, ETAG_LABEL, Recency};
+use keel_proof::call::Effect;
+use keel_proof::{Condition, Key, Listed, VersionNumber, Versioning};
 
 use super::{Bucket, Listing, labels};
 use crate::failure::Result;
@@ -23,7 +24,28 @@ pub fn keels_marker(item: &Listed) -> Option<(&str, VersionNumber)> {
     (is_marker && !labels::is_from_s3(&version.metadata)).then_some((path, version.number))
 }
 
+/// Whether a marker says no more than a file in its folder does. It says more if it has permissions that no usual umask
+/// gives, or any other label, such as that of a mount's `mkdir`.
+fn is_implied(marker: &Listed) -> bool {
+    let Listed::File { path, version } = marker else { return false };
+    let attributes = Attributes::of_version(path, version);
+    let usual = attributes.to_labels();
+    matches!(attributes.mode, None | Some(0o755 | 0o775))
+        && version.metadata.keys().all(|label| usual.contains_key(label) || label == ETAG_LABEL)
+}
+
 impl Bucket<'_> {
+    /// Whether this attempt of a delete removed an object from a folder. With versioning, a delete of nothing makes a version too.
+    pub async fn removed_from_folder(&self, key: &Key, applied: Applied) -> bool {
+        let Effect::Version { number, versioning, .. } = applied.effect else { return false };
+        if applied.is_repeat || parent(&key.path).is_none() {
+            return false;
+        }
+        let below = self.user.history(key, Some(number), 1, Recency::NEVER_BACKWARD);
+        versioning == Versioning::Never
+            || below.await.is_ok_and(|below| below.iter().any(|it| it.content.is_some()))
+    }
+
     /// Deletes Keel's markers of the folders that the deletion of these objects has emptied.
     ///
     /// Each caller looks after its own deletion, so the last of several finds the folder empty. A failure only leaves
@@ -46,7 +68,9 @@ impl Bucket<'_> {
         let mut listing = Listing::new(bucket, self.key(folder), "");
         (listing.delimiter, listing.wanted) = (Some("/"), 2);
         let Some(first) = listing.next().await? else { return Ok(true) };
-        let Some((_, number)) = keels_marker(&first).filter(|(path, _)| *path == folder) else {
+        let Some((_, number)) =
+            keels_marker(&first).filter(|(path, _)| *path == folder && is_implied(&first))
+        else {
             return Ok(false);
         };
         if listing.next().await?.is_some() {
