@@ -27,6 +27,11 @@ pub struct Gateway {
     secret: String,
 }
 
+/// The text of the first element of this name.
+fn element(xml: &str, name: &str) -> Option<String> {
+    Some(xml.split_once(&format!("<{name}>"))?.1.split_once('<')?.0.to_owned())
+}
+
 impl Gateway {
     pub fn start(shell: &Shell, options: &str) -> Self {
         Self::run(shell.command(format!("s3 --json --listen 127.0.0.1:0 {options}").trim_end()))
@@ -110,6 +115,23 @@ impl Gateway {
         let mut start = [0; 12];
         self.begin(request).read_exact(&mut start).unwrap();
         String::from_utf8_lossy(&start[9..]).into_owned()
+    }
+
+    /// Copies an object as the one part of an upload that has these headers. Returns the status of its completion.
+    fn copy_in_parts(&self, source: &str, to: &str, headers: &[&str]) -> u16 {
+        let upload = element(&self.ask(&format!("POST /{to}?uploads="), headers, "").1, "UploadId").unwrap();
+        let source = format!("x-amz-copy-source:{source}");
+        let etag = element(
+            &self.ask(&format!("PUT /{to}?partNumber=1&uploadId={upload}"), &[&source], "").1,
+            "ETag",
+        )
+        .unwrap();
+        let part = format!("<Part><PartNumber>1</PartNumber><ETag>{etag}</ETag></Part>");
+        self.status(
+            &format!("POST /{to}?uploadId={upload}"),
+            &[],
+            &format!("<CompleteMultipartUpload>{part}</CompleteMultipartUpload>"),
+        )
     }
 
     /// Sends one attempt of the only call that has this line.
@@ -1189,8 +1211,6 @@ fn a_bulk_delete_whose_outcome_is_unknown_is_a_503() {
 fn the_retry_of_a_copied_part_never_gets_the_etag_of_another() {
     let cluster = Cluster::start();
     let gateway = Gateway::start(&Shell::new(&cluster), "");
-    let element =
-        |xml: &str, name| Some(xml.split_once(&format!("<{name}>"))?.1.split_once('<')?.0.to_owned());
     let upload = element(&gateway.ask("POST /demo/big?uploads=", &[], "").1, "UploadId").unwrap();
     let copy = |source: &str, round: u8, number: u8| {
         let headers = [
@@ -1258,4 +1278,13 @@ fn a_delete_that_removes_no_object_removes_no_folder() {
         assert_eq!(gateway.status(&format!("DELETE /demo/d/{name}"), &[], ""), 204);
         assert_eq!(gateway.status("HEAD /demo/d/", &[], ""), 200, "{name}");
     }
+}
+
+#[test]
+fn a_file_is_copied_back_from_a_snapshot_in_parts() {
+    let cluster = Cluster::start();
+    let shell = Shell::new(&cluster);
+    shell.script("echo old | keel cp - keel://demo/a; keel snapshot create keel://demo s1; echo new | keel cp - keel://demo/a");
+    assert_eq!(Gateway::start(&shell, "").copy_in_parts("demo.AT.s1/a", "demo/a", &[]), 200);
+    assert_eq!(shell.run("cat keel://demo/a"), "old\n");
 }

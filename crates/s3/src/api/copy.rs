@@ -127,7 +127,7 @@ pub async fn upload_part_copy(
     let (attempt, mut own) = (bucket.attempt(&key, &headers, &what).await?, None);
     // The source is read within the attempt, since it may have changed after an earlier attempt read it.
     let copy = async {
-        let (upload, (source, is_of_a_version, _)) = tokio::try_join!(
+        let (upload, (source, is_of_a_version, is_earlier)) = tokio::try_join!(
             bucket.upload(&key, &input.upload_id),
             source(account, &input.copy_source, &headers)
         )?;
@@ -140,7 +140,7 @@ pub async fn upload_part_copy(
             bucket.user.stage_joined(&source.key, &ranges, &key)
         )?;
         let mut labels = Labels::default().with_digests(&hex::encode(md5), checksum.as_ref());
-        if source.key == key && !is_of_a_version {
+        if source.key == key && !is_of_a_version && !is_earlier {
             labels = labels.with_copied_over(source.latest.number);
         }
         own = Some((labels.clone(), source.id));
