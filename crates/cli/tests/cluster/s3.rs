@@ -1288,3 +1288,18 @@ fn a_file_is_copied_back_from_a_snapshot_in_parts() {
     assert_eq!(Gateway::start(&shell, "").copy_in_parts("demo.AT.s1/a", "demo/a", &[]), 200);
     assert_eq!(shell.run("cat keel://demo/a"), "old\n");
 }
+
+#[test]
+fn a_link_that_is_copied_in_parts_stays_its_authors() {
+    let cluster = Cluster::start();
+    let (owner, guest) = (Shell::new(&cluster), Shell::stranger(&cluster));
+    owner.run(&format!("share demo {} --right write", guest.profile.key().public()));
+    guest.script("mkdir theirs; ln -s ../../outside theirs/link; keel cp -r theirs keel://demo/theirs");
+    let gateway = Gateway::start(&owner, "");
+    assert_eq!(
+        gateway.copy_in_parts("demo/theirs/link", "demo/copy/link", &["x-amz-meta-mode:0120777"]),
+        200
+    );
+    owner.fails("cp -r keel://demo/copy here", 1, "link");
+    assert!(!owner.path("here/link").is_symlink());
+}

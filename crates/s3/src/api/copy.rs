@@ -143,6 +143,9 @@ pub async fn upload_part_copy(
         if source.key == key && !is_of_a_version && !is_earlier {
             labels = labels.with_copied_over(source.latest.number);
         }
+        if source.object.origin != Some(bucket.user.key()) {
+            labels = labels.with_other_origin(source.object.origin);
+        }
         own = Some((labels.clone(), source.id));
         bucket.save_part(&upload, number, staged, labels, attempt).await
     };

@@ -136,7 +136,11 @@ impl Completion<'_> {
         {
             fail!(BadDigest, "the upload was begun with another type of checksum");
         }
-        let labels = upload.plan.description.with_digests(etag, checksum.as_ref()).with_part_sizes(&sizes);
+        let mut labels =
+            upload.plan.description.with_digests(etag, checksum.as_ref()).with_part_sizes(&sizes);
+        if let Some(origin) = parts.iter().find_map(|part| part.labels.other_origin()) {
+            bucket.user.label_copy(origin, sizes.iter().sum(), &mut labels.0);
+        }
         let labels = labels.with_part_checksums(parts.iter().map(|part| part.labels.checksum()));
         let ranges: Vec<_> = parts.iter().map(|part| (part.content, WHOLE)).collect();
         let staged = match &parts[..] {

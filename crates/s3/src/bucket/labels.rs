@@ -8,7 +8,7 @@ use http::header::CONTENT_ENCODING;
 use http::{HeaderMap, HeaderName, HeaderValue};
 use keel_client::ETAG_LABEL;
 use keel_proof::content::Content;
-use keel_proof::{Metadata, VersionNumber};
+use keel_proof::{Metadata, PublicKey, VersionNumber};
 
 use crate::checksum::{Algorithm, Checksum};
 use crate::failure::{Result, fail};
@@ -20,6 +20,8 @@ const PART_CHECKSUMS: &str = "s3.part-checksums";
 /// The label of a part that was copied from the object that its upload will replace, with the number of that file's
 /// latest version at the time.
 const COPIED_OVER: &str = "s3.copied-over";
+/// The label of a part whose bytes another user chose, with that user's key if it is known.
+const ORIGIN: &str = "s3.origin";
 
 const MODE: &str = "x-amz-meta-mode";
 
@@ -133,6 +135,16 @@ impl Labels {
 
     pub fn with_copied_over(mut self, latest: VersionNumber) -> Self {
         self.set(COPIED_OVER, latest.0.to_string());
+        self
+    }
+
+    /// The [origin](keel_client::origin_of) of a part's bytes, unless they are its author's own.
+    pub fn other_origin(&self) -> Option<Option<PublicKey>> {
+        self.text(ORIGIN).map(|key| key.parse().ok())
+    }
+
+    pub fn with_other_origin(mut self, origin: Option<PublicKey>) -> Self {
+        self.set(ORIGIN, origin.map(|key| key.to_string()).unwrap_or_default());
         self
     }
 
