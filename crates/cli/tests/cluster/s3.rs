@@ -1303,3 +1303,17 @@ fn a_link_that_is_copied_in_parts_stays_its_authors() {
     owner.fails("cp -r keel://demo/copy here", 1, "link");
     assert!(!owner.path("here/link").is_symlink());
 }
+
+#[test]
+fn a_listing_goes_on_after_a_key_that_looks_like_a_marker() {
+    let cluster = Cluster::start();
+    let shell = Shell::new(&cluster);
+    let gateway = Gateway::start(&shell, "");
+    assert_eq!(gateway.status("PUT /demo/a", &[], ""), 200);
+    let name = element(&gateway.ask("GET /demo?max-keys=1", &[], "").1, "NextMarker").unwrap();
+    shell.script(&format!("keel mv keel://demo/a 'keel://demo/{name}'; keel snapshot create keel://demo s1"));
+    let first = gateway.ask("GET /demo.AT.s1?list-type=2&max-keys=1", &[], "").1;
+    let token = element(&first, "NextContinuationToken").unwrap();
+    let second = gateway.ask(&format!("GET /demo.AT.s1?continuation-token={token}&list-type=2"), &[], "").1;
+    assert_eq!([first, second].map(|page| element(&page, "Key").unwrap()), [&name, "hello.txt"]);
+}

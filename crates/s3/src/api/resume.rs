@@ -5,7 +5,7 @@
 
 use base64::prelude::{BASE64_URL_SAFE_NO_PAD, Engine};
 use keel_proof::state::Moment;
-use keel_proof::{Hash, Key, KeyRange, ProjectId, encode};
+use keel_proof::{Hash, Height, Key, KeyRange, ProjectId, Time, encode};
 
 use crate::failure::{Result, fail};
 
@@ -35,8 +35,15 @@ impl Resume {
     /// The `NextMarker` of `ListObjects`, which tools send back as it is.
     pub fn marker(&self, project: ProjectId) -> String {
         let fixed = self.fixed.as_ref().filter(|(_, range)| range.contains(&Key::new(project, &self.after)));
-        let Some((moment, range)) = fixed else { return self.after.clone() };
-        let state = encode(&(moment, &range.end, project));
+        let state = match fixed {
+            Some((moment, range)) => encode(&(moment, &range.end, project)),
+            // The name's own ending would be read as a state. So it gets one that is of no bucket.
+            None if Self::has_a_moment(&self.after) => {
+                let never = Moment { time: Time(0), height: Height(0), serial: 0 };
+                encode(&(never, Key::new(ProjectId::CATALOG, ""), ProjectId::CATALOG))
+            }
+            None => return self.after.clone(),
+        };
         let checked = [&check(&self.after, &state)[..], &state].concat();
         format!("{}{SEPARATOR}{}]", self.after, BASE64_URL_SAFE_NO_PAD.encode(checked))
     }
