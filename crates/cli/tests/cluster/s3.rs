@@ -1317,3 +1317,20 @@ fn a_listing_goes_on_after_a_key_that_looks_like_a_marker() {
     let second = gateway.ask(&format!("GET /demo.AT.s1?continuation-token={token}&list-type=2"), &[], "").1;
     assert_eq!([first, second].map(|page| element(&page, "Key").unwrap()), [&name, "hello.txt"]);
 }
+
+#[test]
+fn an_element_that_is_not_implemented_is_refused_and_changes_nothing() {
+    let cluster = Cluster::start();
+    let gateway = Gateway::start(&Shell::new(&cluster), "");
+    let tags = "<CreateBucketConfiguration> <LocationConstraint>a&amp;b</LocationConstraint><Tags/></CreateBucketConfiguration>";
+    assert_eq!([gateway.status("PUT /reef", &[], tags), gateway.status("HEAD /reef", &[], "")], [501, 404]);
+    assert_eq!(
+        gateway.status(
+            "POST /demo?delete=",
+            &[],
+            &DELETE.replace("</Object>", "</Object><IfOlder>1</IfOlder>")
+        ),
+        501
+    );
+    assert_eq!(gateway.status("HEAD /demo/hello.txt", &[], ""), 200);
+}

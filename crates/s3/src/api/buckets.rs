@@ -117,9 +117,6 @@ async fn try_to_create(
     attempt: &Attempt,
 ) -> Reply<CreateBucketOutput> {
     let CreateBucketInput { bucket: name, create_bucket_configuration: configuration, .. } = input;
-    if configuration.as_ref().is_some_and(|asked| asked.bucket.is_some() || asked.location.is_some()) {
-        fail!(NotImplemented, "directory buckets are not supported");
-    }
     let (user, client) = (&account.user, account.user.client());
     let claimed = client.look_up_project(&name, Recency::Fresh).await?;
     // This attempt may be held up after it has looked for its token, while others end the call.

@@ -12,11 +12,26 @@ use http::Method;
 use http::header::CONTENT_LENGTH;
 use percent_encoding::percent_decode_str;
 use s3s::dto::StreamingBlob;
+use s3s::xml::{DeError, DeResult, Deserializer};
 use s3s::{HttpRequest, HttpResponse, S3Request};
 
 use super::Decoded;
 use crate::checksum::{Algorithm, Hasher};
 use crate::failure::{Result, fail};
+
+/// Each element that may hold others, and those that the gateway reads in it.
+const ELEMENTS: [(&str, &str); 6] = [
+    ("CompleteMultipartUpload", "Part"),
+    ("CreateBucketConfiguration", "LocationConstraint"),
+    ("Delete", "Object Quiet"),
+    ("Object", "ETag Key LastModifiedTime Size VersionId"),
+    // Some tools send back a part as it was listed, with its time and size.
+    (
+        "Part",
+        "ChecksumCRC32 ChecksumCRC32C ChecksumCRC64NVME ChecksumSHA1 ChecksumSHA256 ETag LastModified PartNumber Size",
+    ),
+    ("VersioningConfiguration", "MfaDelete Status"),
+];
 
 /// A copy of as much of a request's XML as s3s has read. s3s limits that.
 #[derive(Clone, Default)]
@@ -86,6 +101,11 @@ impl XmlBody {
             fail!(MalformedXML, "CDATA sections are not supported; escape the text instead");
         }
         is_sound.store(true, Ordering::Relaxed);
+        let mut unknown = None;
+        _ = Deserializer::new(&xml).for_each_element(|inside, root| find_unknown(inside, root, &mut unknown));
+        if let Some(name) = unknown {
+            fail!(NotImplemented, "the element {name:.64} is not supported");
+        }
         Ok(())
     }
 
@@ -102,6 +122,19 @@ impl XmlBody {
     pub fn is_sound(&self) -> bool {
         self.is_sound.load(Ordering::Relaxed)
     }
+}
+
+/// Stops at the first element that the gateway does not read. s3s would pass over it.
+fn find_unknown(xml: &mut Deserializer<'_>, parent: &[u8], unknown: &mut Option<String>) -> DeResult {
+    let known =
+        ELEMENTS.iter().find(|(name, _)| name.as_bytes() == parent).map_or("", |(_, children)| children);
+    xml.for_each_element(|inside, name| {
+        if known.split_whitespace().any(|child| child.as_bytes() == name) {
+            return find_unknown(inside, name, unknown);
+        }
+        *unknown = Some(String::from_utf8_lossy(name).into_owned());
+        Err(DeError::UnexpectedTagName)
+    })
 }
 
 /// Escapes each carriage return in a reply's XML.
