@@ -20,4 +20,4 @@ A page reads on until it has its 10,000 names. It used to stop after 100 reads, 
 
 ## Tests
 
-`test_a_long_folder_shows_all_of_a_publication_or_none` in `web/tests/test_stale_pages.py`.
+`test_a_long_folder_is_shown_at_one_moment` in `web/tests/test_stale_pages.py`. It moves files, since publications came too seldom to show the bug in 40 pages.

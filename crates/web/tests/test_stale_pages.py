@@ -4,36 +4,30 @@ import threading
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
-from test_mishaps import visit
+from test_mishaps import names, visit
 
 
-def test_a_long_folder_shows_all_of_a_publication_or_none(cluster, browser, project, tmp_path):
-    for number in range(4000):
-        (tmp_path / f"m{number}").touch()
-    stop, size = threading.Event(), 0
+def test_a_long_folder_is_shown_at_one_moment(cluster, browser, project, tmp_path):
+    for name in [*(f"m{number}" for number in range(4000)), *(f"a-data{number}" for number in range(4))]:
+        (tmp_path / name).touch()
+    folder, stop = f"keel://{project}/set", threading.Event()
+    cluster.keel("sync", tmp_path, folder)
 
-    def publish():
-        nonlocal size
-        size = size % 900 + 1
-        for name in ["a-data", "z-data"]:
-            (tmp_path / name).write_bytes(bytes(size))
-        cluster.keel("publish", "--yes", tmp_path, f"keel://{project}/set")
-
-    def keep_publishing():
+    def keep_moving(number):
+        ends = [f"{folder}/a-data{number}", f"{folder}/z-data{number}"]
         while not stop.is_set():
-            publish()
+            cluster.keel("mv", *ends)
+            ends.reverse()
 
-    publish()
-    with ThreadPoolExecutor() as pool:
-        publisher = pool.submit(keep_publishing)
+    with ThreadPoolExecutor(4) as pool:
+        movers = pool.map(keep_moving, range(4))
         try:
             for _ in range(40):
                 visit(browser, project, "?path=set/&name=-data")
-                first, last = (browser.text(f"tbody tr:nth-child({row}) .number") for row in [1, 2])
-                assert first and first == last
+                assert len(names(browser)) == 4
         finally:
             stop.set()
-    publisher.result()
+    list(movers)
 
 
 @pytest.mark.parametrize("splits", [[], ["data/g", "data/t"]], ids=["one ring", "a ring that the page does not list"])
@@ -55,7 +49,8 @@ def test_an_earlier_upload_does_not_make_an_unseen_save_count_as_seen(cluster, b
         browser.find("#pick-folder").send_keys(str(tmp_path / "data"))
         browser.shows(summary)
         assert "saved after this page was shown" in browser.text("#uploads li")
-        assert [cluster.keel("cat", f"keel://{project}/data/{name}") for name in ["old", "r"]] == [b"mine", b"a colleague's"]
+        kept = [cluster.keel("cat", f"keel://{project}/data/{name}") for name in ["old", "r"]]
+        assert kept == [b"mine", b"a colleague's"]
 
 
 @pytest.mark.parametrize("change", ["delete", "upload"])
