@@ -81,8 +81,8 @@ pub enum Error {
     #[error("there is another project named {0:?} already")]
     NameTaken(String),
     #[error(
-        "the project {name:?} that you knew was removed, and user {creator:.8} has created another of that name; \
-         if you mean to use theirs, run `keel project forget {name}`"
+        "the project {name:?} that you knew was removed, and the name now belongs to another, which user {creator:.8} created; \
+         if you mean to use that one, run `keel project forget {name}`"
     )]
     ChangedHands { name: String, creator: PublicKey },
     #[error("{0}")]

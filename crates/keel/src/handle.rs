@@ -97,9 +97,8 @@ impl Keel {
         let (reader, project) = self.0.remembering(self.0.reader.open_project(name, self.0.recency)).await?;
         let mut handle = self.0.clone();
         // The project's own handle acts through the user who reads its state, and who refuses every change.
-        if reader.earlier().is_some() {
-            (handle.user, handle.reader) = (reader.clone(), reader);
-        }
+        handle.user = if reader.earlier().is_some() { reader.clone() } else { handle.user.by_name(&project) };
+        handle.reader = reader;
         Ok(Project::new(handle, project))
     }
 

@@ -174,6 +174,7 @@ impl Client {
         let found = visitor.stat(&key, Pick::Latest, recency).await?;
         if let Some(known) = known.filter(|_| recency == Recency::Fresh) {
             lock(&self.0.records).forget_if_lost(&key.path, &known, found.value.as_ref());
+            lock(&self.0.refuted).remove(name);
         }
         let news = self.record_in(key.path, &found);
         let project = news.project(name).map(|project| project.id);
@@ -200,9 +201,16 @@ impl Client {
         lock(&self.0.records).projects().cloned().collect()
     }
 
-    /// The project that had this name when the name was last looked up.
+    /// The project that had this name when the name was last looked up, unless its ring has refuted that since.
     pub fn known_project(&self, name: &str) -> Option<Project> {
-        lock(&self.0.records).project(name)
+        let known = lock(&self.0.records).project(name);
+        known.filter(|known| lock(&self.0.refuted).get(name) != Some(known))
+    }
+
+    /// Stops believing this record until the catalog is next read fresh. Removing it would not do, since the profile and
+    /// old copies of the catalog still have it.
+    pub(super) fn refute(&self, record: Project) {
+        lock(&self.0.refuted).insert(record.name.clone(), record);
     }
 
     /// Called when a project's ring has denied us, which also happens once a project is removed. If the project was
@@ -329,6 +337,7 @@ impl Client {
         User {
             start: None,
             mode: None,
+            opened: None,
             is_relaying: false,
             may_expose: Arc::default(),
             client: self.clone(),

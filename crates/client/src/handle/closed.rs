@@ -6,21 +6,17 @@
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
-use std::time::Duration;
 
 use keel_proof::catalog::{Project, Record, Restoration, project_key, removal_key};
 use keel_proof::limits::PAGE_ITEMS;
 use keel_proof::removal::{History, Settlement, Standing};
-use keel_proof::{Found, Key, KeyRange, Ledger, Op, ProjectId, Query, Refusal, Right, Time};
-use tokio::time::{sleep, timeout};
+use keel_proof::{Found, Key, KeyRange, Ledger, Op, ProjectId, PublicKey, Query, Refusal, Right, Time};
+use tokio::time::sleep;
 
-use super::User;
-use super::names::{CONFIRMATION_AGE, NAME_LEASE};
+use super::names::NAME_LEASE;
 use super::removal::PROOF_ATTEMPTS;
+use super::{Pick, User};
 use crate::{Certified, Error, PrivacyError, Recency};
-
-/// The longest that a plain read waits for its project's name to be confirmed. It goes on without that.
-const GLANCE_PATIENCE: Duration = Duration::from_millis(500);
 
 /// A closed project of which this user is a member.
 #[derive(Clone, Debug)]
@@ -29,10 +25,14 @@ pub struct ClosedProject {
     pub project: Project,
     /// When it lost that name.
     pub removed: Time,
+    /// Who gave it that name, by creating or restoring it.
+    pub named_by: PublicKey,
     /// The user's right, once it is restored.
     pub right: Right,
     /// Summed over its rings.
     pub ledger: Ledger,
+    /// Whether it has been restored under another name since, and was closed under that.
+    pub was_renamed: bool,
 }
 
 impl User {
@@ -51,7 +51,15 @@ impl User {
                 {
                     let mut ledger = first.ledger;
                     rest.iter().for_each(|part| ledger.add(&part.ledger));
-                    closed.push(ClosedProject { project, removed, right: first.right, ledger });
+                    let was_renamed = self.was_closed_again(&project, first, removed).await?;
+                    closed.push(ClosedProject {
+                        project,
+                        removed,
+                        named_by: version.author,
+                        right: first.right,
+                        ledger,
+                        was_renamed,
+                    });
                 }
                 removed = Some(version.time);
             }
@@ -60,6 +68,30 @@ impl User {
                 return Ok(closed);
             }
         }
+    }
+
+    /// Whether the catalog has decided on the project again, since it lost this record at the time `removed`.
+    async fn was_closed_again(
+        &self,
+        record: &Project,
+        standing: &Standing,
+        removed: Time,
+    ) -> Result<bool, Error> {
+        let first_attempt = record.restored.as_ref().map_or(0, |it| it.closed_in.saturating_add(1));
+        let decision = self.stat(&removal_key(record.id), Pick::Latest, Recency::NEVER_BACKWARD).await?;
+        Ok(standing.ledger.removal_attempt > first_attempt
+            && decision.as_ref().is_some_and(|it| it.time != removed))
+    }
+
+    /// ⚠ Which of the closed projects of one name this user may mean by the name alone: the one that it has meant to her,
+    /// and those that she gave it to. Being an owner counts for nothing, since anyone can make her one. If she has
+    /// never used the name and there is just one, this is her first use of it.
+    pub fn meant_among<'a>(&self, closed: &'a [ClosedProject]) -> Vec<&'a ClosedProject> {
+        let is_meant = |ClosedProject { project, named_by, was_renamed, .. }: &&ClosedProject| {
+            let is_bound = self.means(&project.name).map_or(closed.len() == 1, |bound| bound == project.id);
+            !was_renamed && (is_bound || *named_by == self.key() || self.has_named(project))
+        };
+        closed.iter().filter(is_meant).collect()
     }
 
     /// Gives a closed project that this user owns the name `name`, which must be free. It comes back with its members,
@@ -92,12 +124,18 @@ impl User {
     }
 
     /// Does all that follows the catalog's decision to restore a project, and returns the project. `None` unless this is
-    /// the name of a restored project that this user owns.
+    /// the name of a restored project that this user owns. If someone else restored it, the name must not mean another
+    /// project to this user.
     pub async fn finish_restoration(&self, name: &str) -> Result<Option<Project>, Error> {
         let found = self.client.look_up_project(name, Recency::Fresh).await?;
         let Some(project) = found.filter(|project| project.restored.is_some()) else { return Ok(None) };
         let unpinned = self.unpinned();
-        let (rings, claim) = (KeyRange::of(project.id), self.prove(project_key(name), Recency::Fresh).await?);
+        let record = self.stat(&project_key(name), Pick::Latest, Recency::Fresh).await?;
+        let is_own_act = record.as_ref().is_some_and(|version| {
+            version.author == self.key()
+                && Record::from_metadata(&version.metadata) == Some(Record::Project(project.clone()))
+        });
+        let (rings, claim) = (KeyRange::of(project.id), self.fact(project_key(name), record));
         unpinned.import_removal(&rings).await?;
         if unpinned.right(project.id, Recency::Fresh).await? != Some(Right::Own) {
             return Ok(None);
@@ -109,7 +147,7 @@ impl User {
             Box::pin(unpinned.finish_plain_removals(name)).await?;
             sleep(NAME_LEASE).await;
         }
-        self.take_back(&project)?;
+        if is_own_act { self.take_back(&project) } else { self.bind(&project) }?;
         Ok(Some(project))
     }
 
@@ -128,35 +166,10 @@ impl User {
         if left.is_empty() { Ok(()) } else { Err(Error::Refused(Refusal::Overtaken)) }
     }
 
-    /// Whether the ring of this key shows the project open under the record that is cached for this name.
-    pub(super) async fn ring_confirms(&self, key: &Key, name: &str, recency: Recency) -> Result<bool, Error> {
-        let (standing, record) = (self.standing(key, recency).await?.value, self.client.known_project(name));
-        Ok(standing.zip(record).is_some_and(|(standing, record)| standing.confirms(&record)))
-    }
-
-    /// For a read that may be this stale: looks the name up again if the project's ring shows that it has been closed
-    /// since. The ring is asked at most once in 2 s.
-    pub(super) async fn glance_at_name(&self, project: ProjectId, name: &str, recency: Recency) {
-        let now = keel_net::now();
-        let is_due = |last: &Time| !(now - CONFIRMATION_AGE..=now).contains(last);
-        if self.private.glanced.lock().get(&project).is_none_or(is_due) {
-            let glance = async {
-                if !self.ring_confirms(&Key::new(project, ""), name, recency).await? {
-                    self.client.look_up_project(name, Recency::Fresh).await?;
-                }
-                Result::<(), Error>::Ok(())
-            };
-            // Once a project has been asked about, other calls do not wait for the next answer.
-            self.private.glanced.lock().entry(project).and_modify(|last| *last = now);
-            _ = timeout(GLANCE_PATIENCE, Box::pin(glance)).await;
-            self.private.glanced.lock().insert(project, now);
-        }
-    }
-
     /// What the ring of this key shows this user of its project, even of a closed one.
     pub async fn standing(&self, key: &Key, recency: Recency) -> Result<Certified<Option<Standing>>, Error> {
         let (reading, provenance) =
-            self.ask(key, Query::Standing(key.clone(), self.key()), None, recency).await?;
+            self.send(key, Query::Standing(key.clone(), self.key()), None, recency).await?;
         let Found::Standing(standing) = reading.found else { unreachable!("a standing was looked up") };
         Ok(provenance.with(standing))
     }

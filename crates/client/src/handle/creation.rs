@@ -87,9 +87,10 @@ impl User {
             return Err(Error::NameTaken(name));
         }
         self.client.learn(self.client.record_in(key.path.clone(), &found));
-        let project = self.client.project(&name).await?;
+        let project = self.client.known_project(&name).ok_or_else(|| Error::NameTaken(name.clone()))?;
         if (project.owner, project.home, project.faults, project.id.is_private())
             != (self.key(), home, faults, is_private)
+            || project.restored.is_some() && self.means(&name) != Some(project.id)
         {
             return Err(Error::NameTaken(project.name));
         }
@@ -117,10 +118,10 @@ impl User {
         if self.right(project.id, Recency::NEVER_BACKWARD).await? != Some(Right::Own) {
             return Err(Error::NameTaken(project.name));
         }
+        self.bind(&project)?;
         if is_private {
             Box::pin(self.found_keyring(&project)).await?;
         }
-        self.bind(&project)?;
         if is_private && self.client.is_reused(&name) {
             // Until then, someone's save could still go to the earlier project, in the clear.
             tokio::time::sleep(NAME_LEASE).await;

@@ -43,7 +43,7 @@ impl User {
     /// As [`Self::project`], for a name that may have an `@`. It also returns the user who reads that state.
     pub async fn open_project(&self, name: &str, recency: Recency) -> Result<(Self, Project), Error> {
         let project = self.project(split_name(name).0, recency).await?;
-        Ok((self.reader_of(project.id, name).await?, project))
+        Ok((self.reader_of(project.id, name).await?.by_name(&project), project))
     }
 
     /// The user who reads the state of this project that `name` has after its `@`, or the present if it has none.

@@ -95,6 +95,8 @@ struct Shared {
     records: Mutex<Records>,
     /// The name of every project that the catalog has shown, even if the name now belongs to another project.
     names: Mutex<BTreeMap<ProjectId, String>>,
+    /// For each name, the record of a project whose ring has shown that it was closed since.
+    refuted: Mutex<BTreeMap<String, keel_proof::catalog::Project>>,
     /// Where [rosters](roster) are kept, if the client has a profile.
     roster_folder: OnceLock<PathBuf>,
     confirmation: Confirmation,
@@ -117,6 +119,8 @@ pub struct User {
     private: Arc<PrivateProjects>,
     start: Option<Arc<start::Start>>,
     mode: Option<Arc<Mode>>,
+    /// See [`Self::by_name`].
+    opened: Option<Arc<(ProjectId, Arc<str>)>>,
     /// Set while one transfer downloads bytes and uploads them again.
     is_relaying: bool,
     /// Whether the user has consented to [`exposure`].
@@ -157,6 +161,7 @@ impl Client {
             visitor_patience: Mutex::default(),
             records: Mutex::default(),
             names: Mutex::default(),
+            refuted: Mutex::default(),
             roster_folder: OnceLock::new(),
             confirmation: Confirmation::default(),
             searches: Default::default(),
@@ -180,6 +185,7 @@ impl Client {
             private: Arc::default(),
             start: None,
             mode: None,
+            opened: None,
             is_relaying: false,
             may_expose: Arc::default(),
         }

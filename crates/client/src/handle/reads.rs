@@ -218,12 +218,21 @@ impl User {
         span: Option<Span>,
         recency: Recency,
     ) -> Result<(Reading, Certified<()>), Error> {
-        match self.mode.as_deref() {
+        let needs_name = is_of_files(&query)
+            || matches!(
+                query,
+                Query::ListAt { .. } | Query::Feed(_) | Query::Snapshots { .. } | Query::Members { .. }
+            );
+        let answer = match self.mode.as_deref() {
             Some(Mode::Earlier(project, at)) if *project == key.project && is_of_files(&query) => {
-                Box::pin(self.ask_earlier(key, query, at, span, recency)).await
+                Box::pin(self.ask_earlier(key, query, at, span, recency)).await?
             }
-            _ => self.send(key, query, span, recency).await,
+            _ => self.send(key, query, span, recency).await?,
+        };
+        if needs_name {
+            self.require_name_at(key, answer.1.certificate.header.time).await?;
         }
+        Ok(answer)
     }
 
     /// Asks exactly this query, whichever state the user reads.

@@ -85,6 +85,7 @@ impl User {
         &self,
         signed_update: &SignedUpdate,
     ) -> Result<Certified<Outcome>, Error> {
+        self.require_name_for(signed_update).await?;
         let key = &signed_update.request().key;
         match self.run(key, Operation::Update(signed_update.clone()), UPDATE_PATIENCE).await {
             Ok(done) => Ok(outcome(done)),

@@ -108,4 +108,10 @@ impl Standing {
         let closed_in = record.restored.as_ref().map(|restored| restored.closed_in);
         !self.is_closed() && self.closure.map(|closure| closure.attempt) == closed_in
     }
+
+    /// Whether the project has been closed since this record was made. A ring that is merely behind refutes nothing.
+    pub fn refutes(&self, record: &Project) -> bool {
+        self.closure.map(|closure| closure.attempt)
+            > record.restored.as_ref().map(|restored| restored.closed_in)
+    }
 }

@@ -109,7 +109,6 @@ fn line(project: &Project, ledger: &Ledger, founder: &Identity) -> Line {
 
 pub async fn set_quota(admin_ctx: &AdminCtx, args: &SetQuota) -> Result<()> {
     let (client, name, Limit(bytes)) = (admin_ctx.user_ctx.user.client(), &args.project, args.size);
-    client.look_up_project(name, Recency::Fresh).await?;
     let project = client.project(name).await?;
     let reader = administrator(admin_ctx)?;
     let (id, held) = (project.id, size(reader.ledger(project.id, Recency::Fresh).await?.bytes()));

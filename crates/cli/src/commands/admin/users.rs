@@ -148,7 +148,6 @@ async fn withdraw(admin_ctx: &AdminCtx, name: &str) -> Result<bool> {
 
 pub async fn set_owner(admin_ctx: &AdminCtx, args: &SetOwner) -> Result<()> {
     let client = admin_ctx.user_ctx.user.client();
-    client.look_up_project(&args.project, Recency::Fresh).await?;
     let (project, owner) = (client.project(&args.project).await?, admin_ctx.person(&args.user).await?);
     if everyone(admin_ctx).await?.iter().any(|user| user.key == owner && user.revoked) {
         return usage(format!("the key {owner} is revoked; invite its user again, and name the new key"));

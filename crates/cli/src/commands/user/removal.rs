@@ -4,7 +4,7 @@ use anyhow::{Context, Result};
 use keel_client::{ClosedProject, Error, LeftBehind, Recency};
 use keel_proof::catalog::Project;
 use keel_proof::removal::History;
-use keel_proof::{Ledger, Refusal, Right};
+use keel_proof::{Ledger, Refusal};
 use serde_json::json;
 
 use super::address::project_name;
@@ -40,7 +40,8 @@ pub struct Remove {
     after_help = "It comes back with its members, its settings, and the old versions that have not expired. Its files \
 were deleted before it was removed, so `keel restore -r` is the next step.
 
-If several projects have had the name, the last one that keeps anything comes back, and the others are named as NAME~ID.
+NAME means the project that you used under that name, or one that you gave it to. Of those, the last that keeps anything \
+comes back. Any other must be named as NAME~ID, and the command lists them.
 
 Examples:
   keel project restore survey && keel restore -r keel://survey
@@ -63,6 +64,9 @@ pub async fn remove(user_ctx: &UserCtx, args @ Remove { name, erase_history, .. 
     let was_live = live.is_some();
     let closed = if !was_live { closed(user_ctx, name).await? } else { Vec::new() };
     let removed = match (&closed[..], by_id) {
+        ([_], None) if user.meant_among(&closed).is_empty() => {
+            return choose_by_id(user_ctx, name, &closed).await;
+        }
         ([ClosedProject { project, ledger, .. }], _) if *erase_history || ledger.old_versions == 0 => {
             ask_before_erasing(user_ctx, args, ledger)?;
             user.erase_closed(project.id).await
@@ -71,7 +75,7 @@ pub async fn remove(user_ctx: &UserCtx, args @ Remove { name, erase_history, .. 
         ([_, ..], _) => {
             return usage(format!(
                 "several removed projects have had that name; choose one:{}",
-                list(&closed)
+                list(user_ctx, &closed).await
             ));
         }
         ([], Some(_)) => Err(Error::NotFound(format!("no removed project of yours is {name}"))),
@@ -93,7 +97,10 @@ pub async fn remove(user_ctx: &UserCtx, args @ Remove { name, erase_history, .. 
         let mut others = user.closed_projects(name).await.unwrap_or_default();
         others.retain(|it| it.ledger.old_versions > 0);
         if !others.is_empty() {
-            note!("keel: earlier projects of that name still keep versions:{}", list(&others));
+            note!(
+                "keel: earlier projects of that name still keep versions:{}",
+                list(user_ctx, &others).await
+            );
         }
     }
     user_ctx
@@ -112,9 +119,15 @@ pub async fn restore(user_ctx: &UserCtx, Restore { name: typed, new_name }: &Res
     let (user, mut closed) = (&user_ctx.user, closed(user_ctx, typed).await?);
     let old_name = LeftBehind::parse(typed).map_or(typed.clone(), |by_id| by_id.name);
     let name = new_name.as_ref().unwrap_or(&old_name);
+    let by_id = LeftBehind::parse(typed).map(|by_id| by_id.project);
+    let meant = if by_id.is_some() { Vec::from_iter(&closed) } else { user.meant_among(&closed) };
+    // Of equals the first is taken, which is the last to have had the name.
+    let chosen =
+        meant.into_iter().min_by_key(|it| it.ledger.files == 0 && it.ledger.old_versions == 0).cloned();
     // An earlier run may have been cut short.
-    if closed.is_empty()
+    if chosen.is_none()
         && let Some(project) = user.finish_restoration(name).await?
+        && by_id.is_none_or(|id| id == project.id)
     {
         return report(user_ctx, &project).await;
     }
@@ -125,9 +138,9 @@ pub async fn restore(user_ctx: &UserCtx, Restore { name: typed, new_name }: &Res
         ))
         .into());
     }
-    // Of equals the first stays first, which is the last to have had the name.
-    closed.sort_by_key(|it| (it.right != Right::Own, it.ledger.files == 0 && it.ledger.old_versions == 0));
-    let project = match user.restore_project(&closed[0], name).await {
+    let Some(chosen) = chosen else { return choose_by_id(user_ctx, typed, &closed).await };
+    closed.retain(|other| other.project.id != chosen.project.id);
+    let project = match user.restore_project(&chosen, name).await {
         Err(error @ Error::NameTaken(_)) => {
             return Err(error).context(format!(
                 "give the removed project another name, as in `keel project restore {typed} --as {name}-restored`"
@@ -135,8 +148,8 @@ pub async fn restore(user_ctx: &UserCtx, Restore { name: typed, new_name }: &Res
         }
         restored => restored?,
     };
-    if closed.len() > 1 && !user_ctx.json {
-        note!("keel: other removed projects have had that name:{}", list(&closed[1..]));
+    if !closed.is_empty() && !user_ctx.json {
+        note!("keel: other removed projects have had that name:{}", list(user_ctx, &closed).await);
     }
     report(user_ctx, &project).await
 }
@@ -165,10 +178,25 @@ async fn closed(user_ctx: &UserCtx, typed: &str) -> Result<Vec<ClosedProject>> {
     Ok(closed)
 }
 
-fn list(closed: &[ClosedProject]) -> String {
-    let line = |ClosedProject { project, removed, ledger, .. }: &ClosedProject| {
-        format!("\n  {}~{:x}  removed {}  {}", project.name, project.id.0, show::date(*removed), kept(ledger))
-    };
+async fn choose_by_id(user_ctx: &UserCtx, name: &str, closed: &[ClosedProject]) -> Result<()> {
+    usage(format!(
+        "no removed project is sure to be the one that you know as {name:?}. If you mean one of these, name it as NAME~ID:{}",
+        list(user_ctx, closed).await
+    ))
+}
+
+async fn list(user_ctx: &UserCtx, closed: &[ClosedProject]) -> String {
+    let creators = user_ctx.user.identities(closed.iter().map(|it| it.project.owner)).await;
+    let line =
+        |ClosedProject { project: Project { name, id, owner, .. }, removed, ledger, .. }: &ClosedProject| {
+            format!(
+                "\n  {name}~{:x}  created by {}  removed {}  {}",
+                id.0,
+                creators[owner],
+                show::date(*removed),
+                kept(ledger)
+            )
+        };
     closed.iter().map(line).collect()
 }
 

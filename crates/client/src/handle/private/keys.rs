@@ -202,9 +202,10 @@ impl User {
         let name = name.filter(is_first);
         self.change_trust(|trust| {
             trust.learn(project, Known { keyring: Arc::clone(keyring), accepted });
-            if let Some(name) =
-                name.filter(|name| trust.pinned(name).is_none() && !trust.is_forgotten(project))
-            {
+            let is_free = |name: &String| {
+                trust.pinned(name).is_none() && trust.bound(name).is_none_or(|bound| bound == project)
+            };
+            if let Some(name) = name.filter(|name| is_free(name) && !trust.is_forgotten(project)) {
                 trust.pin(&name, Some(project));
             }
         });

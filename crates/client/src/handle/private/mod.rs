@@ -8,11 +8,12 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
+use keel_proof::ProjectId;
 use keel_proof::catalog::Project;
-use keel_proof::{ProjectId, Time};
 use parking_lot::Mutex;
 
 use super::User;
+use super::names::Naming;
 use crate::private::trust::{Known, Trust};
 use crate::{Error, PrivacyError};
 use keys::Cached;
@@ -26,10 +27,9 @@ pub(super) struct PrivateProjects {
     /// How many times `trust` has changed.
     revision: AtomicU64,
     cached: Mutex<BTreeMap<ProjectId, Arc<Cached>>>,
-    /// When the last confirmation of each project's name began.
-    pub confirmed: Mutex<BTreeMap<ProjectId, Arc<tokio::sync::Mutex<Time>>>>,
-    /// When each project's ring was last asked about its name, for a plain read.
-    pub glanced: Mutex<BTreeMap<ProjectId, Time>>,
+    /// The name by which each project was last found.
+    pub found_as: Mutex<BTreeMap<ProjectId, Arc<str>>>,
+    pub namings: Mutex<BTreeMap<(ProjectId, String), Arc<Naming>>>,
 }
 
 impl User {
@@ -79,8 +79,13 @@ impl User {
         trust.pinned(name).or(trust.bound(name))
     }
 
-    /// ⚠ Binds the project's name to it, unless the name means another project to this user. Creating a project, or
-    /// accepting a private one, is consent to the change.
+    /// Whether this user made this very record. A restored one names the project's creator too, whoever restored it.
+    pub(super) fn has_named(&self, project: &Project) -> bool {
+        project.owner == self.key() && project.restored.is_none()
+    }
+
+    /// ⚠ Binds the project's name to it, unless the name means another project to this user. Claiming the name for a new
+    /// project, or accepting a private one, is consent to the change.
     pub(super) fn bind(&self, project: &Project) -> Result<(), Error> {
         let Project { id, name, owner, .. } = project;
         let trust = self.private.trust.lock();
@@ -94,7 +99,7 @@ impl User {
         if bound == Some(*id) {
             return Ok(());
         }
-        if bound.is_some() && *owner != self.key() && !is_pinned {
+        if bound.is_some() && !self.has_named(project) && !is_pinned {
             return Err(Error::ChangedHands { name: name.clone(), creator: *owner });
         }
         self.change_trust(|trust| trust.bind(name, Some(*id)));
