@@ -105,6 +105,11 @@ impl Handle {
         answer
     }
 
+    /// A number that rises whenever any program of this profile has seen a newer state.
+    pub(crate) fn seen(&self) -> Result<u64, Error> {
+        self.floors.recall().map(|()| self.user.session().floors_revision())
+    }
+
     /// As [`Self::remembering`], for an update. An unknown outcome is no answer, so the profile's failure does not hide it.
     pub(crate) async fn updating<T>(&self, call: impl Future<Output = crate::Result<T>>) -> crate::Result<T> {
         self.floors.recall()?;

@@ -9,7 +9,7 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use futures_util::stream::BoxStream;
 use futures_util::{StreamExt, TryStreamExt, stream};
-use keel::exact::{Content, Exact, Part, Renaming, Round, Upload};
+use keel::exact::{Content, Exact, News, Part, Renaming, Round, Upload};
 use keel::{Attributes, Condition, Entry, ErrorKind, Project, Version, VersionNumber};
 use rustix::io::Errno;
 use rustix::time::{ClockId, clock_gettime};
@@ -86,7 +86,11 @@ impl Remote for Cluster {
         Ok(if self.project.is_read_only() { Round::default() } else { self.exact.round(&self.top).await? })
     }
 
-    async fn changes(&self) -> Option<Vec<String>> {
+    fn seen(&self) -> Result<u64> {
+        Ok(self.exact.seen()?)
+    }
+
+    async fn changes(&self) -> Option<Vec<News>> {
         self.exact.changes(&self.top, MOST_CHANGES).await
     }
 
@@ -98,10 +102,12 @@ impl Remote for Cluster {
         let Some(entries) = self.exact.list(folder, most).await? else { return Ok(None) };
         let (files, folders): (Vec<_>, Vec<_>) =
             entries.into_iter().partition(|entry| entry.version.is_some());
-        // A listing names a folder without its marker.
-        let folders = stream::iter(folders).map(|folder| async move { self.find(&folder.path).await });
+        // A listing names a folder without its marker. One that has gone since stays, or it would be under neither name.
+        let folders = stream::iter(folders).map(|folder| async move {
+            Ok::<_, Error>(self.find(&folder.path).await?.unwrap_or_else(|| self.item(folder)))
+        });
         let folders: Vec<_> = folders.buffer_unordered(MARKERS_AT_ONCE).try_collect().await?;
-        Ok(Some(files.into_iter().map(|file| self.item(file)).chain(folders.into_iter().flatten()).collect()))
+        Ok(Some(files.into_iter().map(|file| self.item(file)).chain(folders).collect()))
     }
 
     async fn walk(&self, folder: &str) -> Result<Vec<(String, Stored)>> {

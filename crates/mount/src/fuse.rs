@@ -1,6 +1,9 @@
 //! Passes the kernel's requests to a volume.
 //!
 //! The kernel checks permissions and keeps locks. It passes on each write at once, so that a kill loses none.
+//!
+//! It caches no name, and no folder's attributes. Another program of the user's may see a newer state at any moment, and
+//! nothing could tell the kernel before that program's next call.
 
 use std::ffi::OsStr;
 use std::io;
@@ -95,21 +98,22 @@ impl Shared {
         }
     }
 
-    /// How long the kernel may keep an inode's attributes. A lookup of its name renews a folder's.
+    /// How long the kernel may keep an inode's attributes. A file's change only through it.
     fn attributes_lifetime(&self, stat: &Stat) -> Duration {
-        Duration::from_secs(if stat.attributes.kind == Kind::Folder { 1 } else { 3600 })
+        Duration::from_secs(if stat.attributes.kind == Kind::Folder { 0 } else { 3600 })
+            .max(self.names_lifetime())
     }
 
-    /// Makes a name, and returns how long the kernel may keep it too.
-    async fn make(&self, parent: INodeNo, name: &str, new: New<'_>) -> Result<(Stat, Duration), Errno> {
-        let began = std::time::Instant::now();
-        let stat =
-            self.volume.make(parent.0, name, new).await.map_err(|error| self.errno(parent.0, error))?;
-        Ok((stat, self.volume.lifetime(stat.attributes.kind, began.elapsed())))
+    fn names_lifetime(&self) -> Duration {
+        Duration::from_secs(if self.volume.is_fixed() { 3600 } else { 0 })
     }
 
-    fn reply_entry(&self, reply: ReplyEntry, found: Result<(Stat, Duration), Errno>) {
-        let (stat, lifetime) = or_reply!(reply, found);
+    async fn make(&self, parent: INodeNo, name: &str, new: New<'_>) -> Result<Stat, Errno> {
+        self.volume.make(parent.0, name, new).await.map_err(|error| self.errno(parent.0, error))
+    }
+
+    fn reply_entry(&self, reply: ReplyEntry, found: Result<Stat, Errno>) {
+        let (stat, lifetime) = (or_reply!(reply, found), self.names_lifetime());
         reply.entry_with_ttls(
             &self.attributes_lifetime(&stat),
             &lifetime,
@@ -142,8 +146,10 @@ impl Filesystem for Fuse {
     }
 
     fn getattr(&self, _: &Request, inode: INodeNo, _: Option<FileHandle>, reply: ReplyAttr) {
-        let stat = or_reply!(reply, self.0, inode, self.0.volume.stat(inode.0));
-        reply.attr(&self.0.attributes_lifetime(&stat), &self.0.attributes(stat));
+        self.run(|shared| async move {
+            let stat = or_reply!(reply, shared, inode, shared.volume.stat_anew(inode.0).await);
+            reply.attr(&shared.attributes_lifetime(&stat), &shared.attributes(stat));
+        });
     }
 
     /// Keel keeps no owner, so a change of owner does nothing.
@@ -189,7 +195,7 @@ impl Filesystem for Fuse {
             or_reply!(reply, if kind == FileType::RegularFile { text(name) } else { Err(Errno::EPERM) });
         self.run(|shared| async move {
             let made = shared.make(parent, &name, New::File { mode: bits(mode), is_exclusive: true }).await;
-            shared.reply_entry(reply, made.inspect(|(stat, _)| shared.volume.close(stat.inode, true)));
+            shared.reply_entry(reply, made.inspect(|stat| shared.volume.close(stat.inode, true)));
         });
     }
 
@@ -242,7 +248,8 @@ impl Filesystem for Fuse {
         let name = or_reply!(reply, text(name));
         self.run(|shared| async move {
             let new = New::File { mode: bits(mode), is_exclusive: flags.0 & libc::O_EXCL != 0 };
-            let (stat, lifetime) = or_reply!(reply, shared.make(parent, &name, new).await);
+            let (stat, lifetime) =
+                (or_reply!(reply, shared.make(parent, &name, new).await), shared.names_lifetime());
             let (kept, attributes) = (shared.attributes_lifetime(&stat), shared.attributes(stat));
             reply.created_with_ttls(&kept, &lifetime, &attributes, Generation(0), handle(true), OPENED);
         });

@@ -10,7 +10,7 @@ use std::time::Duration;
 use async_trait::async_trait;
 use bytes::Bytes;
 use futures_util::stream::BoxStream;
-use keel::exact::{Content, Renaming, Round};
+use keel::exact::{Content, News, Renaming, Round};
 use keel::{Attributes, Timestamp, VersionNumber};
 
 use crate::Result;
@@ -67,13 +67,17 @@ pub trait Remote: Send + Sync + 'static {
     /// Makes every later read have all the saves that ended before this call.
     async fn round(&self) -> Result<Round>;
 
+    /// A number that rises whenever the user has seen a newer state, here or through another program. Every later read is
+    /// at least as new as that state.
+    fn seen(&self) -> Result<u64>;
+
     /// The paths that have changed since the last call, as far as any answer has shown. `None` if any may have.
-    async fn changes(&self) -> Option<Vec<String>>;
+    async fn changes(&self) -> Option<Vec<News>>;
 
     /// The file or link at this path, or else the folder of that name. A final slash asks only for the folder.
     async fn find(&self, path: &str) -> Result<Option<Item>>;
 
-    /// What is directly in a folder, or `None` if that is more than `most` items.
+    /// What is directly in a folder, at one state of each ring, or `None` if that is more than `most` items.
     async fn list(&self, folder: &str, most: usize) -> Result<Option<Vec<Item>>>;
 
     /// Every version in a folder and below it, with its own marker.
@@ -95,5 +99,6 @@ pub trait Remote: Send + Sync + 'static {
     async fn remove(&self, path: &str, version: VersionNumber) -> Result<()>;
 
     /// Returns each file's new version. It fails with `EXDEV`, and moves nothing, if a file would change rings.
+    /// No file moves unless the first does.
     async fn rename(&self, files: &[Renaming]) -> Result<Vec<VersionNumber>>;
 }

@@ -42,6 +42,8 @@ pub struct Node {
     pub token: Option<Token>,
     /// How often the kernel has been given the inode, and has not forgotten it.
     pub references: u64,
+    /// Until then, a file that has not been opened does not count as shown: a rename looks its target up unasked.
+    pub is_news_until: Duration,
     pub opens: u32,
     pub writers: u32,
     pub reader: Option<(Content, Arc<dyn Reader>)>,
@@ -74,8 +76,12 @@ pub struct Folder {
     pub listing_time: Duration,
     pub lookup_time: Duration,
     pub files_read: u64,
-    /// Held during a listing.
-    pub listing: Arc<tokio::sync::Mutex<()>>,
+    /// Whether a read of one name has added or taken it since the last listing, so that the names are of two states.
+    pub is_mixed: bool,
+    /// The feed's stamp when a program last listed it.
+    pub shown: Option<Stamp>,
+    /// A listing excludes every other read of the folder, so none is newer than it.
+    pub reads: Arc<tokio::sync::RwLock<()>>,
 }
 
 /// What is known of one name.
@@ -85,6 +91,8 @@ pub struct Slot {
     pub stamp: Option<Stamp>,
     /// The tree's clock when this last changed. A read that began earlier may be older, so it changes nothing.
     pub changed: u64,
+    /// Whether the last that had the name was removed here.
+    pub is_removed: bool,
 }
 
 impl Node {
@@ -101,6 +109,7 @@ impl Node {
             stored,
             token: None,
             references: 0,
+            is_news_until: Duration::ZERO,
             opens: 0,
             writers: 0,
             reader: None,
@@ -202,11 +211,23 @@ impl Tree {
         Ok(())
     }
 
+    /// The folder that holds this path. Those on the way that are missing are added, without markers.
+    pub fn make_way(&mut self, path: &str) -> Result<Inode> {
+        let (top, mut parent) = (self.nodes[&ROOT].path.len(), ROOT);
+        for folder in folders_of(path).filter(|folder| folder.len() > top && *folder != path) {
+            parent = match self.child(parent, name_of(folder))? {
+                Some(inode) => inode,
+                None => self.add(parent, Node::of_stored(folder.into(), None))?,
+            };
+        }
+        self.folder(parent).map(|_| parent)
+    }
+
     /// Takes a name away, and returns the node that had it.
     pub fn take(&mut self, parent: Inode, name: &str) -> Result<Option<Inode>> {
         let now = self.tick();
         let slot = self.folder_mut(parent)?.slot_mut(name);
-        (slot.changed, slot.stamp) = (now, None);
+        (slot.changed, slot.stamp, slot.is_removed) = (now, None, false);
         Ok(slot.inode.take())
     }
 
@@ -267,7 +288,7 @@ impl Tree {
     pub fn note_news(&mut self, path: &str, before: Stamp) {
         let (now, top) = (self.tick(), self.nodes[&ROOT].path.len());
         let mut parent = Some(ROOT);
-        for name in path[top..].split_terminator('/') {
+        for name in path[top..].split_terminator('/').take_while(|name| is_a_name(name)) {
             let Some(Ok(folder)) = parent.map(|parent| self.folder_mut(parent)) else { break };
             let is_new = !folder.slots.contains_key(name);
             (folder.last_news, folder.new_names) = (now, folder.new_names + usize::from(is_new));
@@ -299,6 +320,11 @@ impl Tree {
 
 fn is_unused(node: &Node) -> bool {
     node.references == 0 && node.opens == 0 && node.token.is_none()
+}
+
+/// Whether a disk can hold this part of a path. S3 can save others.
+pub fn is_a_name(part: &str) -> bool {
+    !matches!(part, "" | "." | "..") && !part.contains('\0')
 }
 
 /// The last part of a path, without a slash.

@@ -192,3 +192,14 @@ fn an_append_waits_out_an_outage_though_its_old_bytes_cannot_be_read() {
         signal_all(Signal::CONT);
     });
 }
+
+#[test]
+fn the_kernel_keeps_nothing_older_than_the_users_own_save() {
+    run(r#"
+        keel mount -b keel://demo m
+        for n in 1 2 3 4; do
+          before=$(stat -c %y m); head -c $n /dev/zero | keel cp - keel://demo/f
+          test "$(stat -c %y m)" != "$before"; test $(stat -c %s m/f) = $n
+        done
+        keel rm keel://demo/f; test ! -e m/f; keel unmount m"#);
+}

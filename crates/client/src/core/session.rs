@@ -152,7 +152,7 @@ impl Session {
     }
 
     /// A number that rises whenever the floors change.
-    pub(crate) fn floors_revision(&self) -> u64 {
+    pub fn floors_revision(&self) -> u64 {
         self.0.floors.lock().1
     }
 

@@ -38,6 +38,17 @@ pub struct Round {
     pub quota: Option<u64>,
 }
 
+/// A save or a delete that [`Exact::changes`] has found.
+#[derive(Clone, Debug)]
+pub struct News {
+    /// The path that has changed.
+    pub path: String,
+    /// Its latest version.
+    pub number: VersionNumber,
+    /// Whether that is not a delete.
+    pub is_live: bool,
+}
+
 /// Content that is ready for [`Exact::commit`].
 pub struct Upload {
     staged: Staged,
@@ -146,9 +157,15 @@ impl Exact {
         keel.remembering(round).await
     }
 
+    /// A number that rises whenever any program of this profile has seen a newer state. Nothing is sent. Every later read
+    /// is at least as new as that state.
+    pub fn seen(&self) -> Result<u64> {
+        Ok(self.project.keel.seen()?)
+    }
+
     /// The paths in this folder that were saved or deleted since the last call, up to the newest state that has been read.
     /// `None` means that any may have been: at the first call, past `most` paths, and after a recovery or an error.
-    pub async fn changes(&self, folder: &str, most: usize) -> Option<Vec<String>> {
+    pub async fn changes(&self, folder: &str, most: usize) -> Option<Vec<News>> {
         // A feed begins with a fresh read, which a site that is cut off cannot make.
         if self.project.is_read_only() || self.project.keel.recency != Recency::Fresh {
             return None;
@@ -159,7 +176,11 @@ impl Exact {
             while paths.len() <= most {
                 match feed.next().await {
                     Ok(Some(page)) if page.reset.is_none() => {
-                        paths.extend(page.versions.into_iter().map(|(path, _)| path))
+                        paths.extend(page.versions.into_iter().map(|(path, version)| News {
+                            path,
+                            number: version.number,
+                            is_live: version.content.is_some(),
+                        }))
                     }
                     Ok(None) => {
                         *self.feed.lock() = Some(feed);
@@ -255,13 +276,17 @@ impl Exact {
     }
 
     /// Moves files, and returns each one's new version. Each request moves up to 256 of one ring, or none of them. So
-    /// after an error some may have moved, unless there was only one.
+    /// after an error some may have moved, unless there was only one. None moves unless the first does.
     pub async fn rename(&self, files: &[Renaming]) -> Result<Vec<VersionNumber>> {
         let (keel, as_move) = (&self.project.keel, |index: &usize| files[*index].to_move(VersionNumber(0)));
-        let steps = keel.steps(self.project.record.id, 0..files.len(), as_move)?;
-        let requests =
-            Vec::from_iter(steps.iter().map(|step| keel.updating(self.rename_together(files, step))));
-        let results: Vec<_> = stream::iter(requests).buffered(AT_ONCE).collect().await;
+        let mut steps = keel.steps(self.project.record.id, 0..files.len(), as_move)?;
+        steps.sort_by_key(|step| !step.contains(&0));
+        let mut requests =
+            Vec::from_iter(steps.iter().map(|step| keel.updating(self.rename_together(files, step))))
+                .into_iter();
+        let Some(first) = requests.next() else { return Ok(Vec::new()) };
+        let mut results = vec![Ok(first.await?)];
+        results.extend(stream::iter(requests).buffered(AT_ONCE).collect::<Vec<_>>().await);
         let versions = results.into_iter().collect::<Result<Vec<_>>>()?.concat();
         Ok(BTreeMap::from_iter(steps.concat().into_iter().zip(versions)).into_values().collect())
     }

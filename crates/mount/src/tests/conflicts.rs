@@ -140,3 +140,18 @@ fn a_removal_that_was_refused_fails_the_next_fsync_of_its_folder() {
         assert_eq!(site.volume.sync(ROOT).await, Err(denied));
     });
 }
+
+/// Saving the draft shows the mount a newer state, and the kernel then looks the target up.
+#[test]
+fn a_rename_keeps_a_version_that_only_its_own_lookup_has_found() {
+    with_seeds(20, async |store| {
+        let (here, there, _) = two_sites(&store).await;
+        here.save("draft", "0H").await;
+        here.find("f").await.unwrap();
+        there.save("f", "T").await;
+        here.fake.see_all();
+        here.find("f").await.unwrap();
+        here.volume.rename((ROOT, "draft"), (ROOT, "f"), true).await.unwrap();
+        assert_eq!(listing(&store), "f=0H f.conflict=0T");
+    });
+}

@@ -11,7 +11,7 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use futures_util::TryStreamExt;
 use futures_util::stream::BoxStream;
-use keel::exact::{Content, Renaming, Round};
+use keel::exact::{Content, News, Renaming, Round};
 use keel::{Attributes, Timestamp, VersionNumber};
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep};
@@ -67,11 +67,11 @@ impl Store {
         all.map(|(path, stored)| (path, self.chunks[&stored.content].to_vec())).collect()
     }
 
-    /// Saves a version again, with its labels, as `keel restore` does.
-    pub fn restore(&mut self, path: &str, number: usize) {
+    /// Saves a version again, with its labels, as `keel restore` and `keel cp` do.
+    pub fn copy(&mut self, from: &str, number: usize, to: &str) {
         self.height += 1;
-        let versions = self.files.get_mut(path).unwrap();
-        versions.push(Version { height: self.height, ..versions[number - 1] });
+        let copy = Version { height: self.height, ..self.files[from][number - 1] };
+        self.files.entry(to.into()).or_default().push(copy);
     }
 
     fn at(&self, height: u64, prefix: &str) -> BTreeMap<String, Stored> {
@@ -121,6 +121,11 @@ impl Fake {
             cursor: height.into(),
             began: Instant::now(),
         }
+    }
+
+    /// As when another program of the same profile has seen the newest state.
+    pub fn see_all(&self) {
+        self.floor.fetch_max(self.store.lock().height, Relaxed);
     }
 
     async fn pause(&self, millis: Range<u64>) {
@@ -178,12 +183,20 @@ impl Remote for Fake {
         Ok(round)
     }
 
-    async fn changes(&self) -> Option<Vec<String>> {
+    fn seen(&self) -> Result<u64> {
+        Ok(self.floor.load(Relaxed))
+    }
+
+    async fn changes(&self) -> Option<Vec<News>> {
         let paths = self.read(|store, height| {
             let cursor = self.cursor.swap(height, Relaxed);
             let is_new =
                 |path: &&String| store.history(height, path).last().is_some_and(|it| it.height > cursor);
-            Vec::from_iter(store.files.keys().filter(is_new).cloned())
+            Vec::from_iter(store.files.keys().filter(is_new).map(|path| {
+                let history = store.history(height, path);
+                let (number, is_live) = (VersionNumber(history.len() as u64), stored(history).is_some());
+                News { path: path.clone(), number, is_live }
+            }))
         });
         paths.await.ok().filter(|paths| paths.len() < 4)
     }

@@ -202,7 +202,7 @@ fn a_restored_version_is_not_taken_for_the_mounts_own_save() {
             pass(10).await;
         }
         site.kill();
-        store.lock().restore("f", 1);
+        store.lock().copy("f", 1, "f");
         let restored = listing(&store);
         site.restart().await;
         site.settle().await;

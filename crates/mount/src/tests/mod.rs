@@ -5,7 +5,9 @@ mod fake;
 mod journal;
 mod links;
 mod model;
+mod renames;
 mod sharing;
+mod states;
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
@@ -92,7 +94,7 @@ impl Site {
     async fn find(&self, path: &str) -> Result<Inode> {
         let mut inode = ROOT;
         for name in path.split_terminator('/') {
-            inode = self.volume.lookup(inode, name).await?.ok_or(Errno::NOENT)?.0.inode;
+            inode = self.volume.lookup(inode, name).await?.ok_or(Errno::NOENT)?.inode;
         }
         Ok(inode)
     }
@@ -138,7 +140,11 @@ impl Site {
     }
 
     async fn read(&self, path: &str) -> Result<Vec<u8>> {
-        Ok(self.volume.read(self.find(path).await?, 0, u64::MAX).await?.into())
+        let inode = self.find(path).await?;
+        self.volume.open(inode, false)?;
+        let bytes = self.volume.read(inode, 0, u64::MAX).await;
+        self.volume.close(inode, false);
+        Ok(bytes?.into())
     }
 
     async fn remove(&self, path: &str, is_folder: bool) -> Result<()> {

@@ -27,11 +27,9 @@ fn anothers_save_shows_within_a_second_and_no_read_goes_backward() {
                     here.names("").await.unwrap();
                 }
                 let found = here.volume.lookup(ROOT, "log").await.unwrap();
-                let size = found.map_or(0, |(stat, _)| stat.size as usize);
-                // The kernel goes on using the answer for its lifetime.
-                let last_use = found.filter(|it| !it.1.is_zero()).map_or(began, |it| Instant::now() + it.1);
+                let size = found.map_or(0, |stat| stat.size as usize);
                 let due =
-                    saves.lock().iter().filter(|saved| **saved + Duration::from_secs(1) <= last_use).count();
+                    saves.lock().iter().filter(|saved| **saved + Duration::from_secs(1) <= began).count();
                 assert!(size >= due.max(seen), "read {size}, after {seen} and with {due} due");
                 _ = Some(longest.lock()).map(|mut longest| *longest = size.max(*longest));
                 pass(1 << fastrand::u8(..9)).await;
@@ -47,8 +45,8 @@ fn a_fresh_mount_sees_every_earlier_save() {
         let (here, there) = (Site::with(&store, Recency::Fresh).await, Site::new(&store).await);
         for count in 1..10 {
             there.save("log", "x").await;
-            let (stat, lifetime) = here.volume.lookup(ROOT, "log").await.unwrap().unwrap();
-            assert_eq!((stat.size, lifetime), (count, Duration::ZERO));
+            let stat = here.volume.lookup(ROOT, "log").await.unwrap().unwrap();
+            assert_eq!(stat.size, count);
             there.save(&count.to_string(), "x").await;
             assert_eq!(here.names("").await.unwrap().len() as u64, count + 1);
         }

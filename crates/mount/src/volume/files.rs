@@ -1,6 +1,7 @@
 //! Reading and changing an inode.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use keel::exact::CONTENT_BYTES;
@@ -25,13 +26,15 @@ pub struct Description {
 }
 
 impl Volume {
-    /// Fails with `ESTALE` if the name has passed to another inode. The kernel then looks it up again.
+    /// A writer fails with `ESTALE` if the name has passed to another inode since the kernel looked it up, a moment ago.
+    /// The kernel then looks again.
     pub fn open(&self, inode: Inode, writes: bool) -> Result<()> {
         let mut state = self.state.lock();
         let node = state.tree.node_mut(inode)?;
-        if matches!(node.standing, Standing::Displaced | Standing::Superseded) {
+        if writes && matches!(node.standing, Standing::Displaced | Standing::Superseded) {
             return Err(Errno::STALE.into());
         }
+        node.is_news_until = Duration::ZERO;
         (node.opens, node.writers) = (node.opens + 1, node.writers + u32::from(writes));
         Ok(())
     }

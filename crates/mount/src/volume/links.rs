@@ -44,7 +44,7 @@ impl Volume {
                 ".." if folder == ROOT => return Ok(true),
                 ".." => folder = self.state.lock().tree.node(folder)?.parent,
                 name => {
-                    let Some((found, _)) = self.lookup(folder, name).await? else { break };
+                    let Some(found) = self.lookup(folder, name).await? else { break };
                     let is_link = found.attributes.kind == Kind::Link;
                     let next = if is_link { Some(self.read(found.inode, 0, LINK_BYTES).await) } else { None };
                     self.forget(found.inode, 1);

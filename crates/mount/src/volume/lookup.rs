@@ -1,4 +1,7 @@
 //! Reading names from Keel, when what is known of them is too old.
+//!
+//! Each call first notes what it needs: every save that ended a second ago, and all that the user has seen. So nothing
+//! that it shows is older than what any earlier call has shown, under any name.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -10,9 +13,9 @@ use rustix::io::Errno;
 use super::names::PATH_BYTES;
 use super::{Recency, Stat, State, Volume, WINDOW};
 use crate::Result;
-use crate::freshness::Stamp;
+use crate::freshness::{Need, Stamp};
 use crate::remote::Item;
-use crate::tree::{Folder, Inode, Node, Slot, Standing, wall_time};
+use crate::tree::{Folder, Inode, Node, Slot, Standing, is_a_name};
 
 /// About what a listing takes for each name. A lookup lists the whole folder once single lookups there have taken as long
 /// as that would. So it never spends more than about twice what the better choice would have.
@@ -45,76 +48,72 @@ impl Reading {
 }
 
 impl Volume {
-    /// What has this name, and for how long the caller may go on taking it so.
-    pub async fn lookup(&self, parent: Inode, name: &str) -> Result<Option<(Stat, Duration)>> {
-        let began = self.remote.now();
-        let is_fresh = self.settings.recency == Recency::Fresh;
-        // A fresh lookup of each folder on the way would cost a round for each.
-        let is_folder = || self.state.lock().child_of_kind(parent, name, true).is_ok();
-        if !is_fresh || is_folder() {
-            self.know(parent, name, self.usual_need()).await?;
-        }
-        if is_fresh && !is_folder() {
-            self.know(parent, name, began).await?;
-        }
-        let mut state = self.state.lock();
-        let Some(inode) = state.tree.child(parent, name)? else { return Ok(None) };
-        let now = self.remote.now();
-        let as_of = state.known_until(parent, name, self.freshness.proved())?.unwrap_or_default().min(now);
-        let stat = state.hand_out(inode)?;
-        Ok(Some((stat, self.lifetime(stat.attributes.kind, now - as_of))))
-    }
-
-    /// For how long a name may be cached, if it is known as of this long ago.
-    pub fn lifetime(&self, kind: Kind, age: Duration) -> Duration {
-        match self.settings.recency {
-            Recency::Fixed => Duration::from_secs(3600),
-            Recency::Fresh if kind != Kind::Folder => Duration::ZERO,
-            _ => WINDOW.saturating_sub(age),
-        }
+    /// What has this name. ⚠ The caller must not cache that: the user may see a newer state through any other program.
+    pub async fn lookup(&self, parent: Inode, name: &str) -> Result<Option<Stat>> {
+        let hand_out =
+            |state: &mut State| state.tree.child(parent, name)?.map(|it| state.hand_out(it)).transpose();
+        self.when_known(parent, name, self.need_to_show()?, hand_out).await
     }
 
     /// What is in a folder, with `.` and `..`.
     pub async fn list(&self, inode: Inode) -> Result<Vec<Listed>> {
-        let usual = self.usual_need();
-        self.know_all(inode, if self.settings.recency == Recency::Fresh { self.remote.now() } else { usual })
-            .await?;
-        let tree = &self.state.lock().tree;
-        let all = [(".", inode), ("..", tree.node(inode)?.parent)]
-            .into_iter()
-            .chain(tree.folder(inode)?.1.children());
-        all.map(|(name, inode)| {
-            Ok(Listed { name: name.into(), inode, kind: tree.node(inode)?.attributes.kind })
-        })
-        .collect()
+        let need = self.need_to_show()?;
+        let (names, shown) = (self.know_all(inode, need).await?, self.freshness.proved());
+        let tree = &mut self.state.lock().tree;
+        tree.folder_mut(inode).into_iter().for_each(|folder| folder.shown = Some(shown));
+        let dots = [(".", inode), ("..", tree.node(inode)?.parent)];
+        let dots = dots.map(|(name, inode)| Listed { name: name.into(), inode, kind: Kind::Folder });
+        Ok(Vec::from_iter(dots.into_iter().chain(names)))
     }
 
-    /// The time before which every save must be seen by a call that begins now.
-    pub(super) fn usual_need(&self) -> Duration {
+    /// What a call that begins now must have.
+    pub(super) fn usual_need(&self) -> Result<Need> {
+        if self.settings.recency == Recency::Fixed {
+            return Ok(Need::default());
+        }
         let now = self.remote.now();
         self.freshness.note_use(now);
-        if self.settings.recency == Recency::Fixed { Duration::ZERO } else { now.saturating_sub(WINDOW) }
+        Ok(Need { as_of: now.saturating_sub(WINDOW), seen: self.remote.seen()? })
     }
 
-    /// Makes the tree have every save of this name that ended before `need`.
-    pub(super) async fn know(&self, parent: Inode, name: &str, need: Duration) -> Result<()> {
+    /// The same, with every save that has ended.
+    pub(super) fn fresh_need(&self) -> Result<Need> {
+        Ok(Need { as_of: self.remote.now(), ..self.usual_need()? })
+    }
+
+    pub(super) fn need_to_show(&self) -> Result<Need> {
+        if self.settings.recency == Recency::Fresh { self.fresh_need() } else { self.usual_need() }
+    }
+
+    /// Makes what the tree has of this name meet a need.
+    pub(super) async fn know(&self, parent: Inode, name: &str, need: Need) -> Result<()> {
+        self.when_known(parent, name, need, |_| Ok(())).await
+    }
+
+    async fn when_known<T>(
+        &self,
+        parent: Inode,
+        name: &str,
+        need: Need,
+        look: impl FnOnce(&mut State) -> Result<T>,
+    ) -> Result<T> {
         loop {
             let thawed = self.thawed.notified();
             let (is_frozen, lookup_time, listing_time) = {
-                let state = self.state.lock();
+                let mut state = self.state.lock();
                 let (path, folder) = state.tree.folder(parent)?;
                 if path.len() + name.len() > PATH_BYTES {
                     return Err(Errno::NAMETOOLONG.into());
                 }
                 let is_frozen = !state.frozen.is_empty() && state.is_frozen(&format!("{path}{name}"));
-                if !is_frozen && state.known_until(parent, name, self.freshness.proved())? >= Some(need) {
-                    return Ok(());
+                if !is_frozen && state.is_known(parent, name, need, self.freshness.proved())? {
+                    return look(&mut state);
                 }
                 (is_frozen, folder.lookup_time, folder.listing_time)
             };
             if is_frozen {
                 thawed.await;
-            } else if self.freshness.proved().as_of < need {
+            } else if !self.freshness.has_reached(need) {
                 self.freshness.reach(need).await?;
             } else if lookup_time >= listing_time {
                 let paid_for = 2 * lookup_time.as_micros() / LISTING_TIME_A_NAME.as_micros();
@@ -125,29 +124,57 @@ impl Volume {
         }
     }
 
-    /// The same, for every name in a folder.
-    pub(super) async fn know_all(&self, inode: Inode, need: Duration) -> Result<()> {
-        if self.unknown_names(inode, need.min(self.freshness.proved().as_of))?.len() > FEW_LOOKUPS {
+    /// The names in a folder: those of one state of Keel that meets this need, with the changes that were made here.
+    pub(super) async fn know_all(&self, inode: Inode, need: Need) -> Result<Vec<Listed>> {
+        let is_held = |state: &State| state.tree.folder(inode).map(|(path, _)| state.pending.is_held(path));
+        if !is_held(&self.state.lock())? {
+            self.freshness.reach(need).await?;
+        }
+        if self.unknown_names(&self.state.lock(), inode, need)?.len() > FEW_LOOKUPS {
             self.state.lock().tree.folder_mut(inode)?.others.stamp = None;
         }
-        self.read_folder(inode, need, usize::MAX).await?;
-        // A listing says nothing of the names that changed while it was read, or since.
-        let lookups = stream::iter(self.unknown_names(inode, need)?);
-        let lookups = lookups.map(|name| async move { self.know(inode, &name, need).await });
-        lookups.buffer_unordered(FEW_LOOKUPS).try_collect().await
+        loop {
+            self.read_folder(inode, need, usize::MAX).await?;
+            let (listed, unknown) = {
+                let state = self.state.lock();
+                (state.names_if_unmixed(inode)?, self.unknown_names(&state, inode, need)?)
+            };
+            let Some(listed) = listed else { continue };
+            if unknown.is_empty() {
+                return Ok(listed);
+            }
+            // A listing says nothing of the names that changed while it was read, or since. It still holds if each of
+            // those is there, or missing, as it was.
+            let was = |name: &str| {
+                listed.binary_search_by(|it| it.name.as_str().cmp(name)).ok().map(|it| listed[it].kind)
+            };
+            let checks = stream::iter(unknown).map(|name| async move {
+                let is_as_listed = |state: &mut State| {
+                    let node = state.tree.child(inode, &name)?.map(|it| state.tree.node(it)).transpose()?;
+                    Ok(node.map(|node| node.attributes.kind) == was(&name))
+                };
+                self.when_known(inode, &name, need, is_as_listed).await
+            });
+            let checks: Vec<bool> = checks.buffer_unordered(FEW_LOOKUPS).try_collect().await?;
+            let still_holds = checks.into_iter().all(|it| it).then_some(listed);
+            if let Some(names) = self.state.lock().names_if_unmixed(inode)?.or(still_holds) {
+                return Ok(names);
+            }
+        }
     }
 
-    fn unknown_names(&self, inode: Inode, need: Duration) -> Result<Vec<String>> {
-        let (state, proved) = (self.state.lock(), self.freshness.proved());
-        let (path, folder) = state.tree.folder(inode)?;
+    fn unknown_names(&self, state: &State, inode: Inode, need: Need) -> Result<Vec<String>> {
+        let ((path, folder), proved) = (state.tree.folder(inode)?, self.freshness.proved());
         let is_known = |name: &&String| {
-            state.known_until(inode, name, proved).is_ok_and(|until| until >= Some(need))
+            state.is_known(inode, name, need, proved) == Ok(true)
                 && (state.frozen.is_empty() || !state.is_frozen(&format!("{path}{name}")))
         };
         Ok(Vec::from_iter(folder.slots.keys().filter(|name| !is_known(name)).cloned()))
     }
 
     async fn read_name(&self, parent: Inode, name: &str) -> Result<()> {
+        let reads = self.state.lock().tree.folder(parent)?.1.reads.clone();
+        let _turn = reads.read().await;
         let (reading, began) = (self.begin_reading(parent)?, self.remote.now());
         let item = self.remote.find(&format!("{}{name}", reading.folder)).await?;
         let mut state = self.state.lock();
@@ -157,17 +184,17 @@ impl Volume {
     }
 
     /// Lists a folder, unless its last listing will do, or it has more than `most` names.
-    async fn read_folder(&self, inode: Inode, need: Duration, most: usize) -> Result<()> {
-        let listing = self.state.lock().tree.folder(inode)?.1.listing.clone();
+    async fn read_folder(&self, inode: Inode, need: Need, most: usize) -> Result<()> {
+        let reads = self.state.lock().tree.folder(inode)?.1.reads.clone();
         loop {
             let thawed = self.thawed.notified();
-            let turn = listing.lock().await;
+            let turn = reads.write().await;
             let is_frozen = {
                 let state = self.state.lock();
                 let (path, folder) = state.tree.folder(inode)?;
-                let until = folder.others.stamp.map(|stamp| stamp.holds_until(self.freshness.proved()));
+                let is_recent = folder.others.stamp.is_some_and(|it| it.meets(need, self.freshness.proved()));
                 let is_needless = match most {
-                    usize::MAX => until >= Some(need),
+                    usize::MAX => is_recent && !folder.is_mixed,
                     // Whoever had the turn has just listed it, or tried to.
                     _ => folder.lookup_time < folder.listing_time,
                 };
@@ -176,7 +203,7 @@ impl Volume {
                 }
                 state.is_frozen(path)
             };
-            if is_frozen || self.freshness.proved().as_of < need {
+            if is_frozen || !self.freshness.has_reached(need) {
                 drop(turn);
                 if is_frozen {
                     thawed.await
@@ -195,7 +222,9 @@ impl Volume {
             };
             let took = (self.remote.now() - began).max(LISTING_TIME_A_NAME * (1 + items.len() as u32));
             (folder.listing_time, folder.lookup_time) = (took, Duration::ZERO);
-            state.learn_all(inode, items, &reading)?;
+            if state.learn_all(inode, items, &reading)? {
+                return Ok(());
+            }
         }
     }
 
@@ -210,11 +239,20 @@ impl Volume {
 }
 
 impl State {
-    /// The time before which the tree has every save of this name. A pending change counts as later than them all.
-    fn known_until(&self, parent: Inode, name: &str, proved: Stamp) -> Result<Option<Duration>> {
+    fn names_if_unmixed(&self, inode: Inode) -> Result<Option<Vec<Listed>>> {
+        let (path, folder) = self.tree.folder(inode)?;
+        let listed = |(name, inode): (&str, _)| {
+            Ok(Listed { name: name.into(), inode, kind: self.tree.node(inode)?.attributes.kind })
+        };
+        (!folder.is_mixed || self.pending.is_held(path))
+            .then(|| folder.children().map(listed).collect())
+            .transpose()
+    }
+
+    /// Whether what the tree has of this name meets a need. A pending change counts as later than every save.
+    fn is_known(&self, parent: Inode, name: &str, need: Need, proved: Stamp) -> Result<bool> {
         let stamp = self.tree.folder(parent)?.1.slot(name).stamp;
-        let is_local = self.is_decided_here(parent, name)?;
-        Ok(if is_local { Some(Duration::MAX) } else { stamp.map(|stamp| stamp.holds_until(proved)) })
+        Ok(stamp.is_some_and(|stamp| stamp.meets(need, proved)) || self.is_decided_here(parent, name)?)
     }
 
     fn is_decided_here(&self, parent: Inode, name: &str) -> Result<bool> {
@@ -226,20 +264,24 @@ impl State {
                         || self.frozen.iter().any(|path| path.starts_with(&node.path))
                 }
                 Some(node) => node.token.is_some(),
-                None => ["", "/"].iter().any(|end| pending.removals().has(&format!("{path}{name}{end}"))),
+                None => {
+                    folder.slot(name).is_removed
+                        && ["", "/"].iter().any(|end| pending.removals().has(&format!("{path}{name}{end}")))
+                }
             })
     }
 
-    fn learn_all(&mut self, inode: Inode, items: Vec<Item>, reading: &Reading) -> Result<()> {
+    /// Returns false if the listing is of no use, since the folder was moved or forgotten while it was read.
+    fn learn_all(&mut self, inode: Inode, items: Vec<Item>, reading: &Reading) -> Result<bool> {
         let (path, folder) = self.tree.folder(inode)?;
         if folder.others.changed > reading.tick || path != reading.folder {
-            return Ok(());
+            return Ok(false);
         }
         let mut found = BTreeMap::from_iter(folder.slots.keys().map(|name| (name.clone(), None)));
         for item in items.into_iter().filter(|item| !self.pending.removals().has(&item.path)) {
             let name = &item.path[path.len()..];
             let name = name.strip_suffix('/').unwrap_or(name);
-            if !matches!(name, "" | "." | "..") && !name.contains('\0') {
+            if is_a_name(name) {
                 // Of a file and a folder with one name, the file comes first.
                 found.entry(name.into()).or_default().get_or_insert(item);
             }
@@ -248,8 +290,9 @@ impl State {
         let (changed, folder) = (self.tree.tick(), self.tree.folder_mut(inode)?);
         let stamp = reading.stamp_in(folder);
         folder.slots.retain(|_, slot| slot.inode.is_some() || slot.stamp != stamp);
-        (folder.others, folder.new_names) = (Slot { inode: None, stamp, changed }, 0);
-        Ok(())
+        (folder.others, folder.new_names) = (Slot { stamp, changed, ..Slot::default() }, 0);
+        folder.is_mixed = false;
+        Ok(true)
     }
 
     /// Takes in what a read found under a name.
@@ -279,17 +322,29 @@ impl State {
             return Ok(());
         }
         if !agrees {
-            match item {
-                Some(Item { path, stored }) => _ = self.tree.add(parent, Node::of_stored(path, stored))?,
+            let kind_before =
+                slot.inode.map(|it| self.tree.node(it).map(|it| it.attributes.kind)).transpose()?;
+            let as_of = reading.stamp.as_of();
+            let is_news =
+                slot.stamp.is_some_and(|it| it.ended(Some(reading.stamp)).as_of() + WINDOW >= as_of);
+            let is_news_until = if is_news { as_of + 2 * WINDOW } else { Duration::ZERO };
+            let node = item.map(|it| Node { is_news_until, ..Node::of_stored(it.path, it.stored) });
+            self.tree.folder_mut(parent)?.is_mixed |=
+                kind_before != node.as_ref().map(|it| it.attributes.kind);
+            match node {
+                Some(node) => _ = self.tree.add(parent, node)?,
                 None => self.tree.detach(parent, name, Standing::Superseded)?,
             }
-            if slot.stamp.is_some() {
-                self.tree.node_mut(parent)?.changed = wall_time();
+            // Otherwise the feed has moved the folder's time, or the name was never shown.
+            let is_unannounced = slot.stamp.is_some_and(|stamp| stamp != stamp.ended(None))
+                || self.tree.folder(parent)?.1.shown.is_some_and(|shown| shown.is_untracked(reading.stamp));
+            if is_unannounced {
+                self.touch(parent)?;
             }
         }
         let stamp = reading.stamp_in(self.tree.folder(parent)?.1);
-        self.tree.folder_mut(parent)?.slot_mut(name).stamp =
-            if agrees { slot.stamp.max(stamp) } else { stamp };
+        let both = slot.stamp.zip(stamp).filter(|_| agrees).map(|(earlier, stamp)| earlier.and(stamp));
+        self.tree.folder_mut(parent)?.slot_mut(name).stamp = both.or(stamp);
         Ok(())
     }
 }

@@ -5,6 +5,7 @@
 
 mod early;
 mod files;
+mod folder_times;
 mod freeze;
 mod links;
 mod lookup;
@@ -38,14 +39,13 @@ use crate::remote::Remote;
 use crate::tree::{Inode, Node, ROOT, Standing, Tree};
 use crate::{Error, Result};
 
-/// How long after another's save the mount may still show what was before. The promise is a second, and the kernel
-/// rounds its timers up.
+/// How long after another's save the mount may still show what was before. The promise is a second.
 const WINDOW: Duration = Duration::from_millis(900);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Recency {
     WithinASecond,
-    /// Each lookup of a file, and each listing, has all that was saved before it.
+    /// Each lookup and each listing has all that was saved before it.
     Fresh,
     /// Nothing ever changes, as in a snapshot.
     Fixed,
@@ -132,10 +132,13 @@ impl Volume {
             early_uploads,
         });
         let weak = Arc::downgrade(&volume);
-        _ = volume.freshness.on_changes.set(Box::new(move |paths, before| {
+        _ = volume.freshness.on_changes.set(Box::new(move |news, before| {
             if let Some(volume) = weak.upgrade() {
-                let tree = &mut volume.state.lock().tree;
-                paths.iter().for_each(|path| tree.note_news(path, before));
+                let mut state = volume.state.lock();
+                for news in news {
+                    state.move_times(news);
+                    state.tree.note_news(&news.path, before);
+                }
             }
         }));
         volume.recover().await?;
@@ -152,6 +155,10 @@ impl Volume {
 
     pub fn path(&self, inode: Inode) -> Result<String> {
         Ok(self.state.lock().tree.node(inode)?.path.clone())
+    }
+
+    pub fn is_fixed(&self) -> bool {
+        self.settings.recency == Recency::Fixed
     }
 
     pub fn has_writers(&self) -> bool {

@@ -42,7 +42,7 @@ impl Volume {
         };
         let (path, time) = (self.state.lock().new_path(parent, name, kind)?, wall_time());
         let node = Node::new(path, Attributes::new(kind, mode, time), time, None);
-        self.know(parent, name, self.usual_need()).await?;
+        self.know(parent, name, self.usual_need()?).await?;
         let mut events = vec![Event::Begun(node.new_change())];
         if let New::Link { target } = new {
             events.push(Event::Written { offset: 0, run: self.spool.lock().append(target)?, time });
@@ -118,7 +118,7 @@ impl Volume {
         // The caller has looked the name up, and means the version that it found.
         let inode = self.state.lock().child_of_kind(parent, name, is_folder)?;
         if is_folder {
-            self.know_all(inode, self.usual_need()).await?;
+            self.know_all(inode, self.usual_need()?).await?;
         }
         let mut state = self.state.lock();
         let inode = state.child_of_kind(parent, name, is_folder)?;
@@ -193,7 +193,9 @@ impl State {
         let node = self.tree.node_mut(inode)?;
         node.token = None;
         let (parent, name) = (node.parent, name_of(&node.path).to_owned());
-        self.tree.detach(parent, &name, Standing::Unlinked(Box::new(change)))
+        self.tree.detach(parent, &name, Standing::Unlinked(Box::new(change)))?;
+        self.tree.folder_mut(parent)?.slot_mut(&name).is_removed = true;
+        Ok(())
     }
 
     fn add_new(&mut self, parent: Inode, mut node: Node) -> Result<Stat> {

@@ -10,7 +10,7 @@ use super::{State, Volume};
 use crate::freshness::Stamp;
 use crate::journal::{Event, Notice, Token};
 use crate::remote::Stored;
-use crate::tree::{Standing, name_of};
+use crate::tree::{Node, Standing, name_of};
 use crate::{Error, Result};
 
 /// The waits after failed attempts double from the first of these to the second.
@@ -33,6 +33,7 @@ impl Volume {
                 let is_done = revision >= entry.change.revision && !entry.change.is_removal;
                 let has_new_bytes = entry.change.contents.unchanged().is_none();
                 state.pending.record(vec![(token, Event::Saved { revision, number, content })], now)?;
+                state.name_again(token, Some(number))?;
                 let mut is_named = false;
                 if let Some(inode) = inode {
                     let node = state.tree.node_mut(inode)?;
@@ -101,6 +102,7 @@ impl Volume {
         } else if theirs.is_none() {
             state.pending.record(redirect(&path, None), now)?;
             state.pending.entry(token).since = Duration::ZERO;
+            state.name_again(token, None)?;
             Notice::SavedAgain { path }
         } else {
             let copy = copy_of(&path, &self.settings.top, fastrand::u32(..));
@@ -170,6 +172,28 @@ impl Volume {
 }
 
 impl State {
+    /// Gives a change's node its name back, if another's removal had taken it. `saved` is the version that it has just
+    /// saved, which a lookup may have found first.
+    fn name_again(&mut self, token: Token, saved: Option<VersionNumber>) -> Result<()> {
+        let Some(inode) = self.pending.entry(token).inode else { return Ok(()) };
+        let node = self.tree.node(inode)?;
+        if !matches!(node.standing, Standing::Superseded) || node.folder.is_some() {
+            return Ok(());
+        }
+        let path = node.path.clone();
+        let Ok(parent) = self.tree.make_way(&path) else { return Ok(()) };
+        let other = self.tree.child(parent, name_of(&path))?.map(|it| self.tree.node(it)).transpose()?;
+        let gives_way = |other: &Node| {
+            other.folder.is_none() && other.token.is_none() && other.stored.map(|it| it.number) <= saved
+        };
+        if other.is_none_or(gives_way) && !self.pending.removals().has(&path) {
+            self.tree.node_mut(inode)?.standing = Standing::Named;
+            self.tree.attach(parent, inode)?;
+            self.touch(parent)?;
+        }
+        Ok(())
+    }
+
     /// Takes the name from a change's node. Programs that have it open go on with it, at this path.
     fn displace(&mut self, token: Token, path: &str) -> Result<()> {
         let entry = self.pending.entry(token);
@@ -178,6 +202,7 @@ impl State {
         let node = self.tree.node_mut(inode)?;
         let (parent, old_path) = (node.parent, std::mem::replace(&mut node.path, path.into()));
         if node.is_named() {
+            self.tree.folder_mut(parent)?.is_mixed = true;
             self.tree.detach(parent, name_of(&old_path), Standing::Displaced)
         } else {
             node.standing = Standing::Displaced;

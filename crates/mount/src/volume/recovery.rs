@@ -7,7 +7,7 @@ use super::{State, Volume};
 use crate::Result;
 use crate::journal::{Attempt, Change, Token};
 use crate::remote::{Label, Stored};
-use crate::tree::{Inode, Node, ROOT, folders_of, name_of, wall_time};
+use crate::tree::{Inode, Node, ROOT, name_of, wall_time};
 
 const READS_AT_ONCE: usize = 64;
 
@@ -79,14 +79,8 @@ impl State {
         if is_removal {
             return Ok(());
         }
-        let (top, time, mut parent) = (self.tree.node(ROOT)?.path.len(), wall_time(), ROOT);
-        for folder in folders_of(&path).filter(|folder| folder.len() > top && *folder != path) {
-            parent = match self.tree.child(parent, name_of(folder)) {
-                Ok(Some(inode)) => inode,
-                Ok(None) => self.tree.add(parent, Node::of_stored(folder.into(), None))?,
-                Err(_) => return Ok(()),
-            };
-        }
+        let (top, time) = (self.tree.node(ROOT)?.path.len(), wall_time());
+        let Ok(parent) = self.tree.make_way(&path) else { return Ok(()) };
         let stored = replaces.zip(contents.source());
         let stored = stored.map(|(number, it)| Stored {
             number,

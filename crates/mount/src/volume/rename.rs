@@ -1,6 +1,7 @@
-//! Renaming. Keel decides, unless no other site can know of what is renamed.
+//! Renaming. Keel decides, unless no other site can know of either name.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use keel::VersionNumber;
 use keel::exact::Renaming;
@@ -8,10 +9,11 @@ use rustix::io::Errno;
 
 use super::names::{PATH_BYTES, RACES};
 use super::outcome::copy_of;
-use super::{State, Volume};
+use super::{Recency, State, Volume};
 use crate::journal::{Contents, Event, Notice, Source};
+use crate::pending::Entry;
 use crate::remote::{Save, Stored};
-use crate::tree::{Inode, Standing, name_of, wall_time};
+use crate::tree::{Inode, Node, Standing, name_of, wall_time};
 use crate::{Error, Result};
 
 /// A folder, and a name in it.
@@ -24,6 +26,7 @@ struct Rename<'a> {
     old_path: String,
     new_path: String,
     may_replace: bool,
+    began: Duration,
 }
 
 /// For each path that Keel has moved, the version that it had, and the one that it has under its new name.
@@ -32,25 +35,27 @@ type Moved = BTreeMap<String, (VersionNumber, VersionNumber)>;
 impl Volume {
     /// Fails with `ESTALE` if someone else has changed the source. The kernel then looks it up again.
     pub async fn rename(&self, from: Name<'_>, to: Name<'_>, may_replace: bool) -> Result<()> {
+        let began = self.remote.now();
         let is_folder = self.state.lock().child_of_kind(from.0, from.1, true).is_ok();
         let _alone = if is_folder { Some(self.naming.write().await) } else { None };
         let _naming = if is_folder { None } else { Some(self.naming.read().await) };
-        self.know(to.0, to.1, self.usual_need()).await?;
+        self.know(to.0, to.1, self.usual_need()?).await?;
         let folder_in_the_way = self.state.lock().child_of_kind(to.0, to.1, true);
         if let Ok(folder) = folder_in_the_way {
-            self.know_all(folder, self.usual_need()).await?;
+            self.know_all(folder, self.usual_need()?).await?;
         }
         let rename = {
             let mut state = self.state.lock();
             let inode = state.child_of_kind(from.0, from.1, is_folder)?;
             let node = state.tree.node(inode)?;
             let (old_path, new_path) = (node.path.clone(), state.new_path(to.0, to.1, node.attributes.kind)?);
-            let rename = Rename { inode, from, to, old_path, new_path, may_replace };
+            let rename = Rename { inode, from, to, old_path, new_path, may_replace, began };
             if from == to || self.rename_here(&mut state, &rename, is_folder)? {
                 return Ok(());
             }
             rename
         };
+        self.save_closed_files(&rename).await?;
         let _frozen =
             self.flush_and_freeze(&[&rename.old_path, &rename.new_path]).await.map_err(|error| {
                 // The name now means another's file, which a second try must not take for the caller's.
@@ -69,7 +74,7 @@ impl Volume {
 
     /// Checks a rename, and makes it if that needs no word with Keel. Returns whether it did.
     fn rename_here(&self, state: &mut State, rename: &Rename, is_folder: bool) -> Result<bool> {
-        let Rename { inode, from, to, old_path, new_path, may_replace } = rename;
+        let Rename { inode, from, to, old_path, new_path, may_replace, .. } = rename;
         let target = match state.tree.child(to.0, to.1)? {
             Some(_) if !may_replace => return Err(Errno::EXIST.into()),
             Some(_) => Some(state.child_of_kind(to.0, to.1, is_folder)?),
@@ -79,9 +84,16 @@ impl Volume {
             return Err(Errno::INVAL.into());
         }
         let is_held = |folder| state.tree.folder(folder).is_ok_and(|(path, _)| state.pending.is_held(path));
-        if !(is_held(*inode) || (is_held(from.0) && is_held(to.0))) {
-            if let Some(folder) = target.filter(|_| is_folder) {
-                self.remove_with(state, folder, Vec::new())?;
+        if !(is_held(from.0) && is_held(to.0)) {
+            if target
+                .is_some_and(|it| state.tree.folder(it).is_ok_and(|(_, it)| it.children().next().is_some()))
+            {
+                return Err(Errno::NOTEMPTY.into());
+            }
+            // Two folders that are renamed to one name conflict by their markers.
+            let node = state.tree.node(*inode)?;
+            if is_folder && node.stored.is_none() && node.token.is_none() {
+                self.alter(state, *inode, Vec::new())?;
             }
             return Ok(false);
         }
@@ -105,14 +117,45 @@ impl Volume {
         self.move_name(state, rename).map(|()| true)
     }
 
+    /// Programs use a rename to publish what they have written, so it must not be saved ahead of that.
+    async fn save_closed_files(&self, rename: &Rename<'_>) -> Result<()> {
+        let tokens = {
+            let State { tree, pending, .. } = &*self.state.lock();
+            // The rename's own paths are saved next, and a conflict there ends it.
+            let is_own = |path: &str| {
+                [&rename.old_path, &rename.new_path]
+                    .iter()
+                    .any(|it| path == *it || (it.ends_with('/') && path.starts_with(*it)))
+            };
+            let is_closed = |entry: &Entry| {
+                !entry.is_displaced
+                    && entry.inode.is_none_or(|it| tree.node(it).is_ok_and(|it| it.writers == 0))
+            };
+            let files = pending.saves().below("").filter(|(path, _)| !is_own(path));
+            Vec::from_iter(files.map(|(_, token)| token).filter(|it| pending.get(*it).is_some_and(is_closed)))
+        };
+        match self.flush(tokens).await {
+            Err(Error::Conflict) => Ok(()),
+            saved => saved,
+        }
+    }
+
     async fn move_file(&self, rename: &Rename<'_>) -> Result<Moved> {
         let (stored, mut may_go) = {
             let state = self.state.lock();
             let node = state.tree.node(rename.inode)?;
             let target = state.child_of_kind(rename.to.0, rename.to.1, false).ok();
-            let shown = target.and_then(|inode| Some(state.tree.node(inode).ok()?.stored?.number));
+            let is_shown = |target: &&Node| {
+                self.settings.recency == Recency::Fresh || rename.began >= target.is_news_until
+            };
+            let shown = target.and_then(|it| Some(state.tree.node(it).ok().filter(is_shown)?.stored?.number));
             (node.stored.filter(|_| node.is_named()).ok_or(Errno::STALE)?, shown)
         };
+        if !rename.may_replace {
+            // Keel itself lets a file have a folder's name.
+            self.freshness.reach(self.fresh_need()?).await?;
+            self.remote.find(&rename.new_path).await?.map_or(Ok(()), |_| Err(Errno::EXIST))?;
+        }
         for _ in 0..RACES {
             let (latest, is_live) = self.remote.latest(&rename.new_path).await?;
             if is_live && !rename.may_replace {
@@ -149,21 +192,40 @@ impl Volume {
         Ok(Some(number))
     }
 
+    /// The first request moves the marker, and so settles who has the new name before any other file moves.
     async fn move_folder(&self, rename: &Rename<'_>) -> Result<Moved> {
-        self.freshness.reach(self.remote.now()).await?;
+        self.freshness.reach(self.fresh_need()?).await?;
+        let replaces = self.room_for_folder(rename).await?;
         let files =
             self.remote.walk(&rename.old_path).await?.into_iter().map(|(path, it)| rename.of(path, it));
-        let files = files.collect::<Result<Vec<_>>>()?;
-        if files.is_empty() {
-            return Err(Errno::NOENT.into());
+        let mut files = files.collect::<Result<Vec<_>>>()?;
+        let marker = files.first_mut().ok_or(Errno::NOENT)?;
+        marker.replaces = Some(replaces).filter(|_| marker.to == rename.new_path);
+        let moved = self.move_all(files).await;
+        if moved == Err(Error::Conflict) && self.remote.latest(&rename.old_path).await?.1 {
+            self.room_for_folder(rename).await?;
         }
-        self.move_all(files).await.map_err(|error| match error {
+        moved.map_err(|error| match error {
             Error::Conflict => {
                 let why = "someone changed a file while its folder was renamed, so some files may have the old name";
                 Error::Refused(Errno::BUSY, why.into())
             }
             error => error,
         })
+    }
+
+    /// Fails unless Keel has room for a folder at the new name. Returns the latest version of the marker there.
+    async fn room_for_folder(
+        &self,
+        Rename { new_path, may_replace, .. }: &Rename<'_>,
+    ) -> Result<VersionNumber> {
+        let (latest, _) = self.remote.latest(new_path).await?;
+        match self.remote.find(new_path.trim_end_matches('/')).await? {
+            Some(_) if !may_replace => Err(Errno::EXIST.into()),
+            Some(item) if item.path != *new_path => Err(Errno::NOTDIR.into()),
+            Some(_) if self.remote.list(new_path, 0).await?.is_none() => Err(Errno::NOTEMPTY.into()),
+            _ => Ok(latest),
+        }
     }
 
     async fn move_all(&self, files: Vec<Renaming>) -> Result<Moved> {

@@ -1,0 +1,73 @@
+//! A folder's time moves when others change its names. Python's imports, for one, list a folder again only if it has.
+
+use keel::exact::News;
+
+use super::{Stat, State, Volume};
+use crate::Result;
+use crate::freshness::Need;
+use crate::tree::{Inode, ROOT, is_a_name, name_of};
+
+impl Volume {
+    /// As [`Self::stat`], with a folder brought up to date. The kernel asks this of each folder on the way to a file, so in
+    /// an outage it gives what is known: pending files must stay within reach.
+    pub async fn stat_anew(&self, inode: Inode) -> Result<Stat> {
+        let is_shared = {
+            let state = self.state.lock();
+            state.tree.folder(inode).is_ok_and(|(path, _)| !state.pending.is_held(path))
+        };
+        if is_shared && let Ok(need) = self.usual_need() {
+            _ = tokio::time::timeout(self.freshness.patience(), self.renew(inode, need)).await;
+        }
+        self.stat(inode)
+    }
+
+    async fn renew(&self, inode: Inode, need: Need) -> Result<()> {
+        self.freshness.reach(need).await?;
+        let (parent, name, shown) = {
+            let tree = &self.state.lock().tree;
+            let (path, folder) = tree.folder(inode)?;
+            (tree.node(inode)?.parent, name_of(path).to_owned(), folder.shown)
+        };
+        if inode != ROOT {
+            self.know(parent, &name, need).await?;
+        }
+        // Without the feed, only a listing can tell.
+        if shown.is_some_and(|it| it.is_untracked(self.freshness.proved()) && it.as_of() < need.as_of) {
+            self.list(inode).await?;
+        }
+        Ok(())
+    }
+}
+
+impl State {
+    /// Moves the times of the folders in which this may have changed a name, unless the tree has it already.
+    pub(super) fn move_times(&mut self, News { path, number, is_live }: &News) {
+        if self.is_frozen(path) || self.pending.saves().has(path) || self.pending.removals().has(path) {
+            return;
+        }
+        let top = self.tree.node(ROOT).map_or(0, |root| root.path.len());
+        let (mut parent, mut changed) = (ROOT, Vec::new());
+        for name in path[top..].split_terminator('/').take_while(|name| is_a_name(name)) {
+            let Ok((_, folder)) = self.tree.folder(parent) else { return };
+            let slot = folder.slot(name);
+            let Some((inode, node)) = slot.inode.and_then(|it| Some((it, self.tree.node(it).ok()?))) else {
+                if !is_live && (slot.stamp.is_some() || folder.slots.contains_key(name)) {
+                    return;
+                }
+                changed.push(parent);
+                break;
+            };
+            if node.path == *path && node.stored.is_some_and(|stored| stored.number >= *number) {
+                return;
+            } else if node.folder.is_none() {
+                changed.push(parent);
+                break;
+            } else if !is_live && (node.path == *path || node.stored.is_none()) {
+                // Without a marker, a folder goes with its last file.
+                changed.push(parent);
+            }
+            parent = inode;
+        }
+        changed.into_iter().for_each(|folder| _ = self.touch(folder));
+    }
+}
