@@ -41,6 +41,10 @@ pub enum Error {
         "ring {0}: it had changed its members, and saves of its new members may be lost; run this command again to see the plan"
     )]
     Riskier(RingId),
+    #[error(
+        "ring {0}: a survivor has lost its state or its key since the plan, so saves may be lost; run this command again to see the plan"
+    )]
+    FewerWitnesses(RingId),
     #[error("ring {0}: no member that has any of its data is left, so there is nothing to recover from")]
     NoSurvivor(RingId),
     #[error(
@@ -82,6 +86,7 @@ impl Error {
             | Self::Outdated
             | Self::Rival(_)
             | Self::Riskier(_)
+            | Self::FewerWitnesses(_)
             | Self::Overtaken(_)
             | Self::OtherAdministrators(_) => Class::Conflict,
             Self::NoJoiner { .. }

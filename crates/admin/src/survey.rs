@@ -59,6 +59,7 @@ pub struct Seat {
     pub shows_fence: bool,
     /// This field and those below are the server's own claims.
     pub successors: Vec<Committee>,
+    pub lost: Option<keel_proof::Position>,
     pub voting: PublicKey,
     pub epoch: Epoch,
     pub view: View,
@@ -401,6 +402,7 @@ impl Seat {
                 .clone()
                 .and_then(|lock| verifier.quorum(epoch_chain.committee(), lock).ok()),
             successors: report.successors.clone(),
+            lost: report.lost.filter(|_| report.epoch == committee.epoch),
             voting: report.voting,
             epoch: report.epoch,
             view: report.view,

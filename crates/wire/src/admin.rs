@@ -74,6 +74,8 @@ pub struct SeatReport {
     /// The server's held lock: the highest prepared header of this epoch that it also holds. A recovery chooses
     /// among these (rule F3).
     pub held_lock: Option<Arc<QuorumCert>>,
+    /// If the server has lost a state of this epoch, or cannot read it: how far it may have voted to commit (rule F3).
+    pub lost: Option<keel_proof::Position>,
     /// The committees that `held_lock` names, if it is a handover. The header has only their hash.
     pub successors: Vec<Committee>,
     /// The highest reservation that the server has taken in this epoch, and the highest firm one (rule F4). They are

@@ -9,7 +9,6 @@ use keel_proof::{
 };
 use keel_wire::admin::Instruction;
 
-use super::recovery::witnesses;
 use super::shown::{held_by, highest_firm, highest_proven, named_by, names, reservations};
 use super::step::Step;
 use super::{Detour, Proposal, Recovery};
@@ -24,6 +23,7 @@ impl<T: Transport> Operator<T> {
     ) -> Result<Proposal, Detour> {
         let (found, committee) = (&plan.found, plan.found.committee());
         let fenced = self.fence(plan, plan.instruction(fence.clone()), |_, _| false).await?;
+        plan.may_lose_saves(&fenced)?;
         // A lock above a reservation that loses nothing was never saved. Survivors that fetched it could no longer
         // prove the reserved header to the signers.
         let settled = plan.binding(&fenced).filter(|firm| !firm.may_lose_saves);
@@ -51,13 +51,15 @@ impl<T: Transport> Operator<T> {
         let last = highest.as_ref().map(|it| it.header.clone()).or_else(|| plan.passed_start());
         let last = last.unwrap_or_else(|| self.start_of_epoch(found));
         let successors = highest.as_ref().and_then(|it| named_by(&it.header, &now)).unwrap_or_default();
+        let may_lose_saves = plan.may_lose_saves(&now)?;
+        let recovered = || self.in_new_era(plan, fence, &now, &last);
         let ours = || Reservation {
             attempt: 0,
             is_firm: false,
-            next: successors.first().cloned().unwrap_or_else(|| self.in_new_era(plan, fence, &now, &last)),
+            next: successors.first().cloned().unwrap_or_else(recovered),
             last: last.clone(),
             position: highest.as_ref().map(|it| it.position()),
-            may_lose_saves: plan.drops_an_epoch || witnesses(committee, &plan.survivors) == 0,
+            may_lose_saves,
         };
         let mut chosen = plan.binding(&now).cloned().unwrap_or_else(ours);
         // A run that repeats the last attempt needs the same orders, whose signatures it may have already.
@@ -77,9 +79,7 @@ impl<T: Transport> Operator<T> {
 
     /// Rule T1: the planned committee, as the one that goes on from `last` in an era that no other history has.
     fn in_new_era(&self, plan: &Recovery, fence: &ProvenOrder, now: &RingSurvey, last: &Header) -> Committee {
-        let is_provisional = plan.next.is_provisional
-            || plan.drops_an_epoch
-            || witnesses(plan.found.committee(), &plan.survivors) == 0;
+        let is_provisional = plan.next.is_provisional || plan.witnesses_by(now) == 0;
         let least = Committee { is_provisional, ..plan.next.recovering_from(last.hash()) };
         let in_era = |era| least.in_era(era);
         // A run that repeats the last attempt needs the same orders, whose signatures it may have already.

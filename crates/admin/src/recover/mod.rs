@@ -10,7 +10,8 @@
 //! ⚠ Whoever has seen a signed order can send it. So each order is signed only once the step before it is done.
 //!
 //! A member that has lost its key may still hold the highest header, so it takes part in every step. But it may
-//! have forgotten a vote, so it does not count as a surviving signer.
+//! have forgotten a vote, so it does not count as a surviving signer. Nor does one that has its votes, and has lost
+//! what it voted for.
 //!
 //! Rule F5: if the chosen header is a handover, someone may have its certificate, and the next epoch may have saved.
 //! So the order only completes that handover, and each committee that it names is then recovered in its turn.

@@ -1,10 +1,10 @@
 //! The plan for one ring, and what follows from it: who must take part, and which saves are safe.
 
-use keel_proof::{Committee, Header, Member, ProvenOrder, Reservation, ServerId};
+use keel_proof::{Committee, Header, Height, Member, ProvenOrder, Reservation, ServerId, Time};
 use keel_wire::admin::Instruction;
 
-use super::shown::{fenced_members, highest_firm, highest_proven, named_by};
-use crate::RingSurvey;
+use super::shown::{fenced_members, has_lost_state, held_by, highest_firm, highest_proven, named_by};
+use crate::{Error, RingSurvey};
 
 /// The plan for recovering one ring.
 #[derive(Clone)]
@@ -29,14 +29,56 @@ pub struct Recovery {
 }
 
 impl Recovery {
-    /// How many signers of any saved update are certain to be among the survivors. Nothing is lost if one of those
-    /// is honest. If this is 0, the latest saves may have been known only to the lost members.
+    /// How many signers of any saved update are certain to be among the survivors, and to hold it still. Nothing is lost
+    /// if one of those is honest. If this is 0, the latest saves may have been known only to the lost members.
     pub fn witnesses(&self) -> usize {
-        if self.drops_an_epoch {
+        let later = self.successors().iter().map(|later| witnesses(later, &self.survivors_in(later)));
+        later.fold(self.witnesses_by(&self.found), usize::min)
+    }
+
+    /// [`Self::witnesses`] in the fenced epoch alone, without those that these later reports rule out.
+    pub(super) fn witnesses_by(&self, now: &RingSurvey) -> usize {
+        let mut all = self.found.clone();
+        all.seats.extend(now.seats.clone());
+        // An epoch in which nobody has voted still builds on the saves before it.
+        let start = all.epoch_changes().last().map(|it| it.last_header().height).unwrap_or_default();
+        let is_shown = self.survivors.iter().all(|server| all.seats.contains_key(server));
+        let has_no_state =
+            is_shown && all.followed.is_empty() && all.certificate().is_none() && self.highest().is_none();
+        if self.drops_an_epoch || has_no_state && start > Height(0) {
             return 0;
         }
-        let later = self.successors().iter().map(|later| witnesses(later, &self.survivors_in(later)));
-        later.fold(witnesses(self.found.committee(), &self.survivors), usize::min)
+        let is_witness = |server: &ServerId| {
+            let key_in = |ring: &RingSurvey| Some(ring.seats.get(server)?.voting);
+            let named = all.committee().member(*server).ok().map(|member| member.voting);
+            let has_lost_key = key_in(&self.found) == named && key_in(&all) != named;
+            !has_lost_key && !has_lost_state(&all, &self.lost, *server)
+        };
+        witnesses(all.committee(), &Vec::from_iter(self.survivors.iter().copied().filter(is_witness)))
+    }
+
+    /// Whether these later reports leave no witness. That is an error unless the plan, to which the operator agreed, said so.
+    pub(super) fn may_lose_saves(&self, now: &RingSurvey) -> Result<bool, Error> {
+        match self.witnesses_by(now) {
+            0 if self.witnesses() > 0 => Err(Error::FewerWitnesses(self.next.ring)),
+            left => Ok(left == 0),
+        }
+    }
+
+    /// The survivors that may have signed saves which they have lost since, and which nobody else shows.
+    pub fn stateless(&self) -> Vec<ServerId> {
+        let has_lost = |server: &ServerId| has_lost_state(&self.found, &self.lost, *server);
+        self.survivors.iter().copied().filter(has_lost).collect()
+    }
+
+    /// The time of the highest header that a member holds in a sound state. If there is no witness, every later save is at
+    /// risk, since a follower seldom has the bytes.
+    pub fn held_until(&self) -> Option<Time> {
+        let seats = self.holders().into_iter().filter_map(|server| self.found.seats.get(&server));
+        let held = seats.filter(|seat| seat.lost.is_none()).filter_map(|seat| {
+            held_by(&self.found, seat, true).or(seat.certificate.as_ref().map(|it| it.as_quorum()))
+        });
+        held.max_by_key(|it| (it.header.epoch, it.position())).map(|it| it.header.time)
     }
 
     /// The members that the ring's data is taken from.
@@ -138,7 +180,7 @@ impl Recovery {
     }
 }
 
-pub(super) fn witnesses(committee: &Committee, survivors: &[ServerId]) -> usize {
+fn witnesses(committee: &Committee, survivors: &[ServerId]) -> usize {
     // The fence waits for no more than a quorum.
     survivors.len().min(committee.quorum()).saturating_sub(committee.faults())
 }

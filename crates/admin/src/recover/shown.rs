@@ -29,6 +29,16 @@ pub(super) fn highest_proven(
     followed.chain(shown).max_by_key(|quorum| quorum.position())
 }
 
+/// Rule F3: whether this server may have voted to commit a header that no sound state includes. Its key shows only that it
+/// has its votes. What only the `named` show does not count, since a recovery may pass over that.
+pub(super) fn has_lost_state(ring: &RingSurvey, named: &[ServerId], server: ServerId) -> bool {
+    let lost = |server: &ServerId| ring.seats.get(server)?.lost;
+    let held = ring.seats.iter().filter_map(|(id, seat)| Some((id, held_by(ring, seat, true)?.position())));
+    let followed = ring.followed.iter().map(|(id, certificate)| (id, certificate.position()));
+    let sound = held.chain(followed).filter(|(id, _)| lost(id).is_none() && !named.contains(id));
+    lost(&server) > sound.map(|(_, position)| position).max()
+}
+
 /// The highest header of the newest epoch that this server holds.
 pub(super) fn held_by(ring: &RingSurvey, seat: &Seat, with_lock: bool) -> Option<Verified<Arc<QuorumCert>>> {
     let lock = seat.held_lock.clone().filter(|_| with_lock);

@@ -217,6 +217,7 @@ impl Replica {
             epoch: self.pbft.committee().epoch,
             certificate: self.blocks.certificate().cloned().map(Verified::into_inner),
             held_lock: self.pbft.held_lock().cloned().map(Verified::into_inner),
+            lost: self.lost_position(),
             successors: kept.map_or(Vec::new(), |kept| kept.successors.clone()),
             reservations: self.reservations.after(self.pbft.committee().epoch).cloned().collect(),
             reserved_votes: self.reservations.votes().cloned().collect(),

@@ -50,6 +50,8 @@ pub(super) struct Restart {
     /// The most that our key can have signed, according to our log. `None` if the log has no vote state for this
     /// ring.
     high_water: Option<HighWater>,
+    /// The log's lock, if the disk did not lead to its header. We may have voted to commit that.
+    unheld_lock: Option<Arc<QuorumCert>>,
     /// The log's latest word of having been in touch.
     last_in_touch: Option<InTouch>,
     /// Whether the log has lost nothing since then, so that the member is like one that was only paused.
@@ -89,6 +91,7 @@ impl Restart {
             stage: Stage::Asking(RollCall::default()),
             nonce: Hash::of("keel/rejoin/1", &ctx.context.entropy),
             high_water: None,
+            unheld_lock: None,
             last_in_touch: None,
             is_whole: false,
             opened: ctx.now.time,
@@ -215,6 +218,23 @@ impl Replica {
             self.restart.high_water =
                 Some(HighWater { vote_state: self.pbft.state(), lock: self.pbft.locked_at() });
         }
+        let unheld = self.pbft.lock().filter(|lock| self.blocks.lacks(lock));
+        self.restart.unheld_lock = unheld.map(|lock| Arc::clone(lock));
+    }
+
+    /// [`Restart::unheld_lock`], until we hold that header or a later one, or its epoch ends.
+    fn unheld_lock(&self) -> Option<&Arc<QuorumCert>> {
+        self.restart.unheld_lock.as_ref().filter(|lock| {
+            lock.header.epoch == self.pbft.committee().epoch
+                && self.blocks.lacks(lock)
+                && Some(lock.position()) > self.pbft.held_lock().map(|held| held.position())
+        })
+    }
+
+    /// Rule F3: how far we may have voted to commit, unless we still hold all of that.
+    pub(super) fn lost_position(&self) -> Option<Position> {
+        let damaged = self.catch_up.is_damaged().then(|| self.pbft.locked_at().unwrap_or_default());
+        self.unheld_lock().map(|lock| lock.position()).max(damaged)
     }
 
     fn recover_quorum_cert(&mut self, ctx: &mut Ctx, quorum: Arc<QuorumCert>) {
@@ -267,6 +287,8 @@ impl Replica {
             .chain(self.pbft.lock())
             .map(|lock| &**lock)
             .chain(&self.earlier_locks)
+            // A recovery that is not finished may have moved the lock down.
+            .chain(self.unheld_lock())
             .map(|lock| ReplicaRecord::QuorumCert(Arc::clone(lock)));
         let evidence =
             self.evidence.values().map(|proof| ReplicaRecord::Evidence(Box::new(proof.clone().into_inner())));

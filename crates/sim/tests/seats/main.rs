@@ -24,6 +24,7 @@ mod stolen_ring;
 mod successors;
 mod unused_rings;
 mod uploads;
+mod witnesses;
 
 use std::time::Duration;
 

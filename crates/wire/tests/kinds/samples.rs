@@ -249,6 +249,7 @@ pub fn report() -> Report {
         epoch: EPOCH,
         certificate: Some(certificate()),
         held_lock: None,
+        lost: None,
         successors: Vec::new(),
         reservations: Vec::new(),
         reserved_votes: Vec::new(),

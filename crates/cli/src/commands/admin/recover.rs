@@ -124,8 +124,14 @@ fn findings(directory: &Directory, plan: &Recovery) -> String {
             "SAVES MAY BE LOST: all since a change of its members, which no server that answers has heard of"
                 .into()
         }
-        0 => "SAVES MAY BE LOST: any that only the missing members had, most likely the last few seconds'"
-            .into(),
+        0 => match plan.held_until() {
+            Some(time) => format!(
+                "SAVES MAY BE LOST: any since {}, and any earlier one whose bytes no member that is left has",
+                date(time)
+            ),
+            None => "SAVES MAY BE LOST: ALL that it ever had, since no member that is left has a sound state"
+                .into(),
+        },
         1 => "nothing saved is lost, unless a survivor lies".into(),
         many => format!("nothing saved is lost, unless {many} of the survivors lie"),
     };
@@ -146,15 +152,22 @@ fn findings(directory: &Directory, plan: &Recovery) -> String {
         [] => "none".into(),
         _ => directory.server_names(servers.iter().copied()),
     };
+    let nothing = if plan.witnesses() > 0 { "nothing was ever saved" } else { "no state" };
     let mut lines = vec![
         format!("{} {why}.", words::ring(directory, old.ring)),
         format!("  survivors  {}", names(&plan.survivors)),
         format!("  no key     {}", names(&plan.keyless)),
         format!("  missing    {}", names(&missing)),
-        format!("  found      {}", header.unwrap_or("nothing was ever saved".into())),
+        format!("  found      {}", header.unwrap_or(nothing.into())),
         format!("  at risk    {risk}"),
         format!("  next       {}", directory.server_names(next.servers())),
     ];
+    if !plan.stateless().is_empty() {
+        lines.push(format!(
+            "  NO STATE   {}: may have signed saves that they can no longer read. See their logs, and mend their disks first if you can",
+            names(&plan.stateless())
+        ));
+    }
     if !running.is_empty() {
         lines.push(format!(
             "  RUNNING    {}: named as lost, but answering; check the names. They are fenced too, and what they prove is kept",
