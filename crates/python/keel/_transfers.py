@@ -12,7 +12,7 @@ from fsspec.callbacks import Callback
 
 from . import _native
 from ._awaiting import finish
-from ._errors import Local
+from ._errors import Invalid, Local
 from ._values import entry_of
 from ._writer import PIECE_BYTES
 
@@ -41,6 +41,18 @@ async def download(reader: _native.Reader, to: str | os.PathLike[str] | IO[bytes
             piece = await finish(reader.read_at(offset, PIECE_BYTES))
             await asyncio.to_thread(file.write, piece)
             progress.relative_update(len(piece))
+
+
+def require_inside(top: str, path: str, source: str) -> None:
+    """Refuses a download that would leave the folder `top`. A project's writers choose all of `path` below that."""
+    place = top.rstrip("/")
+    for part in path.removeprefix(place).split("/")[1:]:
+        place += f"/{part}"
+        if part in ("", ".", ".."):
+            raise Invalid(f"nothing was fetched, since {source!r} is not safe as a local path; `get_file` fetches it")
+        # A link in a file's own place is replaced, unless it leads to what would be written through.
+        if os.path.islink(place) and (place != path or os.path.exists(place) and not os.path.isfile(place)):
+            raise Local(f"nothing was fetched, since {source!r} would be written through the link {place!r}")
 
 
 @contextlib.contextmanager

@@ -2,13 +2,14 @@
 
 from __future__ import annotations
 
-import atexit
+import contextlib
 import io
 import os
 import re
 import shutil
 import sys
 import threading
+import warnings
 from collections.abc import Mapping
 from typing import TYPE_CHECKING, NoReturn
 
@@ -31,11 +32,11 @@ LASTING_LABEL = re.compile(f"content-type$|{USERS_LABEL}(?!mtime$|md5chksum$)")
 class Writer(io.BufferedIOBase):
     """A file's next version. Its bytes are uploaded as they come, and nobody sees any of them before it is committed.
 
-    Closing it commits it. Leaving its `with` block by an exception discards it, and so does a write that fails.
+    Closing it commits it. It is discarded if a write fails, if it is never closed, and if it is closed because of an
+    exception, as in a `finally`. `close` then raises that exception again. `commit` saves in any case.
     """
 
     mode = "wb"
-    _has_program_crashed = False
 
     def __init__(self, project: Project, path: str, opened: _native.Writer, labels: dict[str, bytes]) -> None:
         self.project, self.path = project, path
@@ -46,6 +47,7 @@ class Writer(io.BufferedIOBase):
         self._opened: _native.Writer | None = opened
         self._labels, self._held, self._size = labels, bytearray(), 0
         self._process, self._lock = os.getpid(), threading.RLock()
+        self._earlier_failures, self._is_abandoned = _failures_being_handled(), False
 
     def writable(self) -> bool:
         return True
@@ -79,21 +81,40 @@ class Writer(io.BufferedIOBase):
 
     def discard(self) -> None:
         """Closes the file, and saves nothing."""
-        self._opened, self._held = None, bytearray()
-        super().close()
+        # After a fork, the lock may be held by a thread that is gone.
+        with self._lock if self._process == os.getpid() else contextlib.nullcontext():
+            self._opened, self._held, self._earlier_failures = None, bytearray(), []
+            super().close()
 
     def close(self) -> None:
-        if self.autocommit and not self.closed:
+        if self.closed:
+            return
+        failure = sys.exception()
+        if self._is_abandoned:
+            self._give_up("it was never closed")
+        elif failure is not None and not any(failure is earlier for earlier in self._earlier_failures):
+            self._give_up(f"it was closed because of {type(failure).__name__}; `commit` saves in spite of one")
+            raise failure
+        elif self.autocommit:
             self.commit()
         super().close()
 
     def __exit__(self, kind: type[BaseException] | None, *_: object) -> None:
+        self._earlier_failures = _failures_being_handled()
         self.close() if kind is None else self.discard()
 
     def __del__(self) -> None:
-        # The base class would hide a failure to save, and would save half a file for a program that has crashed.
-        if self._opened is not None and self._process == os.getpid() and not self._has_program_crashed:
+        if self._opened is not None and self._process == os.getpid():
+            self._is_abandoned = True
             self.close()
+
+    def _dealloc_warn(self, wrapper: object) -> None:
+        """The wrappers of `io` call this when they are collected, before they close the file."""
+        self._is_abandoned = True
+
+    def _give_up(self, why: str) -> None:
+        self.discard()
+        warnings.warn(f"{self.path!r} was not saved, since {why}", RuntimeWarning, stacklevel=3)
 
     def __reduce_ex__(self, protocol: object) -> NoReturn:
         raise TypeError("a file that is being written cannot be pickled")
@@ -119,10 +140,12 @@ class Writer(io.BufferedIOBase):
         return opened
 
 
-@atexit.register
-def _note_a_crash() -> None:
-    # At a prompt, an exception that nothing caught has not ended the program.
-    Writer._has_program_crashed = hasattr(sys, "last_value") and not hasattr(sys, "ps1")
+def _failures_being_handled() -> list[BaseException]:
+    failures, failure = list[BaseException](), sys.exception()
+    while failure is not None and not any(failure is seen for seen in failures):
+        failures.append(failure)
+        failure = failure.__context__
+    return failures
 
 
 def labels_of(metadata: Mapping[str, str] | None, content_type: str | None) -> dict[str, bytes]:

@@ -2,27 +2,33 @@
 
 import contextlib
 import errno
-import io
+import math
 import os
-from collections.abc import AsyncIterator, Callable, Coroutine, Iterable, Mapping
+import re
+from collections.abc import AsyncIterator, Callable, Coroutine, Iterable, Iterator, Mapping
 from datetime import datetime
 from glob import has_magic
 from pathlib import PurePosixPath
-from typing import IO, Any, TypeVar
+from typing import IO, Any, TypeVar, cast
 
 from fsspec.asyn import AsyncFileSystem, _run_coros_in_chunks, get_loop, sync
 from fsspec.callbacks import DEFAULT_CALLBACK, Callback
+from fsspec.compression import compr
+from fsspec.core import get_compression
+from fsspec.implementations.local import make_path_posix
+from fsspec.utils import other_paths
 
 from . import _native, _transfers
 from ._awaiting import finish
 from ._errors import Conflict, CrossesRings, Invalid, NotFound, ReadOnly
+from ._layers import Compressed, Text
 from ._project import Keel
 from ._reader import Reader
+from ._tree import Info, depth_of, matches_and_below, walk
 from ._values import Entry, entry_of
 from ._writer import PIECE_BYTES, Writer, labels_of
 
 T = TypeVar("T")
-Info = dict[str, Any]
 
 ALWAYS = (None, False)
 
@@ -92,29 +98,89 @@ class KeelFileSystem(AsyncFileSystem):  # type: ignore[misc]
             infos = [await self._info(path)]
         return infos if detail else [info["name"] for info in infos]
 
-    async def _walk(self, path: str, *args: Any, **kwargs: Any) -> AsyncIterator[Any]:
-        async for folder in super()._walk(path, *args, **{"on_error": _raise_unless_missing} | kwargs):
+    async def _walk(
+        self,
+        path: str,
+        maxdepth: int | None = None,
+        topdown: bool = True,
+        on_error: str | Callable[[OSError], object] = "omit",
+        detail: bool = False,
+        **_: object,
+    ) -> AsyncIterator[Any]:
+        found: Any = await self._find(path, maxdepth, withdirs=True, detail=True)
+        for folder in walk(found, self._strip_protocol(path), maxdepth, topdown, on_error, detail):
             yield folder
+
+    def walk(
+        self,
+        path: str,
+        maxdepth: int | None = None,
+        topdown: bool = True,
+        on_error: str | Callable[[OSError], object] = "omit",
+        detail: bool = False,
+        **_: object,
+    ) -> Iterator[Any]:
+        """All the folders are from one listing. `on_error` is only for a path that does not exist."""
+        found = self.find(path, maxdepth, withdirs=True, detail=True)
+        yield from walk(found, self._strip_protocol(path), maxdepth, topdown, on_error, detail)
 
     async def _find(
         self, path: str, maxdepth: int | None = None, withdirs: bool = False, detail: bool = False, **_: object
     ) -> dict[str, Info] | list[str]:
+        """Lists each project once, so that all its names are of one moment."""
         if maxdepth is not None and maxdepth < 1:
             raise ValueError("maxdepth must be at least 1")
-        top, found, depth = self._strip_protocol(path), dict[str, Info](), 0
-        is_whole, folders = maxdepth is None and top != "", [top]
-        while folders and depth != maxdepth:
-            listings = await self._together(self._inside(folder, is_whole) for folder in folders)
-            level = [info for listing in listings for info in listing or []]
-            found.update((info["name"], info) for info in level)
-            folders, depth = [info["name"] for info in level if info["type"] == "directory" and not is_whole], depth + 1
+        top = self._strip_protocol(path)
+        infos = await self._inside(top, is_recursive=maxdepth != 1) or []
+        if not top and maxdepth != 1:
+            listings = await self._together(self._inside(project["name"], maxdepth != 2) for project in infos)
+            infos += [info for listing in listings for info in listing or []]
+        found = {info["name"]: info for info in infos}
         if not found and await self._exists(top):
             found[top] = await self._info(top)
         for name in list(found) if withdirs else []:
             while name != top and (name := name.rpartition("/")[0]) and name not in found:
                 found[name] = _folder(name)
-        names = sorted(name for name, info in found.items() if withdirs or info["type"] != "directory")
+        names = sorted(
+            name
+            for name, info in found.items()
+            if (withdirs or info["type"] != "directory") and depth_of(name) - depth_of(top) <= (maxdepth or math.inf)
+        )
         return {name: found[name] for name in names} if detail else names
+
+    async def _cat(
+        self, path: Any, recursive: bool = False, on_error: str = "raise", batch_size: int | None = None, **kwargs: Any
+    ) -> Any:
+        found = await self._expand(path, recursive)
+        files = {name: info for name, info in found.items() if not recursive or info["type"] != "directory"}
+        reads = [self._cat_file(name, **_as_listed(info, kwargs)) for name, info in files.items()]
+        read = dict(zip(files, await self._together(reads, batch_size, on_error != "raise"), strict=True))
+        if not _is_several(path) and list(read) == [self._strip_protocol(path)]:
+            return read.popitem()[1]
+        return {name: data for name, data in read.items() if on_error != "omit" or not isinstance(data, Exception)}
+
+    async def _get(
+        self,
+        rpath: Any,
+        lpath: Any,
+        recursive: bool = False,
+        callback: Callback = DEFAULT_CALLBACK,
+        maxdepth: int | None = None,
+        batch_size: int | None = None,
+        **kwargs: Any,
+    ) -> None:
+        lpath = make_path_posix(lpath)
+        is_folder = isinstance(lpath, str) and os.path.isdir(lpath)
+        pairs = await self._pair(rpath, lpath, is_folder, recursive, maxdepth)
+        for info, to in pairs if isinstance(lpath, str) else []:
+            _transfers.require_inside(lpath, to, info["name"])
+        for folder in [to for info, to in pairs if info["type"] == "directory"]:
+            os.makedirs(folder, exist_ok=True)
+        pairs = [(info, to) for info, to in pairs if info["type"] != "directory"]
+        callback.set_size(len(pairs))
+        get_file = callback.branch_coro(self._get_file)
+        gets = [get_file(info["name"], to, **_as_listed(info, kwargs)) for info, to in pairs]
+        await _run_coros_in_chunks(gets, batch_size=batch_size or self.batch_size, callback=callback)
 
     async def _du(self, path: str, total: bool = True, **kwargs: Any) -> int | dict[str, int]:
         found: Any = await self._find(path, detail=True, **kwargs)
@@ -151,19 +217,27 @@ class KeelFileSystem(AsyncFileSystem):  # type: ignore[misc]
         await _transfers.upload(lpath, *await self._create(rpath, mode, **kwargs), callback)
 
     async def _copy(
-        self, path1: Any, path2: Any, recursive: bool = False, on_error: str | None = None, *args: Any, **kwargs: Any
+        self,
+        path1: Any,
+        path2: Any,
+        recursive: bool = False,
+        on_error: str | None = None,
+        maxdepth: int | None = None,
+        batch_size: int | None = None,
+        **kwargs: Any,
     ) -> None:
-        # For a folder, fsspec's default passes over every NotFound, even that of the destination's project.
-        await super()._copy(path1, path2, recursive, on_error or "raise", *args, **kwargs)
+        async def copy(info: Info, to: str) -> None:
+            with contextlib.suppress(*[NotFound] if on_error == "ignore" else []):
+                await self._cp_file(info["name"], to, **_as_listed(info, kwargs))
+
+        pairs = await self._pair_in_keel(path1, path2, recursive, maxdepth)
+        await self._together((copy(*pair) for pair in pairs), batch_size)
 
     async def _cp_file(
-        self, path1: str, path2: str, in_the_clear: bool = False, plan: list[tuple[str, str]] | None = None, **_: object
+        self, path1: str, path2: str, in_the_clear: bool = False, version: int | None = None, **others: object
     ) -> None:
-        """With `plan`, it only adds the pair to that. So `mv` follows fsspec's rules for where each file goes."""
-        if plan is not None:
-            if (await self._info(path1))["type"] != "directory":
-                plan.append((path1, path2))
-        elif reader := await self._open_unless_folder(path1, None):
+        _refuse_ours(others)
+        if reader := await self._open_unless_folder(path1, version):
             await self._save_copy(reader, path2, in_the_clear)
 
     async def _mv_file(self, path1: str, path2: str, in_the_clear: bool = False) -> None:
@@ -180,15 +254,24 @@ class KeelFileSystem(AsyncFileSystem):  # type: ignore[misc]
         if copied := entry_of(reader.entry()).version:
             await finish(source.remove(old, (copied.number, False)))
 
-    def mv(self, path1: Any, path2: Any, recursive: bool = False, in_the_clear: bool = False, **kwargs: Any) -> None:
+    def mv(
+        self,
+        path1: Any,
+        path2: Any,
+        recursive: bool = False,
+        in_the_clear: bool = False,
+        maxdepth: int | None = None,
+        **others: object,
+    ) -> None:
         """Moves each file in one step, unless it goes to another project or ring. A save meanwhile is never lost."""
-        is_folder = isinstance(path1, str) and self.isdir(path1)
+        _refuse_ours(others)
+        is_folder = not _is_several(path1) and self.isdir(path1)
         if is_folder and not recursive:
             raise IsADirectoryError(f"{path1!r} is a folder; pass recursive=True")
         if is_folder and f"{self._strip_protocol(path2)}/".startswith(f"{self._strip_protocol(path1)}/"):
             raise Invalid(f"cannot move {path1!r} into itself")
-        plan: list[tuple[str, str]] = []
-        self.copy(path1, path2, recursive=recursive, on_error="raise", plan=plan, **kwargs)
+        pairs = sync(self.loop, self._pair_in_keel, path1, path2, recursive, maxdepth)
+        plan = [(info["name"], to) for info, to in pairs]
         paths = [path for pair in plan for path in set(map(self._split, pair))]
         if len(paths) != len(set(paths)):
             raise Invalid("two of these moves name the same path, so nothing was moved")
@@ -196,7 +279,8 @@ class KeelFileSystem(AsyncFileSystem):  # type: ignore[misc]
         if is_folder:
             sync(self.loop, self._remove_below, path1, lambda entry: entry.kind == "folder")
 
-    async def _rm_file(self, path: str, if_version: int | None = None, **_: object) -> None:
+    async def _rm_file(self, path: str, if_version: int | None = None, **others: object) -> None:
+        _refuse_ours(others)
         project, inside = self._locate(path)
         await finish(project.remove(inside, (if_version, False)))
 
@@ -215,9 +299,9 @@ class KeelFileSystem(AsyncFileSystem):  # type: ignore[misc]
                 await self._together(map(self._rm_file, await self._find(path, maxdepth)))
 
         paths = set[str]()
-        for pattern in map(self._strip_protocol, path if isinstance(path, list | tuple | set) else [path]):
-            is_pattern = has_magic(pattern) and not await self._exists(pattern)
-            paths.update(await self._glob(pattern, withdirs=recursive) or [pattern] if is_pattern else [pattern])
+        for pattern in map(self._strip_protocol, path if _is_several(path) else [path]):
+            found = await self._glob(pattern, maxdepth, detail=True) if await self._is_pattern(pattern) else {}
+            paths.update([name for name in found if recursive or found[name]["type"] != "directory"] or [pattern])
         # What is in a folder goes with that folder.
         tops = (path for path in paths if not recursive or paths.isdisjoint(map(str, PurePosixPath(path).parents)))
         await self._together(map(remove, tops))
@@ -227,13 +311,30 @@ class KeelFileSystem(AsyncFileSystem):  # type: ignore[misc]
             raise OSError(errno.ENOTEMPTY, "it is not an empty folder", path)
         sync(self.loop, self._remove_below, path, lambda entry: entry.kind == "folder")
 
-    def open(self, path: str, mode: str = "rb", *args: Any, **kwargs: Any) -> IO[Any]:
+    def open(
+        self,
+        path: str,
+        mode: str = "rb",
+        block_size: object = None,
+        cache_options: object = None,
+        compression: str | None = None,
+        **kwargs: Any,
+    ) -> IO[Any]:
         """A reader takes `version`. A writer takes `if_version`, `metadata` and `content_type`."""
-        if "b" in mode or kwargs.get("compression"):
-            file: IO[Any] = super().open(path, mode, *args, **kwargs)
-            return file
-        text = {name: kwargs.pop(name) for name in ("encoding", "errors", "newline") if name in kwargs}
-        return _Text(self.open(path, mode.replace("t", "") + "b", *args, **kwargs), write_through=True, **text)
+        if "b" not in mode:
+            text = {name: kwargs.pop(name) for name in ("encoding", "errors", "newline") if name in kwargs}
+            binary = self.open(path, mode.replace("t", "") + "b", compression=compression, **kwargs)
+            return Text(binary, write_through=True, **text)
+        compression = get_compression(self._strip_protocol(path), compression)
+        autocommit = kwargs.pop("autocommit", not self._intrans)
+        file: Any = self._open(path, mode, autocommit, **kwargs)
+        if isinstance(file, Writer):
+            file = Compressed(compr[compression](file, mode="w"), file) if compression else file
+            if not autocommit:
+                self.transaction.files.append(file)
+        elif compression:
+            file = compr[compression](file, mode="r")
+        return cast(IO[Any], file)
 
     def _open(
         self,
@@ -244,8 +345,9 @@ class KeelFileSystem(AsyncFileSystem):  # type: ignore[misc]
         if_version: int | None = None,
         metadata: Mapping[str, str] | None = None,
         content_type: str | None = None,
-        **_: object,
+        **others: object,
     ) -> Reader | Writer:
+        _refuse_ours(others)
         if mode not in ("rb", "wb", "xb", "ab"):
             raise ValueError(f"cannot open {path!r} with {mode!r}: a file is read (r), written (w, x) or added to (a)")
         name, inside = self._split(path)
@@ -269,8 +371,63 @@ class KeelFileSystem(AsyncFileSystem):  # type: ignore[misc]
         writer.autocommit = autocommit
         return writer
 
+    @classmethod
+    def _strip_protocol(cls, path: Any) -> Any:
+        stripped = super()._strip_protocol(path)
+        return stripped.lstrip("/") if isinstance(stripped, str) else stripped
+
+    async def _is_pattern(self, name: str) -> bool:
+        """A name that exists is no pattern, whatever it has in it."""
+        return has_magic(name) and (has_magic(name.partition("/")[0]) or not await self._exists(name))
+
+    async def _expand(self, path: Any, recursive: bool, maxdepth: int | None = None) -> dict[str, Info]:
+        """What a path, a pattern or a list of them stands for. Each is listed once, and gives the versions to read."""
+        if _is_several(path):
+            each = await self._together(self._expand(one, recursive, maxdepth) for one in path)
+            return {name: info for found in each for name, info in found.items()}
+        name, found = self._strip_protocol(path), cast(Any, None)
+        if not await self._is_pattern(name):
+            found = await self._find(name, maxdepth, withdirs=True, detail=True) if recursive else {name: _named(name)}
+        elif recursive:
+            root = re.split(r"[*?[]", name)[0].rpartition("/")[0]
+            tree: Any = await self._find(root, withdirs=True, detail=True)
+            found = matches_and_below(tree, name, maxdepth or math.inf)
+        else:
+            found = await self._glob(name, maxdepth, detail=True)
+        if not found:
+            raise NotFound(f"there is no file or folder like {name!r}")
+        return dict(found)
+
+    async def _pair(
+        self, source: Any, to: Any, is_folder: bool, recursive: bool, maxdepth: int | None
+    ) -> list[tuple[Info, str]]:
+        """Each file and folder of a copy, with where it goes by fsspec's rules. `is_folder` is about `to`."""
+        if _is_several(source) and _is_several(to):
+            return list(zip(map(_named, source), to, strict=True))
+        found, keeps_name = await self._expand(source, recursive, maxdepth), False
+        if not _is_several(source):
+            name = self._strip_protocol(source)
+            is_literal = name in found
+            if is_literal and not recursive and await self._isdir(name):
+                return []
+            if not recursive or maxdepth is not None:
+                found = {name: info for name, info in found.items() if info["type"] != "directory"}
+            is_folder = is_folder or isinstance(to, str) and to.endswith("/")
+            keeps_name = is_folder and not os.fspath(source).endswith("/") if is_literal else len(found) == 1
+        names = sorted(found)
+        targets = other_paths(names, to, exists=keeps_name, flatten=_is_several(source)) if names else []
+        return [(found[name], target) for name, target in zip(names, targets, strict=True)]
+
+    async def _pair_in_keel(
+        self, source: Any, to: Any, recursive: bool, maxdepth: int | None
+    ) -> list[tuple[Info, str]]:
+        """As `_pair`, for the files alone."""
+        to = to if _is_several(to) else os.fspath(to)
+        pairs = await self._pair(source, to, isinstance(to, str) and await self._isdir(to), recursive, maxdepth)
+        return [(info, target) for info, target in pairs if info["type"] != "directory"]
+
     def _split(self, path: str) -> tuple[str, str]:
-        name, _, inside = self._strip_protocol(path).lstrip("/").partition("/")
+        name, _, inside = self._strip_protocol(path).partition("/")
         return name, inside
 
     def _locate(self, path: str) -> tuple[_native.Project, str]:
@@ -323,8 +480,9 @@ class KeelFileSystem(AsyncFileSystem):  # type: ignore[misc]
         if_version: int | None = None,
         metadata: Mapping[str, str] | None = None,
         content_type: str | None = None,
-        **_: object,
+        **others: object,
     ) -> tuple[_native.Writer, dict[str, bytes]]:
+        _refuse_ours(others)
         if mode not in ("overwrite", "create"):
             raise ValueError(f'mode is "overwrite" or "create", and not {mode!r}')
         project, inside = self._locate(path)
@@ -345,21 +503,33 @@ class KeelFileSystem(AsyncFileSystem):  # type: ignore[misc]
             finish(project.remove(it.path, (it.version.number, False))) for it in entries if it.version
         )
 
-    async def _together(self, calls: Iterable[Coroutine[Any, Any, T]]) -> list[T]:
-        results: list[T] = await _run_coros_in_chunks(list(calls), batch_size=self.batch_size, nofiles=True)
+    async def _together(
+        self, calls: Iterable[Coroutine[Any, Any, T]], batch_size: int | None = None, returns_errors: bool = False
+    ) -> list[T]:
+        results: list[T] = await _run_coros_in_chunks(
+            list(calls), batch_size=batch_size or self.batch_size, nofiles=True, return_exceptions=returns_errors
+        )
         return results
 
 
-class _Text(io.TextIOWrapper):
-    """It must hold no text back, since its writer may be committed first."""
+def _is_several(path: object) -> bool:
+    return isinstance(path, list | tuple | set)
 
-    def __del__(self) -> None:
-        """Leaves it to the writer. The base class would close that after a crash too, and would hide a failure."""
 
-    def __exit__(self, kind: type[BaseException] | None, *_: object) -> None:
-        if kind is not None and isinstance(self.buffer, Writer):
-            self.buffer.discard()
-        self.close()
+def _refuse_ours(options: Mapping[str, object]) -> None:
+    """fsspec and its users pass options that mean nothing here. One of Keel's own must not be dropped with those."""
+    for name in ("if_absent", "if_version", "version", "metadata", "content_type"):
+        if options.get(name) is not None and options[name] is not False:
+            raise TypeError(f"this call does not take {name}=; those of `keel.Project` have every option")
+
+
+def _as_listed(info: Info, options: dict[str, Any]) -> dict[str, Any]:
+    return {"version": info.get("version")} | options
+
+
+def _named(name: str) -> Info:
+    """A path that the caller gave, and that nobody has looked up."""
+    return {"name": name, "type": "file"}
 
 
 def _folder(name: str) -> Info:
@@ -384,8 +554,3 @@ def _info_of(project: str, entry: Entry) -> Info:
 def _refuse_link(path: str, kind: str) -> None:
     if kind == "link":
         raise Invalid(f"{path!r} is a link, and Keel follows no links; `keel cp -r` downloads it as one")
-
-
-def _raise_unless_missing(error: OSError) -> None:
-    if not isinstance(error, NotFound):
-        raise error

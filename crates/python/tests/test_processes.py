@@ -84,28 +84,22 @@ def test_a_pickle_works_in_another_process_and_a_reader_keeps_its_version(fs, pr
         pickle.dumps(writer)
 
 
-def test_a_file_that_is_left_open_is_saved_unless_the_program_crashes(project):
-    program = f"import keel, sys; file = keel.Keel().project({project.name!r}).create(sys.argv[1]); file.write(b'x')"
-    run(sys.executable, "-c", program, "ended")
-    assert subprocess.run([sys.executable, "-c", f"{program}; 1 / 0", "crashed"], capture_output=True).returncode == 1
-    assert [entry.path for entry in project.list()] == ["ended"]
-
-
+@pytest.mark.parametrize("ending", ["pass", "del file", "cycle = [file]; cycle.append(cycle)", "sys.exit(3)", "1 / 0"])
 @pytest.mark.parametrize(
-    ("ending", "expected"),
-    [("pass", b"new"), ("cycle = [file]; cycle.append(cycle)", b"new"), ("1 / 0", b"old")],
+    "writing",
+    [
+        "file = keel.Keel().project(sys.argv[1]).create('a'); file.write(b'part')",
+        "file = fsspec.filesystem('keel').open(sys.argv[1] + '/a', 'w'); file.write('part')",
+        "file = fsspec.filesystem('keel').open(sys.argv[1] + '/a', 'w', compression='gzip'); file.write('part')",
+        "file = fsspec.open(f'keel://{sys.argv[1]}/a', 'w').open(); file.write('part')",
+    ],
 )
-def test_a_text_file_that_is_left_open_is_saved_whole_unless_the_program_crashes(project, ending, expected):
+def test_a_file_that_is_never_closed_is_not_saved_and_says_so(project, writing, ending):
     project.write("a", b"old")
-    program = f"import fsspec; file = fsspec.filesystem('keel').open('{project.name}/a', 'w'); file.write('new')"
-    subprocess.run([sys.executable, "-c", f"{program}; {ending}"], capture_output=True)
-    assert project.read("a") == expected
-
-
-def test_a_text_file_that_is_dropped_and_cannot_be_saved_says_so(project):
-    project.write("a", b"old")
-    program = f"import fsspec; fsspec.filesystem('keel').open('{project.name}/a', 'w', if_version=7).write('new')"
-    assert b"Conflict" in subprocess.run([sys.executable, "-c", program], capture_output=True).stderr
+    program = f"import fsspec, keel, sys; {writing}; {ending}"
+    said = subprocess.run([sys.executable, "-c", program, project.name], capture_output=True).stderr
+    assert project.read("a") == b"old"
+    assert b"'a' was not saved" in said
 
 
 def test_a_program_may_end_with_calls_under_way():

@@ -1,0 +1,68 @@
+"""Text and compression over a `Writer`. Each passes on how it ended, so that the writer's rules hold through it."""
+
+from __future__ import annotations
+
+import contextlib
+import io
+from typing import IO, TYPE_CHECKING
+
+from ._writer import Writer
+
+if TYPE_CHECKING:
+    from _typeshed import ReadableBuffer
+
+
+class Compressed(io.BufferedIOBase):
+    """A compressor leaves its file open. This closes it too."""
+
+    mode = "wb"
+
+    def __init__(self, compressor: IO[bytes], writer: Writer) -> None:
+        self._compressor, self._writer = compressor, writer
+
+    def writable(self) -> bool:
+        return True
+
+    def tell(self) -> int:
+        return self._compressor.tell()
+
+    def write(self, data: ReadableBuffer) -> int:
+        return self._compressor.write(data)
+
+    def commit(self) -> None:
+        self._compressor.close()
+        self._writer.commit()
+
+    def discard(self) -> None:
+        # Otherwise it would write its last bytes when it is collected, and complain.
+        with contextlib.ExitStack() as finally_, contextlib.suppress(ValueError, OSError):
+            finally_.callback(self._writer.discard)
+            self._compressor.close()
+
+    @property
+    def closed(self) -> bool:
+        return self._writer.closed
+
+    def close(self) -> None:
+        if not self.closed:
+            with contextlib.closing(self._writer):
+                self._compressor.close()
+
+    def __exit__(self, kind: type[BaseException] | None, *_: object) -> None:
+        self.close() if kind is None else self.discard()
+
+    def __del__(self) -> None:
+        """Leaves it to the writer. The base class would close that."""
+
+    def _dealloc_warn(self, wrapper: object) -> None:
+        self._writer._dealloc_warn(wrapper)
+
+
+class Text(io.TextIOWrapper):
+    """It must hold no text back, since its writer may be committed first."""
+
+    def __exit__(self, kind: type[BaseException] | None, *_: object) -> None:
+        buffer: object = self.buffer
+        if kind is not None and isinstance(buffer, Writer | Compressed):
+            buffer.discard()
+        self.close()
