@@ -22,7 +22,7 @@ pub enum ErrorKind {
     Invalid,
     /// There is no such project, file or version, or no longer.
     NotFound,
-    /// Part of a snapshot or of an earlier time is no longer kept. The file may well have existed then.
+    /// There is no such snapshot, or part of one or of an earlier time is not kept. The file may well have existed then.
     NoLongerKept,
     /// A snapshot or an earlier time cannot be changed.
     ReadOnly,
@@ -51,7 +51,11 @@ impl Error {
             (Cause::Unknown { .. }, _) => ErrorKind::OutcomeUnknown,
             (Cause::Refused(Refusal::Quota), _) => ErrorKind::Quota,
             (Cause::Refused(Refusal::SpansRings), _) => ErrorKind::CrossesRings,
-            (Cause::NotKept(_) | Cause::SnapshotMissing(_), _) => ErrorKind::NoLongerKept,
+            // ⚠ Readers such as zarr take `NotFound` for a file that was never written, and fill in zeros.
+            (Cause::NotKept(_) | Cause::SnapshotMissing(_) | Cause::Refused(Refusal::NoSnapshot), _) => {
+                ErrorKind::NoLongerKept
+            }
+            (Cause::NoRing, _) => ErrorKind::Unavailable,
             (Cause::ReadOnly, _) => ErrorKind::ReadOnly,
             (_, Class::Usage) => ErrorKind::Invalid,
             (_, Class::NotFound) => ErrorKind::NotFound,

@@ -83,9 +83,10 @@ impl From<Error> for Failure {
                 S3ErrorCode::BucketNotEmpty
             }
             // A tool would take 404 for a file that was absent, and leave it out.
-            (Error::NotKept(_) | Error::SnapshotMissing(_), _) => {
+            (Error::NotKept(_) | Error::SnapshotMissing(_) | Error::Refused(Refusal::NoSnapshot), _) => {
                 return Self::custom("NoLongerKept", http::StatusCode::GONE, error.to_string());
             }
+            (Error::NoRing, _) => S3ErrorCode::ServiceUnavailable,
             // As for a version under S3's object lock.
             (Error::Refused(Refusal::InSnapshot), _) => S3ErrorCode::AccessDenied,
             (Error::Refused(Refusal::NoUpload), _) => S3ErrorCode::NoSuchUpload,

@@ -350,3 +350,17 @@ async fn a_copy_leaves_a_private_project_only_with_consent() {
     assert_eq!(gateway.status("PUT /demo/a", &["x-amz-copy-source:trial/a"], ""), 403);
     assert_eq!(shell.run("ls keel://demo"), "hello.txt\nmeant\n");
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn no_file_of_a_removed_snapshot_is_called_absent() {
+    let cluster = Cluster::start();
+    let shell = Shell::new(&cluster);
+    shell.run("snapshot create keel://demo s");
+    let (snapshot, gateway) = (open(&shell, "demo@s").await, crate::s3::Gateway::start(&shell, ""));
+    shell.run("snapshot rm --yes keel://demo s");
+    for _ in 0..3 {
+        assert_eq!(kind(snapshot.read("hello.txt").await), Some(ErrorKind::NoLongerKept));
+        assert_eq!(gateway.status("GET /demo.AT.s/hello.txt", &[], ""), 410);
+    }
+    assert_eq!(kind(keel_with(&shell, |_| ()).await.project("demo@s").await), Some(ErrorKind::NoLongerKept));
+}
