@@ -10,14 +10,14 @@ use bytes::Bytes;
 use futures_util::stream::BoxStream;
 use futures_util::{StreamExt, TryStreamExt, stream};
 use keel::exact::{Content, Exact, News, Part, Renaming, Round, Upload};
-use keel::{Attributes, Condition, Entry, ErrorKind, Project, Version, VersionNumber};
+use keel::{Attributes, Condition, Entry, ErrorKind, Kind, Project, Timestamp, Version, VersionNumber};
 use rustix::io::Errno;
 use rustix::time::{ClockId, clock_gettime};
 use tokio::io::AsyncRead;
 use tokio_util::io::StreamReader;
 
 use crate::journal::{Attempt, Contents, Source, Token};
-use crate::remote::{Item, Label, Reader, Remote, Save, Stored, Uploaded};
+use crate::remote::{Holder, Item, LEASES, Label, Reader, Remote, Save, Stored, Uploaded, is_of_leases};
 use crate::{Error, Result};
 
 const LABEL: &str = "keel.mount";
@@ -91,17 +91,22 @@ impl Remote for Cluster {
     }
 
     async fn changes(&self) -> Option<Vec<News>> {
-        self.exact.changes(&self.top, MOST_CHANGES).await
+        let news = self.exact.changes(&self.top, MOST_CHANGES).await?;
+        Some(Vec::from_iter(news.into_iter().filter(|news| !is_of_leases(&news.path))))
     }
 
     async fn find(&self, path: &str) -> Result<Option<Item>> {
-        Ok(or_none(self.project.stat(path).await)?.map(|entry| self.item(entry)))
+        Ok(or_none(self.project.stat(path).await)?
+            .filter(|_| !is_of_leases(path))
+            .map(|entry| self.item(entry)))
     }
 
     async fn list(&self, folder: &str, most: usize) -> Result<Option<Vec<Item>>> {
         let Some(entries) = self.exact.list(folder, most).await? else { return Ok(None) };
-        let (files, folders): (Vec<_>, Vec<_>) =
-            entries.into_iter().partition(|entry| entry.version.is_some());
+        let (files, folders): (Vec<_>, Vec<_>) = entries
+            .into_iter()
+            .filter(|entry| !is_of_leases(&entry.path))
+            .partition(|entry| entry.version.is_some());
         // A listing names a folder without its marker. One that has gone since stays, or it would be under neither name.
         let folders = stream::iter(folders).map(|folder| async move {
             Ok::<_, Error>(self.find(&folder.path).await?.unwrap_or_else(|| self.item(folder)))
@@ -151,6 +156,25 @@ impl Remote for Cluster {
         Ok(self.project.remove(path, Condition::Version(version)).await.map(drop)?)
     }
 
+    async fn lease(&self, path: &str) -> Result<(VersionNumber, Option<(Holder, Timestamp)>)> {
+        let Some(latest) = self.exact.latest_version(&lease_of(path)).await? else {
+            return Ok((VersionNumber(0), None));
+        };
+        let label = latest.metadata.get(LABEL).and_then(|label| parse_label(label));
+        // A lease that was copied or restored is nobody's.
+        let label = label.filter(|label| label.replaces.is_some_and(|it| latest.number.follows(it)));
+        Ok((latest.number, latest.content.and(label).map(|it| (Holder(it.token.0), latest.time.into()))))
+    }
+
+    async fn set_lease(&self, path: &str, replaces: VersionNumber, holder: Option<Holder>) -> Result<()> {
+        let path = &lease_of(path);
+        let Some(Holder(holder)) = holder else { return self.remove(path, replaces).await };
+        let attempt = Attempt { revision: 0, run: 0 };
+        let label = Some(Label { token: Token(holder), attempt, replaces: Some(replaces) });
+        let (attributes, contents) = (Attributes::bare(Kind::File), &Contents::default());
+        self.save(Save { path, replaces, attributes, contents, uploaded: None, label }).await.map(drop)
+    }
+
     async fn rename(&self, files: &[Renaming]) -> Result<Vec<VersionNumber>> {
         if !files.iter().all(|file| self.exact.share_a_ring(&file.from, &file.to)) {
             return Err(Errno::XDEV.into());
@@ -171,6 +195,10 @@ fn or_none<T>(result: keel::Result<T>) -> keel::Result<Option<T>> {
         Err(error) if error.kind() == ErrorKind::NotFound => Ok(None),
         result => result.map(Some),
     }
+}
+
+fn lease_of(path: &str) -> String {
+    format!("{LEASES}/{:016x}", crc_fast::crc64_nvme(path.as_bytes()))
 }
 
 fn label_text(Label { token, attempt, replaces }: Label) -> String {

@@ -27,6 +27,11 @@ impl Error {
         matches!(self.errno(), Errno::ACCESS | Errno::DQUOT)
     }
 
+    /// For a caller to whom a change is over once it has met a conflict.
+    pub(crate) fn unless_conflict(self) -> Result<()> {
+        if self == Self::Conflict { Ok(()) } else { Err(self) }
+    }
+
     pub(crate) fn errno(&self) -> Errno {
         match self {
             Self::Posix(errno) | Self::Refused(errno, _) => *errno,

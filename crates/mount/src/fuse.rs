@@ -1,6 +1,6 @@
 //! Passes the kernel's requests to a volume.
 //!
-//! The kernel checks permissions and keeps locks. It passes on each write at once, so that a kill loses none.
+//! The kernel checks permissions. It passes on each write at once, so that a kill loses none.
 //!
 //! It caches no name, and no folder's attributes. Another program of the user's may see a newer state at any moment, and
 //! nothing could tell the kernel before that program's next call.
@@ -17,7 +17,9 @@ use std::time::{Duration, SystemTime, UNIX_EPOCH};
 use fuser::*;
 use keel::{Kind, Timestamp};
 use parking_lot::Mutex;
+use tokio_util::sync::CancellationToken;
 
+use crate::lock_table::Lock;
 use crate::tree::{Inode, wall_time};
 use crate::volume::{Description, Listed, NAME_BYTES, New, Stat, Volume};
 use crate::{Error, Message};
@@ -41,6 +43,8 @@ pub struct Shared {
     /// For each open folder, what it held when it was last read from its start.
     pub listings: Mutex<std::collections::HashMap<u64, Arc<Vec<Listed>>>>,
     pub next_handle: AtomicU64,
+    /// The requests that may be waiting for a lock. A signal ends such a wait.
+    pub waiting: Mutex<std::collections::HashMap<RequestId, CancellationToken>>,
 }
 
 /// Gives the value, or replies with the error and returns. With a `Shared` and an inode, the error is a volume's.
@@ -64,6 +68,29 @@ impl Fuse {
         if request.as_mut().poll(&mut Context::from_waker(Waker::noop())).is_pending() {
             self.0.runtime.spawn(request);
         }
+    }
+
+    fn set_lock(
+        &self,
+        request: &Request,
+        inode: INodeNo,
+        lock: Lock,
+        kind: LockType,
+        waits: bool,
+        reply: ReplyEmpty,
+    ) {
+        let id = request.request_id();
+        self.run(|shared| async move {
+            if kind == LockType::Unlock {
+                shared.volume.unlock(inode.0, lock).await;
+                return reply.ok();
+            }
+            let interrupt = waits.then(|| shared.waiting.lock().entry(id).or_default().clone());
+            let locked = shared.volume.lock(inode.0, lock, interrupt.as_ref()).await;
+            shared.waiting.lock().remove(&id);
+            or_reply!(reply, shared, inode, locked);
+            reply.ok();
+        });
     }
 }
 
@@ -104,6 +131,11 @@ impl Shared {
             .max(self.names_lifetime())
     }
 
+    /// An open file's handle is its own, and its lowest bit says whether it writes.
+    fn new_handle(&self, writes: bool) -> FileHandle {
+        FileHandle(self.next_handle.fetch_add(1, Ordering::Relaxed) << 1 | u64::from(writes))
+    }
+
     fn names_lifetime(&self) -> Duration {
         Duration::from_secs(if self.volume.is_fixed() { 3600 } else { 0 })
     }
@@ -127,6 +159,10 @@ impl Filesystem for Fuse {
     fn init(&mut self, _: &Request, config: &mut KernelConfig) -> io::Result<()> {
         // An older kernel goes without. ⚠ It must not cache links: where one leads changes when it or another is moved.
         _ = config.add_capabilities(InitFlags::FUSE_PARALLEL_DIROPS);
+        if !self.0.volume.is_fixed() {
+            let locks = config.add_capabilities(InitFlags::FUSE_POSIX_LOCKS | InitFlags::FUSE_FLOCK_LOCKS);
+            locks.map_err(|_| io::Error::other("this kernel does not pass locks to a mount"))?;
+        }
         _ = config.set_max_write(1 << 20);
         _ = config.set_max_background(128);
         Ok(())
@@ -251,7 +287,14 @@ impl Filesystem for Fuse {
             let (stat, lifetime) =
                 (or_reply!(reply, shared.make(parent, &name, new).await), shared.names_lifetime());
             let (kept, attributes) = (shared.attributes_lifetime(&stat), shared.attributes(stat));
-            reply.created_with_ttls(&kept, &lifetime, &attributes, Generation(0), handle(true), OPENED);
+            reply.created_with_ttls(
+                &kept,
+                &lifetime,
+                &attributes,
+                Generation(0),
+                shared.new_handle(true),
+                OPENED,
+            );
         });
     }
 
@@ -296,7 +339,7 @@ impl Filesystem for Fuse {
     fn open(&self, _: &Request, inode: INodeNo, flags: OpenFlags, _: bool, reply: ReplyOpen) {
         let writes = flags.acc_mode() != OpenAccMode::O_RDONLY;
         or_reply!(reply, self.0, inode, self.0.volume.open(inode.0, writes));
-        reply.opened(handle(writes), OPENED);
+        reply.opened(self.0.new_handle(writes), OPENED);
     }
 
     fn read(
@@ -354,8 +397,75 @@ impl Filesystem for Fuse {
         _: bool,
         reply: ReplyEmpty,
     ) {
-        self.0.volume.close(inode.0, file == handle(true));
+        self.0.volume.close_handle(inode.0, file.0);
+        self.0.volume.close(inode.0, file.0 & 1 == 1);
         reply.ok();
+    }
+
+    fn flush(&self, _: &Request, inode: INodeNo, file: FileHandle, owner: LockOwner, reply: ReplyEmpty) {
+        self.0.volume.close_descriptor(inode.0, file.0, owner.0);
+        reply.ok();
+    }
+
+    fn getlk(
+        &self,
+        _: &Request,
+        inode: INodeNo,
+        file: FileHandle,
+        owner: LockOwner,
+        first: u64,
+        last: u64,
+        kind: LockType,
+        reply: ReplyLock,
+    ) {
+        let lock = Lock { is_flock: false, first, last, ..whole_lock(file, owner, kind, 0) };
+        self.run(|shared| async move {
+            match or_reply!(reply, shared, inode, shared.volume.test_lock(inode.0, lock).await) {
+                Some(Lock { first, last, is_exclusive, pid, .. }) => reply.locked(
+                    first,
+                    last,
+                    if is_exclusive { LockType::Write } else { LockType::Read },
+                    pid,
+                ),
+                None => reply.locked(first, last, LockType::Unlock, 0),
+            }
+        });
+    }
+
+    fn setlk(
+        &self,
+        request: &Request,
+        inode: INodeNo,
+        file: FileHandle,
+        owner: LockOwner,
+        first: u64,
+        last: u64,
+        kind: LockType,
+        pid: u32,
+        waits: bool,
+        reply: ReplyEmpty,
+    ) {
+        let lock = Lock { is_flock: false, first, last, ..whole_lock(file, owner, kind, pid) };
+        self.set_lock(request, inode, lock, kind, waits, reply);
+    }
+
+    fn flock(
+        &self,
+        request: &Request,
+        inode: INodeNo,
+        file: FileHandle,
+        owner: LockOwner,
+        kind: LockType,
+        pid: u32,
+        waits: bool,
+        reply: ReplyEmpty,
+    ) {
+        self.set_lock(request, inode, whole_lock(file, owner, kind, pid), kind, waits, reply);
+    }
+
+    fn interrupt(&self, _: &Request, request: RequestId) -> Result<(), Errno> {
+        self.0.waiting.lock().get(&request).into_iter().for_each(CancellationToken::cancel);
+        Ok(())
     }
 
     fn fsync(&self, _: &Request, inode: INodeNo, _: FileHandle, _: bool, reply: ReplyEmpty) {
@@ -410,9 +520,17 @@ impl Filesystem for Fuse {
     }
 }
 
-/// An open file's handle says only whether it writes.
-fn handle(writes: bool) -> FileHandle {
-    FileHandle(writes.into())
+fn whole_lock(file: FileHandle, owner: LockOwner, kind: LockType, pid: u32) -> Lock {
+    let is_exclusive = kind == LockType::Write;
+    Lock {
+        owner: owner.0,
+        handle: file.0,
+        pid,
+        is_flock: true,
+        is_exclusive,
+        first: 0,
+        last: i64::MAX as u64,
+    }
 }
 
 fn text(name: &OsStr) -> Result<String, Errno> {

@@ -7,6 +7,7 @@
 //! | `tree`, `freshness` | the names and versions that have been read, and how recent they are proved to be |
 //! | `pending` | the changes that Keel does not have yet, and when each is sent |
 //! | `journal` | those changes on the local disk |
+//! | `lock_table` | the locks that programs hold on a file |
 //! | `remote`, `cluster` | what the volume needs of Keel, and how the library gives it |
 //!
 //! Three rules keep a user's bytes from being lost or mixed:
@@ -20,6 +21,7 @@ mod error;
 mod freshness;
 mod fuse;
 mod journal;
+mod lock_table;
 mod mount;
 mod pending;
 mod remote;

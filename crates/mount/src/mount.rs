@@ -17,6 +17,7 @@ use crate::Result;
 use crate::cluster::Cluster;
 use crate::fuse::{Fuse, Shared};
 use crate::journal::{About, Journal, Notice};
+use crate::remote::Holder;
 use crate::volume::{Recency, Settings, Tasks, Volume};
 
 /// The threads that read the kernel's requests. None of them waits for the network.
@@ -85,6 +86,8 @@ impl Mount {
                 _ => Recency::WithinASecond,
             },
             trusts_links: options.trusts_links,
+            holder: Some(Holder(journal.name_of_mount(&options.journals)?))
+                .filter(|_| may_write && !only_reads),
             tell: Box::new(move |notice| {
                 // If the disk is full, it is at least said.
                 _ = notices.add_notice(&notice);
@@ -124,6 +127,7 @@ impl Mount {
             owner: (rustix::process::getuid().as_raw(), rustix::process::getgid().as_raw()),
             listings: Default::default(),
             next_handle: Default::default(),
+            waiting: Default::default(),
         };
         let session = Session::new(Fuse(Arc::new(shared)), about.mounted_at(), &config)?;
         Ok(tokio::task::spawn_blocking(|| session.run()))

@@ -45,6 +45,17 @@ pub struct Label {
     pub replaces: Option<VersionNumber>,
 }
 
+/// Names the mount that holds a lease.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Holder(pub u64);
+
+/// The folder at the top of a project that holds its leases. No mount shows it.
+pub const LEASES: &str = ".keel-locks";
+
+pub fn is_of_leases(path: &str) -> bool {
+    path.split('/').next() == Some(LEASES)
+}
+
 /// Bytes that are on a path's ring, in a form that only the [`Remote`] knows.
 pub type Uploaded = Box<dyn Any + Send>;
 
@@ -97,6 +108,12 @@ pub trait Remote: Send + Sync + 'static {
     async fn save(&self, save: Save<'_>) -> Result<(VersionNumber, Content)>;
 
     async fn remove(&self, path: &str, version: VersionNumber) -> Result<()>;
+
+    /// The latest version of this path's lease. If that is not a delete, also its holder and when it was saved.
+    async fn lease(&self, path: &str) -> Result<(VersionNumber, Option<(Holder, Timestamp)>)>;
+
+    /// Saves this path's lease, or removes it if there is no holder.
+    async fn set_lease(&self, path: &str, replaces: VersionNumber, holder: Option<Holder>) -> Result<()>;
 
     /// Returns each file's new version. It fails with `EXDEV`, and moves nothing, if a file would change rings.
     /// No file moves unless the first does.

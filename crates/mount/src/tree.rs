@@ -30,6 +30,8 @@ pub struct Tree {
 pub struct Node {
     /// The path in the project. A folder's ends in a slash, unless it is empty.
     pub path: String,
+    /// The path that it had before a conflict.
+    pub lost_path: Option<String>,
     pub parent: Inode,
     pub standing: Standing,
     /// With a mode and a time.
@@ -101,6 +103,7 @@ impl Node {
         let mode = mode.unwrap_or(if kind == Kind::Folder { 0o755 } else { 0o644 });
         Self {
             path,
+            lost_path: None,
             parent: ROOT,
             standing: Standing::Named,
             attributes: Attributes::new(kind, mode, modified.unwrap_or(changed)),

@@ -203,3 +203,45 @@ fn the_kernel_keeps_nothing_older_than_the_users_own_save() {
         done
         keel rm keel://demo/f; test ! -e m/f; keel unmount m"#);
 }
+
+#[test]
+fn sqlite_at_another_site_leaves_a_running_transaction_alone() {
+    run(r#"
+        keel project create vault --private
+        cat > check.py <<'END'
+import os, sqlite3, sys, time
+def count(path):
+    db = sqlite3.connect(path, timeout=0)
+    try: return db.execute("select count(*) from runs").fetchone()[0]
+    except sqlite3.OperationalError as error: return str(error)
+    finally: db.close()
+for mode, beside in ("delete", "journal"), ("wal", "wal"):
+    db = sqlite3.connect(f"a/{mode}")
+    db.executescript(f"pragma journal_mode = {mode}; pragma cache_size = 1; create table runs(n)")
+    db.execute("insert into runs values(zeroblob(100000))")
+    os.system("sync a")
+    assert count(f"b/{mode}") in ("database is locked", "locking protocol"), mode
+    os.system("sync b")
+    assert os.path.exists(f"b/{mode}-{beside}")
+    db.commit()
+    db.close()
+    while count(f"b/{mode}") != 1: time.sleep(0.1)
+END
+        for at in keel://demo keel://vault; do
+          keel mount -b $at a; keel mount -b $at b; python3 check.py; keel unmount a; keel unmount b
+          test -z "$(keel ls $at | grep locks)"
+        done"#);
+}
+
+#[test]
+fn a_lock_is_waited_for_at_any_site_and_a_signal_ends_the_wait() {
+    run(r#"
+        keel mount -b keel://demo a; keel mount -b keel://demo b; keel mount -b --read-only keel://demo ro
+        touch a/lock; sync a; exec 3< a/lock; flock 3; test "$(ls -A b | xargs)" = 'hello.txt lock'
+        for at in a b; do
+          for how in -n '-w 0.3'; do code=0; flock -E 9 $how $at/lock true || code=$?; test $code = 9; done
+          flock $at/lock sh -c "echo $at >> $at/log" 3<&- &
+        done
+        echo first > a/log; exec 3<&-; wait; flock -s ro/hello.txt true; exits 71 'No locks' flock ro/hello.txt true
+        for at in a b ro; do keel unmount $at; done; test "$(keel cat keel://demo/log | sort | xargs)" = 'a b first'"#);
+}

@@ -36,6 +36,8 @@ pub struct Round {
     pub used_bytes: u64,
     /// The project's quota.
     pub quota: Option<u64>,
+    /// The time by the clock of the folder's last ring, in seconds since 1970.
+    pub seconds: i64,
 }
 
 /// A save or a delete that [`Exact::changes`] has found.
@@ -146,6 +148,7 @@ impl Exact {
                     (round.mark, header.ring, header.epoch, header.era, header.updates, &ledger.value);
                 round.mark = Hash::of("keel/round/1", &state).0;
                 round.used_bytes = round.used_bytes.saturating_add(ledger.bytes());
+                round.seconds = crate::Timestamp::from(header.time).seconds;
                 round.quota = ledger.limit();
                 let end = &header.range.end;
                 next = (end.project == id && end.path.starts_with(folder)).then(|| end.path.clone());
@@ -201,6 +204,12 @@ impl Exact {
         let (user, key) = (&self.project.keel.user, self.project.key(path)?);
         let latest = user.stat_stored(&key, Pick::Latest, Recency::NEVER_BACKWARD).await?.value;
         Ok(latest.map_or((VersionNumber(0), false), |version| (version.number, version.content.is_some())))
+    }
+
+    /// That version itself, which may be a delete.
+    pub async fn latest_version(&self, path: &str) -> Result<Option<Version>> {
+        let (user, key) = (&self.project.keel.user, self.project.key(path)?);
+        Ok(user.stat(&key, Pick::Latest, Recency::NEVER_BACKWARD).await?.value)
     }
 
     /// A reader of content that this path has or had. Nothing is sent. Its entry has no version.

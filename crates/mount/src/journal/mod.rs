@@ -133,6 +133,29 @@ impl Journal {
         Self { folder, about }.describe(lock)
     }
 
+    /// A name that no other running mount has. The next mount at this folder gets the same, and so need not wait for
+    /// the leases of one that was killed.
+    pub(crate) fn name_of_mount(&self, place: &Path) -> io::Result<u64> {
+        let About { identity, machine, mounted_at, .. } = &self.about;
+        for other in Self::all(place)?.into_iter().filter(|other| other.folder != self.folder) {
+            if (&other.about.machine, &other.about.mounted_at) == (machine, mounted_at)
+                && other.is_in_use()?
+            {
+                return Ok(fastrand::u64(..));
+            }
+        }
+        // Machines and containers that were made from one image have all else in common.
+        let (boot, place) = (fs::read("/proc/sys/kernel/random/boot_id")?, fs::metadata(place)?);
+        Ok(crc_fast::crc64_nvme(&borsh::to_vec(&(
+            identity,
+            machine,
+            mounted_at,
+            boot,
+            place.dev(),
+            place.ino(),
+        ))?))
+    }
+
     /// Whether a process is working on this journal.
     pub fn is_in_use(&self) -> io::Result<bool> {
         Ok(self.try_lock()?.is_none() && fs::exists(self.folder.join(ABOUT))?)

@@ -17,13 +17,15 @@ use parking_lot::Mutex;
 use tokio::time::{Instant, sleep};
 
 use crate::journal::{Source, Token};
-use crate::remote::{Item, Label, Reader, Remote, Save, Stored, Uploaded};
+use crate::remote::{Holder, Item, Label, Reader, Remote, Save, Stored, Uploaded};
 use crate::{Error, Result};
 
 #[derive(Default)]
 pub struct Store {
     pub files: BTreeMap<String, Vec<Version>>,
     pub chunks: HashMap<Content, Bytes>,
+    pub leases: BTreeMap<String, Lease>,
+    founded: Option<Instant>,
     height: u64,
     /// Whether one in five of the updates that a mount makes in the background gets no answer.
     pub loses_answers: bool,
@@ -51,6 +53,8 @@ pub struct Fake {
     began: Instant,
 }
 
+type Lease = (VersionNumber, Option<(Holder, Timestamp)>);
+
 /// An update: each path with the version that must be its latest, and what its next is made from.
 type Update = Vec<(String, VersionNumber, Next)>;
 
@@ -72,6 +76,10 @@ impl Store {
         self.height += 1;
         let copy = Version { height: self.height, ..self.files[from][number - 1] };
         self.files.entry(to.into()).or_default().push(copy);
+    }
+
+    fn seconds(&mut self) -> i64 {
+        self.founded.get_or_insert_with(Instant::now).elapsed().as_secs() as i64
     }
 
     fn at(&self, height: u64, prefix: &str) -> BTreeMap<String, Stored> {
@@ -180,6 +188,7 @@ impl Remote for Fake {
         self.pause(50..300).await;
         self.floor.fetch_max(height, Relaxed);
         round.mark[..8].copy_from_slice(&height.to_le_bytes());
+        round.seconds = self.store.lock().seconds();
         Ok(round)
     }
 
@@ -271,6 +280,28 @@ impl Remote for Fake {
 
     async fn remove(&self, path: &str, version: VersionNumber) -> Result<()> {
         self.update(vec![(path.into(), version, Next::Delete)], true).await
+    }
+
+    async fn lease(&self, path: &str) -> Result<Lease> {
+        self.read(|store, _| store.leases.get(path).copied().unwrap_or((VersionNumber(0), None))).await
+    }
+
+    /// Leases are in a ring of their own, so this shows no newer state of the files.
+    async fn set_lease(&self, path: &str, replaces: VersionNumber, holder: Option<Holder>) -> Result<()> {
+        self.pause(50..100).await;
+        {
+            let mut store = self.store.lock();
+            store.failure.clone().map_or(Ok(()), Err)?;
+            let now = Timestamp { seconds: store.seconds(), nanos: 0 };
+            let lease = store.leases.entry(path.into()).or_insert((VersionNumber(0), None));
+            if lease.0 != replaces {
+                return Err(Error::Conflict);
+            }
+            *lease = (replaces.next(), holder.map(|holder| (holder, now)));
+        }
+        self.pause(50..100).await;
+        let is_lost = self.store.lock().loses_answers && fastrand::u8(..5) == 0;
+        if is_lost { Err(Error::Unavailable("no answer".into())) } else { Ok(()) }
     }
 
     async fn rename(&self, files: &[Renaming]) -> Result<Vec<VersionNumber>> {

@@ -4,6 +4,7 @@ mod conflicts;
 mod fake;
 mod journal;
 mod links;
+mod locks;
 mod model;
 mod renames;
 mod sharing;
@@ -18,6 +19,7 @@ use rustix::io::Errno;
 use tempfile::TempDir;
 
 use self::fake::{Fake, Store};
+use crate::remote::Holder;
 use crate::tree::{Inode, ROOT};
 use crate::volume::{New, Recency, Settings, Tasks, Volume};
 use crate::{Notice, Result};
@@ -69,7 +71,8 @@ impl Site {
     ) -> Self {
         let (fake, told) = (Arc::new(Fake::new(store)), notices.clone());
         let tell = Box::new(move |notice| told.lock().push(notice));
-        let settings = Settings { top: String::new(), recency, trusts_links: false, tell };
+        let holder = Some(Holder(crc_fast::crc64_nvme(journal.path().as_os_str().as_encoded_bytes())));
+        let settings = Settings { top: String::new(), recency, trusts_links: false, holder, tell };
         let (volume, tasks) = Volume::start(fake.clone(), journal.path(), settings).await.unwrap();
         Self { volume, tasks, fake, journal, notices }
     }

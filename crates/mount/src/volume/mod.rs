@@ -7,7 +7,9 @@ mod early;
 mod files;
 mod folder_times;
 mod freeze;
+mod leases;
 mod links;
+mod locks;
 mod lookup;
 mod names;
 mod outcome;
@@ -35,7 +37,7 @@ use tokio_util::task::AbortOnDropHandle;
 use crate::freshness::Freshness;
 use crate::journal::{Change, Log, Notice, Spool};
 use crate::pending::Pending;
-use crate::remote::Remote;
+use crate::remote::{Holder, Remote};
 use crate::tree::{Inode, Node, ROOT, Standing, Tree};
 use crate::{Error, Result};
 
@@ -56,6 +58,8 @@ pub struct Settings {
     pub top: String,
     pub recency: Recency,
     pub trusts_links: bool,
+    /// `None` if the mount only reads.
+    pub holder: Option<Holder>,
     pub tell: Box<dyn Fn(Notice) + Send + Sync>,
 }
 
@@ -72,6 +76,8 @@ pub struct Volume {
     /// Wakes the task that sends changes.
     work: Notify,
     thawed: Notify,
+    unlocked: Notify,
+    new_lease: Notify,
     /// Each early upload holds a clone.
     early_uploads: Arc<()>,
 }
@@ -86,6 +92,8 @@ struct State {
     load: u64,
     prefetch: prefetch::Prefetch,
     unreported: sync::Unreported,
+    locked: locks::Locked,
+    leases: leases::Leases,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -115,9 +123,9 @@ impl Volume {
         let (log, recovered) = Log::open(journal, &spool)?;
         recovered.cut_short.into_iter().for_each(|path| (settings.tell)(Notice::CutShort { path }));
         let pending = Pending::new(log, recovered.changes, remote.now());
-        let (frozen, load, prefetch, unreported) = Default::default();
-        let state = Mutex::new(State { tree, pending, frozen, load, prefetch, unreported });
-        let (spool, run, (naming, work, thawed, early_uploads)) =
+        let (frozen, load, prefetch, unreported, locked, leases) = Default::default();
+        let state = Mutex::new(State { tree, pending, frozen, load, prefetch, unreported, locked, leases });
+        let (spool, run, (naming, work, thawed, unlocked, new_lease, early_uploads)) =
             (Mutex::new(spool), fastrand::u64(..), Default::default());
         let volume = Arc::new(Self {
             remote,
@@ -129,6 +137,8 @@ impl Volume {
             naming,
             work,
             thawed,
+            unlocked,
+            new_lease,
             early_uploads,
         });
         let weak = Arc::downgrade(&volume);
@@ -142,7 +152,8 @@ impl Volume {
             }
         }));
         volume.recover().await?;
-        let mut tasks = vec![tokio::spawn(volume.clone().send_changes())];
+        let mut tasks =
+            vec![tokio::spawn(volume.clone().send_changes()), tokio::spawn(volume.clone().keep_leases())];
         if volume.settings.recency != Recency::Fixed {
             tasks.push(tokio::spawn(volume.freshness.clone().keep_ahead()));
         }

@@ -6,7 +6,7 @@ use rustix::io::Errno;
 use super::sending::SETTLE;
 use super::{Stat, State, Volume};
 use crate::journal::{Change, Contents, Event, Token};
-use crate::remote::{Save, Stored};
+use crate::remote::{Save, Stored, is_of_leases};
 use crate::tree::{Inode, Node, Standing, name_of, wall_time};
 use crate::{Error, Result};
 
@@ -178,6 +178,8 @@ impl State {
             format!("{}{name}{}", self.tree.folder(parent)?.0, if kind == Kind::Folder { "/" } else { "" });
         if name.len() > NAME_BYTES || path.len() > PATH_BYTES {
             Err(Errno::NAMETOOLONG.into())
+        } else if is_of_leases(&path) {
+            Err(Errno::PERM.into())
         } else {
             Ok(path)
         }

@@ -201,6 +201,7 @@ impl State {
         let Some(inode) = entry.inode else { return Ok(()) };
         let node = self.tree.node_mut(inode)?;
         let (parent, old_path) = (node.parent, std::mem::replace(&mut node.path, path.into()));
+        node.lost_path.get_or_insert_with(|| old_path.clone());
         if node.is_named() {
             self.tree.folder_mut(parent)?.is_mixed = true;
             self.tree.detach(parent, name_of(&old_path), Standing::Displaced)

@@ -1,8 +1,9 @@
 //! Renaming. Keel decides, unless no other site can know of either name.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
+use futures_util::future::try_join_all;
 use keel::VersionNumber;
 use keel::exact::Renaming;
 use rustix::io::Errno;
@@ -11,7 +12,6 @@ use super::names::{PATH_BYTES, RACES};
 use super::outcome::copy_of;
 use super::{Recency, State, Volume};
 use crate::journal::{Contents, Event, Notice, Source};
-use crate::pending::Entry;
 use crate::remote::{Save, Stored};
 use crate::tree::{Inode, Node, Standing, name_of, wall_time};
 use crate::{Error, Result};
@@ -56,6 +56,7 @@ impl Volume {
             rename
         };
         self.save_closed_files(&rename).await?;
+        let _leases = self.lease_new_names(&rename).await?;
         let _frozen =
             self.flush_and_freeze(&[&rename.old_path, &rename.new_path]).await.map_err(|error| {
                 // The name now means another's file, which a second try must not take for the caller's.
@@ -84,7 +85,9 @@ impl Volume {
             return Err(Errno::INVAL.into());
         }
         let is_held = |folder| state.tree.folder(folder).is_ok_and(|(path, _)| state.pending.is_held(path));
-        if !(is_held(from.0) && is_held(to.0)) {
+        let is_locked =
+            state.leased().any(|(_, name)| name == old_path || (is_folder && name.starts_with(old_path)));
+        if is_locked || !(is_held(from.0) && is_held(to.0)) {
             if target
                 .is_some_and(|it| state.tree.folder(it).is_ok_and(|(_, it)| it.children().next().is_some()))
             {
@@ -120,24 +123,34 @@ impl Volume {
     /// Programs use a rename to publish what they have written, so it must not be saved ahead of that.
     async fn save_closed_files(&self, rename: &Rename<'_>) -> Result<()> {
         let tokens = {
-            let State { tree, pending, .. } = &*self.state.lock();
+            let state = self.state.lock();
             // The rename's own paths are saved next, and a conflict there ends it.
             let is_own = |path: &str| {
                 [&rename.old_path, &rename.new_path]
                     .iter()
                     .any(|it| path == *it || (it.ends_with('/') && path.starts_with(*it)))
             };
-            let is_closed = |entry: &Entry| {
-                !entry.is_displaced
-                    && entry.inode.is_none_or(|it| tree.node(it).is_ok_and(|it| it.writers == 0))
-            };
-            let files = pending.saves().below("").filter(|(path, _)| !is_own(path));
-            Vec::from_iter(files.map(|(_, token)| token).filter(|it| pending.get(*it).is_some_and(is_closed)))
+            Vec::from_iter(state.closed_changes().filter(|(path, _)| !is_own(path)).map(|(_, token)| token))
         };
-        match self.flush(tokens).await {
-            Err(Error::Conflict) => Ok(()),
-            saved => saved,
-        }
+        self.flush(tokens).await.or_else(Error::unless_conflict)
+    }
+
+    /// A locked file stays locked under its new name.
+    async fn lease_new_names(&self, rename: &Rename<'_>) -> Result<impl Send + use<>> {
+        let names = {
+            let state = self.state.lock();
+            let is_moved = |(inode, name): &(Inode, &str)| {
+                *inode == rename.inode
+                    || (rename.old_path.ends_with('/') && name.starts_with(&rename.old_path))
+            };
+            state
+                .leased()
+                .filter(is_moved)
+                .map(|(_, name)| rename.path_for(name))
+                .collect::<Result<BTreeSet<_>>>()?
+        };
+        let leases = try_join_all(names.iter().map(|name| self.lease(name))).await?;
+        Ok(leases.into_iter().collect::<Option<Vec<_>>>().ok_or(Errno::BUSY)?)
     }
 
     async fn move_file(&self, rename: &Rename<'_>) -> Result<Moved> {

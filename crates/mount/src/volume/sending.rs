@@ -85,7 +85,9 @@ impl Volume {
             self.drain().await?;
         }
         self.sweep();
-        self.sync_log().await
+        self.sync_log().await?;
+        self.remove_leases().await;
+        Ok(())
     }
 
     /// Saves what is pending, to free the journal's disk.

@@ -50,6 +50,7 @@ impl Volume {
         let flushed = self.flush(tokens).await;
         if matches!(flushed, Ok(()) | Err(Error::Conflict)) {
             self.sync_log().await?;
+            self.state.lock().require_lease_kept(inode)?;
             let State { tree, unreported, .. } = &mut *self.state.lock();
             let node = tree.node(inode)?;
             let is_displaced = matches!(node.standing, Standing::Displaced);
@@ -83,6 +84,14 @@ impl Volume {
 }
 
 impl State {
+    /// The saves that no program is writing. A conflict's copy is left out: if Keel refuses it, it cannot be removed.
+    pub(super) fn closed_changes(&self) -> impl Iterator<Item = (&str, Token)> {
+        let has_no_writer = |inode| self.tree.node(inode).is_ok_and(|node| node.writers == 0);
+        self.pending.saves().below("").filter(move |(_, token)| {
+            self.pending.get(*token).is_some_and(|it| !it.is_displaced && it.inode.is_none_or(has_no_writer))
+        })
+    }
+
     pub(super) fn changes_below(&self, folder: &str) -> Vec<Token> {
         let all = self.pending.saves().below(folder).chain(self.pending.removals().below(folder));
         Vec::from_iter(all.map(|(_, token)| token))

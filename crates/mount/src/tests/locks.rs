@@ -1,0 +1,161 @@
+//! A lock holds across sites, or fails.
+
+use tokio_util::sync::CancellationToken;
+
+use super::*;
+use crate::Error;
+use crate::lock_table::Lock;
+
+const BUSY: Result<()> = Err(Error::Posix(Errno::AGAIN));
+
+fn exclusive(owner: u64) -> Lock {
+    Lock { owner, handle: owner, pid: 1, is_flock: false, is_exclusive: true, first: 0, last: 99 }
+}
+
+fn shared(owner: u64) -> Lock {
+    Lock { is_exclusive: false, ..exclusive(owner) }
+}
+
+/// Two mounts, each with the file `f` open.
+async fn two_sites(store: &Shared<Store>, text: &str) -> [(Site, Inode); 2] {
+    let here = Site::new(store).await;
+    here.save("f", text).await;
+    let there = Site::new(store).await;
+    let (mine, theirs) = (here.open("f").await.unwrap(), there.open("f").await.unwrap());
+    [(here, mine), (there, theirs)]
+}
+
+#[test]
+fn an_exclusive_lock_keeps_other_sites_out_until_its_files_last_lock_ends() {
+    with_seeds(10, async |store| {
+        let [(here, mine), (there, theirs)] = two_sites(&store, "0").await;
+        here.volume.lock(mine, exclusive(1), None).await.unwrap();
+        for lock in [exclusive(1), shared(1)] {
+            here.volume.lock(mine, lock, None).await.unwrap();
+            pass(200_000).await;
+            assert_eq!(there.volume.lock(theirs, exclusive(1), None).await, BUSY);
+            assert_eq!(there.volume.lock(theirs, shared(1), None).await, BUSY);
+            assert!(there.volume.test_lock(theirs, shared(1)).await.unwrap().is_some());
+        }
+        here.volume.close_handle(mine, 1);
+        pass(2000).await;
+        assert_eq!(there.volume.lock(theirs, exclusive(1), None).await, Ok(()));
+    });
+}
+
+#[test]
+fn shared_locks_save_nothing_unless_their_file_is_empty() {
+    for (text, answer) in [("0", Ok(())), ("", BUSY)] {
+        with_seeds(3, async |store| {
+            let [(here, mine), (there, theirs)] = two_sites(&store, text).await;
+            here.volume.lock(mine, shared(1), None).await.unwrap();
+            assert_eq!(there.volume.lock(theirs, shared(1), None).await, answer);
+            assert_eq!(store.lock().leases.is_empty(), answer.is_ok());
+        });
+    }
+}
+
+#[test]
+fn no_lock_is_given_on_bytes_that_another_has_replaced() {
+    with_seeds(20, async |store| {
+        let [(here, mine), (there, _)] = two_sites(&store, "0").await;
+        there.save("f", "T").await;
+        for lock in [exclusive(1), shared(1)] {
+            assert_eq!(here.volume.lock(mine, lock, None).await, Err(Errno::STALE.into()));
+        }
+    });
+}
+
+#[test]
+fn sites_that_take_turns_by_a_lock_lose_no_update_though_they_never_sync() {
+    with_seeds(30, async |store| {
+        let [(here, _), (there, _)] = two_sites(&store, "").await;
+        store.lock().loses_answers = true;
+        let work = async |site: &Site, owner| {
+            for _ in 0..8 {
+                let file = site.open("f").await.unwrap();
+                while site.volume.lock(file, exclusive(owner), Some(&CancellationToken::new())).await.is_err()
+                {
+                }
+                site.append("count", "x").await;
+                site.volume.close_handle(file, owner);
+                site.volume.close(file, true);
+                pass(1 << fastrand::u8(..12)).await;
+            }
+            site.settle().await;
+        };
+        tokio::join!(work(&here, 1), work(&here, 2), work(&there, 1), work(&there, 2));
+        assert_eq!(listing(&store), format!("count={} f=", "x".repeat(32)));
+        assert_eq!(store.lock().leases["f"].1, None);
+    });
+}
+
+#[test]
+fn a_killed_mounts_lock_is_free_at_once_for_its_next_run_and_later_for_others() {
+    with_seeds(5, async |store| {
+        let [(mut here, mine), (there, theirs)] = two_sites(&store, "0").await;
+        here.volume.lock(mine, exclusive(1), None).await.unwrap();
+        here.restart().await;
+        here.volume.lock(here.open("f").await.unwrap(), exclusive(1), None).await.unwrap();
+        here.kill();
+        assert_eq!(there.volume.lock(theirs, exclusive(1), None).await, BUSY);
+        pass(61_000).await;
+        assert_eq!(there.volume.lock(theirs, exclusive(1), None).await, Ok(()));
+    });
+}
+
+#[test]
+fn the_holder_of_a_lock_that_has_lapsed_is_told_by_fsync() {
+    with_seeds(5, async |store| {
+        let [(here, mine), _] = two_sites(&store, "0").await;
+        here.volume.lock(mine, exclusive(1), None).await.unwrap();
+        // Another site has taken it, and given it up.
+        store.lock().leases.insert("f".into(), (keel::VersionNumber(3), None));
+        pass(20_000).await;
+        assert_eq!(here.volume.sync(mine).await.map_err(|error| error.errno()), Err(Errno::NOLCK));
+    });
+}
+
+#[test]
+fn a_locked_file_stays_locked_under_a_new_name() {
+    with_seeds(5, async |store| {
+        let [(here, mine), (there, _)] = two_sites(&store, "0").await;
+        here.volume.lock(mine, exclusive(1), None).await.unwrap();
+        here.rename("f", "g", true).await.unwrap();
+        pass(100_000).await;
+        assert_eq!(there.volume.lock(there.open("g").await.unwrap(), exclusive(1), None).await, BUSY);
+        assert_eq!(there.volume.lock(there.open("f").await.unwrap(), exclusive(1), None).await, Ok(()));
+    });
+}
+
+#[test]
+fn locks_on_one_machine_match_a_table_of_each_byte() {
+    with_seeds(10, async |store| {
+        let [(Site { volume, tasks: _tasks, journal: _journal, .. }, file), _] = two_sites(&store, "0").await;
+        let mut held = [[None; 8]; 3];
+        for _ in 0..300 {
+            let (owner, first, is_exclusive) = (fastrand::usize(..3), fastrand::usize(..8), fastrand::bool());
+            let last = fastrand::usize(first..8);
+            let lock =
+                Lock { is_exclusive, first: first as u64, last: last as u64, ..exclusive(owner as u64) };
+            let others = (0..3).filter(|other| *other != owner).flat_map(|other| &held[other][first..=last]);
+            let is_free = others.flatten().all(|theirs: &bool| !theirs && !is_exclusive);
+            assert_eq!(volume.test_lock(file, lock).await.unwrap().is_none(), is_free);
+            match fastrand::u8(..8) {
+                0 => {
+                    volume.close_descriptor(file, 9, lock.owner);
+                    held[owner].fill(None);
+                }
+                1..4 => {
+                    volume.unlock(file, lock).await;
+                    held[owner][first..=last].fill(None);
+                }
+                _ if is_free => {
+                    volume.lock(file, lock, None).await.unwrap();
+                    held[owner][first..=last].fill(Some(is_exclusive));
+                }
+                _ => assert_eq!(volume.lock(file, lock, None).await, BUSY),
+            }
+        }
+    });
+}

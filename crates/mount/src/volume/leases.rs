@@ -1,0 +1,198 @@
+//! A *lease* gives one mount at a time the right to lock a file. It is an empty file in Keel, which is saved and removed
+//! on the condition of its version.
+//!
+//! Its holder renews it, and it lapses by the ring's clock. It is given up only once what was written under it is saved,
+//! and its next holder begins with a round.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures_util::future::join_all;
+use rustix::io::Errno;
+use tokio::sync::{Mutex, OwnedMutexGuard};
+use tokio_util::task::AbortOnDropHandle;
+
+use super::Volume;
+use super::names::RACES;
+use crate::remote::Holder;
+use crate::{Error, Result};
+
+const LAPSES_AFTER_SECONDS: i64 = 60;
+const RENEW_EVERY: Duration = Duration::from_secs(15);
+/// A lease is kept for two of these after its last lock, so that a run of transactions takes it once.
+const TICK: Duration = Duration::from_millis(50);
+/// The wait after an update of a lease has failed.
+const RETRY: Duration = Duration::from_secs(1);
+
+/// By the path of the locked file. Whoever changes a lease in Keel has its mutex.
+pub type Leases = BTreeMap<String, Arc<Mutex<Lease>>>;
+
+#[derive(Default)]
+pub struct Lease {
+    /// When the save that this mount holds it by was begun.
+    renewed: Option<Duration>,
+    /// Whether Keel may have it as this mount's.
+    may_be_own: bool,
+    next_try: Duration,
+    last_used: Duration,
+    /// Saves what was written under it.
+    saving: Option<AbortOnDropHandle<Result<()>>>,
+}
+
+impl Volume {
+    /// Takes a lease, unless another mount has it. It is kept while the result or a [leased](super::State::leased) file is.
+    pub(super) async fn lease(&self, name: &str) -> Result<Option<OwnedMutexGuard<Lease>>> {
+        let lease = self.state.lock().leases.entry(name.into()).or_default().clone();
+        self.new_lease.notify_one();
+        let mut lease = lease.lock_owned().await;
+        if lease.renewed.is_none_or(|renewed| self.remote.now() > renewed + 2 * RENEW_EVERY) {
+            if !self.save_lease(name, &mut lease).await? {
+                return Ok(None);
+            }
+            let need = self.fresh_need();
+            async { self.freshness.reach(need?).await }.await.inspect_err(|_| lease.renewed = None)?;
+        }
+        (lease.last_used, lease.saving) = (self.remote.now(), None);
+        Ok(Some(lease))
+    }
+
+    pub(super) async fn is_leased_elsewhere(&self, name: &str) -> Result<bool> {
+        self.freshness.reach(self.need_to_show()?).await?;
+        Ok(self.holder_of(name).await?.1.is_some_and(|holder| Some(holder) != self.settings.holder))
+    }
+
+    /// A lease's latest version, and its holder unless it has lapsed. Only a fresh read counts against the caller.
+    async fn holder_of(&self, name: &str) -> Result<(keel::VersionNumber, Option<Holder>)> {
+        let read = async || {
+            let (now, (number, held)) = (self.freshness.last_round().seconds, self.remote.lease(name).await?);
+            let counts = |holder, since: i64| {
+                Some(holder) == self.settings.holder || now - since < LAPSES_AFTER_SECONDS
+            };
+            Ok((
+                number,
+                held.filter(|(holder, since)| counts(*holder, since.seconds)).map(|(holder, _)| holder),
+            ))
+        };
+        match read().await {
+            Ok((_, Some(holder))) if Some(holder) != self.settings.holder => {
+                self.freshness.reach(self.fresh_need()?).await?;
+                read().await
+            }
+            result => result,
+        }
+    }
+
+    /// Takes or renews a lease. Returns false if it is another's.
+    async fn save_lease(&self, name: &str, lease: &mut Lease) -> Result<bool> {
+        let read_only =
+            || Error::Refused(Errno::NOLCK, "a read-only mount cannot keep other sites out".into());
+        let own = self.settings.holder.ok_or_else(read_only)?;
+        for _ in 0..RACES {
+            let (began, (number, holder)) = (self.remote.now(), self.holder_of(name).await?);
+            if holder != Some(own) {
+                lease.renewed = None;
+                self.lose_locks(name);
+            }
+            if holder.is_some_and(|holder| holder != own) {
+                return Ok(false);
+            }
+            lease.may_be_own = true;
+            match self.remote.set_lease(name, number, Some(own)).await {
+                Err(Error::Conflict) => {}
+                saved => return saved.map(|()| lease.renewed = Some(began)).map(|()| true),
+            }
+        }
+        Ok(false)
+    }
+
+    fn lose_locks(&self, name: &str) {
+        let mut state = self.state.lock();
+        for inode in Vec::from_iter(state.leased().filter(|(_, it)| *it == name).map(|(inode, _)| inode)) {
+            state.locked.entry(inode).and_modify(|file| file.is_lost = true);
+        }
+    }
+
+    async fn remove_lease(&self, name: &str, lease: &mut Lease) -> Result<()> {
+        lease.renewed = None;
+        let (number, held) = self.remote.lease(name).await?;
+        if held.is_some_and(|(holder, _)| Some(holder) == self.settings.holder) {
+            self.remote.set_lease(name, number, None).await?;
+        }
+        lease.may_be_own = false;
+        Ok(())
+    }
+
+    /// For a mount that has saved its last change. A lease that cannot be removed lapses.
+    pub(super) async fn remove_leases(&self) {
+        let leases = self.state.lock().leases.clone();
+        join_all(
+            leases
+                .into_iter()
+                .map(|(name, lease)| async move { self.remove_lease(&name, &mut *lease.lock().await).await }),
+        )
+        .await;
+    }
+
+    /// Renews the leases that are in use, and gives up the others. It never returns.
+    pub(super) async fn keep_leases(self: Arc<Self>) {
+        loop {
+            if self.state.lock().leases.is_empty() {
+                self.new_lease.notified().await;
+            }
+            tokio::time::sleep(TICK).await;
+            let mut state = self.state.lock();
+            let in_use = BTreeSet::from_iter(state.leased().map(|(_, name)| name.to_owned()));
+            state.leases.retain(|name, lease| {
+                let is_awaited = Arc::strong_count(lease) > 1;
+                let Ok(lease) = lease.clone().try_lock_owned() else { return true };
+                let may_be_own = lease.may_be_own;
+                if may_be_own {
+                    tokio::spawn(self.clone().tend(name.clone(), lease, in_use.contains(name)));
+                }
+                may_be_own || is_awaited
+            });
+        }
+    }
+
+    async fn tend(self: Arc<Self>, name: String, mut lease: OwnedMutexGuard<Lease>, is_in_use: bool) {
+        let now = self.remote.now();
+        if is_in_use {
+            lease.last_used = now;
+        }
+        if now < lease.next_try {
+            return;
+        }
+        let saved = match lease.saving.take_if(|saving| saving.is_finished()) {
+            Some(saving) => saving.await.ok(),
+            None => None,
+        };
+        let mut result = match saved {
+            // A file that Keel refuses may stay pending for good. Only the locked one keeps the lease then.
+            Some(Err(error @ Error::Unavailable(_))) => Err(error),
+            Some(Err(error)) if self.state.lock().pending.saves().has(&name) => Err(error),
+            Some(_) => self.remove_lease(&name, &mut lease).await,
+            None if lease.saving.is_none() && now >= lease.last_used + 2 * TICK => {
+                let saving = tokio::spawn(self.clone().save_what_was_guarded(name.clone()));
+                lease.saving = Some(AbortOnDropHandle::new(saving));
+                Ok(())
+            }
+            None => Ok(()),
+        };
+        if lease.renewed.is_some_and(|renewed| now >= renewed + RENEW_EVERY) {
+            result = self.save_lease(&name, &mut lease).await.map(drop);
+        }
+        if result.is_err() {
+            lease.next_try = self.remote.now() + RETRY;
+        }
+    }
+
+    async fn save_what_was_guarded(self: Arc<Self>, name: String) -> Result<()> {
+        let tokens = {
+            let state = self.state.lock();
+            let others = state.closed_changes().chain(state.pending.removals().below(""));
+            Vec::from_iter(others.map(|(_, token)| token).chain(state.pending.saves().at(&name)))
+        };
+        self.flush(tokens).await.or_else(Error::unless_conflict)
+    }
+}

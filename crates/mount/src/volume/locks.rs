@@ -1,0 +1,248 @@
+//! `flock` and `fcntl`, on this machine and across sites.
+//!
+//! An exclusive lock needs the [lease](super::leases) of its file's name. A shared lock needs only that no other mount
+//! has it: its holder's file never changes, since another's save makes a new inode. But a lock on an empty file can only
+//! guard something else, so it needs the lease even if it is shared.
+//!
+//! No lock is given on bytes that another's save has replaced.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use futures_util::future::OptionFuture;
+use rustix::io::Errno;
+use tokio_util::sync::CancellationToken;
+
+use super::{State, Volume};
+use crate::lock_table::{Lock, LockTable};
+use crate::tree::{Inode, Standing, name_of};
+use crate::{Error, Result};
+
+/// About how often a program that waits for another mount's lease asks again.
+const ASK_EVERY: Duration = Duration::from_millis(100);
+/// The kernel tells of a file's last `close` only after that has returned. So a lock whose file may just have been
+/// closed is waited for this long.
+const CLOSE_TAKES: Duration = Duration::from_millis(250);
+
+/// The files that have locks.
+pub type Locked = BTreeMap<Inode, LockedFile>;
+
+#[derive(Default)]
+pub struct LockedFile {
+    table: LockTable,
+    /// Whether it keeps the lease of its name. It does so until its last lock is gone, even if that is shared: SQLite
+    /// shows by such a lock that its log is in use.
+    pub is_leased: bool,
+    /// Whether that lease has lapsed, so that another site may have had the lock too.
+    pub is_lost: bool,
+    last_close: Option<Duration>,
+}
+
+impl Volume {
+    /// Fails with `EAGAIN` if the lock is another's, unless it `waits`. Then it fails with `EINTR` once that is cancelled.
+    pub async fn lock(&self, inode: Inode, lock: Lock, waits: Option<&CancellationToken>) -> Result<()> {
+        if lock.is_flock {
+            // As on Linux, so that two who both convert a lock do not wait for each other.
+            let is_converted =
+                |it: &Lock| it.is_flock && it.owner == lock.owner && it.is_exclusive != lock.is_exclusive;
+            self.change_locks(inode, |table| table.remove_if(is_converted));
+        }
+        let began = self.remote.now();
+        loop {
+            let unlocked = self.unlocked.notified();
+            let in_the_way = self.state.lock().in_the_way(inode, &lock);
+            if in_the_way.is_none() && self.try_lock(inode, lock).await.map_err(no_lock)? {
+                return Ok(());
+            }
+            let closed = in_the_way.and_then(|(_, closed)| closed);
+            let may_be_closed =
+                closed.is_some_and(|closed| self.remote.now() < closed.min(began) + CLOSE_TAKES);
+            let pause = tokio::time::timeout(ASK_EVERY.mul_f32(0.5 + fastrand::f32()), unlocked);
+            match waits {
+                Some(interrupt) => _ = interrupt.run_until_cancelled(pause).await.ok_or(Errno::INTR)?,
+                None if may_be_closed => _ = pause.await,
+                None => return Err(Errno::AGAIN.into()),
+            }
+        }
+    }
+
+    pub async fn unlock(&self, inode: Inode, range: Lock) {
+        self.save_removals_before(inode, &range).await;
+        self.change_locks(inode, |table| table.clear(&range));
+    }
+
+    /// A lock that excludes this one. Another mount's is given as an exclusive one of all the bytes, by no process.
+    pub async fn test_lock(&self, inode: Inode, lock: Lock) -> Result<Option<Lock>> {
+        let name = {
+            let state = self.state.lock();
+            if let Some((other, _)) = state.in_the_way(inode, &lock) {
+                return Ok(Some(other));
+            }
+            state
+                .lock_name(inode)
+                .filter(|_| !state.has_lease(inode) && !state.is_unknown_elsewhere(inode))
+                .map(str::to_owned)
+        };
+        let is_anothers =
+            OptionFuture::from(name.as_deref().map(|name| self.is_leased_elsewhere(name))).await;
+        let theirs = Lock { pid: 0, is_exclusive: true, first: 0, last: i64::MAX as u64, ..lock };
+        Ok(is_anothers.transpose().map_err(no_lock)?.unwrap_or_default().then_some(theirs))
+    }
+
+    /// A process has closed a descriptor, which ends all its locks of `fcntl` on that file.
+    pub fn close_descriptor(&self, inode: Inode, handle: u64, owner: u64) {
+        self.change_locks(inode, |table| table.remove_if(|lock| !lock.is_flock && lock.owner == owner));
+        if let Some(file) = self.state.lock().locked.get_mut(&inode)
+            && file.table.locks().iter().any(|lock| lock.handle == handle)
+        {
+            file.last_close = Some(self.remote.now());
+        }
+    }
+
+    /// An open file's last descriptor is closed.
+    pub fn close_handle(&self, inode: Inode, handle: u64) {
+        self.change_locks(inode, |table| table.remove_if(|lock| lock.handle == handle));
+    }
+
+    async fn try_lock(&self, inode: Inode, lock: Lock) -> Result<bool> {
+        let (name, needs_lease) = {
+            let state = self.state.lock();
+            let is_empty = state.stat(inode)?.size == 0;
+            let needs_lease = lock.is_exclusive || (is_empty && self.settings.holder.is_some());
+            let file = state.locked.get(&inode);
+            let has_lock = file.is_some_and(|it| it.table.locks().iter().any(|it| it.handle == lock.handle));
+            let is_local =
+                state.has_lease(inode) || (!needs_lease && (has_lock || state.is_unknown_elsewhere(inode)));
+            state.require_lease_kept(inode)?;
+            (state.lock_name(inode).filter(|_| !is_local).map(str::to_owned), needs_lease)
+        };
+        let mut lease = None;
+        if let Some(name) = &name {
+            if needs_lease {
+                lease = self.lease(name).await?;
+            }
+            if lease.is_none() && (needs_lease || self.is_leased_elsewhere(name).await?) {
+                return Ok(false);
+            }
+            self.require_current(inode, name).await?;
+        }
+        if !lock.is_exclusive {
+            self.save_removals_before(inode, &lock).await;
+        }
+        let mut state = self.state.lock();
+        if state.in_the_way(inode, &lock).is_some() {
+            return Ok(false);
+        } else if lease.is_some() && state.lock_name(inode).is_some_and(|now| Some(now) != name.as_deref()) {
+            // It was renamed meanwhile.
+            return Err(Errno::STALE.into());
+        }
+        let file = state.locked.entry(inode).or_default();
+        file.table.add(lock);
+        file.is_leased |= lease.is_some();
+        if !lock.is_exclusive {
+            self.unlocked.notify_waiters();
+        }
+        Ok(true)
+    }
+
+    /// Fails with `ESTALE` if Keel has other bytes under this name than those that the file began with.
+    async fn require_current(&self, inode: Inode, name: &str) -> Result<()> {
+        let (parent, change) =
+            self.state.lock().tree.node(inode).map(|it| (it.parent, it.stored.and(it.token)))?;
+        // A pending change, as by `touch`, would hide another's save.
+        self.flush(Vec::from_iter(change)).await.or_else(Error::unless_conflict)?;
+        if self.state.lock().tree.node(inode)?.is_named() {
+            self.know(parent, name_of(name), self.usual_need()?).await?;
+        }
+        let (own, size) = {
+            let state = self.state.lock();
+            let node = state.tree.node(inode)?;
+            if matches!(node.standing, Standing::Named | Standing::Unlinked(_)) {
+                return Ok(());
+            }
+            (node.stored.map(|stored| stored.content), state.stat(inode)?.size)
+        };
+        let theirs =
+            self.remote.find(name).await?.filter(|item| item.path == name).and_then(|item| item.stored);
+        let is_same = theirs.is_some_and(|it| Some(it.content) == own || (it.content.size, size) == (0, 0));
+        if is_same { Ok(()) } else { Err(Errno::STALE.into()) }
+    }
+
+    /// Before an exclusive lock ends, saves the removals whose paths begin with its file's. SQLite commits by removing
+    /// its journal, and another site would undo that commit if this mount stopped and left the journal in Keel.
+    async fn save_removals_before(&self, inode: Inode, range: &Lock) {
+        let removals = {
+            let state = self.state.lock();
+            let ends = |it: &Lock| it.is_exclusive && it.owner == range.owner && it.overlaps(range);
+            let is_ended = state.locked.get(&inode).is_some_and(|file| file.table.locks().iter().any(ends));
+            let Some(name) = state.lock_name(inode).filter(|_| is_ended) else { return };
+            Vec::from_iter(state.pending.removals().below(name).map(|(_, token)| token))
+        };
+        // The lock must end all the same. The lease stays until they are saved.
+        _ = self.flush(removals).await;
+    }
+
+    fn change_locks(&self, inode: Inode, change: impl FnOnce(&mut LockTable)) {
+        let locked = &mut self.state.lock().locked;
+        let Some(file) = locked.get_mut(&inode) else { return };
+        change(&mut file.table);
+        if file.table.locks().is_empty() {
+            locked.remove(&inode);
+        }
+        self.unlocked.notify_waiters();
+    }
+}
+
+impl State {
+    /// The path by which other sites know this file, unless it was removed here.
+    pub(super) fn lock_name(&self, inode: Inode) -> Option<&str> {
+        let node =
+            self.tree.node(inode).ok().filter(|node| !matches!(node.standing, Standing::Unlinked(_)))?;
+        Some(node.lost_path.as_ref().unwrap_or(&node.path))
+    }
+
+    /// The files that keep a lease, with its name.
+    pub(super) fn leased(&self) -> impl Iterator<Item = (Inode, &str)> {
+        let inodes = self.locked.keys().copied().filter(|inode| self.has_lease(*inode));
+        inodes.filter_map(|inode| Some((inode, self.lock_name(inode)?)))
+    }
+
+    pub(super) fn require_lease_kept(&self, inode: Inode) -> Result<()> {
+        if self.locked.get(&inode).is_some_and(|file| file.is_lost) {
+            return Err(Error::Refused(
+                Errno::NOLCK,
+                "its lock has lapsed, so another site may have taken it".into(),
+            ));
+        }
+        Ok(())
+    }
+
+    fn has_lease(&self, inode: Inode) -> bool {
+        self.locked.get(&inode).is_some_and(|file| file.is_leased && !file.is_lost)
+    }
+
+    fn is_unknown_elsewhere(&self, inode: Inode) -> bool {
+        let folder = self.tree.node(inode).and_then(|node| self.tree.folder(node.parent));
+        folder.is_ok_and(|(path, _)| self.pending.is_held(path))
+    }
+
+    /// A local lock that excludes this one, and when a descriptor of its file was last closed. That may be an earlier
+    /// inode of the same name, since another site's `touch` makes a new one.
+    fn in_the_way(&self, inode: Inode, lock: &Lock) -> Option<(Lock, Option<Duration>)> {
+        let namesakes = self.leased().filter(|(_, name)| Some(*name) == self.lock_name(inode));
+        let mut files =
+            namesakes.map(|(other, _)| other).chain([inode]).filter_map(|it| self.locked.get(&it));
+        files.find_map(|file| {
+            Some((*file.table.locks().iter().find(|it| it.excludes(lock))?, file.last_close))
+        })
+    }
+}
+
+fn no_lock(error: Error) -> Error {
+    match error {
+        Error::Unavailable(why) | Error::Refused(_, why) => {
+            Error::Refused(Errno::NOLCK, format!("cannot lock it: {why}"))
+        }
+        error => error,
+    }
+}
