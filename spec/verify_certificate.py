@@ -152,6 +152,20 @@ def check_project(save_proof: SimpleNamespace, cluster: bytes) -> SimpleNamespac
     return record.project
 
 
+def describe_project(project: SimpleNamespace, fact: SimpleNamespace, time: int) -> dict[str, object]:
+    """Step 1.6. The project goes by its bare name only if its record shows that it had that name at this time."""
+    restored, name = project.restoration, project.name.decode()
+    had_another = restored and (restored.closed_in > 0 or restored.first_name != project.name)
+    since = look_up(fact.answer, 0, fact.path).time if had_another else 0
+    is_proven = since <= time <= fact.answer.certificate.header.time
+    return {
+        "project": name if is_proven else f"{name}~{project.id:x}",
+        "project_id": f"{project.id:x}",
+        "project_creator": project.owner.hex(),
+        "name_proven": is_proven,
+    }
+
+
 def check_file(text, cluster):
     """Step 1."""
     save_proof = decode("SaveProof", read_body(text, "certificate", ("2", "3")))
@@ -159,7 +173,7 @@ def check_file(text, cluster):
     version = look_up(save_proof.answer, project.id, save_proof.path, save_proof.number)
     content = version.content
     return {
-        "project": project.name.decode(),
+        **describe_project(project, save_proof.project, version.time),
         "path": save_proof.path.decode(),
         "version": version.number,
         "author": version.author.hex(),

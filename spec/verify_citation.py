@@ -14,7 +14,7 @@ from collections.abc import Iterator
 from pathlib import Path
 
 from primitives import blake3
-from verify_certificate import H, Invalid, OtherFormat, check_project, decode, get, little, read_body, require
+from verify_certificate import H, Invalid, OtherFormat, check_project, decode, describe_project, get, little, read_body, require
 
 SNAPSHOTS = 14
 
@@ -49,7 +49,7 @@ def check_citation(file: Path, cluster: bytes, folder: Path | None = None) -> di
     if folder:
         require(id_of(folder, file) == citation.id, f"it is not of {folder}")
     return {
-        "project": project.name.decode(),
+        **describe_project(project, citation.project, cited.taken),
         "snapshot": citation.snapshot.decode(),
         "folder": citation.folder.decode(),
         "id": citation.id.hex(),

@@ -6,8 +6,9 @@ use std::process::Command;
 
 use keel_admin::Operator;
 use keel_client::{Profile, User};
+use keel_proof::citation::Citation;
 use keel_proof::removal::History;
-use keel_proof::{Condition, Hash, RingId};
+use keel_proof::{Condition, Document, Hash, RingId, SaveProof};
 use rustix::process::Signal;
 
 use crate::harness::{Cluster, fails, succeeds};
@@ -178,6 +179,50 @@ fn the_administrators_split_the_project_that_has_the_name_now() {
             .unwrap()
     });
     assert_eq!(rings.len(), 2);
+}
+
+#[test]
+fn w21_a_certificate_proves_a_name_only_for_the_time_in_which_its_project_had_it() {
+    let scene = Scene::new();
+    scene.create("eve", "corals", "early");
+    scene.run("eve", "certificate export --version 1 keel://corals/mark early");
+    let id = scene.id_of("corals");
+    scene.close("corals");
+    for line in [
+        "project restore corals --as other",
+        "certificate export --version 1 keel://other/mark renamed",
+        "cp mark keel://other/result",
+        "snapshot create other paper",
+        "certificate export keel://other/result late",
+        "certificate export keel://other@paper cited",
+    ] {
+        scene.run("eve", line);
+    }
+    let read = |file| fs::read(scene.0.path(file)).unwrap();
+    let SaveProof { project, founding, .. } = SaveProof::from_text(&read("early")).unwrap();
+    let edited = SaveProof { project: project.clone(), ..SaveProof::from_text(&read("late")).unwrap() };
+    fs::write(scene.0.path("edited"), edited.to_text()).unwrap();
+    let edited = Citation { project, ..Citation::from_text(&read("cited")).unwrap() };
+    fs::write(scene.0.path("miscited"), edited.to_text()).unwrap();
+
+    for (file, kind, name) in [
+        ("early", "certificate", "corals"),
+        ("late", "certificate", "other"),
+        ("cited", "citation", "other"),
+        ("renamed", "certificate", &format!("other~{id}")),
+        ("edited", "certificate", &format!("corals~{id}")),
+        ("miscited", "citation", &format!("corals~{id}")),
+    ] {
+        let said = scene.run("una", &format!("certificate check {file}"));
+        let shown = said.split_once("keel://").unwrap().1.split(['/', '@']).next();
+        assert!(shown == Some(name) && said.contains(&id), "{file}: {said}");
+        let verifier = format!("{}/../../spec/verify_{kind}.py", env!("CARGO_MANIFEST_DIR"));
+        let mut python = Command::new("python3");
+        let said = succeeds(
+            python.args(["-B", &verifier]).arg(scene.0.path(file)).arg(founding.cluster().to_string()),
+        );
+        assert!(said.contains(&format!(r#""project": "{name}", "project_id": "{id}""#)), "{file}: {said}");
+    }
 }
 
 /// A project is known here by its mark.

@@ -1,7 +1,6 @@
 //! Citing a folder of a snapshot (rule N6).
 
 use futures_util::{StreamExt, TryStreamExt, stream};
-use keel_proof::catalog::project_key;
 use keel_proof::citation::{Citation, CitedFile, blind, id_of};
 use keel_proof::snapshot::{At, Cite, Cited};
 use keel_proof::{Found, Hash, Invalid, Key, Listed, Op, Query, Right, Version};
@@ -38,12 +37,12 @@ impl User {
             owner.submit(&owner.prepare(first, Op::Cite(cite.into()))?).await?.saved()?;
         }
         let gather = async || {
-            let project = owner.prove(project_key(name), Recency::Fresh).await?;
             let found = self.cited(&snapshot.name, folder).await?;
             let cited = found.as_ref().ok_or(Error::SnapshotMissing(found.certificate.header.ring))?;
             if (cited.files, cited.digest) != (count, digest) {
                 return Err(Error::Miscited(cited.author));
             }
+            let project = owner.prove_name(name, cited.taken).await?;
             let (founding, ring, answer) = owner.prove_answer(&found).await?;
             let (snapshot, folder) = (snapshot.name.clone(), folder.path.clone());
             Ok(Citation { founding, project, ring, snapshot, folder, id, salt, answer })

@@ -1,14 +1,22 @@
 //! Building a save proof, with which a third party can check offline that a version was saved.
 
-use keel_proof::catalog::{Fact, announcement_key, project_key, ring_key};
-use keel_proof::{Answer, Epoch, EpochChain, Founding, Invalid, Key, SaveProof, VersionNumber};
+use std::time::Duration;
 
+use keel_proof::catalog::{Fact, announcement_key, project_key, ring_key};
+use keel_proof::limits::CLOCK_TOLERANCE;
+use keel_proof::{Answer, Epoch, EpochChain, Founding, Invalid, Key, SaveProof, Time, VersionNumber};
+use tokio::time::{Instant, sleep};
+
+use super::propagation::PAUSE;
 use super::{Pick, User};
 use crate::{Certified, Error, Recency};
 
 /// The parts of a save proof are read one after another, and do not match if the ring begins a new epoch in
 /// between. The proof is then built again.
 const ATTEMPTS: usize = 3;
+
+/// How far the catalog's last header may be behind another ring's. Each leader's stamp may be off, and a header takes time.
+const CATALOG_LAG: Duration = CLOCK_TOLERANCE.saturating_mul(4);
 
 impl User {
     /// Proof that this version was saved in the project of this name. It is verified as a third party would verify
@@ -35,11 +43,26 @@ impl User {
         key: &Key,
         number: VersionNumber,
     ) -> Result<SaveProof, Error> {
-        let project = self.prove(project_key(name), Recency::Fresh).await?;
         let found = self.stat_stored(key, Pick::Version(number), Recency::Fresh).await?;
-        found.as_ref().ok_or_else(|| Error::NotFound(format!("there is no version {number}")))?;
+        let version =
+            found.as_ref().ok_or_else(|| Error::NotFound(format!("there is no version {number}")))?;
+        let project = self.prove_name(name, version.time).await?;
         let (founding, ring, answer) = self.prove_answer(&found).await?;
         Ok(SaveProof { founding, project, ring, path: key.path.clone(), number, answer })
+    }
+
+    /// Rule W21: the record of this name, under a header of the catalog that is no older than `time`. A time from wrong
+    /// clocks may be too far ahead to wait for, and the name is then not proven.
+    pub(super) async fn prove_name(&self, name: &str, time: Time) -> Result<Fact, Error> {
+        let until = Instant::now() + CATALOG_LAG;
+        loop {
+            let fact = self.prove(project_key(name), Recency::Fresh).await?;
+            let lag = time.since(fact.answer.certificate.header.time);
+            if lag.is_zero() || lag > until.saturating_duration_since(Instant::now()) {
+                return Ok(fact);
+            }
+            sleep(PAUSE).await;
+        }
     }
 
     /// An answer, with all that leads to its certificate from the cluster's id.

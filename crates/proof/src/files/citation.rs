@@ -5,6 +5,7 @@ use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
+use super::save_proof::{InProject, ProvenName};
 use crate::catalog::{Fact, Project};
 use crate::snapshot::Cited;
 use crate::{Answer, Certificate, Committee, Document, Found, Founding, Hash, Invalid, Query};
@@ -28,6 +29,7 @@ pub struct Citation {
 /// What a valid citation file proves.
 pub struct ProvenCitation {
     pub project: Project,
+    pub name: ProvenName,
     pub cited: Cited,
     pub committee: Arc<Committee>,
     pub certificate: Verified<Certificate>,
@@ -65,14 +67,17 @@ impl Verifier {
     /// that it trusts.
     pub fn citation(&self, citation: &Citation) -> Result<Verified<ProvenCitation>, Invalid> {
         let Citation { founding, project, ring, snapshot, folder, id, salt, answer } = citation;
-        let (project, committee, certificate) = self.in_project(founding, project, ring.as_ref(), answer)?;
+        let InProject { project, held, committee, certificate } =
+            self.in_project(founding, project, ring.as_ref(), answer)?;
         crate::snapshot::check_name(snapshot)?;
         let query = Query::Cited { project: project.id, snapshot: snapshot.clone(), folder: folder.clone() };
         match certificate.lookup(&query, &answer.proof)?.into_inner() {
             Found::Cited(Some(cited))
                 if cited.digest == blind(*id, *salt) && salt.is_some() == project.id.is_private() =>
             {
-                Ok(Verified(ProvenCitation { project, cited, committee, certificate }))
+                // A project keeps its name for as long as it has a snapshot (rule N1).
+                let name = ProvenName { held, needed: cited.taken };
+                Ok(Verified(ProvenCitation { project, name, cited, committee, certificate }))
             }
             _ => Err(Invalid::Proof),
         }

@@ -3,13 +3,14 @@
 //! `docs/reference/certificate.md` specifies its bytes and its checks. It shows what was true at one header. It cannot show
 //! that the version is still kept, nor that the keys of an epoch that has ended were not stolen since.
 
+use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::catalog::{Fact, Project, Record};
 use crate::{Answer, Certificate, Committee, Directory, Document, EpochChain, Found, Founding, Invalid, Key};
-use crate::{ProjectId, Query, RingId, Verified, Verifier, Version, VersionNumber};
+use crate::{ProjectId, Query, RingId, Time, Verified, Verifier, Version, VersionNumber};
 
 /// The content of a certificate file.
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
@@ -28,7 +29,37 @@ pub struct SaveProof {
 /// What a valid certificate file proves.
 pub struct ProvenSave {
     pub project: Project,
+    pub name: ProvenName,
     pub version: Version,
+    pub committee: Arc<Committee>,
+    pub certificate: Verified<Certificate>,
+}
+
+/// Rule W21: what a certificate or a citation proves of its project's name. The project may have had other names
+/// before and since, and the name other projects.
+pub struct ProvenName {
+    /// When the project is shown to have had the name in its record.
+    pub held: RangeInclusive<Time>,
+    /// When the version was saved, or the snapshot taken.
+    pub needed: Time,
+}
+
+impl ProvenName {
+    pub fn is_proven(&self) -> bool {
+        self.held.contains(&self.needed)
+    }
+
+    /// What the project may be called in a statement of what is proven: `NAME`, or else `NAME~ID`.
+    pub fn of(&self, Project { name, id, .. }: &Project) -> String {
+        if self.is_proven() { name.clone() } else { format!("{name}~{:x}", id.0) }
+    }
+}
+
+/// What certificates and citations both prove.
+pub(super) struct InProject {
+    pub project: Project,
+    /// See [`ProvenName::held`].
+    pub held: RangeInclusive<Time>,
     pub committee: Arc<Committee>,
     pub certificate: Verified<Certificate>,
 }
@@ -44,10 +75,12 @@ impl Verifier {
     /// cluster that it trusts.
     pub fn save_proof(&self, save_proof: &SaveProof) -> Result<Verified<ProvenSave>, Invalid> {
         let SaveProof { founding, project, ring, path, number, answer } = save_proof;
-        let (project, committee, certificate) = self.in_project(founding, project, ring.as_ref(), answer)?;
+        let InProject { project, held, committee, certificate } =
+            self.in_project(founding, project, ring.as_ref(), answer)?;
         let version =
             version_under(&certificate, &Query::Version(Key::new(project.id, path), *number), answer)?;
-        Ok(Verified(ProvenSave { project, version, committee, certificate }))
+        let name = ProvenName { held, needed: version.time };
+        Ok(Verified(ProvenSave { project, name, version, committee, certificate }))
     }
 
     /// Verifies a project's record, and the certificate of an answer, from the founding document on.
@@ -57,11 +90,18 @@ impl Verifier {
         project: &Fact,
         ring: Option<&Fact>,
         answer: &Answer,
-    ) -> Result<(Project, Arc<Committee>, Verified<Certificate>), Invalid> {
+    ) -> Result<InProject, Invalid> {
         let directory = Directory::new(founding.clone())?;
         let misplaced = Invalid::Malformed("a record is not the one that it stands for");
-        let record = |fact| self.record(&directory, fact);
-        let Record::Project(project) = record(project)? else { return Err(misplaced) };
+        let until = project.answer.certificate.header.time;
+        let (Record::Project(project), written) = self.record(&directory, project)? else {
+            return Err(misplaced);
+        };
+        // A project that came back from its first removal under its first name has never had another.
+        let had_another =
+            project.restored.as_ref().is_some_and(|it| it.closed_in > 0 || it.first_name != project.name);
+        let since = if had_another { written } else { Time(0) };
+        let record = |fact| self.record(&directory, fact).map(|(record, _)| record);
         let epoch_chain = match ring.map(record).transpose()? {
             Some(Record::Announcement(known)) => EpochChain::new(Arc::new(known.committee)),
             Some(Record::Ring(plan)) => EpochChain::new(Arc::new(plan.committee(directory.cluster))),
@@ -69,16 +109,17 @@ impl Verifier {
             Some(_) => return Err(misplaced),
         };
         let (committee, certificate) = self.certified(&self.epochs_to(answer, epoch_chain)?, answer)?;
-        Ok((project, committee, certificate))
+        Ok(InProject { project, held: since..=until, committee, certificate })
     }
 
-    fn record(&self, directory: &Directory, Fact { path, answer }: &Fact) -> Result<Record, Invalid> {
+    /// The record, and when it was written.
+    fn record(&self, directory: &Directory, Fact { path, answer }: &Fact) -> Result<(Record, Time), Invalid> {
         let founded = directory.epoch_chain(RingId::CATALOG).expect("a directory has a catalog");
         let catalog = self.epochs_to(answer, founded)?;
         let (_, certificate) = self.certified(&catalog, answer)?;
         let version =
             version_under(&certificate, &Query::Latest(Key::new(ProjectId::CATALOG, path)), answer)?;
-        Record::from_metadata(&version.metadata).ok_or(Invalid::Proof)
+        Ok((Record::from_metadata(&version.metadata).ok_or(Invalid::Proof)?, version.time))
     }
 
     fn epochs_to(&self, answer: &Answer, start: EpochChain) -> Result<EpochChain, Invalid> {

@@ -6,11 +6,12 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, anyhow};
 use keel_client::{Paging, split_name};
+use keel_proof::catalog::Project;
 use keel_proof::citation::Citation;
 use keel_proof::content::{Builder, CHUNK_BYTES, Content};
 use keel_proof::{ClusterId, Directory, Document, Hash, Metadata, ProvenSave, SaveProof, Verifier};
-use keel_proof::{Founding, Unreadable};
-use serde_json::json;
+use keel_proof::{Founding, ProvenName, Unreadable};
+use serde_json::{Value, json};
 
 use super::address::Address;
 use super::citation;
@@ -72,8 +73,13 @@ pub async fn export(user_ctx: &UserCtx, Export { address, file, version }: &Expo
     let save_proof =
         user_ctx.user.save_proof(split_name(&address.project).0, &stored.key, stored.number).await?;
     fs::write(file, save_proof.to_text()).with_context(|| format!("cannot write {}", file.display()))?;
+    let ProvenSave { project, name, .. } = Verifier::default().save_proof(&save_proof)?.into_inner();
+    let proven = Address {
+        project: if name.is_proven() { address.project.clone() } else { name.of(&project) },
+        path: address.path.clone(),
+    };
     user_ctx.show([Line {
-        text: format!("wrote {}, which proves version {} of {address}", file.display(), stored.number),
+        text: format!("wrote {}, which proves version {} of {proven}", file.display(), stored.number),
         json: json!({ "url": address.url(), "version": stored.number.0, "local": file.display().to_string() }),
     }])
 }
@@ -172,8 +178,8 @@ fn content_of(path: &Path, parts: &[u64]) -> std::io::Result<Content> {
 }
 
 /// What a certificate proves, if it is of a delete or of a folder's marker. Neither may read as an empty file.
-fn fact_without_bytes(path: &str, ProvenSave { project, version, .. }: &ProvenSave) -> Option<String> {
-    let address = Address { project: project.name.clone(), path: path.into() };
+fn fact_without_bytes(path: &str, ProvenSave { project, name, version, .. }: &ProvenSave) -> Option<String> {
+    let address = Address { project: name.of(project), path: path.into() };
     if version.content.is_none() {
         return Some(format!("that {address} was deleted, by version {}", version.number));
     }
@@ -183,10 +189,10 @@ fn fact_without_bytes(path: &str, ProvenSave { project, version, .. }: &ProvenSa
 
 fn describe(
     save_proof: &SaveProof,
-    proven @ ProvenSave { project, version, committee, certificate }: &ProvenSave,
+    proven @ ProvenSave { project, name, version, committee, certificate }: &ProvenSave,
 ) -> Result<Line> {
     let directory = Directory::new(save_proof.founding.clone())?;
-    let address = Address { project: project.name.clone(), path: save_proof.path.clone() };
+    let address = Address { project: name.of(project), path: save_proof.path.clone() };
     let signers = show::signing_sites(&directory, committee, certificate);
     let remark = if project.id.is_private() { " when encrypted" } else { "" };
     let saved = format!("version {} of {address}, {} bytes{remark}", version.number, version.size());
@@ -196,10 +202,34 @@ fn describe(
             if version.content.is_some() { "saved" } else { "deleted" },
             format!("{} by {}", show::date(version.time), version.author),
         ),
+        ("project", describe_project(project, name)),
         ("signed by", format!("{}, at {}", signers.join(", "), show::date(certificate.header.time))),
         ("cluster", directory.cluster.to_string()),
     ];
     let mut json = show::version(&address, version);
     (json["signers"], json["cluster"]) = (signers.into(), directory.cluster.to_string().into());
-    Ok(Line { text: show::table(&rows), json })
+    Ok(Line { text: show::table(&rows), json: with_project(json, project, name) })
+}
+
+/// Which project a certificate or a citation is of, since several may have had its name.
+pub fn describe_project(project: &Project, name: &ProvenName) -> String {
+    let doubt = match (name.is_proven(), name.held.clone().into_inner()) {
+        (true, _) => String::new(),
+        (false, (since, until)) => {
+            let (side, time) = if name.needed < since { ("from", since) } else { ("until", until) };
+            format!(
+                "; its name at that time is NOT proven: it is shown to be {:?} only {side} {}",
+                project.name,
+                show::date(time)
+            )
+        }
+    };
+    format!("{:x}, created by {}{doubt}", project.id.0, project.owner)
+}
+
+pub fn with_project(mut json: Value, project: &Project, name: &ProvenName) -> Value {
+    json["project_id"] = format!("{:x}", project.id.0).into();
+    (json["project_creator"], json["name_proven"]) =
+        (project.owner.to_string().into(), name.is_proven().into());
+    json
 }

@@ -13,6 +13,7 @@ use keel_sync::LocalPath;
 use serde_json::json;
 
 use super::address::Address;
+use super::certificate::{describe_project, with_project};
 use super::exit::{mismatch, usage};
 use super::show::{self, Line};
 use super::user_ctx::UserCtx;
@@ -87,14 +88,14 @@ fn hash_of(path: &Path, is_link: bool) -> std::io::Result<Hash> {
 
 fn address_of(citation: &Citation, proven: &ProvenCitation) -> Address {
     Address {
-        project: format!("{}@{}", proven.project.name, citation.snapshot),
+        project: format!("{}@{}", proven.name.of(&proven.project), citation.snapshot),
         path: citation.folder.clone(),
     }
 }
 
 pub fn describe(
     citation: &Citation,
-    proven @ ProvenCitation { cited, committee, certificate, .. }: &ProvenCitation,
+    proven @ ProvenCitation { project, name, cited, committee, certificate }: &ProvenCitation,
 ) -> Result<Line> {
     let (directory, address) = (Directory::new(citation.founding.clone())?, address_of(citation, proven));
     let (signers, cluster) =
@@ -104,6 +105,7 @@ pub fn describe(
         ("id", citation.id.to_string()),
         ("taken", show::date(cited.taken)),
         ("recorded", format!("{} by the owner {}", show::date(cited.time), cited.author)),
+        ("project", describe_project(project, name)),
         ("signed by", format!("{}, at {}", signers.join(", "), show::date(certificate.header.time))),
         ("cluster", cluster.clone()),
     ];
@@ -111,5 +113,5 @@ pub fn describe(
         "url": address.url(), "id": citation.id.to_string(), "files": cited.files, "taken": show::date(cited.taken),
         "time": show::date(cited.time), "author": cited.author.to_string(), "signers": signers, "cluster": cluster,
     });
-    Ok(Line { text: show::table(&rows), json })
+    Ok(Line { text: show::table(&rows), json: with_project(json, project, name) })
 }
