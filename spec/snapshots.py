@@ -1,4 +1,4 @@
-"""Checks rules N1 to N5 of docs/protocol.md in every order of events, up to a number of steps.
+"""Checks rules N1 to N5 and N7 of docs/protocol.md in every order of events, up to a number of steps.
 
 The first scene is one file in one ring. It has saves, deletes, rollbacks, erasures, expiry in any order, snapshots,
 several of these in one block, and a collector that walks meanwhile. The second scene is a project in several rings,
@@ -289,6 +289,42 @@ def several_rings(weakening: str) -> tuple[int, str | None]:
     return explore([Project()], lambda it: ring_steps(it, weakening), lambda it: ring_breach(it, weakening), 6)
 
 
+class Taking(NamedTuple):
+    """A call that has had the first ring take a snapshot, and a later ring that follows in its own time."""
+
+    has_ended: bool = False
+    has_later_save: bool = False  # Whether the later ring has a save that began after the call ended.
+    part_has_it: bool | None = None
+    is_signed: bool = False  # The confirmation, which may apply at any later time.
+    is_confirmed: bool = False
+
+
+def taking_steps(it: Taking, weakening: str) -> Iterator[Taking]:
+    yield it._replace(has_ended=True, has_later_save=it.has_ended)
+    yield it._replace(is_confirmed=it.is_signed)
+    if it.part_has_it is None:
+        yield it._replace(part_has_it=it.has_later_save)
+    if (it.part_has_it is not None or weakening == "a call confirms before it has seen every part") and (
+        not it.has_ended or weakening == "a later call confirms"
+    ):
+        yield it._replace(is_signed=True)
+
+
+def cut_short(weakening: str) -> tuple[int, str | None]:
+    def breach(it: Taking) -> str | None:
+        is_read = it.is_confirmed or weakening == "an unconfirmed part is read"
+        return "a snapshot has a save from after its call" if is_read and it.part_has_it else None
+
+    return explore([Taking()], lambda it: taking_steps(it, weakening), breach, 6)
+
+
+TAKING_WEAKENINGS = (
+    "an unconfirmed part is read",
+    "a later call confirms",
+    "a call confirms before it has seen every part",
+)
+
 if __name__ == "__main__":
     report("one file", one_file, FILE_WEAKENINGS)
     report("several rings", several_rings, RING_WEAKENINGS)
+    report("a call that is cut short", cut_short, TAKING_WEAKENINGS)

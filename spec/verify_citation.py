@@ -14,7 +14,18 @@ from collections.abc import Iterator
 from pathlib import Path
 
 from primitives import blake3
-from verify_certificate import H, Invalid, OtherFormat, check_project, decode, describe_project, get, little, read_body, require
+from verify_certificate import (
+    H,
+    Invalid,
+    OtherFormat,
+    check_project,
+    decode,
+    describe_project,
+    get,
+    little,
+    read_body,
+    require,
+)
 
 SNAPSHOTS = 14
 

@@ -96,9 +96,15 @@ pub enum Error {
     )]
     NotKept(String),
     #[error(
-        "ring {0} lacks its part of the snapshot: it is being taken or has been removed, or a recovery has lost it"
+        "ring {0} lacks its part of the snapshot: it is being taken or has been removed, `snapshot create` was cut short, \
+         or a recovery has lost it"
     )]
     SnapshotMissing(RingId),
+    #[error(
+        "the snapshot of that name is incomplete, and a name is never used twice; unless it is still being taken, \
+         remove it with `keel snapshot rm`, and take one under another name"
+    )]
+    IncompleteSnapshot,
     #[error("the ring's clock and this machine's differ, so that time cannot be read; check both")]
     ClocksDiffer,
     #[error("the owner {0:.8} has recorded an id for that folder which its files do not have")]
@@ -204,6 +210,7 @@ impl Error {
             | Self::Refused(Refusal::NoProject | Refusal::NoUpload | Refusal::NoSnapshot) => Class::NotFound,
             Self::Conflict { .. }
             | Self::NameTaken(_)
+            | Self::IncompleteSnapshot
             | Self::Refused(
                 Refusal::Outdated
                 | Refusal::NotEmpty

@@ -289,6 +289,9 @@ impl Execution {
                 }
             }
             Op::TakeSnapshot(take) => self.take_snapshot(id, request, take)?,
+            Op::ConfirmSnapshot { snapshot, is_one_instant } => {
+                self.confirm_snapshot(request, snapshot, *is_one_instant)?
+            }
             Op::RemoveSnapshot(name) => self.remove_snapshot(request, name)?,
             Op::Cite(cite) => self.cite(request, cite)?,
             Op::BeginPublication => self.begin_publication(id, request)?,

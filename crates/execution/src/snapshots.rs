@@ -2,7 +2,7 @@
 //!
 //! A snapshot is only a name for a height (rule N1). What keeps its versions is in `pins`.
 
-use keel_proof::snapshot::{Cite, Cited, Snapshot, SnapshotId, TakeSnapshot};
+use keel_proof::snapshot::{Cite, Cited, Snapshot, SnapshotId, TakeSnapshot, Timing};
 use keel_proof::{ProjectId, Refusal, Request, RequestId, Right, Ruleset, Time};
 
 use crate::execution::{Execution, Step, require};
@@ -11,11 +11,37 @@ use crate::execution::{Execution, Step, require};
 impl Execution {
     pub(crate) fn take_snapshot(&mut self, id: RequestId, request: &Request, take: &TakeSnapshot) -> Step {
         self.authorize_decision(request)?;
-        let (project, name) = (request.key.project, &take.name);
+        self.require_unused(request.key.project, &take.name)?;
+        self.record_snapshot(id, request, take, self.time)
+    }
+
+    fn require_unused(&self, project: ProjectId, name: &str) -> Step {
         let is_used = self.state.snapshot(project, name)?.is_some()
             || self.state.has_removed_snapshot(project, name)?;
-        require(!is_used, Refusal::SnapshotNameUsed)?;
-        self.record_snapshot(id, request, take, self.time)
+        require(!is_used, Refusal::SnapshotNameUsed)
+    }
+
+    /// Rule N7. The first confirmation stands.
+    pub(crate) fn confirm_snapshot(
+        &mut self,
+        request: &Request,
+        id: &SnapshotId,
+        is_one_instant: bool,
+    ) -> Step {
+        let snapshot = self.snapshot_for_owner(request, id)?;
+        require(snapshot.author == request.author, Refusal::Denied)?;
+        if snapshot.timing == Timing::Unconfirmed {
+            let timing = if is_one_instant { Timing::OneInstant } else { Timing::InTurn };
+            self.state.add_snapshot(request.key.project, &Snapshot { timing, ..snapshot })?;
+        }
+        Ok(())
+    }
+
+    fn snapshot_for_owner(&self, request: &Request, id: &SnapshotId) -> Step<Snapshot> {
+        self.authorize(request, Right::Own)?;
+        self.require_first_ring(request)?;
+        let taken = self.state.snapshot(request.key.project, &id.name)?;
+        Ok(taken.filter(|it| it.id == *id).ok_or(Refusal::NoSnapshot)?)
     }
 
     pub(crate) fn remove_snapshot(&mut self, request: &Request, name: &str) -> Step {
@@ -35,11 +61,9 @@ impl Execution {
         request: &Request,
         Cite { snapshot, folder, files, digest }: &Cite,
     ) -> Step {
-        self.authorize(request, Right::Own)?;
-        self.require_first_ring(request)?;
         let (project, name) = (request.key.project, &snapshot.name);
-        let taken = self.state.snapshot(project, name)?.filter(|it| it.id == *snapshot);
-        let taken = taken.ok_or(Refusal::NoSnapshot)?.time;
+        let Snapshot { time: taken, timing, .. } = self.snapshot_for_owner(request, snapshot)?;
+        require(timing != Timing::Unconfirmed, Refusal::NoSnapshot)?;
         if self.state.cited(project, name, folder)?.is_none() {
             let cited =
                 Cited { taken, author: request.author, time: self.time, files: *files, digest: *digest };
@@ -66,11 +90,17 @@ impl Execution {
             take.era_at(&committee.range.first_key(project).path) == Some(committee.era),
             Refusal::Outdated,
         )?;
-        // A later ring may have an older one of this name, which the first ring has lost.
+        // A later ring may have an older one of this name, which the first ring has lost. Earlier rules replaced that.
+        let mut timing = Timing::Unrecorded;
+        if self.follows(Ruleset::THIRD) {
+            self.require_unused(project, &take.name)?;
+            timing = if self.has_split(project) { Timing::Unconfirmed } else { Timing::OneInstant };
+        }
         self.forget_snapshot(project, &take.name)?;
         let id = SnapshotId { name: take.name.clone(), request: id };
         let (author, serial) = (request.author, self.state.serial()?);
-        self.state.add_snapshot(project, &Snapshot { id, author, time, height: self.born(), serial })?;
+        self.state
+            .add_snapshot(project, &Snapshot { id, author, time, height: self.born(), serial, timing })?;
         let mut ledger = self.ledger(project)?;
         ledger.snapshots.count += 1;
         self.ledgers.insert(project, ledger);

@@ -1,5 +1,9 @@
 //! Every command agrees on which versions of a file are kept, and on which was current last.
 
+use keel_client::Recency;
+use keel_proof::snapshot::TakeSnapshot;
+use keel_proof::{Era, Key, Op};
+
 use crate::harness::Cluster;
 use crate::projects::Shell;
 use crate::s3::Gateway;
@@ -25,4 +29,25 @@ fn a_restore_brings_back_the_version_that_was_current_last() {
     assert_eq!(shell.json("ls --deleted keel://demo/d/", "last_kept"), [1]);
     shell.run("restore keel://demo/d/f");
     assert_eq!(shell.run("cat keel://demo/d/f"), "good");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn n7_a_snapshot_whose_command_was_cut_short_is_incomplete_wherever_it_shows() {
+    let cluster = Cluster::start();
+    let shell = Shell::new(&cluster);
+    shell.script("echo 1 | keel cp - keel://demo/z; keel admin split --at demo/m --yes; keel snapshot create demo whole");
+    let user = shell.profile.connect().unwrap();
+    let project = user.project("demo", Recency::Fresh).await.unwrap().id;
+    let take = TakeSnapshot { name: "cut".into(), eras: vec![(String::new(), Era(0))] };
+    let update = user.prepare(Key::new(project, ""), Op::TakeSnapshot(take.into())).unwrap();
+    user.await_decision(project, &user.submit(&update).await.unwrap()).await.unwrap();
+
+    assert_eq!(shell.json("snapshot ls demo", "whole"), [true, false]);
+    assert_eq!(shell.json("snapshot ls demo", "one_instant"), [true.into(), serde_json::Value::Null]);
+    assert_eq!(shell.run("cat keel://demo@whole/z"), "1\n");
+    for line in ["cat keel://demo@cut/z", "ls keel://demo@cut", "certificate export keel://demo@cut cert"] {
+        shell.fails(line, 3, "cut short");
+    }
+    shell.fails("snapshot create demo cut", 4, "incomplete");
+    shell.run("snapshot rm demo cut");
 }

@@ -22,7 +22,9 @@ impl User {
             return Err(Error::folder_has_no_certificate());
         };
         let (owner, first) = (self.in_the_present(), Key::new(folder.project, ""));
-        let is_recorded = self.cited(&snapshot.name, folder).await?.is_some();
+        let recorded = self.cited(&snapshot.name, folder).await?;
+        self.require_confirmed(folder.project, snapshot, recorded.certificate.header.ring).await?;
+        let is_recorded = recorded.is_some();
         if !is_recorded && owner.right(folder.project, Recency::Fresh).await? < Some(Right::Own) {
             let why =
                 "no owner has cited that folder of the snapshot yet; ask one to export its certificate once";

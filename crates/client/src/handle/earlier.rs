@@ -53,7 +53,7 @@ impl User {
             Some(time) if time.contains(':') => {
                 At::Time(parse_time(time, keel_net::now()).map_err(Error::Invalid)?)
             }
-            Some(snapshot) => At::Snapshot(Box::pin(self.snapshot_id(project, snapshot)).await?),
+            Some(snapshot) => At::Snapshot(Box::pin(self.snapshot_id(project, snapshot)).await?.0),
         };
         Ok(self.reader_at(project, at))
     }
@@ -87,8 +87,14 @@ impl User {
             _ => Query::Earlier(key.clone(), at.clone()),
         };
         let (mut reading, provenance) = match at {
-            At::Snapshot(_) => {
-                self.ask_nearby(key, earlier, span, |found| *found != Found::NoSnapshot).await?
+            At::Snapshot(id) => {
+                let answer = self.ask_nearby(key, earlier, span, |found| *found != Found::NoSnapshot).await?;
+                // The first ring's part is of the snapshot's own time, confirmed or not.
+                let header = &answer.1.certificate.header;
+                if !header.range.contains(&Key::new(key.project, "")) {
+                    self.require_confirmed(key.project, id, header.ring).await?;
+                }
+                answer
             }
             At::Time(time) => self.ask_after(*time, key, earlier, span, recency).await?,
         };

@@ -3,13 +3,13 @@
 use std::collections::BTreeMap;
 
 use keel_proof::limits::PAGE_ITEMS;
-use keel_proof::snapshot::{Snapshot, SnapshotId, TakeSnapshot, check_name};
-use keel_proof::{Found, Key, Op, ProjectId, Query, Refusal, RequestId};
+use keel_proof::snapshot::{Snapshot, SnapshotId, TakeSnapshot, Timing, check_name};
+use keel_proof::{Found, Key, Op, ProjectId, Query, Refusal, RequestId, RingId};
 
 use super::{Client, User};
 use crate::{Certified, Error, Recency};
 
-/// The request that took each snapshot which has been looked up. A name is never used twice, so they do not go stale.
+/// The request that took each confirmed snapshot which has been looked up. A name is never used twice, so they do not go stale.
 #[derive(Default)]
 pub(super) struct SnapshotIds(parking_lot::Mutex<BTreeMap<ProjectId, BTreeMap<String, RequestId>>>);
 
@@ -24,7 +24,8 @@ pub struct TakenSnapshot {
 #[derive(Clone, Debug)]
 pub struct ListedSnapshot {
     pub snapshot: Snapshot,
-    /// Whether every ring of the project has it. If not, it is being taken or removed, or a recovery has lost part of it.
+    /// Whether every ring of the project has it, and took it in time. If not, it is being taken or removed, its taking was
+    /// cut short, or a recovery has lost part of it.
     pub is_whole: bool,
 }
 
@@ -36,10 +37,23 @@ impl Client {
 
 impl User {
     /// Names the present state of a project that this user owns. The snapshot has every save that ended before this
-    /// call, and none that begins after it.
+    /// call, and none that begins after it. If the call fails, it may leave a snapshot that is not whole.
     pub async fn take_snapshot(&self, project: ProjectId, name: &str) -> Result<TakenSnapshot, Error> {
         check_name(name).map_err(Error::Invalid)?;
         let parts = self.ledgers(project, Recency::Fresh).await?;
+        // A later ring may have a snapshot that a recovery of the first has lost.
+        let listed = if parts.len() > 1 {
+            self.snapshots(project, Recency::NEVER_BACKWARD).await?
+        } else {
+            Vec::new()
+        };
+        if let Some(used) = listed.iter().find(|it| it.snapshot.id.name == name) {
+            return Err(if used.is_whole {
+                Error::Refused(Refusal::SnapshotNameUsed)
+            } else {
+                Error::IncompleteSnapshot
+            });
+        }
         let headers = parts.iter().map(|part| &part.certificate.header);
         let mut eras =
             Vec::from_iter(headers.map(|header| (header.range.first_key(project).path, header.era)));
@@ -48,7 +62,21 @@ impl User {
             self.decide(project, Op::TakeSnapshot(TakeSnapshot { name: name.into(), eras }.into())).await?;
         decided.saved()?;
         self.await_decision(project, &decided).await?;
-        self.review_snapshot(project, name).await.map_err(Error::unfinished)
+        self.confirm_snapshot(project, name).await.map_err(Error::unfinished)
+    }
+
+    /// Rule N7. ⚠ Only the call that took the snapshot may do this, since no other knows that the parts were taken in time.
+    async fn confirm_snapshot(&self, project: ProjectId, name: &str) -> Result<TakenSnapshot, Error> {
+        let TakenSnapshot { mut snapshot, is_one_instant } = self.review_snapshot(project, name).await?;
+        if snapshot.timing == Timing::Unconfirmed {
+            let op = Op::ConfirmSnapshot { snapshot: snapshot.id.clone().into(), is_one_instant };
+            self.submit(&self.prepare(Key::new(project, ""), op)?).await?.saved()?;
+            snapshot.timing = if is_one_instant { Timing::OneInstant } else { Timing::InTurn };
+        }
+        Ok(TakenSnapshot {
+            is_one_instant: snapshot.timing.is_one_instant().unwrap_or(is_one_instant),
+            snapshot,
+        })
     }
 
     /// Rule N4. Once every ring has the snapshot, it is the project's present state if no ring has changed a file since.
@@ -99,29 +127,51 @@ impl User {
             rings += usize::from(rest.is_none());
             next = rest.map(|from| (key, from)).or_else(|| Some((page.next_part(project)?, String::new())));
         }
-        let listed = |(snapshot, count)| ListedSnapshot { snapshot, is_whole: count == rings };
+        let listed = |(snapshot, count): (Snapshot, _)| ListedSnapshot {
+            is_whole: count == rings && snapshot.timing != Timing::Unconfirmed,
+            snapshot,
+        };
         let mut all = Vec::from_iter(found.into_values().map(listed));
         all.sort_by_key(|it| it.snapshot.time);
         Ok(all)
     }
 
-    /// The snapshot that has this name in the project's first ring.
-    pub(super) async fn snapshot_id(&self, project: ProjectId, name: &str) -> Result<SnapshotId, Error> {
+    /// The snapshot that has this name in the project's first ring, and whether it is confirmed.
+    pub(super) async fn snapshot_id(
+        &self,
+        project: ProjectId,
+        name: &str,
+    ) -> Result<(SnapshotId, bool), Error> {
         check_name(name).map_err(Error::Invalid)?;
         let ids = &self.client.0.snapshot_ids.0;
         if let Some(request) = ids.lock().get(&project).and_then(|ids| ids.get(name).copied()) {
-            return Ok(SnapshotId { name: name.into(), request });
+            return Ok((SnapshotId { name: name.into(), request }, true));
         }
         let id_in = |found: &Found| {
             let Found::Snapshots { snapshots, .. } = found else { unreachable!("snapshots were looked up") };
-            snapshots.first().map(|first| first.id.clone()).filter(|id| id.name == name)
+            let first = snapshots.first().filter(|first| first.id.name == name)?;
+            Some((first.id.clone(), first.timing != Timing::Unconfirmed))
         };
         let key = Key::new(project, "");
         let query = Query::Snapshots { key: key.clone(), from: name.into(), limit: 1 };
-        let (reading, _) = self.ask_nearby(&key, query, None, |found| id_in(found).is_some()).await?;
-        let id = id_in(&reading.found).ok_or(Error::Refused(Refusal::NoSnapshot))?;
-        ids.lock().entry(project).or_default().insert(name.into(), id.request);
-        Ok(id)
+        let (reading, _) =
+            self.ask_nearby(&key, query, None, |found| matches!(id_in(found), Some((_, true)))).await?;
+        let (id, is_confirmed) = id_in(&reading.found).ok_or(Error::Refused(Refusal::NoSnapshot))?;
+        if is_confirmed {
+            ids.lock().entry(project).or_default().insert(name.into(), id.request);
+        }
+        Ok((id, is_confirmed))
+    }
+
+    /// Rule N7: fails unless the snapshot's author has confirmed it. `ring` has the part that is wanted.
+    pub(super) async fn require_confirmed(
+        &self,
+        project: ProjectId,
+        id: &SnapshotId,
+        ring: RingId,
+    ) -> Result<(), Error> {
+        let (named, is_confirmed) = self.snapshot_id(project, &id.name).await?;
+        if is_confirmed && named == *id { Ok(()) } else { Err(Error::SnapshotMissing(ring)) }
     }
 
     async fn snapshots_from(

@@ -354,8 +354,9 @@ fn n4_a_ring_that_has_lost_a_snapshot_does_not_take_it_again() {
 fn n4_a_name_that_the_first_ring_has_lost_never_mixes_two_snapshots() {
     let [mut lower, mut upper] = halves();
     let before = lower.tip.clone();
-    ["v1", "other"].into_iter().for_each(|name| _ = lower.snapshot(name));
+    let [v1, _] = ["v1", "other"].map(|name| lower.snapshot(name));
     upper.follow_log_of(&lower);
+    let files = upper.files_in(&v1).unwrap();
     upper.put("z", 2);
     lower.lose_all_since(before);
     let eras = vec![(String::new(), Era(1)), ("m".into(), Era(0))];
@@ -365,7 +366,8 @@ fn n4_a_name_that_the_first_ring_has_lost_never_mixes_two_snapshots() {
     assert_eq!((lower.submit(entry), upper.files_in(&again)), (DONE, Err(Found::NoSnapshot)));
     assert_eq!(lower.run(OWNER, file(""), Op::RemoveSnapshot("other".into())), DONE);
     upper.follow_log_of(&lower);
-    assert_eq!((upper.files_in(&again), upper.counted().snapshots.count), (Ok(sized(&[("z", 2)])), 1));
+    assert_eq!((upper.files_in(&again), upper.counted().snapshots.count), (Err(Found::NoSnapshot), 1));
+    assert_eq!(upper.files_in(&v1), Ok(files));
 }
 
 #[test]
@@ -436,4 +438,23 @@ fn n6_only_an_owner_cites_a_folder_and_only_once() {
     );
     ring.run(OWNER, file(""), Op::RemoveSnapshot("v1".into()));
     assert_eq!(files(&ring), None);
+}
+
+#[test]
+fn n7_a_split_projects_snapshot_is_cited_only_once_its_author_has_confirmed_it() {
+    let [mut lower, _] = halves();
+    lower.run(OWNER, file(""), Op::Share { grants: vec![(public(GUEST), Some(Right::Own))] });
+    let v1 = lower.snapshot("v1");
+    let cite = Cite { snapshot: v1.clone(), folder: String::new(), files: 1, digest: Hash::default() };
+    let confirm = |is_one_instant| Op::ConfirmSnapshot { snapshot: v1.clone().into(), is_one_instant };
+    assert_eq!(lower.run(GUEST, file(""), confirm(true)), DENIED);
+    assert_eq!(
+        lower.run(OWNER, file(""), Op::Cite(cite.clone().into())),
+        Outcome::Refused(Refusal::NoSnapshot)
+    );
+    for op in [confirm(false), confirm(true), Op::Cite(cite.into())] {
+        assert_eq!(lower.run(OWNER, file(""), op), DONE);
+    }
+    let stored = lower.tip.state.change().snapshot(project().id, "v1").unwrap().unwrap();
+    assert_eq!(stored.timing.is_one_instant(), Some(false));
 }

@@ -23,7 +23,7 @@ use crate::publication::{Publish, Stage};
 use crate::records::metadata_bytes;
 use crate::removal::{FreezeProof, History, Settlement};
 use crate::room::{GiveCredit, HoldRoom, ShowAccount};
-use crate::snapshot::{self, Cite, TakeSnapshot};
+use crate::snapshot::{self, Cite, SnapshotId, TakeSnapshot};
 use crate::{
     Answer, Committee, EpochChange, ProvenOrder, RingId, Setting, Signature, Time, Verified, Verifier,
     VersionNumber,
@@ -182,6 +182,11 @@ pub enum Op {
     Extending(Box<Extending>),
     /// A member ends the epoch, to give the ring a later committee of the catalog as its anchor (rule E7).
     MoveAnchor(Box<ProvenOrder>),
+    /// A snapshot's author tells the project's first ring that every ring has taken its part (rule N7).
+    ConfirmSnapshot {
+        snapshot: Box<SnapshotId>,
+        is_one_instant: bool,
+    },
 }
 
 /// What must be true of a file for a save or a delete to apply. Otherwise the outcome is a conflict.
@@ -350,6 +355,7 @@ impl Op {
             | Self::Publish(_)
             | Self::AbandonPublication(_)
             | Self::Extending(_) => Ruleset::SECOND..=Ruleset::NEWEST,
+            Self::ConfirmSnapshot { .. } => Ruleset::THIRD..=Ruleset::NEWEST,
             _ => Ruleset::FIRST..=Ruleset::NEWEST,
         }
     }

@@ -1,4 +1,6 @@
-//! Earlier states of a project: named snapshots, and moments in time (rules N1 to N6).
+//! Earlier states of a project: named snapshots, and moments in time (rules N1 to N7).
+
+use std::io;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
@@ -32,6 +34,47 @@ pub struct Snapshot {
     pub height: Height,
     /// The serial number of the map's root before that block (rule Q7).
     pub serial: u64,
+    /// Only the first ring's counts. It must stay the last field.
+    pub timing: Timing,
+}
+
+/// Rule N7: what is known of when a project's rings took their parts of a snapshot.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Timing {
+    /// It was taken before [`Ruleset::THIRD`](crate::Ruleset::THIRD). This has no bytes.
+    Unrecorded,
+    /// Its author has not said that every ring has its part. A later ring may have taken that at any time since.
+    Unconfirmed,
+    /// Every part was taken while its author waited, and files changed meanwhile.
+    InTurn,
+    /// It is a state that the project had.
+    OneInstant,
+}
+
+impl BorshSerialize for Timing {
+    fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
+        if *self == Self::Unrecorded { Ok(()) } else { (*self as u8).serialize(writer) }
+    }
+}
+
+impl BorshDeserialize for Timing {
+    fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
+        let mut byte = [0];
+        match (reader.read(&mut byte)?, byte) {
+            (0, _) => Ok(Self::Unrecorded),
+            (_, [1]) => Ok(Self::Unconfirmed),
+            (_, [2]) => Ok(Self::InTurn),
+            (_, [3]) => Ok(Self::OneInstant),
+            _ => Err(io::Error::new(io::ErrorKind::InvalidData, "a snapshot has an unknown timing")),
+        }
+    }
+}
+
+impl Timing {
+    /// `None` if that is not known.
+    pub fn is_one_instant(self) -> Option<bool> {
+        matches!(self, Self::InTurn | Self::OneInstant).then_some(self == Self::OneInstant)
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]

@@ -26,7 +26,11 @@ pub async fn snapshots(target: Target) -> Result<Markup> {
                                     (icon(Icon::Folder))
                                     (snapshot.id.name)
                                 }
-                                @if !is_whole { span.warn { "Some of the project's rings lack it." } }
+                                @if !is_whole {
+                                    span.warn { "Incomplete: some of the project's rings lack it, or may have taken it late." }
+                                } @else if snapshot.timing.is_one_instant() == Some(false) {
+                                    span.faint { "Not of one instant." }
+                                }
                             }
                             td { (time(snapshot.time)) }
                             td.wide { (people.show(&snapshot.author)) }

@@ -118,6 +118,7 @@ fn requests(pins: &mut Pins) {
         Op::Save { condition: Condition::Always, content: CONTENT, metadata: metadata() }
             .extending(keel_proof::content::CommonStart { old: CONTENT, indexes: vec![vec![1, 2].into()] }),
         Op::MoveAnchor(proven_order()),
+        Op::ConfirmSnapshot { snapshot: snapshot_id().into(), is_one_instant: true },
     ]);
     pins.variants([
         News::Revoked(USER),
@@ -203,7 +204,14 @@ fn snapshot_id() -> SnapshotId {
 fn snapshots(pins: &mut Pins) {
     let (id, folder) = (RequestId(HASH), || "path/".to_owned());
     pins.variants([At::Time(TIME), At::Snapshot(snapshot_id())]);
-    pins.structure(Snapshot { id: snapshot_id(), author: USER, time: TIME, height: HEIGHT, serial: 8 });
+    pins.structure(Snapshot {
+        id: snapshot_id(),
+        author: USER,
+        time: TIME,
+        height: HEIGHT,
+        serial: 8,
+        timing: keel_proof::snapshot::Timing::Unrecorded,
+    });
     pins.structure(Cited { taken: Time(1), author: USER, time: TIME, files: 2, digest: HASH });
     let totals =
         SnapshotTotals { count: 1, pinned_versions: 2, pinned_bytes: 3, written: HEIGHT, passes_due: 2 };

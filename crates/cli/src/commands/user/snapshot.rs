@@ -87,7 +87,12 @@ async fn list(user_ctx: &UserCtx, project: &str) -> Result<()> {
     user_ctx.show(all.iter().map(|ListedSnapshot { snapshot, is_whole }| {
         let (author, mut json) = (&authors[&snapshot.author], describe(project, snapshot));
         (json["author_name"], json["whole"]) = (author.name().into(), (*is_whole).into());
-        let remark = if *is_whole { "" } else { "  (some of the project's rings lack it)" };
+        json["one_instant"] = snapshot.timing.is_one_instant().into();
+        let remark = match (is_whole, snapshot.timing.is_one_instant()) {
+            (false, _) => "  (incomplete: some of the project's rings lack it, or may have taken it late)",
+            (true, Some(false)) => "  (not of one instant)",
+            (true, _) => "",
+        };
         Line {
             text: format!("{}  {author:<28}  {}{remark}", show::date(snapshot.time), snapshot.id.name),
             json,
