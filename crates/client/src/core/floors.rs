@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use keel_proof::state::{MOST_MARKS, Mark, Past};
-use keel_proof::{Epoch, Era, Header, KeyRange, RingId, Time};
+use keel_proof::{Epoch, Era, Header, KeyRange, RingId, Term, Time};
 
 /// A header that a user has seen. Her reads of these keys take only a header that descends from it.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -43,6 +43,10 @@ pub(crate) enum Verdict {
 }
 
 impl Floor {
+    /// A term that no ring lists. A floor that a recovery of Keel 0.1 had dropped gets it, so the loss is reported until
+    /// it is accepted.
+    pub(crate) const DROPPED: Term = Term(u64::MAX);
+
     pub fn at(header: &Header) -> Self {
         let Header { era, epoch, time, .. } = *header;
         Self { range: header.range.clone(), era, epoch, mark: Mark::of(header), time, ancestors: Vec::new() }
@@ -62,7 +66,7 @@ impl Floor {
         }
     }
 
-    fn family(&self) -> RingId {
+    pub(crate) fn family(&self) -> RingId {
         self.range.start.project.born_in()
     }
 

@@ -4,13 +4,14 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
+use keel_proof::call::Action;
 use keel_proof::content::Content;
 use keel_proof::limits::REQUEST_LIFETIME;
 use keel_proof::state::{Mark, Past};
 use keel_proof::{
     Blob, ClusterId, Delegation, Entry, Header, Invalid, Key, KeyRange, Op, PublicKey, Receipt,
 };
-use keel_proof::{Request, RequestKey, SecretKey, SignedRequest, Time};
+use keel_proof::{Condition, Era, Request, RequestKey, SecretKey, SignedRequest, Time, VersionNumber};
 use keel_wire::consensus::Update;
 use parking_lot::Mutex;
 
@@ -116,6 +117,7 @@ impl Session {
         if request.key.project.is_private() && !is_fit_for_a_private_project(&request) {
             return Err(PrivacyError::Bypassed.into());
         }
+        self.refuse_dropped_numbers(&request)?;
         let carried = request.inline_content().or(request.large_content().filter(|_| !bytes.is_empty()));
         let matches_bytes = match carried {
             Some(Content { size, depth, .. }) => depth == 0 && size == bytes.len() as u64,
@@ -130,6 +132,17 @@ impl Session {
             key,
             shared: Arc::new(Signed { signed, bytes, receipts, upload_began, was_sent: false.into() }),
         })
+    }
+
+    /// ⚠ A recovery of Keel 0.1 began no era, so the numbers that it dropped are used again, and no ring can tell which
+    /// version is meant. A user who has yet to accept that loss may mean the dropped one.
+    fn refuse_dropped_numbers(&self, request: &Request) -> Result<(), Error> {
+        if !names_a_version_of_era_0(&request.op) {
+            return Ok(());
+        }
+        let is_dropped = |it: &&Floor| it.mark.term == Floor::DROPPED && it.range.contains(&request.key);
+        let lost = Vec::from_iter(self.0.floors.lock().0.iter().filter(is_dropped).cloned());
+        lost.first().map(Floor::family).map_or(Ok(()), |ring| Err(Error::Rewound { ring, lost }))
     }
 
     /// A new request for the same update as `refused`. Its nonce comes from the refused request's id, so every call
@@ -202,6 +215,26 @@ impl Session {
 /// without the keyring. Every request with content has metadata, so this check covers content too.
 fn is_fit_for_a_private_project(request: &Request) -> bool {
     request.metadata().is_none_or(envelope::is_sealed) && !matches!(request.op.unguarded(), Op::Share { .. })
+}
+
+fn names_a_version_of_era_0(op: &Op) -> bool {
+    let is_one = |number: &VersionNumber| number.count() > 0 && number.era() == Era(0);
+    let names_one = |condition: &Condition| matches!(condition, Condition::Version(number) if is_one(number));
+    match op.plain() {
+        Op::Save { condition, .. } | Op::Delete { condition } => names_one(condition),
+        Op::Erase(number) => is_one(number),
+        Op::Move(moves) => moves.iter().any(|it| is_one(&it.version) || is_one(&it.replaces)),
+        Op::Call(call) => match &call.action {
+            Action::Save { condition, .. }
+            | Action::CompleteFromPart { condition, .. }
+            | Action::Delete { condition }
+            | Action::DeleteUnversioned { condition } => names_one(condition),
+            Action::Erase(number) => is_one(number),
+            Action::RollBack { latest, to } => is_one(latest) || is_one(to),
+            _ => false,
+        },
+        _ => false,
+    }
 }
 
 impl SignedUpdate {

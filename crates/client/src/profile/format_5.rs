@@ -20,9 +20,6 @@ use crate::private::trust::Trust;
 const MEMORY: &str = "memory";
 const TRUST: &str = "private-projects";
 
-/// A term that no ring lists. A floor that a recovery had dropped gets it, so the loss is reported until it is accepted.
-const DROPPED: Term = Term(u64::MAX);
-
 /// What those files hold, in today's form.
 pub(super) struct Earlier {
     pub floors: Option<Floors>,
@@ -118,7 +115,7 @@ impl OldMemory {
             let announced_cuts = announcements.iter().flat_map(|it| it.cuts.iter().copied());
             let mut cuts = followed.iter().filter_map(EpochChange::cut).chain(announced_cuts);
             let is_dropped = old.forked.is_some() || cuts.any(|cut| old.is_dropped_by(cut));
-            let (epoch, term) = if is_dropped { (Epoch(0), DROPPED) } else { (old.epoch, Term(0)) };
+            let (epoch, term) = if is_dropped { (Epoch(0), Floor::DROPPED) } else { (old.epoch, Term(0)) };
             // A ring's range only shrinks, and a header of its latest covers no key of another ring.
             let announced = announcements.iter().map(|it| it.committee.clone());
             let committees = followed.iter().flat_map(successors).chain(announced);

@@ -5,7 +5,7 @@ use std::path::Path;
 use std::sync::Arc;
 
 use keel_client::Profile;
-use keel_client::core::Floor;
+use keel_client::core::{Floor, Session};
 use keel_proof::catalog::{LAYOUT, Record};
 use keel_proof::*;
 
@@ -273,6 +273,17 @@ async fn a_loss_that_a_profile_of_format_5_had_yet_to_accept_is_still_reported()
     assert!(
         !reports_a_loss(&mut ring, &kept) && dropped.iter().all(|floors| reports_a_loss(&mut ring, floors))
     );
+
+    // The ring uses the dropped number again, so nothing that names it is signed until the loss is accepted.
+    let session = Session::new(owner(), ring.directory.cluster, &owner().public());
+    let sign = |op: &Op| session.prepare(START, 0, ring.key("a"), op.clone(), Blob::default());
+    let number = VersionNumber(2);
+    let named = [Op::Erase(number), Op::Delete { condition: Condition::Version(number) }];
+    dropped[0].iter().for_each(|floor| session.raise(floor.clone()));
+    assert!(named.iter().all(|op| matches!(sign(op), Err(keel_client::Error::Rewound { .. }))));
+    sign(&Op::Delete { condition: Condition::Always }).unwrap();
+    session.accept_loss(&dropped[0]);
+    assert!(named.iter().all(|op| sign(op).is_ok()));
 }
 
 #[tokio::test]
