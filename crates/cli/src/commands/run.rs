@@ -28,6 +28,23 @@ const NOT_FOUND: u8 = 127;
 const PASSED_ON: [Signal; 6] =
     [Signal::TERM, Signal::HUP, Signal::INT, Signal::QUIT, Signal::USR1, Signal::USR2];
 
+/// The variables that some tool prefers to `AWS_ENDPOINT_URL`. Without its own, such a tool may turn to Amazon.
+const OTHER_ENDPOINTS: [&str; 5] =
+    ["AWS_ENDPOINT", "AWS_S3_ENDPOINT", "RCLONE_S3_ENDPOINT", "S3_ENDPOINT", "S3_ENDPOINT_URL"];
+
+/// Another store's settings that would override the gateway's, and the proxies that `no_proxy` does not turn off.
+const REMOVED: [&str; 9] = [
+    "AWS_ENDPOINT_URL_S3",
+    "AWS_PROXY_URL",
+    "AWS_SESSION_TOKEN",
+    "RCLONE_HTTP_PROXY",
+    "RCLONE_S3_ACCESS_KEY_ID",
+    "RCLONE_S3_DOWNLOAD_URL",
+    "RCLONE_S3_NO_CHECK_BUCKET",
+    "RCLONE_S3_SECRET_ACCESS_KEY",
+    "RCLONE_S3_SESSION_TOKEN",
+];
+
 /// Run a job that reads at the speed of your own site, through S3 or through keel:// in Python.
 ///
 /// The job sees every save that ended before it began, and its own, and never anything older than it has seen. It may
@@ -74,7 +91,14 @@ pub fn with_gateway(words: &[OsString], gateway: &Gateway) -> Command {
     command.args(&words[1..]).kill_on_drop(true);
     command.envs(gateway.environment(&gateway.keys()[0])).envs(gateway.rclone_environment());
     // ⚠ With another store's endpoint, or through a proxy, files would leave this machine in the clear.
-    command.env_remove("AWS_ENDPOINT_URL_S3").env_remove("AWS_SESSION_TOKEN");
+    for name in REMOVED {
+        command.env_remove(name);
+    }
+    for name in OTHER_ENDPOINTS.into_iter().filter(|name| env::var_os(name).is_some()) {
+        command.env(name, gateway.url());
+    }
+    // These two override the tools' files of configuration too.
+    command.env("FSSPEC_S3_ENDPOINT_URL", gateway.url()).env("AWS_IGNORE_CONFIGURED_ENDPOINT_URLS", "false");
     for (name, other) in [("no_proxy", "NO_PROXY"), ("NO_PROXY", "no_proxy")] {
         match env::var(name).or_else(|_| env::var(other)).unwrap_or_default().as_str() {
             "*" => command.env(name, "*"),

@@ -35,6 +35,20 @@ fn a_job_has_its_own_exit_code_and_signals_and_no_other_stores_endpoint() {
 }
 
 #[test]
+fn no_variable_of_the_shell_leads_a_jobs_tools_to_another_host() {
+    let cluster = Cluster::start();
+    let endpoints = ["FSSPEC_S3_ENDPOINT_URL", "RCLONE_S3_ENDPOINT", "S3_ENDPOINT_URL", "AWS_S3_ENDPOINT"];
+    let others = ["RCLONE_HTTP_PROXY", "AWS_PROXY_URL", "AWS_IGNORE_CONFIGURED_ENDPOINT_URLS"];
+    let mut job = cluster.keel(&["run", "env"]);
+    let seen = succeeds(job.envs(endpoints.iter().chain(&others).map(|name| (name, "another-host"))));
+    let value = |name: &str| seen.lines().find_map(|line| line.strip_prefix(name)?.strip_prefix('='));
+    for name in endpoints {
+        assert_eq!(value(name), value("AWS_ENDPOINT_URL"), "{name}");
+    }
+    assert_eq!(others.map(value), [None, None, Some("false")]);
+}
+
+#[test]
 fn many_named_files_come_in_their_order_as_far_as_the_first_that_is_missing() {
     let cluster = Cluster::start();
     let text = |file: usize| format!("{file}\n").repeat(if file % 200 == 7 { 5_000_000 } else { file % 3 });
