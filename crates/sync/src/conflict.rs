@@ -13,8 +13,8 @@ pub enum Conflict {
     )]
     Unseen,
     #[error(
-        "left alone, because Keel has lost the save of it that the last sync saw, as in a recovery; a sync in the other \
-         direction saves it again"
+        "left alone, because Keel has lost the save of it that the last sync saw, as in a recovery, or can no longer \
+         show that a recovery kept it; a sync in the other direction saves it again, unless Keel's has changed since"
     )]
     Dropped,
     #[error(

@@ -8,8 +8,8 @@ use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use keel_client::{Attributes, Kind, Pick, Recency, User};
-use keel_proof::Era;
 use keel_proof::content::Content;
+use keel_proof::{Era, Key, VersionNumber};
 use tokio::sync::OnceCell;
 
 use super::Options;
@@ -19,6 +19,9 @@ use crate::{Conflict, Entry, Remote, State};
 
 /// The permission bits that a running or killed download may have added to a folder.
 const OWNER_ALL: u32 = 0o700;
+
+/// How many of a file's versions are read at once, in search of one from before a recovery.
+const HISTORY_PAGE: u32 = 64;
 
 pub enum Action {
     /// The two sides agree.
@@ -79,6 +82,16 @@ impl Judge<'_> {
             agreed.destination.stored_in = era;
             return Ok(Action::Keep(agreed.into()));
         }
+        let is_only_a_folders_time = old.is_folder() && !source.attributes().mode_differs(old.attributes());
+        if let Some((file, last)) =
+            source.stored().zip(last).filter(|_| !self.options.force && !is_only_a_folders_time)
+        {
+            ensure!(
+                self.goes_on_from(&file.key, file.number, &last.source).await?
+                    || self.was_only_later(name, &last.source).await?,
+                Conflict::Dropped
+            );
+        }
         let undoes_chmod = last.is_some_and(|last| has_other_mode(old, &last.destination));
         self.protect(undoes_chmod && source.attributes().mode_differs(old.attributes()), Conflict::Changed)?;
         if let Some(content) = shared {
@@ -90,9 +103,6 @@ impl Judge<'_> {
             return Ok(Action::Copy(None));
         }
         self.protect(last.is_none(), Conflict::Unseen)?;
-        if let Some(last) = last.filter(|last| is_from_before(source, &last.source)) {
-            self.protect(!self.was_only_later(name, &last.source).await?, Conflict::Dropped)?;
-        }
         let left = self.content_if_as_left(name, old, last).await?;
         let was_dropped = last.is_some_and(|last| is_from_before(old, &last.destination));
         self.protect(left.is_none() && !was_dropped, Conflict::Changed)?;
@@ -124,9 +134,11 @@ impl Judge<'_> {
         if let Some((folder, last)) =
             self.source.zip(last).filter(|_| !self.options.force && !stray.is_folder())
         {
+            let key = folder.join(name).key();
+            let latest = self.latest_number(&key).await?;
             ensure!(
-                self.was_only_later(name, &last.source).await?
-                    || self.was_deleted(folder, name, &last.source).await?,
+                (folder.address.is_earlier() || latest > last.source.version)
+                    && self.goes_on_from(&key, latest.unwrap_or_default(), &last.source).await?,
                 Conflict::Dropped
             );
         }
@@ -175,17 +187,35 @@ impl Judge<'_> {
     /// Whether a name that a listing of `folder` lacks has a version that is later than the recorded one. That is its
     /// delete, unless it has been saved again since the listing.
     async fn was_deleted(&self, folder: &Remote, name: &str, recorded: &State) -> Result<bool> {
-        let latest =
-            self.user.stat_stored(&folder.join(name).key(), Pick::Latest, Recency::NEVER_BACKWARD).await?;
-        Ok(latest.value.is_some_and(|latest| Some(latest.number) > recorded.version))
+        Ok(self.latest_number(&folder.join(name).key()).await? > recorded.version)
+    }
+
+    async fn latest_number(&self, key: &Key) -> Result<Option<VersionNumber>> {
+        Ok(self.user.stat_stored(key, Pick::Latest, Recency::NEVER_BACKWARD).await?.value.map(|it| it.number))
+    }
+
+    /// Whether this version is the recorded one, or is known to have followed it.
+    ///
+    /// ⚠ Every number of a later era is higher, whatever the recovery has dropped. So only a version of the recorded
+    /// era shows that the ring kept the recorded one.
+    async fn goes_on_from(&self, key: &Key, mut number: VersionNumber, recorded: &State) -> Result<bool> {
+        let Some(recorded) = recorded.version else { return Ok(true) };
+        let is_open =
+            |number: VersionNumber| number.era() > recorded.era() && number.count() > recorded.count();
+        while is_open(number) {
+            let page =
+                self.user.history(key, Some(number), HISTORY_PAGE, Recency::NEVER_BACKWARD).await?.value;
+            let Some(earlier) = page.iter().find(|it| !is_open(it.number)).or(page.last()) else { break };
+            number = earlier.number;
+        }
+        Ok(number.era() == recorded.era() && number >= recorded)
     }
 
     /// Whether the source lacks the recorded version because it is an earlier state, and not because of a recovery.
     async fn was_only_later(&self, name: &str, recorded: &State) -> Result<bool> {
         let Some(folder) = self.source.filter(|folder| folder.address.is_earlier()) else { return Ok(false) };
-        let latest =
-            self.user.stat_stored(&folder.join(name).key(), Pick::Latest, Recency::NEVER_BACKWARD).await?;
-        Ok(latest.value.map(|latest| latest.number) >= recorded.version)
+        let key = folder.join(name).key();
+        self.goes_on_from(&key, self.latest_number(&key).await?.unwrap_or_default(), recorded).await
     }
 
     /// A later version of a private file may name the recorded content, and have the servers keep other bytes.
@@ -253,10 +283,11 @@ fn agreement(source: &Entry, old: &Entry, content: Content, last: Option<Agreed>
     (!is_lacking && !wanted.mode_differs(found) && !wanted.time_differs(found)).then_some(now)
 }
 
+/// Whether someone has changed the permissions. A recovery that brings back an earlier version is no such change.
 fn has_other_mode(entry: &Entry, earlier: &State) -> bool {
     let ignored = if earlier.attributes.kind == Kind::Folder { OWNER_ALL } else { 0 };
     let modes = entry.attributes().mode.zip(earlier.attributes.mode);
-    modes.is_some_and(|(now, then)| now | ignored != then | ignored)
+    modes.is_some_and(|(now, then)| now | ignored != then | ignored) && !is_from_before(entry, earlier)
 }
 
 /// Whether a file has other permissions than the source, and was changed after it. With no record of a sync, that is

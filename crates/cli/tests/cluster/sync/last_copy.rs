@@ -1,6 +1,8 @@
 //! Whatever a sync replaces or deletes still exists afterwards.
 
 use std::fs;
+use std::os::unix::fs::PermissionsExt;
+use std::process::Command;
 
 use rustix::process::Signal;
 
@@ -15,8 +17,11 @@ fn kept(shell: &Shell, top: &str) -> String {
     shell.script(&format!("find {top} -path '*/.keel-kept-*' -type f -exec cat {{}} + | sort"))
 }
 
-#[test]
-fn what_a_recovery_has_dropped_is_not_deleted_or_replaced_and_is_saved_again() {
+fn una(cluster: &Installation, line: &str) -> Command {
+    cluster.keel("una", &Vec::from_iter(line.split(' ')))
+}
+
+fn with_spares() -> Installation {
     let mut cluster = Installation::running();
     succeeds(&mut cluster.order(&["invite", "una"]));
     succeeds(&mut cluster.keel("una", &["login", "una.invite"]));
@@ -24,7 +29,37 @@ fn what_a_recovery_has_dropped_is_not_deleted_or_replaced_and_is_saved_again() {
     spares.iter().for_each(|name| cluster.prepare(name, &[]));
     succeeds(&mut cluster.order(&["add", "cluster.toml"]));
     spares.iter().for_each(|name| cluster.install(name));
-    let una = |cluster: &Installation, line: &str| cluster.keel("una", &Vec::from_iter(line.split(' ')));
+    cluster
+}
+
+/// The survivor has all that was saved so far, and misses the rest.
+fn stop_the_survivor(cluster: &mut Installation) {
+    let height = |cluster: &Installation, server| {
+        let metrics = cluster.get(server, "/metrics");
+        let heights = metrics.lines().filter(|line| line.starts_with("keel_ring_height{"));
+        Vec::from_iter(heights.filter_map(|line| line.rsplit(' ').next()?.parse::<f64>().ok()))
+    };
+    cluster.await_all_well();
+    let reached = ["b-1", "c-1", "d-1"].map(|server| height(cluster, server));
+    eventually("the survivor has it all", || {
+        let has = height(cluster, "a-1");
+        reached
+            .iter()
+            .all(|other| has.len() == other.len() && has.iter().zip(other).all(|(has, other)| has > other))
+    });
+    cluster.stop("a-1", Signal::TERM);
+}
+
+fn recover(cluster: &mut Installation) {
+    ["b-1", "c-1", "d-1"].iter().for_each(|name| _ = cluster.stop(name, Signal::KILL));
+    cluster.start("a-1");
+    eventually("it listens", || !cluster.get("a-1", "/health").is_empty());
+    succeeds(&mut cluster.order(&["recover", "--lost", "b-1,c-1,d-1"]));
+}
+
+#[test]
+fn what_a_recovery_has_dropped_is_not_deleted_or_replaced_and_is_saved_again() {
+    let mut cluster = with_spares();
     let work = cluster.path("work");
     let write = |name: &str, text: &str| fs::write(work.join(name), text).unwrap();
     fs::create_dir(&work).unwrap();
@@ -37,28 +72,11 @@ fn what_a_recovery_has_dropped_is_not_deleted_or_replaced_and_is_saved_again() {
     ] {
         succeeds(&mut una(&cluster, line));
     }
-    // The survivor must have all that, and miss the rest.
-    let height = |cluster: &Installation, server| {
-        let metrics = cluster.get(server, "/metrics");
-        let heights = metrics.lines().filter(|line| line.starts_with("keel_ring_height{"));
-        Vec::from_iter(heights.filter_map(|line| line.rsplit(' ').next()?.parse::<f64>().ok()))
-    };
-    cluster.await_all_well();
-    let reached = ["b-1", "c-1", "d-1"].map(|server| height(&cluster, server));
-    eventually("the survivor has it all", || {
-        let has = height(&cluster, "a-1");
-        reached
-            .iter()
-            .all(|other| has.len() == other.len() && has.iter().zip(other).all(|(has, other)| has > other))
-    });
-    cluster.stop("a-1", Signal::TERM);
+    stop_the_survivor(&mut cluster);
     let names = ["edited", "made-again", "new"];
     names.iter().for_each(|name| write(name, name));
     succeeds(&mut una(&cluster, "sync work keel://p/w"));
-    ["b-1", "c-1", "d-1"].iter().for_each(|name| _ = cluster.stop(name, Signal::KILL));
-    cluster.start("a-1");
-    eventually("it listens", || !cluster.get("a-1", "/health").is_empty());
-    succeeds(&mut cluster.order(&["recover", "--lost", "b-1,c-1,d-1"]));
+    recover(&mut cluster);
     fails(&mut una(&cluster, "sync --delete keel://p/w work"), 7, "keel accept-loss");
     succeeds(&mut una(&cluster, "accept-loss"));
 
@@ -74,6 +92,42 @@ fn what_a_recovery_has_dropped_is_not_deleted_or_replaced_and_is_saved_again() {
     names
         .iter()
         .for_each(|name| assert_eq!(succeeds(&mut una(&cluster, &format!("cat keel://p/w/{name}"))), *name));
+}
+
+#[test]
+fn neither_equal_bytes_nor_a_later_version_hide_a_dropped_save() {
+    let mut cluster = with_spares();
+    let work = cluster.path("work");
+    let write = |name: &str, text: &str| fs::write(work.join(name), text).unwrap();
+    let chmod = |mode| fs::set_permissions(work.join("closed"), fs::Permissions::from_mode(mode)).unwrap();
+    fs::create_dir(&work).unwrap();
+    fs::write(cluster.path("later"), "later").unwrap();
+    let edited = ["deleted", "once", "twice"];
+    edited.iter().chain(&["closed", "kept"]).for_each(|name| write(name, "old"));
+    chmod(0o644);
+    succeeds(&mut una(&cluster, "project create p"));
+    succeeds(&mut una(&cluster, "sync work keel://p/w"));
+    stop_the_survivor(&mut cluster);
+    edited.iter().for_each(|name| write(name, "work"));
+    chmod(0o600);
+    succeeds(&mut una(&cluster, "sync work keel://p/w"));
+    recover(&mut cluster);
+    succeeds(&mut una(&cluster, "accept-loss"));
+    succeeds(&mut una(&cluster, "rm keel://p/w/deleted"));
+    for name in ["once", "twice", "twice", "kept", "kept"] {
+        succeeds(&mut una(&cluster, &format!("cp later keel://p/w/{name}")));
+    }
+
+    for name in edited.iter().chain(&["closed"]) {
+        let why = format!("{name}: left alone, because Keel has lost");
+        fails(&mut una(&cluster, "sync --delete --yes keel://p/w work"), 4, &why);
+    }
+    let read = |name| fs::read_to_string(work.join(name)).unwrap();
+    assert_eq!(edited.map(read), ["work"; 3]);
+    assert_eq!(read("kept"), "later");
+    fails(&mut una(&cluster, "sync work keel://p/w"), 4, "once");
+    succeeds(&mut una(&cluster, "sync keel://p/w other"));
+    assert_eq!(fs::metadata(cluster.path("other/closed")).unwrap().permissions().mode() & 0o777, 0o600);
 }
 
 #[test]
