@@ -31,6 +31,7 @@ fn with_a_dropped_save() -> Installation {
     cluster.await_all_well();
     cluster.stop("a-1", Signal::TERM);
     run(&cluster, "una", "cp two keel://reef/a");
+    fs::write(cluster.path("watched"), run(&cluster, "una", "watch keel://reef --once")).unwrap();
     ["b-1", "c-1", "d-1"].iter().for_each(|name| _ = cluster.stop(name, Signal::KILL));
     cluster.start("a-1");
     eventually("it listens", || !cluster.get("a-1", "/health").is_empty());
@@ -102,4 +103,15 @@ fn a_move_after_a_recovery_reports_each_files_whole_number() {
         let stat = json(&run(&cluster, "ada", &format!("--json stat {}", told["url"].as_str().unwrap())));
         assert_eq!(told["version"], stat["version"]);
     }
+}
+
+#[test]
+fn the_cursor_after_a_reset_is_before_the_files_that_follow_it() {
+    let cluster = with_a_dropped_save();
+    let watch = |cursor: &str| run(&cluster, "ada", &format!("watch keel://reef --once --since {cursor}"));
+    let cursor = |said: &str| said.lines().find_map(|line| line.strip_prefix("cursor ")).unwrap().to_owned();
+    let reset = watch(&cursor(&fs::read_to_string(cluster.path("watched")).unwrap()));
+    assert!(reset.starts_with("reset"), "{reset}");
+    let resumed = watch(&cursor(&reset));
+    assert!(resumed.contains("keel://reef/a") && !resumed.starts_with("reset"), "{resumed}");
 }

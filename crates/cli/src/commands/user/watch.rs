@@ -71,18 +71,17 @@ async fn show_round(
             *owes_cursor = true;
             let changes =
                 versions.into_iter().map(|(path, version)| line(&address.with_path(path), &version));
-            let reset = reset.map(|paths| [reset_line(paths), cursor_line(feed)]);
+            let reset = reset.map(|paths| [reset_line(&paths), cursor_line(&feed.cursor_at_reset(&paths))]);
             user_ctx.show(reset.into_iter().flatten().chain(changes))?;
         }
     }
     if std::mem::take(owes_cursor) {
-        user_ctx.show([cursor_line(feed)])?;
+        user_ctx.show([cursor_line(&feed.cursor())])?;
     }
     Ok(())
 }
 
-fn cursor_line(feed: &Feed) -> Line {
-    let cursor = feed.cursor();
+fn cursor_line(cursor: &str) -> Line {
     Line { text: format!("cursor {cursor}"), json: json!({ "event": "cursor", "cursor": cursor }) }
 }
 
@@ -97,7 +96,7 @@ fn line(address: &Address, version: &Version) -> Line {
     Line { text: format!("{}  {event:<7}  v{}  {address}", show::date(version.time), version.number), json }
 }
 
-fn reset_line((from, until): (String, Option<String>)) -> Line {
+fn reset_line((from, until): &(String, Option<String>)) -> Line {
     let text =
         "reset: a recovery has dropped the cursor's state, so that ring's files are all printed again".into();
     Line { text, json: json!({ "event": "reset", "from": from, "until": until }) }

@@ -99,6 +99,13 @@ impl Feed {
         self.cursor.to_text(&self.prefix)
     }
 
+    /// The cursor as of the last page's [`Changed::reset`], before any of that page's versions.
+    pub fn cursor_at_reset(&self, (from, until): &(String, Option<String>)) -> String {
+        let mut cursor = self.cursor.clone();
+        cursor.advance(from.clone(), until.clone(), None);
+        cursor.to_text(&self.prefix)
+    }
+
     /// Pauses, and then begins the next round if the last has ended.
     pub async fn pause(&mut self) {
         sleep(PAUSE).await;
