@@ -92,7 +92,8 @@ pub enum Error {
     Gone(VersionNumber),
     /// A read at a time. It is never answered with another version, or without the file.
     #[error(
-        "what {0:?} was at that time is not known: a version of it has expired or been erased, or was saved under wrong clocks"
+        "what {0:?} was at that time is not known: a version of it has expired or been erased, or was saved under wrong \
+         clocks, or a recovery may have lost the saves of that time"
     )]
     NotKept(String),
     #[error(

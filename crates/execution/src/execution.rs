@@ -131,7 +131,7 @@ impl Execution {
             _ => return Err(Invalid::Epoch { expected, found }.into()),
         }
         let before = state.timeline()?;
-        let Some(timeline) = rules.timeline_at(parent, &before, time) else {
+        let Some(mut timeline) = rules.timeline_at(parent, &before, time) else {
             let flaw = if time < parent.time {
                 "a header is stamped before its parent"
             } else {
@@ -139,6 +139,10 @@ impl Execution {
             };
             return Err(Invalid::Malformed(flaw).into());
         };
+        let Committee { era, is_provisional, ruleset, .. } = *rules.committee;
+        if era != parent.era && is_provisional && ruleset >= Ruleset::THIRD {
+            timeline.lose(parent.time, time);
+        }
         if timeline != before {
             state.set_note(Note::Timeline, &timeline)?;
         }

@@ -44,7 +44,7 @@ pub enum Earlier {
     Live(Box<Version>),
     /// The file had not been created yet, or was deleted.
     Absent,
-    /// A version that may have been the latest then has expired or been erased, or was saved under wrong clocks.
+    /// A version that may have been the latest then has expired, been erased or been lost, or was saved under wrong clocks.
     Unknown,
 }
 
@@ -100,8 +100,7 @@ impl User {
         items: Vec<Listed>,
         moment: Time,
     ) -> Result<Vec<Change>, Error> {
-        let mut files = files_among(items);
-        files.retain(|(_, latest)| latest.time > moment);
+        let files = files_among(items);
         let (mut timelines, mut places) = (Vec::<Certified<Timeline>>::new(), Vec::new());
         for (path, _) in &files {
             let key = Key::new(project, path);
@@ -123,11 +122,10 @@ impl User {
             };
             Ok::<_, Error>((!is_unchanged).then_some(Change { path, latest, earlier }))
         };
-        let changes: Vec<_> = stream::iter(files.into_iter().zip(places))
-            .map(search)
-            .buffered(HISTORIES_AT_ONCE)
-            .try_collect()
-            .await?;
+        let mut files = Vec::from_iter(files.into_iter().zip(places));
+        files.retain(|((_, latest), place)| latest.time > moment || timelines[*place].has_lost(moment));
+        let changes: Vec<_> =
+            stream::iter(files).map(search).buffered(HISTORIES_AT_ONCE).try_collect().await?;
         Ok(changes.into_iter().flatten().collect())
     }
 
@@ -151,6 +149,9 @@ impl User {
         moment: Time,
         timeline: &Timeline,
     ) -> Result<Earlier, Error> {
+        if timeline.has_lost(moment) {
+            return Ok(Earlier::Unknown);
+        }
         let mut search = DateSearch::new(moment, keel_net::now(), timeline);
         let (found, successor) = if search.ends_at(latest.time) {
             (Some(latest.clone()), latest.number.count() + 1)

@@ -402,6 +402,25 @@ fn n5_a_read_at_a_time_gives_that_version_or_an_error() {
 }
 
 #[test]
+fn n5_nothing_is_read_at_a_time_whose_saves_a_recovery_may_have_lost() {
+    for is_provisional in [false, true] {
+        let mut ring = Ring::with_project();
+        ring.put("a", 1);
+        let before = ring.time;
+        ring.idle(1);
+        let (last, next) = (ring.tip.header.clone(), ring.rules.committee.successor(View(0)));
+        ring.rules.committee = Committee { is_provisional, ..next.recovering_from(last.hash()) }.into();
+        ring.time = last.time + Duration::from_secs(9);
+        ring.idle(2);
+        let between = ring.files_at(&At::Time(last.time + Duration::from_secs(5)));
+        assert_eq!(matches!(between, Err(Found::NotKept(_))), is_provisional, "{between:?}");
+        for time in [before, ring.time] {
+            assert_eq!(ring.files_at(&At::Time(time)), Ok(sized(&[("a", 1)])));
+        }
+    }
+}
+
+#[test]
 fn n5_a_version_that_was_saved_under_wrong_clocks_is_not_placed_by_its_date() {
     let (mut ring, hours) = (Ring::with_project(), |count: u64| Duration::from_secs(count * 3600));
     let start = ring.time;

@@ -41,6 +41,11 @@ impl EarlierState {
         Ok(Some(Self { end, kept }))
     }
 
+    /// Whether a recovery may have dropped this state, so that nothing is known of any file in it.
+    pub fn is_lost(&self) -> bool {
+        matches!(&self.end, End::Time(time, timeline) if timeline.has_lost(*time))
+    }
+
     /// The serial number of a root that is no later than this state, if one is known.
     pub fn serial(&self) -> Option<u64> {
         if let End::Height(_, serial) = self.end { Some(serial) } else { None }

@@ -26,6 +26,9 @@ pub(super) fn answer(map: &mut Reader<impl Fetch>, range: &KeyRange, query: &Que
                 let Some(state) = EarlierState::open(map, prefix.project, at)? else {
                     return Ok(Found::NoSnapshot);
                 };
+                if state.is_lost() {
+                    return Ok(Found::NotKept(prefix.path.clone()));
+                }
                 earlier = Some(state);
             }
             let moment = if let Query::ListAt { moment, .. } = query { Some(*moment) } else { None };
@@ -111,6 +114,9 @@ pub(super) fn version(map: &mut Reader<impl Fetch>, key: &Key, number: VersionNu
 
 fn earlier_version(map: &mut Reader<impl Fetch>, key: &Key, at: &At) -> Lookup<Found> {
     let Some(mut state) = EarlierState::open(map, key.project, at)? else { return Ok(Found::NoSnapshot) };
+    if state.is_lost() {
+        return Ok(Found::NotKept(key.path.clone()));
+    }
     let Some(latest) = latest(map, key)? else { return Ok(Found::Version(None)) };
     Ok(state
         .version(map, &key.path, latest)?

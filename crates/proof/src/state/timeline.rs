@@ -7,6 +7,7 @@
 //! - It can be taken back. The ring's time may fall into a gap that it leapt over.
 //! - The ring never comes to the same moment twice, since it has forgotten the requests of that moment (rule X1).
 
+use std::io;
 use std::ops::RangeInclusive;
 use std::time::Duration;
 
@@ -21,11 +22,35 @@ use crate::map::MissingNode;
 const SPANS: usize = 32;
 
 /// A ring's time, as spans without a leap. The default is that of a ring which has never leapt.
-#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Timeline {
     present: Start,
     /// In the order of their times. After a fall, some lie ahead of the present.
     past: Vec<Span>,
+    /// For each recovery that may have lost saves, the times of the headers before and after it.
+    lost: Vec<(Time, Time)>,
+}
+
+/// Added to the encoded number of past spans, this says that the lost times follow them.
+const HAS_LOST: u32 = 1 << 31;
+
+impl BorshSerialize for Timeline {
+    fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
+        let Self { present, past, lost } = self;
+        (present, past.len() as u32 + if lost.is_empty() { 0 } else { HAS_LOST }).serialize(writer)?;
+        past.iter().try_for_each(|span| span.serialize(writer))?;
+        if lost.is_empty() { Ok(()) } else { lost.serialize(writer) }
+    }
+}
+
+impl BorshDeserialize for Timeline {
+    fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
+        let (present, count) = <(Start, u32)>::deserialize_reader(reader)?;
+        let past =
+            (0..count % HAS_LOST).map(|_| Span::deserialize_reader(reader)).collect::<io::Result<_>>()?;
+        let lost = if count >= HAS_LOST { Vec::deserialize_reader(reader)? } else { Vec::new() };
+        Ok(Self { present, past, lost })
+    }
 }
 
 /// The first header of a span.
@@ -87,6 +112,21 @@ impl Timeline {
         Some(next)
     }
 
+    /// Notes that saves between the headers of these two times may be lost. Of too many such spans, the first two are joined.
+    pub fn lose(&mut self, parent: Time, time: Time) {
+        self.lost.push((parent, time));
+        self.lost.sort();
+        if self.lost.len() > SPANS {
+            let (_, end) = self.lost.remove(1);
+            self.lost[0].1 = self.lost[0].1.max(end);
+        }
+    }
+
+    /// Whether a recovery may have dropped what the ring held at this time.
+    pub fn has_lost(&self, time: Time) -> bool {
+        self.lost.iter().any(|(start, end)| (*start..*end).contains(&time))
+    }
+
     /// The steady time of one of the ring's headers, given its time. It may be too late, but never too early.
     pub fn steady(&self, time: Time) -> Time {
         let starts = self.past.iter().map(|span| span.start).chain([self.present]);
@@ -140,7 +180,7 @@ impl Timeline {
 
     /// Joins two neighbours among the past spans, but not across the present.
     fn close_narrowest_gap(&mut self) {
-        let Self { present, past } = self;
+        let Self { present, past, .. } = self;
         let is_apart = |at: &usize| !(past[at - 1].end..past[*at].start.time).contains(&present.time);
         let gap = |at: &usize| past[*at].start.time.since(past[at - 1].end);
         let Some(at) = (1..past.len()).filter(is_apart).min_by_key(gap) else { return };
@@ -219,5 +259,14 @@ mod tests {
         let timeline = Timeline::default().then(Time(1), Time(1 << 40));
         let pinned = (1u64 << 40, 1u64, 1u32, 0u64, 0u64, 1u64, 1u64);
         assert_eq!(crate::encode(&timeline.unwrap()), crate::encode(&pinned));
+    }
+
+    #[test]
+    fn the_bytes_of_a_timeline_with_lost_times() {
+        let mut timeline = Timeline::default().then(Time(1), Time(1 << 40)).unwrap();
+        timeline.lose(Time(2), Time(3));
+        let pinned = crate::encode(&(1u64 << 40, 1u64, 0x8000_0001u32, [0u64, 0, 1, 1], 1u32, [2u64, 3]));
+        assert_eq!(crate::encode(&timeline), pinned);
+        assert_eq!(borsh::from_slice::<Timeline>(&pinned).unwrap(), timeline);
     }
 }

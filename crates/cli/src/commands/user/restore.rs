@@ -185,7 +185,8 @@ async fn plan_folder(
 fn no_longer_known(address: &Address) -> anyhow::Error {
     not_found(
         address,
-        "left alone: its version of that time may have expired or been erased, or has a wrong date; see `keel log`",
+        "left alone: its version of that time may have expired or been erased, or has a wrong date, or a recovery may \
+         have lost it; see `keel log`",
     )
 }
 
