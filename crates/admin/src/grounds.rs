@@ -20,7 +20,7 @@ use keel_proof::{
     Verified, Verifier,
 };
 
-use crate::rotation::Nominations;
+use crate::rotation::Layouts;
 use crate::{Operator, RingSurvey, Transport, words};
 
 /// How far the clocks of two administrators' machines may differ.
@@ -35,7 +35,7 @@ pub struct Grounds {
     rotations: Vec<Order>,
     endorsements: Vec<Endorsement>,
     rings: BTreeMap<RingId, RingGrounds>,
-    nominations: Nominations,
+    layouts: Layouts,
 }
 
 #[derive(Clone, BorshSerialize, BorshDeserialize)]
@@ -83,14 +83,14 @@ impl<T: Transport> Operator<T> {
     pub async fn grounds(&self, orders: &[Order]) -> Grounds {
         let rotations = self.directory.rotations.values().cloned().collect();
         let rings = BTreeSet::from_iter(orders.iter().flat_map(|order| rings_with_keys_in(&order.command)));
-        let nominations = Nominations::for_orders(&self.directory, orders);
+        let layouts = Layouts::for_orders(&self.directory, orders);
         if rings.is_empty() {
-            return Grounds { rotations, nominations, ..Grounds::default() };
+            return Grounds { rotations, layouts, ..Grounds::default() };
         }
         let survey = self.survey().await;
         let named = survey.rings.iter().filter(|(id, _)| rings.contains(id));
         let rings = named.map(|(id, ring)| (*id, RingGrounds::of(ring))).collect();
-        Grounds { rotations, endorsements: survey.endorsements, rings, nominations }
+        Grounds { rotations, endorsements: survey.endorsements, rings, layouts }
     }
 }
 
@@ -129,6 +129,11 @@ impl RingGrounds {
 }
 
 impl Grounds {
+    /// Adds the layouts whose records the orders restore.
+    pub fn add_layouts(&mut self, layouts: Vec<keel_proof::LayoutProof>) {
+        self.layouts.0.extend(layouts);
+    }
+
     /// Checks all that a person cannot check by reading the order. `directory` is the signer's own, and may be old.
     pub fn check(&self, directory: &Directory, now: Time, order: &Order) -> Result<(), Objection> {
         check_dates(now, order)?;
@@ -140,7 +145,7 @@ impl Grounds {
         {
             return Err(Objection::OtherAdministrators);
         }
-        self.nominations.check(directory, order)?;
+        self.layouts.check(directory, order)?;
         let check = Check { grounds: self, directory, verifier };
         let next = match &order.command {
             Command::Recover { next, .. } => Some(&**next),
@@ -160,11 +165,13 @@ impl Grounds {
             Command::Publish(records) => records.iter().try_for_each(|(_, record)| check.record(record)),
             Command::Recover { last, next, position } => check.recovery(last, *position, next),
             Command::Reserve(it) => check.recovery(&it.last, it.position, &it.next),
+            Command::Reconcile(it) => {
+                check.restored(it.repairs.iter().flat_map(|it| it.versions.iter().flatten()))
+            }
             Command::ChangeMembers(_)
             | Command::Fence { .. }
             | Command::Split(_)
             | Command::SetOwner(_)
-            | Command::Reconcile(_)
             | Command::MoveAnchor(_)
             | Command::SetCap(_) => Ok(()),
         }
@@ -258,6 +265,16 @@ impl Check<'_> {
             }
             _ => Ok(()),
         }
+    }
+
+    /// Rule W21: the catalog must have had each lasting record that a reconciliation writes.
+    fn restored<'a>(&self, records: impl Iterator<Item = &'a Record>) -> Result<(), Objection> {
+        let verify = |proof| self.directory.verify_earlier(self.verifier, proof).ok();
+        let layouts = Vec::from_iter(self.grounds.layouts.0.iter().cloned().filter_map(verify));
+        records.filter(|record| record.is_lasting()).try_for_each(|record| {
+            let had_it = layouts.iter().any(|layout| layout.records().any(|it| it == *record));
+            proven(had_it, || format!("that the catalog ever had this record {}", record.key().path))
+        })
     }
 
     /// `last` must have been prepared at `position` or later.

@@ -6,7 +6,8 @@ use std::time::Duration;
 
 use keel_client::Class;
 use keel_proof::{
-    Command, Directory, Epoch, EpochChange, Op, Order, ProvenOrder, RingId, SecretKey, ServerId, Verifier,
+    Command, Directory, Epoch, EpochChange, LayoutProof, Op, Order, ProvenOrder, RingId, SecretKey, ServerId,
+    Verifier,
 };
 use keel_wire::admin::{Instruction, Report};
 use keel_wire::reply::Reply;
@@ -27,6 +28,11 @@ pub trait Authority: Sync {
     /// Signs these orders. This may wait for people, so a job asks for as many orders at once as it can. An order
     /// may come back with an earlier date, if the same command was signed then.
     fn sign(&self, orders: Vec<Order>) -> Result<Vec<Order>, Error>;
+
+    /// As [`Self::sign`], for orders that restore records of these layouts, which each signer must see (rule W21).
+    fn sign_on(&self, orders: Vec<Order>, _layouts: Vec<LayoutProof>) -> Result<Vec<Order>, Error> {
+        self.sign(orders)
+    }
 }
 
 /// A threshold of the administrators' keys, all on this machine.

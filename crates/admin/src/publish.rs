@@ -111,7 +111,9 @@ impl Operator<Remote> {
 
     /// Pairs each record with the record of this operator's directory that it replaces.
     pub fn amending(&self, records: Vec<Record>) -> Vec<Amendment> {
-        let amendment = |new: Record| Amendment { old: self.directory.amendment(&new.key()).cloned(), new };
+        let published =
+            |key| self.directory.amendment(&key).filter(|_| !self.directory.lost().contains(&key));
+        let amendment = |new: Record| Amendment { old: published(new.key()).cloned(), new };
         records.into_iter().map(amendment).collect()
     }
 

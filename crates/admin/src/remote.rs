@@ -65,6 +65,21 @@ impl Operator<Remote> {
         matches!(tokio::time::timeout(PATIENCE, events.recv()).await, Ok(Some(LinkEvent::Up)))
     }
 
+    /// Asks a server that the directory does not list, at the address in this record.
+    pub(crate) async fn ask_unlisted(&self, server: &Server, question: Question) -> Option<Heard> {
+        let (endpoint, began) = (self.user().client().endpoint(), Instant::now());
+        endpoint.look_up(server).await;
+        let (sender, mut events) = mpsc::unbounded_channel();
+        let link = endpoint.link(server, Lane::Batches, move |event| match event {
+            LinkEvent::Message(Message::Reply(_, reply)) => _ = sender.send(Some(reply)),
+            LinkEvent::Down(_) => _ = sender.send(None),
+            _ => {}
+        });
+        link.send(&question.into_message(Tag(1)));
+        let reply = tokio::time::timeout(PATIENCE, events.recv()).await.ok()???;
+        Some(Heard { reply, took: began.elapsed() })
+    }
+
     /// Why a server could not be reached, if that is known.
     pub fn trouble_with(&self, server: ServerId) -> Option<LinkError> {
         self.transport.calls.lock().expect("no holder panics").link_errors.get(&server).cloned()

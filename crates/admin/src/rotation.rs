@@ -23,15 +23,23 @@ impl Operator<Remote> {
     }
 }
 
-/// The catalog's certified layout, in a file of orders that confirm a nomination. It comes last in the file, and other
-/// files have no bytes for it.
+/// The catalog's certified layouts, in a file of orders that confirm a nomination or restore lost records. They come last
+/// in the file, and other files have no bytes for them.
 #[derive(Clone, Default)]
-pub(crate) struct Nominations(Option<LayoutProof>);
+pub(crate) struct Layouts(pub Vec<LayoutProof>);
 
-impl Nominations {
+impl Layouts {
     pub fn for_orders(directory: &Directory, orders: &[Order]) -> Self {
         let is_needed = orders.iter().any(|order| confirmed_by(order).next().is_some());
-        Self(directory.layouts().last().filter(|_| is_needed).map(|layout| layout.proof()))
+        Self(
+            directory
+                .layouts()
+                .last()
+                .filter(|_| is_needed)
+                .map(|layout| layout.proof())
+                .into_iter()
+                .collect(),
+        )
     }
 
     /// Objects unless the catalog has published each nomination that the order confirms. `known` is the signer's own.
@@ -44,7 +52,8 @@ impl Nominations {
     }
 
     fn open(&self, known: &Directory) -> Option<Directory> {
-        let file = DirectoryFile { layouts: vec![self.0.clone()?], ..(*known.founding).clone().into() };
+        let file =
+            DirectoryFile { layouts: vec![self.0.first()?.clone()], ..(*known.founding).clone().into() };
         let shown = file.open().ok()?;
         let layout = shown.layouts().last()?;
         // The keys of an ended epoch of the catalog may have been stolen since.
@@ -66,16 +75,18 @@ fn confirmed_by(order: &Order) -> impl Iterator<Item = Nomination> {
     })
 }
 
-impl BorshSerialize for Nominations {
+impl BorshSerialize for Layouts {
     fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
         self.0.iter().try_for_each(|proof| proof.serialize(writer))
     }
 }
 
-impl BorshDeserialize for Nominations {
+impl BorshDeserialize for Layouts {
     fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
         let mut rest = Vec::new();
         reader.read_to_end(&mut rest)?;
-        Ok(Self((!rest.is_empty()).then(|| borsh::from_slice(&rest)).transpose()?))
+        let mut rest = &rest[..];
+        let next = || (!rest.is_empty()).then(|| LayoutProof::deserialize(&mut rest));
+        std::iter::from_fn(next).collect::<Result<_, _>>().map(Self)
     }
 }

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use keel_proof::{Delegation, Height, Key, Op, ProjectId, ProvenOrder, ServerId, Time};
+use keel_proof::{Delegation, Hash, Height, Key, Op, ProjectId, ProvenOrder, ServerId, Time};
 use keel_wire::admin::{Cursor, Instruction};
 use keel_wire::consensus::ToConsensus;
 use keel_wire::reads::{Read, ToReads};
@@ -38,6 +38,10 @@ pub enum Question {
     Seats,
     MoreSeats(Cursor),
     Holdings,
+    Layout {
+        known: Hash,
+        nth: u8,
+    },
     AdminOrder(Box<Instruction>),
     /// Leaves a firm reservation with a follower.
     Reserve(Box<ProvenOrder>),
@@ -54,6 +58,7 @@ impl Question {
         match self {
             Self::Seats => Message::Consensus(ToConsensus::GetStatus(tag)),
             Self::MoreSeats(cursor) => Message::Consensus(ToConsensus::GetMoreStatus(tag, cursor)),
+            Self::Layout { known, nth } => Message::Consensus(ToConsensus::GetLayout { tag, known, nth }),
             Self::Holdings => Message::Reads(ToReads::GetStatus(tag)),
             Self::Reserve(proven_order) => Message::Reads(ToReads::Reserve(tag, proven_order)),
             Self::Read(read) => Message::Reads(ToReads::Read(Box::new(Read { tag, ..*read }))),

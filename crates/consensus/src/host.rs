@@ -217,6 +217,9 @@ impl Consensus {
             (Peer::Client(link), ToConsensus::GetMoreStatus(tag, cursor)) => {
                 ctx.reply(link, tag, report::page(ctx, &self.replicas, Some(cursor), &self.doubts))
             }
+            (Peer::Client(link), ToConsensus::GetLayout { tag, known, nth }) => {
+                ctx.reply(link, tag, report::layout(&ctx.context.directory, known, nth))
+            }
             (Peer::Client(link), ToConsensus::AdminOrder(tag, instruction)) => {
                 let reply = apply_order(ctx, &mut self.replicas, *instruction, &self.doubts);
                 ctx.reply(link, tag, reply);

@@ -3,7 +3,10 @@
 use std::collections::BTreeMap;
 
 use borsh::BorshSerialize;
-use keel_proof::{Endorsement, Epoch, EpochChange, OfferedKey, RingId, VotingKeys};
+use keel_proof::{
+    Directory, Endorsement, Epoch, EpochChange, Hash, LayoutProof, OfferedKey, RingId, VotingKeys,
+};
+use keel_wire::FRAME_BYTES;
 use keel_wire::admin::{Cursor, Doubt, PAGE_BYTES, PAGE_ITEMS, Report};
 use keel_wire::reply::Reply;
 
@@ -59,6 +62,15 @@ pub(crate) fn of_one_ring(ctx: &Ctx, replica: &Replica, doubts: &[Doubt]) -> Rep
 /// The answer to an order that concerns no ring.
 pub(crate) fn of_no_ring(ctx: &Ctx, doubts: &[Doubt]) -> Reply {
     Reply::Report(Box::new(blank(ctx, doubts)))
+}
+
+/// The answer to `GetLayout`.
+pub(crate) fn layout(directory: &Directory, known: Hash, nth: u8) -> Reply {
+    let layout =
+        directory.layouts().iter().nth_back(nth.into()).filter(|_| directory.digest_of_ids() != known);
+    let fits =
+        |proof: &LayoutProof| borsh::object_length(proof).is_ok_and(|it| it < FRAME_BYTES - PAGE_BYTES);
+    Reply::Layout(layout.map(|layout| layout.proof()).filter(fits))
 }
 
 /// Every epoch change that we know, once. A child ring's epoch chain repeats its parent's.

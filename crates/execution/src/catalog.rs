@@ -283,7 +283,7 @@ impl Execution {
         require(by_this == 0 || by_others == 0 || by_this + by_others <= catalog.faults(), Refusal::Outdated)
     }
 
-    fn check_record(&self, record: &Record) -> Step {
+    pub(crate) fn check_record(&self, record: &Record) -> Step {
         let sound = match record {
             Record::Administrators(Administrators { keys, threshold })
             | Record::Nomination(Nomination { nominees: Administrators { keys, threshold }, .. }) => {

@@ -10,7 +10,7 @@ use keel_proof::propagation::News;
 use keel_proof::reconciliation::{Reconciliation, RegisteredProject, Repair};
 use keel_proof::removal::Removal;
 use keel_proof::{
-    Committee, Condition, Era, Key, Op, ProjectId, Refusal, Request, RequestId, RingId, Ruleset,
+    Committee, Condition, Directory, Era, Key, Op, ProjectId, Refusal, Request, RequestId, RingId, Ruleset,
     VersionNumber,
 };
 
@@ -128,7 +128,8 @@ impl Execution {
         require(order.era == self.rules.committee.era, Refusal::Outdated)?;
         let paths = std::collections::BTreeSet::from_iter(order.repairs.iter().map(|repair| &repair.path));
         require(paths.len() == order.repairs.len(), Refusal::Invalid)?;
-        order.repairs.iter().try_for_each(|repair| self.check_repair(repair))?;
+        let mut layout = None;
+        order.repairs.iter().try_for_each(|repair| self.check_repair(&mut layout, repair))?;
         for Repair { path, versions, .. } in &order.repairs {
             for version in versions {
                 match version {
@@ -159,8 +160,13 @@ impl Execution {
         Ok(())
     }
 
-    /// Besides names, a repair can only take rights away.
-    fn check_repair(&self, Repair { path, replaces, versions }: &Repair) -> Step {
+    /// Besides names and the lasting records of the layout (rule W21), a repair can only take rights away. `layout` is
+    /// what the repairs before this one have made of the layout, if they changed it.
+    fn check_repair(
+        &self,
+        layout: &mut Option<Directory>,
+        Repair { path, replaces, versions }: &Repair,
+    ) -> Step {
         let key = Key::new(ProjectId::CATALOG, path);
         let latest = self.state.latest(&key)?;
         require(number_of(latest.as_ref()) == *replaces, Refusal::Outdated)?;
@@ -173,6 +179,14 @@ impl Execution {
                 Some(Record::Membership(membership)) => !membership.is_member,
                 Some(Record::User(user)) => user.revoked,
                 Some(Record::Reconciled(_)) => true,
+                Some(record) if record.is_lasting() && self.follows(Ruleset::THIRD) => {
+                    self.check_record(record)?;
+                    let mut so_far = layout.take().map_or_else(|| self.published_directory(), Ok)?;
+                    let is_lost = so_far.lacks(record);
+                    so_far.amend(record.clone());
+                    *layout = Some(so_far);
+                    is_lost
+                }
                 Some(_) => false,
             };
             require(is_sound && version.iter().all(|it| it.key() == key && fits(it)), Refusal::Invalid)?;

@@ -40,6 +40,8 @@ pub enum ToConsensus {
     GetMoreStatus(Tag, Cursor),
     /// From a follower, in answer to a SYNC: its highest certificate, and the firm reservation that it was left (rule R1).
     Followed { ring: RingId, nonce: Hash, tip: Option<Tip>, reservation: Option<Box<ProvenOrder>> },
+    /// From an operator: show the `nth` newest layout that you keep, unless your directory's ids have this digest (rule W21).
+    GetLayout { tag: Tag, known: Hash, nth: u8 },
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -269,6 +271,7 @@ impl ToConsensus {
             | Self::Await { .. }
             | Self::GetStatus(_)
             | Self::GetMoreStatus(..)
+            | Self::GetLayout { .. }
             | Self::Followed { .. }
             | Self::AdminOrder(..) => Lane::Batches,
             Self::Member { message: ToMember::Propose { .. } | ToMember::Forward { .. }, .. } => {

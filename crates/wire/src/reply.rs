@@ -59,6 +59,8 @@ pub enum Reply {
     Outcomes(Outcomes),
     /// Advice: the sender holds the update, whose outcome will be late. It says that it is full only if a crowd waits for it.
     Kept(Wait),
+    /// The answer to `GetLayout`.
+    Layout(Option<keel_proof::LayoutProof>),
 }
 
 /// What a server that is short of room tells a client.

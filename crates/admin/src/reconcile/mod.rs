@@ -1,6 +1,6 @@
 //! Ending the provisional epochs that a recovery begins if it may have lost saves (rules W16 and W17).
 //!
-//! 1. Announce each ring, so that the catalog takes no freeze from a history that was dropped.
+//! 1. Restore the [layout], and announce each ring, so that the catalog takes no freeze from a history that was dropped.
 //! 2. Bring each ring level with the catalog's log. It then takes nothing from a history that the catalog has dropped.
 //! 3. Only then read its register.
 //! 4. Have the administrators order the catalog to write what it lacks, and to reopen.
@@ -8,6 +8,7 @@
 //!
 //! The job keeps nothing, so it can be run again from any step.
 
+mod layout;
 mod repairs;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -18,8 +19,8 @@ use keel_proof::catalog::{Record, project_key, reconciled_key, removals_key};
 use keel_proof::limits::PAGE_ITEMS;
 use keel_proof::reconciliation::{Reconciled, Reconciliation, Register, Registered, Repair};
 use keel_proof::{
-    Answer, Command, Committee, Epoch, Found, Header, Height, Key, Listed, Op, ProjectId, Query, Refusal,
-    RingId, Time,
+    Answer, Command, Committee, Epoch, Found, Header, Height, Key, Listed, Op, Order, ProjectId, Query,
+    Refusal, RingId, Time,
 };
 use keel_wire::reads::Read;
 use keel_wire::reply::Reply;
@@ -60,6 +61,10 @@ impl<T: Transport> Operator<T> {
             survey.rings.get(ring).is_some_and(|ring| ring.has_quorum() && ring.has_certified())
         };
         let awaited = || due.iter().filter(|ring| !passed_over.contains(ring)).chain([&RingId::CATALOG]);
+        if survey.rings[&RingId::CATALOG].committee().is_provisional && !self.directory.layouts().is_empty() {
+            self.resurvey(&mut survey, |survey| is_saving(survey, &RingId::CATALOG)).await;
+            self.restore_from(authority, &mut survey, self.directory.layouts()).await?;
+        }
         self.resurvey(&mut survey, |survey| awaited().all(|ring| is_saving(survey, ring))).await;
         if is_saving(&survey, &RingId::CATALOG) {
             let catalog = &survey.rings[&RingId::CATALOG];
@@ -91,8 +96,14 @@ impl<T: Transport> Operator<T> {
             let living = announced.filter(|it| !survey.has_displaced(it)).map(|it| it.ring);
             survey.rings.keys().copied().chain(living).collect()
         } else {
-            provisional(survey).chain(self.directory.passed_over()).collect()
+            let child_rings = survey.rings.keys().copied().filter(|ring| self.is_passed_over(*ring));
+            provisional(survey).chain(self.directory.passed_over()).chain(child_rings).collect()
         }
+    }
+
+    /// The catalog may not have known of a ring's child rings when it passed that ring over.
+    fn is_passed_over(&self, ring: RingId) -> bool {
+        self.directory.passed_over().any(|it| it == ring || it == ring.founded())
     }
 
     /// Step 4.
@@ -113,8 +124,6 @@ impl<T: Transport> Operator<T> {
         let reconciled = |passed_over| Record::Reconciled(Reconciled { passed_over });
         if is_provisional {
             repairs.push(records.repair(reconciled_key().path, vec![Some(reconciled(unread.clone()))]));
-            // The catalog takes no order until it has its administrators' records again.
-            self.submit_patiently(Op::Appoint(self.directory.rotations.values().cloned().collect())).await?;
         } else if let Some(Record::Reconciled(Reconciled { passed_over })) =
             records.get(&reconciled_key().path)
         {
@@ -122,11 +131,21 @@ impl<T: Transport> Operator<T> {
             left.retain(|ring| {
                 unread.contains(ring) || self.directory.passed_over().all(|known| known != *ring)
             });
+            left.extend(unread.iter().filter(|ring| self.is_passed_over(**ring)));
             repairs.extend(records.put(reconciled(left)));
         }
         let order = |some: &[Repair]| Command::Reconcile(Reconciliation { era, repairs: some.to_vec() });
-        for proven_order in self.proven_orders(authority, repairs.chunks(REPAIRS_AN_ORDER).map(order))? {
-            match self.submit_patiently(Op::Order(proven_order.order.into())).await {
+        let signed = self.proven_orders(authority, repairs.chunks(REPAIRS_AN_ORDER).map(order))?;
+        self.submit_repairs(catalog, signed.into_iter().map(|it| it.order).collect()).await
+    }
+
+    async fn submit_repairs(&self, catalog: &RingSurvey, orders: Vec<Order>) -> Result<(), Error> {
+        if catalog.committee().is_provisional {
+            // The catalog takes no order until it has its administrators' records again.
+            self.submit_patiently(Op::Appoint(self.directory.rotations.values().cloned().collect())).await?;
+        }
+        for order in orders {
+            match self.submit_patiently(Op::Order(order.into())).await {
                 Err(keel_client::Error::Refused(Refusal::Outdated)) => return Err(Error::Outdated),
                 result => result?,
             }
@@ -169,8 +188,7 @@ impl<T: Transport> Operator<T> {
         let (level, key, mut register) =
             (self.bring_level(catalog, ring).await?, &ring.committee().range.start, Vec::new());
         // Otherwise the catalog has lost nothing, or has read this ring since.
-        let may_lack_names = catalog.committee().is_provisional
-            || self.directory.passed_over().any(|it| it == ring.committee().ring);
+        let may_lack_names = catalog.committee().is_provisional || self.is_passed_over(ring.committee().ring);
         let parts = [Register::Revocations, Register::LostRemovals].into_iter();
         for part in parts.chain(may_lack_names.then_some(Register::Projects)) {
             let mut page = Some(Vec::new());
@@ -230,29 +248,41 @@ impl<T: Transport> Operator<T> {
     async fn add_names(&self, catalog: &RingSurvey, records: &mut Records) -> Result<(), Error> {
         let (end, mut floor) = self.watermark(catalog, Height(0)).await?;
         for prefix in [project_key(""), removals_key()] {
-            let mut page = Some(String::new());
-            while let Some(from) = page {
-                let query = Query::List {
-                    prefix: prefix.clone(),
-                    from,
-                    delimiter: None,
-                    deleted: true,
-                    limit: PAGE_ITEMS,
-                };
-                let (Found::Page { items, next }, answer) = self.read(catalog, floor, query).await? else {
-                    unreachable!("a page was looked up")
-                };
-                for item in items {
-                    if let Listed::File { path, version } = item {
-                        records.insert(path, &version);
-                    }
-                }
-                (page, floor) = (next, answer.certificate.header.height);
-            }
+            floor = self.add_listing(catalog, floor, prefix, records).await?;
         }
         // Each removal and restoration is in the log. A provisional catalog makes none.
         let is_steady = catalog.committee().is_provisional || self.watermark(catalog, floor).await?.0 == end;
         if is_steady { Ok(()) } else { Err(Error::Changed(removals_key().path)) }
+    }
+
+    /// Adds the catalog's records under this prefix. Returns the height of the last page.
+    async fn add_listing(
+        &self,
+        catalog: &RingSurvey,
+        mut floor: Height,
+        prefix: Key,
+        records: &mut Records,
+    ) -> Result<Height, Error> {
+        let mut page = Some(String::new());
+        while let Some(from) = page {
+            let query = Query::List {
+                prefix: prefix.clone(),
+                from,
+                delimiter: None,
+                deleted: true,
+                limit: PAGE_ITEMS,
+            };
+            let (Found::Page { items, next }, answer) = self.read(catalog, floor, query).await? else {
+                unreachable!("a page was looked up")
+            };
+            for item in items {
+                if let Listed::File { path, version } = item {
+                    records.insert(path, &version);
+                }
+            }
+            (page, floor) = (next, answer.certificate.header.height);
+        }
+        Ok(floor)
     }
 
     /// The catalog's records of the users whom these entries speak of, and its record of reconciliations.

@@ -21,6 +21,10 @@ impl Records {
         self.0.get(path)?.1.as_ref()
     }
 
+    pub fn all(&self) -> impl Iterator<Item = &Record> {
+        self.0.values().filter_map(|(_, record)| record.as_ref())
+    }
+
     pub fn repair(&self, path: String, versions: Vec<Option<Record>>) -> Repair {
         Repair { replaces: self.0.get(&path).map(|(number, _)| *number).unwrap_or_default(), path, versions }
     }

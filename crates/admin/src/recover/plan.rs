@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use keel_proof::{Committee, EpochChain, RingId, ServerId, View};
+use keel_proof::{Committee, Epoch, EpochChain, RingId, ServerId, View};
 
 use super::Recovery;
 use super::shown::{fenced_members, highest_firm};
@@ -87,7 +87,10 @@ impl<T: Transport> Operator<T> {
         account_for(old, survivors.len())?;
         let silent = silent_in(old);
         // The ring may have split off since its members' backups. They then copy it from a follower.
-        if survivors.is_empty() && keyless.is_empty() && !found.followed.is_empty() {
+        // One that was added since may have no copy left, and its site's new projects need it.
+        let is_added =
+            old.epoch == Epoch(0) && self.directory.founding.rings.iter().all(|it| it.ring != ring);
+        if survivors.is_empty() && keyless.is_empty() && (is_added || !found.followed.is_empty()) {
             keyless.extend(old.servers().filter(|it| !lost.contains(it) && survey.voting.contains_key(it)));
         }
         if survivors.is_empty() && keyless.is_empty() {

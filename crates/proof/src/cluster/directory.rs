@@ -7,7 +7,7 @@ use std::time::Duration;
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::balance::Policy;
-use crate::catalog::{Announcement, Nomination, Record, in_runs, reconciled_key};
+use crate::catalog::{Announcement, Nomination, Record, announcement_key, in_runs, reconciled_key};
 use crate::{
     Administrators, ClusterId, Command, Committee, Document, EpochChain, Founding, Hash, Invalid, Key, Order,
     Time,
@@ -37,6 +37,8 @@ pub struct Directory {
     /// The policy for automatic balancing.
     pub policy: Option<Policy>,
     amendments: BTreeMap<Key, Record>,
+    /// The keys of the amendments that the newest layout does not have.
+    lost: BTreeSet<Key>,
     /// The newest layout that was adopted is last. An older one is kept only for records that a recovery of the
     /// catalog has lost, since a server may still hold the ring that such a record founded.
     layouts: Vec<Arc<ProvenLayout>>,
@@ -96,6 +98,7 @@ impl Directory {
             rotations: BTreeMap::new(),
             policy: None,
             amendments: BTreeMap::new(),
+            lost: BTreeSet::new(),
             layouts: Vec::new(),
             introductions: Vec::new(),
         };
@@ -113,12 +116,28 @@ impl Directory {
         }
         let mut proved = BTreeSet::new();
         for record in layout.records() {
-            proved.insert(record.key());
+            proved.extend((!self.has_removed(&record)).then(|| record.key()));
             self.amend(record);
         }
-        self.layouts.retain(|held| held.records().any(|record| !proved.contains(&record.key())));
+        self.lost = self.amendments.keys().filter(|key| !proved.contains(key)).cloned().collect();
+        let is_lost = |record: Record| {
+            let key = record.key();
+            self.lost.contains(&key) && self.amendments.get(&key) == Some(&record)
+        };
+        self.layouts.retain(|held| held.records().any(is_lost));
         self.layouts.push(layout);
         true
+    }
+
+    /// The keys of the records that this directory has, and that the catalog had lost when its layout was last adopted.
+    pub fn lost(&self) -> &BTreeSet<Key> {
+        &self.lost
+    }
+
+    /// Whether this record lists a server that was removed, as a catalog does that has lost the removal.
+    fn has_removed(&self, record: &Record) -> bool {
+        let Record::Server(server) = record else { return false };
+        self.departed.get(&server.id).is_some_and(|it| it.identity == server.identity)
     }
 
     /// The layouts that [`Self::directory_file`] holds, oldest first.
@@ -134,6 +153,7 @@ impl Directory {
     /// Applies a record. The caller must have verified that it is the catalog's latest.
     pub fn amend(&mut self, record: Record) {
         match record.clone() {
+            _ if self.has_removed(&record) => return,
             Record::Administrators(administrators) => self.administrators = administrators,
             Record::Site(site) => drop(self.sites.insert(site.id, site)),
             Record::Server(server) => drop(self.servers.insert(server.id, server)),
@@ -324,7 +344,9 @@ impl Directory {
         // The catalog learns of a child ring from its parent's epoch changes, which come first.
         for stretch in epoch_chain.since(Epoch(0)).chunk_by(|a, b| a.ring() == b.ring()) {
             let Some(ring) = stretch[0].ring().ok().filter(|ring| *ring != RingId::CATALOG) else { continue };
-            let announced = self.announcements.get(&ring).map_or(Epoch(0), |known| known.committee.epoch);
+            let announced =
+                self.announcements.get(&ring).filter(|_| !self.lost.contains(&announcement_key(ring)));
+            let announced = announced.map_or(Epoch(0), |known| known.committee.epoch);
             let news = stretch.iter().filter(|change| change.ends().is_ok_and(|epoch| epoch >= announced));
             let runs = in_runs(news.cloned().collect());
             ops.extend(runs.into_iter().map(|epoch_changes| Op::Announce { ring, epoch_changes }));

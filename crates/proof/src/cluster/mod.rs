@@ -10,6 +10,7 @@ pub(crate) mod document;
 pub(crate) mod founding;
 pub mod group;
 pub(crate) mod layout;
+mod lost_records;
 pub(crate) mod order;
 pub(crate) mod placement;
 pub(crate) mod proven_layout;

@@ -72,6 +72,7 @@ fn to_ring(pins: &mut Pins) {
             tip: Some(tip()),
             reservation: Some(proven_order()),
         },
+        ToConsensus::GetLayout { tag: TAG, known: HASH, nth: 1 },
     ]);
     pins.variants([Cursor::EpochChange(EPOCH, RING), Cursor::Seat(RING)]);
     pins.variants([
@@ -218,6 +219,7 @@ fn replies(pins: &mut Pins) {
             std::time::Duration::from_millis(1),
             std::time::Duration::from_millis(2),
         )),
+        Reply::Layout(Some(keel_proof::LayoutProof { epoch_changes: epoch_changes(), pages: Vec::new() })),
     ]);
     pins.variants([
         Declined::BUSY,

@@ -82,6 +82,7 @@ pub(super) fn forge(ctx: &mut Ctx, question: Option<Question>, reply: &mut Reply
             | Reply::Report(_)
             | Reply::Holdings(_)
             | Reply::Kept(_)
+            | Reply::Layout(_)
             | Reply::Crowded(_),
             _,
         ) => {}

@@ -30,6 +30,13 @@ impl AdminCtx {
         Ok(Self { operator: Operator::remote(user_ctx.user.clone()), user_ctx, keyring, yes: signing.yes })
     }
 
+    /// Goes on with the catalog's present layout.
+    pub async fn refresh(&mut self) -> Result<()> {
+        self.user_ctx.user.client().refresh_layout().await?;
+        self.operator = Operator::remote(self.user_ctx.user.clone());
+        self.user_ctx.remember()
+    }
+
     pub fn directory(&self) -> &Directory {
         self.operator.directory()
     }

@@ -150,6 +150,10 @@ impl ClusterSpec {
         numbered
     }
 
+    pub fn identity_of(&self, server: &str) -> keel_proof::PublicKey {
+        self.servers[server].key.identity
+    }
+
     fn check_sites(&self) -> Result<()> {
         for (site, trips) in &self.sites {
             check_name(site)?;

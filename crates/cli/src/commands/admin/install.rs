@@ -1,6 +1,6 @@
 //! `keel admin prepare`, `init`, `add` and `remove`: which servers are in the cluster.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fs;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
@@ -8,13 +8,17 @@ use std::time::Duration;
 use anyhow::{Context, Result, ensure};
 use futures_util::future::try_join_all;
 use keel_admin::Survey;
+use keel_client::{Pick, Recency};
 use keel_net::random_key;
 use keel_proof::catalog::Record;
-use keel_proof::{Directory, Document, Layout, RingId, RingPlan, Server, ServerId, SiteId, VotingKeys};
+use keel_proof::{
+    Directory, Document, Hash, Layout, RingId, RingPlan, Role, Server, ServerId, SiteId, VotingKeys,
+};
 use keel_server::Folder;
 
 use super::admin_ctx::AdminCtx;
 use super::cluster_spec::{ClusterSpec, Keys, Numbered};
+use super::reconcile::restore_layout;
 use super::server_names::servers;
 use super::words;
 use crate::commands::files;
@@ -42,6 +46,9 @@ pub struct Files {
 /// How long `remove` waits for the rings to do without a server's copy. A member that has just started takes a moment
 /// to count its content.
 const REMOVE_PATIENCE: Duration = Duration::from_secs(20);
+
+/// The numbers of new rings leap with the catalog's era, since a recovery may have lost some (rule W21).
+const RINGS_AN_ERA: u64 = 100;
 
 /// Take servers that have no seat left out of the cluster for good.
 #[derive(clap::Args)]
@@ -108,7 +115,15 @@ fn write_server_files(
     Ok(folder.configure(&cluster_spec.config(&server.name)?)?)
 }
 
-pub async fn add(admin_ctx: &AdminCtx, args: &Files) -> Result<()> {
+/// Whether this server's files have all been written. A folder of its name may be that of a server which was removed.
+fn has_files(server: &Server, out: &Path) -> bool {
+    let folder = Folder::new(out.join(&server.name));
+    let lists_it =
+        |it: Directory| it.servers.get(&server.id).is_some_and(|it| it.identity == server.identity);
+    folder.config().is_ok() && folder.directory().is_ok_and(lists_it)
+}
+
+pub async fn add(admin_ctx: &mut AdminCtx, args: &Files) -> Result<()> {
     let (cluster_spec, old) = (ClusterSpec::read(&args.file)?, admin_ctx.directory());
     ensure!(
         cluster_spec.name == old.founding.name,
@@ -123,6 +138,11 @@ pub async fn add(admin_ctx: &AdminCtx, args: &Files) -> Result<()> {
             old.administrators.threshold
         ));
     }
+    // A server that is new to the catalog may have been added before a loss, and have a ring's last copy.
+    let mut unlisted = number_after(old, &cluster_spec).servers;
+    unlisted.retain(|server| server.role == Role::Primary && !old.servers.contains_key(&server.id));
+    restore_layout(admin_ctx, &unlisted).await?;
+    let old = admin_ctx.directory();
     let wanted = number_after(old, &cluster_spec);
     let mut records = differences(old, &wanted)?;
     let survey = admin_ctx.operator.survey().await;
@@ -142,12 +162,24 @@ pub async fn add(admin_ctx: &AdminCtx, args: &Files) -> Result<()> {
         let orders = operator.sign_publication(&admin_ctx.keyring, operator.amending(records)).await?;
         // The signatures may have taken hours.
         check_addresses(admin_ctx, &new).await?;
+        // Another `add` may have given one of these names to another key, which has another id.
+        if admin_ctx
+            .user_ctx
+            .user
+            .fresh_directory()
+            .await?
+            .servers
+            .keys()
+            .any(|id| !new.servers.contains_key(id))
+        {
+            return Err(keel_admin::Error::Changed("layout/servers".into()).into());
+        }
         operator.submit_publication(orders).await?;
         admin_ctx.user_ctx.remember()?;
     }
     // This includes servers that an interrupted run published.
     let lacks_files =
-        |server: &&Server| !old.founding.servers.contains(server) && !args.out.join(&server.name).exists();
+        |server: &&Server| !old.founding.servers.contains(server) && !has_files(server, &args.out);
     for server in wanted.servers.iter().filter(lacks_files) {
         let proven = admin_ctx.user_ctx.user.client().directory().directory_file().open()?;
         require_record(&server.name, proven.servers.get(&server.id) == Some(server))?;
@@ -157,7 +189,10 @@ pub async fn add(admin_ctx: &AdminCtx, args: &Files) -> Result<()> {
     // This includes rings that an earlier run founded, since they may have had no quorum then.
     let is_added = |ring: &RingId| !old.founding.rings.iter().any(|plan| plan.ring == *ring);
     let user = &admin_ctx.user_ctx.user;
-    let added = new.rings.values().filter(|founded| is_added(&founded.ring));
+    let added = new
+        .rings
+        .values()
+        .filter(|it| is_added(&it.ring) && old.passed_over().all(|unread| unread != it.ring));
     for founded in added {
         if !user.has_news_for_a_new_ring().await? {
             break;
@@ -168,6 +203,9 @@ pub async fn add(admin_ctx: &AdminCtx, args: &Files) -> Result<()> {
         )?;
     }
     say!("The cluster lists all that the file does. `keel admin rebalance` gives new primaries their share.");
+    for ring in old.passed_over() {
+        say!("The catalog lacks the projects of {}. Run `keel admin recover`.", words::ring(old, ring));
+    }
     Ok(())
 }
 
@@ -248,33 +286,37 @@ async fn introduce(
 }
 
 /// Assigns ids to the file's sites and servers. Those that the cluster already has keep their ids.
+///
+/// ⚠ The catalog may have lost ids that it gave out (rule W21). So a new id is made from the site's name or the server's key.
 fn number_after(old: &Directory, cluster_spec: &ClusterSpec) -> Numbered {
-    let mut last_site = old.sites.keys().max().copied().unwrap_or_default();
-    let mut last_server = old.servers.keys().chain(old.departed.keys()).max().copied().unwrap_or_default();
+    let mut sites = BTreeSet::from_iter(old.sites.keys().copied());
+    let mut servers = BTreeSet::from_iter(old.servers.keys().chain(old.departed.keys()).copied());
     let site = |name: &str| {
-        old.site_named(name).unwrap_or_else(|| {
-            last_site.0 += 1;
-            last_site
-        })
+        let mut new = ids_from(name.as_bytes()).map(|bits| SiteId((bits >> 16) as u16));
+        old.site_named(name).or_else(|| new.find(|id| sites.insert(*id))).expect("the ids never end")
     };
-    let server = |name: &str| match old.servers.values().find(|server| server.name == name) {
-        Some(known) => known.id,
-        None => {
-            last_server.0 += 1;
-            last_server
-        }
+    let server = |name: &str| {
+        let known = old.servers.values().find(|server| server.name == name).map(|server| server.id);
+        let mut new = ids_from(&cluster_spec.identity_of(name).0).map(ServerId);
+        known.or_else(|| new.find(|id| servers.insert(*id))).expect("the ids never end")
     };
     cluster_spec.numbered(site, server)
 }
 
+/// Each has its highest bit set, since the founders' ids count from 0.
+fn ids_from(seed: &[u8]) -> impl Iterator<Item = u32> + use<> {
+    let hashes = std::iter::successors(Some(Hash::of_bytes(seed)), |last| Some(Hash::of_bytes(&last.0)));
+    hashes.map(|Hash([a, b, c, d, ..])| u32::from_be_bytes([a | 0x80, b, c, d]))
+}
+
 /// The records to publish, so that the catalog lists the sites and servers that are `wanted`.
 fn differences(old: &Directory, wanted: &Numbered) -> Result<Vec<Record>> {
-    let sites = (wanted.sites.iter()).filter(|site| {
-        old.sites.get(&site.id) != Some(site) || old.is_unpublished(&Record::Site((*site).clone()))
-    });
+    let is_missing = |record: Record| old.is_unpublished(&record) || old.lost().contains(&record.key());
+    let sites = (wanted.sites.iter())
+        .filter(|site| old.sites.get(&site.id) != Some(site) || is_missing(Record::Site((*site).clone())));
     let mut records: Vec<_> = sites.cloned().map(Record::Site).collect();
     let differs = |server: &&Server| {
-        old.servers.get(&server.id) != Some(server) || old.is_unpublished(&Record::Server((*server).clone()))
+        old.servers.get(&server.id) != Some(server) || is_missing(Record::Server((*server).clone()))
     };
     for server in wanted.servers.iter().filter(differs) {
         let mut known = old.servers.values().chain(old.departed.values());
@@ -302,11 +344,15 @@ fn missing_rings(old: &Directory, wanted: &Numbered, survey: &Survey) -> Vec<Rin
     let rings = today.found().into_iter().flat_map(|founding| founding.rings).skip(1);
     let missing =
         rings.filter(|plan| old.rings_for(plan.members[0].site, (plan.members.len() / 3) as u8).is_empty());
-    let ids = (old.rings.keys().max().map_or(0, |last| last.0) + 1..).map(RingId);
+    let first_of_era = survey.rings[&RingId::CATALOG].committee().era.0 * RINGS_AN_ERA;
+    let last = old.rings.keys().max().map_or(0, |last| last.0);
+    // The sum passes the lost rings of a large cluster in an early era too.
+    let ids = (last.max(first_of_era + old.founding.rings.len() as u64 - 1) + 1..).map(RingId);
     ids.zip(missing).map(|(ring, plan)| RingPlan { ring, appointment: old.appointment(), ..plan }).collect()
 }
 
-pub async fn remove(admin_ctx: &AdminCtx, args: &Remove) -> Result<()> {
+pub async fn remove(admin_ctx: &mut AdminCtx, args: &Remove) -> Result<()> {
+    restore_layout(admin_ctx, &[]).await?;
     let directory = admin_ctx.directory();
     let mut leavers = admin_ctx.servers(&args.names)?;
     check_removal(admin_ctx, &leavers, args).await?;
@@ -356,6 +402,14 @@ async fn check_removed(admin_ctx: &AdminCtx, names: &[String]) -> Result<()> {
     let directory = fresh.context("cannot tell whether they are removed; run this command again")?;
     let is_listed = servers(&directory, names)?.iter().any(|server| directory.servers.contains_key(server));
     ensure!(!is_listed, "a server has been added under such a name; see `keel status`");
+    // A directory keeps a removal that the catalog has lost.
+    for server in servers(&directory, names)? {
+        let removal = Record::Departure(directory.departed[&server].clone());
+        let found = admin_ctx.user_ctx.user.stat(&removal.key(), Pick::Latest, Recency::Fresh).await?.value;
+        if found.and_then(|it| Record::from_metadata(&it.metadata)) != Some(removal) {
+            return unavailable("the catalog has lost their removal; run this command again");
+        }
+    }
     Ok(())
 }
 

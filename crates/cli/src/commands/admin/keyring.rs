@@ -14,7 +14,9 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use keel_admin::{Authority, Error, Grounds, Objection, Operator};
 use keel_client::{Profile, User};
 use keel_proof::catalog::Record;
-use keel_proof::{Administrators, Command, Directory, Document, Hash, Order, SecretKey, Verifier};
+use keel_proof::{
+    Administrators, Command, Directory, Document, Hash, LayoutProof, Order, SecretKey, Verifier,
+};
 
 use super::signing::Signing;
 use super::words;
@@ -160,7 +162,7 @@ impl Keyring {
     }
 
     /// Signs the orders, and waits until their file has enough signatures.
-    fn gather(&self, orders: Vec<Order>) -> Result<Vec<Order>> {
+    fn gather(&self, orders: Vec<Order>, layouts: Vec<LayoutProof>) -> Result<Vec<Order>> {
         let file = self.folder.join(format!("{:.12}.keel", Hash::of("keel/orders/2", &undated(&orders))));
         // A recovery order ends the wait only of members that started before its date (rule R1), so one that was used is signed anew.
         // One whose signatures came while no job was running is still good.
@@ -191,7 +193,8 @@ impl Keyring {
             add_signatures(order, self.keys.iter().filter(entitled));
         }
         let shortfall = self.shortfall(&orders);
-        let grounds = if shortfall.is_some() { self.grounds(&orders) } else { Grounds::default() };
+        let mut grounds = if shortfall.is_some() { self.grounds(&orders) } else { Grounds::default() };
+        grounds.add_layouts(layouts);
         files::write(&file, &Orders { orders: orders.clone(), grounds }.to_text())?;
         if let Some(short) = shortfall {
             note!(
@@ -268,6 +271,10 @@ impl Keyring {
 
 impl Authority for Keyring {
     fn sign(&self, orders: Vec<Order>) -> Result<Vec<Order>, Error> {
-        self.gather(orders).map_err(|error| Error::Signing(format!("{error:#}")))
+        self.sign_on(orders, Vec::new())
+    }
+
+    fn sign_on(&self, orders: Vec<Order>, layouts: Vec<LayoutProof>) -> Result<Vec<Order>, Error> {
+        self.gather(orders, layouts).map_err(|error| Error::Signing(format!("{error:#}")))
     }
 }

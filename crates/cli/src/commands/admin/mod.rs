@@ -113,8 +113,8 @@ async fn administer(job: &Job, signing: &Signing, options: &Options) -> Result<E
         Job::Keygen(args) => keyring::keygen(args),
         Job::Prepare(args) => install::prepare(args),
         Job::Init(args) => install::init(args),
-        Job::Add(args) => install::add(&admin_ctx().await?, args).await,
-        Job::Remove(args) => install::remove(&admin_ctx().await?, args).await,
+        Job::Add(args) => install::add(&mut admin_ctx().await?, args).await,
+        Job::Remove(args) => install::remove(&mut admin_ctx().await?, args).await,
         Job::OkToStop(args) => return ok_to_stop::run(&admin_ctx().await?, args).await,
         Job::Targets(args) => targets::run(&admin_ctx().await?, args),
         Job::Invite(args) => users::invite(&admin_ctx().await?, args).await,
@@ -132,7 +132,7 @@ async fn administer(job: &Job, signing: &Signing, options: &Options) -> Result<E
         Job::Split(args) => split::run(&admin_ctx().await?, args).await,
         Job::Balance(command) => balance::run(&admin_ctx().await?, command).await,
         Job::Announce => seats::announce(&admin_ctx().await?).await,
-        Job::Recover(args) => recover::run(&admin_ctx().await?, args).await,
+        Job::Recover(args) => recover::run(&mut admin_ctx().await?, args).await,
         Job::Evidence(command) => evidence::run(command, admin_ctx).await,
     };
     done.map(|()| ExitCode::SUCCESS)

@@ -3,7 +3,7 @@
 use anyhow::Result;
 use keel_admin::{Authority, Error, Operator, Outstanding};
 use keel_proof::catalog::reconciled_key;
-use keel_proof::{Command, Order, RingId};
+use keel_proof::{Command, LayoutProof, Order, RingId, Server};
 
 use super::admin_ctx::AdminCtx;
 use super::words;
@@ -14,6 +14,10 @@ pub struct Shown<'a>(pub &'a AdminCtx);
 
 impl Authority for Shown<'_> {
     fn sign(&self, orders: Vec<Order>) -> Result<Vec<Order>, Error> {
+        self.sign_on(orders, Vec::new())
+    }
+
+    fn sign_on(&self, orders: Vec<Order>, layouts: Vec<LayoutProof>) -> Result<Vec<Order>, Error> {
         let mut repairs = Vec::new();
         for order in &orders {
             if let Command::Reconcile(reconciliation) = &order.command {
@@ -23,13 +27,26 @@ impl Authority for Shown<'_> {
             }
         }
         if !repairs.is_empty() {
-            say!("The rings have what the catalog has lost. On their word, it is to:");
+            if layouts.is_empty() {
+                say!("The rings have what the catalog has lost. On their word, it is to:");
+            } else {
+                say!("The catalog has lost orders that it had carried out. Once more, it is to:");
+            }
             words::repairs(self.0.directory(), &repairs).for_each(|repair| say!("  {repair}"));
             let declined = "the catalog was left as it is; run this command again, and answer y or add --yes";
             self.0.confirm("Go ahead?").map_err(|_| Error::Signing(declined.into()))?;
         }
-        self.0.keyring.sign(orders)
+        self.0.keyring.sign_on(orders, layouts)
     }
+}
+
+/// Rule W21: gives the catalog back the layout that it has lost. Returns whether it had lost any.
+pub async fn restore_layout(admin_ctx: &mut AdminCtx, unlisted: &[Server]) -> Result<bool> {
+    let is_restored = admin_ctx.operator.restore_layout(&Shown(admin_ctx), unlisted).await?;
+    if is_restored {
+        admin_ctx.refresh().await?;
+    }
+    Ok(is_restored)
 }
 
 /// Fails if a ring that the command `covers` does not serve its users afterwards.

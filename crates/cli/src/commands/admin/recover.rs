@@ -5,6 +5,7 @@ use keel_admin::{Recovered, Recovery, Withdrawal};
 use keel_proof::{Directory, RingId, ServerId};
 
 use super::admin_ctx::AdminCtx;
+use super::reconcile::restore_layout;
 use super::{seats, words};
 use crate::commands::user::exit::{is_unavailable, note, unavailable, usage};
 use crate::commands::user::show::date;
@@ -30,7 +31,23 @@ impl Args {
     }
 }
 
-pub async fn run(admin_ctx: &AdminCtx, args: &Args) -> Result<()> {
+pub async fn run(admin_ctx: &mut AdminCtx, args: &Args) -> Result<()> {
+    // A ring's members take no order for it while the catalog does not list it.
+    if !admin_ctx.directory().lost().is_empty() {
+        match restore_layout(admin_ctx, &[]).await {
+            Err(error) if !is_unavailable(&error) => return Err(error),
+            _ => {}
+        }
+    }
+    let done = recover_listed(admin_ctx, args).await;
+    // A server may know of rings that this profile does not.
+    if done.is_ok() && admin_ctx.refresh().await.is_ok() && restore_layout(admin_ctx, &[]).await? {
+        return recover_listed(admin_ctx, args).await;
+    }
+    done
+}
+
+async fn recover_listed(admin_ctx: &AdminCtx, args: &Args) -> Result<()> {
     let lost = admin_ctx.servers(&args.lost)?;
     let recovered = recover_rings(admin_ctx, args, &lost).await;
     // The rings that were recovered must not stay provisional because another was not.

@@ -122,6 +122,7 @@ kinds! {
         Heartbeat(rings, echo),
         GetStatus(tag),
         GetMoreStatus(tag, cursor),
+        GetLayout { tag, known, nth },
         AdminOrder(tag, instruction),
         Followed { ring, nonce, tip, reservation },
     }
@@ -190,6 +191,7 @@ kinds! {
         Declined(why),
         Report(report),
         Holdings(holdings),
+        Layout(proof),
         Abridged { certificate, proof, slice },
         Crowded(ring),
         Outcomes(outcomes),
@@ -223,7 +225,7 @@ structures! {
 wholes! {
     bool, u8, u16, u32, u64, String, Wait, Intent, PublicKey, Attestation, Blob, Block, ChunkId, Content, Cursor, Echo, Epoch, Era, Term, Evidence, Freshness, Hash, Header,
     Height, Holdings, ProvenOrder, NodeId, Delegation, ProjectId, Proof, Purpose, Query, QuorumCert, Receipt, Report, RequestKey, RingId,
-    Errand, keel_wire::Inline, keel_proof::Signature, BatchSignature, ServerId, SignedRequest, Slice, Span, EpochChange, Tag, Time, View, ViewChange, Vote,
+    Errand, keel_wire::Inline, keel_proof::LayoutProof, keel_proof::Signature, BatchSignature, ServerId, SignedRequest, Slice, Span, EpochChange, Tag, Time, View, ViewChange, Vote,
 }
 
 /// A certificate is visited as its `QuorumCert`, so that the forger can put a lock in its place, and the reverse.

@@ -1,0 +1,148 @@
+//! Rule W21: a catalog that is restored from backups gets back the layout that it has lost.
+
+use std::fs;
+use std::process::Command;
+
+use keel_proof::Directory;
+use keel_server::Folder;
+use rustix::process::Signal;
+
+use crate::harness::{eventually, fails, succeeds};
+use crate::site_by_site::Installation;
+
+const OLD: [&str; 4] = ["a-1", "b-1", "c-1", "d-1"];
+
+fn backed_up(mut cluster: Installation) -> Installation {
+    succeeds(&mut cluster.order(&["invite", "una"]));
+    succeeds(&mut cluster.keel("una", &["login", "una.invite"]));
+    OLD.iter().for_each(|name| _ = cluster.stop(name, Signal::KILL));
+    for path in OLD.iter().chain(&["ann"]).map(|name| cluster.path(name)) {
+        succeeds(Command::new("cp").arg("-a").args([&path, &path.with_extension("backup")]));
+    }
+    OLD.iter().for_each(|name| cluster.start(name));
+    cluster.await_all_well();
+    cluster
+}
+
+fn put_back(cluster: &Installation, name: &str) {
+    fs::remove_dir_all(cluster.path(name)).unwrap();
+    fs::rename(cluster.path(name).with_extension("backup"), cluster.path(name)).unwrap();
+}
+
+fn restore_and_recover(cluster: &mut Installation, options: &[&str]) {
+    OLD.iter().for_each(|name| _ = cluster.stop(name, Signal::KILL));
+    for name in OLD {
+        put_back(cluster, name);
+        fs::write(cluster.path(name).join("data/restored"), "").unwrap();
+        cluster.start(name);
+    }
+    succeeds(&mut cluster.order(&[&["recover"], options].concat()));
+    // It fails for a ring that was passed over, and accepts the others' losses.
+    cluster.keel("ann", &["accept-loss"]).output().unwrap();
+}
+
+/// Site e has been added since the backups, and its ring 5 has the project q.
+fn with_a_new_site() -> Installation {
+    let mut cluster = backed_up(Installation::running());
+    cluster.sites.push("e");
+    cluster.prepare("e-1", &[]);
+    succeeds(&mut cluster.order(&["add", "cluster.toml"]));
+    cluster.install("e-1");
+    cluster.await_all_well();
+    // Server e-1 must sign the save.
+    cluster.stop("a-1", Signal::KILL);
+    save_in_new_project(&cluster, "q");
+    cluster.start("a-1");
+    cluster
+}
+
+fn save_in_new_project(cluster: &Installation, project: &str) {
+    succeeds(&mut cluster.keel("una", &["project", "create", project, "--site", "e"]));
+    fs::write(cluster.path("f"), "precious").unwrap();
+    succeeds(&mut cluster.keel("una", &["cp", "f", &format!("keel://{project}/f")]));
+}
+
+fn recovers_the_project(cluster: &Installation) {
+    succeeds(&mut cluster.order(&["recover"]));
+    succeeds(&mut cluster.keel("una", &["accept-loss"]));
+    assert_eq!(succeeds(&mut cluster.keel("una", &["cat", "keel://q/f"])), "precious");
+    cluster.await_all_well();
+}
+
+fn directory_of(cluster: &Installation, server: &str) -> Directory {
+    Folder::new(cluster.path(server)).directory().unwrap()
+}
+
+#[test]
+fn a_repeated_add_takes_the_lost_ring_from_its_server_and_a_second_signer_sees_the_proof() {
+    let mut cluster = with_a_new_site();
+    put_back(&cluster, "ann");
+    restore_and_recover(&mut cluster, &[]);
+    cluster.order_signed_by(&["bo"], &["add", "cluster.toml"]);
+    recovers_the_project(&cluster);
+    assert_eq!(directory_of(&cluster, "a-1").rings.len(), 6);
+}
+
+#[test]
+fn an_add_that_cannot_know_of_a_lost_ring_does_not_use_its_number_again() {
+    let mut cluster = with_a_new_site();
+    cluster.stop("e-1", Signal::KILL);
+    put_back(&cluster, "ann");
+    restore_and_recover(&mut cluster, &[]);
+    fails(&mut cluster.order(&["add", "cluster.toml"]), 5, "start its servers");
+    cluster.start("e-1");
+    eventually("e-1 knows both rings", || directory_of(&cluster, "e-1").rings.len() == 7);
+    recovers_the_project(&cluster);
+}
+
+#[test]
+fn a_new_ring_that_was_passed_over_is_recovered_once_its_server_is_back() {
+    let mut cluster = with_a_new_site();
+    cluster.stop("e-1", Signal::KILL);
+    restore_and_recover(&mut cluster, &["--ring", "0,1,2,3,4", "--pass-over", "5"]);
+    cluster.start("e-1");
+    recovers_the_project(&cluster);
+}
+
+#[test]
+fn a_new_ring_of_which_no_copy_is_left_takes_projects_again() {
+    let mut cluster = with_a_new_site();
+    cluster.stop("e-1", Signal::KILL);
+    fs::remove_dir_all(cluster.path("e-1/data")).unwrap();
+    restore_and_recover(&mut cluster, &["--ring", "0,1,2,3,4", "--pass-over", "5"]);
+    cluster.start("e-1");
+    let said = succeeds(&mut cluster.order(&["recover"]));
+    assert!(said.contains("SAVES MAY BE LOST: ALL"), "{said}");
+    succeeds(&mut cluster.keel("una", &["accept-loss"]));
+    save_in_new_project(&cluster, "r");
+}
+
+#[test]
+fn a_server_that_was_removed_since_the_backups_stays_out() {
+    let mut cluster = Installation::running();
+    cluster.prepare("a-s", &["--secondary"]);
+    succeeds(&mut cluster.order(&["add", "cluster.toml"]));
+    cluster.install("a-s");
+    let mut cluster = backed_up(cluster);
+    cluster.stop("a-s", Signal::KILL);
+    let remove = ["remove", "a-s", "--lost", "--stolen"];
+    succeeds(&mut cluster.order(&remove));
+    restore_and_recover(&mut cluster, &[]);
+    eventually("the primaries know of the removal", || {
+        OLD.iter().all(|server| directory_of(&cluster, server).departed.len() == 1)
+    });
+    succeeds(&mut cluster.order(&remove));
+}
+
+#[test]
+fn a_new_server_with_a_removed_ones_name_gets_its_own_files() {
+    let mut cluster = Installation::running();
+    cluster.prepare("a-s", &["--secondary"]);
+    succeeds(&mut cluster.order(&["add", "cluster.toml"]));
+    succeeds(&mut cluster.order(&["remove", "a-s"]));
+    fs::remove_dir_all(cluster.path("a-s")).unwrap();
+    cluster.prepare("a-s", &["--secondary"]);
+    succeeds(&mut cluster.order(&["add", "cluster.toml"]));
+    cluster.install("a-s");
+    cluster.await_all_well();
+}
