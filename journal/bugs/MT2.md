@@ -27,3 +27,4 @@ After a colleague adds or removes a name, the next listing reads the whole folde
 ## Tests
 
 `every_listing_is_one_that_existed_though_its_folder_never_rests` in `mount/src/tests/states.rs`. Planted bug: `mount-lists-names-of-two-states`.
+`another_site_sees_only_states_that_existed_amid_power_cuts_and_refusals` in `mount/src/tests/model.rs` checks every listing of a second mount against Keel's states, in order.

@@ -31,3 +31,4 @@ Each part of a path costs two calls from the kernel, each of which lists a small
 ## Tests
 
 `no_name_is_older_than_what_another_has_shown` and `a_mount_shows_at_once_what_its_profile_has_seen` in `mount/src/tests/states.rs`, `a_rename_keeps_a_version_that_only_its_own_lookup_has_found` beside them, and `the_kernel_keeps_nothing_older_than_the_users_own_save` in `cli/tests/cluster/mounted.rs`. Planted bug: `mount-shows-a-name-older-than-the-user-has-seen`.
+The new rule now also hides `mount-lets-an-older-read-win` from the test that used to catch it, so that names the comparison with a plain file system, which still does.

@@ -378,8 +378,15 @@ impl Filesystem for Fuse {
             Err(error) if error.errno() == rustix::io::Errno::NOSPC => {
                 let bytes = bytes.to_vec();
                 self.run(|shared| async move {
-                    shared.volume.make_room().await;
-                    or_reply!(reply, shared, inode, shared.volume.write(inode.0, offset, &bytes));
+                    // Other writers may take the room first.
+                    let written = loop {
+                        let has_saved = shared.volume.make_room().await;
+                        match shared.volume.write(inode.0, offset, &bytes) {
+                            Err(error) if has_saved && error.errno() == rustix::io::Errno::NOSPC => {}
+                            written => break written,
+                        }
+                    };
+                    or_reply!(reply, shared, inode, written);
                     reply.written(bytes.len() as u32);
                 });
             }

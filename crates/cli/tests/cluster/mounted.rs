@@ -201,7 +201,9 @@ fn the_kernel_keeps_nothing_older_than_the_users_own_save() {
           before=$(stat -c %y m); head -c $n /dev/zero | keel cp - keel://demo/f
           test "$(stat -c %y m)" != "$before"; test $(stat -c %s m/f) = $n
         done
-        keel rm keel://demo/f; test ! -e m/f; keel unmount m"#);
+        keel rm keel://demo/f; test ! -e m/f
+        mkdir m/d; sync m; keel mount -b keel://demo/d d; chmod 700 m/d; sync m; test $(stat -c %a d) = 700
+        keel unmount d; keel unmount m"#);
 }
 
 #[test]
@@ -244,4 +246,12 @@ fn a_lock_is_waited_for_at_any_site_and_a_signal_ends_the_wait() {
         done
         echo first > a/log; exec 3<&-; wait; flock -s ro/hello.txt true; exits 71 'No locks' flock ro/hello.txt true
         for at in a b ro; do keel unmount $at; done; test "$(keel cat keel://demo/log | sort | xargs)" = 'a b first'"#);
+}
+
+#[test]
+fn several_writers_wait_for_room_in_a_small_journal() {
+    run(r#"
+        mkdir disk; mount -t tmpfs -o size=150M disk disk; export KEEL_JOURNALS=$PWD/disk/journals; keel mount -b keel://demo m
+        seq 4 | xargs -P 4 -I N dd if=/dev/zero of=m/N bs=1M count=40; keel unmount m
+        test $(keel cat keel://demo/{1,2,3,4} | wc -c) = $((160 << 20))"#);
 }

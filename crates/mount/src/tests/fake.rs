@@ -1,7 +1,7 @@
 //! Keel in memory and in simulated time. Reads lag and overtake each other, and an update may apply long after its caller
 //! has given up or been killed.
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
@@ -33,6 +33,8 @@ pub struct Store {
     pub failure: Option<Error>,
     /// Whether saves are labelled as by release 00a1d654.
     pub has_first_labels: bool,
+    /// What every listing fails with.
+    pub failure_to_list: Option<Error>,
     pub reads: usize,
     pub updates: usize,
 }
@@ -76,6 +78,15 @@ impl Store {
         self.height += 1;
         let copy = Version { height: self.height, ..self.files[from][number - 1] };
         self.files.entry(to.into()).or_default().push(copy);
+    }
+
+    /// The first state from this one on in which a folder had just these names.
+    pub fn first_state_with(&self, from: u64, folder: &str, names: &[String]) -> Option<u64> {
+        (from..=self.height).find(|height| {
+            let paths = self.at(*height, folder);
+            let found = paths.keys().filter_map(|path| path[folder.len()..].split_terminator('/').next());
+            BTreeSet::from_iter(found).into_iter().eq(names)
+        })
     }
 
     fn seconds(&mut self) -> i64 {
@@ -221,6 +232,7 @@ impl Remote for Fake {
     }
 
     async fn list(&self, folder: &str, most: usize) -> Result<Option<Vec<Item>>> {
+        self.store.lock().failure_to_list.clone().map_or(Ok(()), Err)?;
         self.read(|store, height| {
             let mut items = BTreeMap::new();
             for (path, stored) in store.at(height, folder).into_iter().filter(|(path, _)| path != folder) {

@@ -82,6 +82,15 @@ impl Site {
         self.tasks.clear();
     }
 
+    /// Leaves of the journal only what was synced.
+    fn cut_power(&mut self) {
+        self.kill();
+        for file in std::fs::read_dir(self.journal.path()).unwrap().map(|it| it.unwrap().path()) {
+            let kept = if file.ends_with("log") { self.volume.synced_length_of_log() } else { 0 };
+            std::fs::File::options().write(true).open(file).unwrap().set_len(kept).unwrap();
+        }
+    }
+
     async fn restart(&mut self) {
         self.kill();
         let (store, journal, notices) = (self.fake.store.clone(), self.journal.clone(), self.notices.clone());

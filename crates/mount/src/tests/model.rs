@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use super::*;
+use crate::Error;
 use crate::volume::Description;
 
 #[derive(Default)]
@@ -98,6 +99,19 @@ impl Model {
         self.states.insert(bytes.clone());
     }
 
+    /// Appends to each open file, while Keel refuses it for a quota or a right.
+    async fn write_in_vain(&mut self, site: &Site) {
+        let refusal =
+            Error::Refused(fastrand::choice([Errno::DQUOT, Errno::ACCESS]).unwrap(), "refused".into());
+        site.fake.store.lock().failure = Some(refusal.clone());
+        for (inode, file) in &self.open {
+            site.add(*inode, "x");
+            self.files[*file].0.push(b'x');
+            let is_named = self.names.values().any(|named| *named == Some(*file));
+            assert_eq!(site.volume.sync(*inode).await.err(), is_named.then(|| refusal.clone()));
+        }
+    }
+
     /// Compares the whole tree, and then forgets each inode, as a kernel that is short of memory would.
     async fn compare(&self, site: &Site) {
         let (mut folders, mut found) = (vec![String::new()], BTreeMap::new());
@@ -162,5 +176,55 @@ fn random_calls_with_kills_and_lost_answers_match_a_plain_file_system() {
         assert_eq!(*site.notices.lock(), []);
         let is_a_state = |bytes: &bytes::Bytes| bytes.is_empty() || model.states.contains(&bytes[..]);
         assert!(store.lock().chunks.values().all(is_a_state), "a version mixes two states of a file");
+    });
+}
+
+#[test]
+fn another_site_sees_only_states_that_existed_amid_power_cuts_and_refusals() {
+    with_seeds(40, async |store| {
+        store.lock().loses_answers = true;
+        let (mut site, mut model, other) =
+            (Site::new(&store).await, Model::default(), Site::new(&store).await);
+        let look = async {
+            let (mut folder, mut state) = (String::new(), 0);
+            loop {
+                pass(1 << fastrand::u8(4..10)).await;
+                let names = other.names(&folder).await;
+                if let Ok(names) = &names {
+                    let found = store.lock().first_state_with(state, &folder, names);
+                    state =
+                        found.unwrap_or_else(|| panic!("no state since {state} has {names:?} in {folder}"));
+                }
+                folder = names
+                    .ok()
+                    .and_then(fastrand::choice)
+                    .map_or(String::new(), |name| format!("{folder}{name}/"));
+            }
+        };
+        let work = async {
+            for _ in 0..300 {
+                match fastrand::u8(..40) {
+                    0..18 => model.change_names(&site).await,
+                    18..32 => model.use_a_file(&site).await,
+                    32..37 => pass(1 << fastrand::u8(..12)).await,
+                    fault => {
+                        site.volume.sync(ROOT).await.unwrap();
+                        if fault == 37 {
+                            site.cut_power();
+                        } else {
+                            model.write_in_vain(&site).await;
+                        }
+                        site.restart().await;
+                        model.open.clear();
+                        model.compare(&site).await;
+                        store.lock().failure = None;
+                    }
+                }
+            }
+            site.settle().await;
+        };
+        tokio::select! { biased; () = work => {}, _ = look => {} }
+        model.compare(&other).await;
+        assert_eq!(*site.notices.lock(), []);
     });
 }

@@ -164,3 +164,15 @@ fn a_path_that_no_disk_can_hold_is_not_listed() {
         }
     });
 }
+
+/// As in a mount of an earlier time, of which one version has expired.
+#[test]
+fn a_file_is_found_by_its_name_though_its_folder_cannot_be_listed() {
+    with_seeds(1, async |store| {
+        Site::new(&store).await.save("f", "x").await;
+        store.lock().failure_to_list = Some(crate::Error::Refused(Errno::IO, "no longer kept".into()));
+        let site = Site::with(&store, Recency::Fixed).await;
+        assert_eq!(site.read("f").await.unwrap(), b"x");
+        site.names("").await.unwrap_err();
+    });
+}

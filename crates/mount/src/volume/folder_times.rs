@@ -28,12 +28,32 @@ impl Volume {
             let (path, folder) = tree.folder(inode)?;
             (tree.node(inode)?.parent, name_of(path).to_owned(), folder.shown)
         };
-        if inode != ROOT {
+        if inode == ROOT {
+            self.renew_top().await?;
+        } else {
             self.know(parent, &name, need).await?;
         }
         // Without the feed, only a listing can tell.
         if shown.is_some_and(|it| it.is_untracked(self.freshness.proved()) && it.as_of() < need.as_of) {
             self.list(inode).await?;
+        }
+        Ok(())
+    }
+
+    /// No lookup reads the marker of the mounted folder itself.
+    async fn renew_top(&self) -> Result<()> {
+        let is_newer = |state: &State, number| {
+            state
+                .tree
+                .node(ROOT)
+                .is_ok_and(|top| top.token.is_none() && number > top.stored.map(|it| it.number))
+        };
+        if Some(self.state.lock()).is_some_and(|state| is_newer(&state, state.top_marker)) {
+            let marker = self.remote.find(&self.settings.top).await?.and_then(|item| item.stored);
+            let mut state = self.state.lock();
+            if is_newer(&state, marker.map(|marker| marker.number)) {
+                state.tree.node_mut(ROOT)?.take_marker(marker);
+            }
         }
         Ok(())
     }

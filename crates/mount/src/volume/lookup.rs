@@ -12,10 +12,10 @@ use rustix::io::Errno;
 
 use super::names::PATH_BYTES;
 use super::{Recency, Stat, State, Volume, WINDOW};
-use crate::Result;
 use crate::freshness::{Need, Stamp};
 use crate::remote::Item;
 use crate::tree::{Folder, Inode, Node, Slot, Standing, is_a_name};
+use crate::{Error, Result};
 
 /// About what a listing takes for each name. A lookup lists the whole folder once single lookups there have taken as long
 /// as that would. So it never spends more than about twice what the better choice would have.
@@ -117,7 +117,11 @@ impl Volume {
                 self.freshness.reach(need).await?;
             } else if lookup_time >= listing_time {
                 let paid_for = 2 * lookup_time.as_micros() / LISTING_TIME_A_NAME.as_micros();
-                self.read_folder(parent, need, FEW_NAMES.max(paid_for as usize)).await?;
+                match self.read_folder(parent, need, FEW_NAMES.max(paid_for as usize)).await {
+                    // One version that is no longer kept fails a whole listing.
+                    Err(Error::Refused(..)) => self.read_name(parent, name).await?,
+                    listed => listed?,
+                }
             } else {
                 self.read_name(parent, name).await?;
             }

@@ -26,7 +26,7 @@ use std::time::Duration;
 pub use early::EarlyUpload;
 pub use files::Description;
 use keel::exact::Round;
-use keel::{Attributes, Kind, Timestamp};
+use keel::{Attributes, Kind, Timestamp, VersionNumber};
 pub use lookup::Listed;
 pub use names::{NAME_BYTES, New};
 use parking_lot::Mutex;
@@ -69,6 +69,8 @@ pub struct Volume {
     settings: Settings,
     state: Mutex<State>,
     spool: Mutex<Spool>,
+    /// Held while segments are deleted, so that their room is free when any sweep returns.
+    sweeping: Mutex<()>,
     /// See [`Attempt::run`](crate::journal::Attempt::run).
     run: u64,
     /// The rename of a folder excludes every other change of names.
@@ -94,6 +96,8 @@ struct State {
     unreported: sync::Unreported,
     locked: locks::Locked,
     leases: leases::Leases,
+    /// The latest marker of the mounted folder that the feed has shown.
+    top_marker: Option<VersionNumber>,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -123,9 +127,19 @@ impl Volume {
         let (log, recovered) = Log::open(journal, &spool)?;
         recovered.cut_short.into_iter().for_each(|path| (settings.tell)(Notice::CutShort { path }));
         let pending = Pending::new(log, recovered.changes, remote.now());
-        let (frozen, load, prefetch, unreported, locked, leases) = Default::default();
-        let state = Mutex::new(State { tree, pending, frozen, load, prefetch, unreported, locked, leases });
-        let (spool, run, (naming, work, thawed, unlocked, new_lease, early_uploads)) =
+        let (frozen, load, prefetch, unreported, locked, leases, top_marker) = Default::default();
+        let state = Mutex::new(State {
+            tree,
+            pending,
+            frozen,
+            load,
+            prefetch,
+            unreported,
+            locked,
+            leases,
+            top_marker,
+        });
+        let (spool, run, (sweeping, naming, work, thawed, unlocked, new_lease, early_uploads)) =
             (Mutex::new(spool), fastrand::u64(..), Default::default());
         let volume = Arc::new(Self {
             remote,
@@ -133,6 +147,7 @@ impl Volume {
             settings,
             state,
             spool,
+            sweeping,
             run,
             naming,
             work,
@@ -146,6 +161,9 @@ impl Volume {
             if let Some(volume) = weak.upgrade() {
                 let mut state = volume.state.lock();
                 for news in news {
+                    if news.path == volume.settings.top {
+                        state.top_marker = news.is_live.then_some(news.number);
+                    }
                     state.move_times(news);
                     state.tree.note_news(&news.path, before);
                 }

@@ -90,11 +90,13 @@ impl Volume {
         Ok(())
     }
 
-    /// Saves what is pending, to free the journal's disk.
-    pub async fn make_room(&self) {
+    /// Saves what is pending, to free the journal's disk. Returns whether there was any, and all is saved.
+    pub async fn make_room(&self) -> bool {
         let tokens = self.state.lock().pending.tokens();
-        _ = self.flush(tokens).await;
+        let has_saved =
+            !tokens.is_empty() && self.flush(tokens).await.or_else(Error::unless_conflict).is_ok();
         self.sweep();
+        has_saved
     }
 
     /// Sends these changes at once, and waits until Keel has them as they are now.
@@ -166,6 +168,7 @@ impl Volume {
     }
 
     fn sweep(&self) {
+        let _turn = self.sweeping.lock();
         let unused = self.spool.lock().take_unused();
         // One that stays is found again at the next start.
         unused.into_iter().for_each(|segment| _ = std::fs::remove_file(segment));
