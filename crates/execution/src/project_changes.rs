@@ -131,7 +131,12 @@ impl Execution {
             Op::SetOwner(proven_order) => self.set_owner(request, proven_order, change.time, change.time)?,
             Op::SetCap(proven_order) => self.set_cap(request, proven_order, change.time)?,
             _ if !is_owner => return Err(Refusal::Denied.into()),
-            Op::Share { grants } | Op::AppendToKeyring { grants, .. } => {
+            Op::Share { grants } => self.change_rights(project, grants)?,
+            Op::AppendToKeyring { position, entry, grants } => {
+                // This ring's files need the entry's key, even if a recovery takes it from the first ring.
+                if self.follows(Ruleset::THIRD) {
+                    self.state.set_keyring_entry(project, *position, entry)?;
+                }
                 self.change_rights(project, grants)?
             }
             Op::TakeSnapshot(take) => self.record_snapshot(id, request, take, change.time)?,

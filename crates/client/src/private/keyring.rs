@@ -119,6 +119,11 @@ impl Keyring {
         self.entries.starts_with(&other.entries)
     }
 
+    /// How many keys the project has had.
+    pub fn generations(&self) -> u32 {
+        self.generations.len() as u32
+    }
+
     /// Whether this keyring has replaced the key that is `other`'s current key.
     pub fn has_newer_key_than(&self, other: &Self) -> bool {
         self.generations.len() > other.generations.len() && self.generations.starts_with(&other.generations)
@@ -139,6 +144,11 @@ impl Keyring {
     /// there.
     pub fn position(&self) -> u64 {
         self.log.last().map_or(0, |(position, _)| *position)
+    }
+
+    /// The position after the last valid entry.
+    pub fn end(&self) -> u64 {
+        self.log.last().map_or(0, |(position, _)| position + 1)
     }
 
     /// Whether `found`, the log's entry at [`Self::position`], is still this keyring's last entry.

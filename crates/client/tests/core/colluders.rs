@@ -42,6 +42,10 @@ struct World {
     old_copies: BTreeMap<ServerId, Moment>,
     /// Until this time, every read of a keyring is declined.
     keyrings_from: Time,
+    /// The epochs of the two halves of a split.
+    halves: BTreeMap<RingId, EpochChain>,
+    /// Whether the upper half has stopped applying the log of the lower.
+    is_lagging: bool,
 }
 
 struct Mouthpiece {
@@ -68,9 +72,18 @@ impl Colluders {
             (committee.ring, (rules, genesis))
         };
         let rings = directory.rings.values().map(found).collect();
-        let (chunks, received, recoveries, old_copies, keyrings_from) = Default::default();
-        let world =
-            Arc::new(Mutex::new(World { rings, chunks, received, recoveries, old_copies, keyrings_from }));
+        let (chunks, received, recoveries, old_copies, keyrings_from, halves, is_lagging) =
+            Default::default();
+        let world = Arc::new(Mutex::new(World {
+            rings,
+            chunks,
+            received,
+            recoveries,
+            old_copies,
+            keyrings_from,
+            halves,
+            is_lagging,
+        }));
         for (id, listener) in listeners {
             let endpoint =
                 Endpoint::server(directory.cluster, &secret("identity", id.0), &directory.servers[&id]);
@@ -149,10 +162,61 @@ impl Colluders {
         let next = Committee { epoch: old.epoch.next(), ..(**old).clone().recovering_from(last.hash()) };
         rules.committee = next.clone().into();
         let command = Command::Recover { last: last.into(), next: next.into(), position: None };
-        let order = Order::new(self.directory.cluster, command).signed_by(&secret("admin", 0));
-        let order = ProvenOrder::new(self.directory.founding.founding_summary(), Vec::new(), order);
-        world.recoveries.push(EpochChange::Recovery(order.into()));
+        world.recoveries.push(EpochChange::Recovery(self.ordered(command).into()));
         world.advance(RingId::CATALOG, None);
+    }
+
+    /// Gives the keys from this one on to a new ring.
+    pub fn split(&self, at: &Key) {
+        let (mut world, ring) = (self.world.lock(), at.project.born_in());
+        let (committee, expires) =
+            (world.rings[&ring].0.committee.clone(), keel_net::now() + Duration::from_secs(600));
+        let split =
+            Split { ring, range: committee.range.clone(), at: Some(at.clone()), by_name: false, expires };
+        let op = Op::Split(self.ordered(Command::Split(split)).into());
+        let last = world.advance(ring, Some(entry_of(&committee, 0, op)));
+        let mut lower = self.directory.epoch_chain(ring).unwrap();
+        lower
+            .extend(&Verifier::default(), &[world.rings[&ring].1.handover(&last.certificate).unwrap()])
+            .unwrap();
+        let (upper, (rules, tip)) =
+            (lower.child_rings(committee.epoch).next().unwrap(), world.rings[&ring].clone());
+        for half in [lower, upper] {
+            world.rings.insert(
+                half.ring(),
+                (Rules { committee: half.committee().clone(), ..rules.clone() }, tip.clone()),
+            );
+            world.halves.insert(half.ring(), half);
+        }
+    }
+
+    pub fn set_lagging(&self, is_lagging: bool) {
+        self.world.lock().is_lagging = is_lagging;
+    }
+
+    /// The present state of a project's first ring.
+    pub fn survivor(&self, project: ProjectId) -> Executed {
+        let mut world = self.world.lock();
+        world.advance(project.born_in(), None);
+        world.rings[&project.born_in()].1.clone()
+    }
+
+    /// The administrators recover one half of a split from this state.
+    pub fn recover_from(&self, survivor: Executed) {
+        let (mut world, last) = (self.world.lock(), survivor.header.clone());
+        let (ring, half) = (last.ring, world.halves.get_mut(&last.ring).unwrap());
+        let next = Committee { epoch: last.epoch.next(), ..(**half.committee()).clone() }
+            .recovering_from(last.hash());
+        let order =
+            self.ordered(Command::Recover { last: last.into(), next: next.clone().into(), position: None });
+        half.extend(&Verifier::default(), &[EpochChange::Recovery(order.into())]).unwrap();
+        let (rules, tip) = world.rings.get_mut(&ring).unwrap();
+        (rules.committee, *tip) = (next.into(), survivor);
+    }
+
+    fn ordered(&self, command: Command) -> ProvenOrder {
+        let order = Order::new(self.directory.cluster, command).signed_by(&secret("admin", 0));
+        ProvenOrder::new(self.directory.founding.founding_summary(), Vec::new(), order)
     }
 
     /// From now on these servers show the catalog as it is now, in a header that is already this old.
@@ -178,7 +242,12 @@ impl Colluders {
 
     pub fn keyring(&self, project: ProjectId) -> Vec<Blob> {
         let tip = &self.world.lock().rings[&project.born_in()].1;
-        match tip.state.prove(&tip.header.range, &Query::Keyring { project, from: 0 }).unwrap().0 {
+        match tip
+            .state
+            .prove(&tip.header.range, &Query::Keyring { key: Key::new(project, ""), from: 0 })
+            .unwrap()
+            .0
+        {
             Found::Keyring { entries, .. } => entries,
             found => panic!("{found:?}"),
         }
@@ -198,7 +267,34 @@ impl Colluders {
     }
 }
 
+/// A request of the ring's member in this place.
+fn entry_of(committee: &Committee, place: usize, op: Op) -> Entry {
+    let (member, key) =
+        (secret("identity", committee.members[place].server.0), committee.range.start.clone());
+    let (author, expires) = (member.public(), keel_net::now() + limits::REQUEST_LIFETIME / 2);
+    let request = Request { cluster: committee.cluster, author, expires, nonce: 0, key, op };
+    Entry { signed: request.sign(&member), receipts: Vec::new() }
+}
+
 impl World {
+    /// If this is the upper half of a split, it applies the log of the lower.
+    fn follow_log(&mut self, ring: RingId) {
+        let committee = self.rings[&ring].0.committee.clone();
+        let Some(project) = committee.range.continued_project().filter(|_| !self.is_lagging) else { return };
+        while let after = self.rings[&ring].1.state.watermarks(project).unwrap().project.number
+            && let Executed { state, header, .. } = &self.rings[&project.born_in()].1
+            && let Found::NextChange(Some(change)) =
+                state.prove(&header.range, &Query::NextChange { project, after }).unwrap().0
+        {
+            for place in [0, 1] {
+                self.advance(
+                    ring,
+                    Some(entry_of(&committee, place, Op::Vouch { after, change: change.clone() })),
+                );
+            }
+        }
+    }
+
     fn set_state(&mut self, ring: RingId, state: State) {
         let tip = &mut self.rings.get_mut(&ring).unwrap().1;
         (tip.header.root, tip.state) = (state.root(), state);
@@ -221,6 +317,8 @@ impl World {
         let mut moment = Moment::of(&rules.committee, View(0), tip);
         if ring == RingId::CATALOG {
             moment.epoch_changes = self.recoveries.clone();
+        } else if let Some(half) = self.halves.get(&ring) {
+            moment.epoch_changes = half.since(Epoch(0)).to_vec();
         }
         moment
     }
@@ -259,7 +357,11 @@ impl World {
                 slice: None,
             };
         }
+        self.follow_log(read.ring);
         let moment = self.advance(read.ring, None);
+        if self.halves.get(&read.ring).is_some_and(|half| !read.query.within(&half.committee().range)) {
+            return Reply::Declined(Declined::NotHere(moment.epoch_changes));
+        }
         let latest = read.query.key().and_then(|key| self.rings[&read.ring].1.state.latest(&key).unwrap());
         let chunk = latest.and_then(|version| self.chunks.get(&version.content?.root));
         Reply::Answer {

@@ -11,7 +11,7 @@ fn append(position: u64, entry: &[u8], grants: &[(u32, Option<Right>)]) -> Op {
 }
 
 fn page(ring: &Ring, from: u64) -> (Vec<Blob>, bool) {
-    let query = Query::Keyring { project: project().id, from };
+    let query = Query::Keyring { key: ring.rules.committee.range.start.clone().max(file("")), from };
     match ring.tip.state.prove(&ring.tip.header.range, &query).unwrap().0 {
         Found::Keyring { entries, has_more } => (entries, has_more),
         found => panic!("{found:?}"),
@@ -46,4 +46,16 @@ fn a_long_keyring_is_read_in_pages() {
     let (first, has_more) = page(&ring, 0);
     let (second, has_yet_more) = page(&ring, first.len() as u64);
     assert_eq!((has_more, has_yet_more, first.len() + second.len()), (true, false, 30));
+}
+
+#[test]
+fn every_ring_of_a_project_has_its_keyring() {
+    let mut first = Ring::with_project();
+    assert_eq!(first.run(OWNER, file(""), append(0, b"before the split", &[])), DONE);
+    assert_eq!(first.split(Some("m")), DONE);
+    let mut second = first.child_ring();
+    assert_eq!(first.run(OWNER, file(""), append(1, b"after it", &[])), DONE);
+    second.wait(std::time::Duration::from_secs(3));
+    second.follow_log_of(&first);
+    assert_eq!(page(&second, 0), page(&first, 0));
 }

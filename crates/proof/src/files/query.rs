@@ -67,9 +67,10 @@ pub enum Query {
         key: Key,
         from: PublicKey,
     },
-    /// A page of a project's keyring, from this position on. Only the project's first ring may answer.
+    /// A page of a project's keyring, from this position on. The path only picks the ring. The first ring decides
+    /// the keyring, and the others have copies.
     Keyring {
-        project: ProjectId,
+        key: Key,
         from: u64,
     },
     /// How far the ring has got in the catalog's log, and in that of the key's project. The path only picks the ring.
@@ -237,6 +238,7 @@ impl Query {
             | Self::Transfers(key, _)
             | Self::Account(key)
             | Self::Timeline(key)
+            | Self::Keyring { key, .. }
             | Self::Members { key, .. }
             | Self::Watermarks(key)
             | Self::Register { key, .. }
@@ -249,7 +251,6 @@ impl Query {
             }
             Self::Right(project, _)
             | Self::RightUnderFirstRules(project, _)
-            | Self::Keyring { project, .. }
             | Self::Cited { project, .. }
             | Self::NextChange { project, .. } => Some(Key::new(*project, "")),
             Self::Feed(query) => Some(query.key()),
@@ -272,6 +273,7 @@ impl Query {
             | Self::Transfers(key, _)
             | Self::Account(key)
             | Self::Timeline(key)
+            | Self::Keyring { key, .. }
             | Self::Members { key, .. } => Some(key.project),
             Self::History { key, .. } | Self::List { prefix: key, .. } | Self::ListAt { prefix: key, .. } => {
                 Some(key.project)
@@ -281,7 +283,6 @@ impl Query {
             | Self::ListEarlier { prefix: key, .. } => Some(key.project),
             Self::Right(project, _)
             | Self::RightUnderFirstRules(project, _)
-            | Self::Keyring { project, .. }
             | Self::Cited { project, .. }
             | Self::NextChange { project, .. } => Some(*project),
             Self::Feed(query) => Some(query.prefix.project),
@@ -326,6 +327,7 @@ impl Query {
             | Self::Transfers(key, _)
             | Self::Account(key)
             | Self::Timeline(key)
+            | Self::Keyring { key, .. }
             | Self::Members { key, .. }
             | Self::Watermarks(key)
             | Self::Register { key, .. }
@@ -338,9 +340,9 @@ impl Query {
             }
             Self::Outcome(_) => true,
             Self::Right(project, _) | Self::RightUnderFirstRules(project, _) => range.meets(*project),
-            Self::Cited { project, .. }
-            | Self::Keyring { project, .. }
-            | Self::NextChange { project, .. } => range.contains(&Key::new(*project, "")),
+            Self::Cited { project, .. } | Self::NextChange { project, .. } => {
+                range.contains(&Key::new(*project, ""))
+            }
             Self::Feed(query) => range.contains(&query.key()),
             Self::News { .. } => range.contains(&Key::new(ProjectId::CATALOG, "")),
         }

@@ -158,7 +158,7 @@ fn requests(pins: &mut Pins) {
         Query::Parts { key: key(), upload: UPLOAD, from: 2, limit: 3 },
         Query::Uploads { prefix: key(), from: ("from".into(), UPLOAD) },
         Query::Members { key: key(), from: USER },
-        Query::Keyring { project: PROJECT, from: 1 },
+        Query::Keyring { key: key(), from: 1 },
         Query::Watermarks(key()),
         Query::News { after: 1 },
         Query::NextChange { project: PROJECT, after: 1 },

@@ -41,7 +41,7 @@ async fn learns_nothing(attacker: &Attacker, user: &SecretKey, floor: Height) {
         },
         Query::Right(attacker.project, attacker.owner.key()),
         Query::Members { key: key.clone(), from: keel_proof::PublicKey([0; 32]) },
-        Query::Keyring { project: attacker.project, from: 0 },
+        Query::Keyring { key: Key::new(attacker.project, ""), from: 0 },
         Query::Takeovers(key.clone()),
         Query::Feed(Box::new(keel_proof::state::FeedQuery {
             prefix: attacker.key(""),

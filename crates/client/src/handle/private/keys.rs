@@ -8,16 +8,17 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures_util::future::BoxFuture;
-use keel_proof::{Found, Key, ProjectId, Query, Time};
+use keel_proof::{Blob, Era, Found, Key, KeyRange, ProjectId, Query, Time};
 use parking_lot::Mutex;
 
+use super::copies::Copies;
 use crate::handle::UPDATE_PATIENCE;
 use crate::handle::turns::Turns;
 use crate::private::cipher::{Keys, ProjectKey};
 use crate::private::encoder::Encoder;
 use crate::private::keyring::Keyring;
 use crate::private::trust::Known;
-use crate::{Error, Fingerprint, PrivacyError, Recency, User};
+use crate::{Certified, Error, Fingerprint, PrivacyError, Recency, User};
 
 pub(super) const LEASE: Duration = Duration::from_secs(5);
 
@@ -41,6 +42,7 @@ pub(super) struct Cached {
     confirmed: Mutex<Time>,
     /// Concurrent saves and reads share one read of the keyring.
     reading: Turns,
+    pub copies: Mutex<Copies>,
 }
 
 pub(super) type Opened = Result<Arc<Keys>, PrivacyError>;
@@ -50,6 +52,9 @@ pub(super) struct Log {
     pub keyring: Arc<Keyring>,
     /// The number of entries in the log, including invalid entries.
     pub length: u64,
+    /// The era of the project's first ring.
+    pub era: Era,
+    range: KeyRange,
     as_of: Time,
 }
 
@@ -114,7 +119,13 @@ impl User {
                 _ = self.with_patience(NEARBY_PATIENCE).read_keyring(project, Recency::NEVER_BACKWARD).await;
             }
             if !self.has_key(project, generation) {
-                self.read_keyring(project, Recency::Fresh).await?;
+                let fresh = self.read_keyring(project, Recency::Fresh).await;
+                if matches!(fresh, Ok(_) | Err(Error::Privacy(PrivacyError::KeyringRolledBack))) {
+                    self.read_copies(project, |keyring| keyring.generations() > generation).await?;
+                }
+                if !self.has_key(project, generation) {
+                    fresh?;
+                }
             }
             Ok(())
         })
@@ -155,6 +166,7 @@ impl User {
         let log = self.read_keyring_from((*self.known_keyring(project)).clone(), recency).await?;
         self.learn_keyring(&log.keyring, None);
         let cached = self.cached(project);
+        cached.copies.lock().note(log.keyring.generations(), &log.range);
         let mut confirmed = cached.confirmed.lock();
         // An earlier confirmation that lies in the future is from before the clock was set back.
         *confirmed = if *confirmed <= keel_net::now() { log.as_of.max(*confirmed) } else { log.as_of };
@@ -171,11 +183,8 @@ impl User {
         let (mut position, verifier) = (keyring.position(), self.verifier());
         let (mut recency, mut first_stamp) = (recency, None);
         loop {
-            let query = Query::Keyring { project, from: position };
-            let (reading, provenance) = self.ask(&Key::new(project, ""), query, None, recency).await?;
-            let Found::Keyring { entries, has_more } = reading.found else {
-                unreachable!("a keyring was looked up")
-            };
+            let ((entries, has_more), provenance) =
+                self.keyring_page(&Key::new(project, ""), position, recency).await?.split();
             if first_stamp.is_none() && !keyring.ends_with(entries.first()) {
                 return Err(PrivacyError::KeyringRolledBack.into());
             }
@@ -187,10 +196,27 @@ impl User {
                 position += 1;
             }
             if !has_more {
-                return Ok(Log { keyring: keyring.into(), length: position, as_of });
+                let (era, range) =
+                    (provenance.certificate.header.era, provenance.certificate.header.range.clone());
+                return Ok(Log { keyring: keyring.into(), length: position, era, range, as_of });
             }
             recency = Recency::NEVER_BACKWARD;
         }
+    }
+
+    /// The entries from this position on in the key's ring, and whether it has more.
+    pub(super) async fn keyring_page(
+        &self,
+        key: &Key,
+        from: u64,
+        recency: Recency,
+    ) -> Result<Certified<(Vec<Blob>, bool)>, Error> {
+        let (reading, provenance) =
+            self.ask(key, Query::Keyring { key: key.clone(), from }, None, recency).await?;
+        let Found::Keyring { entries, has_more } = reading.found else {
+            unreachable!("a keyring was looked up")
+        };
+        Ok(provenance.with((entries, has_more)))
     }
 
     /// Remembers a verified keyring. The first use of a private project also pins its name to its id.
@@ -222,7 +248,7 @@ impl User {
         patient.read_keyring(project, Recency::Fresh).await.map(drop)
     }
 
-    fn cached(&self, project: ProjectId) -> Arc<Cached> {
+    pub(super) fn cached(&self, project: ProjectId) -> Arc<Cached> {
         Arc::clone(self.private.cached.lock().entry(project).or_default())
     }
 }

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use keel_proof::catalog::Project;
-use keel_proof::{Blob, Op, Outcome, ProjectId, PublicKey, Refusal, Right, SecretKey, Time};
+use keel_proof::{Blob, Era, Op, Outcome, ProjectId, PublicKey, Refusal, Right, SecretKey, Time};
 
 use super::keys::{LEASE, Log};
 use crate::handle::settings::{Grant, OVERTAKEN};
@@ -124,6 +124,10 @@ impl User {
         for _ in 0..ATTEMPTS {
             let log = match self.read_keyring(project, Recency::Fresh).await {
                 Err(Error::Privacy(PrivacyError::KeyringRolledBack)) => self.restore_keyring(project).await?,
+                // ⚠ A recovery may have lost entries that this user never saw, and a new one would take their place.
+                Ok(log) if log.era > Era(0) && self.has_lost_entries(&log).await? => {
+                    self.restore_keyring(project).await?
+                }
                 log => log?,
             };
             let role = |user, right| match (right, log.keyring.holders().get(user)) {
@@ -152,11 +156,18 @@ impl User {
         Err(Error::Refused(Refusal::Outdated))
     }
 
-    /// Appends again the entries that this user has seen and the ring has lost. Whoever an entry removes loses
-    /// their right with it, since the keyring no longer names them afterwards. Other changes of rights are not
-    /// restored.
+    async fn has_lost_entries(&self, log: &Log) -> Result<bool, Error> {
+        let (project, is_longer) = (log.keyring.project(), |known: &Keyring| !log.keyring.extends(known));
+        self.read_copies(project, is_longer).await?;
+        Ok(is_longer(&self.known_keyring(project)))
+    }
+
+    /// Appends again the entries that the first ring has lost, and that this user has seen or another ring has. Whoever
+    /// an entry removes loses their right with it, since the keyring no longer names them afterwards. Other changes of
+    /// rights are not restored.
     async fn restore_keyring(&self, project: ProjectId) -> Result<Log, Error> {
         self.require_accepted(project)?;
+        self.read_copies(project, |_| false).await?;
         let (known, shown) = (self.known_keyring(project), self.read_whole_keyring(project).await?);
         let mut restored = (*shown).clone();
         for (position, entry) in known.entries_missing_from(&shown).into_iter().flatten() {

@@ -1,5 +1,6 @@
 //! Applies the cryptography of private projects ([`crate::private`]) to a user's saves and reads.
 
+mod copies;
 mod keys;
 mod members;
 mod versions;

@@ -19,7 +19,7 @@ impl User {
     /// The metadata to send with this content. `roots` is `None` at the start of a multipart upload.
     pub(in crate::handle) async fn seal(
         &self,
-        Key { project, path }: &Key,
+        file @ Key { project, path }: &Key,
         roots: Option<Roots>,
         metadata: Metadata,
     ) -> Result<Metadata, Error> {
@@ -27,7 +27,10 @@ impl User {
             return Ok(metadata);
         }
         let key = self.current_key(*project).await?;
-        envelope::seal(&key, path, keel_net::entropy(), roots, metadata).map_err(Error::Invalid)
+        let sealed =
+            envelope::seal(&key, path, keel_net::entropy(), roots, metadata).map_err(Error::Invalid)?;
+        self.await_copy(file).await?;
+        Ok(sealed)
     }
 
     /// Seals a call. `roots` are those of the staged content that the call names, if any.
