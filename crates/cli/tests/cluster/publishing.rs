@@ -151,3 +151,14 @@ fn a_project_that_is_not_found_is_no_proof_that_an_update_never_applied() {
     let request = format!("{}@1@0", "0".repeat(2 * size_of::<keel_proof::RequestId>()));
     Shell::new(&cluster).fails(&format!("outcome keel://dmeo/a {request}"), 2, "no project named");
 }
+
+#[test]
+fn a_publication_removes_a_file_from_a_private_project() {
+    let cluster = Cluster::start();
+    let shell = Shell::new(&cluster);
+    shell.script(
+        "keel project create secret --private; mkdir d; echo 1 > d/a; echo 2 > d/b
+         keel publish d keel://secret/d --yes; rm d/b; keel publish d keel://secret/d --yes",
+    );
+    assert_eq!(shell.run("ls keel://secret/d/"), "d/a\n");
+}

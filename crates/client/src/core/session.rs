@@ -214,7 +214,10 @@ impl Session {
 /// Whether the request may go to a private project: its metadata is encrypted, and it does not change rights
 /// without the keyring. Every request with content has metadata, so this check covers content too.
 fn is_fit_for_a_private_project(request: &Request) -> bool {
-    request.metadata().is_none_or(envelope::is_sealed) && !matches!(request.op.unguarded(), Op::Share { .. })
+    let is_bare_delete =
+        matches!(&request.op, Op::Stage(it) if it.content.is_none() && it.metadata.is_empty());
+    (is_bare_delete || request.metadata().is_none_or(envelope::is_sealed))
+        && !matches!(request.op.unguarded(), Op::Share { .. })
 }
 
 fn names_a_version_of_era_0(op: &Op) -> bool {
