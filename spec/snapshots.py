@@ -63,7 +63,7 @@ class Version(NamedTuple):
     born: int
     content: int  # 0 for a delete.
     restores: int = 0
-    is_replaced_again: bool = False
+    last_current_as: int = 0  # The number of its last restoration, once that is replaced.
 
 
 class File(NamedTuple):
@@ -85,14 +85,14 @@ class File(NamedTuple):
 def is_needed(file: File, version: Version, weakening: str) -> bool:
     """Rule N2: whether a snapshot lies between this version's birth and that of the next one which is kept."""
     others = file._replace(pinned=frozenset()) if weakening == "a later pin does not end a version's span" else file
-    later = [it.born for it in others.kept() if it.number > version.number] or [file.height]
-    was_restored = version.is_replaced_again and weakening != "a restored version is judged like any other"
+    restoration = 0 if weakening == "a restored version is judged like any other" else version.last_current_as
+    later = [it.born for it in others.kept() if it.number > max(version.number, restoration)] or [file.height]
     heights = sorted(file.snapshots)[-1:] if weakening == "only the newest snapshot counts" else file.snapshots
     if version.born == 0 and weakening == "a version with no height is in no snapshot":
         return False
     if version.content == 0 and weakening == "deletes are not pinned":
         return False
-    return any(version.born <= it < later[-1 if was_restored else 0] for it in heights)
+    return any(version.born <= it < later[0] for it in heights)
 
 
 def drop(file: File, version: Version, weakening: str, may_pin: bool = True) -> File:
@@ -108,7 +108,7 @@ def write(file: File, is_save: bool, keeps_history: bool, weakening: str) -> Fil
     if old is None:
         return file
     if old.restores:
-        history = {it._replace(is_replaced_again=True) if it.number == old.restores else it for it in file.history}
+        history = {it._replace(last_current_as=old.number) if it.number == old.restores else it for it in file.history}
         file = file._replace(history=frozenset(history))
         return drop(file, old, weakening, weakening != "restorations are not pinned")
     if keeps_history:
@@ -163,9 +163,7 @@ def file_breach(file: File, weakening: str) -> str | None:
     if any(counted.count(file.truth[it]) != 1 for it in file.snapshots if it < file.height and file.truth[it]):
         return "a snapshot's bytes do not count exactly once"
     wanted = {0} | {file.truth[it] for it in file.snapshots if it < file.height}
-    if any(
-        is_needed(file, it, weakening) for it in file.pinned if not it.is_replaced_again and it.content not in wanted
-    ):
+    if any(is_needed(file, it, weakening) for it in file.pinned if not it.last_current_as and it.content not in wanted):
         return "a version is held that no snapshot has"
     return None
 

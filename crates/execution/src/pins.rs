@@ -27,10 +27,10 @@ impl Execution {
         let Some(latest) = self.state.latest(key)? else { return Ok(false) };
         let until = if [latest.number, latest.original_number()].contains(&version.number) {
             self.born()
-        } else if version.stack.replaced_again.is_some() {
-            latest.born
+        } else if let Some(number) = version.last_current_as() {
+            self.state.next_birth(key, number)?.unwrap_or(latest.born)
         } else {
-            self.state.next_birth(key, version.number)?.unwrap_or(latest.born)
+            latest.born
         };
         self.state.has_snapshot_within(key.project, version.born..until)
     }

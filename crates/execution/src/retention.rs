@@ -131,7 +131,7 @@ impl Execution {
                 continue;
             }
             // All that follows a version which was never restored was current later. Earlier rules went by numbers.
-            let ends_search = old.stack.replaced_again.is_none() || !self.follows(Ruleset::THIRD);
+            let ends_search = old.last_current_as() == Some(old.number) || !self.follows(Ruleset::THIRD);
             if least.as_ref().is_none_or(|least| old.was_current_before(least)) {
                 least = Some(old);
             }
@@ -205,7 +205,20 @@ impl Execution {
         }
         let old = self.state.old_version(&request.key, number)?;
         old.iter().try_for_each(|old| self.require_no_snapshot_of(&request.key, old))?;
+        old.iter().try_for_each(|old| self.date_predecessor(&request.key, old))?;
         Ok(self.drop_old_version(&request.key, number)?)
+    }
+
+    /// Has the version before `erased` note when it was replaced, since no kept version will tell.
+    pub(crate) fn date_predecessor(&mut self, key: &Key, erased: &Version) -> Result<(), MissingNode> {
+        if self.follows(Ruleset::THIRD)
+            && let Some(mut before) = self.state.predecessor(key, erased.number)?
+            && before.stack.replaced_again.is_none()
+        {
+            (before.stack.replaced_again, before.stack.last_current_as) = (Some(erased.time), before.number);
+            self.state.set_old_version(key, &before)?;
+        }
+        Ok(())
     }
 
     /// Takes one version out of the history, and pins it if a snapshot has it. Returns that version, or `None` if it was not kept.

@@ -47,6 +47,7 @@ impl Execution {
         self.note_writes(key.project, &mut ledger, [key].into_iter())?;
         self.ledgers.insert(key.project, ledger);
         self.state.replace_latest(key, Some(latest), &restoration)?;
+        self.date_predecessor(key, restored.as_ref().unwrap_or(latest))?;
         if latest.is_restoration() {
             self.drop_old_version(key, latest.original_number())?;
         } else {

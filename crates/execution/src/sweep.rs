@@ -1,9 +1,9 @@
 //! Expiry of old versions. Each batch ends by looking at a few old versions of the project that is first in a queue
 //! of sweeps.
 //!
-//! A version's age runs from when it was replaced. That time is not stored, so we use the time of the next version
-//! that is still kept, which is never too early. A version that was restored and then replaced again records that
-//! later time itself. So a version may outlive its age limit, but is never dropped before it.
+//! A version's age runs from when it was replaced. That is the time of the next version that is still kept, which is
+//! never too early. A version that was restored and then replaced again, or whose successor was erased, records the time
+//! itself. So no version is dropped before its age limit.
 //!
 //! Ages and the queue go by the ring's steady time, so a leap of the clocks expires nothing (rule H5).
 
@@ -11,7 +11,7 @@ use std::time::Duration;
 
 use keel_proof::map::MissingNode;
 use keel_proof::state::{Reached, Sweep};
-use keel_proof::{Key, Ledger, ProjectId, Settings, Time, Version, VersionNumber};
+use keel_proof::{Key, Ledger, ProjectId, Ruleset, Settings, Time, Version, VersionNumber};
 
 use crate::execution::Execution;
 
@@ -50,7 +50,10 @@ impl Execution {
             }
             steps -= 1;
             let replaced = reached.filter(|newer| newer.path == key.path).map(|newer| newer.time);
-            if self.has_expired(&settings, &key, &version, replaced)? && !self.is_restored(&key, &version)? {
+            if self.has_expired(&settings, &key, &version, version.replaced_at().or(replaced))?
+                && !self.is_restored(&key, &version)?
+                && !self.was_just_replaced(&key, &version)?
+            {
                 self.drop_old_version(&key, version.number)?;
             }
             reached = Some(Reached { path: key.path, number: version.number, time: version.time });
@@ -93,6 +96,12 @@ impl Execution {
     /// Whether a rollback has made this version current again. Such a version never expires.
     fn is_restored(&self, key: &Key, old: &Version) -> Result<bool, MissingNode> {
         Ok(self.state.latest(key)?.is_some_and(|latest| latest.original_number() == old.number))
+    }
+
+    /// Whether this batch has replaced a restoration of the version. A sweep reads the history as it was before the batch.
+    fn was_just_replaced(&self, key: &Key, old: &Version) -> Result<bool, MissingNode> {
+        Ok(self.follows(Ruleset::THIRD)
+            && self.state.old_version(key, old.number)?.is_some_and(|now| now.stack != old.stack))
     }
 
     /// The next version to drop, if the file has more old versions than the limit on number allows. A version that is

@@ -51,3 +51,18 @@ async fn n7_a_snapshot_whose_command_was_cut_short_is_incomplete_wherever_it_sho
     shell.fails("snapshot create demo cut", 4, "incomplete");
     shell.run("snapshot rm demo cut");
 }
+
+#[test]
+fn every_command_finds_a_version_that_only_a_snapshot_keeps() {
+    let cluster = Cluster::start();
+    let shell = Shell::new(&cluster);
+    shell.script(
+        "keel project set demo --keep-versions 0 --yes; echo precious | keel cp - keel://demo/d/f
+         keel snapshot create demo paper; keel rm --yes keel://demo/d/f",
+    );
+    assert_eq!(shell.json("ls --deleted keel://demo/d/", "last_kept"), [1]);
+    shell.script("keel project set demo --keep-versions 1; keel restore -r keel://demo/d");
+    assert_eq!(shell.run("cat keel://demo/d/f"), "precious\n");
+    shell.script("echo later | keel cp - keel://demo/d/f");
+    assert_eq!(shell.json("log keel://demo/d/f", "version"), [4, 3, 1]);
+}

@@ -112,7 +112,7 @@ impl User {
             }
             (Found::Version(version), Query::History { before, .. }) => {
                 let version = version.take().filter(|it| before.is_none_or(|before| it.number < before));
-                reading.found = Found::History(Vec::from_iter(version));
+                reading.found = Found::History(Vec::from_iter(version), Vec::new());
             }
             _ => {}
         }

@@ -141,13 +141,43 @@ impl User {
         limit: u32,
         recency: Recency,
     ) -> Result<Certified<Vec<Version>>, Error> {
+        Ok(self.history_and_pins(key, before, limit, recency).await?.0)
+    }
+
+    /// As [`Self::history`], without the versions that only snapshots keep. It is of any age, from this user's floor on.
+    pub async fn retained_history(
+        &self,
+        key: &Key,
+        mut before: Option<VersionNumber>,
+        limit: u32,
+    ) -> Result<Vec<Version>, Error> {
+        loop {
+            let (page, pinned) = self.history_and_pins(key, before, limit, Recency::NEVER_BACKWARD).await?;
+            let mut versions = page.value;
+            before = versions.last().map(|oldest| oldest.number);
+            versions.retain(|version| !pinned.contains(&version.number));
+            if !versions.is_empty() || before.is_none() {
+                return Ok(versions);
+            }
+        }
+    }
+
+    async fn history_and_pins(
+        &self,
+        key: &Key,
+        before: Option<VersionNumber>,
+        limit: u32,
+        recency: Recency,
+    ) -> Result<(Certified<Vec<Version>>, Vec<VersionNumber>), Error> {
         let query = Query::History { key: key.clone(), before, limit };
         let (reading, provenance) = self.ask(key, query, None, recency).await?;
-        let Found::History(mut versions) = reading.found else { unreachable!("a history was looked up") };
+        let Found::History(mut versions, pinned) = reading.found else {
+            unreachable!("a history was looked up")
+        };
         _ = self
             .open_each(key.project, versions.iter_mut().map(|version| (&*key.path, version)).collect())
             .await?;
-        Ok(provenance.with(versions))
+        Ok((provenance.with(versions), pinned))
     }
 
     /// One page of the files whose path starts with `prefix.path`. Several such pages may show half of a move, which

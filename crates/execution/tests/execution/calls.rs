@@ -268,6 +268,43 @@ fn a_version_that_was_restored_under_earlier_rules_keeps_its_place() {
 }
 
 #[test]
+fn n2_a_restored_version_is_held_only_by_snapshots_from_before_it_was_replaced() {
+    for (saves_before, erased) in [(0, Outcome::Refused(Refusal::InSnapshot)), (1, DONE)] {
+        let mut ring = Ring::with_project();
+        (0..2).for_each(|_| _ = ring.put("a", 1));
+        assert_eq!(ring.act("a", roll_back(2, 1)), ERASED);
+        (0..saves_before).for_each(|_| _ = ring.put("a", 1));
+        ring.snapshot("paper");
+        (0..2).for_each(|_| _ = ring.put("a", 1));
+        assert_eq!(ring.run(OWNER, file("a"), Op::Erase(VersionNumber(1))), erased);
+    }
+}
+
+#[test]
+fn an_erasure_does_not_prolong_the_version_before_it() {
+    let mut ring = Ring::with_project();
+    (0..2).for_each(|_| _ = ring.put("a", 1));
+    ring.beat(29 * DAY);
+    ring.put("a", 1);
+    assert_eq!(ring.act("a", Action::Erase(VersionNumber(2))), ERASED);
+    assert_eq!(ring.numbers("a"), [3, 1]);
+    ring.beat(DAY);
+    assert_eq!(ring.numbers("a"), [3]);
+}
+
+#[test]
+fn a_sweep_spares_a_restored_version_that_its_own_batch_has_replaced() {
+    for (ruleset, kept) in [(Ruleset::NEWEST, &[5, 1][..]), (Ruleset::SECOND, &[5, 2])] {
+        let mut ring = Ring::with_project_under(ruleset);
+        (0..3).for_each(|_| _ = ring.put("a", 1));
+        assert_eq!(ring.act("a", roll_back(3, 1)), ERASED);
+        ring.wait(Duration::from_secs(30 * DAY));
+        ring.put("a", 1);
+        assert_eq!(ring.numbers("a"), kept);
+    }
+}
+
+#[test]
 fn a_rollback_is_a_conflict_unless_both_its_versions_are_as_it_says() {
     let mut ring = Ring::with_project();
     (0..3).for_each(|_| _ = ring.put("a", 1));

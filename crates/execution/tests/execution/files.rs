@@ -35,7 +35,9 @@ fn conditions_are_judged_against_the_latest_version_and_numbers_never_restart() 
     let history = Query::History { key: file("a"), before: None, limit: 9 };
     let [apart, together] =
         [apart, together].map(|ring| ring.tip.state.prove(&ring.tip.header.range, &history).unwrap().0);
-    let (Found::History(apart), Found::History(together)) = (apart, together) else { panic!("no history") };
+    let (Found::History(apart, _), Found::History(together, _)) = (apart, together) else {
+        panic!("no history")
+    };
     assert_eq!(Vec::from_iter(apart.iter().map(|version| version.born.0)), [12, 11, 8, 6, 4]);
     let in_one_block = apart.into_iter().map(|version| Version { born: Height(2), ..version });
     assert_eq!(Vec::from_iter(in_one_block), together);

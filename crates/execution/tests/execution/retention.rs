@@ -53,7 +53,7 @@ impl Ring {
 
     pub fn numbers(&self, path: &str) -> Vec<u64> {
         let history = self.look_up(Query::History { key: file(path), before: None, limit: 1000 });
-        let Found::History(versions) = history else { panic!("{history:?}") };
+        let Found::History(versions, _) = history else { panic!("{history:?}") };
         versions.iter().map(|version| version.number.0).collect()
     }
 

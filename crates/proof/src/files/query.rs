@@ -142,7 +142,8 @@ pub enum Query {
 pub enum Found {
     /// The result of `Latest` or `Version`. A delete is a version too.
     Version(Option<Version>),
-    History(Vec<Version>),
+    /// The versions, and the numbers of those among them that only snapshots keep.
+    History(Vec<Version>, Vec<VersionNumber>),
     /// `next` is the `from` of the following page. A page may be short, or empty, and not the last.
     Page {
         items: Vec<Listed>,

@@ -63,7 +63,8 @@ pub struct StackInfo {
     /// Set in a *restoration*: the version that a rollback adds, which stands for the old version that is current
     /// again.
     pub restores: Option<Restored>,
-    /// Set in an old version that was restored and then replaced again. Its age runs from that time.
+    /// Set in an old version that was restored and then replaced again, or whose successor was erased. Its age runs from
+    /// that time.
     pub replaced_again: Option<Time>,
     /// Set with `replaced_again`, from [`Ruleset::THIRD`](crate::Ruleset::THIRD) on: the number under which the version
     /// was last current. Otherwise 0.
@@ -174,11 +175,23 @@ impl Version {
     /// Whether this kept version of a file was last current before `other` was. That is the order of their numbers,
     /// unless a rollback has made the lower one current again.
     pub fn was_current_before(&self, other: &Self) -> bool {
-        let place = |it: &Self| it.number.max(it.stack.last_current_as);
-        // Earlier rules noted only the time at which a restoration was replaced.
-        let is_exact = |it: &Self| it.stack.replaced_again.is_none() || it.stack.last_current_as >= it.number;
         let date = |it: &Self| (it.stack.replaced_again.unwrap_or(it.time), it.number);
-        if is_exact(self) && is_exact(other) { place(self) < place(other) } else { date(self) < date(other) }
+        match self.last_current_as().zip(other.last_current_as()) {
+            Some((ours, theirs)) => ours < theirs,
+            None => date(self) < date(other),
+        }
+    }
+
+    /// The number of this old version's last restoration, or else its own. `None` if it was restored under earlier rules,
+    /// which noted only the time.
+    pub fn last_current_as(&self) -> Option<VersionNumber> {
+        let noted = Some(self.stack.last_current_as).filter(|noted| *noted >= self.number);
+        if self.stack.replaced_again.is_some() { noted } else { Some(self.number) }
+    }
+
+    /// When this old version stopped being current, if it says so itself. Otherwise the next kept version must tell.
+    pub fn replaced_at(&self) -> Option<Time> {
+        self.last_current_as().and(self.stack.replaced_again)
     }
 
     pub fn is_of_first_rules(&self) -> bool {

@@ -1,18 +1,18 @@
 //! Finding a file's version in a snapshot (rule N3), or at a time (rule N5).
 
-use super::schema::{self, Part, RING, section};
+use super::kept::Kept;
+use super::schema::RING;
 use super::{Note, Timeline, long_values, snapshots};
-use crate::map::{Cursor, Fetch, MissingNode, Reader};
+use crate::map::{Fetch, MissingNode, Reader};
 use crate::snapshot::At;
-use crate::{Height, ProjectId, Time, Version, VersionNumber, encode};
+use crate::{Height, ProjectId, Time, Version, encode};
 
 type Lookup<T> = Result<T, MissingNode>;
 
-/// An earlier state of one project. Its cursors keep their places, so neighbouring files share their proofs' nodes.
+/// An earlier state of one project.
 pub(super) struct EarlierState {
     end: End,
-    /// In the project's history, and among its pinned versions.
-    kept: [Cursor; 2],
+    kept: Kept,
 }
 
 enum End {
@@ -36,9 +36,7 @@ impl EarlierState {
                 _ => return Ok(None),
             },
         };
-        let kept =
-            [map.section(&section(project, Part::History))?, map.section(&section(project, Part::Pinned))?];
-        Ok(Some(Self { end, kept }))
+        Ok(Some(Self { end, kept: Kept::open(map, project)? }))
     }
 
     /// Whether a recovery may have dropped this state, so that nothing is known of any file in it.
@@ -66,7 +64,7 @@ impl EarlierState {
         let (mut low, mut high, mut found, mut successor) = (0, latest.number.count(), None, latest);
         let mut middle = high.saturating_sub(1);
         while low + 1 < high {
-            match self.kept_up_to(map, path, middle)? {
+            match self.kept.up_to(map, path, middle)? {
                 Some(kept) if self.precedes(&kept) => {
                     (high, successor) = (kept.number.count().min(middle), kept)
                 }
@@ -86,21 +84,5 @@ impl EarlierState {
             End::Height(height, _) => *height < version.born,
             End::Time(time, timeline) => time < timeline.true_time(version.time).end(),
         }
-    }
-
-    /// The file's last old version that is kept, and has at most this count.
-    fn kept_up_to(
-        &mut self,
-        map: &mut Reader<impl Fetch>,
-        path: &str,
-        count: u64,
-    ) -> Lookup<Option<Version>> {
-        let (prefix, place) = (schema::history_prefix(path), schema::history_key(path, VersionNumber(count)));
-        let mut found = Vec::<Version>::new();
-        for cursor in &mut self.kept {
-            let item = cursor.seek(map, &place)?.filter(|item| item.key().starts_with(&prefix));
-            found.extend(item.map(|item| item.decode()).transpose()?);
-        }
-        Ok(found.into_iter().max_by_key(|version| version.number))
     }
 }

@@ -1,6 +1,7 @@
 //! The answer to each query. The server that proves and the client that verifies both run this code.
 
 use super::earlier::{EarlierState, NotKept};
+use super::kept::Kept;
 use super::latest::{Paths, Walk, Wanted};
 use super::reading::is_full;
 use super::schema::{self, OUTCOMES, Part, RING, section};
@@ -17,7 +18,7 @@ pub(super) fn answer(map: &mut Reader<impl Fetch>, range: &KeyRange, query: &Que
     match query {
         Query::Latest(key) => latest(map, key).map(Found::Version),
         Query::Version(key, number) => version(map, key, *number),
-        Query::History { key, before, limit } => history(map, key, *before, *limit).map(Found::History),
+        Query::History { key, before, limit } => history(map, key, *before, *limit),
         Query::List { prefix, from, delimiter, deleted, limit }
         | Query::ListAt { prefix, from, delimiter, deleted, limit, .. }
         | Query::ListEarlier { prefix, from, delimiter, deleted, limit, .. } => {
@@ -128,22 +129,12 @@ fn history(
     key: &Key,
     before: Option<VersionNumber>,
     limit: u32,
-) -> Lookup<Vec<Version>> {
-    let Some(latest) = latest(map, key)? else { return Ok(Vec::new()) };
+) -> Lookup<Found> {
+    let Some(latest) = latest(map, key)? else { return Ok(Found::History(Vec::new(), Vec::new())) };
     let before = before.filter(|before| *before <= latest.number);
-    let newest = before.map_or(latest.number, |before| VersionNumber(before.count().saturating_sub(1)));
-    let mut versions = Vec::from_iter(before.is_none().then_some(latest));
-    let prefix = schema::history_prefix(&key.path);
-    let mut cursor = map.section(&section(key.project, Part::History))?;
-    let mut item = cursor.seek(map, &schema::history_key(&key.path, newest))?;
-    while let Some(earlier) = item.filter(|item| item.key().starts_with(&prefix)) {
-        if !versions.is_empty() && is_full(map, versions.len(), limit) {
-            break;
-        }
-        versions.push(earlier.decode()?);
-        item = cursor.next(map)?;
-    }
-    Ok(versions)
+    let newest = before.unwrap_or(latest.number).count().saturating_sub(1);
+    let first = Vec::from_iter(before.is_none().then_some(latest));
+    Kept::open(map, key.project)?.page(map, &key.path, newest, first, limit)
 }
 
 /// The version that was a file's latest at `moment`, or `latest` if that one is no longer kept. The search halves
@@ -159,15 +150,12 @@ fn version_at(
     if !is_newer(&latest) {
         return Ok(Some(latest));
     }
-    let prefix = schema::history_prefix(&key.path);
+    let mut old = Kept::open(map, key.project)?;
     // No kept version up to `low` is newer, and `found` is the last of them. Version `high` is newer.
     let (mut low, mut high, mut found) = (0, latest.number.count(), None);
     while low + 1 < high {
         let middle = low.midpoint(high);
-        let mut cursor = map.section(&section(key.project, Part::History))?;
-        let item = cursor.seek(map, &schema::history_key(&key.path, VersionNumber(middle)))?;
-        let kept = item.filter(|item| item.key().starts_with(&prefix)).map(|item| item.decode());
-        match kept.transpose()? {
+        match old.up_to(map, &key.path, middle)? {
             Some(kept) if is_newer(&kept) => high = kept.number.count().min(middle),
             kept => (low, found) = (middle, kept),
         }

@@ -9,6 +9,7 @@ mod earlier;
 mod feed;
 mod first_rules;
 mod halves;
+mod kept;
 mod keyring;
 mod known_rights;
 mod latest;

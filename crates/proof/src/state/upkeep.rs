@@ -47,6 +47,12 @@ impl Changes {
         Ok(old.filter(|old| old.number == number))
     }
 
+    /// The version that came straight before this one, if the file's history has it.
+    pub fn predecessor(&self, key: &Key, number: VersionNumber) -> Result<Option<Version>, MissingNode> {
+        let place = schema::history_key(&key.path, VersionNumber(number.count().saturating_sub(1)));
+        self.map.get(&section(key.project, Part::History), &place)
+    }
+
     /// The oldest version in the file's history whose number is above `above`.
     pub fn oldest_version(&self, key: &Key, above: VersionNumber) -> Result<Option<Version>, MissingNode> {
         let [first, past] = [schema::history_prefix(&key.path), schema::history_key(&key.path, above)];

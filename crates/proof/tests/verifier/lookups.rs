@@ -156,7 +156,7 @@ proptest! {
                 prop_assert_eq!(ring.ask(Query::Version(file(path), number)), Found::Version(exact));
                 let below = versions.iter().rev().filter(|version| version.number < number);
                 let query = Query::History { key: file(path), before: Some(number), limit };
-                prop_assert_eq!(ring.ask(query), Found::History(below.take(limit.max(1) as usize).cloned().collect()));
+                prop_assert_eq!(ring.ask(query), Found::History(below.take(limit.max(1) as usize).cloned().collect(), Vec::new()));
             }
         }
     }

@@ -61,7 +61,7 @@ fn of_call<'a>(history: &'a History, call: &'a Call) -> Option<Vec<Observation<'
             _ => Vec::from_iter(asked.is_none().then(|| none(key))),
         },
         (Ask::History(key, _), Told::Found(found, _)) => match &found.value {
-            Found::History(versions) if !versions.is_empty() => {
+            Found::History(versions, _) if !versions.is_empty() => {
                 versions.iter().enumerate().map(|(nth, version)| of(key, version, nth == 0)).collect()
             }
             _ => vec![none(key)],

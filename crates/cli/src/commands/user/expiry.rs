@@ -48,12 +48,12 @@ pub async fn erased_by(
     Ok((!sizes.is_empty()).then(|| show::amount(sizes.len() as u64, "old version", bytes)))
 }
 
-/// All of a file's kept versions, newest first. The listing raised the user's floor, so any age will do.
+/// All of a file's versions that its limits keep, newest first. The listing raised the user's floor, so any age will do.
 async fn history(user: &User, key: Key) -> Result<Vec<Version>> {
     let mut versions = Vec::<Version>::new();
     while versions.last().is_none_or(|oldest| oldest.number.count() > 1) {
         let before = versions.last().map(|oldest| oldest.number);
-        let page = user.history(&key, before, PAGE_ITEMS, Recency::NEVER_BACKWARD).await?.value;
+        let page = user.retained_history(&key, before, PAGE_ITEMS).await?;
         if page.is_empty() {
             break;
         }
@@ -69,7 +69,13 @@ fn past_limits(newest_first: &[Version], settings: Settings, now: Time) -> impl 
     for (next, old) in newest_first.iter().zip(newest_first.iter().skip(1)) {
         if old.number != newest_first[0].original_number() {
             let place = by_recency.partition_point(|(other, _)| old.was_current_before(other));
-            by_recency.insert(place, (old, next.time.max(old.stack.replaced_again.unwrap_or_default())));
+            by_recency.insert(
+                place,
+                (
+                    old,
+                    old.replaced_at().unwrap_or(next.time.max(old.stack.replaced_again.unwrap_or_default())),
+                ),
+            );
         }
     }
     let is_past = move |later_ones: u64, replaced: Time| {
