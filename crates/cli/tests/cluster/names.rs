@@ -1,6 +1,6 @@
 //! A name reaches only the project that has it, and only a user's own act changes what it means to her (rule W18).
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fs;
 use std::process::Command;
 
@@ -231,8 +231,10 @@ struct Model {
     holders: BTreeMap<&'static str, String>,
     /// What each name means to each person who has used it.
     meanings: BTreeMap<(&'static str, &'static str), String>,
-    /// Each project's mark and creator, by its id.
-    projects: BTreeMap<String, (String, &'static str)>,
+    /// Each project's mark, by its id.
+    projects: BTreeMap<String, String>,
+    /// Who has given which name to which project, by creating or restoring it.
+    namings: BTreeSet<(&'static str, &'static str, String)>,
 }
 
 impl Model {
@@ -268,7 +270,8 @@ fn no_run_of_removals_and_restorations_leads_a_name_to_the_wrong_project() {
             }
             (None, 0..2) => {
                 scene.create(person, name, &step.to_string());
-                model.projects.insert(scene.id_of(name), (step.to_string(), person));
+                model.projects.insert(scene.id_of(name), step.to_string());
+                model.namings.insert((person, name, step.to_string()));
                 step.to_string()
             }
             (None, 2..5) => {
@@ -276,9 +279,11 @@ fn no_run_of_removals_and_restorations_leads_a_name_to_the_wrong_project() {
                 let Some(_) = scene.attempt(person, &format!("project restore {old} --as {name}")) else {
                     continue;
                 };
-                let (mark, creator) = model.projects[&scene.id_of(name)].clone();
+                let mark = model.projects[&scene.id_of(name)].clone();
                 let is_meant = model.meanings.get(&(person, old)).is_none_or(|meant| *meant == mark);
-                assert!(is_meant || creator == person, "step {step} restored a stranger's project");
+                let has_named_it = model.namings.contains(&(person, old, mark.clone()));
+                assert!(is_meant || has_named_it, "step {step} restored a stranger's project");
+                model.namings.insert((person, name, mark.clone()));
                 restored += 1;
                 mark
             }
