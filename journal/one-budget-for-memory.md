@@ -104,4 +104,4 @@ A run of 100 minutes on an earlier build had failed, with 145 MiB and a rise of 
 
 - The index's filters take 2.5 bytes for each chunk, and a round of the map's collector 8 bytes for each live node. The caches give way to them, so 128 MiB suffices for about ten million files, by arithmetic.
 - A ring's 96 MiB of requests and a leader's 128 MiB of blocks are still constants, and a primary decodes any frame: see [G2](bugs/G2.md).
-- A secondary follows on while its checkpoint is late, so a stalled disk can take it past its limit.
+- A secondary followed on while its checkpoint was late, until [K116-memory](bugs/K116-memory.md).

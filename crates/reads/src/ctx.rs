@@ -36,7 +36,20 @@ pub struct Shared {
     /// Whether the reads part runs on the server's loop, and that is busy enough to have a [tick](keel_machine::Tick).
     pub has_tick: bool,
     pub prefetches: Prefetches,
+    pub room: Room,
+    /// Whether a push waits for more of that.
+    pub is_room_awaited: bool,
+    /// The most memory for one ring's pushes that wait, if the server has little.
+    pub push_bytes: Option<usize>,
     last_ticket: Ticket,
+}
+
+/// How many more updates the followed rings may execute before they wait for a checkpoint (rule X5).
+#[derive(Clone, Copy, Default)]
+pub struct Room {
+    pub updates: usize,
+    /// Whether a checkpoint or a job is under way. Otherwise there is nothing to wait for, however large a push is.
+    pub is_growing: bool,
 }
 
 impl Shared {

@@ -95,6 +95,8 @@ struct Following {
     /// The checkpoint that is being written. The next waits for it, or a slow disk would keep a queue of states in
     /// memory.
     storing: Option<Ticket>,
+    /// How many updates that checkpoint has.
+    storing_updates: usize,
     /// The root that we last checkpointed.
     stored: Hash,
 }
@@ -171,6 +173,12 @@ impl Mirror {
     /// The updates that were followed since the last checkpoint began, counted in small saves.
     pub fn unstored_updates(&self) -> usize {
         self.following.as_ref().map_or(0, |following| following.updates)
+    }
+
+    /// The same for those that a checkpoint is writing, or a job is executing.
+    pub fn updates_under_way(&self) -> usize {
+        let count = |it: &Following| it.storing.map_or(0, |_| it.storing_updates) + it.pushes.updates_in_job;
+        self.following.as_ref().map_or(0, count)
     }
 
     pub fn checkpoint_soon(&mut self) {
@@ -485,7 +493,11 @@ impl Mirror {
 impl Mirror {
     /// `budget_opens` is when the budget next allows serving a state transfer.
     pub fn deadline(&self, budget_opens: Instant) -> Option<Instant> {
-        let parent = self.following.as_ref().filter(|_| self.transfer.is_none()).map(|f| f.parent.deadline());
+        let parent = self
+            .following
+            .as_ref()
+            .filter(|it| self.transfer.is_none() && !it.pushes.is_held_up)
+            .map(|f| f.parent.deadline());
         let feed = self.chain.as_ref().filter(|_| self.current).and_then(|chain| self.feed.deadline(chain));
         let transfer = self.transfer.as_ref().and_then(Transfer::deadline);
         [parent, feed, transfer, self.hosted_until, self.supply.deadline(budget_opens), self.reads.deadline()]
@@ -541,6 +553,7 @@ impl Mirror {
                 checkpoint_at: ctx.after(CHECKPOINT_EVERY + ctx.jitter(CHECKPOINT_EVERY)),
                 updates: 0,
                 storing: None,
+                storing_updates: 0,
                 stored: self.chain.as_ref().map_or(Hash::default(), |chain| chain.header().root),
             });
         } else if !wanted && self.following.take().is_some() {
@@ -559,7 +572,10 @@ impl Mirror {
             return;
         }
         let Some(following) = &mut self.following else { return };
-        following.parent.poll(ctx, &mut self.epoch_chain, self.chain.as_ref().map(Chain::header));
+        // The lag is then our own, and another parent would only send the same blocks again.
+        if !following.pushes.is_held_up {
+            following.parent.poll(ctx, &mut self.epoch_chain, self.chain.as_ref().map(Chain::header));
+        }
         if let Some(height) = self.reads.take_wanted() {
             following.parent.hurry(ctx, height);
         }
@@ -567,7 +583,7 @@ impl Mirror {
         self.current |= ctx.passed(following.cut_off_at);
         let is_due = ctx.passed(following.checkpoint_at) || following.updates >= CHECKPOINT_UPDATES;
         if is_due && following.storing.is_none() {
-            following.updates = 0;
+            following.storing_updates = std::mem::take(&mut following.updates);
             following.checkpoint_at = ctx.after(CHECKPOINT_EVERY + ctx.jitter(CHECKPOINT_EVERY));
             if following.stored != chain.header().root {
                 following.stored = chain.header().root;

@@ -7,6 +7,7 @@ use std::mem::replace;
 use keel_machine::Instant;
 use keel_proof::RingId;
 
+use crate::ctx::Room;
 use crate::mirror::Mirror;
 
 #[derive(Default)]
@@ -15,9 +16,10 @@ pub struct Mirrors {
     timers: BTreeSet<(Instant, RingId)>,
     /// The rings whose mirrors were lent out since their last poll.
     touched: Vec<RingId>,
-    /// These two are sums over all mirrors, as of each one's last poll.
+    /// These are sums over all mirrors, as of each one's last poll.
     block_bytes: usize,
     unstored_updates: usize,
+    updates_under_way: usize,
 }
 
 /// A mirror, with its figures as of its last poll.
@@ -27,6 +29,7 @@ struct Slot {
     deadline: Option<Instant>,
     block_bytes: usize,
     unstored_updates: usize,
+    updates_under_way: usize,
 }
 
 impl Mirrors {
@@ -52,6 +55,7 @@ impl Mirrors {
                 deadline: None,
                 block_bytes: 0,
                 unstored_updates: 0,
+                updates_under_way: 0,
             })
         });
         self.get_mut(&ring).expect("it was just added")
@@ -93,6 +97,8 @@ impl Mirrors {
         self.block_bytes += slot.block_bytes;
         self.unstored_updates -= replace(&mut slot.unstored_updates, slot.mirror.unstored_updates());
         self.unstored_updates += slot.unstored_updates;
+        self.updates_under_way -= replace(&mut slot.updates_under_way, slot.mirror.updates_under_way());
+        self.updates_under_way += slot.updates_under_way;
     }
 
     /// While recent blocks take more memory than this, drops the oldest blocks of the ring that has the most.
@@ -104,6 +110,13 @@ impl Mirrors {
             self.block_bytes -= replace(&mut largest.block_bytes, largest.mirror.block_bytes());
             self.block_bytes += largest.block_bytes;
         }
+    }
+
+    /// What is left of the memory for a checkpoint of this size, and for half of the next.
+    pub fn room_for_updates(&self, most_updates: usize) -> Room {
+        let all = most_updates.saturating_add(most_updates / 2);
+        let updates = all.saturating_sub(self.updates_under_way + self.unstored_updates);
+        Room { updates, is_growing: self.updates_under_way > 0 }
     }
 
     /// If more updates than this are only in memory, brings forward the checkpoint of the ring that has the most.

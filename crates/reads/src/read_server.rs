@@ -36,8 +36,8 @@ pub struct ReadServer {
     /// The most updates, counted in small saves, that all followed rings together may hold before one is
     /// checkpointed early.
     unstored_updates: usize,
-    /// The ring that last used the server's budget for serving state transfers. The rings after it are polled first, so
-    /// that no ring starves.
+    /// The ring that last used the server's budget for serving state transfers, or its room for updates. The
+    /// rings after it are polled first, so that no ring starves.
     spent_last: RingId,
     /// Whether the last poll left pages of the catalog's log unread. An idle server would otherwise take minutes over a
     /// long log.
@@ -73,11 +73,13 @@ impl ReadServer {
     }
 
     /// Limits the recent blocks that are kept for children. A child that is further behind needs a state transfer.
-    pub fn keeping(self, block_bytes: usize) -> Self {
+    /// Each ring's blocks that wait to be executed may take a quarter as much.
+    pub fn keeping(mut self, block_bytes: usize) -> Self {
+        self.shared.push_bytes = Some(block_bytes / 4);
         Self { block_bytes, ..self }
     }
 
-    /// Limits the updates whose nodes are only in memory, by checkpointing sooner.
+    /// Limits the updates whose nodes are only in memory, by checkpointing sooner, and by waiting for a late checkpoint.
     pub fn storing_after(self, unstored_updates: usize) -> Self {
         Self { unstored_updates, ..self }
     }
@@ -99,13 +101,14 @@ impl ReadServer {
 
     /// Polls one ring's mirror, and makes mirrors for the rings that have split off from it.
     fn poll_mirror(&mut self, now: Now, ring: RingId, out: &mut Vec<Action>) {
-        let (opened, mut child_rings) = (self.shared.budget.opens(), Vec::new());
+        let spent = |shared: &Shared| (shared.budget.opens(), shared.room.updates);
+        let (before, mut child_rings) = (spent(&self.shared), Vec::new());
         self.mirrors.poll(ring, |mirror| {
             mirror.poll(&mut Ctx { now, ring, topology: &self.topology, shared: &mut self.shared, out });
             child_rings = mirror.take_child_rings();
             mirror.deadline(self.shared.budget.opens())
         });
-        if self.shared.budget.opens() != opened {
+        if spent(&self.shared) != before {
             self.spent_last = ring;
         }
         for (epoch_chain, first) in child_rings {
@@ -391,6 +394,13 @@ impl Machine for ReadServer {
         }
         for ring in self.mirrors.take_due(now.instant, self.spent_last) {
             self.poll_mirror(now, ring, out);
+        }
+        let room = self.mirrors.room_for_updates(self.unstored_updates);
+        let before = std::mem::replace(&mut self.shared.room, room);
+        if (room.updates > before.updates || !room.is_growing)
+            && std::mem::take(&mut self.shared.is_room_awaited)
+        {
+            self.for_each_mirror(now, out, |_| true, |_, _| ());
         }
         self.shared.answers.poll(now.instant, out);
         self.mirrors.trim_blocks(self.block_bytes);

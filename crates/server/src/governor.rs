@@ -23,6 +23,8 @@ const CALM_PERIOD: Duration = Duration::from_millis(500);
 /// Returning pages holds up other threads, so the pause is at least this many times as long as the step.
 const REST_PER_STEP: u32 = 20;
 
+const BURST_BYTES: u64 = 24 << 20;
+
 /// The caches keep this much in any case, so that a node which was fetched ahead lasts until it is used.
 const LEAST_CACHES_ONE_IN: u64 = 24;
 /// The same with the faster allocator. It returns few pages when a cache shrinks, so an empty cache would gain little.
@@ -71,9 +73,10 @@ impl Governor {
     }
 }
 
-/// An eighth of the budget is left for bursts.
+/// An eighth of the budget is left for bursts. One push or one step of a copy is no smaller on a small server, so that leaves
+/// up to a quarter.
 fn aim(budget: u64) -> u64 {
-    budget / 8 * 7
+    budget - BURST_BYTES.clamp(budget / 8, budget / 4)
 }
 
 fn room_for_caches(budget: u64, resident: u64, cached: u64) -> u64 {
@@ -87,7 +90,8 @@ mod tests {
 
     #[test]
     fn the_caches_get_what_the_rest_leaves() {
-        let room = [500, 840, 900, 5000].map(|resident| room_for_caches(960, resident, 200));
+        let room = [380, 720, 780, 5000].map(|resident| room_for_caches(960, resident, 200));
         assert_eq!(room, [540, 200, 140, 40]);
+        assert_eq!([96, 128, 1024].map(|mib| aim(mib << 20) >> 20), [72, 104, 896]);
     }
 }

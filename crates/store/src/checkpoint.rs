@@ -18,7 +18,7 @@ use keel_proof::{EpochChange, RingId, Verifier};
 use crate::checkpoint_file::{CheckpointFile, Stored};
 use crate::index::{Batch, Index, Table};
 use crate::inherited_nodes::InheritedNodes;
-use crate::nodes::{Collection, Collector, Nodes, size_of_all};
+use crate::nodes::{Collection, Collector, Nodes, Steps, size_of_all};
 use crate::shared::Shared;
 
 /// What is stored of a [`Snapshot`] besides its nodes. It is not trusted until it has been verified again.
@@ -80,7 +80,7 @@ pub struct Checkpointer {
     /// What the file holds. A checkpoint that could not be used at the start stays there until it is replaced.
     stored: Stored,
     nodes: Arc<Nodes>,
-    collections: Sender<Vec<Collection>>,
+    collections: Sender<Steps>,
     /// The header of each ring's stored checkpoint.
     latest: BTreeMap<RingId, Header>,
     /// The rings that were just checkpointed, each with the size of its new nodes.
@@ -94,7 +94,7 @@ pub struct Checkpointer {
 impl Checkpointer {
     pub fn open(
         shared: &Shared,
-        collections: Sender<Vec<Collection>>,
+        collections: Sender<Steps>,
         directory: &Directory,
         verifier: &Verifier,
     ) -> io::Result<(Self, Vec<Snapshot>)> {
@@ -216,7 +216,7 @@ impl Checkpointer {
             }
         }
         // If the collecting thread has stopped, it has reported why.
-        self.collections.send(collections).ok();
+        self.collections.send((collections, Arc::clone(&self.nodes.collecting))).ok();
         Ok(())
     }
 

@@ -103,12 +103,21 @@ impl ContentFolders {
         Ok(lengths)
     }
 
-    /// The folder with the most free space, for [`Self::add_pack`].
+    /// The folder with the most free space, of those with room if there are any, for [`Self::add_pack`].
     pub fn emptiest(&self) -> usize {
-        let free =
-            |(_, folder): &(_, &ContentFolder)| device::space_under(&folder.path).map(|space| space.free);
+        let free = |(_, folder): &(_, &ContentFolder)| {
+            device::space_under(&folder.path).map(|it| (it.room() > 0, it.free))
+        };
         let named = self.folders.iter().enumerate().filter(|(_, folder)| !folder.is_retiring);
         named.max_by_key(free).map_or(0, |(home, _)| home)
+    }
+
+    /// Whether this pack's disk is down to its reserve, while another has room. The pack must then grow no more.
+    pub fn is_crowded_out(&self, pack: u64) -> bool {
+        let has_room = |folder: &ContentFolder| !folder.is_retiring && !device::nearly_full(&folder.path);
+        self.folders.iter().filter(|folder| !folder.is_retiring).count() > 1
+            && !has_room(self.home(pack))
+            && self.folders.iter().any(has_room)
     }
 
     /// Gives a new pack in this folder a number above `last`.

@@ -174,6 +174,11 @@ impl Store {
         self.shared.memory()
     }
 
+    /// Whether the map's collector has steps to run. No checkpoint waits for those, so a test must.
+    pub fn is_collecting(&self) -> bool {
+        Arc::strong_count(&self.shared.nodes.collecting) > 1
+    }
+
     /// Holds the caches of nodes and of content to this size together, if that is less than their shares.
     pub fn limit_caches(&self, bytes: u64) {
         self.shared.limit_caches(bytes);

@@ -87,6 +87,7 @@ impl PackWriter {
     pub fn run(mut self, queue: &Queue<Job>) -> io::Result<()> {
         while let Some(jobs) = queue.take() {
             let mut freed = Vec::new();
+            self.leave_a_full_disk()?;
             for job in jobs {
                 match job {
                     Job::Write(write) => self.write(write)?,
@@ -100,6 +101,7 @@ impl PackWriter {
                 }
                 if self.unsynced_bytes >= UNSYNCED_BYTES {
                     self.commit()?;
+                    self.leave_a_full_disk()?;
                     queue.release(UNSYNCED_BYTES);
                 }
             }
@@ -119,6 +121,14 @@ impl PackWriter {
             }
         }
         self.commit()
+    }
+
+    fn leave_a_full_disk(&mut self) -> io::Result<()> {
+        if self.packer.must_close() {
+            self.commit()?;
+            self.packer.close().into_iter().for_each(|packed| _ = self.chores.send(Chore::Index(packed)));
+        }
+        Ok(())
     }
 
     fn write(&mut self, write: Write) -> io::Result<()> {

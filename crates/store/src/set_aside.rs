@@ -14,8 +14,9 @@ use std::path::Path;
 
 use keel_machine::{Disk, Dropped};
 use keel_proof::content::{ChunkId, Content, DistinctWalk, Need, Visited, Walk};
-use keel_proof::{Hash, Key, ProjectId, RingId, Time, Version};
+use keel_proof::{Blob, Hash, Key, ProjectId, RingId, Time, Version};
 
+use crate::device;
 use crate::shared::Shared;
 
 const FOLDER: &str = "set-aside";
@@ -123,7 +124,7 @@ fn copy(shared: &Shared, folder: &Path, project: ProjectId, content: Content) ->
     let (mut visited, mut found) = (Visited::default(), 0);
     let mut chunks = DistinctWalk::new(project, content).map_err(io::Error::other)?;
     while let Some((id, size)) = chunks.need(&mut visited) {
-        let bytes = shared.chunk(&id);
+        let bytes = read(shared, &id)?;
         if let Some(bytes) = &bytes {
             let mut file = File::create(folder.join(format!("{}.chunk", id.hash)))?;
             file.write_all(bytes).and_then(|()| shared.device.sync(&file))?;
@@ -141,14 +142,26 @@ fn join(shared: &Shared, path: &Path, project: ProjectId, content: Content) -> i
     let (mut walk, mut file) =
         (Walk::range(content, 0..content.size).map_err(io::Error::other)?, File::create(path)?);
     while let Some(need) = walk.need() {
-        let chunk = |hash| shared.chunk(&ChunkId { project, hash });
+        let chunk = |hash| read(shared, &ChunkId { project, hash });
         let is_whole = match need {
-            Need::Index(hash) => chunk(hash).is_some_and(|index| walk.open(&index).is_ok()),
-            Need::Data(piece) => chunk(piece.hash).map(|bytes| file.write_all(&bytes)).transpose()?.is_some(),
+            Need::Index(hash) => chunk(hash)?.is_some_and(|index| walk.open(&index).is_ok()),
+            Need::Data(piece) => {
+                chunk(piece.hash)?.map(|bytes| file.write_all(&bytes)).transpose()?.is_some()
+            }
         };
         if !is_whole {
             return fs::remove_file(path).map(|()| false);
         }
     }
     shared.device.sync(&file).map(|()| true)
+}
+
+/// `None` only if this disk lacks the chunk. One that cannot be read now is an error, since it is deleted after the copy.
+fn read(shared: &Shared, id: &ChunkId) -> io::Result<Option<Blob>> {
+    device::patiently(|| match shared.chunk(id) {
+        None if shared.kept.has_a_place(id)? => {
+            Err(io::Error::other("a chunk to be set aside cannot be read"))
+        }
+        read => Ok(read),
+    })
 }

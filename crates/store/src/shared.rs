@@ -58,7 +58,7 @@ impl Shared {
         // A primary caches only what it is about to keep, and nothing erases that copy. A secondary with a full disk
         // needs the space for its state.
         if config.role == Role::Primary || device::nearly_full(folder) {
-            device::remove_folder(&folder.join("cache"))?;
+            Cache::clear(&folder.join("cache"))?;
         }
         let cache_bytes = config.cache_bytes - config.hot_bytes();
         let cache =

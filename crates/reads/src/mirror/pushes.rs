@@ -25,6 +25,7 @@ const GATHERED_UPDATES: usize = 80;
 
 /// Once the pushes that wait take this much memory, later ones are dropped, and asked for again when there is room.
 const WAITING_BYTES: usize = 8 << 20;
+const LEAST_WAITING_BYTES: usize = 256 << 10;
 
 #[derive(Default)]
 pub struct Pushes {
@@ -34,6 +35,9 @@ pub struct Pushes {
     prefetched: usize,
     /// Whether a job or a prefetch is under way.
     is_busy: bool,
+    /// Whether the pushes wait for the server's checkpoints.
+    pub is_held_up: bool,
+    pub updates_in_job: usize,
     has_dropped: bool,
     /// Set while the only push that waits is being [gathered](super::gathering): until when, and its work so far.
     gathering: Option<(Instant, usize)>,
@@ -55,7 +59,10 @@ pub struct Checked {
 
 impl Pushes {
     fn is_ready(&self) -> bool {
-        !self.is_busy && self.gathering.is_none() && (!self.waiting.is_empty() || self.has_dropped)
+        !self.is_busy
+            && !self.is_held_up
+            && self.gathering.is_none()
+            && (!self.waiting.is_empty() || self.has_dropped)
     }
 
     pub fn deadline(&self) -> Option<Instant> {
@@ -96,7 +103,8 @@ impl Mirror {
     pub(super) fn on_push(&mut self, ctx: &mut Ctx, from: ServerId, push: Push) {
         let Some(following) = self.following.as_mut().filter(|it| it.parent.server() == from) else { return };
         let pushes = &mut following.pushes;
-        pushes.has_dropped |= pushes.bytes >= WAITING_BYTES;
+        pushes.has_dropped |= pushes.bytes
+            >= ctx.shared.push_bytes.unwrap_or(usize::MAX).clamp(LEAST_WAITING_BYTES, WAITING_BYTES);
         if !pushes.has_dropped {
             let is_first = ctx.shared.has_tick && !pushes.is_busy && pushes.waiting.is_empty();
             let is_plain =
@@ -126,6 +134,13 @@ impl Mirror {
         let (context, pushes) = (&ctx.topology.context, &mut following.pushes);
         pushes.gathering.take_if(|(until, _)| !may_gather || ctx.passed(*until));
         pushes.is_delayed |= pushes.gathering.is_some();
+        // Rule X5. The new nodes would stay in memory. The catalog has few, and every read may need it.
+        let room = &mut ctx.shared.room;
+        let is_too_large = |(_, push): &(_, Push)| work_of(&push.blocks) > room.updates;
+        pushes.is_held_up = room.is_growing
+            && ctx.ring != RingId::CATALOG
+            && pushes.waiting.front().is_some_and(is_too_large);
+        ctx.shared.is_room_awaited |= pushes.is_held_up;
         if !pushes.is_ready() {
             return;
         }
@@ -155,11 +170,14 @@ impl Mirror {
             return;
         };
         let new = push.blocks.iter().filter(|block| block.header.height > chain.header().height);
-        let (is_light, more) = (work_of(new) <= HEAVY_UPDATES, push.more);
+        let work = work_of(new);
+        ctx.shared.room.updates = ctx.shared.room.updates.saturating_sub(work);
+        let (is_light, more) = (work <= HEAVY_UPDATES, push.more);
         if is_light && let Some(pushed) = context.disk.if_in_memory(|| chain.check(context, push.clone())) {
             return self.on_pushed(ctx, from, more, pushed);
         }
         (pushes.is_busy, pushes.delayed_in_job) = (true, was_delayed.then(|| push.clone()));
+        (pushes.updates_in_job, ctx.shared.room.is_growing) = (work, true);
         let (ring, context, chain) = (ctx.ring, context.clone(), Chain::new(chain.snapshot.clone()));
         ctx.out.push(Action::Compute(Job::new(ring, move || {
             let pushed = chain.check(&context, push);
@@ -171,6 +189,7 @@ impl Mirror {
     pub fn resume_pushes(&mut self) {
         if let Some(following) = &mut self.following {
             (following.pushes.is_busy, following.pushes.delayed_in_job) = (false, None);
+            following.pushes.updates_in_job = 0;
         }
     }
 

@@ -96,3 +96,22 @@ fn pushes_that_find_no_room_behind_a_job_are_asked_for_again() {
     let asks = world.traffic().filter(|(from, ..)| *from == follower);
     assert_eq!(asks.filter(|(.., sent)| matches!(sent, ToMirror::Follow { mend: true, .. })).count(), 1);
 }
+
+#[test]
+fn a_follower_takes_no_more_saves_into_memory_until_a_late_checkpoint_is_stored() {
+    let mut world = World::new(1);
+    let follower = world.ranked(HOME)[0];
+    world.store_after(follower, 5);
+    assert!(world.is_current(follower));
+    world.checkpoint_time = ms(3000);
+    let mut heights = Vec::new();
+    for file in 0..40 {
+        world.save(&file.to_string(), b"x");
+        heights.push(world.ring.height());
+        world.run(ms(30));
+    }
+    assert!(world.served(follower) < Some(heights[15]), "it follows on without a bound");
+    world.checkpoint_time = ms(2);
+    world.run(ms(5000));
+    assert!(world.is_current(follower) && world.blamed().is_empty());
+}

@@ -56,6 +56,7 @@ pub struct World {
     /// How many jobs have run, and how long a job or a prefetch takes.
     pub jobs: usize,
     pub job_time: Duration,
+    pub checkpoint_time: Duration,
     /// How often a server's own thread has waited for its device.
     pub stalls: usize,
     queue: BTreeMap<(Instant, u64), (ServerId, Input)>,
@@ -123,6 +124,7 @@ impl World {
             crowded: BTreeSet::new(),
             jobs: 0,
             job_time: ms(2),
+            checkpoint_time: ms(2),
             stalls: 0,
             queue: BTreeMap::new(),
             instant: Instant::default(),
@@ -352,7 +354,7 @@ impl World {
                 Action::Write(write) => self.disks[&me].write(write),
                 Action::Checkpoint(ticket, snapshots) => {
                     snapshots.into_iter().for_each(|snapshot| self.disks[&me].checkpoint(snapshot));
-                    self.post(ms(2), me, Input::Checkpointed(ticket));
+                    self.post(self.checkpoint_time, me, Input::Checkpointed(ticket));
                 }
                 Action::Compute(job) => {
                     self.jobs += 1;

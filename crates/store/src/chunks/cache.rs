@@ -12,7 +12,7 @@ use std::collections::{BTreeMap, HashMap, HashSet, VecDeque};
 use std::fs::{self, File};
 use std::hash::{BuildHasher, RandomState};
 use std::io;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use crc_fast::crc32_iscsi;
@@ -105,6 +105,15 @@ impl Cache {
             cache.recover(&mut queue, number).and_then(|()| cache.shrink(&mut queue))?;
         }
         Ok(Self { queue: queue.into(), ..cache })
+    }
+
+    /// Deletes a closed cache's packs and their tables, and nothing else: a disk may be mounted in that folder.
+    pub fn clear(folder: &Path) -> io::Result<()> {
+        for number in device::if_found(device::numbers_in(folder))?.into_iter().flatten() {
+            Self::table_in(folder, number).remove()?;
+            fs::remove_file(device::numbered(folder, number))?;
+        }
+        Ok(())
     }
 
     /// Takes in a pack from before the restart, as far as its table or its labels are intact.
@@ -265,7 +274,11 @@ impl Cache {
     }
 
     fn table(&self, pack: u64) -> PackTable {
-        PackTable { path: device::numbered(&self.folder, pack).with_extension("table"), pack }
+        Self::table_in(&self.folder, pack)
+    }
+
+    fn table_in(folder: &Path, pack: u64) -> PackTable {
+        PackTable { path: device::numbered(folder, pack).with_extension("table"), pack }
     }
 
     fn evict(&self, queue: &mut PackQueue) -> io::Result<()> {

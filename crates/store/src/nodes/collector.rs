@@ -58,6 +58,10 @@ pub struct Collection {
     pub written: usize,
 }
 
+/// The steps that follow one checkpoint. Each such lot holds a clone of one `Arc` until it has run, so that they can be
+/// counted.
+pub type Steps = (Vec<Collection>, Arc<()>);
+
 #[derive(Default)]
 struct Progress {
     is_cancelled: bool,
@@ -91,10 +95,11 @@ impl Collector {
 }
 
 /// Runs the collectors' steps until the sender is dropped. The steps that have queued up for one ring are run as one.
-pub fn collect(nodes: &Nodes, steps: &Receiver<Vec<Collection>>, grace: Duration) -> io::Result<()> {
+pub fn collect(nodes: &Nodes, steps: &Receiver<Steps>, grace: Duration) -> io::Result<()> {
     for first in steps {
         let mut merged = BTreeMap::<RingId, (Collection, u64)>::new();
-        for mut step in first.into_iter().chain(steps.try_iter().flatten()) {
+        let (lots, _counted): (Vec<_>, Vec<_>) = [first].into_iter().chain(steps.try_iter()).unzip();
+        for mut step in lots.into_iter().flatten() {
             let (written, count) =
                 merged.get(&step.ring).map_or((0, 0), |(earlier, count)| (earlier.written, *count));
             step.written += written;

@@ -24,7 +24,7 @@ use crate::page_cache::PageCache;
 use archive::{Archive, Files};
 use segment::Tag;
 
-pub use collector::{Collection, Collector, collect};
+pub use collector::{Collection, Collector, Steps, collect};
 
 /// Nodes are synced in pieces of about this size, since a vote's sync may have to wait behind one piece.
 const PIECE_BYTES: usize = 512 << 10;
@@ -72,6 +72,8 @@ pub struct Nodes {
     /// the recovery has dropped the state of a checkpoint.
     copied: Mutex<HashMap<RingId, EpochChain>>,
     stop: Stop,
+    /// See [`Steps`].
+    pub collecting: Arc<()>,
 }
 
 /// Stops the server. A reader of the map can be told only that a node is missing, and would take that for damage.
@@ -140,6 +142,7 @@ impl Nodes {
             deleting,
             copied,
             stop,
+            collecting: Arc::default(),
         };
         for ring in device::numbers_in(&nodes.folder)? {
             let (folder, files) = (device::numbered(&nodes.folder, ring), Arc::clone(&nodes.files));

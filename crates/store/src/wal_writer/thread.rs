@@ -33,6 +33,18 @@ pub struct WalThread {
     confirmations: VecDeque<Receiver<()>>,
 }
 
+enum Stopped {
+    Failed(io::Error),
+    /// The pack writer has failed, and reports why. The operator is told only the first error, so we add none.
+    WithPackWriter,
+}
+
+impl From<io::Error> for Stopped {
+    fn from(error: io::Error) -> Self {
+        Self::Failed(error)
+    }
+}
+
 impl WalThread {
     pub fn new(
         shared: Arc<Shared>,
@@ -53,6 +65,13 @@ impl WalThread {
 
     /// Runs until the queue is closed, or until the first error.
     pub fn run(mut self, queue: &Queue<Job>) -> io::Result<()> {
+        match self.run_until_stopped(queue) {
+            Err(Stopped::Failed(error)) => Err(error),
+            Ok(()) | Err(Stopped::WithPackWriter) => Ok(()),
+        }
+    }
+
+    fn run_until_stopped(&mut self, queue: &Queue<Job>) -> Result<(), Stopped> {
         crate::take_short_turns(TURN);
         while let Some(jobs) = queue.take() {
             self.wal_writer.take(jobs);
@@ -62,7 +81,7 @@ impl WalThread {
         self.carry_out_steps()
     }
 
-    fn carry_out_steps(&mut self) -> io::Result<()> {
+    fn carry_out_steps(&mut self) -> Result<(), Stopped> {
         while let Some(step) = self.wal_writer.step()? {
             match step {
                 Step::Pass(Job::Write(write)) => {
@@ -98,15 +117,13 @@ impl WalThread {
         }
     }
 
-    fn collect_flushes(&mut self, wait: bool) -> io::Result<()> {
+    fn collect_flushes(&mut self, wait: bool) -> Result<(), Stopped> {
         while let Some(confirmation) = self.confirmations.front() {
             match if wait { confirmation.recv().map_err(TryRecvError::from) } else { confirmation.try_recv() }
             {
                 Ok(()) => self.wal_writer.flushed(),
                 Err(TryRecvError::Empty) => break,
-                Err(TryRecvError::Disconnected) => {
-                    return Err(io::Error::other("a pack could not be written"));
-                }
+                Err(TryRecvError::Disconnected) => return Err(Stopped::WithPackWriter),
             }
             self.confirmations.pop_front();
         }

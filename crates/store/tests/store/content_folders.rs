@@ -127,3 +127,11 @@ fn another_servers_folder_or_a_copy_of_ours_is_refused() {
     files_in(&a).iter().for_each(|file| _ = fs::copy(file, b.join(file.file_name().unwrap())).unwrap());
     assert!(matches!(server.try_start(), Err(Error::ContentIsCopied { .. })));
 }
+
+#[test]
+fn a_content_folder_is_not_deleted_with_the_cache() {
+    let (mut server, _disks, [a, _]) = with_folders();
+    fs::rename(a, server.path("cache/keel")).unwrap();
+    server.config.content_folders = vec![server.path("cache/keel")];
+    assert_eq!(sound(&server), Vec::from_iter(0..10));
+}

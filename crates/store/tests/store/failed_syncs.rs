@@ -274,3 +274,23 @@ fn an_index_that_cannot_be_read_does_not_pass_for_one_without_leases() {
         assert!([Some(Time(7)), Some(Kept::LOST_LEASE)].contains(&lease), "its lease is {lease:?}");
     }
 }
+
+#[test]
+fn an_open_pack_is_left_once_its_own_disk_is_full() {
+    let mut server = Server::new(Role::Primary);
+    let [Some(a), Some(b)] = ["a", "b"].map(|name| Volume::under(&server, name)) else { return };
+    server.config.content_folders = vec![server.path("a"), server.path("b")];
+    let running = server.start();
+    let keep = |nth| {
+        let (id, bytes) = chunk(nth, 1 << 20);
+        running.store.write(Part::Chunks, Write::Chunk(id, bytes));
+        running.sync(Part::Chunks);
+    };
+    keep(0);
+    let used = if crate::files_in(&server.path("a/packs")).is_empty() { &b } else { &a };
+    assert!(used.run("! cat /dev/zero > $FOLDER/ballast 2> /dev/null"));
+    (1..4).for_each(keep);
+    drop(running);
+    let running = server.start();
+    assert!((0..4).all(|nth| running.store.disk().is_sound(&chunk(nth, 1 << 20).0)));
+}

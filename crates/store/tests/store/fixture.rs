@@ -1,7 +1,7 @@
 //! A store in a temporary folder, and a ring of four whose keys can certify any state.
 
 use std::path::{Path, PathBuf};
-use std::sync::{Arc, mpsc};
+use std::sync::{Arc, Mutex, mpsc};
 
 use keel_machine::{Part, Recovered, Snapshot, Ticket};
 use keel_proof::content::{ChunkId, Content};
@@ -22,6 +22,8 @@ pub struct Running {
     pub store: Store,
     pub recovered: Recovered,
     pub completions: mpsc::Receiver<Completion>,
+    /// While this is locked, each thread of the store waits at its next completion.
+    pub reporting: Arc<Mutex<()>>,
 }
 
 fn voting(server: ServerId) -> SecretKey {
@@ -65,10 +67,12 @@ impl Server {
 
     pub fn try_start_in(&self, folder: &Path) -> Result<Running, keel_store::Error> {
         let (sender, completions) = mpsc::channel();
-        let report = move |completion| drop(sender.send(completion));
+        let reporting = Arc::new(Mutex::new(()));
+        let gate = Arc::clone(&reporting);
+        let report = move |completion| drop((gate.lock(), sender.send(completion)));
         let (store, recovered) =
             Store::open(folder, IDENTITY, &self.config, &self.directory, &Verifier::default(), report)?;
-        Ok(Running { store, recovered, completions })
+        Ok(Running { store, recovered, completions, reporting })
     }
 
     pub fn start(&self) -> Running {

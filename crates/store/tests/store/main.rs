@@ -371,3 +371,20 @@ fn a_full_disk_is_reported_and_confirms_nothing() {
     drop(running.store);
     assert!(running.completions.try_recv().is_err());
 }
+
+#[test]
+fn a_pack_that_fails_under_a_vote_is_reported_once_with_its_cause() {
+    let (server, (id, bytes)) = (Server::new(Role::Primary), chunk(0, 1 << 20));
+    let running = server.start();
+    fs::remove_dir(server.path("packs")).unwrap();
+    running.store.write(Part::Consensus, Write::Chunk(id, bytes));
+    running.store.write(Part::Consensus, Write::Record(record("vote")));
+    running.store.sync(Part::Consensus, Ticket(1));
+    drop(running.store);
+    let reported = Vec::from_iter(running.completions.try_iter());
+    let is_the_cause = |why: &std::io::Error| why.kind() == std::io::ErrorKind::NotFound;
+    assert!(
+        matches!(&reported[..], [Completion::Failed(Error::Disk { why, .. })] if is_the_cause(why)),
+        "{reported:?}"
+    );
+}

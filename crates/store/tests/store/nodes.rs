@@ -4,7 +4,7 @@ use std::fs;
 use std::os::unix::fs::FileExt;
 use std::time::Duration;
 
-use keel_machine::{Part, Ticket, Write};
+use keel_machine::{Part, Snapshot, Ticket, Write};
 use keel_proof::map::each_hash;
 use keel_proof::state::State;
 use keel_proof::{Hash, Role};
@@ -28,13 +28,20 @@ fn server_with(grace: Duration) -> Server {
     server
 }
 
-/// Waits for the collector's thread. Checkpoints block once the collector is a few behind, so this stores several
-/// empty ones. Those do not count towards any grace period.
-fn wait_for_the_collector(running: &Running) {
-    for _ in 0..32 {
-        running.store.checkpoint(Part::Reads, Ticket(1), Vec::new());
-        running.completions.recv().unwrap();
+/// Waits for the collector's thread. A checkpoint's step is queued after its completion, and so before that of an empty one,
+/// which does not count towards any grace period.
+pub fn wait_for_the_collector(running: &Running) {
+    running.store.checkpoint(Part::Reads, Ticket(1), Vec::new());
+    running.completions.recv().unwrap();
+    while running.store.is_collecting() {
+        std::thread::sleep(Duration::from_millis(1));
     }
+}
+
+/// Steps that queue up are run as one, and a grace period begins only at a step. So use this where checkpoints are counted.
+pub fn checkpoint_and_collect(running: &Running, snapshot: Snapshot) {
+    running.checkpoint(snapshot);
+    wait_for_the_collector(running);
 }
 
 /// Checkpoints a state for each height, in which a scattered tenth of the files is new. Returns the roots.
@@ -44,9 +51,12 @@ fn churn(server: &Server, running: &Running, heights: std::ops::Range<u64>) -> V
     let checkpoint = |height: u64| {
         state = saved(&state, (0..FILES / 10).map(|nth| (height * 997 + nth * nth) % FILES));
         running.checkpoint(server.certify(height, &state));
+        if height + 4 >= heights.end {
+            wait_for_the_collector(running);
+        }
         state.root()
     };
-    heights.map(checkpoint).collect()
+    heights.clone().map(checkpoint).collect()
 }
 
 #[test]
@@ -102,8 +112,7 @@ fn a_node_that_was_read_in_its_grace_leaves_the_cache_with_its_segment() {
     let root = old.root();
     assert!(size_of_state(&running, root).is_some());
 
-    (3..6).for_each(|height| running.checkpoint(server.certify(height, &new)));
-    wait_for_the_collector(&running);
+    (3..6).for_each(|height| checkpoint_and_collect(&running, server.certify(height, &new)));
     let while_running = size_of_state(&running, root);
     let has_root = |running: &Running| running.store.disk().nodes(RING).node(&root).is_ok();
     let had_root = has_root(&running);
@@ -128,7 +137,9 @@ fn a_recovery_that_goes_back_brings_dead_nodes_to_life() {
     // A state transfer would find every node on the disk, and so fetch none.
     let (epoch_chain, root) = (server.recover(&last), kept.root());
     let copied = State::stored(root, running.store.disk().nodes(RING));
-    (2..8).for_each(|height| running.checkpoint(certify(epoch_chain.clone(), height, &copied, None)));
+    (2..8).for_each(|height| {
+        checkpoint_and_collect(&running, certify(epoch_chain.clone(), height, &copied, None))
+    });
     drop((running, kept, last, lost, copied));
     let running = server.start();
     assert_eq!(running.recovered.snapshots[0].state.root(), root);
@@ -150,8 +161,7 @@ fn a_state_that_a_recovery_dropped_frees_no_node_under_a_copy() {
     let (epoch_chain, root) = (server.recover(&last), kept.root());
     running.store.write(Part::Reads, Write::BeginCopy(epoch_chain.clone()));
     assert!(size_of_state(&running, root).is_some());
-    (0..3).for_each(|_| running.checkpoint(server.certify(100, &lost)));
-    wait_for_the_collector(&running);
+    (0..3).for_each(|_| checkpoint_and_collect(&running, server.certify(100, &lost)));
     let copied = State::stored(root, running.store.disk().nodes(RING));
     running.checkpoint(certify(epoch_chain, 2, &copied, None));
     drop((running, kept, last, lost, copied));
@@ -170,11 +180,16 @@ fn a_ring_that_is_joined_again_at_once_is_not_deleted_for_having_been_left() {
         };
         let old = saved(&State::empty(running.store.disk().nodes(RING)), 0..FILES);
         running.checkpoint(server.certify(1, &old));
+        // Before the transfer has begun, the store may rightly delete the ring. So it is held up until then.
+        let held_up = running.reporting.lock().unwrap();
+        running.store.checkpoint(Part::Consensus, Ticket(1), Vec::new());
         running.store.write(Part::Consensus, Write::Abandon(RING));
 
         let theirs = saved(&old, 0..10);
         let nodes = theirs.map().unflushed().iter().map(|node| (node.hash(), node.bytes().clone())).collect();
         running.store.write(Part::Reads, Write::Nodes(RING, nodes));
+        drop(held_up);
+        running.completions.recv().unwrap();
         let copied = server.certify(2, &State::stored(theirs.root(), running.store.disk().nodes(RING)));
         if !is_copied {
             rouse_the_lane();
@@ -197,8 +212,9 @@ fn restarts_in_the_middle_of_a_collection_lose_nothing_and_leak_nothing() {
         assert!(size_of_state(&running, root).is_some());
     }
     let running = server.start();
-    (40..44)
-        .for_each(|height| running.checkpoint(server.certify(height, &running.recovered.snapshots[0].state)));
+    (40..44).for_each(|height| {
+        checkpoint_and_collect(&running, server.certify(height, &running.recovered.snapshots[0].state))
+    });
     drop(running);
     assert!(bytes_in(&server.path("nodes")) < 3 * size_of_state(&server.start(), root).unwrap());
 }
@@ -220,8 +236,7 @@ fn a_copy_under_way_is_spared_and_what_its_middle_rounds_fetched_goes_in_the_end
     }
     assert!(roots.iter().all(|root| size_of_state(&running, *root).is_some()));
     let copied = State::stored(theirs.root(), running.store.disk().nodes(RING));
-    (2..8).for_each(|height| running.checkpoint(server.certify(height, &copied)));
-    wait_for_the_collector(&running);
+    (2..8).for_each(|height| checkpoint_and_collect(&running, server.certify(height, &copied)));
     assert!(size_of_state(&running, roots[1]).is_none() && size_of_state(&running, roots[5]).is_some());
 }
 

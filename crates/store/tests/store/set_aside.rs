@@ -82,3 +82,27 @@ fn each_dropped_state_adds_what_no_folder_lists_and_a_deleted_copy_is_not_made_a
     assert_eq!(paths, [0, 1].map(|file| key(file).path));
     assert!(set_aside().is_empty());
 }
+
+#[test]
+fn content_that_cannot_be_read_now_is_not_left_out() {
+    let (server, (content, chunks)) = (Server::new(Role::Primary), split(chunk(0, 1000).1));
+    let id = ChunkId { project: key(0).project, hash: content.root };
+    server.start().store.write(Part::Chunks, Write::Chunk(id, chunks[0].bytes.clone()));
+    let running = server.start();
+    let kept = saved(&State::empty(running.store.disk().nodes(RING)), 0..1);
+    let (old, mut changes) = (kept.latest(&key(0)).unwrap().unwrap(), kept.change());
+    let new = Version {
+        number: old.number.next(),
+        time: Time(1),
+        born: Height(2),
+        content: Some(content),
+        ..old.clone()
+    };
+    changes.add_version(&key(0), Some(&old), &new).unwrap();
+    let (lost, chain) =
+        (server.certify(2, &changes.finish().unwrap()), server.recover(&server.certify(1, &kept)));
+    let _mend = crate::passing_errors::cut_short(&crate::files_in(&server.path("packs"))[0], 0);
+    running.store.write(Part::Consensus, Write::SetAside(Dropped::of(&lost, &chain).unwrap()));
+    running.store.checkpoint(Part::Consensus, keel_machine::Ticket(1), Vec::new());
+    assert!(matches!(running.completions.recv(), Ok(keel_store::Completion::Failed(_))));
+}

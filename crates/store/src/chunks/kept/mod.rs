@@ -169,6 +169,13 @@ impl Kept {
         (!self.is_unreadable(id, place)).then_some(place.size.into())
     }
 
+    /// Whether there is a copy that is not known to be damaged, even an unreadable one.
+    pub fn has_a_place(&self, id: &ChunkId) -> io::Result<bool> {
+        let is_unindexed = self.unindexed.lock().contains_key(id);
+        let indexed: Option<Place> = index::unless_damaged(self.index.try_get(Table::Chunks, &key(id)))?;
+        Ok(is_unindexed || indexed.is_some_and(|place| self.exists(place)))
+    }
+
     fn is_unreadable(&self, id: &ChunkId, place: Place) -> bool {
         self.unreadable.lock().get(id) == Some(&place)
     }
@@ -453,10 +460,23 @@ impl Packer {
         if !must_index && !is_due && end < PACK_BYTES {
             return None;
         }
-        let is_last = end >= PACK_BYTES;
-        self.writer.take_if(|_| is_last);
+        if end >= PACK_BYTES {
+            return self.close();
+        }
         (self.written_out, self.synced) = (0, 0);
-        Some(Packed { pack, end, is_last, chunks: mem::take(&mut self.unindexed) })
+        Some(Packed { pack, end, is_last: false, chunks: mem::take(&mut self.unindexed) })
+    }
+
+    /// See [`ContentFolders::is_crowded_out`].
+    pub fn must_close(&self) -> bool {
+        self.writer.as_ref().is_some_and(|writer| self.kept.folders.is_crowded_out(writer.number))
+    }
+
+    /// Ends the open pack, which must be synced. Returns its last chunks, to be indexed.
+    pub fn close(&mut self) -> Option<Packed> {
+        let Writer { number: pack, length: end, .. } = self.writer.take()?;
+        (self.written_out, self.synced) = (0, 0);
+        Some(Packed { pack, end, is_last: true, chunks: mem::take(&mut self.unindexed) })
     }
 
     /// Whether the chunk need not be written again: a copy exists, is intact, and is durable or covered by this

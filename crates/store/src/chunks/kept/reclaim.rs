@@ -265,6 +265,9 @@ impl Compactor {
         if live.is_empty() {
             return Ok(());
         }
+        if let Some(writer) = self.writer.take_if(|writer| kept.folders.is_crowded_out(writer.number)) {
+            kept.close(writer.number, writer.length);
+        }
         let mut writer = self.writer.take().map_or_else(|| kept.create_pack(), Ok)?;
         let (pack, start) = (writer.number, writer.length);
         let blame = |error| kept.folders.blame(pack, error);
