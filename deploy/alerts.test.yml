@@ -110,3 +110,18 @@ tests:
             exp_annotations: { summary: "honest cannot get some content of ring 1 from any member." }
           - exp_labels: { severity: page, ring: "1", instance: liar }
             exp_annotations: { summary: "liar cannot get some content of ring 1 from any member." }
+  - name: two full members of four stop a ring, and one does not
+    input_series:
+      - { series: 'keel_ring_out_of_space{ring="1",instance="m0"}', values: '1' }
+      - { series: 'keel_ring_out_of_space{ring="1",instance="m1"}', values: '0' }
+      - { series: 'keel_ring_out_of_space{ring="1",instance="m2"}', values: '0' }
+      - { series: 'keel_ring_out_of_space{ring="1",instance="m3"}', values: '0' }
+      - { series: 'keel_ring_out_of_space{ring="2",instance="m0"}', values: '1' }
+      - { series: 'keel_ring_out_of_space{ring="2",instance="m1"}', values: '1' }
+      - { series: 'keel_ring_out_of_space{ring="2",instance="m2"}', values: '0' }
+      - { series: 'keel_ring_out_of_space{ring="2",instance="m3"}', values: '0' }
+    alert_rule_test:
+      - alertname: KeelRingOutOfSpace
+        exp_alerts:
+          - exp_labels: { severity: page, ring: "2" }
+            exp_annotations: { summary: "Too many members of ring 2 are out of disk space. Run `keel status`." }

@@ -14,6 +14,13 @@ groups:
           or min by (ring) (keel_ring_head_age_seconds) > 15
         labels: { severity: page }
         annotations: { summary: "Too few members of ring {{ $labels.ring }} have a recent header. Run `keel status`." }
+      # Such members still vote for empty blocks, so the ring's headers stay recent.
+      - alert: KeelRingOutOfSpace
+        expr: |
+          3 * count by (ring) (group by (ring, instance) (keel_ring_out_of_space == 1))
+            > count by (ring) (group by (ring, instance) (keel_ring_out_of_space))
+        labels: { severity: page }
+        annotations: { summary: "Too many members of ring {{ $labels.ring }} are out of disk space. Run `keel status`." }
       - alert: KeelAllServersDown
         expr: max(up{job="keel"}) == 0
         for: 5m
@@ -37,7 +44,7 @@ groups:
         expr: max without (alertname, severity) (keel_healthy == 0)
         for: 10m
         labels: { severity: ticket }
-        annotations: { summary: "{{ $labels.instance }} is not voting, or lags. Its /health says where." }
+        annotations: { summary: "{{ $labels.instance }} does not count as a copy, or lags. Its /health says why." }
       - alert: KeelDiskFilling
         expr: max without (alertname, severity) (keel_disk_free_bytes / keel_disk_size_bytes < 0.15 or predict_linear(keel_disk_free_bytes[1d], 14 * 86400) < 0)
         for: 1h

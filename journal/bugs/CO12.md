@@ -1,14 +1,14 @@
-# CO12: one failed read at a start lost the last saves
+# CO12: two failed reads at a start dropped a ring's whole state
 
 **State:** fixed
 
 ## How it showed
 
-A model, testing the core, had one read fail on each primary as all of them started.
+A model, testing the core, had two reads of a segment fail on each primary as all of them started.
 
 ## Cause
 
-The start took the error for damage, and the log was then forgotten with blocks that had not been replayed.
+The start stored a table that lacked the segment's nodes, and so dropped the checkpoint. The log was then forgotten with blocks that had not been replayed.
 
 ## Fix
 

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use keel_client::Recency;
 use keel_proof::{Epoch, EpochChange, RingId, Role, Server, ServerId, Time};
-use keel_wire::admin::{Activity, Doubt, Holdings};
+use keel_wire::admin::{Activity, Doubt, Handicap, Holdings};
 use serde::Serialize;
 
 use crate::propagation::{self, Lack};
@@ -218,26 +218,61 @@ fn harmless_version(claimed: &str) -> String {
 }
 
 impl Survey {
-    /// How many more members may fail before the ring stops saving.
+    /// How many more members may fail before those that [count](Self::counts) are no quorum.
     pub fn spare_faults(&self, ring: &RingSurvey) -> isize {
         self.spare_without(ring, &[])
     }
 
-    /// As [`Self::spare_faults`], once these servers have stopped. Below zero, the ring has no quorum.
+    /// As [`Self::spare_faults`], once these servers have stopped. Below zero, they must not.
     pub fn spare_without(&self, ring: &RingSurvey, stopped: &[ServerId]) -> isize {
+        let running = ring.committee().servers().filter(|server| !stopped.contains(server));
+        running.filter(|server| self.counts(ring, *server)).count() as isize
+            - ring.committee().quorum() as isize
+    }
+
+    /// Whether this member could sign a save now, and has all its content.
+    pub fn counts(&self, ring: &RingSurvey, member: ServerId) -> bool {
+        self.votes(ring, member) && self.handicap(ring, member).is_none()
+    }
+
+    /// Until it hears of a split, a member speaks only of the parent.
+    fn handicap(&self, ring: &RingSurvey, member: ServerId) -> Option<Handicap> {
+        let of_parent = || self.rings.get(ring.epoch_chain.ancestors().first()?)?.seats.get(&member);
+        ring.seats.get(&member).or_else(of_parent)?.handicap
+    }
+
+    /// Whether some member will count as soon as it has checked its content, if it lacks none.
+    pub fn is_checking(&self) -> bool {
+        let mut seats = self.rings.values().flat_map(|ring| ring.seats.values());
+        seats.any(|seat| {
+            seat.activity == Activity::Voting && seat.handicap == Some(Handicap::ContentUnchecked)
+        })
+    }
+
+    /// Whether a quorum votes. Otherwise the ring may have other members by now, or may have split.
+    pub fn shows_quorum(&self, ring: &RingSurvey) -> bool {
+        ring.committee().servers().filter(|server| self.votes(ring, *server)).count()
+            >= ring.committee().quorum()
+    }
+
+    /// Whether the ring needs members that take no save. They still vote for empty blocks, so new headers prove nothing.
+    pub fn is_out_of_space(&self, ring: &RingSurvey) -> bool {
+        let is_full = |server| self.handicap(ring, server) == Some(Handicap::DiskExhausted);
+        let others =
+            ring.committee().servers().filter(|server| !is_full(*server) && !ring.is_absent(*server));
+        ring.committee().servers().any(is_full) && others.count() < ring.committee().quorum()
+    }
+
+    fn votes(&self, ring: &RingSurvey, member: ServerId) -> bool {
         let is_current = |server: &ServerId| {
             let shown = ring.seats.get(server).and_then(|seat| seat.certificate.as_ref());
             shown
                 .zip(ring.certificate())
                 .is_some_and(|(shown, newest)| newest.header.time.since(shown.header.time) <= STALE)
         };
-        let votes = |server: &ServerId| {
-            ring.is(*server, Activity::Voting) && is_current(server) || self.is_entering_epoch(ring, *server)
-        };
-        let is_sound = |server: &ServerId| !ring.evidence.contains_key(server) && !ring.is_absent(*server);
-        let committee = ring.committee();
-        let running = committee.servers().filter(|server| !stopped.contains(server));
-        running.filter(votes).filter(is_sound).count() as isize - committee.quorum() as isize
+        let votes =
+            ring.is(member, Activity::Voting) && is_current(&member) || self.is_entering_epoch(ring, member);
+        votes && !ring.evidence.contains_key(&member) && !ring.is_absent(member)
     }
 
     /// Whether this member answered just before it heard of a handover that another has just seen. The answers of a
@@ -284,7 +319,7 @@ impl Judge<'_> {
             );
             self.find(Severity::Fine, false, None, text);
         }
-        let space = held.and_then(|held| held.space);
+        let space = held.and_then(|held| held.fullest_disk);
         let disk_used_percent = space.map(words::used_percent);
         if let Some(used) = disk_used_percent.filter(|used| *used > self.full_percent) {
             self.find(Severity::Degraded, false, None, format!("{name} has used {used}% of its disk"));
@@ -338,6 +373,12 @@ impl Judge<'_> {
                 self.find(Severity::Stopped, false, Some(committee.ring), why);
             }
         }
+        let is_out_of_space = self.survey.is_out_of_space(ring);
+        if is_out_of_space {
+            let text =
+                "too few of its members have disk space: nothing is being saved; see docs/run/disks.md";
+            self.find(Severity::Stopped, false, Some(committee.ring), text.into());
+        }
         self.members(ring);
         self.full_link(ring);
         self.history(ring);
@@ -349,7 +390,7 @@ impl Judge<'_> {
             faults: committee.faults(),
             epoch: committee.epoch.0,
             members: committee.servers().map(|server| directory.server_name(server)).collect(),
-            saving: stoppage.is_none(),
+            saving: stoppage.is_none() && !is_out_of_space,
             height: ring.certificate().map(|certificate| certificate.header.height.0),
             age_s: age.map(|age| age.as_secs_f64()),
             leader: certificate
@@ -381,6 +422,7 @@ impl Judge<'_> {
             let (name, is_member) = (directory.server_name(server), committee.member(server).is_ok());
             let stage = self.survey.stage(ring, server, self.holdings.get(&server).map(|(held, _)| held));
             let doing = words::stage(&Progress { ring, server, stage, bytes: surveyed.bytes() });
+            let handicap = self.survey.handicap(surveyed, server).filter(|_| is_member);
             match stage {
                 _ if surveyed.is(server, Activity::Voting) && surveyed.is_absent(server) => {
                     let text = format!(
@@ -388,6 +430,7 @@ impl Judge<'_> {
                     );
                     self.find(Severity::Degraded, false, Some(ring), text);
                 }
+                Stage::Voting | Stage::Checking if handicap.is_some() => {}
                 Stage::Voting => {}
                 _ if self.survey.is_entering_epoch(surveyed, server) => {}
                 Stage::Idle if !is_member => {}
@@ -404,6 +447,13 @@ impl Judge<'_> {
                     self.find(Severity::Fine, false, Some(ring), format!("{name} votes, and {doing}"));
                 }
                 _ => self.find(Severity::Degraded, false, Some(ring), format!("{name} {doing}")),
+            }
+            // Any other stage says more about the content.
+            let is_of_content = |it| matches!(it, Handicap::ContentUnchecked | Handicap::ContentLacking);
+            let is_said = !matches!(stage, Stage::Voting | Stage::Checking)
+                && !self.survey.is_entering_epoch(surveyed, server);
+            if let Some(handicap) = handicap.filter(|it| !(is_said && is_of_content(*it))) {
+                self.find(Severity::Degraded, false, Some(ring), format!("{name} {}", handicap.in_words()));
             }
             if is_member {
                 self.challenges(surveyed, server, |doubt| doubt.failed > 0, "has lost content");

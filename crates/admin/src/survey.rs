@@ -13,7 +13,7 @@ use keel_proof::{
 };
 use keel_proof::{Command, Order, SignedTestimony};
 use keel_proof::{Directory, EpochChange, ProvenOrder, Reservation, Verified, Verifier, View};
-use keel_wire::admin::{Activity, Doubt, Holdings, Inventory, Report, SeatReport};
+use keel_wire::admin::{Activity, Doubt, Handicap, Holdings, Inventory, Report, SeatReport};
 use keel_wire::reply::Reply;
 
 use crate::pages::epoch_changes_of;
@@ -65,6 +65,7 @@ pub struct Seat {
     pub view: View,
     pub activity: Activity,
     pub inventory: Option<Inventory>,
+    pub handicap: Option<Handicap>,
     pub updates: u64,
     pub is_censored: bool,
     pub unheard: Vec<ServerId>,
@@ -408,6 +409,7 @@ impl Seat {
             view: report.view,
             activity: report.activity,
             inventory: report.inventory,
+            handicap: report.handicap,
             updates: report.updates,
             is_censored: report.is_censored,
             unheard: report.unheard.clone(),

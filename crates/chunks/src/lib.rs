@@ -114,10 +114,12 @@ impl ChunkServer {
                     let (before, now) = (last.epoch_chain.committee(), snapshot.epoch_chain.committee());
                     self.newcomers.on_committee(self.ctx.seats.me, before, now);
                 }
+                let before = self.ctx.seats.continued_by(&snapshot, &blocks);
+                let has_content = queued && before.is_some_and(|before| self.reconciler.has_content(before));
                 let unbroken = self.ctx.seats.advance(snapshot, &blocks);
                 if !(queued && unbroken) {
                     self.purge.cancel(ring);
-                    self.reconciler.start_over(now, ring, out);
+                    self.reconciler.start_over(now, ring, has_content, out);
                 }
             }
             Event::Checkpointed(ring, time) => self.reconciler.on_checkpoint(now, ring, time, &self.ctx, out),

@@ -50,6 +50,17 @@ impl Seats {
         is_unbroken
     }
 
+    /// The ring that has told us of every block before these: the snapshot's own, or at first its parent.
+    pub fn continued_by(&self, snapshot: &Snapshot, blocks: &[Arc<Block>]) -> Option<RingId> {
+        let header = &snapshot.certificate.header;
+        let Some(last) = self.get(snapshot.ring()) else {
+            let parent = self.get(header.ring)?;
+            return (parent.certificate.header.height >= header.height).then_some(header.ring);
+        };
+        let follows = blocks.first().map_or_else(|| header.hash(), |first| first.header.parent);
+        (last.certificate.header.hash() == follows).then_some(snapshot.ring())
+    }
+
     /// `None` before the ring's first header, and after this server has left it.
     pub fn get(&self, ring: RingId) -> Option<&Snapshot> {
         self.snapshots.get(&ring)

@@ -102,9 +102,19 @@ pub trait Disk: Send + Sync {
         0
     }
 
-    /// Used and free space, for status reports. `None` if the disk cannot tell.
+    /// The space by which content is admitted. `None` if the disk cannot tell.
     fn space(&self) -> Option<Space> {
         None
+    }
+
+    /// The space of the fullest of the server's disks.
+    fn fullest(&self) -> Option<Space> {
+        self.space()
+    }
+
+    /// Whether a write has been under way for far longer than a working disk takes.
+    fn is_stalled(&self) -> bool {
+        false
     }
 }
 

@@ -94,10 +94,8 @@ pub enum Event {
     Introduced(Box<keel_proof::ProvenOrder>),
     /// Reads to every other part, and to the network: the catalog has a new directory.
     Directory(Arc<Directory>),
-    /// Chunks to consensus: the result of checking all the ring's versions against the chunks on disk. Its byte
-    /// count covers the versions saved up to this height. `None` withdraws the last result until the check has been
-    /// repeated.
-    Counted(RingId, Option<(Inventory, Height)>),
+    /// Chunks to consensus: news of the check of all the ring's versions against the chunks on disk.
+    Counted(RingId, Count),
     /// Chunks to consensus, for status reports: the full list of members that fail or ignore storage challenges.
     Doubts(Vec<Doubt>),
     /// Chunks to reads: a node of this ring's map is missing or damaged.
@@ -165,4 +163,14 @@ pub enum Notice {
     Rare(RingId, RareEvent),
     /// After [`Event::Stop`]: this server leads no ring, and nothing waits on it. A secondary has stored its states.
     SteppedDown,
+}
+
+/// See [`Event::Counted`].
+#[derive(Clone, Copy, Debug)]
+pub enum Count {
+    /// Its byte count covers the versions saved up to this height.
+    Found(Inventory, Height),
+    /// The last result is withdrawn until the check has been repeated. The member still `has_content` if that result lacked
+    /// nothing, and only the ring's members or range have changed.
+    Withdrawn { has_content: bool },
 }

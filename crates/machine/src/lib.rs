@@ -45,7 +45,7 @@ pub use clock::{Instant, Now};
 pub use context::Context;
 pub use disk::{Disk, Kept, Lookup, Scrubbed};
 pub use dropped::{Branch, Dropped};
-pub use event::{Event, Notice, RefillOrder, Refilled, Snapshot};
+pub use event::{Count, Event, Notice, RefillOrder, Refilled, Snapshot};
 pub use flow::uplink::{BulkLast, Spare, Uplink};
 pub use idle::{IDLE_BLOCK_INTERVAL, idle_block_interval};
 pub use job::{Job, JobOutput};

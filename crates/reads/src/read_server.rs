@@ -252,6 +252,7 @@ impl ReadServer {
         Reply::Holdings(Holdings {
             clock: now.time,
             space: self.topology.context.disk.space(),
+            fullest_disk: self.topology.context.disk.fullest(),
             set_aside: self.topology.context.disk.set_aside(),
             rings,
             primaries: self.topology.context.directory.primaries().map(|server| server.id).collect(),

@@ -192,6 +192,13 @@ impl ContentFolders {
         together(&Vec::from_iter(BTreeMap::from_iter(disks).into_values()))
     }
 
+    /// The space of the fullest disk that is still written to, which may be the data folder's.
+    pub fn fullest(&self) -> Option<Space> {
+        let used = self.folders.iter().filter(|folder| !folder.is_retiring).chain(self.folders.first());
+        let disks = used.filter_map(|folder| device::space_under(&folder.path)).filter(|it| it.total > 0);
+        disks.min_by_key(|disk| (u128::from(disk.free) << 32) / u128::from(disk.total))
+    }
+
     fn home(&self, pack: u64) -> &ContentFolder {
         &self.folders[self.homes.lock().get(&pack).copied().unwrap_or(0)]
     }

@@ -328,6 +328,7 @@ impl Store {
             PackWriter::new(part, Arc::clone(&self.shared), chores.clone()),
             Arc::new(Queue::within(self.queue_bytes)),
         );
+        self.shared.writers.lock().push(Arc::clone(&queue));
         let jobs = Arc::clone(&queue);
         self.spawn(format!("store-{part:?}"), move |_| pack_writer.run(&jobs).inspect_err(|_| jobs.close()))?;
         Ok(queue)

@@ -2,6 +2,7 @@
 //! enough to do, or something urgent.
 
 use std::mem;
+use std::time::{Duration, Instant};
 
 use parking_lot::{Condvar, Mutex};
 
@@ -27,11 +28,20 @@ struct State<T> {
     /// Whether the thread should wake.
     due: bool,
     closed: bool,
+    /// When the thread last took or finished some work. `None` while it waits for more.
+    busy_since: Option<Instant>,
 }
 
 impl<T> Queue<T> {
     pub fn new() -> Self {
-        let state = State { jobs: Vec::new(), queued_bytes: 0, taken_bytes: 0, due: false, closed: false };
+        let state = State {
+            jobs: Vec::new(),
+            queued_bytes: 0,
+            taken_bytes: 0,
+            due: false,
+            closed: false,
+            busy_since: None,
+        };
         Self { state: Mutex::new(state), changed: Condvar::new(), full_bytes: FULL_BYTES }
     }
 
@@ -43,6 +53,11 @@ impl<T> Queue<T> {
     pub fn is_busy(&self) -> bool {
         let state = self.state.lock();
         state.queued_bytes + state.taken_bytes >= self.full_bytes / 2
+    }
+
+    /// For how long the thread has been at its present work, which is a few megabytes at most.
+    pub fn busy_for(&self) -> Duration {
+        self.state.lock().busy_since.map_or(Duration::ZERO, |since| since.elapsed())
     }
 
     /// Adds a job, and blocks while the queue is full. An `urgent` job wakes the thread at once. A closed queue
@@ -69,10 +84,10 @@ impl<T> Queue<T> {
     /// Waits for jobs that are due. `None` once the queue is closed and empty.
     pub fn take(&self) -> Option<Vec<T>> {
         let mut state = self.state.lock();
-        state.taken_bytes = 0;
+        (state.taken_bytes, state.busy_since) = (0, None);
         self.changed.notify_all();
         self.changed.wait_while(&mut state, |state| !state.closed && !state.due);
-        state.due = false;
+        (state.due, state.busy_since) = (false, Some(Instant::now()));
         state.taken_bytes = mem::take(&mut state.queued_bytes);
         Some(mem::take(&mut state.jobs)).filter(|jobs| !jobs.is_empty())
     }
@@ -81,6 +96,7 @@ impl<T> Queue<T> {
     pub fn release(&self, bytes: usize) {
         let mut state = self.state.lock();
         state.taken_bytes = state.taken_bytes.saturating_sub(bytes);
+        state.busy_since = Some(Instant::now());
         self.changed.notify_all();
     }
 

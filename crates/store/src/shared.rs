@@ -20,10 +20,13 @@ use crate::index::{self, Index, Table};
 use crate::nodes::Nodes;
 use crate::owner::Owner;
 use crate::page_cache::{self, PageCache};
-use crate::{Completion, Config, Error, readers};
+use crate::queue::Queue;
+use crate::{Completion, Config, Error, Job, readers};
 
 /// How often the file system is asked for its free space. The answer is cached because every save needs it.
 const SPACE_CHECK_SPACING: Duration = Duration::from_millis(20);
+
+const STALLED_AFTER: Duration = Duration::from_secs(20);
 
 pub struct Shared {
     pub folder: PathBuf,
@@ -39,6 +42,8 @@ pub struct Shared {
     pub hot_bytes: u64,
     pub nodes: Arc<Nodes>,
     pub report: Arc<dyn Fn(Completion) + Send + Sync>,
+    /// The pack writers' queues.
+    pub writers: Mutex<Vec<Arc<Queue<Job>>>>,
     page_cache: Arc<PageCache>,
     /// When the file system was last asked, and how much of its room is not yet spoken for.
     space_check: Mutex<Option<(Instant, u64)>>,
@@ -93,6 +98,7 @@ impl Shared {
             hot_bytes: config.hot_bytes(),
             nodes: Arc::new(nodes),
             report,
+            writers: Mutex::default(),
             page_cache,
             space_check: Mutex::default(),
         })
@@ -187,6 +193,14 @@ impl Disk for Shared {
 
     fn set_aside(&self) -> u32 {
         crate::set_aside::count(&self.folder)
+    }
+
+    fn fullest(&self) -> Option<Space> {
+        self.kept.folders.fullest()
+    }
+
+    fn is_stalled(&self) -> bool {
+        self.writers.lock().iter().any(|queue| queue.busy_for() > STALLED_AFTER)
     }
 
     /// The space for content, unless the data folder's disk is nearer to being full. Copied nodes take their room once they are queued.

@@ -88,6 +88,7 @@ pub struct SeatReport {
     pub activity: Activity,
     /// `None` while the server is still comparing its chunks with the ring's versions.
     pub inventory: Option<Inventory>,
+    pub handicap: Option<Handicap>,
     /// How many requests the server has seen certified since it started.
     pub updates: u64,
     /// Whether the present leader has lately held back a guaranteed request for seconds, and has not certified it since.
@@ -108,6 +109,31 @@ pub struct SeatReport {
     /// If 2f members have answered since its start, and that is not enough: the members and followers that have not
     /// (rule R1).
     pub awaited: Vec<ServerId>,
+}
+
+/// Why a member does not count, even if it votes. It counts only if it could sign any save now, and has all its content.
+/// Whatever tells an operator that a ring is safe goes by this.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum Handicap {
+    DiskExhausted,
+    DiskStalled,
+    DiskNearlyFull,
+    /// It has not compared its chunks with the ring's versions since it started, skipped blocks, or failed to fetch one.
+    ContentUnchecked,
+    ContentLacking,
+}
+
+impl Handicap {
+    /// What follows the member's name.
+    pub fn in_words(self) -> &'static str {
+        match self {
+            Self::DiskExhausted => "is out of disk space, and takes no save",
+            Self::DiskStalled => "has a disk that finishes no write",
+            Self::DiskNearlyFull => "is down to its disk's reserve, and takes no upload",
+            Self::ContentUnchecked => "is checking that it has all content",
+            Self::ContentLacking => "lacks some content",
+        }
+    }
 }
 
 /// What a member found when it last compared its chunks with a ring's versions.
@@ -137,7 +163,9 @@ impl Inventory {
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Holdings {
     pub clock: Time,
+    /// The space by which it admits content.
     pub space: Option<Space>,
+    pub fullest_disk: Option<Space>,
     /// How many dropped histories it keeps in `data/set-aside` (rule F6).
     pub set_aside: u32,
     pub rings: Vec<HeldRing>,

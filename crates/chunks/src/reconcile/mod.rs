@@ -35,7 +35,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
-use keel_machine::{Action, Event, Instant, Part, Snapshot, Ticket, Write};
+use keel_machine::{Action, Count, Event, Instant, Part, Snapshot, Ticket, Write};
 use keel_proof::{Block, Committee, Hash, Height, RingId, Time};
 use keel_wire::admin::Inventory;
 
@@ -72,6 +72,8 @@ pub struct Reconciler {
     unsynced: BTreeMap<RingId, (Ticket, (Inventory, Height))>,
     /// The rings whose last result lacked nothing, and has not been withdrawn.
     whole: BTreeSet<RingId>,
+    /// Those, and the rings whose result was withdrawn only because their members or their range changed.
+    complete: BTreeSet<RingId>,
     /// Each ring's versions, as its last pass sampled them.
     pub by_size: BTreeMap<RingId, BySize>,
     salt: Hash,
@@ -80,7 +82,7 @@ pub struct Reconciler {
 
 impl Reconciler {
     pub fn new(salt: Hash, periods: Periods) -> Self {
-        let (last, due, collection_due, unsynced, whole) = Default::default();
+        let (last, due, collection_due, unsynced, whole, complete) = Default::default();
         Self {
             last,
             due,
@@ -88,6 +90,7 @@ impl Reconciler {
             passes: VecDeque::new(),
             unsynced,
             whole,
+            complete,
             by_size: BTreeMap::new(),
             salt,
             periods,
@@ -131,6 +134,7 @@ impl Reconciler {
     pub fn on_left(&mut self, now: Instant, committee: &Committee, ctx: &Ctx) {
         self.doubt(committee.ring);
         self.by_size.remove(&committee.ring);
+        self.complete.remove(&committee.ring);
         self.schedule_collectors(now, committee, ctx);
     }
 
@@ -151,10 +155,10 @@ impl Reconciler {
     }
 
     /// Begins a new pass soon, for a ring with versions that we were never told of. A pass under way may have gone
-    /// by them.
-    pub fn start_over(&mut self, now: Instant, ring: RingId, out: &mut Vec<Action>) {
+    /// by them. See [`Count::Withdrawn`] for `has_content`.
+    pub fn start_over(&mut self, now: Instant, ring: RingId, has_content: bool, out: &mut Vec<Action>) {
         self.doubt(ring);
-        self.retract(ring, out);
+        self.retract(ring, has_content, out);
         self.passes.retain(|pass| pass.ring != ring);
         self.schedule(ring, now + SOON);
     }
@@ -162,7 +166,7 @@ impl Reconciler {
     /// Schedules another pass, for a ring in which some content could not be fetched. What was not walked was not
     /// leased either.
     pub fn retry(&mut self, now: Instant, ring: RingId, gap: Gap, out: &mut Vec<Action>) {
-        self.retract(ring, out);
+        self.retract(ring, false, out);
         for pass in self.passes.iter_mut().filter(|pass| pass.ring.founded() == ring.founded()) {
             pass.note(ring, gap);
         }
@@ -177,6 +181,10 @@ impl Reconciler {
     /// Schedules a pass that only collects.
     pub fn collect(&mut self, now: Instant, ring: RingId) {
         self.collection_due.entry(ring).or_insert(now);
+    }
+
+    pub fn has_content(&self, ring: RingId) -> bool {
+        self.complete.contains(&ring)
     }
 
     pub fn lacks_nothing(&self, ring: RingId) -> bool {
@@ -232,13 +240,11 @@ impl Reconciler {
     }
 
     pub fn on_synced(&mut self, synced: Ticket, out: &mut Vec<Action>) {
-        for (ring, (_, found)) in self.unsynced.extract_if(.., |_, (ticket, _)| *ticket <= synced) {
-            if found.0.lacking == 0 {
-                self.whole.insert(ring);
-            } else {
-                self.whole.remove(&ring);
+        for (ring, (_, (found, height))) in self.unsynced.extract_if(.., |_, (ticket, _)| *ticket <= synced) {
+            for rings in [&mut self.whole, &mut self.complete] {
+                _ = if found.lacking == 0 { rings.insert(ring) } else { rings.remove(&ring) };
             }
-            out.push(Action::Tell(Part::Consensus, Event::Counted(ring, Some(found))));
+            out.push(Action::Tell(Part::Consensus, Event::Counted(ring, Count::Found(found, height))));
         }
     }
 
@@ -252,10 +258,11 @@ impl Reconciler {
     }
 
     /// Withdraws the result of the ring's last pass.
-    fn retract(&mut self, ring: RingId, out: &mut Vec<Action>) {
+    fn retract(&mut self, ring: RingId, has_content: bool, out: &mut Vec<Action>) {
         self.unsynced.remove(&ring);
         self.whole.remove(&ring);
-        out.push(Action::Tell(Part::Consensus, Event::Counted(ring, None)));
+        _ = if has_content { self.complete.insert(ring) } else { self.complete.remove(&ring) };
+        out.push(Action::Tell(Part::Consensus, Event::Counted(ring, Count::Withdrawn { has_content })));
     }
 
     /// Has a full pass begin by this time.

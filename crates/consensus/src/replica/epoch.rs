@@ -75,7 +75,7 @@ impl Replica {
         }
         self.set_aside(ctx, |ours| Dropped::of(ours, &self.epoch_chain));
         ctx.out.push(Action::Tell(Part::Reads, Event::Left(self.epoch_chain.clone())));
-        self.membership.inventory = None;
+        self.on_counted(keel_machine::Count::Withdrawn { has_content: false });
         self.forget_state(ctx);
     }
 

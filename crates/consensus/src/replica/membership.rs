@@ -15,7 +15,7 @@ use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;
 
 use keel_execution::{ENTRY_WEIGHT, READY_FOR, weight};
-use keel_machine::{Action, Branch, Dropped, Event, Instant, Part, RareEvent, Ticket, Write};
+use keel_machine::{Action, Branch, Count, Dropped, Event, Instant, Part, RareEvent, Ticket, Write};
 use keel_proof::limits::CLOCK_TOLERANCE;
 use keel_proof::state::{Mark, Past};
 use keel_proof::{
@@ -67,6 +67,8 @@ pub(super) struct Membership {
     joining_sync: Ticket,
     /// The chunks part's last check of the ring's content, plus the bytes saved since.
     pub inventory: Option<Inventory>,
+    /// Whether we are known to have all of that content.
+    pub has_content: bool,
     /// The bytes that each of the latest blocks with content saved, to add to the chunks part's next count.
     recent_saves: VecDeque<(Height, u64)>,
     /// How many requests have become final since the server started.
@@ -184,8 +186,13 @@ impl Replica {
         }
     }
 
-    pub fn on_counted(&mut self, counted: Option<(Inventory, Height)>) {
-        self.membership.inventory = counted.map(|counted| self.membership.with_later_saves(counted));
+    pub fn on_counted(&mut self, count: Count) {
+        (self.membership.inventory, self.membership.has_content) = match count {
+            Count::Found(found, height) => {
+                (Some(self.membership.with_later_saves((found, height))), found.lacking == 0)
+            }
+            Count::Withdrawn { has_content } => (None, has_content),
+        };
         match self.membership.inventory {
             // Content that we had no room for is not gone.
             Some(Inventory { lacking: 0, .. } | Inventory { lacks_room: true, .. }) => {

@@ -15,7 +15,7 @@ use keel_proof::{
     Command, Epoch, EpochChange, Invalid, Op, ProvenOrder, QuorumCert, Reservation, SignedTestimony, Split,
     Testimony, Verified,
 };
-use keel_wire::admin::{Activity, Instruction, SeatReport};
+use keel_wire::admin::{Activity, Handicap, Instruction, SeatReport};
 
 use super::Replica;
 use crate::ctx::Ctx;
@@ -193,6 +193,18 @@ impl Replica {
         Testimony { voting, held, promised, reserved }.signed_by(&ctx.context.identity, committee)
     }
 
+    fn handicap(&self, ctx: &Ctx) -> Option<Handicap> {
+        let (disk, membership) = (&ctx.context.disk, &self.membership);
+        let all = [
+            (Handicap::DiskExhausted, disk.is_exhausted()),
+            (Handicap::DiskStalled, disk.is_stalled()),
+            (Handicap::DiskNearlyFull, disk.nearly_full()),
+            (Handicap::ContentLacking, membership.inventory.is_some_and(|found| found.lacking > 0)),
+            (Handicap::ContentUnchecked, !membership.has_content),
+        ];
+        all.into_iter().find_map(|(handicap, holds)| holds.then_some(handicap))
+    }
+
     /// This replica's report for an operator.
     pub fn report(&self, ctx: &Ctx) -> SeatReport {
         let activity = if self.pbft.state().fenced && ctx.batch_signer.is_synced(self.fence_sync) {
@@ -225,6 +237,7 @@ impl Replica {
             view: self.pbft.view(),
             activity,
             inventory: self.membership.inventory,
+            handicap: self.handicap(ctx),
             updates: self.membership.updates,
             is_censored: self
                 .pacemaker

@@ -4,7 +4,7 @@ use std::sync::atomic::AtomicU64;
 use std::time::Duration;
 
 use keel_proof::{RingId, ServerId};
-use keel_wire::admin::{Activity, HeldRing, Holdings, SeatReport};
+use keel_wire::admin::{Activity, Handicap, HeldRing, Holdings, SeatReport};
 use prometheus_client::encoding::prometheus_text;
 use prometheus_client::metrics::gauge::{Atomic, ConstGauge, Gauge};
 use prometheus_client::metrics::info::Info;
@@ -34,6 +34,8 @@ impl Findings {
             }
             activity => format!("ring {}: not voting: {activity:?}", seat.ring),
         });
+        let handicaps = (self.seats().filter(|seat| self.votes(seat)))
+            .filter_map(|seat| Some(format!("ring {}: {}", seat.ring, seat.handicap?.in_words())));
         // A leaver keeps its copy for as long as the members need it (rule M3), and gets no later header.
         let is_left = |ring| {
             self.seats.iter().flatten().any(|seat| seat.ring == ring && seat.activity == Activity::Retired)
@@ -46,7 +48,7 @@ impl Findings {
                 (age > STALE).then(|| format!("ring {}: its header is {} s old", held.ring, age.as_secs()))
             }
         });
-        idle.chain(stale).collect()
+        idle.chain(handicaps).chain(stale).collect()
     }
 
     /// The `/metrics` page, in Prometheus's text format.
@@ -74,6 +76,9 @@ impl Findings {
         };
         gauge("ring_voting", "1 if this server votes in a ring that it sits in or is joining", &|seat| {
             Some(self.votes(seat).into())
+        });
+        gauge("ring_out_of_space", "1 if this member takes no save, since its disk is full", &|seat| {
+            Some((seat.handicap == Some(Handicap::DiskExhausted)).into())
         });
         gauge("ring_epoch", "Changes of the ring's members or keys", &|seat| Some(seat.epoch.0));
         gauge("ring_view", "Rises with each change of leader", &|seat| Some(seat.view.0));
@@ -108,15 +113,15 @@ impl Findings {
             "Bytes copied by a state transfer that is under way",
             by_ring(copies),
         );
-        if let Some(space) = self.holdings.as_ref().and_then(|holdings| holdings.space) {
+        if let Some(space) = self.holdings.as_ref().and_then(|holdings| holdings.fullest_disk) {
             page.register(
                 "disk_free_bytes",
-                "Free space on the data's file system",
+                "Free space on the server's fullest disk",
                 ConstGauge::new(space.free),
             );
             page.register(
                 "disk_size_bytes",
-                "The size of the data's file system",
+                "The size of the server's fullest disk",
                 ConstGauge::new(space.total),
             );
         }
@@ -180,6 +185,13 @@ mod tests {
             (RingId::CATALOG, Activity::Retired),
         ];
         assert_eq!(cases.map(troubles), [0, 1, 1]);
+    }
+
+    #[test]
+    fn a_member_that_votes_with_a_handicap_is_unhealthy() {
+        let seat = SeatReport { handicap: Some(Handicap::ContentUnchecked), ..blank() };
+        let findings = Findings { me: ServerId(1), seats: Some(vec![seat]), holdings: Some(blank()) };
+        assert_eq!(findings.troubles(), ["ring 0: is checking that it has all content"]);
     }
 
     #[test]

@@ -187,3 +187,34 @@ fn no_healthy_member_stays_absent_in_an_idle_ring_or_after_a_move_or_a_restart()
         }
     }
 }
+
+#[test]
+fn a_member_that_comes_back_without_content_is_no_spare_until_it_has_it() {
+    let (mut sim, member) = (cluster(1, []), ServerId(2));
+    save(&mut sim, 0, crate::LARGE);
+    sim.run_for(secs(25));
+    sim.kill(member);
+    sim.drop_chunks(member);
+    sim.start(member);
+    let mut voted_without = false;
+    while !sim.holds_all(member) {
+        let survey = survey(&mut sim);
+        voted_without |= survey.rings[&RING].is(member, keel_wire::admin::Activity::Voting);
+        assert!(spare_faults(&survey) == 0 || sim.holds_all(member));
+    }
+    sim.run_for(secs(5));
+    assert!(voted_without && spare_faults(&survey(&mut sim)) == 1);
+}
+
+#[test]
+fn a_full_member_is_no_spare_and_two_stop_an_idle_ring() {
+    let mut sim = cluster(1, []);
+    save(&mut sim, 0, crate::LARGE);
+    sim.run_for(secs(5));
+    for (member, expected) in [(3, (0, false)), (2, (-1, true))] {
+        sim.resize_disk(ServerId(member), crate::LARGE as u64);
+        sim.run_for(secs(2));
+        let survey = survey(&mut sim);
+        assert_eq!((spare_faults(&survey), survey.is_out_of_space(&survey.rings[&RING])), expected);
+    }
+}

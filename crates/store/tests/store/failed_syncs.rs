@@ -294,3 +294,14 @@ fn an_open_pack_is_left_once_its_own_disk_is_full() {
     let running = server.start();
     assert!((0..4).all(|nth| running.store.disk().is_sound(&chunk(nth, 1 << 20).0)));
 }
+
+#[test]
+fn each_disk_is_judged_by_itself() {
+    let mut server = Server::new(Role::Primary);
+    let [Some(full), Some(_empty)] = ["a", "b"].map(|name| Volume::under(&server, name)) else { return };
+    server.config.content_folders = vec![server.path("a"), server.path("b")];
+    let running = server.start();
+    assert!(full.run("! cat /dev/zero > $FOLDER/ballast 2> /dev/null"));
+    let disk = running.store.disk();
+    assert!(disk.space().unwrap().room() > 0 && disk.fullest().unwrap().room() == 0);
+}

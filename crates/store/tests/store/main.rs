@@ -388,3 +388,14 @@ fn a_pack_that_fails_under_a_vote_is_reported_once_with_its_cause() {
         "{reported:?}"
     );
 }
+
+#[test]
+fn a_writer_that_gets_no_further_shows_as_a_stalled_disk() {
+    let server = Server::new(Role::Primary);
+    let running = server.start();
+    let held_up = running.reporting.lock().unwrap();
+    running.store.sync(Part::Chunks, Ticket(1));
+    reclaim::wait_until(|| running.store.disk().is_stalled());
+    drop(held_up);
+    reclaim::wait_until(|| !running.store.disk().is_stalled());
+}

@@ -104,7 +104,7 @@ impl RingState {
             let health = match survey.stage(committee.ring, member.server, None) {
                 _ if ring.evidence.contains_key(&member.server) => Health::Liar,
                 Stage::Silent => Health::Silent,
-                Stage::Voting => Health::Sound,
+                _ if survey.counts(ring, member.server) => Health::Sound,
                 _ => Health::Repairing,
             };
             Member { server: member.server, site: member.site, leads: leader == Some(member.server), health }

@@ -236,4 +236,6 @@ fn replies(pins: &mut Pins) {
     ]);
     use Activity::*;
     pins.variants([Voting, CatchingUp, Copying, AwaitingEpoch, Fenced, Retired]);
+    use keel_wire::admin::Handicap::*;
+    pins.variants([DiskExhausted, DiskStalled, DiskNearlyFull, ContentUnchecked, ContentLacking]);
 }

@@ -171,7 +171,7 @@ async fn call(operator: &Operator<Remote>, server: &Server) -> Check {
             .problems
             .push(format!("set its clock or this one: members {CLOCK_TOLERANCE:?} apart stop voting"));
     }
-    check.add_disk_usage(holdings.space);
+    check.add_disk_usage(holdings.fullest_disk);
     check
 }
 

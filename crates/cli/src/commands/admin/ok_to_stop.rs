@@ -22,7 +22,7 @@ pub async fn run(admin_ctx: &AdminCtx, Args { names }: &Args) -> Result<ExitCode
     let (stopping, survey) = (admin_ctx.servers(names)?, admin_ctx.operator.survey().await);
     let is_touched = |ring: &&RingSurvey| ring.committee().servers().any(|server| stopping.contains(&server));
     // ⚠ A ring that shows no quorum may have other members by now, or may have split.
-    let rings = survey.rings.values().filter(|ring| is_touched(ring) || survey.spare_faults(ring) < 0);
+    let rings = survey.rings.values().filter(|ring| is_touched(ring) || !survey.shows_quorum(ring));
     let spares =
         Vec::from_iter(rings.map(|ring| (ring.committee().ring, survey.spare_without(ring, &stopping))));
     let short =
@@ -35,7 +35,7 @@ pub async fn run(admin_ctx: &AdminCtx, Args { names }: &Args) -> Result<ExitCode
             format!("Yes: without {named}, each of those rings can still lose {spare} more.")
         }
         Some(_) => format!(
-            "No: without {named}, these rings would have no quorum: {}. See `keel status`.",
+            "No: without {named}, these rings would have no quorum that can save and has all content: {}. See `keel status`.",
             short.join(", ")
         ),
     };

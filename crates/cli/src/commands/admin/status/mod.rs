@@ -23,6 +23,9 @@ pub const NEEDS_ATTENTION: u8 = 8;
 /// time.
 const HANDOVER: Duration = Duration::from_millis(1500);
 
+/// It is checked this many times while a member checks its content, which takes seconds in a small ring.
+const CHECKING_LOOKS: usize = 3;
+
 /// Show whether everything is safe. Exits with 8 if something needs attention, and 5 if a ring is not saving.
 #[derive(clap::Args)]
 pub struct Args {
@@ -32,10 +35,13 @@ pub struct Args {
 }
 
 pub async fn run(args: &Args, options: &Options) -> Result<ExitCode> {
-    let (mut admin_ctx, mut status) = look(args, options).await?;
-    if status.verdict == Severity::Degraded && status.servers.iter().all(|server| server.answers) {
-        tokio::time::sleep(HANDOVER).await;
-        (admin_ctx, status) = look(args, options).await?;
+    let (mut admin_ctx, mut status, mut is_checking) = look(args, options).await?;
+    for nth in 0..CHECKING_LOOKS {
+        let may_pass = status.servers.iter().all(|server| server.answers) && (nth == 0 || is_checking);
+        if status.verdict == Severity::Degraded && may_pass {
+            tokio::time::sleep(HANDOVER).await;
+            (admin_ctx, status, is_checking) = look(args, options).await?;
+        }
     }
     admin_ctx.user_ctx.show([Line { text: screen::draw(&status), json: serde_json::to_value(&status)? }])?;
     Ok(ExitCode::from(match status.verdict {
@@ -45,7 +51,8 @@ pub async fn run(args: &Args, options: &Options) -> Result<ExitCode> {
     }))
 }
 
-async fn look(args: &Args, options: &Options) -> Result<(AdminCtx, Status)> {
+/// Also returns whether a member is checking its content.
+async fn look(args: &Args, options: &Options) -> Result<(AdminCtx, Status, bool)> {
     let admin_ctx = AdminCtx::open(options, &Signing::default()).await?;
     let (operator, directory) = (&admin_ctx.operator, admin_ctx.directory());
     let servers = Vec::from_iter(directory.servers.keys().copied());
@@ -53,5 +60,5 @@ async fn look(args: &Args, options: &Options) -> Result<(AdminCtx, Status)> {
     let watched = operator.watch(&first, &Vec::from_iter(first.rings.keys().copied()), &[]).await;
     let status = Status::of(operator, &watched, &operator.holdings(&servers).await, args.full);
     let status = status.with_propagation(operator, &watched).await.with_balancing(operator).await;
-    Ok((admin_ctx, status))
+    Ok((admin_ctx, status, watched.survey.is_checking()))
 }
