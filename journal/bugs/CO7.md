@@ -17,7 +17,7 @@ If a start does not lead to the header of the log's lock, the member keeps that 
 Such a member is a witness only if a sound server, which is not named as lost, shows a header as high. An epoch without votes has no witness if nobody has the state that it builds on.
 The witnesses are counted again from the fenced members' reports, and the command stops if none is left of those that the plan showed.
 
-Without a witness, the plan gives the date of the last state that a member holds, or says that all is at risk. It names the members that have no state.
+Without a witness, the plan gives the date of the last state that a member holds, or says that all is at risk. It names the members that have no state. [OP29](OP29.md) does the like for content.
 
 ## What else was tried
 
@@ -26,10 +26,6 @@ Reporting every member's lock is simpler. But a member learns locks from others,
 ## Cost
 
 A field in a member's report, so messages are version 7. A member that learns of a lock, and restarts before it has the blocks, counts as one that has lost them.
-
-## What is left
-
-A member that has its state and has lost content is still a witness. It does not count its content until its ring has a quorum. The recovery then ends with an error that counts the versions without bytes.
 
 ## Tests
 

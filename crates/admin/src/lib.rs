@@ -42,7 +42,7 @@ pub use operator::{Authority, Operator};
 pub use plan::Move;
 pub use publish::{Amendment, Invite};
 pub use reconcile::Outstanding;
-pub use recover::{Recovered, Recovery};
+pub use recover::{Bytes, Recovered, Recovery};
 pub use release::LastCopies;
 pub use remote::Remote;
 pub use split::{Halves, Limits};

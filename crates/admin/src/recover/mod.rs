@@ -30,7 +30,7 @@ use keel_proof::{Command, EpochChain, Header, ProvenOrder, Reservation, RingId};
 
 use crate::moves::Goal;
 use crate::{Authority, Error, Operator, Progress, Stage, Transport};
-pub use recovery::Recovery;
+pub use recovery::{Bytes, Recovery};
 
 /// A ring that saves again.
 #[derive(Clone, Debug)]

@@ -1,7 +1,7 @@
 //! The plan for one ring, and what follows from it: who must take part, and which saves are safe.
 
-use keel_proof::{Committee, Header, Height, Member, ProvenOrder, Reservation, ServerId, Time};
-use keel_wire::admin::Instruction;
+use keel_proof::{Committee, Header, Height, Member, ProvenOrder, Reservation, RingId, ServerId, Time};
+use keel_wire::admin::{Activity, Instruction};
 
 use super::shown::{fenced_members, has_lost_state, held_by, highest_firm, highest_proven, named_by};
 use crate::{Error, RingSurvey};
@@ -28,7 +28,39 @@ pub struct Recovery {
     pub next: Committee,
 }
 
+/// What shows that the members which are left have the bytes of the versions that they keep.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Bytes {
+    /// A member has found all of them on its disk.
+    Counted,
+    /// No member has looked since it started. But enough have always had their seats and keys, and so their receipts' bytes.
+    Presumed,
+    Unproven,
+}
+
 impl Recovery {
+    /// Rule F3. A member takes its seat, or a new key, with the ring's state. It may fetch the content for days after that.
+    pub fn bytes(&self) -> Bytes {
+        let (committee, seats) = (self.found.committee(), &self.found.seats);
+        let has_all = |server: &ServerId| {
+            let counted = seats.get(server).and_then(|seat| seat.inventory);
+            counted.is_some_and(|it| it.lacking == 0 && it.epoch == committee.epoch)
+        };
+        let is_presumed = |server: &ServerId| {
+            let named = committee.member(*server).ok();
+            self.found.epoch_chain.committees().iter().all(|it| it.member(*server).ok() == named)
+                && seats.get(server).is_none_or(|seat| seat.activity == Activity::CatchingUp)
+        };
+        if committee.ring == RingId::CATALOG || self.highest().is_none() || self.holders().iter().any(has_all)
+        {
+            Bytes::Counted
+        } else if self.survivors.iter().copied().filter(is_presumed).count() > committee.faults() {
+            Bytes::Presumed
+        } else {
+            Bytes::Unproven
+        }
+    }
+
     /// How many signers of any saved update are certain to be among the survivors, and to hold it still. Nothing is lost
     /// if one of those is honest. If this is 0, the latest saves may have been known only to the lost members.
     pub fn witnesses(&self) -> usize {

@@ -1,12 +1,12 @@
 //! Rule F3: a plan says that nothing saved is lost only if enough survivors still hold all that they voted for.
 
-use keel_admin::{Error, Recovery};
+use keel_admin::{Bytes, Error, Recovery};
 use keel_client::core::Recency;
 use keel_proof::{Command, Order, ServerId};
 use keel_sim::{Damage, Detail, Shape, Sim, key};
 
 use crate::recoveries::recover;
-use crate::{JOB, RING, read, save, secs, servers};
+use crate::{JOB, LARGE, RING, read, save, secs, servers};
 
 /// Servers 0 to 2 have signed a save and checkpointed it, and are down. Server 3 has missed it, and runs.
 fn after_a_save_without_server_3() -> Sim {
@@ -88,4 +88,27 @@ fn a_recovery_stops_if_its_witness_has_lost_its_state_since_the_plan() {
     let job = sim.operate(async move |operator| operator.recover(&keys, &[plan], |_| {}).await);
     assert!(matches!(sim.finish(&job, JOB).unwrap().unwrap()[..], [Err(Error::FewerWitnesses(RING))]));
     assert!(read(&mut sim, 3, Recency::Fresh).is_err());
+}
+
+/// Server 3 has missed a large save, and server 2 has been admitted again with an empty disk. Neither has fetched it yet.
+#[test]
+fn survivors_that_are_still_fetching_content_do_not_vouch_for_it() {
+    for (is_wiped, bytes) in [(true, Bytes::Unproven), (false, Bytes::Counted)] {
+        let mut sim = crate::cluster(1, 0..2);
+        sim.run_for(secs(2));
+        sim.kill(ServerId(3));
+        save(&mut sim, 0, LARGE);
+        sim.run_for(secs(2));
+        sim.lose(|_, _, message| matches!(message, keel_wire::Message::Chunks(_)));
+        sim.start(ServerId(3));
+        sim.run_for(secs(5));
+        if is_wiped {
+            sim.wipe(ServerId(2));
+            sim.start(ServerId(2));
+        }
+        sim.run_for(secs(10));
+        servers(0..2).into_iter().for_each(|server| sim.kill(server));
+        let plan = plan(&mut sim, servers(0..2));
+        assert_eq!((plan.witnesses(), plan.bytes()), (1, bytes));
+    }
 }

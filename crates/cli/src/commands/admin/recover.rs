@@ -1,7 +1,7 @@
 //! `keel admin recover`
 
 use anyhow::{Result, ensure};
-use keel_admin::{Recovered, Recovery, Withdrawal};
+use keel_admin::{Bytes, Recovered, Recovery, Withdrawal};
 use keel_proof::{Directory, RingId, ServerId};
 
 use super::admin_ctx::AdminCtx;
@@ -136,6 +136,11 @@ fn findings(directory: &Directory, plan: &Recovery) -> String {
     let (old, next) = (plan.found.committee(), plan.reserved().unwrap_or(&plan.next));
     let header =
         plan.highest().map(|header| format!("height {}, stamped {}", header.height, date(header.time)));
+    let unchecked = if plan.bytes() == Bytes::Presumed {
+        ", or content has gone from their disks, which they have not checked since they started"
+    } else {
+        ""
+    };
     let risk = match plan.witnesses() {
         _ if plan.drops_an_epoch => {
             "SAVES MAY BE LOST: all since a change of its members, which no server that answers has heard of"
@@ -149,8 +154,13 @@ fn findings(directory: &Directory, plan: &Recovery) -> String {
             None => "SAVES MAY BE LOST: ALL that it ever had, since no member that is left has a sound state"
                 .into(),
         },
-        1 => "nothing saved is lost, unless a survivor lies".into(),
-        many => format!("nothing saved is lost, unless {many} of the survivors lie"),
+        _ if plan.bytes() == Bytes::Unproven => {
+            "SAVES MAY BE LOST: the bytes of any that only the missing members had, since no member that is left has found \
+             all content on its disk. Their names and numbers are kept"
+                .into()
+        }
+        1 => format!("nothing saved is lost, unless a survivor lies{unchecked}"),
+        many => format!("nothing saved is lost, unless {many} of the survivors lie{unchecked}"),
     };
     let why = match plan.survivors.len() {
         _ if !plan.fenced().is_empty() => {
