@@ -4,7 +4,9 @@ use std::fmt;
 
 use keel_proof::map::MissingNode;
 use keel_proof::state::{Bookmark, State};
-use keel_proof::{Epoch, EpochChain, Hash, Header, Height, Key, KeyRange, RingId, Term, Time, Version};
+use keel_proof::{
+    Epoch, EpochChain, Found, Hash, Header, Height, Key, KeyRange, Query, RingId, Term, Time, Version,
+};
 
 use crate::Snapshot;
 
@@ -37,6 +39,8 @@ pub struct Dropped {
     state: State,
     /// The last header that is certain to be in both histories.
     kept: (Height, Time),
+    /// If set, only the files count that this later state has replaced, and whose version it no longer keeps.
+    replaced_in: Option<State>,
 }
 
 impl Dropped {
@@ -81,14 +85,29 @@ impl Dropped {
         Self::new(ours, by, (ancestor.height, ancestor.time))
     }
 
+    /// The last version that we have of each file, if a later state has only newer ones. Nobody may have their bytes.
+    pub fn replaced(ours: Branch, later: &Snapshot) -> Box<Self> {
+        let (header, replaced_in) = (&later.certificate.header, Some(later.state.clone()));
+        Box::new(Self { replaced_in, range: header.range.clone(), ..*Self::whole(ours, header.epoch.next()) })
+    }
+
     fn new(branch: Branch, by: Epoch, kept: (Height, Time)) -> Box<Self> {
         let Header { term, range, .. } = branch.header.clone();
-        Box::new(Self { ring: branch.epoch_chain.ring(), by, term, range, state: branch.state.clone(), kept })
+        Box::new(Self {
+            ring: branch.epoch_chain.ring(),
+            by,
+            term,
+            range,
+            state: branch.state.clone(),
+            kept,
+            replaced_in: None,
+        })
     }
 
     /// The same digest means the same [`Self::versions`].
     pub fn digest(&self) -> Hash {
-        Hash::of("keel/dropped/1", &(self.ring, self.state.root(), &self.range, self.kept))
+        let later = self.replaced_in.as_ref().map(State::root);
+        Hash::of("keel/dropped/1", &(self.ring, self.state.root(), &self.range, self.kept, later))
     }
 
     /// The versions that the other history may lack. An error ends them.
@@ -98,7 +117,7 @@ impl Dropped {
             Some(match self.state.versions(&self.range, &next.take()?, STEP) {
                 Ok((versions, rest)) => {
                     next = rest;
-                    Vec::from_iter(versions.into_iter().filter(|(_, it)| self.is_later(it)).map(Ok))
+                    Vec::from_iter(versions.into_iter().filter(|(key, it)| self.is_dropped(key, it)).map(Ok))
                 }
                 Err(missing) => vec![Err(missing)],
             })
@@ -106,9 +125,20 @@ impl Dropped {
         pieces.flatten()
     }
 
-    /// Not every version knows its height.
-    fn is_later(&self, version: &Version) -> bool {
-        version.born > self.kept.0 || version.time > self.kept.1
+    fn is_dropped(&self, key: &Key, version: &Version) -> bool {
+        // Not every version knows its height.
+        let is_later = version.born > self.kept.0 || version.time > self.kept.1;
+        is_later
+            && self.replaced_in.as_ref().is_none_or(|it| self.is_replaced(key, version, it).unwrap_or(true))
+    }
+
+    fn is_replaced(&self, key: &Key, version: &Version, later: &State) -> Result<bool, MissingNode> {
+        let is_newer = |it: Version| it.content.is_some() && it.content != version.content;
+        let is_kept = || later.prove(&self.range, &Query::Version(key.clone(), version.number));
+        Ok(version.content.is_some()
+            && later.latest(key)?.is_some_and(is_newer)
+            && self.state.latest(key)?.is_some_and(|it| it.number == version.number)
+            && !matches!(is_kept()?.0, Found::Version(Some(_))))
     }
 }
 

@@ -9,7 +9,7 @@ use crate::site_by_site::Installation;
 
 const LOST: [&str; 3] = ["a-1", "b-1", "c-1"];
 
-fn has_set_aside(cluster: &Installation, server: &str, text: &str) -> bool {
+pub fn has_set_aside(cluster: &Installation, server: &str, text: &str) -> bool {
     let entries = |folder| fs::read_dir(folder).into_iter().flatten().flatten().map(|entry| entry.path());
     let mut files = entries(cluster.path(server).join("data/set-aside")).flat_map(entries);
     files.any(|file| fs::read(file).is_ok_and(|bytes| bytes == text.as_bytes()))

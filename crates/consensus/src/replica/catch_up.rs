@@ -544,7 +544,12 @@ impl Replica {
             return ctx.rare(self.ring(), RareEvent::SawForkedEpochs);
         }
         self.set_aside_what_is_cut_by(ctx, &extended);
-        self.set_aside(ctx, |ours| Dropped::beside(ours, snapshot));
+        // A recovery gives a member with an old disk a follower's state, which comes with few of its bytes.
+        let may_lack_bytes = self.pbft.state().fenced && !self.holds_the_rings_key(ctx);
+        self.set_aside(ctx, |ours| {
+            Dropped::beside(ours, snapshot)
+                .or_else(|| may_lack_bytes.then(|| Dropped::replaced(ours, snapshot)))
+        });
         // The candidates were built on the old state. Some may be prepared, so they are kept and executed again
         // (rule H4).
         let candidates = self.blocks.take_candidates();
