@@ -146,3 +146,19 @@ fn a_new_server_with_a_removed_ones_name_gets_its_own_files() {
     cluster.install("a-s");
     cluster.await_all_well();
 }
+
+#[test]
+fn a_recovery_repeats_the_profiles_revocations_and_its_order_for_private_projects() {
+    let mut cluster = backed_up(Installation::running());
+    succeeds(&mut cluster.order(&["revoke", "una"]));
+    succeeds(&mut cluster.order(&["private-by-default", "on"]));
+    restore_and_recover(&mut cluster, &[]);
+    assert!(succeeds(&mut cluster.admin(&["users"])).contains("revoked"));
+    succeeds(&mut cluster.order(&["invite", "ada"]));
+    succeeds(&mut cluster.keel("ada", &["login", "ada.invite"]));
+    assert!(succeeds(&mut cluster.keel("ada", &["project", "create", "p"])).contains("It is private"));
+
+    let off = ["admin", "--yes", "--key", "ann/user.key", "private-by-default", "off"];
+    succeeds(&mut cluster.keel("bo", &off));
+    assert!(!succeeds(&mut cluster.order(&["recover"])).contains("Once more"));
+}

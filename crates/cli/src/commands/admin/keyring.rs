@@ -161,6 +161,22 @@ impl Keyring {
         self.keys.iter().find(|key| self.directory.administrators.keys.contains(&key.public()))
     }
 
+    /// The orders that were given from this profile, oldest first. Those that still wait for signatures are left out.
+    pub fn given(&self) -> Result<Vec<Order>> {
+        let mut given = Vec::new();
+        let listing = self.folder.try_exists()?.then(|| fs::read_dir(&self.folder)).transpose()?;
+        for file in listing.into_iter().flatten() {
+            given.extend(files::read(&file?.path()).into_iter().flat_map(|Orders { orders, .. }| orders));
+        }
+        // Earlier administrators' signatures are not checked, since the present ones sign again.
+        given.retain(|order| {
+            order.appointment != self.directory.appointment()
+                || self.shortfall(std::slice::from_ref(order)).is_none()
+        });
+        given.sort_by_key(|order| order.planned);
+        Ok(given)
+    }
+
     /// Signs the orders, and waits until their file has enough signatures.
     fn gather(&self, orders: Vec<Order>, layouts: Vec<LayoutProof>) -> Result<Vec<Order>> {
         let file = self.folder.join(format!("{:.12}.keel", Hash::of("keel/orders/2", &undated(&orders))));

@@ -19,6 +19,7 @@ mod install;
 mod keyring;
 mod link;
 mod login;
+mod lost_orders;
 mod ok_to_stop;
 mod projects;
 mod reconcile;

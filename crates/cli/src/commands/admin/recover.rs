@@ -39,12 +39,17 @@ pub async fn run(admin_ctx: &mut AdminCtx, args: &Args) -> Result<()> {
             _ => {}
         }
     }
-    let done = recover_listed(admin_ctx, args).await;
-    // A server may know of rings that this profile does not.
-    if done.is_ok() && admin_ctx.refresh().await.is_ok() && restore_layout(admin_ctx, &[]).await? {
-        return recover_listed(admin_ctx, args).await;
+    recover_listed(admin_ctx, args).await?;
+    // With `--ring`, the catalog may still be down.
+    if !args.covers(RingId::CATALOG) {
+        return Ok(());
     }
-    done
+    _ = admin_ctx.refresh().await;
+    // A server may know of rings that this profile does not.
+    if restore_layout(admin_ctx, &[]).await? {
+        recover_listed(admin_ctx, args).await?;
+    }
+    super::lost_orders::repeat(admin_ctx).await
 }
 
 async fn recover_listed(admin_ctx: &AdminCtx, args: &Args) -> Result<()> {
@@ -112,6 +117,13 @@ async fn recover_rings(admin_ctx: &AdminCtx, args: &Args, lost: &[ServerId]) -> 
                 Ok(Recovered { ring, last, lacking, is_provisional }) => {
                     let does = if is_provisional { "has a quorum" } else { "saves" };
                     say!("{} {does} again, from height {}.", words::ring(directory, ring), last.height);
+                    if is_provisional && ring == RingId::CATALOG {
+                        say!(
+                            "  Orders since {} may be lost. Each administrator should run this command, and then repeat \
+                             any others that docs/run/runbook.md lists.",
+                            date(last.time)
+                        );
+                    }
                     if lacking > 0 {
                         say!(
                             "  The bytes of {lacking} versions reached no new member. Unless a disk is full or a server \
