@@ -25,4 +25,4 @@ If the backups' version has not expired at the recovery, it stays in the ring an
 
 ## Tests
 
-`the_backups_version_is_set_aside_if_the_secondarys_state_has_only_versions_without_bytes` in `cli/tests/cluster/restores.rs`. Planted bug: `f6-followers-state-drops-the-backups-version`.
+`the_backups_version_is_set_aside_if_the_secondarys_state_has_only_versions_without_bytes` in `cli/tests/cluster/lost_layout.rs`. Planted bug: `f6-followers-state-drops-the-backups-version`.

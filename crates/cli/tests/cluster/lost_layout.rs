@@ -1,5 +1,6 @@
-//! Rule W21: a catalog that is restored from backups gets back the layout that it has lost.
+//! A cluster that is restored from backups gets back its layout (rule W21) and its orders, and keeps what the backups had.
 
+use std::collections::BTreeMap;
 use std::fs;
 use std::process::Command;
 
@@ -8,6 +9,7 @@ use keel_server::Folder;
 use rustix::process::Signal;
 
 use crate::harness::{eventually, fails, succeeds};
+use crate::set_aside::has_set_aside;
 use crate::site_by_site::Installation;
 
 const OLD: [&str; 4] = ["a-1", "b-1", "c-1", "d-1"];
@@ -161,4 +163,41 @@ fn a_recovery_repeats_the_profiles_revocations_and_its_order_for_private_project
     let off = ["admin", "--yes", "--key", "ann/user.key", "private-by-default", "off"];
     succeeds(&mut cluster.keel("bo", &off));
     assert!(!succeeds(&mut cluster.order(&["recover"])).contains("Once more"));
+}
+
+#[test]
+fn the_backups_version_is_set_aside_if_the_secondarys_state_has_only_versions_without_bytes() {
+    let mut cluster = Installation::running();
+    cluster.prepare("a-s", &["--secondary"]);
+    succeeds(&mut cluster.order(&["add", "cluster.toml"]));
+    cluster.install("a-s");
+    succeeds(&mut cluster.order(&["invite", "ada"]));
+    succeeds(&mut cluster.keel("ada", &["login", "ada.invite"]));
+    succeeds(&mut cluster.keel("ada", &["project", "create", "p"]));
+    succeeds(&mut cluster.keel("ada", &["project", "set", "p", "--keep-versions", "1", "--yes"]));
+    let save = |cluster: &Installation, text| {
+        fs::write(cluster.path("f"), text).unwrap();
+        succeeds(&mut cluster.keel("ada", &["cp", "f", "keel://p/f"]));
+    };
+    // Each ring certifies a later header at the secondary, so the save is final at the members too.
+    let spread = |cluster: &Installation| {
+        let heights = |server| {
+            let metrics = cluster.get(server, "/metrics");
+            let lines =
+                metrics.lines().filter_map(|it| it.strip_prefix("keel_ring_height{")?.split_once("} "));
+            BTreeMap::from_iter(lines.map(|(ring, height)| (ring.to_owned(), height.parse::<f64>().unwrap())))
+        };
+        let reached = Vec::from_iter(OLD.into_iter().flat_map(heights));
+        eventually("the secondary has the save", || {
+            let followed = heights("a-s");
+            reached.iter().all(|(ring, height)| followed.get(ring) > Some(height))
+        });
+    };
+    save(&cluster, "thesis");
+    spread(&cluster);
+    let mut cluster = backed_up(cluster);
+    ["second", "third"].into_iter().for_each(|text| save(&cluster, text));
+    spread(&cluster);
+    restore_and_recover(&mut cluster, &[]);
+    eventually("it is set aside", || OLD.iter().any(|server| has_set_aside(&cluster, server, "thesis")));
 }

@@ -211,16 +211,3 @@ fn a_sync_saves_again_what_it_had_saved_itself_and_only_what_is_lost() {
 fn folder_of(person: &str) -> &'static str {
     if person == "una" { "work" } else { "other" }
 }
-
-#[test]
-fn the_backups_version_is_set_aside_if_the_secondarys_state_has_only_versions_without_bytes() {
-    let cluster = recovered(restored_after(&["a-s"], true, |cluster, is_in_backups| {
-        succeeds(&mut cluster.keel("una", &["project", "set", "p", "--keep-versions", "1", "--yes"]));
-        for text in if is_in_backups { &["thesis"][..] } else { &["second", "third"] } {
-            fs::write(cluster.path("g"), text).unwrap();
-            succeeds(&mut cluster.keel("una", &["cp", "g", "keel://p/g"]));
-        }
-    }));
-    let is_kept = || PRIMARIES.iter().any(|name| crate::set_aside::has_set_aside(&cluster, name, "thesis"));
-    eventually("the backups' version is set aside", is_kept);
-}
