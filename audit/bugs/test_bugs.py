@@ -43,7 +43,8 @@ class Script:
         with tempfile.TemporaryDirectory(prefix="keel-bug-", ignore_cleanup_errors=True) as folder, tempfile.TemporaryFile() as log:
             os.chmod(folder, 0o755)  # Some scripts play several users.
             environment = {name: value for name, value in os.environ.items() if not name.startswith(("KEEL_", "AWS_"))}
-            environment |= {"TMPDIR": folder, "PYTHONDONTWRITEBYTECODE": "1"}
+            environment |= {"TMPDIR": folder, "PYTHONDONTWRITEBYTECODE": "1", "AWS_EC2_METADATA_DISABLED": "true"}
+            environment |= {"KEEL_REPO": str(self.path.parents[2]), "KEEL_EARLIER": os.environ.get("KEEL_EARLIER", "")}
             # `timeout` ends the script even if this process is killed.
             command, began = [*wrapper, "timeout", "-k", "10", str(LIMIT_SECONDS), self.path], time.monotonic()
             process = subprocess.Popen(command, cwd=folder, env=environment, stdin=subprocess.DEVNULL, stdout=log, stderr=log, start_new_session=True)
@@ -57,12 +58,14 @@ class Script:
 def is_there(need):
     if need == "root":
         return os.geteuid() == 0
+    if need.startswith("$"):
+        return need[1:] in os.environ
     return os.path.exists(need) if need.startswith("/") else shutil.which(need) is not None
 
 
 def chosen_scripts():
     """Those of the bugs that $KEEL_BUGS names, or else all, in the order in which they start."""
-    scripts = [Script(path) for path in sorted(Path(__file__).resolve().parent.glob("[A-Z][0-9]*"))]
+    scripts = [Script(path) for path in sorted(Path(__file__).resolve().parent.glob("[A-Z]*[0-9]*"))]
     bugs = set(os.environ.get("KEEL_BUGS", "").split())
     unknown = bugs - {script.bug for script in scripts}
     assert not unknown, f"audit/bugs has no script for {', '.join(sorted(unknown))}"

@@ -1,8 +1,21 @@
 # Bugs
 
-One file for each bug that has been worked on: how it showed, its cause, the fix with its cost, and its tests. An id begins with B, G, I, J or K, as no rule's does. Commit messages name some bugs without the K, such as H2 for KH2. The other letters mean nothing, but an id with a small letter at its end, such as B7a,
-was found while checking the fix of the bug before that letter. *Narrowed* means that a fix has landed and part of the bug remains.
+One file for each bug that has been worked on: how it showed, its cause, the fix with its cost, and its tests. No bug's id has the same capital letters as a rule's. An id with a small letter at its end, such as B7a,
+was found while checking the fix of the bug before that letter, or is what that fix left. *Narrowed* means that a fix has landed and part of the bug remains.
 [The known issues](../../docs/reference/known-issues.md) list all that is open, including bugs that nobody has worked on yet. [admitted.md](admitted.md) has the weaknesses that came with no reproduction.
+
+Older ids begin with B, G, I, J or K, which mean nothing. Commit messages name some without the K, such as H2 for KH2. Later ids begin with two letters, which say where a model looked when it found the bug:
+
+| letters | where |
+|---|---|
+| CO, OP | the core, and the operator's tools |
+| TR, SN | trust and names, and snapshots and history |
+| CM, CL, MT | the commands, the clients, and the mount |
+| GW, WB, PY | the gateways, the web site, and Python |
+| XC, PB, PC, RV | across the parts |
+| CI | the project's own checks |
+| F and a letter | new fixes |
+| WN, JA | the manual's warnings, and what this journal admitted |
 
 ## Open
 
@@ -54,6 +67,7 @@ was found while checking the fix of the bug before that letter. *Narrowed* means
 - [K89](K89.md): the audit left out many commands and faults
 - [KM2](KM2.md): `sync` lost what a program wrote to a file that it had open
 - [KM7](KM7.md): saves that a quota refused filled the disks
+- [XC2](XC2.md): the gateway said 200 to writes of forked pyarrow workers, and dropped them
 
 ## Fixed
 
@@ -291,6 +305,99 @@ was found while checking the fix of the bug before that letter. *Narrowed* means
 - [KQ13a](KQ13a.md): beside one liar, a read that no other server answers exits with 7
 - [KQ14](KQ14.md): a change of a group that meets a change of administrators ends as a conflict
 - [KQ15](KQ15.md): a follower that knew of a later epoch than its parent's push accused that parent
+- [CI1](CI1.md): the model of S3 sometimes found answers that no order explains
+- [CL1](CL1.md): after a `reset`, `keel watch` printed a cursor that was past the files that followed it
+- [CL3](CL3.md): a read at a time whose saves a recovery had dropped gave other files
+- [CL4](CL4.md): after a recovery, `sync` undid a dropped `chmod`
+- [CL5](CL5.md): any later version hid a dropped save from `sync`
+- [CL6](CL6.md): a job under `keel run` sent its files to another store
+- [CL7](CL7.md): `fs.rm` of a pattern ignored `maxdepth`
+- [CL8](CL8.md): with a leading slash, `fs.mv` saved under wrong names
+- [CL12](CL12.md): a change of key that the first ring lost made another ring's files undecryptable
+- [CL17](CL17.md): taking a snapshot again, after the first ring had lost it, destroyed the healthy rings' parts
+- [CL18](CL18.md): an open zarr array in a removed snapshot read as zeros
+- [CM1](CM1.md): `verify --local` vouched for a folder that held last copies
+- [CM6](CM6.md): a zone's name was taken as UTC
+- [CM7](CM7.md): a sync of the home folder uploaded the user's key
+- [CM10](CM10.md): a watch saved a mix of two states of a mapped file in a tmpfs
+- [CM12](CM12.md): `keel outcome` said that a publication took effect which never did
+- [CM14](CM14.md): a sync unlinked a file whose version was about to expire
+- [CM18](CM18.md): `keel outcome` said "never" for a mistyped project
+- [CO5](CO5.md): in a crowded profile, a read went back past the user's own save
+- [CO6](CO6.md): a passing error in reading the map stopped a ring, and its last confirmed saves were then lost
+- [CO7](CO7.md): `recover` denied a loss beside a survivor that had lost its state
+- [CO9](CO9.md): a stray file in the index made a primary drop all its rings' states
+- [CO11](CO11.md): a torn write of the index, at a power cut, emptied the cluster
+- [GW1](GW1.md): an S3 copy put a private project's file in a plain project
+- [GW2](GW2.md): a large file could not be copied back from a snapshot through S3
+- [GW3](GW3.md): `rclone copy --s3-version-at` delivered bytes that were saved after that time
+- [GW4](GW4.md): in an outage a bulk delete got 200
+- [GW5](GW5.md): a public gateway told strangers a path outside the public folder
+- [GW6](GW6.md): a folder of mode 700 came back as 755 after an S3 tool replaced its only file
+- [GW7](GW7.md): deleting a key that never existed removed an empty folder and its parents
+- [GW8](GW8.md): a folder's page on the web site showed half of a publication
+- [GW10](GW10.md): a key that equalled a `NextMarker` was listed twice in a snapshot
+- [K115](K115.md): `keel mount` exited with 1 in an outage
+- [K116-mount](K116-mount.md): after SIGTERM, a mount waited for good for a file that was closed
+- [MT1](MT1.md): a mount took a restored version for its own lost save, and saved a mixture
+- [MT2](MT2.md): a mount listed a renamed file under neither name
+- [MT3](MT3.md): a mount gave an old file after it had shown a later save, or its user had made one
+- [MT4](MT4.md): with `--fresh`, a mount missed a saved file and showed a removed folder
+- [MT5](MT5.md): two sites both won `RENAME_NOREPLACE`, and their folders were merged
+- [MT6](MT6.md): an S3 key with an empty part made `ls` of a running mount fail
+- [MT7](MT7.md): with several writers, a small journal's disk gave `ENOSPC` though saving freed it
+- [MT8](MT8.md): a mount missed its own synced writes to a file that a colleague had removed
+- [MT10](MT10.md): after `keel pending`, `keel unmount` refused a killed mount
+- [MT11](MT11.md): after a kill, a new mount said that a synced file did not exist
+- [MT12](MT12.md): removing files that a quota had refused filled the quota
+- [MT13](MT13.md): in a mount of an earlier time, one expired version made its whole folder unreadable
+- [MT14](MT14.md): a `SELECT` through a second mount undid SQLite's commits
+- [MT15](MT15.md): after a power cut, a mount saved files whose removal or rename had been synced
+- [MT16](MT16.md): `sync FOLDER` succeeded though a change in it had been dropped
+- [MT19](MT19.md): in an outage, unmounting gave up on an append
+- [MT20](MT20.md): a rename that failed removed the empty folder that was its target
+- [MT22](MT22.md): a mount saved Git's branch before its objects
+- [OP6](OP6.md): `split --at` cut at a removed project of that name
+- [OP8](OP8.md): after a restore, `add` founded a living ring anew
+- [OP9](OP9.md): a restore brought a removed server back
+- [OP10](OP10.md): a new ring that was passed over could not be recovered
+- [OP11](OP11.md): an upgrade on a full disk deleted every ring's checkpoint
+- [OP12](OP12.md): servers that came back after a recovery deleted their last saves
+- [OP13](OP13.md): the upper half of a dropped split was never set aside
+- [OP15](OP15.md): `add` wrote no files for a server with a removed one's name
+- [OP21](OP21.md): after the upgrade, a dropped number replaced or erased another user's version
+- [PB1](PB1.md): a folder's time did not move with a colleague's new file
+- [PB2](PB2.md): an S3 delete of one file removed the folder that a mount had made
+- [PC2](PC2.md): an S3 copy in parts made another user's link one's own
+- [PC6](PC6.md): `CreateBucket` succeeded, and dropped the tags that it was given
+- [PC12](PC12.md): a mount's journal of a later format was called damaged
+- [PY1](PY1.md): closing a compressed file hid a failed save
+- [PY2](PY2.md): a writer whose program failed saved part of its file
+- [PY4](PY4.md): a writer was saved after another thread had discarded it
+- [PY5](PY5.md): `fs.mv` of a name with brackets moved another file
+- [PY7](PY7.md): `fs.get` wrote outside its folder
+- [RV1](RV1.md): `fs.get` wrote through a local link
+- [RV6](RV6.md): `keel://` ignored a condition that it does not implement
+- [RV7](RV7.md): one `fs.glob` showed half of a publication
+- [SN1](SN1.md): `publish` could not remove a file from a private project
+- [SN2](SN2.md): a version that S3 had once undeleted could be neither erased nor expired
+- [SN3](SN3.md): five commands took a version that a snapshot kept for gone
+- [SN7](SN7.md): after a power cut, a whole snapshot lacked an earlier save and had a later one
+- [SN8](SN8.md): after an S3 rollback, `restore` brought back the wrong version, and the limit dropped the right one
+- [SN10](SN10.md): erasing a version let the one before it outlive the limit on age
+- [TR1](TR1.md): after a recovery and a rotation, only the retired administrators' invitations worked
+- [TR2](TR2.md): `project restore` brought back a stranger's project, and bound the name to it
+- [TR3](TR3.md): with `project restore --as`, a name changed hands unnoticed
+- [TR4](TR4.md): an edited certificate proved a version that the named project never had
+- [TR6](TR6.md): while the catalog was down, a name read and deleted another project's files
+- [TR9](TR9.md): a running watch deleted files in a project that had been restored under another name
+- [WB1](WB1.md): after one unrelated upload, the web site replaced a colleague's newer save
+- [WB3](WB3.md): Delete on a stale page deleted a file of another project of that name
+- [XC1](XC1.md): a sync during one long write saved half of it, for good
+- [XC6](XC6.md): a resumed download trusted pages that were never written
+- [XC8](XC8.md): a mount saved zeros in place of bytes that its journal's disk had dropped
+- [XC11](XC11.md): a project's writer could overwrite a reader's files through `fs.get`
+- [XC13](XC13.md): in an overlay on a tmpfs, no sync saved a write through a mapping
 
 ## No bug
 
@@ -300,3 +407,5 @@ was found while checking the fix of the bug before that letter. *Narrowed* means
 - [K49](K49.md): any listed server can fetch every project that is not private, which is a stated limit
 - [B7b](B7b.md): after a long outage, old versions stay past their limit, which is a stated limit
 - [K68](K68.md): two large runs ended with saved versions not read back
+- [JA6](JA6.md): a program that has a file open loses what it writes after a sync has replaced that file
+- [JA7](JA7.md): a first sync overwrites newer permissions

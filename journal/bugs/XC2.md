@@ -21,11 +21,11 @@ SDKs that cannot repeat an id skip all this. Otherwise the fix would have made a
 ## What is left
 
 Let the second call's first attempt be lost before the ring or the retry's gateway hears of it. The gateway then sees `attempt=1`, which it answers, and `attempt=2`. Those are the very requests of one call whose answer was lost, so it gives the first answer.
-Applying the second would break every true retry. From the third call on, such a retry gets 503.
+Applying the second would break every true retry. From the third call on, such a retry gets 503. This is the known issue XC2a.
 
 ## Cost
 
-Each write of an SDK that may repeat ids takes one more request to the ring, before its own. So a small write of pyarrow takes about twice as long. If a proxy repeats such an SDK's first attempt, it applies twice, as in S3.
+Each write of an SDK that may repeat ids takes one more request to the ring, before its own. So a small write of pyarrow takes about twice as long. If a proxy repeats such an SDK's first attempt, it applies twice, as in S3. That is the known issue XC2b.
 If the answer to a call with a shared id is lost, its caller gets an error though the write applied.
 
 ## Tests

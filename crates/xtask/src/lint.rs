@@ -62,7 +62,8 @@ fn language_of(file: &Path, content: &[u8]) -> Option<Language> {
 }
 
 fn is_test(file: &Path) -> bool {
-    file.iter().any(|part| part == "tests" || part.to_string_lossy().starts_with("test_"))
+    file.starts_with("audit/bugs")
+        || file.iter().any(|part| part == "tests" || part.to_string_lossy().starts_with("test_"))
 }
 
 fn check_python(files: &[&Path], fix: bool) -> Result<()> {

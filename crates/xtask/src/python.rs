@@ -29,9 +29,14 @@ pub fn paste_manual(arguments: &[String]) -> Result<()> {
 
 /// Runs the scripts of these open bugs and prints their output, or runs those of all.
 pub fn show_bugs(ids: &[String]) -> Result<()> {
-    system::require(&[system::CURL, system::IP, system::NFT, system::PGREP])?;
+    use system::*;
+    require(&[BTRFS, CURL, FAKETIME, FUSE, IP, JQ, MKFS, NFT, PGREP, SOCAT, SQLITE, STRACE, XFS])?;
     let output = (!ids.is_empty()).then_some("--capture=no");
-    run(pytest("bugs", "audit/bugs")?.args(output).env("KEEL_BUGS", ids.join(" ")))
+    let mut pytest = pytest("bugs", "audit/bugs")?;
+    run(pytest
+        .args(output)
+        .env("PYTHONPATH", super::python_package::lay_out()?)
+        .env("KEEL_BUGS", ids.join(" ")))
 }
 
 pub fn pytest(name: &str, tests: &str) -> Result<Command> {

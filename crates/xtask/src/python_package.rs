@@ -2,6 +2,7 @@
 
 use std::fs;
 use std::os::unix::fs::symlink;
+use std::path::PathBuf;
 use std::process::Command;
 
 use anyhow::{Context, Result};
@@ -11,6 +12,11 @@ use super::{dist, python, tools};
 
 /// Runs the package's tests. `keel`, `keel-lab` and the package's compiled half must have been built.
 pub fn test(arguments: &[String]) -> Result<()> {
+    run(python::pytest("python", "crates/python/tests")?.args(arguments).env("PYTHONPATH", lay_out()?))
+}
+
+/// Returns a folder from which Python can import the package.
+pub fn lay_out() -> Result<PathBuf> {
     let folder = dist::empty_folder(tools::folder("python-package")?)?;
     let (package, record) = (folder.join("keel"), folder.join("keel_store-0.dist-info"));
     run(Command::new("cp").args(["-RT", "crates/python/keel"]).arg(&package))?;
@@ -19,7 +25,7 @@ pub fn test(arguments: &[String]) -> Result<()> {
     fs::create_dir(&record)?;
     fs::write(record.join("METADATA"), "Name: keel-store\nVersion: 0\n")?;
     fs::write(record.join("entry_points.txt"), "[fsspec.specs]\nkeel = keel.filesystem:KeelFileSystem\n")?;
-    run(python::pytest("python", "crates/python/tests")?.args(arguments).env("PYTHONPATH", folder))
+    Ok(folder)
 }
 
 /// Installs the wheel outside the checkout, from a built file and from a git URL, and saves and reads a file with each.

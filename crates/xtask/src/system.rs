@@ -14,6 +14,7 @@ use super::tools;
 pub struct Program(pub &'static str, pub &'static str);
 
 pub const BROWSER: Program = Program("chromedriver", "chromium chromium-driver");
+pub const BTRFS: Program = Program("mkfs.btrfs", "btrfs-progs");
 pub const CURL: Program = Program("curl", "curl");
 pub const FAKETIME: Program = Program("faketime", "faketime");
 pub const FUSE: Program = Program("fusermount3", "fuse3");
@@ -26,6 +27,10 @@ pub const NTFS: Program = Program("mkntfs", "ntfs-3g");
 pub const PGREP: Program = Program("pgrep", "procps");
 pub const SCRIPT: Program = Program("script", "bsdutils");
 pub const SHELLCHECK: Program = Program("shellcheck", "shellcheck");
+pub const SOCAT: Program = Program("socat", "socat");
+pub const SQLITE: Program = Program("sqlite3", "sqlite3");
+pub const STRACE: Program = Program("strace", "strace");
+pub const XFS: Program = Program("mkfs.xfs", "xfsprogs");
 
 /// Installs those that are not on the path.
 pub fn require(programs: &[Program]) -> Result<()> {

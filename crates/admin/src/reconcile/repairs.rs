@@ -272,4 +272,16 @@ mod tests {
         assert_eq!(of(reopened(&first, 1)), [closed(&first, 1), None]);
         assert_eq!(of(reopened(&renamed, 1)), [begun, named(&renamed), None]);
     }
+
+    // Known issue JA3.
+    #[test]
+    #[should_panic(expected = "a ring's word alone revoked a user")]
+    fn w17_a_revocation_that_no_administrator_signed_is_not_written() {
+        let user =
+            Record::User(catalog::User { key: PublicKey([1; 32]), name: "ada".into(), revoked: false });
+        let catalog = Records([(user.key().path, (VersionNumber(1), Some(user)))].into());
+        let (stolen, _) = ring(2, false, entry(&project(2), 1, true));
+        let register = vec![Registered::Revocation(PublicKey([1; 32]))];
+        assert_eq!(repairs(&catalog, true, &[(stolen, register)]), [], "a ring's word alone revoked a user");
+    }
 }

@@ -2,7 +2,7 @@
 
 use rustix::process::{Signal, kill_process};
 
-use crate::harness::{Cluster, eventually, pid_in};
+use crate::harness::{Cluster, RING, eventually, pid_in};
 use crate::projects::Shell;
 
 /// `exits CODE TEXT COMMAND...` checks how a command fails. `start ADDRESS FOLDER` mounts, and sets `$pid`.
@@ -190,6 +190,23 @@ fn an_append_waits_out_an_outage_though_its_old_bytes_cannot_be_read() {
         shell.write("stopped", "");
         eventually("a save has failed", || shell.path("failed").exists());
         signal_all(Signal::CONT);
+    });
+}
+
+#[test]
+fn a_mount_that_meets_an_outage_late_in_its_start_exits_with_5() {
+    let cluster = Cluster::start();
+    let shell = Shell::new(&cluster);
+    // The mount finds its project, and then reads the journals. A pipe among those holds it there.
+    let script = r#"
+        mkdir -p journals/held; chmod 700 journals/held; mkfifo journals/held/about
+        (exec 3> journals/held/about; rm -r journals/held; touch held; soon test -e stopped) &
+        exits 5 keel: keel mount --journals journals keel://demo m"#;
+    std::thread::scope(|scope| {
+        scope.spawn(|| run_in(&shell, script));
+        eventually("the mount reads the journals", || shell.path("held").exists());
+        cluster.kill(&RING);
+        shell.write("stopped", "");
     });
 }
 

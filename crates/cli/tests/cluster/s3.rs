@@ -1318,6 +1318,26 @@ fn a_listing_goes_on_after_a_key_that_looks_like_a_marker() {
     assert_eq!([first, second].map(|page| element(&page, "Key").unwrap()), [&name, "hello.txt"]);
 }
 
+// Known issue GW10a.
+#[test]
+#[should_panic(expected = "the listing went back")]
+fn a_listing_goes_on_after_a_key_that_looks_like_a_marker_and_is_sent_as_one() {
+    let cluster = Cluster::start();
+    let shell = Shell::new(&cluster);
+    let gateway = Gateway::start(&shell, "");
+    assert_eq!(gateway.status("PUT /demo/a", &[], ""), 200);
+    let name = element(&gateway.ask("GET /demo?max-keys=1", &[], "").1, "NextMarker").unwrap();
+    shell.script(&format!("keel mv keel://demo/a 'keel://demo/{name}'; keel snapshot create keel://demo s1"));
+    let marker = String::from_iter(name.bytes().map(|byte| {
+        match byte.is_ascii_alphanumeric() || b"-._~".contains(&byte) {
+            true => char::from(byte).to_string(),
+            false => format!("%{byte:02X}"),
+        }
+    }));
+    let page = gateway.ask(&format!("GET /demo.AT.s1?marker={marker}"), &[], "").1;
+    assert_eq!(element(&page, "Key").unwrap(), "hello.txt", "the listing went back");
+}
+
 #[test]
 fn an_element_that_is_not_implemented_is_refused_and_changes_nothing() {
     let cluster = Cluster::start();

@@ -63,3 +63,31 @@ fn the_retry_of_a_call_with_a_used_id_applies_it_once_after_an_outage() {
     insist(2..);
     assert_eq!(Shell::new(&cluster).json("log keel://demo/a", "version").len(), 2);
 }
+
+// Known issue XC2a.
+#[test]
+#[should_panic(expected = "a write that got 200 was dropped")]
+fn a_call_with_a_used_id_is_not_dropped_if_its_first_attempt_is_lost() {
+    let cluster = Cluster::start();
+    let shell = Shell::new(&cluster);
+    let gateway = Gateway::start(&shell, "");
+    assert_eq!(gateway.attempt("PUT /demo/a", 1), 200);
+    shell.script("echo between | keel cp - keel://demo/a");
+    // The second call saves an empty file too. Only its retry arrives.
+    if gateway.attempt("PUT /demo/a", 2) == 200 {
+        assert_eq!(shell.run("cat keel://demo/a"), "", "a write that got 200 was dropped");
+    }
+}
+
+// Known issue XC2b.
+#[test]
+#[should_panic(expected = "one call applied twice")]
+fn a_first_attempt_that_a_proxy_repeats_applies_once() {
+    let cluster = Cluster::start();
+    let shell = Shell::new(&cluster);
+    let gateway = Gateway::start(&shell, "");
+    assert_eq!(gateway.attempt("PUT /demo/a", 1), 200);
+    shell.script("echo later | keel cp - keel://demo/a");
+    gateway.attempt("PUT /demo/a", 1);
+    assert_eq!(shell.run("cat keel://demo/a"), "later\n", "one call applied twice");
+}
