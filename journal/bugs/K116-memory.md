@@ -20,7 +20,7 @@ Rule X5 now holds for followers. To measure it, the secondaries' syncs were stal
 | no push begins while two checkpoints' updates are in memory, and waiting pushes follow the budget | 98 to 116 |
 | running jobs count too, and a follower that is held up does not change its parent | 97 to 101 |
 | the next push's own size counts, against one and a half checkpoints | 88 to 94, and one of 103 |
-| the governor leaves 24 MiB for bursts, not an eighth | 75 to 80, on a machine so busy that the load was a third as fast |
+| the governor leaves 24 MiB for bursts, not an eighth | 84 to 94 |
 
 The first step was a wrong guess about the size of the overshoot. A push that catches up has about 2,000 saves, which is a whole checkpoint here, and four rings began one each.
 
