@@ -384,13 +384,13 @@ class Site:
     def get(self, file):
         line, _, said = self.call("get", file, "GET", "latest", outcome="failed")
         if line["status"] == 200 and not (page := json.loads(said))["live"]:
-            line.update(outcome="absent", version=page["latest"])
+            line.update(outcome="absent", version=int(page["latest"]))
         elif line["status"] == 200:
             second, headers, data = self.call("get", file, "GET", "content", f"&version={page['latest']}", outcome="failed")
             line = {**second, "t0": line["t0"]}
             if line["status"] == 200:
                 inert = "sandbox" in headers["content-security-policy"] and headers["content-disposition"].startswith("attachment") and headers["x-content-type-options"] == "nosniff"
-                line.update(outcome="ok", version=page["latest"], inert=inert, **about(data))
+                line.update(outcome="ok", version=int(page["latest"]), inert=inert, **about(data))
         return self.user.done(line)
 
     def change(self, op, file, latest, route, query="", body=None, **more):
