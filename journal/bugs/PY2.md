@@ -20,7 +20,7 @@ A `TextIOWrapper` that is collected closes its file, as that of `fsspec.open(...
 
 ## Cost
 
-A program that never closes its file no longer saves it. One that closes it in an `except`, on purpose, must call `commit`. A library whose own `__del__` calls `close` still saves.
+A program that never closes its file no longer saves it. One that closes it in an `except`, on purpose, must call `commit`. [FC2](FC2.md) and [FC4](FC4.md) mend what this first fix got wrong.
 
 ## Tests
 

@@ -4,6 +4,7 @@ from __future__ import annotations
 
 import contextlib
 import io
+from collections.abc import Callable
 from typing import IO, TYPE_CHECKING
 
 from ._writer import Writer
@@ -12,13 +13,32 @@ if TYPE_CHECKING:
     from _typeshed import ReadableBuffer
 
 
-class Compressed(io.BufferedIOBase):
-    """A compressor leaves its file open. This closes it too."""
+class _LeftOpen(io.RawIOBase):
+    """What a compressor writes to. Some close their file and some do not, and none may decide whether it is saved."""
 
+    def __init__(self, writer: Writer) -> None:
+        self._writer = writer
+
+    def writable(self) -> bool:
+        return True
+
+    def tell(self) -> int:
+        return self._writer.tell()
+
+    def write(self, data: ReadableBuffer) -> int:
+        return self._writer.write(data)
+
+
+class Compressed(io.BufferedIOBase):
     mode = "wb"
 
-    def __init__(self, compressor: IO[bytes], writer: Writer) -> None:
-        self._compressor, self._writer = compressor, writer
+    def __init__(self, compress: Callable[..., IO[bytes]], writer: Writer) -> None:
+        self._writer = writer
+        self._compressor = compress(_LeftOpen(writer), mode="w")
+
+    def seekable(self) -> bool:
+        """Text gets a byte order mark only in a file that says so."""
+        return self._compressor.seekable()
 
     def writable(self) -> bool:
         return True

@@ -19,6 +19,7 @@ __all__ = [
     "Reader",
     "Writer",
     "connect",
+    "fail_at_exit",
 ]
 
 VERSION: str
@@ -32,6 +33,7 @@ def connect(
     max_stale: timedelta | None,
     cache_bytes: int | None,
 ) -> Call[Keel]: ...
+def fail_at_exit() -> None: ...
 
 @final
 class Call(Generic[_T]):

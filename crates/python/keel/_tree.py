@@ -22,7 +22,7 @@ def matches_and_below(tree: dict[str, Info], pattern: str, maxdepth: float) -> d
     regex, levels = re.compile(glob_translate(pattern)), dict[str, float]()
     deepest = pattern.partition("**")[0].count("/") + maxdepth if "**" in pattern else math.inf
     for name, info in tree.items():
-        slash = "/" if pattern.endswith("/**") and info["type"] == "directory" else ""
+        slash = "/" if pattern.endswith(("/**", "/")) and info["type"] == "directory" else ""
         is_match = depth_of(name) <= deepest and regex.match(name + slash)
         levels[name] = 0 if is_match else levels.get(name.rpartition("/")[0], math.inf) + 1
     return {name: info for name, info in tree.items() if levels[name] < maxdepth}

@@ -9,11 +9,14 @@ import re
 import shutil
 import sys
 import threading
+import traceback
 import warnings
 from collections.abc import Mapping
 from typing import TYPE_CHECKING, NoReturn
 
 from . import _native
+from ._errors import Local
+from ._process import native
 from ._values import Saved
 
 if TYPE_CHECKING:
@@ -89,11 +92,15 @@ class Writer(io.BufferedIOBase):
     def close(self) -> None:
         if self.closed:
             return
-        failure = sys.exception()
-        if self._is_abandoned:
-            self._give_up("it was never closed")
-        elif failure is not None and not any(failure is earlier for earlier in self._earlier_failures):
-            self._give_up(f"it was closed because of {type(failure).__name__}; `commit` saves in spite of one")
+        if self._is_abandoned or any(
+            frame.f_code.co_name == "__del__" for frame, _ in traceback.walk_stack(sys._getframe())
+        ):
+            # No exception can reach the program from here, and it must not pass for one that has saved its work.
+            if self._process == os.getpid():
+                native.get().fail_at_exit()
+            self._give_up("it was never closed; the program will not exit with 0")
+        elif failure := failure_since(self._earlier_failures):
+            self._give_up("it was closed because of an exception; `commit` saves in spite of one")
             raise failure
         elif self.autocommit:
             self.commit()
@@ -105,7 +112,6 @@ class Writer(io.BufferedIOBase):
 
     def __del__(self) -> None:
         if self._opened is not None and self._process == os.getpid():
-            self._is_abandoned = True
             self.close()
 
     def _dealloc_warn(self, wrapper: object) -> None:
@@ -138,6 +144,19 @@ class Writer(io.BufferedIOBase):
                 f"{self.path!r} is closed" if self.closed else f"not saved: a write to {self.path!r} failed"
             )
         return opened
+
+
+def failure_since(earlier: list[BaseException]) -> BaseException | None:
+    """What to raise in place of a save, if an exception is being handled that is not one of `earlier`."""
+    for failure in _failures_being_handled():
+        if any(failure is known for known in earlier):
+            break
+        if isinstance(failure, SystemExit) and not failure.code:
+            # A signal's handler exits in this way too, in the middle of a file.
+            return Local("a file was not saved, since the program exited while it was being written")
+        if not isinstance(failure, GeneratorExit | StopIteration | StopAsyncIteration):
+            return failure
+    return None
 
 
 def _failures_being_handled() -> list[BaseException]:

@@ -5,6 +5,7 @@ import errno
 import math
 import os
 import re
+import sys
 from collections.abc import AsyncIterator, Callable, Coroutine, Iterable, Iterator, Mapping
 from datetime import datetime
 from glob import has_magic
@@ -15,18 +16,19 @@ from fsspec.asyn import AsyncFileSystem, _run_coros_in_chunks, get_loop, sync
 from fsspec.callbacks import DEFAULT_CALLBACK, Callback
 from fsspec.compression import compr
 from fsspec.core import get_compression
+from fsspec.implementations.cached import LocalTempFile
 from fsspec.implementations.local import make_path_posix
 from fsspec.utils import other_paths
 
 from . import _native, _transfers
 from ._awaiting import finish
-from ._errors import Conflict, CrossesRings, Invalid, NotFound, ReadOnly
+from ._errors import Conflict, CrossesRings, Invalid, NoLongerKept, NotFound, ReadOnly
 from ._layers import Compressed, Text
 from ._project import Keel
 from ._reader import Reader
 from ._tree import Info, depth_of, matches_and_below, walk
 from ._values import Entry, entry_of
-from ._writer import PIECE_BYTES, Writer, labels_of
+from ._writer import PIECE_BYTES, Writer, failure_since, labels_of
 
 T = TypeVar("T")
 
@@ -153,8 +155,11 @@ class KeelFileSystem(AsyncFileSystem):  # type: ignore[misc]
     ) -> Any:
         found = await self._expand(path, recursive)
         files = {name: info for name, info in found.items() if not recursive or info["type"] != "directory"}
-        reads = [self._cat_file(name, **_as_listed(info, kwargs)) for name, info in files.items()]
+        reads = [self._as_listed(self._cat_file, info, **kwargs) for info in files.values()]
         read = dict(zip(files, await self._together(reads, batch_size, on_error != "raise"), strict=True))
+        results: list[object] = list(read.values())
+        if conflicts := [error for error in results if isinstance(error, Conflict)]:
+            raise conflicts[0]
         if not _is_several(path) and list(read) == [self._strip_protocol(path)]:
             return read.popitem()[1]
         return {name: data for name, data in read.items() if on_error != "omit" or not isinstance(data, Exception)}
@@ -179,7 +184,7 @@ class KeelFileSystem(AsyncFileSystem):  # type: ignore[misc]
         pairs = [(info, to) for info, to in pairs if info["type"] != "directory"]
         callback.set_size(len(pairs))
         get_file = callback.branch_coro(self._get_file)
-        gets = [get_file(info["name"], to, **_as_listed(info, kwargs)) for info, to in pairs]
+        gets = [self._as_listed(get_file, info, to, **kwargs) for info, to in pairs]
         await _run_coros_in_chunks(gets, batch_size=batch_size or self.batch_size, callback=callback)
 
     async def _du(self, path: str, total: bool = True, **kwargs: Any) -> int | dict[str, int]:
@@ -211,6 +216,12 @@ class KeelFileSystem(AsyncFileSystem):  # type: ignore[misc]
             await finish(writer.write(view[start : start + PIECE_BYTES]))
         await finish(writer.commit(labels, None))
 
+    def put(self, *args: Any, **kwargs: Any) -> Any:
+        """fsspec's caches write a local file, and call this when that is closed, for whatever reason."""
+        if isinstance(sys._getframe(1).f_locals.get("self"), LocalTempFile) and (failure := failure_since([])):
+            raise failure
+        return sync(self.loop, self._put, *args, **kwargs)
+
     async def _put_file(
         self, lpath: str, rpath: str, mode: str = "overwrite", callback: Callback = DEFAULT_CALLBACK, **kwargs: Any
     ) -> None:
@@ -228,7 +239,7 @@ class KeelFileSystem(AsyncFileSystem):  # type: ignore[misc]
     ) -> None:
         async def copy(info: Info, to: str) -> None:
             with contextlib.suppress(*[NotFound] if on_error == "ignore" else []):
-                await self._cp_file(info["name"], to, **_as_listed(info, kwargs))
+                await self._as_listed(self._cp_file, info, to, **kwargs)
 
         pairs = await self._pair_in_keel(path1, path2, recursive, maxdepth)
         await self._together((copy(*pair) for pair in pairs), batch_size)
@@ -293,15 +304,18 @@ class KeelFileSystem(AsyncFileSystem):  # type: ignore[misc]
                     if await self._isdir(path):
                         raise IsADirectoryError(f"{path!r} is a folder; pass recursive=True") from None
                     raise
-            elif maxdepth is None:
+                return
+            _refuse_ours(kwargs)
+            if maxdepth is None:
                 await self._remove_below(path, lambda _: True)
             else:
                 await self._together(map(self._rm_file, await self._find(path, maxdepth)))
 
         paths = set[str]()
-        for pattern in map(self._strip_protocol, path if _is_several(path) else [path]):
-            found = await self._glob(pattern, maxdepth, detail=True) if await self._is_pattern(pattern) else {}
-            paths.update([name for name in found if recursive or found[name]["type"] != "directory"] or [pattern])
+        for pattern in path if _is_several(path) else [path]:
+            found = await self._expand_one(pattern, False, maxdepth)
+            matches = [name for name in found if recursive or found[name]["type"] != "directory"]
+            paths.update(matches or [self._strip_protocol(pattern)])
         # What is in a folder goes with that folder.
         tops = (path for path in paths if not recursive or paths.isdisjoint(map(str, PurePosixPath(path).parents)))
         await self._together(map(remove, tops))
@@ -329,7 +343,7 @@ class KeelFileSystem(AsyncFileSystem):  # type: ignore[misc]
         autocommit = kwargs.pop("autocommit", not self._intrans)
         file: Any = self._open(path, mode, autocommit, **kwargs)
         if isinstance(file, Writer):
-            file = Compressed(compr[compression](file, mode="w"), file) if compression else file
+            file = Compressed(compr[compression], file) if compression else file
             if not autocommit:
                 self.transaction.files.append(file)
         elif compression:
@@ -347,7 +361,7 @@ class KeelFileSystem(AsyncFileSystem):  # type: ignore[misc]
         content_type: str | None = None,
         **others: object,
     ) -> Reader | Writer:
-        _refuse_ours(others)
+        _refuse_ours(others | ({"version": version} if mode in ("wb", "xb") else {}))
         if mode not in ("rb", "wb", "xb", "ab"):
             raise ValueError(f"cannot open {path!r} with {mode!r}: a file is read (r), written (w, x) or added to (a)")
         name, inside = self._split(path)
@@ -382,21 +396,37 @@ class KeelFileSystem(AsyncFileSystem):  # type: ignore[misc]
 
     async def _expand(self, path: Any, recursive: bool, maxdepth: int | None = None) -> dict[str, Info]:
         """What a path, a pattern or a list of them stands for. Each is listed once, and gives the versions to read."""
-        if _is_several(path):
-            each = await self._together(self._expand(one, recursive, maxdepth) for one in path)
-            return {name: info for found in each for name, info in found.items()}
-        name, found = self._strip_protocol(path), cast(Any, None)
+        paths = path if _is_several(path) else [path]
+        each = await self._together(self._expand_one(one, recursive, maxdepth) for one in paths)
+        if paths and not any(each):
+            raise NotFound(f"there is no file or folder like {path!r}")
+        return {name: info for found in each for name, info in found.items()}
+
+    async def _expand_one(self, path: Any, recursive: bool, maxdepth: int | None) -> Any:
+        name = self._strip_protocol(path)
         if not await self._is_pattern(name):
-            found = await self._find(name, maxdepth, withdirs=True, detail=True) if recursive else {name: _named(name)}
-        elif recursive:
-            root = re.split(r"[*?[]", name)[0].rpartition("/")[0]
-            tree: Any = await self._find(root, withdirs=True, detail=True)
-            found = matches_and_below(tree, name, maxdepth or math.inf)
-        else:
-            found = await self._glob(name, maxdepth, detail=True)
-        if not found:
-            raise NotFound(f"there is no file or folder like {name!r}")
-        return dict(found)
+            return await self._find(name, maxdepth, withdirs=True, detail=True) if recursive else {name: _named(name)}
+        # With a final slash, only folders match.
+        pattern = name + "/" * os.fspath(path).endswith("/")
+        if not recursive:
+            return await self._glob(pattern, maxdepth, detail=True)
+        tree: Any = await self._find(re.split(r"[*?[]", name)[0].rpartition("/")[0], withdirs=True, detail=True)
+        return matches_and_below(tree, pattern, maxdepth or math.inf)
+
+    async def _as_listed(
+        self, call: Callable[..., Coroutine[Any, Any, T]], info: Info, *args: object, **options: object
+    ) -> T:
+        """Calls this on the version that a listing showed. If that has gone since, its file is not missing."""
+        name, version = info["name"], info.get("version")
+        try:
+            return await call(name, *args, **{"version": version} | options)
+        except (NotFound, NoLongerKept):
+            if version is not None and "@" not in self._split(name)[0]:
+                try:
+                    await self._info(name, version)
+                except (NotFound, NoLongerKept) as error:
+                    raise Conflict(f"{name!r} changed meanwhile, and its old version is gone; try again") from error
+            raise
 
     async def _pair(
         self, source: Any, to: Any, is_folder: bool, recursive: bool, maxdepth: int | None
@@ -518,13 +548,9 @@ def _is_several(path: object) -> bool:
 
 def _refuse_ours(options: Mapping[str, object]) -> None:
     """fsspec and its users pass options that mean nothing here. One of Keel's own must not be dropped with those."""
-    for name in ("if_absent", "if_version", "version", "metadata", "content_type"):
+    for name in ("if_absent", "if_version", "version", "mode", "metadata", "content_type"):
         if options.get(name) is not None and options[name] is not False:
             raise TypeError(f"this call does not take {name}=; those of `keel.Project` have every option")
-
-
-def _as_listed(info: Info, options: dict[str, Any]) -> dict[str, Any]:
-    return {"version": info.get("version")} | options
 
 
 def _named(name: str) -> Info:

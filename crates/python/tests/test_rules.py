@@ -1,5 +1,6 @@
 """What `keel://` decides for itself, whichever fsspec is installed."""
 
+import io
 import os
 import sys
 import threading
@@ -39,7 +40,52 @@ def test_a_file_that_a_tool_closes_because_of_an_exception_is_not_saved(fs, name
     with pytest.raises(KeyError), fsspec.open(f"keel://{name}/{file}", "w", compression="infer") as text:
         text.write("half")
         raise KeyError
+    with pytest.raises(KeyError), fsspec.open(f"simplecache::keel://{name}/{file}", "w") as text:
+        text.write("half")
+        raise KeyError
     assert fs.ls(name) == []
+
+
+@pytest.mark.filterwarnings("ignore:.*was not saved")
+def test_an_exception_that_means_success_never_hides_an_unsaved_file(fs, name):
+    def write(file):
+        with fsspec.open(f"keel://{name}/{file}", "w") as text:
+            text.write(file)
+            yield
+
+    next(ended := write("ended")), next(exited := write("exited")), ended.close()
+    with pytest.raises(keel.Error, match="not saved"):
+        exited.throw(SystemExit(0))
+    assert fs.cat(f"{name}/*") == {f"{name}/ended": b"ended"}
+
+
+def test_a_compressor_that_closes_its_file_saves_nothing(fs, name, monkeypatch):
+    monkeypatch.setitem(fsspec.compression.compr, "closing", lambda file, mode: io.BufferedWriter(file))
+    file = fs.open(f"{name}/a", "wb", compression="closing")
+    file.write(b"half"), file.discard()
+    assert fs.ls(name) == []
+
+
+def test_compressed_text_has_its_byte_order_mark(fs, name):
+    with fs.open(f"{name}/a", "w", compression="gzip", encoding="utf-16") as file:
+        file.write("text")
+    assert fs.open(f"{name}/a", compression="gzip").read() == "text".encode("utf-16")
+
+
+def test_a_file_whose_listed_version_has_gone_is_not_called_missing(fs, name, monkeypatch):
+    run("keel", "project", "set", name, "--keep-versions", 0, "--yes")
+    fs.pipe(f"{name}/d/a", b"first")
+
+    async def list_and_save(*args, entries=fs._entries, **kwargs):
+        listed = await entries(*args, **kwargs)
+        run("keel", "cp", "-", f"keel://{name}/d/a", input=b"next")
+        return listed
+
+    monkeypatch.setattr(fs, "_entries", list_and_save)
+    with pytest.raises(keel.Conflict):
+        fs.cat(f"{name}/d/*", on_error="omit")
+    with pytest.raises(keel.Conflict):
+        fs.copy(f"{name}/d", f"{name}/e", recursive=True, on_error="ignore")
 
 
 def test_a_handler_of_an_exception_can_save(fs, project):
@@ -135,6 +181,8 @@ def test_a_path_means_what_was_named(fs, name):
     fs.rm(f"{name}/d/**/*.t", maxdepth=1)
     fs.mv(f"/{name}/d", f"{name}/moved", recursive=True)
     assert fs.find(name) == [f"{name}/{path}" for path in ["moved/e/2.t", "out", "s1"]]
+    fs.rm(f"{name}/*/", recursive=True)
+    assert list(fs.cat([f"{name}/*", f"{name}/*.none"])) == [f"{name}/out", f"{name}/s1"]
 
 
 def test_an_option_that_would_be_ignored_is_refused(fs, name):
@@ -142,6 +190,12 @@ def test_an_option_that_would_be_ignored_is_refused(fs, name):
     for call, arguments in [(fs.open, [b, "wb"]), (fs.pipe_file, [b, b""]), (fs.copy, [a, b]), (fs.mv, [a, b])]:
         with pytest.raises(TypeError, match="if_absent"):
             call(*arguments, if_absent=True)
+    with pytest.raises(TypeError, match="if_version"):
+        fs.rm(name, recursive=True, if_version=7)
+    with pytest.raises(TypeError, match="mode"):
+        fs.cp_file(a, b, mode="create")
+    with pytest.raises(TypeError, match="version"):
+        fs.open(b, "wb", version=1)
     assert fs.cat([a, b]) == {a: b"a", b: b"b"}
 
 

@@ -1,0 +1,30 @@
+//! The exit code of a program that has dropped a file without saving it.
+
+use std::ffi::{c_int, c_void};
+use std::ptr::null_mut;
+use std::sync::Once;
+
+use pyo3::prelude::*;
+
+/// Makes this process exit with 1 where it would have exited with 0. Python has no way to do that which lets the
+/// interpreter finish first, and flush the program's other files.
+#[pyfunction]
+#[expect(unsafe_code, reason = "only C's `on_exit` is told the exit code")]
+pub fn fail_at_exit() {
+    unsafe extern "C" {
+        fn on_exit(handler: extern "C" fn(c_int, *mut c_void), argument: *mut c_void) -> c_int;
+    }
+    extern "C" fn fail(code: c_int, process: *mut c_void) {
+        // A child of a fork inherits the handler, and has lost nothing.
+        if code == 0 && process as usize == std::process::id() as usize {
+            // SAFETY: a null stream means all streams, and the second call only ends the process.
+            unsafe {
+                libc::fflush(null_mut());
+                libc::_exit(1);
+            }
+        }
+    }
+    static ONCE: Once = Once::new();
+    // SAFETY: Python never unloads this library, and the handler takes its argument for a number.
+    ONCE.call_once(|| _ = unsafe { on_exit(fail, std::process::id() as usize as *mut c_void) });
+}
