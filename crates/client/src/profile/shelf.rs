@@ -17,6 +17,9 @@ use tempfile::NamedTempFile;
 /// Room for the names of 16,000 drafts.
 const LISTING_BYTES: usize = 512 * 1024;
 
+/// A network file system may make several requests for one call, but each has room for this many names.
+const NAMES_IN_A_PAGE: usize = 16;
+
 const DRAFT: &str = "draft";
 
 /// A draft of this age was left by a process that was killed.
@@ -85,33 +88,38 @@ impl Shelf {
 
 /// The files of these kinds, in order. Their names are never used again, so the same list means the same contents.
 ///
-/// ⚠ A listing that takes several steps can miss both a file and the one that replaces it meanwhile. So it counts only
-/// if the one before it had the same names, and the folder has not changed in between.
+/// ⚠ A listing that takes several steps can miss both a file and the one that replaces it meanwhile. Such a listing
+/// counts only if the one before it had the same names, and the folder has not changed in between.
 pub(super) fn list(folder: &Path, kinds: &[&str]) -> io::Result<Vec<PathBuf>> {
     let mut last = None;
     loop {
         match list_once(folder, kinds) {
             Err(error) if error.kind() == ErrorKind::NotFound => return Ok(Vec::new()),
-            Ok(listed) if Some(&listed) == last.as_ref() => return Ok(listed.0),
+            Ok(listed) if listed.1.is_none() || Some(&listed) == last.as_ref() => return Ok(listed.0),
             listed => last = Some(listed?),
         }
     }
 }
 
-/// Also returns the folder's change time, as it was afterwards. A local file system lists it in one step.
-fn list_once(folder: &Path, kinds: &[&str]) -> io::Result<(Vec<PathBuf>, [i64; 2])> {
+/// Also returns the folder's change time, as it was afterwards, unless the listing certainly took one step.
+fn list_once(folder: &Path, kinds: &[&str]) -> io::Result<(Vec<PathBuf>, Option<[i64; 2]>)> {
     let (opened, mut buffer, mut paths) =
         (File::open(folder)?, Vec::with_capacity(LISTING_BYTES), Vec::new());
     let mut entries = RawDir::new(&opened, buffer.spare_capacity_mut());
+    let (mut names, mut calls) = (0, 0);
     while let Some(entry) = entries.next() {
         if let Ok(name) = entry?.file_name().to_str()
             && name.split_once('-').is_some_and(|(kind, _)| kinds.contains(&kind))
         {
             paths.push(folder.join(name));
         }
+        (names, calls) = (names + 1, calls + usize::from(entries.is_buffer_empty()));
     }
     paths.sort();
-    opened.metadata().map(|folder| (paths, [folder.ctime(), folder.ctime_nsec()]))
+    if calls == 1 && names <= NAMES_IN_A_PAGE {
+        return Ok((paths, None));
+    }
+    opened.metadata().map(|folder| (paths, Some([folder.ctime(), folder.ctime_nsec()])))
 }
 
 /// Writes a file whole and durably, in place of any that has its name.
@@ -215,6 +223,13 @@ mod tests {
                 assert_eq!(read(folder.path()).1, [1].into());
             }
         });
+    }
+
+    #[test]
+    fn a_folder_of_the_usual_size_need_not_stand_still() {
+        let folder = tempfile::tempdir().unwrap();
+        add(read(folder.path()), 1);
+        assert_eq!(list_once(folder.path(), &["set"]).unwrap().1, None);
     }
 
     #[test]
