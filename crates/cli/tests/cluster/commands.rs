@@ -63,11 +63,18 @@ fn a_stranger_is_denied() {
 
 #[test]
 fn without_a_quorum_nothing_is_saved_or_fresh() {
-    let cluster = Cluster::start();
+    let mut cluster = Cluster::start();
     cluster.kill(&RING[1..]);
-    fails(&mut cluster.keel(&["rm", "--timeout", "2s", HELLO]), 5, "may yet apply");
+    let removal = cluster.keel(&["rm", "--timeout", "2s", HELLO]).output().unwrap();
+    let said = String::from_utf8_lossy(&removal.stderr);
+    assert_eq!(removal.status.code(), Some(5), "{said}");
     fails(&mut cluster.keel(&["cat", "--timeout", "2s", HELLO]), 5, "no server gave an answer");
     assert_eq!(succeeds(&mut cluster.keel(&["cat", "--max-stale", "1h", HELLO])), "Hello from Keel.\n");
+    // A delete is not sent once the ring's last word on the project's name is 2 s old. Only then may it give no warning.
+    if !said.contains("may yet apply") {
+        RING[1..].iter().for_each(|name| cluster.restart(name));
+        succeeds(&mut cluster.keel(&["cp", "--timeout", "120s", "--if-version", "1", "-", HELLO]));
+    }
 }
 
 /// Has a server's key and address, and gives one answer to every read.
