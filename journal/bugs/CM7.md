@@ -20,7 +20,7 @@ Reading the start of every file would find a key under any name, but would open 
 
 ## Cost
 
-One `stat` for each folder, and one read of each file with such an ending. A key's backup under another ending is not found. A key that is in Keel already stays there.
+One `stat` for each folder, and one read of each file with such an ending. [FC10](FC10.md) covers keys under other names. A key that is in Keel already stays there.
 
 ## Tests
 

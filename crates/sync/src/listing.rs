@@ -1,10 +1,11 @@
 //! Everything in a folder and below it, by name.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::{Result, anyhow};
 
 use crate::local::Disks;
+use crate::scope::Subtrees;
 use crate::{Entry, Excludes, Exclusions, LocalPath, OutwardLink, Remote, Session, Stored};
 
 /// The entries of a folder, by name. A name is a path from the top of the folder, and the top's own name is empty.
@@ -80,6 +81,13 @@ impl Listing {
     /// for one. Returns each such name with the spelling that it had.
     pub fn respell(&mut self, top: &LocalPath, in_keel: &Self) -> BTreeMap<String, String> {
         crate::local::respell(top, self, in_keel)
+    }
+
+    /// Takes out these secrets of the other side, so that they are left alone on both.
+    pub fn spare(&mut self, secrets: &BTreeSet<String>) {
+        let mut spared = Subtrees::default();
+        secrets.iter().for_each(|name| spared.insert(name));
+        self.entries.retain(|name, _| !spared.hold(name));
     }
 
     /// Whether a file or a folder has this name, which has no slash at its end.

@@ -50,6 +50,12 @@ impl Source {
 
     /// Reads and stages the whole source, and returns what it held. Nothing is saved yet.
     async fn stage(&self, user: &User, key: &Key, md5: &mut Md5) -> Result<(Staged, State)> {
+        if let Self::Local(listed) | Self::Growing(listed) = self
+            && listed.attributes.kind == Kind::File
+        {
+            let path = listed.path.clone();
+            on_disk(move || path.require_no_key()).await?;
+        }
         let (staged, attributes) = match self {
             Self::Growing(listed) if listed.attributes.kind == Kind::File => {
                 let mut before = look_again(listed).await?;

@@ -150,3 +150,24 @@ fn nothing_leaves_a_private_project_for_a_plain_one_without_a_yes() {
     assert!(told(&shell, "mv --yes keel://other/a keel://demo/").contains("in the clear"));
     assert_eq!(shell.run("cat keel://demo/a"), "secret");
 }
+
+#[test]
+fn no_command_erases_a_file_that_it_does_not_name_without_a_yes() {
+    let cluster = Cluster::start();
+    let shell = Shell::new(&cluster);
+    let then = shell.script(
+        "{ keel project create p; keel project set p --keep-versions 0 --yes; echo old | keel cp - keel://p/README; } >&2; sleep 3
+         date -u +%FT%T.%NZ",
+    );
+    shell.script(
+        "sleep 3; mkdir d; echo work > d/a; keel cp -r d keel://p/d; echo new > d/b; keel cp -r d keel://p/d",
+    );
+    shell.write("d/a", "other");
+    let restore = format!("restore -r --delete --at {} keel://p", then.trim());
+    for line in ["cp -r d keel://p/d", "rm -r keel://p/d", &restore] {
+        shell.fails(line, 2, "cannot be undone. Nothing was changed");
+    }
+    assert_eq!(shell.run("cat keel://p/d/a keel://p/d/b"), "work\nnew\n");
+    shell.script(&format!("keel {restore} --yes"));
+    assert_eq!(shell.run("ls keel://p"), "README\n");
+}

@@ -7,11 +7,13 @@ use std::io::Read;
 use std::os::fd::OwnedFd;
 use std::path::Path;
 
+use anyhow::{Result, ensure};
 use keel_client::{Kind, Profile};
 use keel_proof::Hash;
 
 use super::path::stat_in;
 use super::write::open_file;
+use crate::LocalPath;
 
 /// The files that hold a user's and a server's key, and nothing else.
 const BARE_KEYS: [&str; 2] = ["user.key", "identity.key"];
@@ -25,18 +27,30 @@ pub(super) fn is_secret(folder: &OwnedFd, name: &OsStr, kind: Kind) -> bool {
         Kind::Folder => {
             Profile::FILES.iter().all(|file| stat_in(folder, Path::new(name).join(file).as_ref()).is_ok())
         }
-        Kind::File => name.to_str().is_some_and(|name| is_key(folder, name)),
+        Kind::File => name
+            .to_str()
+            .is_some_and(|text| ENDINGS.iter().any(|ending| text.ends_with(ending)) && is_key(folder, name)),
         Kind::Link => false,
     }
 }
 
-fn is_key(folder: &OwnedFd, name: &str) -> bool {
-    if !ENDINGS.iter().any(|ending| name.ends_with(ending)) {
-        return false;
+impl LocalPath {
+    /// A listing reads only the files that are named like keys. This is for any other, when it is about to be saved.
+    pub(crate) fn require_no_key(&self) -> Result<()> {
+        let (folder, name) = self.open_parent()?;
+        // A listing has a bare key only if the user named its profile.
+        ensure!(
+            BARE_KEYS.iter().any(|bare| name == *bare) || !is_key(&folder, &name),
+            "{self} holds a secret key of Keel's; exclude it, or save it by a copy that names it"
+        );
+        Ok(())
     }
+}
+
+fn is_key(folder: &OwnedFd, name: &OsStr) -> bool {
     // What cannot be read cannot be uploaded either.
     let mut start = String::new();
-    _ = open_file(folder, name.as_ref()).and_then(|file| file.take(100).read_to_string(&mut start));
+    _ = open_file(folder, name).and_then(|file| file.take(100).read_to_string(&mut start));
     FIRST_WORDS.iter().any(|words| start.starts_with(words))
-        || BARE_KEYS.contains(&name) && start.trim().parse::<Hash>().is_ok()
+        || BARE_KEYS.iter().any(|bare| name == *bare) && start.trim().parse::<Hash>().is_ok()
 }

@@ -189,11 +189,8 @@ impl Plan {
     fn take_findings(&mut self, source: &mut Listing, destination: &mut Listing, is_source_local: bool) {
         self.excluded.extend(&source.excluded);
         self.excluded.extend(&destination.excluded);
-        let mut secrets = Subtrees::default();
-        self.excluded.secrets.iter().for_each(|name| secrets.insert(name));
-        for listing in [&mut *source, &mut *destination] {
-            listing.entries.retain(|name, _| !secrets.hold(name));
-        }
+        source.spare(&self.excluded.secrets);
+        destination.spare(&self.excluded.secrets);
         self.asides = std::mem::take(&mut destination.asides);
         let local = if is_source_local { source } else { destination };
         (self.disks, self.outward_links) = (local.disks.clone(), std::mem::take(&mut local.outward_links));
@@ -271,7 +268,9 @@ impl Plan {
             let verdict = match entry {
                 _ if !judge.options.delete && !is_replaced => None,
                 Entry::Implied => Some(Ok(None)),
-                _ => Some(judge.check_delete(&name, &entry).await),
+                _ => Some(
+                    source.excluded.require_not_moved(&name).and(judge.check_delete(&name, &entry).await),
+                ),
             };
             (name, entry, verdict)
         };

@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 use std::io::{self, IsTerminal, Write};
 
 use anyhow::Result;
-use keel_client::{Recency, printable};
+use keel_client::{Error, Recency, printable};
 use keel_proof::Key;
 
 use super::address::Address;
@@ -48,6 +48,24 @@ impl Consent {
         Ok(())
     }
 
+    /// Asks before these files of one project are replaced or deleted, if that cannot be undone. If it can, it asks only
+    /// with `if_undoable`.
+    pub async fn to_destroy(
+        self,
+        user_ctx: &UserCtx,
+        files: &[&Stored],
+        what: &str,
+        if_undoable: Option<Script>,
+    ) -> Result<()> {
+        let Some(first) = files.iter().find(|file| !file.address.is_folder() || file.content.size > 0) else {
+            return Ok(());
+        };
+        let (fate, script) = fate_of_old_versions(user_ctx, &first.key).await?;
+        let script = if script == Script::IsRefused { Some(script) } else { if_undoable };
+        let what = format!("{what}: {}; {fate}", amount_of(files.iter().copied()));
+        script.map_or(Ok(()), |script| self.ask(user_ctx, &what, script))
+    }
+
     /// Asks before files are saved where they were probably not meant to go. `sources` are those that are in Keel.
     pub async fn to_save(
         self,
@@ -84,7 +102,7 @@ impl Consent {
 }
 
 /// What becomes of a version that is deleted or replaced at this key: in words, and for a script.
-pub async fn fate_of_old_versions(user_ctx: &UserCtx, key: &Key) -> Result<(String, Script)> {
+async fn fate_of_old_versions(user_ctx: &UserCtx, key: &Key) -> Result<(String, Script)> {
     const DAY: u64 = 24 * 3600;
     let settings = user_ctx.user.ledger_at(key, Recency::Fresh).await?.settings;
     Ok(match (settings.keep_versions, settings.keep_seconds) {
@@ -99,23 +117,19 @@ pub async fn fate_of_old_versions(user_ctx: &UserCtx, key: &Key) -> Result<(Stri
     })
 }
 
-/// Asks before all of a project's files are deleted.
-pub async fn to_empty(
-    consent: Consent,
-    user_ctx: &UserCtx,
-    project: &Address,
-    files: &[Stored],
-) -> Result<()> {
-    if files.iter().all(|file| file.address.is_folder()) {
-        return Ok(());
+/// The files in a folder, if their project would not keep them once they are replaced. Otherwise it is not listed.
+pub async fn irreplaceable_in(user_ctx: &UserCtx, folder: &Address) -> Result<Vec<Stored>> {
+    if fate_of_old_versions(user_ctx, &user_ctx.key(folder).await?).await?.1 == Script::IsTold {
+        return Ok(Vec::new());
     }
-    let (fate, script) = fate_of_old_versions(user_ctx, &files[0].key).await?;
-    let amount = amount_of(files.iter());
-    consent.ask(user_ctx, &format!("this deletes all of {}: {amount}; {fate}", project.project), script)
+    match user_ctx.files_in(folder).await {
+        Err(error) if matches!(error.downcast_ref(), Some(Error::NotFound(_))) => Ok(Vec::new()),
+        files => files,
+    }
 }
 
 /// How many of these are files, and their size. A folder's marker does not count.
-pub fn amount_of<'a>(files: impl Iterator<Item = &'a Stored>) -> String {
+fn amount_of<'a>(files: impl Iterator<Item = &'a Stored>) -> String {
     let sizes = Vec::from_iter(files.filter(|file| !file.address.is_folder()).map(|file| file.content.size));
     show::amount(sizes.len() as u64, "file", sizes.iter().copied().fold(0, u64::saturating_add))
 }

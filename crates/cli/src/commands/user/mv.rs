@@ -8,7 +8,7 @@ use keel_proof::{Condition, Key, Move, Outcome, VersionNumber};
 
 use super::address::Address;
 use super::batch::Batch;
-use super::consent::{self, Consent, Script};
+use super::consent::{Consent, Script};
 use super::cp::{Source, save};
 use super::exit::{is_unavailable, note, usage, without_ticket};
 use super::folder::Kind;
@@ -179,17 +179,12 @@ async fn look_at_destination(user_ctx: &UserCtx, file: Stored, to: Address, if_a
 
 /// A script that names the very file means to replace it. One that names a folder cannot know what is in the way.
 async fn ask_before_replacing(user_ctx: &UserCtx, args: &Args, items: &[Item]) -> Result<()> {
-    let displaced = || items.iter().filter_map(|item| item.displaces.as_ref());
-    let Some(first) = displaced().next() else { return Ok(()) };
-    let (fate, script) = consent::fate_of_old_versions(user_ctx, &first.key).await?;
-    let others = if displaced().nth(1).is_some() { " and others" } else { "" };
+    let displaced = Vec::from_iter(items.iter().filter_map(|item| item.displaces.as_ref()));
+    let Some(first) = displaced.first() else { return Ok(()) };
     let what =
-        format!("this replaces {}{others}: {}; {fate}", first.address, consent::amount_of(displaced()));
-    args.consent.ask(
-        user_ctx,
-        &what,
-        if first.address == args.destination { script } else { Script::IsRefused },
-    )
+        format!("this replaces {}{}", first.address, if displaced.len() > 1 { " and others" } else { "" });
+    let if_undoable = if first.address == args.destination { Script::IsTold } else { Script::IsRefused };
+    args.consent.to_destroy(user_ctx, &displaced, &what, Some(if_undoable)).await
 }
 
 /// Divides the files into groups that each move in one request, and files that must be copied because their two

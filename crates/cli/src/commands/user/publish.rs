@@ -11,7 +11,7 @@ use keel_sync::{Entry, Listing, LocalPath, Remote, Source, upload};
 use serde_json::json;
 
 use super::address::Address;
-use super::consent::{Consent, Script, amount_of, fate_of_old_versions};
+use super::consent::{Consent, Script};
 use super::diff::{AT_ONCE, Difference, differences};
 use super::exit::{self, Reworded, usage};
 use super::folder::{Picking, tell_findings};
@@ -74,6 +74,10 @@ async fn publish(
         Err(error) if matches!(error.downcast_ref(), Some(Error::NotFound(_))) => Listing::default(),
         old => old?,
     };
+    old.spare(&local.excluded.secrets);
+    for name in old.entries.keys().filter(|name| !local.entries.contains_key(*name)) {
+        local.excluded.require_not_moved(name).with_context(|| format!("nothing was published: {name}"))?;
+    }
     require_no_clash(&old, &local, to)?;
     local.excluded.extend(&old.excluded);
     tell_findings(user_ctx, &excludes, &local.excluded, &local.outward_links, true);
@@ -145,20 +149,10 @@ async fn ask_before_replacing(
     had: usize,
     files: usize,
 ) -> Result<()> {
-    let replaced =
-        || changes.iter().filter_map(|it| it.first.as_ref().filter(|old| !old.is_folder())?.stored());
-    if replaced().next().is_none() {
-        return Ok(());
-    }
-    let (fate, script) = fate_of_old_versions(user_ctx, &to.key()).await?;
-    if script == Script::IsTold && 2 * files >= had {
-        return Ok(());
-    }
-    let (address, amount) = (&to.address, amount_of(replaced()));
-    let what = format!(
-        "this leaves {files} in place of the {had} files in {address}, and replaces or deletes {amount}; {fate}"
-    );
-    args.consent.ask(user_ctx, &what, Script::IsRefused)
+    let replaced = Vec::from_iter(changes.iter().filter_map(|it| it.first.as_ref()?.stored()));
+    let what =
+        format!("this leaves {files} in place of the {had} files in {}, and replaces or deletes", to.address);
+    args.consent.to_destroy(user_ctx, &replaced, &what, (2 * files < had).then_some(Script::IsRefused)).await
 }
 
 /// Stages every change, or stops at the first that fails.

@@ -1,5 +1,6 @@
 //! `keel restore`
 
+use std::collections::BTreeSet;
 use std::time::UNIX_EPOCH;
 
 use anyhow::{Context, Result};
@@ -9,7 +10,7 @@ use serde_json::json;
 
 use super::address::Address;
 use super::batch::Batch;
-use super::consent::{self, Consent};
+use super::consent::{Consent, Script, irreplaceable_in};
 use super::exit::{note, usage};
 use super::rm;
 use super::show::{self, Line};
@@ -67,11 +68,9 @@ pub async fn run(user_ctx: &UserCtx, args: &Args) -> Result<()> {
         (true, Some(moment)) => plan_folder(user_ctx, &folder, moment, args.delete, &mut batch).await?,
     };
     let (restores, deletes): (Vec<_>, Vec<_>) = steps.into_iter().partition(|step| step.old.is_some());
-    if folder.path.is_empty() && restores.is_empty() && !deletes.is_empty() && !args.dry_run {
-        let files = user_ctx.files_in(&folder).await?;
-        if files.len() <= deletes.len() {
-            consent::to_empty(args.consent, user_ctx, &folder, &files).await?;
-        }
+    if args.recursive && args.at.is_some() && !args.dry_run {
+        let deletes = if batch.has_errors() { &[] } else { &deletes[..] };
+        ask_before_replacing(user_ctx, args.consent, &folder, &restores, deletes).await?;
     }
     carry_out(user_ctx, &restores, "restored", args.dry_run, &mut batch).await?;
     // Delete only if every restore worked. A file that was moved since that time may be the only copy of a file
@@ -82,6 +81,25 @@ pub async fn run(user_ctx: &UserCtx, args: &Args) -> Result<()> {
         note!("keel: nothing is deleted, because not every file can be brought back");
     }
     batch.finish()
+}
+
+async fn ask_before_replacing(
+    user_ctx: &UserCtx,
+    consent: Consent,
+    folder: &Address,
+    restores: &[Step],
+    deletes: &[Step],
+) -> Result<()> {
+    let may_empty = folder.path.is_empty() && restores.is_empty() && !deletes.is_empty();
+    let files =
+        if may_empty { user_ctx.files_in(folder).await? } else { irreplaceable_in(user_ctx, folder).await? };
+    let changed = BTreeSet::from_iter(restores.iter().chain(deletes).map(|step| &step.address.path));
+    let replaced = Vec::from_iter(files.iter().filter(|file| changed.contains(&file.address.path)));
+    let (what, if_undoable) = match may_empty && replaced.len() == files.len() {
+        true => (format!("this deletes all of {}", folder.project), Some(Script::IsTold)),
+        false => (format!("this replaces or deletes files in {folder}"), None),
+    };
+    consent.to_destroy(user_ctx, &replaced, &what, if_undoable).await
 }
 
 /// `did` is the verb of the summary.

@@ -7,7 +7,7 @@ use serde_json::json;
 
 use super::address::Address;
 use super::batch;
-use super::consent::{self, Consent, Script};
+use super::consent::{Consent, Script};
 use super::exit::usage;
 use super::show::{self, Line};
 use super::user_ctx::{UserCtx, not_found};
@@ -16,7 +16,7 @@ use super::user_ctx::{UserCtx, not_found};
 #[derive(clap::Args)]
 #[command(
     after_help = "Before it empties a project or erases a version, it says how much, and asks. A script is only told, unless the project \
-keeps old versions for under a day. It then needs --yes to empty it.
+keeps old versions for under a day. Any -r then needs --yes.
 
 Examples:
   keel rm keel://demo/notes.txt
@@ -51,8 +51,12 @@ pub async fn run(user_ctx: &UserCtx, args: &Args) -> Result<()> {
         if args.recursive {
             // A file that is saved after the listing is newer than the command, and stays.
             let listed = user_ctx.files_in(address).await?;
-            if address.path.is_empty() && !args.dry_run {
-                consent::to_empty(args.consent, user_ctx, address, &listed).await?;
+            if !args.dry_run {
+                let (what, if_undoable) = match address.path.is_empty() {
+                    true => (format!("this deletes all of {}", address.project), Some(Script::IsTold)),
+                    false => (format!("this deletes all of {address}"), None),
+                };
+                args.consent.to_destroy(user_ctx, &Vec::from_iter(&listed), &what, if_undoable).await?;
             }
             files.extend(listed.into_iter().map(|file| (file.address, Condition::Version(file.number))));
         } else if address.path.is_empty() {

@@ -41,3 +41,20 @@ fn a_sync_from_keel_leaves_a_profile_alone() {
          cmp key $KEEL_HOME/user.key; test -s h/trial.recovery"
     ));
 }
+
+#[test]
+fn a_key_is_not_uploaded_under_another_name_nor_deleted_because_it_is_left_out() {
+    let cluster = Cluster::start();
+    let shell = Shell::new(&cluster);
+    shell.script("mkdir -p k/a; echo notes > k/notes; keel back-up-key k/a/backup.txt");
+    shell.fails("sync k keel://demo/k", 1, "holds a secret key");
+    shell.fails("cat keel://demo/k/a/backup.txt", 3, "no such file");
+    shell.script("mv k/a/backup.txt k/a/una.key; keel cp k/a/una.key keel://demo/k/a/; keel publish k keel://demo/k; mv k/a k/b");
+    for way in ["publish", "sync --delete --force"] {
+        let output = shell.command(&format!("{way} k keel://demo/k")).output().unwrap();
+        assert!(
+            !output.status.success() && String::from_utf8_lossy(&output.stderr).contains("it may be the key")
+        );
+    }
+    shell.run("verify keel://demo/k/a/una.key --local k/b/una.key");
+}

@@ -3,18 +3,19 @@
 mod labels;
 mod plan;
 
+use std::collections::BTreeMap;
 use std::path::Path;
 
 use anyhow::{Context, Result, ensure};
 use keel_client::{Kind, WHOLE};
 use keel_proof::{Condition, Metadata, VersionNumber};
 pub use keel_sync::Source;
-use keel_sync::{Done, Expect, LinkRule, LocalChange, Stored, download, upload};
+use keel_sync::{Done, Entry, Expect, LinkRule, LocalChange, Stored, download, upload};
 
 use super::address::{Address, Place, When};
 use super::batch::Batch;
 use super::cat::{Bytes, write_out};
-use super::consent::Consent;
+use super::consent::{Consent, irreplaceable_in};
 use super::exit::usage;
 use super::folder::{Picking, line, tell_findings};
 use super::show::Line;
@@ -73,6 +74,11 @@ pub async fn run(user_ctx: &UserCtx, args: &Args) -> Result<()> {
     let (labels, links) = (args.labels.to_metadata()?, LinkRule::new(args.trust_links));
     let Plan { copies, mut local_folders, failures, excluded, outward_links } =
         Plan::make(user_ctx, args).await?;
+    if let (Place::Keel(to), true, Condition::Always) =
+        (&args.destination, args.recursive && !args.consent.yes, args.condition())
+    {
+        ask_before_replacing(user_ctx, args.consent, to, &copies).await?;
+    }
     tell_findings(user_ctx, &args.picking.excludes()?, &excluded, &outward_links, true);
     let mut batch = Batch::new(user_ctx);
     failures.into_iter().for_each(|error| batch.add(Err(error)));
@@ -96,6 +102,31 @@ pub async fn run(user_ctx: &UserCtx, args: &Args) -> Result<()> {
     }
     batch.summarize("copied")?;
     batch.finish()
+}
+
+/// A file that has its new bytes already does not count, so a copy that was cut short can be run again.
+async fn ask_before_replacing(
+    user_ctx: &UserCtx,
+    consent: Consent,
+    to: &Address,
+    copies: &[Copy],
+) -> Result<()> {
+    let (files, mut replaced) = (irreplaceable_in(user_ctx, to).await?, Vec::new());
+    let files = BTreeMap::from_iter(files.iter().map(|file| (&file.address.path, file)));
+    for copy in copies {
+        let Copy::Upload(source, to, _) = copy else { continue };
+        let Some(&old) = files.get(&to.address.path) else { continue };
+        let new = match source {
+            Source::Local(local) => Entry::Local(local.clone()),
+            Source::Keel(file) => Entry::Keel(file.clone()),
+            // The user has named any other.
+            _ => continue,
+        };
+        if new.shared_content(&Entry::Keel(old.clone()), &user_ctx.user).await?.is_none() {
+            replaced.push(old);
+        }
+    }
+    consent.to_destroy(user_ctx, &replaced, &format!("this replaces files in {to}"), None).await
 }
 
 async fn run_one(user_ctx: &UserCtx, copy: Copy, labels: &Metadata, links: &LinkRule) -> Result<Line> {
