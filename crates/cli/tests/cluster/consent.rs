@@ -160,14 +160,13 @@ fn no_command_erases_a_file_that_it_does_not_name_without_a_yes() {
          date -u +%FT%T.%NZ",
     );
     shell.script(
-        "sleep 3; mkdir d; echo work > d/a; keel cp -r d keel://p/d; echo new > d/b; keel cp -r d keel://p/d",
+        "sleep 3; mkdir d; echo work > d/a; keel cp d/a keel://p/d/a; cp -a d same; echo other > d/a",
     );
-    shell.write("d/a", "other");
     let restore = format!("restore -r --delete --at {} keel://p", then.trim());
     for line in ["cp -r d keel://p/d", "rm -r keel://p/d", &restore] {
         shell.fails(line, 2, "cannot be undone. Nothing was changed");
     }
-    assert_eq!(shell.run("cat keel://p/d/a keel://p/d/b"), "work\nnew\n");
-    shell.script(&format!("keel {restore} --yes"));
+    assert_eq!(shell.run("cat keel://p/d/a"), "work\n");
+    shell.script("keel cp -r same keel://p/d; keel cp -r d keel://p/d --yes; keel rm -r keel://p/d --yes");
     assert_eq!(shell.run("ls keel://p"), "README\n");
 }
