@@ -73,6 +73,12 @@ impl Endpoint {
         }
     }
 
+    /// This server as a client, with the same key.
+    pub(crate) fn as_client(&self) -> Self {
+        let dialer = Dialer { server: None, ..self.dialer };
+        Self { dialer, is_primary: false, threads: None, ..self.clone() }
+    }
+
     /// For a sender of [raw](Frame::raw) bytes in the lab, which need not be whole frames.
     pub fn without_stamps(self) -> Self {
         Self { is_stamping: false, ..self }

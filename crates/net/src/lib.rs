@@ -41,6 +41,7 @@ mod tcp_info;
 mod tests;
 mod tls;
 mod traffic;
+mod unlisted;
 mod wan;
 
 pub use address::{Address, Host};

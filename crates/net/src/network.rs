@@ -1,24 +1,29 @@
 //! All the links of one server, by peer.
 
-use std::collections::HashMap;
+use std::collections::{BTreeSet, HashMap};
 use std::io;
 use std::sync::Arc;
 
 use keel_machine::{Peer, TcpFeedback};
 use keel_proof::{Directory, Server, ServerId};
 use keel_wire::{Lane, Message};
-use parking_lot::RwLock;
+use parking_lot::{Mutex, RwLock};
 use tokio::runtime::Handle;
 
 use crate::accept::{Acceptor, Clients, Servers};
 use crate::sockets::Threads;
-use crate::{Buffers, Dialled, Endpoint, Frame, Inbox, LinkError, LinkEvent, Meter, Sockets, Wan};
+use crate::unlisted::{BETWEEN_CALLS, Showings, to_call};
+use crate::{Buffers, Dialled, Endpoint, Frame, Inbox, LinkError, LinkEvent, Meter, Refusal, Sockets, Wan};
+
+/// The servers that have said that they do not list us, and have had no answer yet.
+type Refusers = Arc<Mutex<BTreeSet<ServerId>>>;
 
 pub struct Network {
     endpoint: Endpoint,
     runtime: Handle,
     directory: Arc<RwLock<Arc<Directory>>>,
     dialled: RwLock<HashMap<(ServerId, Lane), Dialled>>,
+    refusers: Refusers,
     accepted: Arc<Servers>,
     clients: Arc<Clients>,
     threads: Arc<Threads>,
@@ -30,10 +35,10 @@ impl Network {
     /// Must be called within a tokio runtime, which then dials and makes the handshakes.
     pub fn new(mut endpoint: Endpoint, directory: Arc<Directory>, wan: Option<Arc<dyn Wan>>) -> Self {
         let (directory, runtime) = (Arc::new(RwLock::new(directory)), Handle::current());
-        let (dialled, accepted, clients, buffers) = Default::default();
+        let (dialled, refusers, accepted, clients, buffers) = Default::default();
         let threads = Arc::new(Threads::new(Arc::clone(endpoint.meter())));
         endpoint.threads = Some(Arc::clone(&threads));
-        Self { endpoint, runtime, directory, dialled, accepted, clients, threads, buffers, wan }
+        Self { endpoint, runtime, directory, dialled, refusers, accepted, clients, threads, buffers, wan }
     }
 
     /// The connections for votes and batches, for the caller's own loop to read and write. Call it once, before the
@@ -56,6 +61,26 @@ impl Network {
         let _entered = self.runtime.enter();
         let acceptor = Acceptor::new(&self.endpoint, directory, peers, self.buffers, self.wan.clone(), inbox);
         self.runtime.spawn(Arc::new(acceptor).run(listener));
+    }
+
+    /// Shows the layout to each primary that does not list us (rule R5), in the background, for as long as the network
+    /// lives.
+    pub fn make_known(self: &Arc<Self>) {
+        let network = Arc::downgrade(self);
+        self.runtime.spawn(async move {
+            let mut showings = Showings::default();
+            while let Some(network) = network.upgrade() {
+                let directory = Arc::clone(&network.directory.read());
+                // This lane has no padding, so an open link costs no traffic.
+                to_call(&directory, &network.endpoint)
+                    .into_iter()
+                    .for_each(|to| network.warm(to, Lane::Votes));
+                let refusers = std::mem::take(&mut *network.refusers.lock());
+                showings.answer(refusers, &directory, &network.endpoint);
+                drop(network);
+                tokio::time::sleep(BETWEEN_CALLS).await;
+            }
+        });
     }
 
     /// Queues a message. False if it was dropped at once, because the peer is unknown, gone or too far behind.
@@ -108,9 +133,14 @@ impl Network {
         let directory = self.directory.read();
         let to = directory.servers.get(&server)?;
         let _entered = self.runtime.enter();
-        Some(act(dialled
-            .entry((server, lane))
-            .or_insert_with(|| self.endpoint.link(to, lane, logger(to, lane)))))
+        let (refusers, mut log) = (Arc::clone(&self.refusers), logger(to, lane));
+        let on_event = move |event| {
+            if matches!(event, LinkEvent::Down(LinkError::Refused(Refusal::Stranger(_)))) {
+                refusers.lock().insert(server);
+            }
+            log(event);
+        };
+        Some(act(dialled.entry((server, lane)).or_insert_with(|| self.endpoint.link(to, lane, on_event))))
     }
 }
 

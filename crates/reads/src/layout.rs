@@ -2,11 +2,12 @@
 
 use std::sync::Arc;
 
-use keel_machine::{Action, Notice, Snapshot};
+use keel_machine::{Action, Context, Notice, Snapshot};
 use keel_proof::catalog::Record;
 use keel_proof::map::MissingNode;
 use keel_proof::propagation::News;
-use keel_proof::{Directory, Epoch, Hash, ProjectId, ProvenLayout};
+use keel_proof::{Directory, Epoch, EpochChain, Hash, Header, LayoutProof, ProjectId, ProvenLayout};
+use keel_proof::{PublicKey, Server};
 
 #[derive(Default)]
 pub struct Layout {
@@ -95,4 +96,39 @@ impl Layout {
             directory
         }))
     }
+}
+
+/// Rule R5: the amended directory, if this proof is news to us, and adds the caller. `epoch_chain` and `last` are how far
+/// our own copy of the catalog has come.
+pub fn take_shown(
+    Context { directory, verifier, .. }: &Context,
+    (epoch_chain, last): (&EpochChain, Option<&Header>),
+    caller: PublicKey,
+    proof: &LayoutProof,
+) -> Option<Directory> {
+    if directory.servers.values().chain(directory.departed.values()).any(|it| it.identity == caller) {
+        return None;
+    }
+    // The proof must go on from the newest epoch that we know, or the keys of a retired one could give a false layout.
+    let held = directory.layouts().last();
+    let known = held.map(|it| it.catalog()).filter(|it| it.committee().epoch > epoch_chain.committee().epoch);
+    let known = known.unwrap_or(epoch_chain);
+    let reached = held.map(|it| it.as_of()).max(last.map(|it| (it.epoch, it.height)));
+    let places = Vec::from_iter(proof.pages.iter().map(|(it, _)| (it.header.epoch, it.header.height)));
+    if places.iter().any(|place| place.0 < known.committee().epoch || Some(*place) <= reached) {
+        return None;
+    }
+    let layout = verifier.layout(known.clone(), proof.clone()).ok()?;
+    if places.iter().any(|(epoch, height)| layout.catalog().has_lost(*epoch, *height)) {
+        return None;
+    }
+    let mut new = Directory::clone(directory);
+    new.adopt(Arc::new(layout));
+    // A lost history may list a server that ours has removed, or another one under the same id.
+    let clashes = |server: &Server| {
+        directory.departed.contains_key(&server.id)
+            || directory.servers.get(&server.id).is_some_and(|ours| ours.identity != server.identity)
+    };
+    let is_listed = new.servers.values().any(|it| it.identity == caller);
+    (is_listed && !new.servers.values().any(clashes)).then_some(new)
 }

@@ -136,6 +136,14 @@ impl Mirror {
         self.held.iter().chain(&self.chain).next().filter(|_| is_waiting).map(|chain| &chain.snapshot)
     }
 
+    /// The newest epochs and the newest certified header that we have, current or not.
+    pub fn reached(&self) -> (&EpochChain, Option<&keel_proof::Header>) {
+        let newest = self.held.iter().chain(&self.chain).max_by_key(|chain| progress(chain.header()));
+        let later = newest.map(|chain| &chain.snapshot.epoch_chain);
+        let later = later.filter(|it| it.committee().epoch > self.epoch_chain.committee().epoch);
+        (later.unwrap_or(&self.epoch_chain), newest.map(Chain::header))
+    }
+
     /// Our highest certificate, current or not, for a member that knows this epoch (rule R1).
     pub fn tip(&self, known: Epoch) -> Option<Tip> {
         self.chain.as_ref().map(|chain| chain.tip(known))

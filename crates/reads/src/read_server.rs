@@ -15,7 +15,7 @@ use keel_wire::reads::{ToMirror, ToReads};
 use keel_wire::reply::{Declined, Reply};
 
 use crate::ctx::{Ctx, Shared};
-use crate::layout::Layout;
+use crate::layout::{Layout, take_shown};
 use crate::mirror::{Checked, Mirror};
 use crate::mirrors::Mirrors;
 use crate::prefetch::Waiting;
@@ -144,7 +144,8 @@ impl ReadServer {
             | ToReads::Attested { .. }
             | ToReads::GetStatus(_)
             | ToReads::GetSyncInfo { .. }
-            | ToReads::Reserve(..) => None,
+            | ToReads::Reserve(..)
+            | ToReads::ShowLayout(_) => None,
         };
         let ready = match ring.and_then(|ring| self.mirrors.get(ring)) {
             Some(mirror) => {
@@ -219,6 +220,7 @@ impl ReadServer {
                 self.reservations.keep(&self.topology.context, proven_order);
                 return out.push(Action::Send(from, Message::Reply(*tag, self.report(now))));
             }
+            ToReads::ShowLayout(proof) => return self.on_shown_layout(from, proof, out),
             ToReads::GetStatus(tag) => {
                 return out.push(Action::Send(from, Message::Reply(*tag, self.report(now))));
             }
@@ -346,6 +348,15 @@ impl ReadServer {
         self.has_more_news = self.layout.report_revocations(catalog, out);
         let Ok(Some(directory)) = amended else { return };
         self.adopt(directory, out);
+    }
+
+    /// Rule R5.
+    fn on_shown_layout(&mut self, from: Peer, proof: &keel_proof::LayoutProof, out: &mut Vec<Action>) {
+        if let (Peer::Client(link), Some(catalog)) = (from, self.mirrors.get(&RingId::CATALOG))
+            && let Some(directory) = take_shown(&self.topology.context, catalog.reached(), link.key, proof)
+        {
+            self.adopt(directory, out);
+        }
     }
 
     fn adopt(&mut self, directory: Directory, out: &mut Vec<Action>) {

@@ -148,6 +148,7 @@ impl Server {
         main_loop::start(sockets, drivers.remove(0), stop)?;
         drivers.into_iter().try_for_each(start_thread)?;
         network.serve(listener, Arc::new(Intake(Arc::clone(&world))));
+        network.make_known();
         tracing::info!(role = ?me.role, "{} is listening on {address}", me.name);
         if keel_net::congestion_control() != Some("bbr") {
             tracing::warn!(

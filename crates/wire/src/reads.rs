@@ -53,6 +53,9 @@ pub enum ToReads {
     },
     /// From an operator: show this firm reservation to each member that starts (rule F4). Answered as `GetStatus` is.
     Reserve(Tag, Box<ProvenOrder>),
+    /// From a server that was refused as unlisted, and calls as a client: the layout that lists it (rule R5). It has no
+    /// answer.
+    ShowLayout(Box<keel_proof::LayoutProof>),
 }
 
 /// A client's query, with the conditions that the answer must meet.
@@ -181,9 +184,11 @@ pub enum Purpose {
 impl ToReads {
     pub fn lane(&self) -> Lane {
         match self {
-            Self::Read(_) | Self::GetStatus(_) | Self::GetSyncInfo { .. } | Self::Reserve(..) => {
-                Lane::Batches
-            }
+            Self::Read(_)
+            | Self::GetStatus(_)
+            | Self::GetSyncInfo { .. }
+            | Self::Reserve(..)
+            | Self::ShowLayout(_) => Lane::Batches,
             Self::ReadChunk { .. } => Lane::Bulk,
             Self::Attested { .. } => Lane::Votes,
             // A reader waits for these, and the bulk lane is tuned for throughput: it may pause, or be full of a copy.

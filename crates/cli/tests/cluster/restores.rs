@@ -1,5 +1,6 @@
 //! Every primary is put back to a backup, as after ransomware.
 
+use std::collections::BTreeMap;
 use std::fs;
 use std::process::Command;
 
@@ -26,12 +27,26 @@ fn restored(secondaries: &[&str], reboots: bool) -> Installation {
 
 /// `work` runs before the backups and after them, and is told whether they will have what it saves.
 fn restored_after(secondaries: &[&str], reboots: bool, work: impl Fn(&Installation, bool)) -> Installation {
-    let mut cluster = Installation::running();
-    if !secondaries.is_empty() {
-        secondaries.iter().for_each(|name| cluster.prepare(name, &["--secondary"]));
+    restored_among(secondaries, &[], reboots, work)
+}
+
+fn add(cluster: &mut Installation, names: &[&str], options: &[&str]) {
+    if !names.is_empty() {
+        names.iter().for_each(|name| cluster.prepare(name, options));
         succeeds(&mut cluster.order(&["add", "cluster.toml"]));
-        secondaries.iter().for_each(|name| cluster.install(name));
+        names.iter().for_each(|name| cluster.install(name));
     }
+}
+
+/// The `older` secondaries are added before the backups, and the `newer` ones after them.
+fn restored_among(
+    older: &[&str],
+    newer: &[&str],
+    reboots: bool,
+    work: impl Fn(&Installation, bool),
+) -> Installation {
+    let mut cluster = Installation::running();
+    add(&mut cluster, older, &["--secondary"]);
     for person in ["una", "ada"] {
         succeeds(&mut cluster.order(&["invite", person]));
         succeeds(&mut cluster.keel(person, &["login", &format!("{person}.invite")]));
@@ -43,9 +58,11 @@ fn restored_after(secondaries: &[&str], reboots: bool, work: impl Fn(&Installati
     for name in PRIMARIES {
         cluster.stop(name, Signal::KILL);
         copy(&cluster, format!("{name}/data"), format!("{name}.backup"));
+        copy(&cluster, format!("{name}/founding.keel"), format!("{name}.layout"));
     }
     PRIMARIES.iter().for_each(|name| cluster.start(name));
     cluster.await_all_well();
+    add(&mut cluster, newer, &["--secondary"]);
     work(&cluster, false);
     succeeds(&mut save(&cluster, "una", "two", &["--if-version", "1"]));
     let heights = |name| {
@@ -55,7 +72,7 @@ fn restored_after(secondaries: &[&str], reboots: bool, work: impl Fn(&Installati
         Vec::from_iter(lines.map(|(ring, height)| (ring.to_owned(), height.parse::<f64>().unwrap())))
     };
     let reached = heights("a-1");
-    for name in secondaries {
+    for name in older.iter().chain(newer) {
         let has =
             |(ring, height): &(String, f64)| heights(name).iter().any(|it| it.0 == *ring && it.1 > *height);
         eventually("the secondary has the save", || reached.iter().all(has));
@@ -64,6 +81,7 @@ fn restored_after(secondaries: &[&str], reboots: bool, work: impl Fn(&Installati
     for name in PRIMARIES {
         fs::remove_dir_all(cluster.path(name).join("data")).unwrap();
         copy(&cluster, format!("{name}.backup"), format!("{name}/data"));
+        copy(&cluster, format!("{name}.layout"), format!("{name}/founding.keel"));
         if reboots {
             let identity = keel_server::Folder::new(cluster.path(name)).identity().unwrap().public();
             fs::remove_file(format!("/dev/shm/keel-{identity}")).unwrap();
@@ -90,6 +108,36 @@ fn secondaries_show_that_all_the_primaries_are_old() {
     let (cluster, said) = waits_for_a_recovery(restored(&["a-s"], true));
     assert!(said.contains("The bytes of 1 versions reached no new member"), "{said}");
     assert_eq!(succeeds(&mut cluster.keel("una", &["cat", "--version", "1", "keel://p/f"])), "one");
+}
+
+#[test]
+fn r5_a_secondary_that_is_newer_than_the_backups_shows_that_the_primaries_are_old() {
+    waits_for_a_recovery(restored_among(&[], &["a-s"], true, |_, _| {}));
+}
+
+#[test]
+fn r5_servers_that_return_after_a_recovery_hear_of_it_from_members_that_they_never_listed() {
+    let (mut cluster, lost) = (Installation::running(), &PRIMARIES[..3]);
+    lost.iter().for_each(|name| _ = cluster.stop(name, Signal::KILL));
+    add(&mut cluster, &["a-2", "b-2", "c-2"], &[]);
+    for name in ["a-2", "b-2", "c-2"] {
+        eventually("the new server runs", || !cluster.get(name, "/metrics").is_empty());
+    }
+    succeeds(&mut cluster.order(&["recover", "--lost", &lost.join(",")]));
+    cluster.stop("d-1", Signal::KILL);
+    lost.iter().for_each(|name| cluster.start(name));
+    for name in lost {
+        // `/metrics` cannot show this, since it has no line for a seat that is given up.
+        eventually("each of its rings has left the first era", || {
+            let log = fs::read_to_string(cluster.path(name).join("log")).unwrap();
+            let epochs = BTreeMap::from_iter(log.lines().filter_map(|line| {
+                let line: serde_json::Value = serde_json::from_str(line).ok()?;
+                let number = |field: &str| line[field].as_str()?.parse::<u64>().ok();
+                number("ring").zip(number("epoch"))
+            }));
+            epochs.len() == 1 + PRIMARIES.len() && epochs.values().all(|epoch| *epoch >= 100)
+        });
+    }
 }
 
 #[test]

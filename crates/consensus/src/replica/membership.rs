@@ -177,7 +177,7 @@ impl Replica {
             let is_asked =
                 |server: &ServerId| !self.is_member() || !self.pacemaker.peers().is_alive(now, *server);
             // Rule F6. A recovery may have given the ring to servers that none of our members knows.
-            let announced = ctx.context.directory.announcements.get(&self.ring()).map(|it| &it.committee);
+            let announced = ctx.context.directory.newest_committee(self.ring());
             let later = announced.filter(|it| it.era > self.pbft.committee().era).into_iter();
             let later = later.flat_map(|it| it.servers()).filter(|server| *server != self.me);
             for server in BTreeSet::from_iter(self.others().filter(is_asked).chain(later)) {

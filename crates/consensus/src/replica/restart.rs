@@ -394,8 +394,8 @@ impl Replica {
             let members = self.restart.unheard.iter().copied().filter(is_alive).collect();
             return self.repeat_sync(ctx, members, Vec::new());
         }
-        let roll =
-            Roll::new(&ctx.context.directory, ring, self.others().collect(), self.pbft.committee().faults());
+        let (faults, has_voted) = (self.pbft.committee().faults(), self.may_have_lost_votes(ctx));
+        let roll = Roll::new(&ctx.context.directory, ring, self.others().collect(), faults, has_voted);
         let is_sound = self.has_sound_log();
         let Stage::Asking(roll_call) = &mut self.restart.stage else { return };
         let has_reported = !roll_call.awaited.is_empty();

@@ -34,11 +34,19 @@ pub(super) struct Roll {
     pub faults: usize,
     /// The followers at each site that has any.
     pub followers: Vec<Vec<ServerId>>,
+    /// Whether we voted before this start, with a key that we still have. Only then can a follower show a lost vote.
+    pub has_voted: bool,
 }
 
 impl Roll {
-    pub fn new(directory: &Directory, ring: RingId, members: Vec<ServerId>, faults: usize) -> Self {
-        Self { members, faults, followers: directory.vouchers(ring).map(<[_]>::to_vec).collect() }
+    pub fn new(
+        directory: &Directory,
+        ring: RingId,
+        members: Vec<ServerId>,
+        faults: usize,
+        has_voted: bool,
+    ) -> Self {
+        Self { members, faults, followers: directory.vouchers(ring).map(<[_]>::to_vec).collect(), has_voted }
     }
 }
 
@@ -69,7 +77,8 @@ impl RollCall {
         let is_over = if is_sound || in_touch >= 2 * roll.faults {
             members.is_empty() || waited >= GRACE
         } else if members.is_empty() {
-            followers.is_empty() || waited >= SILENCE
+            // Rule R5. A follower that is newer than our disk is not on the roll until it has called.
+            followers.is_empty() && !roll.has_voted || waited >= SILENCE
         } else {
             2 * sites > roll.followers.len() && waited >= SILENCE
         };
@@ -87,7 +96,18 @@ mod tests {
     #[test]
     fn r1_members_that_start_together_wait_for_a_silent_follower() {
         let (members, follower) = ([1, 2, 3].map(ServerId), ServerId(4));
-        let roll = Roll { members: members.into(), faults: 1, followers: vec![vec![follower]] };
+        let roll =
+            Roll { members: members.into(), faults: 1, followers: vec![vec![follower]], has_voted: false };
+        let mut call = RollCall::default();
+        members.into_iter().for_each(|member| call.on_answer(member, false));
+        let times = [Duration::ZERO, SILENCE - Duration::from_millis(1), SILENCE];
+        assert_eq!(times.map(|time| call.is_over(Instant(time), &roll, false)), [false, false, true]);
+    }
+
+    #[test]
+    fn r5_members_that_start_together_wait_for_a_follower_that_they_do_not_list() {
+        let members = [1, 2, 3].map(ServerId);
+        let roll = Roll { members: members.into(), faults: 1, followers: Vec::new(), has_voted: true };
         let mut call = RollCall::default();
         members.into_iter().for_each(|member| call.on_answer(member, false));
         let times = [Duration::ZERO, SILENCE - Duration::from_millis(1), SILENCE];

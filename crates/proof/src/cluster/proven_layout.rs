@@ -33,10 +33,20 @@ impl ProvenLayout {
         catalog: EpochChain,
         pages: Vec<(Verified<Certificate>, Proof)>,
     ) -> Result<Self, Invalid> {
-        let (mut versions, mut from) = (Vec::new(), Some(String::new()));
-        for (certificate, proof) in &pages {
+        Self::from_each(catalog, pages.into_iter().map(Ok))
+    }
+
+    /// Takes no page after one that does not go on with the listing, so a padded proof costs no more than a true one.
+    fn from_each(
+        catalog: EpochChain,
+        each: impl Iterator<Item = Result<(Verified<Certificate>, Proof), Invalid>>,
+    ) -> Result<Self, Invalid> {
+        let (mut pages, mut versions, mut from) = (Vec::new(), Vec::new(), Some(String::new()));
+        for page in each {
+            let (certificate, proof) = page?;
             let query = page_from(from.ok_or(Invalid::Proof)?);
-            from = take_page(certificate.lookup(&query, proof)?.into_inner(), &mut versions);
+            from = take_page(certificate.lookup(&query, &proof)?.into_inner(), &mut versions);
+            pages.push((certificate, proof));
         }
         if from.is_some() {
             return Err(Invalid::Malformed("a part of the layout is left out"));
@@ -90,20 +100,15 @@ impl ProvenLayout {
 }
 
 impl Verifier {
-    /// `catalog` is the catalog's epoch chain as it was founded.
-    pub(crate) fn layout(
-        &self,
-        mut catalog: EpochChain,
-        proof: LayoutProof,
-    ) -> Result<ProvenLayout, Invalid> {
+    /// `catalog` is the catalog's epoch chain from its founding, as far as the caller knows it.
+    pub fn layout(&self, mut catalog: EpochChain, proof: LayoutProof) -> Result<ProvenLayout, Invalid> {
         catalog.extend(self, &proof.epoch_changes)?;
         let verify = |(certificate, proof): (Certificate, Proof)| {
             let (expected, found) = (catalog.committee().epoch, certificate.header.epoch);
             let committee = catalog.committee_at(found).ok_or(Invalid::Epoch { expected, found })?;
             Ok((self.certificate(committee, certificate)?, proof))
         };
-        let pages = proof.pages.into_iter().map(verify).collect::<Result<_, Invalid>>()?;
-        ProvenLayout::from_pages(catalog, pages)
+        ProvenLayout::from_each(catalog.clone(), proof.pages.into_iter().map(verify))
     }
 }
 

@@ -8,4 +8,5 @@ mod gathering;
 mod ring;
 mod serving;
 mod slow_work;
+mod unlisted;
 mod world;

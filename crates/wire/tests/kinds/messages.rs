@@ -125,6 +125,10 @@ fn to_tree(pins: &mut Pins) {
         ToReads::GetStatus(TAG),
         ToReads::GetSyncInfo { ring, epoch, nonce: HASH },
         ToReads::Reserve(TAG, proven_order()),
+        ToReads::ShowLayout(Box::new(keel_proof::LayoutProof {
+            epoch_changes: Vec::new(),
+            pages: Vec::new(),
+        })),
     ]);
     pins.variants([
         ToMirror::Follow { held: Some(HEIGHT), mend: true, idle: false },

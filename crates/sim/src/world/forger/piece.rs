@@ -155,6 +155,7 @@ kinds! {
         GetStatus(tag),
         GetSyncInfo { ring, epoch, nonce },
         Reserve(tag, proven_order),
+        ShowLayout(proof),
     }
     ToMirror {
         Follow { held, mend, idle },
