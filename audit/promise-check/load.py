@@ -398,7 +398,7 @@ class Site:
         line, headers, said = self.call(op, file, "PUT" if body else "POST", route, f"{query}&latest={latest}", body, if_version=latest, **more)
         line["outcome"] = {200: "ok", 303: "ok", 409: "conflict", 403: "denied"}.get(line["status"], "unknown")
         if line["outcome"] == "ok":  # A delete does not say its number. The audit's log must agree with this one.
-            line["version"] = latest + 1 if op == "delete" else number("version", said.decode() if body else headers["location"].replace("=", " "))
+            line["version"] = latest + 1 if op == "delete" else number("version", re.sub("<[^>]*>", "", said.decode()) if body else headers["location"].replace("=", " "))
         return self.user.done(line)
 
 
