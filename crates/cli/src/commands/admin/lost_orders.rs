@@ -5,8 +5,8 @@ use std::collections::BTreeMap;
 use anyhow::{Result, ensure};
 use keel_admin::{Amendment, Operator};
 use keel_client::{Pick, Recency};
-use keel_proof::Command;
 use keel_proof::catalog::{Record, User};
+use keel_proof::{Command, RingId};
 
 use super::admin_ctx::AdminCtx;
 use super::words;
@@ -21,6 +21,10 @@ pub async fn repeat(admin_ctx: &AdminCtx) -> Result<()> {
         .filter_map(|it| it.recovery_order())
         .any(|it| was_lossy(it.command()))
     {
+        return Ok(());
+    }
+    // Until the catalog has read the rings, they may still have those orders.
+    if admin_ctx.operator.survey().await.rings[&RingId::CATALOG].committee().is_provisional {
         return Ok(());
     }
     let published = admin_ctx.keyring.given()?.into_iter().flat_map(|order| match order.command {
