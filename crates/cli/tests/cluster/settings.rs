@@ -395,7 +395,7 @@ fn w19_empty_files_fill_a_split_projects_quota_and_can_be_deleted() {
          keel cp -r many keel://reef/z",
     );
     shell.fails("cp -r more keel://reef/y", 6, "quota");
-    shell.script("keel rm -r keel://reef/z/; keel cp -r more keel://reef/y");
+    shell.script("keel rm -r --yes keel://reef/z/; keel cp -r more keel://reef/y");
 }
 
 /// Each copy has many saves under way, and they all find their ring's share full at once.
