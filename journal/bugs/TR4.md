@@ -12,7 +12,7 @@ The verifiers took a project's record of any age beside an answer of any age.
 
 ## Fix
 
-Rule W21. The catalog's answer shows that the project had the name from the record's version until that answer's header. The bare name is shown only if the version, or the snapshot, is dated within that time. Otherwise the project is shown as `NAME~ID`, with the reason.
+Rule W22. The catalog's answer shows that the project had the name from the record's version until that answer's header. The bare name is shown only if the version, or the snapshot, is dated within that time. Otherwise the project is shown as `NAME~ID`, with the reason.
 Every verifier shows the project's id and creator. An export reads the record last, and waits for a header that is late enough.
 
 The other way was to prove the ring's entry on the project's last closing, which needs no clock. It was not taken for three reasons. It shows the name at the export, and not at the version, so Eve could save first and take the name afterwards. That entry lies among the members' keys, which the proof would disclose.
@@ -26,4 +26,4 @@ An export straight after a save waits for the catalog's next header. A certifica
 
 ## Tests
 
-`w21_a_certificate_proves_a_name_only_for_the_time_in_which_its_project_had_it` in `cli/tests/cluster/names.rs`, which runs all three verifiers. Planted: `w21-record-of-any-age-proves-a-name`.
+`w22_a_certificate_proves_a_name_only_for_the_time_in_which_its_project_had_it` in `cli/tests/cluster/names.rs`, which runs all three verifiers. Planted: `w22-record-of-any-age-proves-a-name`.

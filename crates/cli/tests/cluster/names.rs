@@ -182,7 +182,7 @@ fn the_administrators_split_the_project_that_has_the_name_now() {
 }
 
 #[test]
-fn w21_a_certificate_proves_a_name_only_for_the_time_in_which_its_project_had_it() {
+fn w22_a_certificate_proves_a_name_only_for_the_time_in_which_its_project_had_it() {
     let scene = Scene::new();
     scene.create("eve", "corals", "early");
     scene.run("eve", "certificate export --version 1 keel://corals/mark early");

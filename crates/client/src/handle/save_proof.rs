@@ -51,7 +51,7 @@ impl User {
         Ok(SaveProof { founding, project, ring, path: key.path.clone(), number, answer })
     }
 
-    /// Rule W21: the record of this name, under a header of the catalog that is no older than `time`. A time from wrong
+    /// Rule W22: the record of this name, under a header of the catalog that is no older than `time`. A time from wrong
     /// clocks may be too far ahead to wait for, and the name is then not proven.
     pub(super) async fn prove_name(&self, name: &str, time: Time) -> Result<Fact, Error> {
         let until = Instant::now() + CATALOG_LAG;

@@ -35,7 +35,7 @@ pub struct ProvenSave {
     pub certificate: Verified<Certificate>,
 }
 
-/// Rule W21: what a certificate or a citation proves of its project's name. The project may have had other names
+/// Rule W22: what a certificate or a citation proves of its project's name. The project may have had other names
 /// before and since, and the name other projects.
 pub struct ProvenName {
     /// When the project is shown to have had the name in its record.
