@@ -21,6 +21,7 @@ fn of_two_sites_only_one_renames_a_new_folder_to_one_name() {
         let wanted =
             if one.is_ok() { "b/= b/b=x result/= result/a=x" } else { "a/= a/a=x result/= result/b=x" };
         let refusal = if may_replace { Errno::NOTEMPTY } else { Errno::EXIST };
+        sites[usize::from(one.is_ok())].volume.drain().await.unwrap();
         assert_eq!(Vec::from_iter(one.err().into_iter().chain(other.err())), [refusal.into()]);
         assert_eq!(listing(&store), wanted);
     });
@@ -52,5 +53,23 @@ fn a_rename_is_not_saved_ahead_of_the_files_that_were_closed_before_it() {
         site.append("objects/new", "x").await;
         site.rename("lock", "branch", true).await.unwrap();
         assert_eq!(listing(&store), "branch=x objects/= objects/new=x");
+    });
+}
+
+#[test]
+fn a_kill_leaves_a_new_folder_whole_under_one_of_its_names() {
+    with_seeds(60, async |store| {
+        let mut site = Site::new(&store).await;
+        site.mkdir("draft").await.unwrap();
+        site.append("draft/a", "x").await;
+        site.append("draft/b", "x").await;
+        let time = Duration::from_millis(fastrand::u64(..3000));
+        _ = tokio::time::timeout(time, site.rename("draft", "final", true)).await;
+        // What is saved under the old name counts against the quota, and is moved in parts.
+        assert!(!listing(&store).contains("draft"));
+        site.restart().await;
+        site.settle().await;
+        let whole = ["draft", "final"].map(|name| format!("{name}/= {name}/a=x {name}/b=x"));
+        assert!(whole.contains(&listing(&store)), "{}", listing(&store));
     });
 }

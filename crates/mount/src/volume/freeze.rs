@@ -12,6 +12,23 @@ pub struct Frozen<'a> {
 }
 
 impl Volume {
+    /// Freezes a folder of which nothing has been sent, so that it stays so.
+    pub(super) async fn freeze_if_held(&self, folder: &str) -> Result<Option<Frozen<'_>>> {
+        let path = folder.trim_end_matches('/');
+        // Other saves may wait for the removal of what had its name before.
+        let removals = {
+            let state = self.state.lock();
+            let removals = state.pending.removals();
+            Vec::from_iter(removals.at(path).chain(removals.below(folder).map(|(_, token)| token)))
+        };
+        self.flush(removals).await.or_else(Error::unless_conflict)?;
+        let mut state = self.state.lock();
+        Ok(state.pending.is_held(folder).then(|| {
+            state.frozen.push(path.into());
+            Frozen { volume: self, paths: vec![path.into()] }
+        }))
+    }
+
     /// Saves all that is pending at or below these paths. Then it keeps lookups and later saves away from them, so that
     /// the caller can change them in Keel and in the tree as if in one step.
     pub(super) async fn flush_and_freeze(&self, paths: &[&str]) -> Result<Frozen<'_>> {

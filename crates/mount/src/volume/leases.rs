@@ -8,9 +8,10 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures_util::future::join_all;
+use futures_util::FutureExt;
+use futures_util::future::{join, join_all};
 use rustix::io::Errno;
-use tokio::sync::{Mutex, OwnedMutexGuard};
+use tokio::sync::{Mutex, Notify, OwnedMutexGuard};
 use tokio_util::task::AbortOnDropHandle;
 
 use super::Volume;
@@ -57,6 +58,26 @@ impl Volume {
         Ok(Some(lease))
     }
 
+    /// Keeps a lease while this work lasts, and then gives it up. After an outage that is left to [`Self::keep_leases`].
+    pub(super) async fn use_up_lease(
+        &self,
+        name: &str,
+        mut lease: OwnedMutexGuard<Lease>,
+        work: impl Future<Output = Result<()>>,
+    ) -> Result<()> {
+        let ended = Notify::new();
+        let renew = async {
+            while tokio::time::timeout(RENEW_EVERY, ended.notified()).await.is_err() {
+                _ = self.save_lease(name, &mut lease).await;
+            }
+        };
+        let (result, ()) = join(work.inspect(|_| ended.notify_one()), renew).await;
+        if !matches!(result, Err(Error::Unavailable(_))) {
+            _ = self.remove_lease(name, &mut lease).await;
+        }
+        result
+    }
+
     pub(super) async fn is_leased_elsewhere(&self, name: &str) -> Result<bool> {
         self.freshness.reach(self.need_to_show()?).await?;
         Ok(self.holder_of(name).await?.1.is_some_and(|holder| Some(holder) != self.settings.holder))
@@ -88,7 +109,8 @@ impl Volume {
         let read_only =
             || Error::Refused(Errno::NOLCK, "a read-only mount cannot keep other sites out".into());
         let own = self.settings.holder.ok_or_else(read_only)?;
-        for _ in 0..RACES {
+        let patient_until = self.remote.now() + RENEW_EVERY;
+        for left in (0..RACES).rev() {
             let (began, (number, holder)) = (self.remote.now(), self.holder_of(name).await?);
             if holder != Some(own) {
                 lease.renewed = None;
@@ -100,6 +122,8 @@ impl Volume {
             lease.may_be_own = true;
             match self.remote.set_lease(name, number, Some(own)).await {
                 Err(Error::Conflict) => {}
+                // Whether or not it has applied, the next one settles it.
+                Err(Error::Unavailable(_)) if left > 0 && self.remote.now() < patient_until => {}
                 saved => return saved.map(|()| lease.renewed = Some(began)).map(|()| true),
             }
         }

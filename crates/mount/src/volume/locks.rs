@@ -19,7 +19,7 @@ use crate::tree::{Inode, Standing, name_of};
 use crate::{Error, Result};
 
 /// About how often a program that waits for another mount's lease asks again.
-const ASK_EVERY: Duration = Duration::from_millis(100);
+pub const ASK_EVERY: Duration = Duration::from_millis(100);
 /// The kernel tells of a file's last `close` only after that has returned. So a lock whose file may just have been
 /// closed is waited for this long.
 const CLOSE_TAKES: Duration = Duration::from_millis(250);

@@ -8,6 +8,7 @@ use keel::VersionNumber;
 use keel::exact::Renaming;
 use rustix::io::Errno;
 
+use super::locks::ASK_EVERY;
 use super::names::{PATH_BYTES, RACES};
 use super::outcome::copy_of;
 use super::{Recency, State, Volume};
@@ -37,7 +38,7 @@ impl Volume {
     pub async fn rename(&self, from: Name<'_>, to: Name<'_>, may_replace: bool) -> Result<()> {
         let began = self.remote.now();
         let is_folder = self.state.lock().child_of_kind(from.0, from.1, true).is_ok();
-        let _alone = if is_folder { Some(self.naming.write().await) } else { None };
+        let alone = if is_folder { Some(self.naming.write().await) } else { None };
         let _naming = if is_folder { None } else { Some(self.naming.read().await) };
         self.know(to.0, to.1, self.usual_need()?).await?;
         let folder_in_the_way = self.state.lock().child_of_kind(to.0, to.1, true);
@@ -55,17 +56,54 @@ impl Volume {
             }
             rename
         };
+        let unsent = if is_folder { self.freeze_if_held(&rename.old_path).await? } else { None };
         self.save_closed_files(&rename).await?;
-        let _leases = self.lease_new_names(&rename).await?;
-        let _frozen =
-            self.flush_and_freeze(&[&rename.old_path, &rename.new_path]).await.map_err(|error| {
+        let leases = self.lease_new_names(&rename).await?;
+        let paths = [rename.new_path.as_str(), &rename.old_path];
+        let frozen = self
+            .flush_and_freeze(if unsent.is_some() { &paths[..1] } else { &paths })
+            .await
+            .map_err(|error| {
                 // The name now means another's file, which a second try must not take for the caller's.
                 if error == Error::Conflict { Errno::BUSY.into() } else { error }
             })?;
+        if !is_folder {
+            return self.rename_in_keel(&rename, false).await;
+        }
+        // The lease keeps other sites' folders from the new name while that is missing or still empty.
+        let lease = loop {
+            if let Some(lease) = self.lease(&rename.new_path).await? {
+                break lease;
+            }
+            self.room_for_folder(&rename).await?;
+            tokio::time::sleep(ASK_EVERY).await;
+        };
+        let work = async {
+            let is_unsent = unsent.is_some();
+            if is_unsent {
+                self.freshness.reach(self.fresh_need()?).await?;
+                self.room_for_folder(&rename).await?;
+                self.redirect(&mut self.state.lock(), &rename, true)?;
+            } else {
+                self.rename_in_keel(&rename, true).await?;
+            }
+            drop((unsent, frozen, leases, alone));
+            let tokens =
+                if is_unsent { self.state.lock().changes_below(&rename.new_path) } else { Vec::new() };
+            match self.flush(tokens).await {
+                Err(error @ Error::Unavailable(_)) => Err(error),
+                // The folder has its name. `fsync` tells of a file that was refused.
+                _ => Ok(()),
+            }
+        };
+        self.use_up_lease(&rename.new_path, lease, work).await
+    }
+
+    async fn rename_in_keel(&self, rename: &Rename<'_>, is_folder: bool) -> Result<()> {
         let stamp = self.freshness.for_update();
-        let moved = if is_folder { self.move_folder(&rename).await } else { self.move_file(&rename).await };
+        let moved = if is_folder { self.move_folder(rename).await } else { self.move_file(rename).await };
         let mut state = self.state.lock();
-        let result = moved.and_then(|moved| self.follow(&mut state, &rename, &moved));
+        let result = moved.and_then(|moved| self.follow(&mut state, rename, &moved));
         // A file may have hidden a folder of its name, and a folder may have got new files.
         state.tree.note_update(&rename.old_path, None);
         state.tree.note_update(&rename.new_path, (result.is_ok() && !is_folder).then_some(stamp));
@@ -75,12 +113,8 @@ impl Volume {
 
     /// Checks a rename, and makes it if that needs no word with Keel. Returns whether it did.
     fn rename_here(&self, state: &mut State, rename: &Rename, is_folder: bool) -> Result<bool> {
-        let Rename { inode, from, to, old_path, new_path, may_replace, .. } = rename;
-        let target = match state.tree.child(to.0, to.1)? {
-            Some(_) if !may_replace => return Err(Errno::EXIST.into()),
-            Some(_) => Some(state.child_of_kind(to.0, to.1, is_folder)?),
-            None => None,
-        };
+        let Rename { inode, from, to, old_path, new_path, .. } = rename;
+        let target = rename.target(state, is_folder)?;
         if is_folder && new_path.starts_with(old_path) {
             return Err(Errno::INVAL.into());
         }
@@ -100,7 +134,13 @@ impl Volume {
             }
             return Ok(false);
         }
-        let (inodes, now, mut events) = (state.tree.subtree(*inode), self.remote.now(), Vec::new());
+        self.redirect(state, rename, is_folder).map(|()| true)
+    }
+
+    /// Renames what has never been sent, in one frame of the journal.
+    fn redirect(&self, state: &mut State, rename: &Rename, is_folder: bool) -> Result<()> {
+        let target = rename.target(state, is_folder)?;
+        let (inodes, now, mut events) = (state.tree.subtree(rename.inode), self.remote.now(), Vec::new());
         for inode in &inodes {
             let node = state.tree.node(*inode)?;
             let redirected = Event::Redirected { path: rename.path_for(&node.path)?, replaces: None };
@@ -116,8 +156,8 @@ impl Volume {
             state.pending.move_hold(&node.path, &path);
             node.path = path;
         }
-        state.pending.extend_holds(new_path, now);
-        self.move_name(state, rename).map(|()| true)
+        state.pending.extend_holds(&rename.new_path, now);
+        self.move_name(state, rename)
     }
 
     /// Programs use a rename to publish what they have written, so it must not be saved ahead of that.
@@ -302,6 +342,15 @@ impl Volume {
 }
 
 impl Rename<'_> {
+    /// What it would replace.
+    fn target(&self, state: &State, is_folder: bool) -> Result<Option<Inode>> {
+        match state.tree.child(self.to.0, self.to.1)? {
+            Some(_) if !self.may_replace => Err(Errno::EXIST.into()),
+            Some(_) => state.child_of_kind(self.to.0, self.to.1, is_folder).map(Some),
+            None => Ok(None),
+        }
+    }
+
     /// The new path of the renamed node, or of something below it.
     fn path_for(&self, path: &str) -> Result<String> {
         let path = format!("{}{}", self.new_path, &path[self.old_path.len()..]);
