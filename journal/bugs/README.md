@@ -67,6 +67,7 @@ Older ids begin with B, G, I, J or K, which mean nothing. Commit messages name s
 - [K89](K89.md): the audit left out many commands and faults
 - [KM2](KM2.md): `sync` lost what a program wrote to a file that it had open
 - [KM7](KM7.md): saves that a quota refused filled the disks
+- [OP28](OP28.md): a recovery from a secondary's state dropped the backups' version of a file
 - [XC2](XC2.md): the gateway said 200 to writes of forked pyarrow workers, and dropped them
 
 ## Fixed
@@ -327,7 +328,12 @@ Older ids begin with B, G, I, J or K, which mean nothing. Commit messages name s
 - [CO6](CO6.md): a passing error in reading the map stopped a ring, and its last confirmed saves were then lost
 - [CO7](CO7.md): `recover` denied a loss beside a survivor that had lost its state
 - [CO9](CO9.md): a stray file in the index made a primary drop all its rings' states
+- [CO10](CO10.md): a hung content disk passed for well
 - [CO11](CO11.md): a torn write of the index, at a power cut, emptied the cluster
+- [CO12](CO12.md): two failed reads at a start dropped a ring's whole state
+- [CO13](CO13.md): a passing read error dropped sound chunks for good
+- [CO14](CO14.md): a read error during a split lost the upper half
+- [CO15](CO15.md): a secondary whose disk hung grew without bound
 - [GW1](GW1.md): an S3 copy put a private project's file in a plain project
 - [GW2](GW2.md): a large file could not be copied back from a snapshot through S3
 - [GW3](GW3.md): `rclone copy --s3-version-at` delivered bytes that were saved after that time
@@ -338,6 +344,9 @@ Older ids begin with B, G, I, J or K, which mean nothing. Commit messages name s
 - [GW8](GW8.md): a folder's page on the web site showed half of a publication
 - [GW10](GW10.md): a key that equalled a `NextMarker` was listed twice in a snapshot
 - [K115](K115.md): `keel mount` exited with 1 in an outage
+- [K116-collector](K116-collector.md): the tests of the map's collector raced with its thread
+- [K116-full-disk](K116-full-disk.md): a server with a full disk sometimes said that the disk had failed
+- [K116-memory](K116-memory.md): a slow disk took a small secondary past its memory
 - [K116-mount](K116-mount.md): after SIGTERM, a mount waited for good for a file that was closed
 - [MT1](MT1.md): a mount took a restored version for its own lost save, and saved a mixture
 - [MT2](MT2.md): a mount listed a renamed file under neither name
@@ -357,7 +366,12 @@ Older ids begin with B, G, I, J or K, which mean nothing. Commit messages name s
 - [MT19](MT19.md): in an outage, unmounting gave up on an append
 - [MT20](MT20.md): a rename that failed removed the empty folder that was its target
 - [MT22](MT22.md): a mount saved Git's branch before its objects
+- [OP2](OP2.md): `ok-to-stop` counted a member whose disk was full
+- [OP3](OP3.md): `keel status` said "saving" of a ring whose disks were full
+- [OP4](OP4.md): content folders hid a nearly full disk
+- [OP5](OP5.md): a primary filled one content disk and stopped, though its other was empty
 - [OP6](OP6.md): `split --at` cut at a removed project of that name
+- [OP7](OP7.md): swapping content disks in turn lost a file, though all was said to be well
 - [OP8](OP8.md): after a restore, `add` founded a living ring anew
 - [OP9](OP9.md): a restore brought a removed server back
 - [OP10](OP10.md): a new ring that was passed over could not be recovered
@@ -365,7 +379,13 @@ Older ids begin with B, G, I, J or K, which mean nothing. Commit messages name s
 - [OP12](OP12.md): servers that came back after a recovery deleted their last saves
 - [OP13](OP13.md): the upper half of a dropped split was never set aside
 - [OP15](OP15.md): `add` wrote no files for a server with a removed one's name
+- [OP17](OP17.md): a recovery turned `private-by-default` off
+- [OP18](OP18.md): wiping servers in turn, as `ok-to-stop` and `/health` allowed, lost files
+- [OP20](OP20.md): `remove` said to wipe the only copies of dropped saves
 - [OP21](OP21.md): after the upgrade, a dropped number replaced or erased another user's version
+- [OP22](OP22.md): a restore gave a revoked key its rights back
+- [OP26](OP26.md): a content folder under `data/cache` was deleted at a start
+- [OP29](OP29.md): `recover` denied a loss while its survivors were still fetching content
 - [PB1](PB1.md): a folder's time did not move with a colleague's new file
 - [PB2](PB2.md): an S3 delete of one file removed the folder that a mount had made
 - [PC2](PC2.md): an S3 copy in parts made another user's link one's own
