@@ -318,6 +318,8 @@ Older ids begin with B, G, I, J or K, which mean nothing. Commit messages name s
 - [CL17](CL17.md): taking a snapshot again, after the first ring had lost it, destroyed the healthy rings' parts
 - [CL18](CL18.md): an open zarr array in a removed snapshot read as zeros
 - [CM1](CM1.md): `verify --local` vouched for a folder that held last copies
+- [CM2](CM2.md): `rm -r` emptied a project that keeps no old versions, unasked
+- [CM3](CM3.md): `restore --delete` erased files for good, unasked
 - [CM6](CM6.md): a zone's name was taken as UTC
 - [CM7](CM7.md): a sync of the home folder uploaded the user's key
 - [CM10](CM10.md): a watch saved a mix of two states of a mapped file in a tmpfs
@@ -334,6 +336,19 @@ Older ids begin with B, G, I, J or K, which mean nothing. Commit messages name s
 - [CO13](CO13.md): a passing read error dropped sound chunks for good
 - [CO14](CO14.md): a read error during a split lost the upper half
 - [CO15](CO15.md): a secondary whose disk hung grew without bound
+- [FC1](FC1.md): `get`, `cat` and `copy` called a live file missing
+- [FC2](FC2.md): programs that used to save exited with 0, and saved nothing
+- [FC3](FC3.md): with zstd, `discard` saved the file
+- [FC4](FC4.md): a failed program still saved part of its file, under pyarrow or fsspec's caches
+- [FC5](FC5.md): some calls still ignored a condition
+- [FC6](FC6.md): `rm` of a pattern with a final slash deleted files
+- [FC7](FC7.md): one pattern with no match failed a whole list
+- [FC8](FC8.md): compressed UTF-16 lost its byte order mark
+- [FC9](FC9.md): `publish` and `sync --delete` deleted a key that they had left out
+- [FC10](FC10.md): a key with another ending was still uploaded
+- [FC13](FC13.md): a command with slow listings never started beside other jobs
+- [FM5](FM5.md): a kill during the rename of a new folder published a part of it
+- [FM6](FM6.md): renaming a new folder needed twice its size in quota
 - [GW1](GW1.md): an S3 copy put a private project's file in a plain project
 - [GW2](GW2.md): a large file could not be copied back from a snapshot through S3
 - [GW3](GW3.md): `rclone copy --s3-version-at` delivered bytes that were saved after that time
@@ -381,10 +396,12 @@ Older ids begin with B, G, I, J or K, which mean nothing. Commit messages name s
 - [OP15](OP15.md): `add` wrote no files for a server with a removed one's name
 - [OP17](OP17.md): a recovery turned `private-by-default` off
 - [OP18](OP18.md): wiping servers in turn, as `ok-to-stop` and `/health` allowed, lost files
+- [OP19](OP19.md): servers that returned after a recovery ran a second history for good
 - [OP20](OP20.md): `remove` said to wipe the only copies of dropped saves
 - [OP21](OP21.md): after the upgrade, a dropped number replaced or erased another user's version
 - [OP22](OP22.md): a restore gave a revoked key its rights back
 - [OP26](OP26.md): a content folder under `data/cache` was deleted at a start
+- [OP27](OP27.md): restored primaries refused newer secondaries, and used version numbers again
 - [OP29](OP29.md): `recover` denied a loss while its survivors were still fetching content
 - [PB1](PB1.md): a folder's time did not move with a colleague's new file
 - [PB2](PB2.md): an S3 delete of one file removed the folder that a mount had made
@@ -397,6 +414,7 @@ Older ids begin with B, G, I, J or K, which mean nothing. Commit messages name s
 - [PY5](PY5.md): `fs.mv` of a name with brackets moved another file
 - [PY7](PY7.md): `fs.get` wrote outside its folder
 - [RV1](RV1.md): `fs.get` wrote through a local link
+- [RV3](RV3.md): `cp -r` erased files for good, unasked
 - [RV6](RV6.md): `keel://` ignored a condition that it does not implement
 - [RV7](RV7.md): one `fs.glob` showed half of a publication
 - [SN1](SN1.md): `publish` could not remove a file from a private project
@@ -405,6 +423,7 @@ Older ids begin with B, G, I, J or K, which mean nothing. Commit messages name s
 - [SN7](SN7.md): after a power cut, a whole snapshot lacked an earlier save and had a later one
 - [SN8](SN8.md): after an S3 rollback, `restore` brought back the wrong version, and the limit dropped the right one
 - [SN10](SN10.md): erasing a version let the one before it outlive the limit on age
+- [SN10a](SN10a.md): a sweep dropped a restored version at once, if its own batch replaced the restoration
 - [TR1](TR1.md): after a recovery and a rotation, only the retired administrators' invitations worked
 - [TR2](TR2.md): `project restore` brought back a stranger's project, and bound the name to it
 - [TR3](TR3.md): with `project restore --as`, a name changed hands unnoticed

@@ -14,7 +14,7 @@ A version's age ran from the time of the next kept version.
 
 Under ruleset 2, an erasure or a rollback notes the erased version's time in its predecessor, and the sweep goes by that.
 
-This brought a loss to light, which the change would have made likelier. A sweep reads the history as it was before its batch. If that batch replaced a restoration, the sweep saw neither that the version was current nor its new time, and dropped it at once. It now reads the version again before it drops it.
+This brought a loss to light ([SN10a](SN10a.md)), which the change would have made likelier. A sweep reads the history as it was before its batch. If that batch replaced a restoration, the sweep saw neither that the version was current nor its new time, and dropped it at once. It now reads the version again before it drops it.
 
 ## Cost
 

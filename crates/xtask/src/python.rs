@@ -31,6 +31,8 @@ pub fn paste_manual(arguments: &[String]) -> Result<()> {
 pub fn show_bugs(ids: &[String]) -> Result<()> {
     use system::*;
     require(&[BTRFS, CURL, FAKETIME, FUSE, IP, JQ, MKFS, NFT, PGREP, SOCAT, SQLITE, STRACE, XFS])?;
+    // K76.py runs a test of S3 with that crate's own tools.
+    prepare("s3")?;
     let output = (!ids.is_empty()).then_some("--capture=no");
     let mut pytest = pytest("bugs", "audit/bugs")?;
     run(pytest
