@@ -139,10 +139,10 @@ impl Gateway {
         self.status(line, &["amz-sdk-invocation-id:one", &format!("amz-sdk-request:attempt={number}")], "")
     }
 
-    /// As [`Self::attempt`], from an SDK that never repeats an id. So a proxy may send its first attempt twice.
-    fn attempt_of_boto(&self, line: &str, number: u32) -> u16 {
+    /// As [`Self::attempt`], from the SDK that repeats its ids after a fork.
+    fn attempt_of_cpp(&self, line: &str, number: u32) -> u16 {
         let number = format!("amz-sdk-request:attempt={number}");
-        self.status(line, &["amz-sdk-invocation-id:one", &number, "user-agent:Botocore/1.44"], "")
+        self.status(line, &["amz-sdk-invocation-id:one", &number, "user-agent:aws-sdk-cpp/1.11"], "")
     }
 }
 
@@ -520,7 +520,7 @@ fn a_retry_does_not_apply_again_in_a_new_bucket_of_the_same_name() {
     let cluster = Cluster::start();
     let shell = Shell::new(&cluster);
     let gateway = Gateway::start(&shell, "");
-    let attempt = |line, number| gateway.attempt_of_boto(line, number);
+    let attempt = |line, number| gateway.attempt(line, number);
     shell.run("project create reef");
     let calls = [("PUT /reef/a", 200), ("DELETE /reef/a", 204), ("DELETE /reef", 204)];
     calls.iter().for_each(|(line, status)| assert_eq!(attempt(line, 1), *status, "{line}"));
@@ -644,13 +644,13 @@ fn a_bucket_stays_once_a_retry_is_told_that_it_was_not_deleted() {
     let gateway = Gateway::start(&shell, "");
     let fill = "keel project create reef; echo precious | keel cp - keel://reef/a";
     shell.script(fill);
-    assert_eq!(gateway.attempt_of_boto("DELETE /reef", 2), 409);
+    assert_eq!(gateway.attempt("DELETE /reef", 2), 409);
     shell.run("rm keel://reef/a");
-    assert_eq!(gateway.attempt_of_boto("DELETE /reef", 1), 409);
+    assert_eq!(gateway.attempt("DELETE /reef", 1), 409);
     assert_eq!(shell.run("cat --version 1 keel://reef/a"), "precious\n");
 
     shell.script(&format!("keel project rm --erase-history reef; {fill}; keel rm keel://reef/a"));
-    gateway.attempt_of_boto("DELETE /reef", 1);
+    gateway.attempt("DELETE /reef", 1);
     assert_eq!(shell.run("cat --version 1 keel://reef/a"), "precious\n");
 }
 
@@ -1217,7 +1217,7 @@ fn the_retry_of_a_copied_part_never_gets_the_etag_of_another() {
             &format!("amz-sdk-invocation-id:{round}"),
             &format!("amz-sdk-request:attempt={number}"),
             &format!("x-amz-copy-source:demo/{source}"),
-            "user-agent:Botocore/1.44",
+            "user-agent:aws-sdk-cpp/1.11",
         ];
         element(
             &gateway.ask(&format!("PUT /demo/big?partNumber=1&uploadId={upload}"), &headers, "").1,

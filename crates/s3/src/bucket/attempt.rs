@@ -13,10 +13,9 @@ use s3s::s3_error;
 use super::Bucket;
 use crate::failure::{Failure, Result};
 
-/// How the SDKs that never repeat an id name themselves in `User-Agent`. They draw each id from the operating system, or
-/// their processes cannot fork. If a first attempt of theirs comes twice, a proxy has sent it again.
-const UNIQUE_IDS: [&str; 6] =
-    ["Botocore/", "aiobotocore/", "aws-cli/", "aws-sdk-go-v2/", "aws-sdk-java/", "rclone/"];
+/// How the SDK that repeats its ids after a fork names itself in `User-Agent`. If any other's first attempt comes twice, a
+/// proxy has sent it again.
+const REPEATS_IDS: &str = "aws-sdk-cpp/";
 
 /// One sending of an SDK's call. A retry is another attempt of the same call.
 #[derive(Clone, Copy)]
@@ -39,9 +38,8 @@ impl Attempt {
         let is_first =
             text("amz-sdk-request").is_some_and(|it| it.split(';').any(|it| it.trim() == "attempt=1"));
         let token = text("amz-sdk-invocation-id").map(|id| Hash::of("keel/s3/call/1", &(id, what)));
-        let is_unique =
-            text("user-agent").is_some_and(|agent| UNIQUE_IDS.iter().any(|sdk| agent.contains(sdk)));
-        let may_share_id = !is_unique && text("amz-sdk-request").is_some();
+        let may_share_id = text("user-agent").is_some_and(|agent| agent.contains(REPEATS_IDS))
+            && text("amz-sdk-request").is_some();
         Self { token, alias: None, is_retry: token.is_some() && !is_first, may_share_id }
     }
 

@@ -2,7 +2,7 @@
 
 use keel_client::{Applied, Error, Pick, Recency};
 use keel_proof::call::Action;
-use keel_proof::{Condition, Key, Refusal, VersionNumber};
+use keel_proof::{Key, Refusal, VersionNumber};
 
 use super::write::{ROUNDS, contended};
 use super::{Attempt, Bucket, Conditions, VersionId};
@@ -23,8 +23,8 @@ impl Bucket<'_> {
         for _ in 0..ROUNDS {
             match self.call(key, attempt, self.action_to_erase(key, id, conditions).await?, None).await {
                 // The history changed since it was read: the version became or ceased to be the current one, or
-                // the version below it has gone, or versioning was set. Read it again.
-                Err(Error::Conflict { .. } | Error::Refused(Refusal::Latest | Refusal::Outdated)) => {}
+                // the version below it has gone. Read it again.
+                Err(Error::Conflict { .. } | Error::Refused(Refusal::Latest)) => {}
                 result => return Ok(result?),
             }
         }
@@ -39,14 +39,7 @@ impl Bucket<'_> {
         };
         // The action names the version by its number, and a version never changes, so this check cannot go stale.
         let object = self.find(key, &latest, id).await?;
-        if object.is_none()
-            && let Some(shown) = self.find_in_history(key, &latest, id).await?
-        {
-            // As for `null`, the object is deleted, and the history keeps it.
-            if shown.number == latest.number && shown.content.is_some() {
-                conditions.admit(Some(&shown))?;
-                return Ok(Action::DeleteUnversioned { condition: Condition::Version(latest.number) });
-            }
+        if object.is_none() && self.find_in_history(key, &latest, id).await?.is_some() {
             fail!(
                 InvalidRequest,
                 "this version is in Keel's history, which S3 may only read; it goes when the project's retention \

@@ -2,7 +2,7 @@
 //!
 //! A tool that asks for a folder as it was lists the versions, and leaves out each object that has none so old. So a
 //! project that `keel` made shows all that it keeps, each version under its number, since `null` would soon mean another.
-//! All but the current one can only be read, since tools that tidy up delete every version that they see.
+//! By its number a version can only be read, since tools that tidy up delete every version that they see.
 //! A bucket that S3 made has no history, as in S3.
 
 use keel_client::{Pick, Recency};

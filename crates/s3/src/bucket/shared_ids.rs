@@ -10,7 +10,7 @@ use std::sync::Arc;
 use http::HeaderMap;
 use keel_client::{Error, Recency, SignedUpdate, User};
 use keel_proof::{Hash, Key, Refusal};
-use s3s::S3Request;
+use s3s::{S3ErrorCode, S3Request};
 use tokio::sync::Mutex;
 
 use super::{Account, Attempt, Bucket};
@@ -91,7 +91,11 @@ impl Account {
     /// Forgets the request's call, if this answer ends it. A later retry may be of a new call, whose first attempt
     /// was lost.
     pub fn note_answer(&self, failure: Option<&Failure>) {
-        if let Some(call) = self.call.as_ref().filter(|_| failure.is_none_or(Failure::is_final)) {
+        // After a body that broke off, the SDK tries again.
+        let ends = |it: &Failure| {
+            it.is_final() && !matches!(it.0.code(), S3ErrorCode::IncompleteBody | S3ErrorCode::RequestTimeout)
+        };
+        if let Some(call) = self.call.as_ref().filter(|_| failure.is_none_or(ends)) {
             self.open_calls.0.remove_if(&call.name, |open| Arc::ptr_eq(open, call));
         }
     }
@@ -160,6 +164,13 @@ impl<'a> Place<'a> {
             is_noted => is_noted? || self.is_in_removed(user, first_attempt(token)).await?,
         };
         if !is_shared {
+            // A retry has come before this attempt. It is of this call, or of one whose first attempt was lost.
+            if let Some(key) = self.key()
+                && user.is_used_up(key.clone(), token).await?
+            {
+                user.use_up(key.clone(), shared_id(token)).await?;
+                return unknown_call();
+            }
             return Ok(*note.token.insert(token));
         }
         if let Some(key) = self.key() {

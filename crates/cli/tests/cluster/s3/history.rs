@@ -46,6 +46,7 @@ fn a_listed_id_stays_with_its_version() {
     assert_eq!(by_id("GET", &listed[0]).1, "monday");
     assert_eq!(ids(&format!("key-marker=a&prefix=a&version-id-marker={}", listed[0])), listed[1..]);
     assert_eq!([by_id("DELETE", &listed[0]).0, gateway.status("HEAD /demo/a", &[], "")], [400, 200]);
-    assert_eq!([by_id("DELETE", &ids("prefix=a")[0]).0, gateway.status("HEAD /demo/a", &[], "")], [204, 404]);
+    assert_eq!([by_id("DELETE", &ids("prefix=a")[0]).0, gateway.status("HEAD /demo/a", &[], "")], [400, 200]);
+    assert_eq!([by_id("DELETE", "null").0, gateway.status("HEAD /demo/a", &[], "")], [204, 404]);
     assert_eq!(by_id("GET", "3").1, "tuesday");
 }

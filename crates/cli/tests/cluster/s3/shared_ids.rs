@@ -8,19 +8,24 @@ fn a_second_first_attempt_is_a_new_call() {
     let cluster = Cluster::start();
     let shell = Shell::new(&cluster);
     let gateways = [(); 2].map(|()| Gateway::start(&shell, ""));
-    let copy = ["amz-sdk-invocation-id:one", "amz-sdk-request:attempt=1", "x-amz-copy-source:demo/draft"];
+    let copy = [
+        "amz-sdk-invocation-id:one",
+        "amz-sdk-request:attempt=1",
+        "user-agent:aws-sdk-cpp/1.11",
+        "x-amz-copy-source:demo/draft",
+    ];
     let mut uploads = std::collections::BTreeSet::new();
     for (round, gateway) in [&gateways[0], &gateways[1], &gateways[0]].into_iter().enumerate() {
         shell.script(&format!("for name in draft put; do echo {round} | keel cp - keel://demo/$name; done"));
         assert_eq!(gateway.status("PUT /demo/copy", &copy, ""), 200);
         assert_eq!(shell.run("cat keel://demo/copy"), format!("{round}\n"));
-        assert_eq!(gateway.attempt("PUT /demo/put", 1), 200);
+        assert_eq!(gateway.attempt_of_cpp("PUT /demo/put", 1), 200);
         assert_eq!(shell.run("cat keel://demo/put"), "");
-        assert!(uploads.insert(gateway.ask("POST /demo/big?uploads=", &copy[..2], "")));
+        assert!(uploads.insert(gateway.ask("POST /demo/big?uploads=", &copy[..3], "")));
         for (line, status, head) in
             [("DELETE /demo/draft", 204, 404), ("PUT /reef", 200, 200), ("DELETE /reef", 204, 404)]
         {
-            assert_eq!(gateway.attempt(line, 1), status, "{line} in round {round}");
+            assert_eq!(gateway.attempt_of_cpp(line, 1), status, "{line} in round {round}");
             let look = format!("HEAD {}", line.split_once(' ').unwrap().1);
             assert_eq!(gateway.status(&look, &[], ""), head, "{line} in round {round}");
         }
@@ -33,7 +38,10 @@ fn a_second_first_attempt_applies_in_a_new_bucket_of_the_same_name() {
     let shell = Shell::new(&cluster);
     let gateway = Gateway::start(&shell, "");
     for _ in 0..2 {
-        assert_eq!([gateway.status("PUT /reef", &[], ""), gateway.attempt("PUT /reef/a", 1)], [200; 2]);
+        assert_eq!(
+            [gateway.status("PUT /reef", &[], ""), gateway.attempt_of_cpp("PUT /reef/a", 1)],
+            [200; 2]
+        );
         shell.run("rm keel://reef/a");
         assert_eq!(gateway.status("DELETE /reef", &[], ""), 204);
     }
@@ -44,7 +52,10 @@ fn a_retry_that_may_be_of_either_of_two_calls_gets_neithers_success() {
     let cluster = Cluster::start();
     let shell = Shell::new(&cluster);
     let gateway = Gateway::start(&shell, "");
-    assert_eq!([1, 2, 1, 2].map(|number| gateway.attempt("PUT /demo/a", number)), [200, 200, 200, 503]);
+    assert_eq!(
+        [1, 2, 1, 2].map(|number| gateway.attempt_of_cpp("PUT /demo/a", number)),
+        [200, 200, 200, 503]
+    );
     assert_eq!(shell.json("log keel://demo/a", "version").len(), 2);
 }
 
@@ -53,15 +64,24 @@ fn the_retry_of_a_call_with_a_used_id_applies_it_once_after_an_outage() {
     let mut cluster = Cluster::start();
     let gateway = Gateway::start(&Shell::new(&cluster), "--timeout 2s");
     let insist = |mut numbers: std::ops::RangeFrom<u32>| {
-        eventually("the call succeeds", || gateway.attempt("PUT /demo/a", numbers.next().unwrap()) == 200);
+        eventually("the call succeeds", || {
+            gateway.attempt_of_cpp("PUT /demo/a", numbers.next().unwrap()) == 200
+        });
     };
     insist(1..);
 
     cluster.kill(&RING);
-    assert_eq!(gateway.attempt("PUT /demo/a", 1), 503);
+    assert_eq!(gateway.attempt_of_cpp("PUT /demo/a", 1), 503);
     RING.into_iter().for_each(|name| cluster.restart(name));
     insist(2..);
     assert_eq!(Shell::new(&cluster).json("log keel://demo/a", "version").len(), 2);
+}
+
+#[test]
+fn a_new_call_never_gets_the_success_of_one_whose_first_attempt_was_lost() {
+    let cluster = Cluster::start();
+    let gateway = Gateway::start(&Shell::new(&cluster), "");
+    assert_eq!([2, 1, 2].map(|number| gateway.attempt_of_cpp("PUT /demo/a", number)), [200, 503, 503]);
 }
 
 // Known issue XC2a.
@@ -71,10 +91,10 @@ fn a_call_with_a_used_id_is_not_dropped_if_its_first_attempt_is_lost() {
     let cluster = Cluster::start();
     let shell = Shell::new(&cluster);
     let gateway = Gateway::start(&shell, "");
-    assert_eq!(gateway.attempt("PUT /demo/a", 1), 200);
+    assert_eq!(gateway.attempt_of_cpp("PUT /demo/a", 1), 200);
     shell.script("echo between | keel cp - keel://demo/a");
     // The second call saves an empty file too. Only its retry arrives.
-    if gateway.attempt("PUT /demo/a", 2) == 200 {
+    if gateway.attempt_of_cpp("PUT /demo/a", 2) == 200 {
         assert_eq!(shell.run("cat keel://demo/a"), "", "a write that got 200 was dropped");
     }
 }
@@ -86,8 +106,8 @@ fn a_first_attempt_that_a_proxy_repeats_applies_once() {
     let cluster = Cluster::start();
     let shell = Shell::new(&cluster);
     let gateway = Gateway::start(&shell, "");
-    assert_eq!(gateway.attempt("PUT /demo/a", 1), 200);
+    assert_eq!(gateway.attempt_of_cpp("PUT /demo/a", 1), 200);
     shell.script("echo later | keel cp - keel://demo/a");
-    gateway.attempt("PUT /demo/a", 1);
+    gateway.attempt_of_cpp("PUT /demo/a", 1);
     assert_eq!(shell.run("cat keel://demo/a"), "later\n", "one call applied twice");
 }
