@@ -112,10 +112,10 @@ DOCTORED = {
 }
 
 
-def check(calls, seconds={}):
+def check(calls, seconds={}, existing=()):
     """A call takes half a second unless `seconds` says otherwise, and one starts each second."""
     timed = [it | {"start": at, "end": at + seconds.get(name, 0.5)} for at, (name, it) in enumerate(calls.items())]
-    return violations({"keys": {"b": ["a"]}, "existing": [], "calls": timed})
+    return violations({"keys": {"b": ["a"]}, "existing": list(existing), "calls": timed})
 
 
 def test_a_true_record_passes():
@@ -146,4 +146,4 @@ def test_an_upload_is_gone_before_its_completion_only_if_the_same_one_lost_its_a
     calls = {name: it for name, it in true_calls().items() if name not in ("complete", "abort", "remove", "last")}
     gone = call("list_parts", code="NoSuchUpload", UploadId="u")
     calls |= {"earlier": first, "gone": gone, "again": complete({"ETag": WHOLE, "VersionId": id})}
-    assert (check(calls) == []) == is_true
+    assert (check(calls, existing=["b"]) == []) == is_true

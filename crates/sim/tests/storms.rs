@@ -61,12 +61,23 @@ fn a_ring_that_waits_for_the_operator_fails_no_listing_in_another_ring() {
     assert_listings_are_answered(Faults::Any, &[870_212]);
 }
 
+#[test]
+fn a_ring_with_a_damaged_index_votes_in_time_for_a_listing() {
+    assert_listings_are_answered(Faults::Any, &[9_101_309]);
+}
+
 // Known issue K110.
 #[test]
 #[should_panic(expected = "the audit's listing got no answer")]
 fn rings_whose_roll_call_has_ended_vote_in_time_for_a_listing() {
-    assert_listings_are_answered(Faults::Any, &[9_101_309]);
-    assert_listings_are_answered(Faults::Handovers, &[9_300_432, 9_300_459]);
+    assert_listings_are_answered(Faults::Handovers, &[9_300_432]);
+}
+
+// Known issue K110.
+#[test]
+#[should_panic(expected = "the audit's listing got no answer")]
+fn rings_whose_roll_call_has_ended_vote_in_time_on_a_second_seed() {
+    assert_listings_are_answered(Faults::Handovers, &[9_300_459]);
 }
 
 // Known issue K111.
