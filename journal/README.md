@@ -156,6 +156,7 @@ Language models wrote every entry, and made every review and check that one repo
 - [A first trial of the manual](a-trial-of-the-manual.md): a newcomer's mistakes, and the one that lost a file
 - [Earlier figures](earlier-figures.md): the benchmarks of older commits
 - [A review of listings that answer lookups, rosters and changed checkers](review-of-listings-and-rosters.md)
+- [Searches](searches.md): how many bugs each search found, and what fixes broke
 - [Bugs that the fault tests found](bugs-found.md): symptom, cause, fix and test
 - [One file for each bug](bugs/README.md) in recovery, in changes of members and rights, in the tools, and in missing bounds
 - [Bugs that were admitted, or seen in passing](bugs/admitted.md): the state of each
