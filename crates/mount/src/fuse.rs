@@ -475,9 +475,12 @@ impl Filesystem for Fuse {
         Ok(())
     }
 
-    fn fsync(&self, _: &Request, inode: INodeNo, _: FileHandle, _: bool, reply: ReplyEmpty) {
+    fn fsync(&self, request: &Request, inode: INodeNo, _: FileHandle, _: bool, reply: ReplyEmpty) {
+        let thread = request.pid();
+        let is_caller =
+            move |process| std::path::Path::new(&format!("/proc/{process}/task/{thread}")).exists();
         self.run(|shared| async move {
-            or_reply!(reply, shared, inode, shared.volume.sync(inode.0).await);
+            or_reply!(reply, shared, inode, shared.volume.sync_for(inode.0, is_caller).await);
             reply.ok();
         });
     }

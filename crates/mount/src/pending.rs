@@ -215,6 +215,11 @@ impl Pending {
         self.holds.insert(folder, Hold { until: now + FIRST_HOLD, at_most: now + LONGEST_HOLD });
     }
 
+    /// Each comes just before those that are below it.
+    pub fn held_folders(&self) -> Vec<String> {
+        Vec::from_iter(self.holds.keys().cloned())
+    }
+
     pub fn is_held(&self, folder: &str) -> bool {
         self.holds.contains_key(folder)
     }

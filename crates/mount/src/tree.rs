@@ -48,6 +48,8 @@ pub struct Node {
     pub is_news_until: Duration,
     pub opens: u32,
     pub writers: u32,
+    /// Whether a program has asked for a lock on it.
+    pub is_for_locking: bool,
     pub reader: Option<(Content, Arc<dyn Reader>)>,
     /// When its bytes were last fetched, in the prefetcher's count, and whether nobody has read them since.
     pub fetched_at: u64,
@@ -115,6 +117,7 @@ impl Node {
             is_news_until: Duration::ZERO,
             opens: 0,
             writers: 0,
+            is_for_locking: false,
             reader: None,
             fetched_at: 0,
             is_fetched_ahead: false,

@@ -5,6 +5,7 @@ use tokio_util::sync::CancellationToken;
 use super::*;
 use crate::Error;
 use crate::lock_table::Lock;
+use crate::volume::Description;
 
 const BUSY: Result<()> = Err(Error::Posix(Errno::AGAIN));
 
@@ -157,5 +158,116 @@ fn locks_on_one_machine_match_a_table_of_each_byte() {
                 _ => assert_eq!(volume.lock(file, lock, None).await, BUSY),
             }
         }
+    });
+}
+
+#[test]
+fn a_shared_lock_on_a_database_in_wal_mode_keeps_other_sites_out() {
+    for (mode, answer) in [('\x01', Ok(())), ('\x02', BUSY)] {
+        with_seeds(3, async |store| {
+            let header = format!("SQLite format 3\0\x10\0{mode}{mode}");
+            let [(here, mine), (there, theirs)] = two_sites(&store, &header).await;
+            let lock = Lock { first: 0x4000_0002, last: 0x4000_01ff, ..shared(1) };
+            here.volume.lock(mine, lock, None).await.unwrap();
+            assert_eq!(there.volume.lock(theirs, lock, None).await, answer);
+        });
+    }
+}
+
+/// Appends to `f` under its lock, and opens it again if it is told to.
+async fn append_in_turn(site: &Site, mut file: Inode, text: &str) {
+    while let Err(error) = site.volume.lock(file, exclusive(1), Some(&CancellationToken::new())).await {
+        assert_eq!(error, Errno::STALE.into());
+        site.volume.close(file, true);
+        file = site.open("f").await.unwrap();
+    }
+    site.add(file, text);
+    site.volume.close_handle(file, 1);
+    site.volume.close(file, true);
+    site.settle().await;
+}
+
+#[test]
+fn what_is_written_under_a_lock_has_the_files_name() {
+    with_seeds(20, async |store| {
+        let (here, there) = (Site::new(&store).await, Site::new(&store).await);
+        let (mine, theirs) = (here.open("f").await.unwrap(), there.open("f").await.unwrap());
+        tokio::join!(append_in_turn(&here, mine, "x"), append_in_turn(&there, theirs, "x"));
+        assert_eq!(listing(&store), "f=xx");
+    });
+    with_seeds(20, async |store| {
+        let [(here, mine), (there, theirs)] = two_sites(&store, "0").await;
+        there.volume.describe(theirs, Description { mode: Some(0o600), ..Default::default() }).unwrap();
+        there.volume.sync(theirs).await.unwrap();
+        append_in_turn(&here, mine, "H").await;
+        assert_eq!(listing(&store), "f=0H");
+    });
+}
+
+#[test]
+fn a_locks_next_holder_sees_the_saves_in_a_folder_that_both_have_made() {
+    with_seeds(20, async |store| {
+        let [(here, mine), (there, _)] = two_sites(&store, "").await;
+        here.mkdir("out").await.unwrap();
+        let keep_it_new = async {
+            for number in 0..50 {
+                here.append(&format!("out/{number}"), "").await;
+                pass(100).await;
+            }
+        };
+        let take_turns = async {
+            there.mkdir("out").await.unwrap();
+            there.save("out/log", "T").await;
+            here.volume.lock(mine, exclusive(1), None).await.unwrap();
+            assert_eq!(here.read("out/log").await.unwrap(), b"T");
+        };
+        tokio::join!(keep_it_new, take_turns);
+    });
+}
+
+#[test]
+fn a_database_that_syncs_its_folder_leaves_the_error_for_others() {
+    with_seeds(3, async |store| {
+        let [(here, mine), (there, _)] = two_sites(&store, "0").await;
+        there.save("f", "T").await;
+        here.add(mine, "H");
+        here.settle().await;
+        here.volume.lock(here.open("db").await.unwrap(), exclusive(1), None).await.unwrap();
+        for answer in [Err(Error::Conflict), Ok(())] {
+            assert_eq!(here.volume.sync_for(ROOT, |process| process == 1).await, answer);
+        }
+        assert_eq!(here.volume.sync(ROOT).await, Err(Error::Conflict));
+    });
+}
+
+#[test]
+fn of_two_processes_that_wait_for_each_other_one_is_told() {
+    with_seeds(5, async |store| {
+        let [(here, file), _] = two_sites(&store, "01").await;
+        let byte = |owner, at| Lock { first: at, last: at, ..exclusive(owner) };
+        for owner in 0..2 {
+            here.volume.lock(file, byte(owner, owner), None).await.unwrap();
+        }
+        let take_the_other = async |owner| {
+            let result =
+                here.volume.lock(file, byte(owner, 1 - owner), Some(&CancellationToken::new())).await;
+            here.volume.close_handle(file, owner);
+            result.err()
+        };
+        let (one, other) = tokio::join!(take_the_other(0), take_the_other(1));
+        assert_eq!(one.xor(other), Some(Errno::DEADLK.into()));
+    });
+}
+
+#[test]
+fn truncating_a_lock_file_before_ones_turn_fails_no_sync() {
+    with_seeds(10, async |store| {
+        let [(here, mine), (there, theirs)] = two_sites(&store, "").await;
+        let truncation = Description { size: Some(0), ..Default::default() };
+        there.volume.describe(theirs, truncation).unwrap();
+        there.volume.sync(theirs).await.unwrap();
+        here.volume.describe(mine, truncation).unwrap();
+        here.volume.lock(mine, exclusive(1), None).await.unwrap();
+        assert_eq!(here.volume.sync(ROOT).await, Ok(()));
     });
 }

@@ -52,10 +52,29 @@ impl Volume {
                 return Ok(None);
             }
             let need = self.fresh_need();
-            async { self.freshness.reach(need?).await }.await.inspect_err(|_| lease.renewed = None)?;
+            let catch_up = async {
+                self.freshness.reach(need?).await?;
+                self.end_holds_of_shared_folders().await
+            };
+            catch_up.await.inspect_err(|_| lease.renewed = None)?;
         }
         (lease.last_used, lease.saving) = (self.remote.now(), None);
         Ok(Some(lease))
+    }
+
+    /// A new folder that another site has made too would hide what the last holder saved there.
+    async fn end_holds_of_shared_folders(&self) -> Result<()> {
+        let (folders, mut missing) = (self.state.lock().pending.held_folders(), None);
+        for folder in &folders {
+            if missing.is_some_and(|above| folder.starts_with(above)) {
+                continue;
+            }
+            match self.remote.find(folder).await? {
+                Some(_) => self.state.lock().pending.end_holds(folder),
+                None => missing = Some(folder),
+            }
+        }
+        Ok(())
     }
 
     /// Keeps a lease while this work lasts, and then gives it up. After an outage that is left to [`Self::keep_leases`].

@@ -2,20 +2,25 @@
 //!
 //! An exclusive lock needs the [lease](super::leases) of its file's name. A shared lock needs only that no other mount
 //! has it: its holder's file never changes, since another's save makes a new inode. But a lock on an empty file can only
-//! guard something else, so it needs the lease even if it is shared.
+//! guard something else, so it needs the lease even if it is shared. So does a lock on an SQLite database in WAL mode,
+//! whose holder writes to the log beside it.
 //!
 //! No lock is given on bytes that another's save has replaced.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 use std::time::Duration;
 
 use futures_util::future::OptionFuture;
 use rustix::io::Errno;
 use tokio_util::sync::CancellationToken;
 
+use super::names::RACES;
 use super::{State, Volume};
+use crate::journal::Token;
 use crate::lock_table::{Lock, LockTable};
-use crate::tree::{Inode, Standing, name_of};
+use crate::remote::Stored;
+use crate::tree::{Inode, Node, Standing, name_of};
 use crate::{Error, Result};
 
 /// About how often a program that waits for another mount's lease asks again.
@@ -23,6 +28,9 @@ pub const ASK_EVERY: Duration = Duration::from_millis(100);
 /// The kernel tells of a file's last `close` only after that has returned. So a lock whose file may just have been
 /// closed is waited for this long.
 const CLOSE_TAKES: Duration = Duration::from_millis(250);
+
+/// The bytes that SQLite locks in a database.
+const SQLITE_LOCKS: Range<u64> = 0x4000_0000..0x4000_0200;
 
 /// The files that have locks.
 pub type Locked = BTreeMap<Inode, LockedFile>;
@@ -38,6 +46,13 @@ pub struct LockedFile {
     last_close: Option<Duration>,
 }
 
+impl LockedFile {
+    /// Those that have a lock of `fcntl`.
+    pub fn processes(&self) -> impl Iterator<Item = u32> {
+        self.table.locks().iter().filter(|lock| !lock.is_flock).map(|lock| lock.pid)
+    }
+}
+
 impl Volume {
     /// Fails with `EAGAIN` if the lock is another's, unless it `waits`. Then it fails with `EINTR` once that is cancelled.
     pub async fn lock(&self, inode: Inode, lock: Lock, waits: Option<&CancellationToken>) -> Result<()> {
@@ -47,6 +62,7 @@ impl Volume {
                 |it: &Lock| it.is_flock && it.owner == lock.owner && it.is_exclusive != lock.is_exclusive;
             self.change_locks(inode, |table| table.remove_if(is_converted));
         }
+        self.state.lock().tree.node_mut(inode)?.is_for_locking = true;
         let began = self.remote.now();
         loop {
             let unlocked = self.unlocked.notified();
@@ -59,7 +75,18 @@ impl Volume {
                 closed.is_some_and(|closed| self.remote.now() < closed.min(began) + CLOSE_TAKES);
             let pause = tokio::time::timeout(ASK_EVERY.mul_f32(0.5 + fastrand::f32()), unlocked);
             match waits {
-                Some(interrupt) => _ = interrupt.run_until_cancelled(pause).await.ok_or(Errno::INTR)?,
+                Some(interrupt) => {
+                    {
+                        let mut state = self.state.lock();
+                        if state.would_deadlock(inode, lock) {
+                            return Err(Errno::DEADLK.into());
+                        }
+                        state.awaited_locks.push((inode, lock));
+                    }
+                    let paused = interrupt.run_until_cancelled(pause).await;
+                    self.state.lock().awaited_locks.retain(|it| *it != (inode, lock));
+                    _ = paused.ok_or(Errno::INTR)?;
+                }
                 None if may_be_closed => _ = pause.await,
                 None => return Err(Errno::AGAIN.into()),
             }
@@ -105,10 +132,12 @@ impl Volume {
     }
 
     async fn try_lock(&self, inode: Inode, lock: Lock) -> Result<bool> {
+        let guards_a_log = !lock.is_exclusive && self.is_of_sqlite_with_a_log(inode, &lock).await?;
         let (name, needs_lease) = {
             let state = self.state.lock();
             let is_empty = state.stat(inode)?.size == 0;
-            let needs_lease = lock.is_exclusive || (is_empty && self.settings.holder.is_some());
+            let needs_lease =
+                lock.is_exclusive || ((is_empty || guards_a_log) && self.settings.holder.is_some());
             let file = state.locked.get(&inode);
             let has_lock = file.is_some_and(|it| it.table.locks().iter().any(|it| it.handle == lock.handle));
             let is_local =
@@ -124,7 +153,9 @@ impl Volume {
             if lease.is_none() && (needs_lease || self.is_leased_elsewhere(name).await?) {
                 return Ok(false);
             }
-            self.require_current(inode, name).await?;
+            if !self.make_current(inode, name, needs_lease).await? && lock.is_exclusive {
+                return Ok(false);
+            }
         }
         if !lock.is_exclusive {
             self.save_removals_before(inode, &lock).await;
@@ -145,27 +176,67 @@ impl Volume {
         Ok(true)
     }
 
-    /// Fails with `ESTALE` if Keel has other bytes under this name than those that the file began with.
-    async fn require_current(&self, inode: Inode, name: &str) -> Result<()> {
-        let (parent, change) =
-            self.state.lock().tree.node(inode).map(|it| (it.parent, it.stored.and(it.token)))?;
-        // A pending change, as by `touch`, would hide another's save.
-        self.flush(Vec::from_iter(change)).await.or_else(Error::unless_conflict)?;
-        if self.state.lock().tree.node(inode)?.is_named() {
-            self.know(parent, name_of(name), self.usual_need()?).await?;
+    async fn is_of_sqlite_with_a_log(&self, inode: Inode, lock: &Lock) -> Result<bool> {
+        if !SQLITE_LOCKS.contains(&lock.first) {
+            return Ok(false);
         }
-        let (own, size) = {
-            let state = self.state.lock();
-            let node = state.tree.node(inode)?;
-            if matches!(node.standing, Standing::Named | Standing::Unlinked(_)) {
-                return Ok(());
+        let header = self.read(inode, 0, 20).await?;
+        Ok(header.starts_with(b"SQLite format 3\0") && header.get(19) == Some(&2))
+    }
+
+    /// Fails with `ESTALE` if Keel has other bytes under this name than those that the file began with. If it has the same
+    /// in a later version, a file that is open for writing takes that over. Returns false if a lock here prevents it.
+    async fn make_current(&self, inode: Inode, name: &str, is_leased: bool) -> Result<bool> {
+        let (parent, is_new) =
+            self.state.lock().tree.node(inode).map(|it| (it.parent, it.is_named() && it.stored.is_none()))?;
+        // Under a lease a new file is saved first, or a site that waits for the lock could still take its name.
+        if is_new && !is_leased {
+            return Ok(true);
+        }
+        for _ in 0..RACES {
+            // A pending change, as by `touch`, would hide another's save.
+            let changes = self.state.lock().changes_of(inode, name)?;
+            self.flush(changes).await.or_else(Error::unless_conflict)?;
+            if self.state.lock().tree.node(inode)?.is_named() {
+                self.know(parent, name_of(name), self.usual_need()?).await?;
             }
-            (node.stored.map(|stored| stored.content), state.stat(inode)?.size)
-        };
-        let theirs =
-            self.remote.find(name).await?.filter(|item| item.path == name).and_then(|item| item.stored);
-        let is_same = theirs.is_some_and(|it| Some(it.content) == own || (it.content.size, size) == (0, 0));
-        if is_same { Ok(()) } else { Err(Errno::STALE.into()) }
+            let (own, size) = {
+                let state = self.state.lock();
+                let node = state.tree.node(inode)?;
+                if matches!(node.standing, Standing::Named | Standing::Unlinked(_)) {
+                    return Ok(true);
+                }
+                (node.stored.map(|stored| stored.content), state.stat(inode)?.size)
+            };
+            let theirs =
+                self.remote.find(name).await?.filter(|item| item.path == name).and_then(|item| item.stored);
+            let is_same = |it: &Stored| Some(it.content) == own || (it.content.size, size) == (0, 0);
+            let theirs = theirs.filter(is_same).ok_or(Errno::STALE)?;
+            let mut state = self.state.lock();
+            if state.tree.node(inode)?.writers == 0 {
+                return Ok(true);
+            }
+            let parent = state.tree.make_way(name)?;
+            let other = state.tree.child(parent, name_of(name))?;
+            if other == Some(inode) {
+                return Ok(true);
+            } else if other.is_some_and(|other| state.locked.contains_key(&other)) {
+                return Ok(false);
+            }
+            let gives_way =
+                |it: &Node| it.folder.is_none() && it.stored.map(|it| it.number) <= Some(theirs.number);
+            if other.map(|it| state.tree.node(it)).transpose()?.is_none_or(gives_way)
+                && state.changes_of(inode, name)?.is_empty()
+                && !state.is_frozen(name)
+            {
+                let node = state.tree.node_mut(inode)?;
+                node.take_marker(Some(theirs));
+                (node.path, node.lost_path, node.standing) = (name.into(), None, Standing::Named);
+                state.tree.folder_mut(parent)?.is_mixed |= other.is_none();
+                return state.tree.attach(parent, inode).map(|()| true);
+            }
+        }
+        Err(Errno::STALE.into())
     }
 
     /// Before an exclusive lock ends, saves the removals whose paths begin with its file's. SQLite commits by removing
@@ -215,6 +286,24 @@ impl State {
             ));
         }
         Ok(())
+    }
+
+    /// The pending changes of a file, and of whatever has its name.
+    fn changes_of(&self, inode: Inode, name: &str) -> Result<Vec<Token>> {
+        let at_name = self.pending.saves().at(name).chain(self.pending.removals().at(name));
+        Ok(Vec::from_iter(at_name.chain(self.tree.node(inode)?.token)))
+    }
+
+    /// Whether the holder of a lock in the way waits, itself or through others, for this lock's owner.
+    fn would_deadlock(&self, inode: Inode, lock: Lock) -> bool {
+        let (mut wanted, mut seen) = (vec![(inode, lock)], BTreeSet::new());
+        while let Some((inode, next)) = wanted.pop() {
+            let held = self.locked.get(&inode).into_iter().flat_map(|file| file.table.locks());
+            for holder in held.filter(|it| it.excludes(&next) && seen.insert(it.owner)) {
+                wanted.extend(self.awaited_locks.iter().filter(|(_, it)| it.owner == holder.owner));
+            }
+        }
+        !lock.is_flock && seen.contains(&lock.owner)
     }
 
     fn has_lease(&self, inode: Inode) -> bool {

@@ -36,6 +36,7 @@ use tokio_util::task::AbortOnDropHandle;
 
 use crate::freshness::Freshness;
 use crate::journal::{Change, Log, Notice, Spool};
+use crate::lock_table::Lock;
 use crate::pending::Pending;
 use crate::remote::{Holder, Remote};
 use crate::tree::{Inode, Node, ROOT, Standing, Tree};
@@ -95,6 +96,7 @@ struct State {
     prefetch: prefetch::Prefetch,
     unreported: sync::Unreported,
     locked: locks::Locked,
+    awaited_locks: Vec<(Inode, Lock)>,
     leases: leases::Leases,
     /// The latest marker of the mounted folder that the feed has shown.
     top_marker: Option<VersionNumber>,
@@ -136,6 +138,7 @@ impl Volume {
             prefetch,
             unreported,
             locked,
+            awaited_locks: Vec::new(),
             leases,
             top_marker,
         });

@@ -9,6 +9,7 @@ use super::sending::Outcome;
 use super::{State, Volume};
 use crate::freshness::Stamp;
 use crate::journal::{Event, Notice, Token};
+use crate::pending::Entry;
 use crate::remote::Stored;
 use crate::tree::{Node, Standing, name_of};
 use crate::{Error, Result};
@@ -78,6 +79,7 @@ impl Volume {
 
     /// Settles a conflict so that nobody's bytes are lost. `theirs` is the version that came first, unless it is a delete.
     fn resolve(&self, state: &mut State, token: Token, theirs: Option<VersionNumber>) -> Result<()> {
+        let is_moot = theirs.is_some() && state.only_opens_a_lock_file(token);
         let (change, now) = (&state.pending.entry(token).change, self.remote.now());
         let (path, is_folder) = (change.path.clone(), change.attributes.kind == Kind::Folder);
         let redirect =
@@ -95,6 +97,9 @@ impl Volume {
                 None if change.replaces.is_some() => self.give_up(state, token, &Error::Conflict),
                 None => self.end(state, token, &Ok(())),
             };
+        } else if is_moot {
+            state.displace(token, &path)?;
+            return self.end(state, token, &Ok(()));
         } else if change.replaces.is_some() && change.contents.unchanged().is_some() {
             state.displace(token, &path)?;
             self.give_up(state, token, &Error::Conflict)?;
@@ -172,6 +177,17 @@ impl Volume {
 }
 
 impl State {
+    /// Whether a change only makes an empty file to lock, or sets its time, as `9> lock` does before its turn. If another's
+    /// save overtakes that, it is as if it had come first.
+    fn only_opens_a_lock_file(&self, token: Token) -> bool {
+        let Some(Entry { change, inode: Some(inode), .. }) = self.pending.get(token) else { return false };
+        let is_alike = |it: Stored| it.content.size == 0 && it.attributes.mode == change.attributes.mode;
+        change.contents.size() == 0
+            && self.tree.node(*inode).is_ok_and(|node| {
+                node.is_for_locking && node.stored.map_or(change.replaces.is_none(), is_alike)
+            })
+    }
+
     /// Gives a change's node its name back, if another's removal had taken it. `saved` is the version that it has just
     /// saved, which a lookup may have found first.
     fn name_again(&mut self, token: Token, saved: Option<VersionNumber>) -> Result<()> {
