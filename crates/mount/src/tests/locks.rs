@@ -271,3 +271,29 @@ fn truncating_a_lock_file_before_ones_turn_fails_no_sync() {
         assert_eq!(here.volume.sync(ROOT).await, Ok(()));
     });
 }
+
+#[test]
+fn another_site_cannot_rename_a_locked_file_or_its_folder() {
+    with_seeds(5, async |store| {
+        let here = Site::new(&store).await;
+        here.mkdir("d").await.unwrap();
+        here.save("d/f", "0").await;
+        let (there, mine) = (Site::new(&store).await, here.open("d/f").await.unwrap());
+        here.volume.lock(mine, exclusive(1), None).await.unwrap();
+        for path in ["d", "d/f"] {
+            assert_eq!(there.rename(path, "e", true).await.map_err(|it| it.errno()), Err(Errno::BUSY));
+        }
+        here.volume.close_handle(mine, 1);
+        assert_eq!(there.rename("d", "e", true).await, Ok(()));
+    });
+}
+
+#[test]
+fn a_lock_in_a_snapshot_needs_no_lease() {
+    with_seeds(3, async |store| {
+        let [(here, mine), _] = two_sites(&store, "0").await;
+        here.volume.lock(mine, exclusive(1), None).await.unwrap();
+        let past = Site::with(&store, Recency::Fixed).await;
+        assert_eq!(past.volume.lock(past.find("f").await.unwrap(), exclusive(1), None).await, Ok(()));
+    });
+}

@@ -107,7 +107,7 @@ impl Volume {
             }
             state
                 .lock_name(inode)
-                .filter(|_| !state.has_lease(inode) && !state.is_unknown_elsewhere(inode))
+                .filter(|_| !self.is_fixed() && !state.has_lease(inode) && !state.is_unknown_elsewhere(inode))
                 .map(str::to_owned)
         };
         let is_anothers =
@@ -143,7 +143,7 @@ impl Volume {
             let is_local =
                 state.has_lease(inode) || (!needs_lease && (has_lock || state.is_unknown_elsewhere(inode)));
             state.require_lease_kept(inode)?;
-            (state.lock_name(inode).filter(|_| !is_local).map(str::to_owned), needs_lease)
+            (state.lock_name(inode).filter(|_| !is_local && !self.is_fixed()).map(str::to_owned), needs_lease)
         };
         let mut lease = None;
         if let Some(name) = &name {

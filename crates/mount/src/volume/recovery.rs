@@ -9,7 +9,7 @@ use crate::journal::{Attempt, Change, Token};
 use crate::remote::{Label, Stored};
 use crate::tree::{Inode, Node, ROOT, name_of, wall_time};
 
-const READS_AT_ONCE: usize = 64;
+pub const READS_AT_ONCE: usize = 64;
 
 impl Volume {
     pub(super) async fn recover(&self) -> Result<()> {

@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use futures_util::future::try_join_all;
+use futures_util::{StreamExt, TryStreamExt, stream};
 use keel::VersionNumber;
 use keel::exact::Renaming;
 use rustix::io::Errno;
@@ -11,11 +12,15 @@ use rustix::io::Errno;
 use super::locks::ASK_EVERY;
 use super::names::{PATH_BYTES, RACES};
 use super::outcome::copy_of;
+use super::recovery::READS_AT_ONCE;
 use super::{Recency, State, Volume};
 use crate::journal::{Contents, Event, Notice, Source};
 use crate::remote::{Save, Stored};
 use crate::tree::{Inode, Node, Standing, name_of, wall_time};
 use crate::{Error, Result};
+
+/// A lease outlasts its lock by a moment, so a rename waits this long for one to end.
+const WAIT_FOR_LOCKS: Duration = Duration::from_secs(5);
 
 /// A folder, and a name in it.
 type Name<'a> = (Inode, &'a str);
@@ -193,6 +198,23 @@ impl Volume {
         Ok(leases.into_iter().collect::<Option<Vec<_>>>().ok_or(Errno::BUSY)?)
     }
 
+    /// Another site's lease would not follow its file. Pauses and returns true if one of these has such a lease, or fails
+    /// with `EBUSY` once that has lasted.
+    async fn waits_for_a_lock(&self, paths: Vec<String>, since: Duration) -> Result<bool> {
+        let checks = stream::iter(paths).map(|path| async move { self.is_leased_elsewhere(&path).await });
+        let checks: Vec<bool> = checks.buffer_unordered(READS_AT_ONCE).try_collect().await?;
+        if !checks.contains(&true) {
+            return Ok(false);
+        } else if self.remote.now() >= since + WAIT_FOR_LOCKS {
+            return Err(Error::Refused(
+                Errno::BUSY,
+                "another mount has locked a file that would move".into(),
+            ));
+        }
+        tokio::time::sleep(ASK_EVERY).await;
+        self.freshness.reach(self.fresh_need()?).await.map(|()| true)
+    }
+
     async fn move_file(&self, rename: &Rename<'_>) -> Result<Moved> {
         let (stored, mut may_go) = {
             let state = self.state.lock();
@@ -204,9 +226,11 @@ impl Volume {
             let shown = target.and_then(|it| Some(state.tree.node(it).ok().filter(is_shown)?.stored?.number));
             (node.stored.filter(|_| node.is_named()).ok_or(Errno::STALE)?, shown)
         };
+        let began = self.remote.now();
+        self.freshness.reach(self.fresh_need()?).await?;
+        while self.waits_for_a_lock(vec![rename.old_path.clone()], began).await? {}
         if !rename.may_replace {
             // Keel itself lets a file have a folder's name.
-            self.freshness.reach(self.fresh_need()?).await?;
             self.remote.find(&rename.new_path).await?.map_or(Ok(()), |_| Err(Errno::EXIST))?;
         }
         for _ in 0..RACES {
@@ -249,9 +273,13 @@ impl Volume {
     async fn move_folder(&self, rename: &Rename<'_>) -> Result<Moved> {
         self.freshness.reach(self.fresh_need()?).await?;
         let replaces = self.room_for_folder(rename).await?;
-        let files =
-            self.remote.walk(&rename.old_path).await?.into_iter().map(|(path, it)| rename.of(path, it));
-        let mut files = files.collect::<Result<Vec<_>>>()?;
+        let began = self.remote.now();
+        let mut files = loop {
+            let files = self.remote.walk(&rename.old_path).await?;
+            if !self.waits_for_a_lock(files.iter().map(|(path, _)| path.clone()).collect(), began).await? {
+                break files.into_iter().map(|(path, it)| rename.of(path, it)).collect::<Result<Vec<_>>>()?;
+            }
+        };
         let marker = files.first_mut().ok_or(Errno::NOENT)?;
         marker.replaces = Some(replaces).filter(|_| marker.to == rename.new_path);
         let moved = self.move_all(files).await;
