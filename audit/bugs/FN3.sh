@@ -12,6 +12,8 @@ value() { grep -oP "$1=\K\S+" gateway.log | head -1 | tr -d "'\""; }
 pasted=(); for name in AWS_ENDPOINT_URL AWS_ACCESS_KEY_ID AWS_SECRET_ACCESS_KEY; do pasted+=("$name=$(value $name)"); done
 [ "${pasted[0]}" = AWS_ENDPOINT_URL=http://$ip:9000 ] || unsure "the gateway did not start"
 job() { AWS_EC2_METADATA_DISABLED=true una run -- env "${pasted[@]}" python3 -c "import s3fs; print(s3fs.S3FileSystem($1).cat('data/f').decode().strip())" 2>&1 | tail -1; }
+# Only while fsspec's configuration has an endpoint. This one is the script's own gateway.
+mkdir fsspec; export FSSPEC_CONFIG_DIR=$PWD/fsspec; printf '[s3]\nendpoint_url = http://%s:9000\n' $ip > fsspec/s3.ini
 named="endpoint_url='http://$ip:9000'"
 # The trigger: the job names that gateway only by the variables that `keel s3` prints, or in client_kwargs.
 got=$(job "${control:+$named}"); echo "by the variables: $got"

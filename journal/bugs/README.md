@@ -67,6 +67,7 @@ Older ids begin with B, G, I, J or K, which mean nothing. Commit messages name s
 - [K89](K89.md): the audit left out many commands and faults
 - [KM2](KM2.md): `sync` lost what a program wrote to a file that it had open
 - [KM7](KM7.md): saves that a quota refused filled the disks
+- [FN3](FN3.md): in a job, s3fs ignores the gateway that the job names, and silently reads other bytes
 - [OP28](OP28.md): a recovery from a secondary's state dropped the backups' version of a file
 - [XC2](XC2.md): the gateway said 200 to writes of forked pyarrow workers, and dropped them
 

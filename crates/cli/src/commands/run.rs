@@ -1,8 +1,9 @@
 //! `keel run`: one job, with an S3 gateway that is fresh once (rule Q6).
 
 use std::ffi::OsString;
-use std::fs::File;
+use std::fs::{self, File};
 use std::os::unix::process::ExitStatusExt;
+use std::path::PathBuf;
 use std::process::{ExitCode, ExitStatus};
 use std::{env, io};
 
@@ -33,10 +34,11 @@ const OTHER_ENDPOINTS: [&str; 5] =
     ["AWS_ENDPOINT", "AWS_S3_ENDPOINT", "RCLONE_S3_ENDPOINT", "S3_ENDPOINT", "S3_ENDPOINT_URL"];
 
 /// Another store's settings that would override the gateway's, and the proxies that `no_proxy` does not turn off.
-const REMOVED: [&str; 9] = [
+const REMOVED: [&str; 10] = [
     "AWS_ENDPOINT_URL_S3",
     "AWS_PROXY_URL",
     "AWS_SESSION_TOKEN",
+    "FSSPEC_S3_ENDPOINT_URL",
     "RCLONE_HTTP_PROXY",
     "RCLONE_S3_ACCESS_KEY_ID",
     "RCLONE_S3_DOWNLOAD_URL",
@@ -98,7 +100,11 @@ pub fn with_gateway(words: &[OsString], gateway: &Gateway) -> Command {
         command.env(name, gateway.url());
     }
     // These two override the tools' files of configuration too.
-    command.env("FSSPEC_S3_ENDPOINT_URL", gateway.url()).env("AWS_IGNORE_CONFIGURED_ENDPOINT_URLS", "false");
+    command.env("AWS_IGNORE_CONFIGURED_ENDPOINT_URLS", "false");
+    if fsspec_has_an_endpoint() {
+        // ⚠ Only then, since s3fs also prefers this to an endpoint that the job itself names.
+        command.env("FSSPEC_S3_ENDPOINT_URL", gateway.url());
+    }
     for (name, other) in [("no_proxy", "NO_PROXY"), ("NO_PROXY", "no_proxy")] {
         match env::var(name).or_else(|_| env::var(other)).unwrap_or_default().as_str() {
             "*" => command.env(name, "*"),
@@ -106,6 +112,18 @@ pub fn with_gateway(words: &[OsString], gateway: &Gateway) -> Command {
         };
     }
     command
+}
+
+/// Whether fsspec's configuration may give s3fs an endpoint.
+fn fsspec_has_an_endpoint() -> bool {
+    let usual = || env::home_dir().unwrap_or_default().join(".config/fsspec");
+    let folder = env::var_os("FSSPEC_CONFIG_DIR").map_or_else(usual, PathBuf::from);
+    let files = fs::read_dir(folder).into_iter().flatten().flatten().map(|entry| entry.path());
+    let read = files.filter(|path| path.extension().is_some_and(|it| it == "ini" || it == "json"));
+    let variables = ["FSSPEC_S3", "FSSPEC_S3_CLIENT_KWARGS"].into_iter().flat_map(env::var);
+    read.flat_map(fs::read_to_string)
+        .chain(variables)
+        .any(|text| text.to_lowercase().contains("endpoint_url"))
 }
 
 /// The code that a shell would report.
