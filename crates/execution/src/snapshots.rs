@@ -2,7 +2,7 @@
 //!
 //! A snapshot is only a name for a height (rule N1). What keeps its versions is in `pins`.
 
-use keel_proof::snapshot::{Cite, Cited, Snapshot, SnapshotId, TakeSnapshot, Timing};
+use keel_proof::snapshot::{Cite, Cited, Snapshot, SnapshotId, TakeSnapshot, Timing, check_name};
 use keel_proof::{ProjectId, Refusal, Request, RequestId, Right, Ruleset, Time};
 
 use crate::execution::{Execution, Step, require};
@@ -95,8 +95,9 @@ impl Execution {
         if self.follows(Ruleset::THIRD) {
             self.require_unused(project, &take.name)?;
             timing = if self.has_split(project) { Timing::Unconfirmed } else { Timing::OneInstant };
+        } else {
+            self.forget_snapshot(project, &take.name)?;
         }
-        self.forget_snapshot(project, &take.name)?;
         let id = SnapshotId { name: take.name.clone(), request: id };
         let (author, serial) = (request.author, self.state.serial()?);
         self.state
@@ -104,6 +105,7 @@ impl Execution {
         let mut ledger = self.ledger(project)?;
         ledger.snapshots.count += 1;
         self.ledgers.insert(project, ledger);
+        self.has_changed_project = true;
         Ok(())
     }
 
@@ -114,6 +116,9 @@ impl Execution {
             ledger.snapshots.count = ledger.snapshots.count.saturating_sub(1);
             self.queue_unpinning(project, &mut ledger)?;
             self.ledgers.insert(project, ledger);
+        } else if self.follows(Ruleset::THIRD) && check_name(name).is_ok() {
+            // A recovery has lost the snapshot here, but its address may have been handed out.
+            self.state.retire_snapshot_name(project, name)?;
         }
         self.has_changed_project = true;
         Ok(())

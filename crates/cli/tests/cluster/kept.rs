@@ -48,6 +48,7 @@ async fn n7_a_snapshot_whose_command_was_cut_short_is_incomplete_wherever_it_sho
     for line in ["cat keel://demo@cut/z", "ls keel://demo@cut", "certificate export keel://demo@cut cert"] {
         shell.fails(line, 3, "cut short");
     }
+    shell.fails("cat keel://demo@cut/hello.txt", 3, "cut short");
     shell.fails("snapshot create demo cut", 4, "incomplete");
     shell.run("snapshot rm demo cut");
 }

@@ -89,9 +89,9 @@ impl User {
         let (mut reading, provenance) = match at {
             At::Snapshot(id) => {
                 let answer = self.ask_nearby(key, earlier, span, |found| *found != Found::NoSnapshot).await?;
-                // The first ring's part is of the snapshot's own time, confirmed or not.
+                // ⚠ The first ring's part too: that ring may have lost an older snapshot of this name.
                 let header = &answer.1.certificate.header;
-                if !header.range.contains(&Key::new(key.project, "")) {
+                if answer.0.found != Found::NoSnapshot {
                     self.require_confirmed(key.project, id, header.ring).await?;
                 }
                 answer

@@ -371,6 +371,15 @@ fn n4_a_name_that_the_first_ring_has_lost_never_mixes_two_snapshots() {
 }
 
 #[test]
+fn n4_the_removal_of_a_snapshot_that_the_first_ring_lacks_uses_up_its_name() {
+    let [mut lower, _] = halves();
+    assert_eq!(lower.run(OWNER, file(""), Op::RemoveSnapshot("lost".into())), DONE);
+    let take = TakeSnapshot { name: "lost".into(), eras: vec![(String::new(), Era(0))] };
+    let outcome = lower.run(OWNER, file(""), Op::TakeSnapshot(take.into()));
+    assert_eq!(outcome, Outcome::Refused(Refusal::SnapshotNameUsed));
+}
+
+#[test]
 fn n5_a_read_at_a_time_gives_that_version_or_an_error() {
     let (mut ring, mut times) = (Ring::with_project(), Vec::new());
     for size in 1..=40 {

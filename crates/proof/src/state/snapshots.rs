@@ -61,7 +61,11 @@ impl Changes {
         self.map.remove(&snapshots, &named(BY_NAME, name))?;
         self.map.remove(&snapshots, &by_height(snapshot.height, name))?;
         self.map.remove_range(&snapshots, &cited_key(name, &[]), &cited_key(name, schema::PAST_ALL))?;
-        self.map.insert(&snapshots, &named(REMOVED, name), &())
+        self.retire_snapshot_name(project, name)
+    }
+
+    pub fn retire_snapshot_name(&mut self, project: ProjectId, name: &str) -> Lookup<()> {
+        self.map.insert(&section(project, Part::Snapshots), &named(REMOVED, name), &())
     }
 
     pub fn cited(&self, project: ProjectId, name: &str, folder: &str) -> Lookup<Option<Cited>> {
