@@ -157,7 +157,8 @@ def describe_project(project: SimpleNamespace, fact: SimpleNamespace, time: int)
     restored, name = project.restoration, project.name.decode()
     had_another = restored and (restored.closed_in > 0 or restored.first_name != project.name)
     since = look_up(fact.answer, 0, fact.path).time if had_another else 0
-    is_proven = since <= time <= fact.answer.certificate.header.time
+    header = fact.answer.certificate.header
+    is_proven = since <= time <= header.time + (3_000_000 if header.ruleset < 2 else 0)
     return {
         "project": name if is_proven else f"{name}~{project.id:x}",
         "project_id": f"{project.id:x}",

@@ -9,8 +9,9 @@ use std::sync::Arc;
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::catalog::{Fact, Project, Record};
+use crate::limits::CLOCK_TOLERANCE;
 use crate::{Answer, Certificate, Committee, Directory, Document, EpochChain, Found, Founding, Invalid, Key};
-use crate::{ProjectId, Query, RingId, Time, Verified, Verifier, Version, VersionNumber};
+use crate::{ProjectId, Query, RingId, Ruleset, Time, Verified, Verifier, Version, VersionNumber};
 
 /// The content of a certificate file.
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
@@ -93,7 +94,8 @@ impl Verifier {
     ) -> Result<InProject, Invalid> {
         let directory = Directory::new(founding.clone())?;
         let misplaced = Invalid::Malformed("a record is not the one that it stands for");
-        let until = project.answer.certificate.header.time;
+        let header = &project.answer.certificate.header;
+        let until = named_until(header.time, header.ruleset);
         let (Record::Project(project), written) = self.record(&directory, project)? else {
             return Err(misplaced);
         };
@@ -139,6 +141,12 @@ impl Verifier {
     }
 }
 
+/// Until when a header of the catalog proves a name. Exports under earlier rules did not wait for the next header, so
+/// theirs reach as far as two rings' clocks may differ anyway.
+fn named_until(time: Time, ruleset: Ruleset) -> Time {
+    if ruleset < Ruleset::THIRD { time + CLOCK_TOLERANCE } else { time }
+}
+
 fn version_under(
     certificate: &Verified<Certificate>,
     query: &Query,
@@ -147,5 +155,16 @@ fn version_under(
     match certificate.lookup(query, &answer.proof)?.into_inner() {
         Found::Version(Some(version)) => Ok(version),
         _ => Err(Invalid::Proof),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn w22_only_a_header_of_earlier_rules_proves_a_name_for_three_more_seconds() {
+        let reach = [Ruleset::FIRST, Ruleset::SECOND, Ruleset::THIRD].map(|it| named_until(Time(0), it).0);
+        assert_eq!(reach, [3_000_000, 3_000_000, 0]);
     }
 }
