@@ -20,6 +20,9 @@ pub enum Error {
     /// As `NotSent`, where the ring has not answered the updates ahead of this one.
     #[error("not saved: the update was not sent, since the ring has not answered earlier ones: {0}")]
     Stalled(FailureReport),
+    /// As `NotSent`, where nobody has confirmed that the project still has its name.
+    #[error("not saved: the update was not sent, since no server gave an answer in time: {0}")]
+    NameUnconfirmed(FailureReport),
     /// A certificate shows that the request expired before the ring ordered it, or came while the ring lacked credit.
     #[error(
         "the request expired, or found no credit in its ring, and will never apply; it is safe to make a new one"
@@ -234,6 +237,7 @@ impl Error {
             | Self::Refused(Refusal::Frozen | Refusal::Provisional)
             | Self::NotSent
             | Self::Stalled(_)
+            | Self::NameUnconfirmed(_)
             | Self::NotStored(_)
             | Self::KeepsMoving
             | Self::ClocksDiffer

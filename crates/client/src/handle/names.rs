@@ -155,7 +155,10 @@ impl User {
         let Some(name) = self.found_as(key.project) else { return Ok(()) };
         if !self.try_to_confirm(key, &name).await {
             let patient = self.with_patience(self.patience.unwrap_or(UPDATE_PATIENCE));
-            Box::pin(patient.confirm_fresh(key, &name)).await?;
+            Box::pin(patient.confirm_fresh(key, &name)).await.map_err(|error| match error {
+                Error::Unavailable(report) => Error::NameUnconfirmed(report),
+                other => other,
+            })?;
         }
         let has_name = self.client.known_project(&name).is_some_and(|known| known.id == key.project);
         let removed = || Error::NotFound(format!("not saved: the project {name:?} has just been removed"));
