@@ -108,6 +108,17 @@ fn a_record_that_its_ring_refutes_is_not_used_while_the_catalog_is_down() {
 }
 
 #[test]
+fn a_profile_that_has_not_used_the_name_creates_its_own_restored_project_again() {
+    let scene = Scene::new();
+    succeeds(Command::new("cp").arg("-a").args(["una", "laptop"].map(|it| scene.0.path(it))));
+    scene.create("una", "survey", "first");
+    scene.close("survey");
+    scene.run("una", "project restore survey");
+    scene.run("laptop", "project create survey");
+    assert_eq!(scene.mark("laptop", "survey").unwrap(), "first");
+}
+
+#[test]
 fn being_made_an_owner_is_no_consent_to_a_restoration() {
     let scene = Scene::new();
     for person in PEOPLE {

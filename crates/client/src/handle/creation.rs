@@ -88,9 +88,12 @@ impl User {
         }
         self.client.learn(self.client.record_in(key.path.clone(), &found));
         let project = self.client.known_project(&name).ok_or_else(|| Error::NameTaken(name.clone()))?;
+        // Under its first name, a restored project is the one that an earlier run of this call made.
+        let is_first_name = project.restored.as_ref().is_some_and(|it| it.first_name == name);
+        let meant = self.means(&name).or(is_first_name.then_some(project.id));
         if (project.owner, project.home, project.faults, project.id.is_private())
             != (self.key(), home, faults, is_private)
-            || project.restored.is_some() && self.means(&name) != Some(project.id)
+            || project.restored.is_some() && meant != Some(project.id)
         {
             return Err(Error::NameTaken(project.name));
         }
