@@ -353,6 +353,7 @@ Older ids begin with B, G, I, J or K, which mean nothing. Commit messages name s
 - [FN1](FN1.md): a lost snapshot's name is taken again after `snapshot rm`, and its address gives other bytes
 - [FN2](FN2.md): most certificates that an earlier release exported after a save no longer prove their address
 - [FN4](FN4.md): `project create` calls one's own restored project another's
+- [FN5](FN5.md): while a ring's rights differ, each `snapshot create` leaves an unreadable snapshot, and uses up its name
 - [FN7](FN7.md): a delete in an outage exits with 5, and names no request
 - [GW1](GW1.md): an S3 copy put a private project's file in a plain project
 - [GW2](GW2.md): a large file could not be copied back from a snapshot through S3

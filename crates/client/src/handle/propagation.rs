@@ -64,7 +64,7 @@ impl User {
     pub async fn await_rings(&self, project: ProjectId) -> Result<(), Error> {
         let first = self.watermarks(&Key::new(project, ""), Recency::NEVER_BACKWARD).await?;
         let has_all = |reached: &Watermarks| reached.project.number >= first.project.number;
-        let mut next = first.next_part(project);
+        let (mut next, mut differing) = (first.next_part(project), None);
         while let Some(key) = next {
             let reached =
                 self.await_watermarks(&key, self.patience.unwrap_or(UPDATE_PATIENCE), has_all).await?;
@@ -72,11 +72,11 @@ impl User {
                 return Err(Error::RingLacksChange(reached.certificate.header.ring));
             }
             if reached.project.differs {
-                return Err(Error::RingDiffers(reached.certificate.header.ring));
+                differing.get_or_insert(reached.certificate.header.ring);
             }
             next = reached.next_part(project);
         }
-        Ok(())
+        differing.map_or(Ok(()), |ring| Err(Error::RingDiffers(ring)))
     }
 
     /// Whether the catalog's log has anything that a new ring must learn. A recovery only ends what a ring had before.

@@ -61,7 +61,7 @@ impl User {
         let decided =
             self.decide(project, Op::TakeSnapshot(TakeSnapshot { name: name.into(), eras }.into())).await?;
         decided.saved()?;
-        self.await_decision(project, &decided).await?;
+        self.await_decision(project, &decided).await.or_else(unless_a_ring_only_differs)?;
         self.confirm_snapshot(project, name).await.map_err(Error::unfinished)
     }
 
@@ -187,5 +187,24 @@ impl User {
             unreachable!("snapshots were looked up")
         };
         Ok(provenance.with((snapshots, next)))
+    }
+}
+
+/// After that error every ring has come to the request. The review shows whether each took its part.
+fn unless_a_ring_only_differs(error: Error) -> Result<(), Error> {
+    match error {
+        Error::Unfinished(why) if matches!(*why, Error::RingDiffers(_)) => Ok(()),
+        other => Err(other),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn n7_a_ring_that_differs_does_not_keep_a_snapshot_from_its_review() {
+        let errors = [Error::RingDiffers, Error::RingLacksChange].map(|it| it(RingId::CATALOG).unfinished());
+        assert_eq!(errors.map(|it| unless_a_ring_only_differs(it).is_ok()), [true, false]);
     }
 }
