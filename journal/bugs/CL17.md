@@ -1,6 +1,6 @@
 # CL17: taking a snapshot again, after the first ring had lost it, destroyed the healthy rings' parts
 
-**State:** fixed
+**State:** narrowed
 
 ## How it showed
 
@@ -23,3 +23,5 @@ A listing of snapshots in each ring of a split project, when one is taken.
 ## Tests
 
 `n4_a_name_that_the_first_ring_has_lost_never_mixes_two_snapshots` in `execution/tests/execution/snapshots.rs`. Its last line used to demand the replacement. It now demands that the old part stays, and that the new snapshot has none there. Planted: `n4-later-ring-replaces-its-part`.
+
+`audit/bugs/CL17.sh` shows what is left.

@@ -67,6 +67,7 @@ Older ids begin with B, G, I, J or K, which mean nothing. Commit messages name s
 - [K89](K89.md): the audit left out many commands and faults
 - [KM2](KM2.md): `sync` lost what a program wrote to a file that it had open
 - [KM7](KM7.md): saves that a quota refused filled the disks
+- [CL17](CL17.md): taking a snapshot again, after the first ring had lost it, destroyed the healthy rings' parts
 - [FN3](FN3.md): in a job, s3fs ignores the gateway that the job names, and silently reads other bytes
 - [OP28](OP28.md): a recovery from a secondary's state dropped the backups' version of a file
 - [XC2](XC2.md): the gateway said 200 to writes of forked pyarrow workers, and dropped them
@@ -316,7 +317,6 @@ Older ids begin with B, G, I, J or K, which mean nothing. Commit messages name s
 - [CL7](CL7.md): `fs.rm` of a pattern ignored `maxdepth`
 - [CL8](CL8.md): with a leading slash, `fs.mv` saved under wrong names
 - [CL12](CL12.md): a change of key that the first ring lost made another ring's files undecryptable
-- [CL17](CL17.md): taking a snapshot again, after the first ring had lost it, destroyed the healthy rings' parts
 - [CL18](CL18.md): an open zarr array in a removed snapshot read as zeros
 - [CM1](CM1.md): `verify --local` vouched for a folder that held last copies
 - [CM2](CM2.md): `rm -r` emptied a project that keeps no old versions, unasked
