@@ -79,9 +79,9 @@ fn without_a_quorum_nothing_is_saved_or_fresh() {
 
 #[test]
 fn a_delete_that_an_outage_keeps_from_being_sent_says_so() {
-    let mut cluster = Cluster::start();
+    let cluster = Cluster::start();
     succeeds(&mut cluster.keel(&["cat", HELLO]));
-    cluster.kill(&RING);
+    cluster.kill_all();
     fails(&mut cluster.keel(&["rm", "--timeout", "2s", "--if-version", "1", HELLO]), 5, "not saved");
 }
 
