@@ -41,7 +41,7 @@ pub use moves::{Progress, Stage};
 pub use operator::{Authority, Operator};
 pub use plan::Move;
 pub use publish::{Amendment, Invite};
-pub use reconcile::Outstanding;
+pub use reconcile::{Outstanding, Restored};
 pub use recover::{Bytes, Recovered, Recovery};
 pub use release::LastCopies;
 pub use remote::Remote;

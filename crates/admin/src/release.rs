@@ -33,7 +33,7 @@ impl RingSurvey {
     }
 
     /// Rules M2 and M3: whether the ring may still need this former member's copy.
-    fn needs_copy_of(&self, server: ServerId) -> bool {
+    pub(crate) fn needs_copy_of(&self, server: ServerId) -> bool {
         let has_left =
             self.epoch_chain.last_epoch_with(server).is_some() && self.committee().member(server).is_err();
         let claim = |member| self.has_content_before(member).filter(|_| self.has_certified());

@@ -341,7 +341,7 @@ impl RingSurvey {
 
     /// Whether the ring can certify. If the ring was watched, a new certificate decides. Otherwise 2f+1 members
     /// must say that they can vote.
-    pub(crate) fn has_quorum(&self) -> bool {
+    pub fn has_quorum(&self) -> bool {
         let unfenced = self.survivors(&[]).into_iter().filter(|server| !self.is(*server, Activity::Fenced));
         self.certifies.unwrap_or(unfenced.count() >= self.committee().quorum())
     }

@@ -104,6 +104,11 @@ impl Dropped {
         })
     }
 
+    /// Whether these versions have only expired, so that no save is dropped.
+    pub fn has_expired(&self) -> bool {
+        self.replaced_in.is_some()
+    }
+
     /// The same digest means the same [`Self::versions`].
     pub fn digest(&self) -> Hash {
         let later = self.replaced_in.as_ref().map(State::root);

@@ -62,6 +62,8 @@ fn copy_out(shared: &Shared, dropped: &Dropped) -> io::Result<bool> {
     let (listed, mut has_news, mut is_whole) = (listed(&all, &of_ring)?, false, true);
     let mut list = BufWriter::new(File::create(draft.join(LIST))?);
     writeln!(list, "project\tpath\tversion\tmicroseconds\tauthor\tcontent")?;
+    // Every restored member copies its expired versions at once, and a ring cannot do without them all.
+    let spared = dropped.has_expired().then(|| room(&draft) / 2);
     for version in dropped.versions() {
         let Ok((key, version)) = version else {
             writeln!(list, "the rest of the state is damaged")?;
@@ -70,8 +72,10 @@ fn copy_out(shared: &Shared, dropped: &Dropped) -> io::Result<bool> {
         };
         let line = describe(&key, &version);
         if !listed.contains(&Hash::of_bytes(line.as_bytes())) {
-            let content =
-                version.content.map(|content| copy(shared, &draft, key.project, content)).transpose()?;
+            let content = version
+                .content
+                .map(|content| copy(shared, &draft, key.project, content, spared))
+                .transpose()?;
             writeln!(list, "{line}\t{}", content.as_deref().unwrap_or("deleted"))?;
             has_news = true;
         }
@@ -113,9 +117,22 @@ fn listed(all: &Path, prefix: &str) -> io::Result<HashSet<Hash>> {
     Ok(listed)
 }
 
-/// Returns what the list says of this content.
-fn copy(shared: &Shared, folder: &Path, project: ProjectId, content: Content) -> io::Result<String> {
+fn room(folder: &Path) -> u64 {
+    device::space_under(folder).filter(|space| space.total > 0).map_or(u64::MAX, |space| space.room())
+}
+
+/// Returns what the list says of this content. It is left out if less room than `spared` would remain.
+fn copy(
+    shared: &Shared,
+    folder: &Path,
+    project: ProjectId,
+    content: Content,
+    spared: Option<u64>,
+) -> io::Result<String> {
     let name = content.root.to_string();
+    if spared.is_some_and(|spared| content.size > room(folder).saturating_sub(spared)) {
+        return Ok(format!("no room for {name}"));
+    }
     // A few chunks can describe terabytes.
     let fits = shared.space().is_none_or(|space| content.size <= space.room() / 2);
     if fits && join(shared, &folder.join(&name), project, content)? {
@@ -164,4 +181,26 @@ fn read(shared: &Shared, id: &ChunkId) -> io::Result<Option<Blob>> {
         }
         read => Ok(read),
     })
+}
+
+#[cfg(test)]
+mod tests {
+    use keel_machine::Space;
+    use keel_proof::Role;
+
+    use super::*;
+    use crate::Config;
+
+    #[test]
+    fn an_expired_version_is_copied_only_if_room_is_left_and_a_dropped_save_always() {
+        let (folder, project) = (tempfile::tempdir().unwrap(), ProjectId(1));
+        let shared = Shared::open(folder.path(), &Config::new(Role::Primary), &[], Box::new(drop)).unwrap();
+        let (content, chunks) = keel_proof::content::split(Blob::from(vec![7; 1000]));
+        shared.queue_chunk(ChunkId { project, hash: content.root }, &chunks[0].bytes);
+        device::SPACE.set(Some(Space { free: 12_000, total: 100_000 }));
+        let said = [Some(1001), Some(1000), None]
+            .map(|spared| copy(&shared, folder.path(), project, content, spared).unwrap());
+        let name = content.root.to_string();
+        assert_eq!(said, [format!("no room for {name}"), name.clone(), name]);
+    }
 }

@@ -2,7 +2,7 @@
 //!
 //! A profile and each server keep the catalog's proof of such a record, so nobody's word is taken for one.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use futures_util::future::join_all;
@@ -20,14 +20,22 @@ use crate::{Authority, Error, Heard, Operator, Question, Remote, Survey, Transpo
 /// A server keeps one layout for each loss that has not been mended, and the newest. A liar could show any number.
 const MOST_LAYOUTS: u8 = 8;
 
+#[derive(Debug, Default)]
+pub struct Restored {
+    /// Whether the catalog got any record back.
+    pub has_changed: bool,
+    /// The servers whose removals stay lost, since a ring has given them a seat again or needs their copies.
+    pub still_needed: BTreeSet<ServerId>,
+}
+
 impl Operator<Remote> {
-    /// Restores what this profile proves, or a primary, or one of these servers that the profile does not list. Returns
-    /// whether the catalog has changed. It does nothing if the catalog cannot be read.
+    /// Restores what this profile proves, or a primary, or one of these servers that the profile does not list. It
+    /// does nothing if the catalog cannot be read.
     pub async fn restore_layout(
         &self,
         authority: &dyn Authority,
         unlisted: &[Server],
-    ) -> Result<bool, Error> {
+    ) -> Result<Restored, Error> {
         let (known, own) = (self.directory.digest_of_ids(), self.directory.layouts());
         let of_unlisted =
             unlisted.iter().map(|it| self.layouts_of(known, move |ask| self.ask_unlisted(it, ask)));
@@ -48,7 +56,7 @@ impl Operator<Remote> {
             layouts.extend(shown.into_iter().filter(|layout| layout.as_of().0 < loss.epoch));
         }
         if !layouts.iter().flat_map(|layout| layout.records()).any(|record| record.is_lasting()) {
-            return Ok(false);
+            return Ok(Restored::default());
         }
         self.restore_from(authority, &mut self.survey().await, &layouts).await
     }
@@ -70,13 +78,13 @@ impl Operator<Remote> {
 }
 
 impl<T: Transport> Operator<T> {
-    /// Has the catalog write the lasting records of these layouts that it lacks. Returns whether there were any.
+    /// Has the catalog write the lasting records of these layouts that it lacks.
     pub(super) async fn restore_from(
         &self,
         authority: &dyn Authority,
         survey: &mut Survey,
         layouts: &[Arc<ProvenLayout>],
-    ) -> Result<bool, Error> {
+    ) -> Result<Restored, Error> {
         let (catalog, mut records) = (&survey.rings[&RingId::CATALOG], Records::default());
         if layouts.is_empty()
             || !(catalog.has_quorum() && catalog.has_certified())
@@ -85,14 +93,23 @@ impl<T: Transport> Operator<T> {
                 .await
                 .is_err()
         {
-            return Ok(false);
+            return Ok(Restored::default());
         }
         let mut published =
             Directory::new((*self.directory.founding).clone()).expect("the founding was checked");
         records.all().for_each(|record| published.amend(record.clone()));
-        let lost = lost_records(published.clone(), layouts);
+        let is_needed = |survey: &Survey, server: ServerId| {
+            // A recovery takes a server for lost if this profile knows of its removal.
+            let has_a_copy = self.directory.servers.contains_key(&server)
+                && survey.rings.values().any(|ring| ring.needs_copy_of(server));
+            published.servers.contains_key(&server) && (survey.seats_of(server) > 0 || has_a_copy)
+        };
+        let proven = layouts.iter().flat_map(|layout| layout.records());
+        let still_needed =
+            BTreeSet::from_iter(proven.filter_map(|it| leaver(&it)).filter(|it| is_needed(survey, *it)));
+        let lost = lost_records(published.clone(), layouts, &still_needed);
         if lost.is_empty() {
-            return Ok(false);
+            return Ok(Restored { has_changed: false, still_needed });
         }
         // The catalog has lost the names of those rings' projects too. A provisional one has yet to read every ring.
         let rings =
@@ -112,14 +129,32 @@ impl<T: Transport> Operator<T> {
             BTreeMap::from_iter(layouts.iter().filter(proves_one).map(|it| (it.as_of(), it.proof())));
         let orders = repairs.chunks(REPAIRS_AN_ORDER).map(order).collect();
         let orders = authority.sign_on(orders, proofs.into_values().collect())?;
+        // They may have been given seats while this waited for its signatures.
+        *survey = self.survey().await;
+        if lost
+            .iter()
+            .filter_map(leaver)
+            .any(|it| published.servers.contains_key(&it) && survey.seats_of(it) > 0)
+        {
+            return Err(Error::Changed("layout/servers".into()));
+        }
         // A catalog from an earlier release's backups raises its rules by itself.
         self.resurvey(survey, |it| it.rings[&RingId::CATALOG].committee().ruleset >= Ruleset::THIRD).await;
-        self.submit_repairs(&survey.rings[&RingId::CATALOG], orders).await.map(|()| true)
+        self.submit_repairs(&survey.rings[&RingId::CATALOG], orders).await?;
+        Ok(Restored { has_changed: true, still_needed })
     }
 }
 
+fn leaver(record: &Record) -> Option<ServerId> {
+    if let Record::Departure(server) = record { Some(server.id) } else { None }
+}
+
 /// The records to write, the removals first. Of a record's versions, a removal counts, or else the latest.
-fn lost_records(mut published: Directory, layouts: &[Arc<ProvenLayout>]) -> Vec<Record> {
+fn lost_records(
+    mut published: Directory,
+    layouts: &[Arc<ProvenLayout>],
+    staying: &BTreeSet<ServerId>,
+) -> Vec<Record> {
     let versions = layouts.iter().flat_map(|layout| layout.versions());
     let mut proven =
         Vec::from_iter(versions.filter_map(|it| Some((it.number, Record::from_metadata(&it.metadata)?))));
@@ -128,7 +163,7 @@ fn lost_records(mut published: Directory, layouts: &[Arc<ProvenLayout>]) -> Vec<
     });
     let mut lost = Vec::new();
     for (_, record) in proven {
-        if published.lacks(&record) {
+        if published.lacks(&record) && leaver(&record).is_none_or(|it| !staying.contains(&it)) {
             published.amend(record.clone());
             lost.push(record);
         }

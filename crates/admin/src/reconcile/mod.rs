@@ -11,6 +11,8 @@
 mod layout;
 mod repairs;
 
+pub use layout::Restored;
+
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 

@@ -31,13 +31,17 @@ fn put_back(cluster: &Installation, name: &str) {
     fs::rename(cluster.path(name).with_extension("backup"), cluster.path(name)).unwrap();
 }
 
-fn restore_and_recover(cluster: &mut Installation, options: &[&str]) {
+fn restore(cluster: &mut Installation) {
     OLD.iter().for_each(|name| _ = cluster.stop(name, Signal::KILL));
     for name in OLD {
         put_back(cluster, name);
         fs::write(cluster.path(name).join("data/restored"), "").unwrap();
         cluster.start(name);
     }
+}
+
+fn restore_and_recover(cluster: &mut Installation, options: &[&str]) {
+    restore(cluster);
     succeeds(&mut cluster.order(&[&["recover"], options].concat()));
     // It fails for a ring that was passed over, and accepts the others' losses.
     cluster.keel("ann", &["accept-loss"]).output().unwrap();
@@ -200,4 +204,53 @@ fn the_backups_version_is_set_aside_if_the_secondarys_state_has_only_versions_wi
     spread(&cluster);
     restore_and_recover(&mut cluster, &[]);
     eventually("it is set aside", || OLD.iter().any(|server| has_set_aside(&cluster, server, "thesis")));
+}
+
+#[test]
+fn a_lost_removal_is_not_restored_while_the_server_has_seats() {
+    let mut cluster = backed_up(Installation::running());
+    cluster.prepare("a-2", &[]);
+    succeeds(&mut cluster.order(&["add", "cluster.toml"]));
+    cluster.install("a-2");
+    cluster.await_all_well();
+    succeeds(&mut cluster.order(&["drain", "a-1"]));
+    succeeds(&mut cluster.order(&["remove", "a-1"]));
+    eventually("a-2 can prove the removal", || directory_of(&cluster, "a-2").departed.len() == 1);
+    cluster.stop("a-2", Signal::KILL);
+    fs::remove_dir_all(cluster.path("a-2/data")).unwrap();
+    put_back(&cluster, "ann");
+    restore_and_recover(&mut cluster, &[]);
+    cluster.start("a-2");
+    eventually("a-2 runs", || !cluster.get("a-2", "/metrics").is_empty());
+    let added = cluster.order(&["add", "cluster.toml"]).output().unwrap();
+    let is_told = String::from_utf8_lossy(&added.stderr).contains("lost the removal of a-1");
+    assert!(added.status.success() && is_told, "{added:?}");
+    eventually("b-1 lists both", || directory_of(&cluster, "b-1").servers.len() == 5);
+    fails(&mut cluster.order(&["remove", "a-1"]), 1, "a-1 still has");
+}
+
+#[test]
+fn a_recovery_repeats_only_what_enough_of_the_earlier_administrators_signed() {
+    let mut cluster = Installation::running();
+    succeeds(&mut cluster.order(&["invite", "ada"]));
+    succeeds(&mut cluster.keel("ada", &["login", "ada.invite"]));
+    assert!(cluster.begin(&["revoke", "ada"]).next_file().is_some());
+    succeeds(&mut cluster.order(&["rotate", "--threshold", "1", &cluster.key_of("ann")]));
+    cluster = backed_up(cluster);
+    succeeds(&mut cluster.order(&["revoke", "una"]));
+    restore_and_recover(&mut cluster, &[]);
+    let users = succeeds(&mut cluster.admin(&["users"]));
+    assert_eq!(users.matches("revoked").count(), 1, "{users}");
+    assert!(users.lines().any(|line| line.contains("una") && line.contains("revoked")), "{users}");
+}
+
+#[test]
+fn a_recovery_repeats_a_revocation_although_a_ring_stays_down() {
+    let mut cluster = with_a_new_site();
+    succeeds(&mut cluster.order(&["revoke", "una"]));
+    cluster.stop("e-1", Signal::KILL);
+    restore(&mut cluster);
+    fails(&mut cluster.order(&["recover", "--pass-over", "5"]), 5, "still have no quorum");
+    cluster.keel("ann", &["accept-loss"]).output().unwrap();
+    assert!(succeeds(&mut cluster.admin(&["users"])).contains("revoked"));
 }

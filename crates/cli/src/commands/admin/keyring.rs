@@ -161,17 +161,21 @@ impl Keyring {
         self.keys.iter().find(|key| self.directory.administrators.keys.contains(&key.public()))
     }
 
-    /// The orders that were given from this profile, oldest first. Those that still wait for signatures are left out.
+    /// The orders that were given from this profile, oldest first. Those that never had enough signatures are left out.
     pub fn given(&self) -> Result<Vec<Order>> {
         let mut given = Vec::new();
         let listing = self.folder.try_exists()?.then(|| fs::read_dir(&self.folder)).transpose()?;
         for file in listing.into_iter().flatten() {
             given.extend(files::read(&file?.path()).into_iter().flat_map(|Orders { orders, .. }| orders));
         }
-        // Earlier administrators' signatures are not checked, since the present ones sign again.
+        let (directory, verifier) = (&self.directory, Verifier::default());
         given.retain(|order| {
-            order.appointment != self.directory.appointment()
-                || self.shortfall(std::slice::from_ref(order)).is_none()
+            let in_office = match order.appointment {
+                None => Some(&directory.founding.administrators),
+                Some(digest) => (directory.rotations.values().find(|it| it.digest() == digest))
+                    .and_then(|it| Some(it.appointed()?.1)),
+            };
+            in_office.is_some_and(|it| verifier.order(directory.cluster, it, order).is_ok())
         });
         given.sort_by_key(|order| order.planned);
         Ok(given)

@@ -1,7 +1,7 @@
 //! The last part of `keel admin recover`, after a recovery that may have lost saves.
 
 use anyhow::Result;
-use keel_admin::{Authority, Error, Operator, Outstanding};
+use keel_admin::{Authority, Error, Operator, Outstanding, Restored};
 use keel_proof::catalog::reconciled_key;
 use keel_proof::{Command, LayoutProof, Order, RingId, Server};
 
@@ -42,11 +42,19 @@ impl Authority for Shown<'_> {
 
 /// Rule W21: gives the catalog back the layout that it has lost. Returns whether it had lost any.
 pub async fn restore_layout(admin_ctx: &mut AdminCtx, unlisted: &[Server]) -> Result<bool> {
-    let is_restored = admin_ctx.operator.restore_layout(&Shown(admin_ctx), unlisted).await?;
-    if is_restored {
+    let Restored { has_changed, still_needed } =
+        admin_ctx.operator.restore_layout(&Shown(admin_ctx), unlisted).await?;
+    if has_changed {
         admin_ctx.refresh().await?;
     }
-    Ok(is_restored)
+    if !still_needed.is_empty() {
+        note!(
+            "keel: the catalog has lost the removal of {}. They stay, since the rings need their seats or their copies. Run \
+             `keel admin drain` and `keel admin remove` for them again",
+            admin_ctx.directory().server_names(still_needed)
+        );
+    }
+    Ok(has_changed)
 }
 
 /// Fails if a ring that the command `covers` does not serve its users afterwards.

@@ -39,17 +39,32 @@ pub async fn run(admin_ctx: &mut AdminCtx, args: &Args) -> Result<()> {
             _ => {}
         }
     }
-    recover_listed(admin_ctx, args).await?;
+    let is_refused = |outcome: &Result<()>| outcome.as_ref().is_err_and(|error| !is_unavailable(error));
+    let mut recovered = recover_listed(admin_ctx, args).await;
     // With `--ring`, the catalog may still be down.
-    if !args.covers(RingId::CATALOG) {
-        return Ok(());
+    if is_refused(&recovered) || !args.covers(RingId::CATALOG) {
+        return recovered;
+    }
+    // The rings that serve again need the lost orders, even if another is still down.
+    if recovered.is_err() && !admin_ctx.operator.survey().await.rings[&RingId::CATALOG].has_quorum() {
+        return recovered;
     }
     _ = admin_ctx.refresh().await;
     // A server may know of rings that this profile does not.
-    if restore_layout(admin_ctx, &[]).await? {
-        recover_listed(admin_ctx, args).await?;
+    match restore_layout(admin_ctx, &[]).await {
+        Ok(true) => recovered = recover_listed(admin_ctx, args).await,
+        Ok(false) => {}
+        Err(error) => recovered = first_failure(recovered, Err(error)),
     }
-    super::lost_orders::repeat(admin_ctx).await
+    first_failure(recovered, super::lost_orders::repeat(admin_ctx).await)
+}
+
+/// Prints the second failure if there are two.
+fn first_failure(first: Result<()>, second: Result<()>) -> Result<()> {
+    if let (Err(_), Err(error)) = (&first, &second) {
+        note!("keel: {error:#}");
+    }
+    first.and(second)
 }
 
 async fn recover_listed(admin_ctx: &AdminCtx, args: &Args) -> Result<()> {
