@@ -82,9 +82,23 @@ fn directory_of(cluster: &Installation, server: &str) -> Directory {
 #[test]
 fn a_repeated_add_takes_the_lost_ring_from_its_server_and_a_second_signer_sees_the_proof() {
     let mut cluster = with_a_new_site();
+    // If e-1 ran during the recovery, it would show the primaries the layout itself (rule R5).
+    cluster.stop("e-1", Signal::KILL);
     put_back(&cluster, "ann");
     restore_and_recover(&mut cluster, &[]);
+    cluster.start("e-1");
+    eventually("e-1 runs", || !cluster.get("e-1", "/metrics").is_empty());
     cluster.order_signed_by(&["bo"], &["add", "cluster.toml"]);
+    recovers_the_project(&cluster);
+    assert_eq!(directory_of(&cluster, "a-1").rings.len(), 6);
+}
+
+#[test]
+fn a_lost_ring_comes_back_if_its_server_runs_throughout_and_the_profile_never_knew_it() {
+    let mut cluster = with_a_new_site();
+    put_back(&cluster, "ann");
+    restore_and_recover(&mut cluster, &[]);
+    succeeds(&mut cluster.order(&["add", "cluster.toml"]));
     recovers_the_project(&cluster);
     assert_eq!(directory_of(&cluster, "a-1").rings.len(), 6);
 }

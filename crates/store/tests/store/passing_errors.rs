@@ -10,7 +10,7 @@ use keel_proof::state::State;
 use keel_store::{Completion, Error};
 
 use crate::fixture::{RING, Server, chunk, saved};
-use crate::nodes::size_of_state;
+use crate::nodes::{checkpoint_and_collect, size_of_state};
 use crate::{files_in, record, scribble, used_primary};
 
 /// Makes all but the first bytes of a file unreadable, until the result is called.
@@ -122,8 +122,9 @@ fn the_collector_deletes_no_live_node_that_it_could_not_read() {
     let root = saved(&running.recovered.snapshots[0].state, 0..400).root();
     let state = State::stored(root, running.store.disk().nodes(RING));
     let mend = cut_short(&server.path("nodes/0000000000/0000000001"), 0);
-    for height in 6..30 {
-        running.checkpoint(server.certify(height, &state));
+    // A small archive has its first round at the 360th checkpoint.
+    for height in 6..380 {
+        checkpoint_and_collect(&running, server.certify(height, &state));
     }
     drop((running, state));
     mend();
