@@ -291,6 +291,20 @@ fn a_ring_goes_on_after_every_member_has_failed_to_read_its_map() {
 #[test]
 fn no_log_is_forgotten_without_the_checkpoint_of_a_damaged_state() {
     let (mut sim, members) = with_a_save_in_the_logs();
+    members[1..].iter().for_each(|server| sim.hide_nodes(*server, true));
+    sim.ask(1, Ask::Save(sim.file("file1"), vec![1; 64].into(), Condition::Always));
+    // Too short to copy the leader's state, which would store the save with it.
+    sim.run_for(Duration::from_millis(60));
+    sim.hide_nodes(members[0], true);
+    sim.ask(1, Ask::Save(sim.file("file50"), vec![1; 64].into(), Condition::Always));
+    sim.run_for(secs(40));
+    assert!(sim.rare[&RareEvent::FoundStateDamaged] >= 4);
+    restart_and_find_the_save(&mut sim, &members);
+}
+
+#[test]
+fn a_save_outlasts_maps_that_fail_one_after_another_and_a_restart() {
+    let (mut sim, members) = with_a_save_in_the_logs();
     fail_every_map(&mut sim, &members);
     sim.run_for(secs(40));
     restart_and_find_the_save(&mut sim, &members);
