@@ -12,7 +12,7 @@ A later ring takes its part whenever it learns of it. Only a `snapshot create` t
 
 ## Fix
 
-Rule N7. Under ruleset 2 the first ring stores a split project's snapshot as unconfirmed. The call that took it confirms it once it has seen every part, and says whether they are of one instant. Until then it is listed as incomplete, its later parts are not read, and it is not cited.
+Rule N7. Under ruleset 2 the first ring stores a split project's snapshot as unconfirmed. The call that took it confirms it once it has seen every part, and says whether they are of one instant. Until then it is listed as incomplete, it is not read, and it is not cited.
 
 A limit on how late a ring may take its part would rest on clocks, and would still allow a wrong part within the limit. Letting a second run finish the snapshot would give it a time that its files do not have. So a snapshot that was cut short stays incomplete, and the second run says what to do.
 
