@@ -1,14 +1,7 @@
 #!/bin/bash
 # marks: timing; needs: root
 control=$([ "$1" = --control ] && echo yes)
-source "$KEEL_REPO/audit/bugs/operator.sh"; sites="a b c d"; lost="a-1 b-1 c-1"
-as() { KEEL_HOME=$top/$1 keel "${@:2}"; }
-spares() { prepare "$@"; spec "${!line[@]}" > cluster.toml; keel admin add cluster.toml --yes > /dev/null || unsure adding; install_ "$@"; well; }
-recover() {    # Drops all that was saved since `stop d-1`.
-  stop $lost; start d-1; sleep 3
-  keel admin recover --lost ${lost// /,} --yes > recover.txt 2>&1 || { tail -3 recover.txt; unsure "the recovery failed"; }
-  keel accept-loss > /dev/null 2>&1
-}
+source "$KEEL_REPO/audit/bugs/recovery.sh" || exit 2
 found $lost d-1; enrol una; enrol bo; una project create p > /dev/null && una project set p --keep-versions 0 --yes > /dev/null && una share p bo --right own > /dev/null || unsure project
 declare -A ring; for at in f k p u; do ring[$at]=$(keel admin split --at p/$at --yes 2>&1 | grep -oP 'split: ring \K\S+') || unsure splitting; done
 spares a-2 b-2 c-2 d-2; keel admin rebalance --yes > /dev/null 2>&1 || unsure rebalancing

@@ -28,9 +28,10 @@ class BugShows(Exception):
 class Script:
     def __init__(self, path):
         self.path, self.bug = path, path.stem.split("-")[0]
-        line = re.search(r"^# marks: ((?:strict|timing)(?: slow| alone)*)(?:; needs: (.+))?$", path.read_text(), re.M)
+        line = re.search(r"^# marks: ((?:strict|timing)(?: slow| long| alone)*)(?:; needs: (.+))?$", path.read_text(), re.M)
         assert line, f"{path.name} has no line of marks: see audit/bugs/README.md"
         self.marks = line[1].split()
+        self.limit = LIMIT_SECONDS * (3 if "long" in self.marks else 1)
         self.lacks = [need for need in (line[2] or "").split() if not is_there(need)]
 
     def as_test(self):
@@ -46,7 +47,7 @@ class Script:
             environment |= {"TMPDIR": folder, "PYTHONDONTWRITEBYTECODE": "1", "AWS_EC2_METADATA_DISABLED": "true"}
             environment |= {"KEEL_REPO": str(self.path.parents[2]), "KEEL_EARLIER": os.environ.get("KEEL_EARLIER", "")}
             # `timeout` ends the script even if this process is killed.
-            command, began = [*wrapper, "timeout", "-k", "10", str(LIMIT_SECONDS), self.path], time.monotonic()
+            command, began = [*wrapper, "timeout", "-k", "10", str(self.limit), self.path], time.monotonic()
             process = subprocess.Popen(command, cwd=folder, env=environment, stdin=subprocess.DEVNULL, stdout=log, stderr=log, start_new_session=True)
             code = process.wait()
             with contextlib.suppress(ProcessLookupError):
@@ -101,5 +102,5 @@ def test_the_bug_is_gone(script, result_of):
     if code == 1 and not MISHAP.search(output):
         raise BugShows
     if code != 0:
-        why = "ran out of time" if seconds >= LIMIT_SECONDS else f"exited with {code}"
+        why = "ran out of time" if seconds >= script.limit else f"exited with {code}"
         pytest.skip(f"{script.path.name} COULD NOT TELL. It {why}, and its output ends:\n" + "\n".join(output.splitlines()[-5:]))

@@ -68,6 +68,10 @@ Older ids begin with B, G, I, J or K, which mean nothing. Commit messages name s
 - [KM2](KM2.md): `sync` lost what a program wrote to a file that it had open
 - [KM7](KM7.md): saves that a quota refused filled the disks
 - [CL17](CL17.md): taking a snapshot again, after the first ring had lost it, destroyed the healthy rings' parts
+- [FG3](FG3.md): a request that a proxy sent again applied twice
+- [FM2](FM2.md): SQLite used up the error that `sync FOLDER` should have given
+- [FM8](FM8.md): a reader's `flock` failed in a read-only mount, and without a quorum
+- [FM10](FM10.md): two sites held one file's lock after a rename of its folder
 - [FN3](FN3.md): in a job, s3fs ignores the gateway that the job names, and silently reads other bytes
 - [OP28](OP28.md): a recovery from a secondary's state dropped the backups' version of a file
 - [XC2](XC2.md): the gateway said 200 to writes of forked pyarrow workers, and dropped them
@@ -348,13 +352,24 @@ Older ids begin with B, G, I, J or K, which mean nothing. Commit messages name s
 - [FC9](FC9.md): `publish` and `sync --delete` deleted a key that they had left out
 - [FC10](FC10.md): a key with another ending was still uploaded
 - [FC13](FC13.md): a command with slow listings never started beside other jobs
+- [FG1](FG1.md): a program that tidies up old versions deleted the live files
+- [FG2](FG2.md): after one broken connection, a forked worker's write was still dropped
+- [FM1](FM1.md): SQLite in WAL mode lost commits when two sites wrote
+- [FM3](FM3.md): what was written under a lock went to a conflict copy
+- [FM4](FM4.md): a lock's next holder missed saves in a folder that both had made
 - [FM5](FM5.md): a kill during the rename of a new folder published a part of it
 - [FM6](FM6.md): renaming a new folder needed twice its size in quota
+- [FM7](FM7.md): two processes in one mount waited for each other for good
+- [FM11](FM11.md): `(flock 9; ...) 9> lock` made `sync` fail
 - [FN1](FN1.md): a lost snapshot's name is taken again after `snapshot rm`, and its address gives other bytes
 - [FN2](FN2.md): most certificates that an earlier release exported after a save no longer prove their address
 - [FN4](FN4.md): `project create` calls one's own restored project another's
 - [FN5](FN5.md): while a ring's rights differ, each `snapshot create` leaves an unreadable snapshot, and uses up its name
 - [FN7](FN7.md): a delete in an outage exits with 5, and names no request
+- [FR1](FR1.md): after a restore, `add` removed the servers that had every seat
+- [FR2](FR2.md): a recovery from backups filled the disks of all the primaries
+- [FR3](FR3.md): `recover` carried out a revocation that had been refused
+- [FR4](FR4.md): one ring that was down kept the lost revocations from all the others
 - [GW1](GW1.md): an S3 copy put a private project's file in a plain project
 - [GW2](GW2.md): a large file could not be copied back from a snapshot through S3
 - [GW3](GW3.md): `rclone copy --s3-version-at` delivered bytes that were saved after that time

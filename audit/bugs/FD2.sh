@@ -1,0 +1,34 @@
+#!/usr/bin/env bash
+# marks: strict; needs: root
+top=$(mktemp -d) || exit 2
+trap 'rm -rf "$top"' EXIT
+cd "$top" || exit 2
+cat > inside.py <<'PY'
+import os, subprocess, sys, fsspec, keel
+control, bugs, fs = "--control" in sys.argv, [], fsspec.filesystem("keel")
+def sh(command, check=True): return subprocess.run(command, shell=True, check=check, stdout=subprocess.PIPE, text=True).stdout
+def run(name, code):
+    """Runs a program that writes over a file holding OLD. Gives its exit code, and what the file then holds."""
+    url = "keel://demo/" + name
+    fs.pipe(url, b"OLD")
+    start = f"import fsspec, sys, keel\nfs, U, control = fsspec.filesystem('keel'), {url!r}, {control}\n"
+    result = subprocess.run([sys.executable, "-c", start + code], capture_output=True).returncode, fs.cat(url)
+    print(name, result[0], result[1][:20])
+    return result
+
+cases = {
+"generator": """
+def sink():
+    with fs.open(U, 'w') as f:
+        while row := (yield): f.write(row)
+s = sink(); next(s); s.send('whole')
+next(s, None) if control else s.close()""",
+"exit-text": "with fs.open(U, 'w') as f: f.write('whole'); control or sys.exit(0)",
+"exit-binary": "with fs.open(U, 'wb') as f: f.write(b'whole'); control or sys.exit(0)",
+}
+bugs += [name for name, program in cases.items() if run(name, program) == (0, b"OLD")]
+print("BUG: " + ", ".join(bugs) if bugs else "RIGHT")
+sys.exit(41 if bugs else 0)
+PY
+keel demo -- python3 inside.py "$@"
+case $? in 0) exit 0 ;; 41) exit 1 ;; *) exit 2 ;; esac
