@@ -7,7 +7,7 @@ import io
 from collections.abc import Callable
 from typing import IO, TYPE_CHECKING
 
-from ._writer import Writer
+from ._writer import Writer, give_up
 
 if TYPE_CHECKING:
     from _typeshed import ReadableBuffer
@@ -68,8 +68,8 @@ class Compressed(io.BufferedIOBase):
             with contextlib.closing(self._writer):
                 self._compressor.close()
 
-    def __exit__(self, kind: type[BaseException] | None, *_: object) -> None:
-        self.close() if kind is None else self.discard()
+    def __exit__(self, kind: object, cause: BaseException | None, *_: object) -> None:
+        self.close() if cause is None else give_up(self, cause)
 
     def __del__(self) -> None:
         """Leaves it to the writer. The base class would close that."""
@@ -81,8 +81,8 @@ class Compressed(io.BufferedIOBase):
 class Text(io.TextIOWrapper):
     """It must hold no text back, since its writer may be committed first."""
 
-    def __exit__(self, kind: type[BaseException] | None, *_: object) -> None:
+    def __exit__(self, kind: object, cause: BaseException | None, *_: object) -> None:
         buffer: object = self.buffer
-        if kind is not None and isinstance(buffer, Writer | Compressed):
-            buffer.discard()
+        if cause is not None and isinstance(buffer, Writer | Compressed):
+            give_up(buffer, cause)
         self.close()

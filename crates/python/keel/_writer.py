@@ -22,6 +22,7 @@ from ._values import Saved
 if TYPE_CHECKING:
     from _typeshed import ReadableBuffer
 
+    from ._layers import Compressed
     from ._project import Project
     from ._reader import Reader
 
@@ -106,9 +107,9 @@ class Writer(io.BufferedIOBase):
             self.commit()
         super().close()
 
-    def __exit__(self, kind: type[BaseException] | None, *_: object) -> None:
+    def __exit__(self, kind: object, cause: BaseException | None, *_: object) -> None:
         self._earlier_failures = _failures_being_handled()
-        self.close() if kind is None else self.discard()
+        self.close() if cause is None else give_up(self, cause)
 
     def __del__(self) -> None:
         if self._opened is not None and self._process == os.getpid():
@@ -148,15 +149,22 @@ class Writer(io.BufferedIOBase):
 
 def failure_since(earlier: list[BaseException]) -> BaseException | None:
     """What to raise in place of a save, if an exception is being handled that is not one of `earlier`."""
-    for failure in _failures_being_handled():
-        if any(failure is known for known in earlier):
-            break
-        if isinstance(failure, SystemExit) and not failure.code:
-            # A signal's handler exits in this way too, in the middle of a file.
-            return Local("a file was not saved, since the program exited while it was being written")
-        if not isinstance(failure, GeneratorExit | StopIteration | StopAsyncIteration):
-            return failure
-    return None
+    failure = sys.exception()
+    if failure is None or any(failure is known for known in earlier):
+        return None
+    # A signal's handler may exit with 0 in the middle of a file, and a generator ends when its consumer fails.
+    ends = GeneratorExit | StopIteration | StopAsyncIteration
+    if isinstance(failure, ends) or isinstance(failure, SystemExit) and not failure.code:
+        return Local(f"a file was not saved, since {type(failure).__name__} came while it was being written")
+    return failure
+
+
+def give_up(file: Writer | Compressed, cause: BaseException) -> None:
+    """Ends a `with` block that an exception has left. One that would pass for success is replaced."""
+    was_open = not file.closed
+    file.discard()
+    if was_open and (failure := failure_since([])) and failure is not cause:
+        raise failure
 
 
 def _failures_being_handled() -> list[BaseException]:

@@ -47,16 +47,18 @@ def test_a_file_that_a_tool_closes_because_of_an_exception_is_not_saved(fs, name
 
 
 @pytest.mark.filterwarnings("ignore:.*was not saved")
-def test_an_exception_that_means_success_never_hides_an_unsaved_file(fs, name):
-    def write(file):
-        with fsspec.open(f"keel://{name}/{file}", "w") as text:
-            text.write(file)
+@pytest.mark.parametrize("ending", [GeneratorExit(), SystemExit(0)])
+def test_an_exception_that_means_success_never_hides_an_unsaved_file(fs, name, ending):
+    def write(opener, **options):
+        with opener(f"keel://{name}/a", "w", **options) as text:
+            text.write("half")
             yield
 
-    next(ended := write("ended")), next(exited := write("exited")), ended.close()
-    with pytest.raises(keel.Error, match="not saved"):
-        exited.throw(SystemExit(0))
-    assert fs.cat(f"{name}/*") == {f"{name}/ended": b"ended"}
+    for writing in [write(fsspec.open), write(fs.open), write(fs.open, compression="gzip")]:
+        next(writing)
+        with pytest.raises(keel.Error, match="not saved"):
+            writing.throw(ending)
+    assert fs.ls(name) == []
 
 
 def test_a_compressor_that_closes_its_file_saves_nothing(fs, name, monkeypatch):
