@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# marks: strict; needs: root
+# marks: timing; needs: root strace
 top=$(mktemp -d) || exit 2
 trap 'rm -rf "$top"' EXIT
 cd "$top" || exit 2
@@ -16,17 +16,24 @@ def run(name, code):
     print(name, result[0], result[1][:20])
     return result
 
-cases = {
-"generator": """
-def sink():
-    with fs.open(U, 'w') as f:
-        while row := (yield): f.write(row)
-s = sink(); next(s); s.send('whole')
-next(s, None) if control else s.close()""",
-"exit-text": "with fs.open(U, 'w') as f: f.write('whole'); control or sys.exit(0)",
-"exit-binary": "with fs.open(U, 'wb') as f: f.write(b'whole'); control or sys.exit(0)",
-}
-bugs += [name for name, program in cases.items() if run(name, program) == (0, b"OLD")]
+import time
+sh("echo 1 | keel cp - keel://demo/a")
+loop = "trap exit TERM; while :; do echo x | keel cp - keel://demo/$$ > /dev/null; done"
+jobs = [subprocess.Popen(["bash", "-c", loop]) for _ in range(0 if control else 4)]
+try:
+    time.sleep(2)
+    slow = "strace -f --seccomp-bpf -o calls -e trace=getdents64 -e inject=getdents64:delay_enter=20000"
+    for _ in range(2):
+        began = time.time()
+        got = sh(f"{slow} timeout -s KILL 10 keel --timeout 2s cat keel://demo/a", check=False)
+        took = time.time() - began
+        most = max(len(files) for _, _, files in os.walk(os.environ["KEEL_HOME"]))
+        print(f"read {got!r} in {took:.1f} s, with {open('calls').read().count('getdents64(')} calls; {most} files in a folder")
+        assert got or took > 10
+        if took > 10: bugs.append("the read hung for 10 s")
+finally:
+    for job in jobs: job.terminate(); job.wait()
+
 print("BUG: " + ", ".join(bugs) if bugs else "RIGHT")
 sys.exit(41 if bugs else 0)
 PY
