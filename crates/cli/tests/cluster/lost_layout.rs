@@ -268,3 +268,13 @@ fn a_recovery_repeats_a_revocation_although_a_ring_stays_down() {
     cluster.keel("ann", &["accept-loss"]).output().unwrap();
     assert!(succeeds(&mut cluster.admin(&["users"])).contains("revoked"));
 }
+
+#[test]
+fn a_recovery_ring_by_ring_repeats_the_profiles_revocations_too() {
+    let mut cluster = backed_up(Installation::running());
+    succeeds(&mut cluster.order(&["revoke", "una"]));
+    restore_and_recover(&mut cluster, &["--ring", "0"]);
+    succeeds(&mut cluster.order(&["recover", "--ring", "1,2,3,4"]));
+    succeeds(&mut cluster.keel("ann", &["accept-loss"]));
+    assert!(succeeds(&mut cluster.admin(&["users"])).contains("revoked"));
+}

@@ -41,12 +41,12 @@ pub async fn run(admin_ctx: &mut AdminCtx, args: &Args) -> Result<()> {
     }
     let is_refused = |outcome: &Result<()>| outcome.as_ref().is_err_and(|error| !is_unavailable(error));
     let mut recovered = recover_listed(admin_ctx, args).await;
-    // With `--ring`, the catalog may still be down.
-    if is_refused(&recovered) || !args.covers(RingId::CATALOG) {
+    if is_refused(&recovered) {
         return recovered;
     }
     // The rings that serve again need the lost orders, even if another is still down.
-    if recovered.is_err() && !admin_ctx.operator.survey().await.rings[&RingId::CATALOG].has_quorum() {
+    let may_be_down = recovered.is_err() || !args.covers(RingId::CATALOG);
+    if may_be_down && !admin_ctx.operator.survey().await.rings[&RingId::CATALOG].has_quorum() {
         return recovered;
     }
     _ = admin_ctx.refresh().await;
