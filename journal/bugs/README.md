@@ -353,6 +353,7 @@ Older ids begin with B, G, I, J or K, which mean nothing. Commit messages name s
 - [FC10](FC10.md): a key with another ending was still uploaded
 - [FC13](FC13.md): a command with slow listings never started beside other jobs
 - [FD2](FD2.md): a `with` block that `sys.exit(0)` ended saved nothing, and said nothing
+- [FE5](FE5.md): a recovery ring by ring never repeated the lost revocations
 - [FG1](FG1.md): a program that tidies up old versions deleted the live files
 - [FG2](FG2.md): after one broken connection, a forked worker's write was still dropped
 - [FM1](FM1.md): SQLite in WAL mode lost commits when two sites wrote
