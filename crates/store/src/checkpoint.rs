@@ -7,13 +7,14 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::sync::Arc;
 use std::sync::mpsc::Sender;
+use std::time::Instant;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use keel_machine::Snapshot;
-use keel_proof::map::NodeSource;
+use keel_proof::map::{NodeSource, each_hash};
 use keel_proof::state::State;
 use keel_proof::{Certificate, Directory, Epoch, Header};
-use keel_proof::{EpochChange, RingId, Verifier};
+use keel_proof::{EpochChange, RingId, Role, Verifier};
 
 use crate::checkpoint_file::{CheckpointFile, Stored};
 use crate::index::{Batch, Index, Table};
@@ -110,12 +111,22 @@ impl Checkpointer {
         file.iter().try_for_each(|file| file.write(&stored))?;
         let inherited_nodes =
             InheritedNodes::open(index.clone(), Arc::clone(&nodes), stored.ancestors.clone(), shared.role);
+        let began = Instant::now();
         for (ring, checkpoint) in &stored.checkpoints {
-            nodes.archive(*ring).read(&checkpoint.certificate.header.root)?;
+            let (root, source) = (checkpoint.certificate.header.root, nodes.source(*ring));
+            nodes.archive(*ring).read(&root)?;
+            // Only the next start would look for the nodes without a place, so find out now whether any is needed.
+            if nodes.is_partly_read(*ring) && shared.role == Role::Primary {
+                _ = each_hash(&*source, root, |hash| drop(source.node(hash)));
+            }
         }
         let snapshots = Checkpoint::verify_all(stored.checkpoints.clone(), directory, verifier, |ring| {
             nodes.source(ring)
         });
+        // ⚠ A primary that went on would seem to have no state, and a recovery would then replace the one that it has.
+        if shared.role == Role::Primary {
+            nodes.check_reads_since(began)?;
+        }
         let latest =
             snapshots.iter().map(|snapshot| (snapshot.ring(), snapshot.certificate.header.clone())).collect();
         let (written, collectors, abandoned) = Default::default();

@@ -134,8 +134,12 @@ pub fn next_hole(file: &File, offset: u64) -> io::Result<u64> {
 /// ⚠ That is a reason to get another copy, and none to drop this one: the error may pass, and may have hit every member.
 /// Only bytes that were read, and failed their check, are damaged.
 pub fn is_unreadable(error: &io::Error) -> bool {
-    matches!(error.kind(), io::ErrorKind::NotFound | io::ErrorKind::UnexpectedEof)
-        || matches!(Errno::from_io_error(error), Some(Errno::IO | Errno::BADMSG))
+    matches!(error.kind(), io::ErrorKind::NotFound | io::ErrorKind::UnexpectedEof) || has_failed(error)
+}
+
+/// Whether [unreadable](is_unreadable) bytes are still in their file, as far as anyone knows.
+pub fn has_failed(error: &io::Error) -> bool {
+    matches!(Errno::from_io_error(error), Some(Errno::IO | Errno::BADMSG))
 }
 
 /// Repeats a read that fails. [Unreadable](is_unreadable) bytes get one more try, since a bad sector is slow and stays bad.

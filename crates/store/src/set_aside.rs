@@ -11,6 +11,7 @@ use std::collections::HashSet;
 use std::fs::{self, File};
 use std::io::{self, BufRead, BufReader, BufWriter, Write};
 use std::path::Path;
+use std::time::Instant;
 
 use keel_machine::{Disk, Dropped};
 use keel_proof::content::{ChunkId, Content, DistinctWalk, Need, Visited, Walk};
@@ -64,8 +65,10 @@ fn copy_out(shared: &Shared, dropped: &Dropped) -> io::Result<bool> {
     writeln!(list, "project\tpath\tversion\tmicroseconds\tauthor\tcontent")?;
     // Every restored member copies its expired versions at once, and a ring cannot do without them all.
     let spared = dropped.has_expired().then(|| room(&draft) / 2);
+    let began = Instant::now();
     for version in dropped.versions() {
         let Ok((key, version)) = version else {
+            shared.nodes.check_reads_since(began)?;
             writeln!(list, "the rest of the state is damaged")?;
             (has_news, is_whole) = (has_news || nth == 1, false);
             break;

@@ -2,20 +2,23 @@
 //!
 //! So reading a node takes one read of a segment, and storing one writes little but the node's own bytes.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fs::{self, File};
 use std::io;
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU32, Ordering};
+use std::time::Instant;
 
 use keel_proof::Hash;
 use keel_proof::map::Node;
 use parking_lot::Mutex;
+use rustix::io::Errno;
 
 use super::places::Places;
 use super::run::Place;
 use super::segment::{self, Label, Table, Tag, Writer};
+use crate::Error;
 use crate::device::{self, Device};
 use crate::page_cache::{self, PageCache};
 
@@ -35,6 +38,8 @@ pub struct Files {
     page_cache: Arc<PageCache>,
     last_number: AtomicU32,
     readers: quick_cache::sync::Cache<u32, Arc<File>>,
+    /// When a node was last missed that may be in a file which the device failed to read, and that file.
+    last_unread: Mutex<Option<(Instant, PathBuf)>>,
 }
 
 pub struct Archive {
@@ -44,6 +49,10 @@ pub struct Archive {
     /// The closed segments.
     segments: Mutex<BTreeMap<u32, Segment>>,
     writer: Mutex<Option<Writer>>,
+    /// A segment that the start could not read whole, so that some of its nodes have no place.
+    pub partly_read: Option<PathBuf>,
+    /// The copies that the scrub could not read. They are read past the page cache, so they count only if the device has them.
+    unreadable: Mutex<BTreeSet<Place>>,
 }
 
 #[derive(Clone, Copy)]
@@ -62,24 +71,34 @@ impl Files {
             page_cache,
             last_number: 0.into(),
             readers: quick_cache::sync::Cache::new(OPEN_SEGMENTS),
+            last_unread: Mutex::default(),
         }
+    }
+
+    /// Fails if a node that was missed since this time may only have been unreadable.
+    pub fn check_reads_since(&self, began: Instant) -> io::Result<()> {
+        let unread = self.last_unread.lock().clone().filter(|(at, _)| *at >= began);
+        unread.map_or(Ok(()), |(_, path)| Err(Error::reading(&path, Errno::IO.into())))
     }
 }
 
 impl Archive {
     /// The folder is made by the first write.
     pub fn empty(folder: PathBuf, files: Arc<Files>) -> Self {
-        let (places, segments, writer) = Default::default();
-        Self { folder, files, places, segments, writer }
+        let (places, segments, writer, unreadable) = Default::default();
+        Self { folder, files, places, segments, writer, partly_read: None, unreadable }
     }
 
     /// Keeps about `places_bytes` of places in memory, at most.
     pub fn open(folder: PathBuf, files: Arc<Files>, places_bytes: u64) -> io::Result<Self> {
-        let archive = Self::empty(folder, files);
+        let mut archive = Self::empty(folder, files);
         for number in
             device::numbers_in(&archive.folder)?.into_iter().filter_map(|number| number.try_into().ok())
         {
             let table = archive.table(number)?;
+            if table.is_partial {
+                archive.partly_read = Some(archive.path(number));
+            }
             archive.places.add(&table.labels, number);
             if archive.places.unspilled_bytes() > places_bytes {
                 archive.spill_places();
@@ -96,14 +115,23 @@ impl Archive {
         self.places.spill(&self.folder, &self.files.page_cache).inspect_err(warn).is_ok()
     }
 
-    /// `None` if no copy is intact and readable. Any other failure that lasts is an error.
+    /// `None` if no copy is intact and readable: [`Files::check_reads_since`] tells which. Any other failure that lasts is
+    /// an error.
     pub fn read(&self, hash: &Hash) -> io::Result<Option<Node>> {
-        self.read_among(hash, |_| true)
+        let mut unread = None;
+        let node = self.read_among(hash, |_| true, &mut unread)?;
+        if node.is_none()
+            && let Some(path) = unread.or_else(|| self.partly_read.clone())
+        {
+            *self.files.last_unread.lock() = Some((Instant::now(), path));
+        }
+        Ok(node)
     }
 
     /// Reads these nodes, with one read for those that lie together. It leaves out any that it cannot read.
     pub fn read_many(&self, hashes: impl Iterator<Item = Hash>) -> Vec<Node> {
         let mut places = Vec::from_iter(hashes.filter_map(|hash| self.places_of(Tag::of(&hash)).pop()));
+        places.retain(|place| !self.unreadable.lock().contains(place));
         places.sort_unstable_by_key(|(label, number)| (*number, label.offset));
         let stretch_of = |(label, number): &(Label, u32)| (*number, label.offset / STRETCH_BYTES);
         let read = |near: &[(Label, u32)]| {
@@ -112,22 +140,28 @@ impl Archive {
         places.chunk_by(|a, b| stretch_of(a) == stretch_of(b)).flat_map(read).flatten().collect()
     }
 
-    /// Reads each copy of a node from the device, and forgets those that are damaged, whatever the page cache has of
-    /// them. Returns whether there was one. An error may pass, so damage counts only if a second read finds it too.
-    pub fn forget_damaged(&self, hash: &Hash) -> bool {
-        let seems_damaged = |(label, number): &(Label, u32)| {
-            self.files
-                .page_cache
-                .read_stored(&self.path(*number), label.offset.into(), label.size as usize)
-                .map_or_else(
-                    |error| device::is_unreadable(&error),
-                    |bytes| label.decode(bytes.into()).is_none(),
-                )
+    /// Reads each copy of a node from the device, whatever the page cache has of it. Returns whether all are sound.
+    ///
+    /// ⚠ Only a copy that was read, twice, and failed its check is forgotten. An error may pass, and may have hit every
+    /// member.
+    pub fn scrub(&self, hash: &Hash) -> bool {
+        let check = |place: Place| self.read_stored(place).map(|bytes| place.0.decode(bytes).is_some());
+        let is_unsound = |place: &Place| {
+            let first = check(*place);
+            match (first.is_ok(), if matches!(first, Ok(true)) { first } else { check(*place) }) {
+                (_, Ok(true)) => return false,
+                (_, Err(error)) if !device::is_unreadable(&error) => return false,
+                (true, Ok(false)) => self.places.remove_damaged(*place),
+                _ => _ = self.unreadable.lock().insert(*place),
+            }
+            true
         };
-        let mut damaged = self.places_of(Tag::of(hash));
-        damaged.retain(|place| seems_damaged(place) && seems_damaged(place));
-        damaged.iter().for_each(|place| self.places.remove_damaged(*place));
-        !damaged.is_empty()
+        self.places_of(Tag::of(hash)).into_iter().filter(is_unsound).count() == 0
+    }
+
+    fn read_stored(&self, (label, number): Place) -> io::Result<Vec<u8>> {
+        let (path, length) = (self.path(number), label.size as usize);
+        self.files.page_cache.read_stored(&path, label.offset.into(), length).map(Vec::from)
     }
 
     /// Appends nodes, except those that have an intact copy in a segment that is not retired. The nodes can be read
@@ -137,7 +171,7 @@ impl Archive {
         let counts = |number| !self.is_retired(number);
         let mut new = Vec::new();
         for node in nodes {
-            new.extend(self.read_among(&node.hash(), counts)?.is_none().then_some(&**node));
+            new.extend(self.read_among(&node.hash(), counts, &mut None)?.is_none().then_some(&**node));
         }
         if new.is_empty() {
             return Ok(());
@@ -227,19 +261,25 @@ impl Archive {
         Ok(labels.iter().filter_map(decode).collect())
     }
 
+    /// `None` if the bytes are unreadable.
     fn read_bytes(&self, number: u32, offset: u32, length: u32) -> io::Result<Option<Vec<u8>>> {
+        match self.try_read_bytes(number, offset, length) {
+            Err(error) if device::is_unreadable(&error) => Ok(None),
+            read => read.map(Some),
+        }
+    }
+
+    fn try_read_bytes(&self, number: u32, offset: u32, length: u32) -> io::Result<Vec<u8>> {
         let open = || page_cache::open_for_random_reads(&self.path(number)).map(Arc::new);
         let read = || {
             let file = self.files.readers.get_or_insert_with(&number, open)?;
             self.files.page_cache.read(&file, offset.into(), length as usize)
         };
-        match device::patiently(read) {
-            Err(error) if device::is_unreadable(&error) => {
+        device::patiently(read).inspect_err(|error| {
+            if device::is_unreadable(error) {
                 tracing::warn!("cannot read {}: {error}", self.path(number).display());
-                Ok(None)
             }
-            read => read.map(Some),
-        }
+        })
     }
 
     /// Deletes a segment. Returns the tags of the nodes that are now in no segment.
@@ -247,6 +287,7 @@ impl Archive {
         let Table { labels, .. } = self.table(number)?;
         self.places.remove_segment(&labels, number);
         self.segments.lock().remove(&number);
+        self.unreadable.lock().retain(|(_, of)| *of != number);
         segment::remove(&self.path(number))?;
         self.files.readers.remove(&number);
         Ok(labels.iter().map(|label| label.tag).filter(|tag| self.places_of(*tag).is_empty()).collect())
@@ -262,11 +303,27 @@ impl Archive {
         device::remove_folder(&self.folder)
     }
 
-    fn read_among(&self, hash: &Hash, segments: impl Fn(u32) -> bool) -> io::Result<Option<Node>> {
-        for (label, number) in self.places_of(Tag::of(hash)).into_iter().filter(|(_, it)| segments(*it)) {
-            match self.read_at(label, number) {
+    /// Sets `unread` to a file that the device failed to read, if there is one.
+    fn read_among(
+        &self,
+        hash: &Hash,
+        segments: impl Fn(u32) -> bool,
+        unread: &mut Option<PathBuf>,
+    ) -> io::Result<Option<Node>> {
+        let (places, are_all) = self.places.of(Tag::of(hash), &self.files.page_cache);
+        *unread = (!are_all).then(|| self.folder.clone());
+        for (label, number) in places.into_iter().filter(|(_, it)| segments(*it)) {
+            let is_unreadable = self.unreadable.lock().contains(&(label, number));
+            let read = match is_unreadable {
+                true => self.read_stored((label, number)),
+                false => self.try_read_bytes(number, label.offset, label.size),
+            };
+            match read.map(|bytes| label.decode(bytes)) {
                 Ok(Some(node)) if node.hash() == *hash => return Ok(Some(node)),
-                Err(error) if error.kind() != io::ErrorKind::WouldBlock => return Err(error),
+                Err(error) if device::has_failed(&error) => *unread = Some(self.path(number)),
+                Err(error) if !device::is_unreadable(&error) && error.kind() != io::ErrorKind::WouldBlock => {
+                    return Err(error);
+                }
                 _ => {}
             }
         }
@@ -278,7 +335,7 @@ impl Archive {
     }
 
     fn places_of(&self, tag: Tag) -> Vec<Place> {
-        self.places.of(tag, &self.files.page_cache)
+        self.places.of(tag, &self.files.page_cache).0
     }
 
     fn create_segment(&self) -> io::Result<Writer> {

@@ -101,7 +101,7 @@ impl NodeSource for OfRing {
 
     fn scrub(&self, hash: &Hash) -> Result<(), MissingNode> {
         let Self(nodes, ring) = self;
-        if !nodes.archive(*ring).forget_damaged(hash) {
+        if nodes.archive(*ring).scrub(hash) {
             return Ok(());
         }
         // ⚠ Evict the node, since the state transfer that is to mend it assumes that any node it can read is stored.
@@ -193,6 +193,18 @@ impl Nodes {
 
     pub fn source(self: &Arc<Self>, ring: RingId) -> Arc<dyn NodeSource> {
         Arc::new(OfRing(Arc::clone(self), ring))
+    }
+
+    /// Fails if a node that was missed since this time may only have been unreadable. Ask before giving anything up for
+    /// want of a node.
+    pub fn check_reads_since(&self, began: Instant) -> io::Result<()> {
+        self.files.check_reads_since(began)
+    }
+
+    /// Whether the start could not list all the nodes of this ring, or of one that it may inherit from.
+    pub fn is_partly_read(&self, ring: RingId) -> bool {
+        let archives = self.archives.read();
+        archives.iter().any(|(of, archive)| of.founded() == ring.founded() && archive.partly_read.is_some())
     }
 
     pub fn own(&self, ring: RingId, hash: &Hash) -> Option<Arc<Node>> {

@@ -4,6 +4,7 @@
 //! The runs are scratch files without a name. A start makes them anew from the segments' tables, so nothing here is
 //! ever synced, recovered or converted.
 
+use std::cell::Cell;
 use std::collections::BTreeSet;
 use std::io;
 use std::path::Path;
@@ -70,22 +71,22 @@ impl Places {
         let _lists = std::mem::take(&mut *self.lists.write());
     }
 
-    /// The places with this tag. Those in a run that cannot be read are left out, as a node that cannot be read is.
-    pub fn of(&self, tag: Tag, page_cache: &PageCache) -> Vec<Place> {
+    /// The places with this tag, and whether those are all. Those in a run that cannot be read are left out.
+    pub fn of(&self, tag: Tag, page_cache: &PageCache) -> (Vec<Place>, bool) {
         let first = (Label { tag, offset: 0, size: 0 }, 0);
         let mut lists = self.lists.read();
-        let mut places = Vec::new();
+        let (mut places, mut are_all) = (Vec::new(), true);
         for set in [&lists.recent, &lists.sealed] {
             places.extend(set.range(first..).take_while(|(label, _)| label.tag == tag));
         }
         if !lists.runs.is_empty() {
             let runs = Arc::clone(&lists.runs);
             drop(lists);
-            runs.iter().for_each(|run| run.find(tag, page_cache, &mut places));
+            runs.iter().for_each(|run| are_all &= run.find(tag, page_cache, &mut places).is_ok());
             lists = self.lists.read();
         }
         places.retain(|place| lists.segments.contains(&place.1) && !lists.damaged.contains(place));
-        places
+        (places, are_all)
     }
 
     /// The memory that a spill would free.
@@ -109,13 +110,16 @@ impl Places {
             }
             (Arc::clone(&lists.sealed), lists.runs.to_vec(), lists.segments.clone())
         };
-        let mut count = sealed.len();
+        let (mut count, failure) = (sealed.len(), Cell::new(None));
         let mut merged: Box<dyn Iterator<Item = Place>> = Box::new(sealed.iter().copied());
         while let Some(run) = runs.pop_if(|run| run.len() <= GROWTH * count) {
             count += run.len();
-            merged = Box::new(merge(merged, run.all(page_cache)));
+            let read =
+                run.all(page_cache).map_while(|place| place.map_err(|why| failure.set(Some(why))).ok());
+            merged = Box::new(merge(merged, read));
         }
         runs.push(Run::write(folder, merged.filter(|(_, number)| segments.contains(number)))?.into());
+        failure.take().map_or(Ok(()), Err)?;
         let mut lists = self.lists.write();
         lists.sealed = Arc::default();
         // Closing the old runs deletes them, which is too slow to do under the lock.
@@ -165,7 +169,7 @@ mod tests {
                 places.remove_damaged(model.pop_last().unwrap());
             }
             let tags = BTreeSet::from_iter((0..4500).map(tag));
-            let mut found = Vec::from_iter(tags.into_iter().flat_map(|tag| places.of(tag, &page_cache)));
+            let mut found = Vec::from_iter(tags.into_iter().flat_map(|tag| places.of(tag, &page_cache).0));
             found.sort_unstable();
             assert!(found.iter().eq(&model), "after segment {number}");
         }

@@ -53,17 +53,17 @@ impl Run {
         size_of_val(&self.blocks[..]) as u64
     }
 
-    pub fn find(&self, tag: Tag, page_cache: &PageCache, found: &mut Vec<Place>) {
+    pub fn find(&self, tag: Tag, page_cache: &PageCache, found: &mut Vec<Place>) -> io::Result<()> {
         let later = self.blocks.partition_point(|(first, _)| *first < tag);
         let end = later + self.blocks[later..].iter().take_while(|(first, _)| *first == tag).count();
-        self.read(later.saturating_sub(1)..end, page_cache, |place| place.starts_with(&tag.0), found);
+        self.read(later.saturating_sub(1)..end, page_cache, |place| place.starts_with(&tag.0), found)
     }
 
-    pub fn all(self: Arc<Self>, page_cache: &PageCache) -> impl Iterator<Item = Place> {
+    pub fn all(self: Arc<Self>, page_cache: &PageCache) -> impl Iterator<Item = io::Result<Place>> {
         (0..self.blocks.len()).step_by(STRETCH_BLOCKS).flat_map(move |start| {
             let (mut places, end) = (Vec::new(), self.blocks.len().min(start + STRETCH_BLOCKS));
-            self.read(start..end, page_cache, |_| true, &mut places);
-            places
+            let failure = self.read(start..end, page_cache, |_| true, &mut places).err();
+            places.into_iter().map(Ok).chain(failure.map(Err))
         })
     }
 
@@ -74,13 +74,9 @@ impl Run {
         page_cache: &PageCache,
         is_wanted: impl Fn(&&[u8]) -> bool,
         found: &mut Vec<Place>,
-    ) {
+    ) -> io::Result<()> {
         let [start, end] = [blocks.start, blocks.end].map(|block| self.bytes.min(block * BLOCK_BYTES));
-        let bytes = match device::patiently(|| page_cache.read(&self.file, start as u64, end - start)) {
-            Ok(bytes) => bytes,
-            Err(error) if error.kind() == io::ErrorKind::WouldBlock => return,
-            Err(error) => return tracing::warn!("cannot read the list of the map's nodes: {error}"),
-        };
+        let bytes = device::patiently(|| page_cache.read(&self.file, start as u64, end - start))?;
         for (block, (_, checksum)) in bytes.chunks(BLOCK_BYTES).zip(&self.blocks[blocks]) {
             if crc32_iscsi(block) == *checksum {
                 let wanted = block.chunks(ENCODED_BYTES).filter(&is_wanted);
@@ -89,6 +85,7 @@ impl Run {
                 tracing::warn!("the list of the map's nodes is damaged; a restart makes it again");
             }
         }
+        Ok(())
     }
 }
 
@@ -105,6 +102,10 @@ mod tests {
         let place = |nth: u64| (Label { tag: Tag(nth.to_be_bytes()), offset: 1, size: 2 }, 3);
         let run = Arc::new(Run::write(folder.path(), (0..200).map(place)).unwrap());
         run.file.write_all_at(&[0xff], BLOCK_BYTES as u64 + 15).unwrap();
-        assert!(run.all(&PageCache::under(folder.path())).eq((0..64).chain(128..200).map(place)));
+        assert!(
+            run.all(&PageCache::under(folder.path()))
+                .map(Result::unwrap)
+                .eq((0..64).chain(128..200).map(place))
+        );
     }
 }

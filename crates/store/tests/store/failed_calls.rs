@@ -48,6 +48,9 @@ fn be_the_victim(folder: &str) -> Option<Running> {
     let running = server.try_start_in(folder.as_ref()).ok()?;
     (1..=BEFORE).flat_map(content).for_each(|(id, _)| drop(running.store.disk().chunk(&id)));
     let state = running.recovered.snapshots.first().map(|snapshot| snapshot.state.clone());
+    if state.is_none() {
+        println!("\nstateless");
+    }
     if let Some(mut state) = state.filter(|state| size_of_state(&running, state.root()).is_some()) {
         let confirmed = (BEFORE + 1..=AFTER).take_while(|round| save(&server, &running, &mut state, *round));
         confirmed.for_each(|round| println!("\nconfirmed {round}"));
@@ -121,6 +124,7 @@ fn fail_in_turn(errno: i32, count: u32, only_reads: bool) {
             victim.env("FAULT_FIRST", first.to_string()).env("FAULT_COUNT", count.to_string());
             let output = victim.env("FAULT_ONLY_READS", u8::from(only_reads).to_string()).output().unwrap();
             let said = String::from_utf8(output.stdout).unwrap();
+            assert!(!said.contains("\nstateless\n"), "after call {first} it runs without its state");
             let confirmed =
                 said.lines().filter_map(|line| line.strip_prefix("confirmed ")?.parse().ok()).max();
             check(

@@ -23,6 +23,40 @@ pub fn cut_short(file: &Path, length: usize) -> impl Fn() + use<> {
     }
 }
 
+/// Has every read of a file fail with `EIO`, if it is opened before the result is called. No memory is mapped that low.
+pub fn fail_reads(file: &Path) -> impl Fn() + use<> {
+    let (file, away) = (file.to_owned(), file.with_extension("away"));
+    fs::rename(&file, &away).unwrap();
+    std::os::unix::fs::symlink("/proc/self/mem", &file).unwrap();
+    move || fs::rename(&away, &file).unwrap()
+}
+
+#[test]
+fn a_primary_does_not_start_without_a_state_that_it_cannot_read() {
+    let server = used_primary();
+    drop(server.start());
+    let segment = server.path("nodes/0000000000/0000000001");
+    let mend = fail_reads(&segment);
+    assert!(matches!(server.try_start(), Err(Error::Unreadable { path, .. }) if path == segment));
+    mend();
+    assert_eq!(server.start().recovered.snapshots.len(), 1);
+
+    // The error says to do this, if it lasts.
+    fs::remove_file(segment).unwrap();
+    assert!(server.start().recovered.snapshots.is_empty());
+}
+
+#[test]
+fn the_scrub_forgets_no_node_that_it_could_not_read() {
+    let server = used_primary();
+    let running = server.start();
+    let (nodes, root) = (running.store.disk().nodes(RING), running.recovered.snapshots[0].state.root());
+    let mend = cut_short(&server.path("nodes/0000000000/0000000001"), 0);
+    assert!(nodes.scrub(&root).is_err());
+    mend();
+    assert!(nodes.node(&root).is_ok());
+}
+
 #[test]
 fn a_stray_file_or_folder_costs_nothing() {
     let folders = ["", "log", "nodes", "nodes/0000000000", "packs", "content", "index", "index/keyspaces"];
@@ -85,7 +119,7 @@ fn a_chunk_that_could_not_be_read_is_kept_again_once_it_can() {
 }
 
 /// A stopped primary whose state has its root in the second segment, and a few of its leaves in the first.
-fn with_two_segments() -> Server {
+pub fn with_two_segments() -> Server {
     let mut server = used_primary();
     server.config.node_grace = Duration::ZERO;
     let running = server.start();

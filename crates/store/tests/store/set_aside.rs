@@ -106,3 +106,16 @@ fn content_that_cannot_be_read_now_is_not_left_out() {
     running.store.checkpoint(Part::Consensus, keel_machine::Ticket(1), Vec::new());
     assert!(matches!(running.completions.recv(), Ok(keel_store::Completion::Failed(_))));
 }
+
+#[test]
+fn a_state_that_cannot_be_read_now_does_not_pass_for_damaged() {
+    let server = crate::passing_errors::with_two_segments();
+    let running = server.start();
+    let kept = &running.recovered.snapshots[0];
+    let lost = State::stored(saved(&kept.state, 0..400).root(), running.store.disk().nodes(RING));
+    let _mend = crate::passing_errors::fail_reads(&server.path("nodes/0000000000/0000000002"));
+    let dropped = Dropped::of(&server.certify(9, &lost), &server.recover(kept)).unwrap();
+    running.store.write(Part::Consensus, Write::SetAside(dropped));
+    running.store.checkpoint(Part::Consensus, keel_machine::Ticket(1), Vec::new());
+    assert!(matches!(running.completions.recv(), Ok(keel_store::Completion::Failed(_))));
+}
