@@ -28,7 +28,7 @@ use crate::steady_clock::SteadyClock;
 use crate::timers::Timers;
 use crate::wal::checkpoint::Checkpoints;
 use crate::wal::record::Log;
-use crate::wal::unreplayed::Unreplayed;
+use crate::wal::unreplayed::{REPLAY_SPACING, Unreplayed};
 use crate::{heartbeat, report};
 
 /// How long a stopping server stays up after it has stepped down, so that the requests which reached it can be
@@ -50,6 +50,7 @@ pub struct Consensus {
     clock: SteadyClock,
     /// When [`LOG_CHECK`] ends.
     checked_by: Instant,
+    next_replay: Instant,
     timers: Timers,
     /// Whether the voting key was made at this start, because the vote log had none.
     key_is_new: bool,
@@ -91,6 +92,7 @@ impl Consensus {
         Self {
             shared,
             checked_by: now.instant + LOG_CHECK,
+            next_replay: now.instant + REPLAY_SPACING,
             replicas,
             checkpoints,
             final_bytes: crate::blocks::block_tree::ALL_RECENT_WEIGHT,
@@ -346,6 +348,10 @@ impl Consensus {
         let ctx = &mut self.shared.ctx(now, out);
         if self.checked_by <= now.instant {
             ctx.unchecked.clear();
+        }
+        if self.next_replay <= now.instant {
+            self.next_replay = now.instant + REPLAY_SPACING;
+            self.checkpoints.unreplayed.try_again(ctx, &mut self.replicas);
         }
         for replica in self.replicas.iter_mut() {
             replica.tick(ctx);

@@ -75,7 +75,9 @@ pub enum Event {
     /// the other members, with all its content. If `damaged` is set, finding a map node on our own disk does not
     /// imply that its subtree is there too. The event is repeated until `Copied` answers it.
     /// `from_anyone` is set if a recovery goes on from a header that perhaps only a follower has.
-    Behind { epoch_chain: EpochChain, damaged: bool, from_anyone: bool },
+    ///
+    /// While our vote `is_needed`, the transfer does not wait for the content (rule R6).
+    Behind { epoch_chain: EpochChain, damaged: bool, from_anyone: bool, is_needed: bool },
     /// Reads to consensus, in answer to `Behind`: this state is checkpointed, and all its content is synced.
     Copied(Snapshot),
     /// Reads to chunks: fetch these contents of a state that is being copied.

@@ -5,7 +5,7 @@
 //!
 //! The mirror is *current* only once that source has brought it up to date since the server started. Until then it
 //! pushes to no child, and only a primary offers a state transfer, to another (rule M6). It answers no read either,
-//! except for plain reads on a member that is *stranded* without a quorum (rule R4).
+//! except for plain reads on a member that is *stranded* (rule R4).
 
 mod gathering;
 mod pushes;
@@ -308,7 +308,14 @@ impl Mirror {
     }
 
     /// Consensus is too far behind to catch up by blocks, or its state is damaged. Starts a state transfer.
-    pub fn on_behind(&mut self, ctx: &mut Ctx, epoch_chain: &EpochChain, damaged: bool, from_anyone: bool) {
+    pub fn on_behind(
+        &mut self,
+        ctx: &mut Ctx,
+        epoch_chain: &EpochChain,
+        damaged: bool,
+        from_anyone: bool,
+        is_needed: bool,
+    ) {
         if !ctx.passed(self.crossing_until) {
             return;
         }
@@ -316,6 +323,7 @@ impl Mirror {
         self.note_hosted(ctx);
         self.current = false;
         self.copy_as_member(ctx, damaged, from_anyone);
+        self.transfer.iter_mut().for_each(|transfer| transfer.is_urgent = is_needed);
     }
 
     pub fn on_refilled(&mut self, refilled: Refilled) {
@@ -356,7 +364,9 @@ impl Mirror {
                 if from_anyone { ctx.topology.others() } else { ctx.topology.holders(&self.epoch_chain) };
             let is_usable = self.is_followed && self.held.is_none() && !self.damaged;
             let followed = self.chain.as_ref().filter(|_| is_usable).map(|chain| chain.snapshot.clone());
-            self.transfer = Some(self.copy_from(ctx, holders).with_content(from_anyone).or_else(followed));
+            let own = self.held.iter().chain(&self.chain).next().filter(|_| self.damaged);
+            let transfer = self.copy_from(ctx, holders).with_content(from_anyone).or_else(followed);
+            self.transfer = Some(transfer.or_read_again(own.map(|chain| &chain.snapshot)));
         }
     }
 

@@ -274,10 +274,10 @@ impl ReadServer {
             Event::Stranded(ring, is_stranded) => {
                 self.mirrors.get_mut(&ring).into_iter().for_each(|mirror| mirror.on_stranded(is_stranded))
             }
-            Event::Behind { epoch_chain, damaged, from_anyone } => {
+            Event::Behind { epoch_chain, damaged, from_anyone, is_needed } => {
                 self.add_mirror(&epoch_chain);
                 if let Some((mirror, mut ctx)) = self.mirror_and_ctx(now, epoch_chain.ring(), out) {
-                    mirror.on_behind(&mut ctx, &epoch_chain, damaged, from_anyone);
+                    mirror.on_behind(&mut ctx, &epoch_chain, damaged, from_anyone, is_needed);
                 }
             }
             Event::Refilled(ring, refilled) => {

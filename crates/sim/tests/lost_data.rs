@@ -319,3 +319,66 @@ fn blocks_that_a_start_could_not_replay_stay_in_the_log() {
     sim.run_for(secs(40));
     restart_and_find_the_save(&mut sim, &members);
 }
+
+#[test]
+fn a_ring_goes_on_by_itself_once_its_members_can_replay_their_logs() {
+    let (mut sim, members) = with_a_save_in_the_logs();
+    members.iter().for_each(|server| sim.kill(*server));
+    members.iter().for_each(|server| sim.hide_nodes(*server, true));
+    members.iter().for_each(|server| sim.start(*server));
+    sim.run_for(secs(40));
+    members.iter().for_each(|server| sim.hide_nodes(*server, false));
+    sim.run_for(secs(20));
+    let call = sim.call(1, Ask::Save(sim.file("zz"), vec![2; 64].into(), Condition::Always));
+    assert!(matches!(call.outcome(), Some(Outcome::Saved(number)) if number.0 == 2), "{:?}", call.ended);
+    assert_eq!(sim.check(), Ok(()));
+}
+
+/// The holder is back from a cut, and needs minutes for the content that it has missed.
+fn with_a_slow_copy() -> Sim {
+    let mut sim = cluster(|periods| periods.refill_bytes_per_second = NonZero::new(200_000).unwrap());
+    save(&mut sim, "old", 99, 64);
+    sim.run_for(secs(5));
+    sim.isolate(&[Node::Server(HOLDER)]);
+    save_files(&mut sim, [2_000_000; 15].into_iter().chain([64; 300]));
+    sim.run_for(secs(60));
+    sim.reconnect();
+    sim.run_for(secs(4));
+    assert!(sim.rare.contains_key(&RareEvent::CopiedState) && !sim.holds_all(HOLDER));
+    sim
+}
+
+#[test]
+fn a_ring_that_needs_a_members_vote_does_not_wait_for_its_content() {
+    let mut sim = with_a_slow_copy();
+    sim.kill(ServerId(3));
+    let began = sim.now();
+    save(&mut sim, "later", 0, 64);
+    assert!(sim.now() - began < secs(15) && !sim.holds_all(HOLDER));
+    sim.run_for(secs(300));
+    assert!(sim.holds_all(HOLDER));
+}
+
+#[test]
+fn a_member_that_is_cut_off_during_its_copy_answers_plain_reads() {
+    let mut sim = with_a_slow_copy();
+    sim.isolate(&[Node::Server(HOLDER), Node::User(2)]);
+    sim.run_for(secs(30));
+    let recency = keel_client::Recency::NEVER_BACKWARD;
+    let call = sim.call(2, Ask::Read { key: sim.file("old"), version: None, range: 0..64, recency });
+    assert!(matches!(call.ended, Some((_, Ok(_)))), "{:?}", call.ended);
+}
+
+#[test]
+fn a_member_that_nobody_helps_reads_its_own_state_again() {
+    let (mut sim, _) = with_a_save_in_the_logs();
+    sim.hide_nodes(HOLDER, true);
+    save(&mut sim, "file1", 0, 64);
+    sim.isolate(&[Node::Server(HOLDER)]);
+    sim.run_for(secs(20));
+    assert!(sim.rare.contains_key(&RareEvent::FoundStateDamaged));
+    let before = sim.rare.get(&RareEvent::CaughtUpByCopy).copied();
+    sim.hide_nodes(HOLDER, false);
+    sim.run_for(secs(20));
+    assert!(sim.rare.get(&RareEvent::CaughtUpByCopy).copied() > before);
+}

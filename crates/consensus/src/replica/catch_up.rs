@@ -60,6 +60,9 @@ const INQUIRY_SPACING: Duration = Duration::from_millis(100);
 /// How often the request for a state transfer is repeated.
 const COPY_REPEAT: Duration = Duration::from_secs(1);
 
+/// Rule R6: a ring that has certified nothing for this long may be waiting for our vote. Its members' word would not do.
+const STOPPED_AFTER: Duration = Duration::from_secs(3);
+
 #[derive(Default)]
 pub(super) struct CatchUp {
     /// The certificate whose blocks we are fetching. It stays fixed until we reach it, because a goal that kept
@@ -215,14 +218,18 @@ impl CatchUp {
     /// Handles a missing node of our map. We stop leading and voting until a state transfer has repaired the map.
     pub fn on_damage(&mut self, ctx: &mut Ctx, epoch_chain: &EpochChain) {
         self.damaged = true;
-        self.ask_for_copy(ctx, epoch_chain, false);
+        self.ask_for_copy(ctx, epoch_chain, false, false);
     }
 
-    fn ask_for_copy(&mut self, ctx: &mut Ctx, epoch_chain: &EpochChain, from_anyone: bool) {
+    fn ask_for_copy(&mut self, ctx: &mut Ctx, epoch_chain: &EpochChain, from_anyone: bool, is_needed: bool) {
         if self.copying.is_none_or(|due| due <= ctx.instant()) {
             self.copying = Some(ctx.instant() + COPY_REPEAT);
-            let behind =
-                Event::Behind { epoch_chain: epoch_chain.clone(), damaged: self.damaged, from_anyone };
+            let behind = Event::Behind {
+                epoch_chain: epoch_chain.clone(),
+                damaged: self.damaged,
+                from_anyone,
+                is_needed,
+            };
             ctx.out.extend([Part::Reads, Part::Chunks].map(|part| Action::Tell(part, behind.clone())));
         }
     }
@@ -255,7 +262,9 @@ impl Replica {
             || self.is_too_far_behind()
             || is_fenced && is_alone && self.catch_up.goal.is_some()
         {
-            self.catch_up.ask_for_copy(ctx, &self.epoch_chain, is_fenced);
+            let has_stopped = ctx.now.time.since(self.certified_time()) > STOPPED_AFTER;
+            let is_needed = has_stopped && !is_fenced && self.holds_the_rings_key(ctx);
+            self.catch_up.ask_for_copy(ctx, &self.epoch_chain, is_fenced, is_needed);
         } else if self.catch_up.goal.is_none() {
             self.catch_up.copying = None;
         }

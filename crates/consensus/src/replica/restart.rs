@@ -265,6 +265,14 @@ impl Replica {
         }
     }
 
+    /// Takes in a logged block that the start [could not replay](crate::wal::unreplayed), as if it had been fetched.
+    pub fn replay_late(&mut self, ctx: &mut Ctx, block: Arc<Block>, certificate: Option<Arc<QuorumCert>>) {
+        self.receive_own(block);
+        if let Some(certificate) = certificate {
+            _ = self.on_unverified_quorum_cert(ctx, certificate);
+        }
+    }
+
     /// Logs the whole epoch chain. A restart may learn of an epoch from a checkpoint, or by executing its handover
     /// again. The log must show that epoch by itself before it holds any vote state of that epoch, since the
     /// checkpoint may be lost.
@@ -357,7 +365,7 @@ impl Replica {
     /// Rule R4. A member without its key has an old or empty disk, as far as anyone can tell (rule R2).
     fn tell_if_stranded(&mut self, ctx: &mut Ctx) {
         let last = &self.blocks.last().header;
-        let is_stranded = !self.restart.is_done()
+        let is_stranded = (!self.restart.is_done() || self.catch_up.is_copying())
             && self.restart.stranded_at <= ctx.instant()
             && self.holds_the_rings_key(ctx)
             && !self.epoch_chain.has_lost(last.epoch, last.height);

@@ -1,8 +1,10 @@
 //! The blocks and certificates that a start found in the log, and could not replay, because a node of the map or a chunk could
-//! not be read. That may pass, and may have happened to every member. So they stay in the log until the ring's state is past them.
+//! not be read. That may pass, and may have happened to every member. So they stay in the log, and are tried again,
+//! until the ring's state is past them.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::time::Duration;
 
 use keel_machine::{Action, Pinned, Write};
 use keel_proof::content::ChunkId;
@@ -11,6 +13,9 @@ use keel_proof::{Block, Hash, Height, Phase, QuorumCert, RingId};
 use super::record::ReplicaRecord;
 use crate::ctx::Ctx;
 use crate::replicas::Replicas;
+
+/// How often they are tried again. A ring that works is past them sooner.
+pub(crate) const REPLAY_SPACING: Duration = Duration::from_secs(5);
 
 #[derive(Default)]
 pub(crate) struct Unreplayed(BTreeMap<RingId, BTreeMap<(Height, Hash), Logged>>);
@@ -36,6 +41,16 @@ impl Unreplayed {
                     && !replica.epoch_chain().has_lost(block.header.epoch, *height)
                     && replica.wants_a_seat()
             });
+        }
+    }
+
+    pub fn try_again(&mut self, ctx: &mut Ctx, replicas: &mut Replicas) {
+        self.drop_replaced(replicas);
+        for (ring, blocks) in &self.0 {
+            for Logged { block, certificate } in blocks.values() {
+                replicas
+                    .visit(*ring, |replica| replica.replay_late(ctx, Arc::clone(block), certificate.clone()));
+            }
         }
     }
 

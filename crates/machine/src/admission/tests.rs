@@ -155,7 +155,10 @@ fn a_primary_outside_a_ring_is_not_heard_there_but_may_be_an_epoch_ahead() {
     let outsider = (0..5).map(ServerId).find(|id| epoch_chain.committee().member(*id).is_err()).unwrap();
     admission.observe(
         START,
-        &Action::Tell(Part::Reads, Event::Behind { epoch_chain, damaged: false, from_anyone: false }),
+        &Action::Tell(
+            Part::Reads,
+            Event::Behind { epoch_chain, damaged: false, from_anyone: false, is_needed: false },
+        ),
     );
     let mut complain = |epoch| {
         admission.judge(START, Peer::Server(outsider), &to_member(epoch, ToMember::Complain(View(1))))

@@ -193,7 +193,10 @@ impl Descent {
                     hashes.push(hash);
                 }
             }
-            if !hashes.is_empty() {
+            if !hashes.is_empty() && self.source == ctx.topology.context.me {
+                // We are reading our own state again, and it still lacks these.
+                self.fetches.push_back((ctx.now.instant, hashes));
+            } else if !hashes.is_empty() {
                 self.fetches
                     .push_back((ctx.after(PATIENCE + ctx.topology.round_trip(self.source)), hashes.clone()));
                 ctx.send(self.source, ToMirror::FetchNodes { root: self.root, hashes });

@@ -39,6 +39,8 @@ const RECENT: Duration = Duration::from_secs(2);
 /// shorter than the last. Over a slow path even a round with little to fetch is long, and another would be no fresher.
 const LONG_ROUND: Duration = Duration::from_secs(2);
 const ROUNDS: u32 = 6;
+/// An urgent transfer waits only this long for the content of a round, which is enough for a short absence.
+const URGENT_REFILL: Duration = Duration::from_secs(1);
 /// How often a transfer that has no room on the disk looks again.
 const ROOM_EVERY: Duration = Duration::from_secs(1);
 /// A source whose answers take longer than this beyond its round trip is left for any that may be twice as quick.
@@ -57,10 +59,14 @@ pub struct Transfer {
     base: Option<Base>,
     /// The state to end with if nobody offers one.
     fallback: Option<Snapshot>,
+    /// Our own damaged state, to be read again if nobody offers one. The error may have passed.
+    own: Option<Snapshot>,
+    /// Whether content that is slow to come is left to the reconciliation that follows (rule R6).
+    pub is_urgent: bool,
     /// Fetches the content. Only a member has it.
     refill: Option<Refill>,
-    /// Whether this round has all its nodes, and is now fetching their content.
-    is_refilling: bool,
+    /// Once this round has all its nodes, and is fetching their content: the root's serial number, and since when.
+    refilling: Option<(u64, Instant)>,
     rounds: u32,
     /// How long the last finished round took.
     last_round: Duration,
@@ -108,8 +114,10 @@ impl Transfer {
             floor,
             base,
             fallback: None,
+            own: None,
+            is_urgent: false,
             refill: None,
-            is_refilling: false,
+            refilling: None,
             rounds: 0,
             last_round: Duration::MAX,
             began,
@@ -141,6 +149,16 @@ impl Transfer {
         Self { fallback: followed.filter(is_kept), ..self }
     }
 
+    pub fn or_read_again(self, own: Option<&Snapshot>) -> Self {
+        let is_kept = |own: &&Snapshot| {
+            let header = &own.certificate.header;
+            !self.epoch_chain.has_lost(header.epoch, header.height)
+        };
+        let own =
+            own.filter(is_kept).map(|own| Snapshot { epoch_chain: self.epoch_chain.clone(), ..own.clone() });
+        Self { own, ..self }
+    }
+
     /// Once every source has been dropped: what the last source did wrong.
     pub fn failure(&self) -> Option<Offence> {
         if let Stage::Failed(offence) = self.stage { Some(offence) } else { None }
@@ -155,7 +173,7 @@ impl Transfer {
     }
 
     fn begin_round(&mut self, ctx: &mut Ctx) {
-        (self.round_began, self.is_refilling) = (ctx.now.instant, false);
+        (self.round_began, self.refilling) = (ctx.now.instant, None);
         self.stage = ask_for_offers(ctx, &self.quick_sources(), &self.epoch_chain);
     }
 
@@ -241,7 +259,7 @@ impl Transfer {
         if nodes.is_empty() {
             return self.drop_source(ctx, from, Offence::Slow);
         }
-        let received = descent.receive(nodes, self.refill.as_mut().filter(|_| self.is_refilling));
+        let received = descent.receive(nodes, self.refill.as_mut().filter(|_| self.refilling.is_some()));
         self.base = descent.base;
         if let Err(why) = received {
             self.catch(ctx, from, why);
@@ -256,7 +274,10 @@ impl Transfer {
         match &self.stage {
             Stage::Choosing { .. } => Some(self.round_began + OFFERS),
             Stage::Fetching(_, descent) => {
-                descent.deadline(self.refill.as_ref().filter(|_| self.is_refilling))
+                let cut_short = self.cut_short_at().into_iter();
+                cut_short
+                    .chain(descent.deadline(self.refill.as_ref().filter(|_| self.refilling.is_some())))
+                    .min()
             }
             Stage::WaitingForRoom { next_look, .. } => Some(*next_look),
             Stage::Storing(..) | Stage::Failed(_) => None,
@@ -267,7 +288,7 @@ impl Transfer {
         self.wait_for_room(ctx);
         if let Stage::Fetching(_, descent) = &mut self.stage {
             let source = descent.source;
-            if let Err(why) = descent.poll(ctx, self.refill.as_mut().filter(|_| self.is_refilling)) {
+            if let Err(why) = descent.poll(ctx, self.refill.as_mut().filter(|_| self.refilling.is_some())) {
                 self.catch(ctx, source, why);
             } else if descent.is_late(ctx) {
                 self.drop_source(ctx, source, Offence::Slow);
@@ -292,7 +313,7 @@ impl Transfer {
     fn wait_for_room(&mut self, ctx: &mut Ctx) {
         let (is_waiting, unwritten) = match &self.stage {
             Stage::Choosing { .. } => (false, 0),
-            Stage::Fetching(_, descent) if !self.is_refilling => (false, descent.unwritten_bytes()),
+            Stage::Fetching(_, descent) if self.refilling.is_none() => (false, descent.unwritten_bytes()),
             Stage::WaitingForRoom { next_look, unwritten } if ctx.passed(*next_look) => (true, *unwritten),
             _ => return,
         };
@@ -325,7 +346,7 @@ impl Transfer {
             self.delays.extend(asked.iter().map(|source| (*source, Duration::MAX)));
             return self.begin_round(ctx);
         }
-        self.stage = match best {
+        self.stage = match best.or(self.own.take().map(|own| (ctx.topology.context.me, own))) {
             Some((source, snapshot)) => {
                 self.fallback = None;
                 let header = &snapshot.certificate.header;
@@ -352,15 +373,20 @@ impl Transfer {
         };
     }
 
+    fn cut_short_at(&self) -> Option<Instant> {
+        self.refilling.filter(|_| self.is_urgent).map(|(_, since)| since + URGENT_REFILL)
+    }
+
     fn end_round(&mut self, ctx: &mut Ctx) {
+        let is_cut_short = self.cut_short_at().is_some_and(|at| ctx.passed(at));
         let Stage::Fetching(snapshot, descent) = &mut self.stage else { return };
-        let (Some(serial), header) = (descent.finished(), &snapshot.certificate.header) else { return };
-        match &self.refill {
-            Some(_) if !self.is_refilling => {
-                (*descent, self.is_refilling) = (Descent::new(descent.source, header.root, self.base), true);
-                return;
+        let Some(serial) = self.refilling.map(|(serial, _)| serial).or(descent.finished()) else { return };
+        match self.refill.as_ref().filter(|_| !is_cut_short) {
+            Some(_) if self.refilling.is_none() => {
+                *descent = Descent::new(descent.source, snapshot.certificate.header.root, self.base);
+                return self.refilling = Some((serial, ctx.now.instant));
             }
-            Some(refill) if !refill.is_done() => return,
+            Some(refill) if descent.finished().is_none() || !refill.is_done() => return,
             _ => (self.base, self.rounds) = (Some(Base { serial }), self.rounds + 1),
         }
         let took = ctx.now.instant.since(self.round_began);

@@ -62,6 +62,7 @@ fn copy(world: &mut World, damaged: bool) -> Snapshot {
                 epoch_chain: world.directory.epoch_chain(RING).unwrap(),
                 damaged,
                 from_anyone: false,
+                is_needed: false,
             },
         );
         world.run_busy(ms(500));
@@ -183,7 +184,7 @@ fn a_liar_whose_turn_comes_after_the_sluggish_sources_cannot_end_a_copy() {
     });
     world.lagging.insert(MEMBER);
     let epoch_chain = world.directory.epoch_chain(RING).unwrap();
-    world.tell(MEMBER, Event::Behind { epoch_chain, damaged: false, from_anyone: false });
+    world.tell(MEMBER, Event::Behind { epoch_chain, damaged: false, from_anyone: false, is_needed: false });
     world.run_busy(ms(60_000));
     assert_eq!(world.blamed(), [liar].into());
     let is_copied = world.told.iter().any(|told| matches!(told, (MEMBER, Event::Copied(_))));
@@ -218,7 +219,12 @@ fn nodes_left_by_a_broken_copy_do_not_vouch_for_their_content() {
     world.meddler = Box::new(|_, _, message| (!is_chunk(message)).then_some(ms(0)));
     world.tell(
         MEMBER,
-        Event::Behind { epoch_chain: world.ring.epoch_chain.clone(), damaged: false, from_anyone: false },
+        Event::Behind {
+            epoch_chain: world.ring.epoch_chain.clone(),
+            damaged: false,
+            from_anyone: false,
+            is_needed: false,
+        },
     );
     world.run(ms(10_000));
     assert!(world.told.iter().all(|(_, event)| !matches!(event, Event::Copied(_))));
@@ -330,7 +336,12 @@ fn copy_without_a_chunk(lack: &[u32], silent: &'static [u32], seconds: u64) -> (
     });
     world.tell(
         MEMBER,
-        Event::Behind { epoch_chain: world.ring.epoch_chain.clone(), damaged: false, from_anyone: false },
+        Event::Behind {
+            epoch_chain: world.ring.epoch_chain.clone(),
+            damaged: false,
+            from_anyone: false,
+            is_needed: false,
+        },
     );
     world.run(ms(1000 * seconds));
     (world, chunk)
