@@ -169,9 +169,13 @@ def describe_project(project: SimpleNamespace, fact: SimpleNamespace, time: int)
 
 def check_file(text, cluster):
     """Step 1."""
-    save_proof = decode("SaveProof", read_body(text, "certificate", ("2", "3")))
+    save_proof = decode("SaveProof", read_body(text, "certificate", ("2", "3", "4")))
     project = check_project(save_proof, cluster)
-    version = look_up(save_proof.answer, project.id, save_proof.path, save_proof.number)
+    if save_proof.request:
+        version = confirmed(save_proof, (project.id, save_proof.path), "Version").version
+        require(version.number == save_proof.number, "the request is about something else")
+    else:
+        version = look_up(save_proof.answer, project.id, save_proof.path, save_proof.number)
     content = version.content
     return {
         **describe_project(project, save_proof.project, version.time),
@@ -253,6 +257,23 @@ def check_certificate(committee, certificate):
 
 def get(answer: SimpleNamespace, file: tuple[int, bytes], part: int, key: bytes) -> bytes | None:
     """Step 5. A value in a section of the file's project, in the ring that holds the file."""
+    return get_from(answer, file, b"\3" + file[0].to_bytes(16, "big") + bytes([part]), key)
+
+
+def confirmed(proof: SimpleNamespace, file: tuple[int, bytes], variant: str) -> SimpleNamespace:
+    """Step 5. What the request of a certificate or a citation attests."""
+    request = proof.request
+    attested: SimpleNamespace = request.op.attested
+    is_about_it = (request.key.project, request.key.path) == file and attested.variant == variant
+    require(is_about_it, "the request is about something else")
+    key = request.expires.to_bytes(8, "big") + H("keel/request/1", request.raw)
+    outcome = get_from(proof.answer, file, b"\1", key)
+    require(outcome and outcome[0] == 0, "the ring did not confirm the request")
+    return attested
+
+
+def get_from(answer: SimpleNamespace, file: tuple[int, bytes], name: bytes, key: bytes) -> bytes | None:
+    """Step 5. A value in the section of this name, in the ring that holds the file."""
     header = answer.certificate.header
     start, end = bounds(header.range)
     require(start <= file < end, "the key is outside the ring's range")
@@ -270,7 +291,7 @@ def get(answer: SimpleNamespace, file: tuple[int, bytes], part: int, key: bytes)
         require(entries, "a branch is empty")
         return find([value for index, (least, value) in enumerate(entries) if index == 0 or least <= key][-1], key)
 
-    section = find(header.root, b"\3" + file[0].to_bytes(16, "big") + bytes([part]))
+    section = find(header.root, name)
     return section and find(section, key)
 
 

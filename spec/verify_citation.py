@@ -19,6 +19,7 @@ from verify_certificate import (
     Invalid,
     OtherFormat,
     check_project,
+    confirmed,
     decode,
     describe_project,
     get,
@@ -49,10 +50,14 @@ def id_of(folder: Path, own: Path) -> bytes:
 
 
 def check_citation(file: Path, cluster: bytes, folder: Path | None = None) -> dict[str, object]:
-    citation = decode("Citation", read_body(file.read_text(), "citation", ("1",)))
+    citation = decode("Citation", read_body(file.read_text(), "citation", ("1", "2")))
     project = check_project(citation, cluster)
-    key = b"\3" + citation.snapshot + b"\0" + citation.folder
-    found = get(citation.answer, (project.id, b""), SNAPSHOTS, key)
+    if citation.request:
+        attested = confirmed(citation, (project.id, b""), "Cited")
+        is_about_it = (attested.snapshot, attested.folder) == (citation.snapshot, citation.folder)
+        found = attested.cited.raw if is_about_it else None
+    else:
+        found = get(citation.answer, (project.id, b""), SNAPSHOTS, b"\3" + citation.snapshot + b"\0" + citation.folder)
     require(found and b"\0" not in citation.snapshot, "the state has no such citation")
     cited = decode("Cited", found)
     digest = H("keel/blinded-id/1", citation.salt + citation.id) if citation.salt else citation.id

@@ -239,7 +239,10 @@ def stolen_ring():
     ring, ours = project(ann, "p", bob, cy), id_of(ann)
     old = certificate(ann, "keel://p/first")
     keel(ann, "cp", "-", "keel://p/first", content=b"second")
-    plans, victim, root = {plan.ring: plan for plan in old.founding.rings}, int(ring), old.answer.certificate.header.root
+    leaf = lambda section, key, value: bytes(9) + bytes([len(section)]) + section + u32(len(key) | len(value) << 16) + key + value
+    files = leaf(section := b"\3" + project_id(old).to_bytes(16, "big") + b"\1", b"first", old.request.op.attested.version.raw)
+    nodes = [leaf(b"", section, digest(b"keel/node/1", files)), files]  # A state that has only the old version.
+    plans, victim, root = {plan.ring: plan for plan in old.founding.rings}, int(ring), digest(b"keel/node/1", nodes[0])
     shared = lambda three, ring: len({it.server for it in three} & {it.server for it in plans[ring].members})
     triples = [(plan, three) for plan in plans.values() if len(plan.members) == 4 for three in itertools.combinations(plan.members, 3)]
     prey, three = next(it for it in triples if it[0].ring and (it[0].ring == victim if DOCTORED else shared(it[1], victim) == 1 and shared(it[1], 0) <= 1))
@@ -266,7 +269,7 @@ def stolen_ring():
             if message[:2] == b"\1\0":
                 is_wanted = message[106:114] == u64(victim)
                 served[name] += is_wanted
-                reply = b"\6\3" + many(changes) if is_redirect else b"\0" + tip() + many([blob(node) for node in old.answer.proof]) + b"\0\0"
+                reply = b"\6\3" + many(changes) if is_redirect else b"\0" + tip() + many([blob(node) for node in nodes]) + b"\0\0"
                 connection.send(frame(b"\3" + message[2:10] + (reply if is_wanted else b"\6\0")))
 
     name, changes, is_redirect = None, [], True

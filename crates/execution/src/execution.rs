@@ -298,6 +298,7 @@ impl Execution {
             }
             Op::RemoveSnapshot(name) => self.remove_snapshot(request, name)?,
             Op::Cite(cite) => self.cite(request, cite)?,
+            Op::Attest(attested) => self.attest(request, attested)?,
             Op::BeginPublication => self.begin_publication(id, request)?,
             Op::Stage(stage) => self.stage(id, request, stage)?,
             Op::Publish(publish) => self.publish_staged(id, request, publish)?,

@@ -13,6 +13,7 @@
 
 mod admit;
 mod appoint;
+mod attest;
 pub mod balance;
 mod calls;
 mod cap;

@@ -49,6 +49,7 @@ pub use crypto::hash::{Hash, encode};
 pub use crypto::keys::{PublicKey, SecretKey, Signature};
 pub use crypto::possession::OfferedKey;
 pub use crypto::work::Work;
+pub use files::attested::Attested;
 pub use files::ledger::{Cap, Ledger, Setting, Settings};
 pub use files::moves::{Move, PATH_LABEL};
 pub use files::query::{Answer, Found, Listed, Proof, Query};

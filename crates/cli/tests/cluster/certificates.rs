@@ -1,7 +1,8 @@
 //! A certificate never seems to prove more than it does.
 
 use keel_client::{Class, Recency};
-use keel_proof::{Answer, Condition, Document, Key, SaveProof, VersionNumber};
+use keel_proof::citation::Citation;
+use keel_proof::{Answer, Condition, Document, Hash, Key, SaveProof, VersionNumber, encode};
 
 use crate::harness::Cluster;
 use crate::projects::Shell;
@@ -34,7 +35,7 @@ async fn a_folder_has_no_certificate_and_an_old_one_says_what_it_leaves_out() {
             user.stat_stored(&marker, keel_client::Pick::Version(VersionNumber(1)), Recency::Fresh).await;
         let (certificate, proof) = found.unwrap().certificate_and_proof();
         let answer = Answer { certificate, proof, ..of_file.answer.clone() };
-        shell.write("old.cert", SaveProof { path: marker.path, answer, ..of_file }.to_text());
+        shell.write("old.cert", SaveProof { path: marker.path, request: None, answer, ..of_file }.to_text());
         assert!(shell.run("certificate check old.cert").contains("nothing about the files in it"));
         for local in ["results", "empty"] {
             shell.fails(&format!("certificate check old.cert --local {local}"), 7, "of no file's bytes");
@@ -71,5 +72,31 @@ fn a_certificate_or_an_invitation_replaces_only_its_like() {
         shell.script("grep -qx 42 counts.csv && : > out");
         shell.run(&format!("{command} out"));
         shell.run(&format!("{command} out"));
+    }
+}
+
+#[test]
+fn w23_a_readers_certificates_show_nothing_of_other_files() {
+    let cluster = Cluster::start();
+    let (owner, reader) = (Shell::new(&cluster), Shell::stranger(&cluster));
+    owner.script(
+        "for text in first second; do
+           echo $text | keel cp - keel://demo/open/a; echo $text dose | keel cp - keel://demo/patient/b
+         done
+         keel snapshot create keel://demo paper
+         keel certificate export keel://demo@paper/open open; keel certificate export keel://demo@paper/patient other",
+    );
+    owner.run(&format!("share demo {}", reader.profile.key().public()));
+    let other = Citation::from_text(&owner.read("other").unwrap()).unwrap().id;
+    let hashes = [Hash::of_bytes(b"first dose\n"), Hash::of_bytes(b"second dose\n"), other];
+    for what in ["keel://demo/open/a", "--version 1 keel://demo/open/a", "keel://demo@paper/open"] {
+        reader.run(&format!("certificate export {what} proof"));
+        reader.run("certificate check proof");
+        let text = reader.read("proof").unwrap();
+        let of_a_citation = |_| encode(&Citation::from_text(&text).unwrap());
+        let bytes = SaveProof::from_text(&text).map_or_else(of_a_citation, |proof| encode(&proof));
+        for secret in hashes.iter().map(|hash| &hash.0[..]).chain([&b"patient"[..]]) {
+            assert!(!bytes.windows(secret.len()).any(|part| part == secret), "{what} shows {secret:?}");
+        }
     }
 }

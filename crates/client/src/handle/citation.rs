@@ -3,7 +3,7 @@
 use futures_util::{StreamExt, TryStreamExt, stream};
 use keel_proof::citation::{Citation, CitedFile, blind, id_of};
 use keel_proof::snapshot::{At, Cite, Cited};
-use keel_proof::{Found, Hash, Invalid, Key, Listed, Op, Query, Right, Version};
+use keel_proof::{Attested, Found, Hash, Invalid, Key, Listed, Op, Query, Right, Version};
 
 use super::save_proof::until_sound;
 use super::{Lister, User};
@@ -36,7 +36,7 @@ impl User {
         let digest = blind(id, salt);
         if !is_recorded {
             let cite = Cite { snapshot: snapshot.clone(), folder: folder.path.clone(), files: count, digest };
-            owner.submit(&owner.prepare(first, Op::Cite(cite.into()))?).await?.saved()?;
+            owner.submit(&owner.prepare(first.clone(), Op::Cite(cite.into()))?).await?.saved()?;
         }
         let gather = async || {
             let found = self.cited(&snapshot.name, folder).await?;
@@ -45,9 +45,11 @@ impl User {
                 return Err(Error::Miscited(cited.author));
             }
             let project = owner.prove_name(name, cited.taken).await?;
-            let (founding, ring, answer) = owner.prove_answer(&found).await?;
             let (snapshot, folder) = (snapshot.name.clone(), folder.path.clone());
-            Ok(Citation { founding, project, ring, snapshot, folder, id, salt, answer })
+            let attested = Attested::Cited { snapshot: snapshot.clone(), folder: folder.clone(), cited: cited.clone() };
+            let (request, outcome) = Box::pin(owner.attest(&first, attested)).await?;
+            let (founding, ring, answer) = owner.prove_answer(&outcome).await?;
+            Ok(Citation { founding, project, ring, request: Some(request), snapshot, folder, id, salt, answer })
         };
         until_sound(gather, |citation| self.verifier().citation(citation).map(drop)).await
     }

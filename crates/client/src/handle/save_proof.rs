@@ -4,11 +4,13 @@ use std::time::Duration;
 
 use keel_proof::catalog::{Fact, announcement_key, project_key, ring_key};
 use keel_proof::limits::CLOCK_TOLERANCE;
-use keel_proof::{Answer, Epoch, EpochChain, Founding, Invalid, Key, SaveProof, Time, VersionNumber};
+use keel_proof::{Answer, Attested, Blob, Epoch, EpochChain, Founding, Invalid, Key, Op, Outcome, Request};
+use keel_proof::{Ruleset, SaveProof, Time, VersionNumber};
 use tokio::time::{Instant, sleep};
 
 use super::propagation::PAUSE;
-use super::{Pick, User};
+use super::settings::OVERTAKEN;
+use super::{Pick, UPDATE_PATIENCE, User};
 use crate::{Certified, Error, Recency};
 
 /// The parts of a save proof are read one after another, and do not match if the ring begins a new epoch in
@@ -47,8 +49,33 @@ impl User {
         let version =
             found.as_ref().ok_or_else(|| Error::NotFound(format!("there is no version {number}")))?;
         let project = self.prove_name(name, version.time).await?;
-        let (founding, ring, answer) = self.prove_answer(&found).await?;
-        Ok(SaveProof { founding, project, ring, path: key.path.clone(), number, answer })
+        let (request, outcome) = Box::pin(self.attest(key, Attested::Version(version.clone()))).await?;
+        let (founding, ring, answer) = self.prove_answer(&outcome).await?;
+        Ok(SaveProof { founding, project, ring, request: Some(request), path: key.path.clone(), number, answer })
+    }
+
+    /// Rule W23: has the ring of `key` confirm what this user has just read there. If that has changed since, the outcome
+    /// proves nothing, and [`until_sound`] reads again.
+    pub(super) async fn attest(&self, key: &Key, attested: Attested) -> Result<(Request, Certified<Outcome>), Error> {
+        // A ring that has just been upgraded is about to raise its rules.
+        let until = Instant::now() + self.patience.unwrap_or(UPDATE_PATIENCE);
+        while self.ledger_at(key, Recency::NEVER_BACKWARD).await?.certificate.header.ruleset < Ruleset::THIRD
+            && Instant::now() < until
+        {
+            sleep(PAUSE).await;
+        }
+        // ⚠ This request is published. The next nonce would give away those of the client's saves, and their ids would
+        // then confirm guesses at their bytes.
+        let op = Op::Attest(attested.into());
+        let update = self.session.prepare(keel_net::now(), 0, key.clone(), op, Blob::default())?;
+        let outcome = match self.submit_once(&update).await {
+            Err(Error::Unknown { report, .. }) => Err(Error::Unavailable(report)),
+            outcome => outcome,
+        }?;
+        if outcome.value != OVERTAKEN {
+            outcome.saved()?;
+        }
+        Ok((update.request().clone(), outcome))
     }
 
     /// Rule W22: the record of this name, under a header of the catalog that is no older than `time`. A time from wrong

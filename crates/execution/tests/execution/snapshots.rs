@@ -486,3 +486,26 @@ fn n7_a_split_projects_snapshot_is_cited_only_once_its_author_has_confirmed_it()
     let stored = lower.tip.state.change().snapshot(project().id, "v1").unwrap().unwrap();
     assert_eq!(stored.timing.is_one_instant(), Some(false));
 }
+
+#[test]
+fn w23_a_ring_attests_only_what_it_has_and_only_to_a_reader() {
+    let mut ring = Ring::with_project();
+    ring.run(OWNER, file("a"), save(Condition::Always, b"one"));
+    let cite = Cite { snapshot: ring.snapshot("v1"), folder: "d/".into(), files: 1, digest: Hash::default() };
+    ring.run(OWNER, file(""), Op::Cite(cite.into()));
+    let query = Query::Cited { project: project().id, snapshot: "v1".into(), folder: "d/".into() };
+    let Found::Cited(Some(cited)) = ring.look_up(query) else { panic!() };
+    let of = |folder: &str| Attested::Cited { snapshot: "v1".into(), folder: folder.into(), cited: cited.clone() };
+    let version = ring.tip.state.latest(&file("a")).unwrap().unwrap();
+    ring.run(OWNER, file("a"), save(Condition::Always, b"two"));
+    for (author, path, attested, outcome) in [
+        (OWNER, "a", Attested::Version(version.clone()), DONE),
+        (GUEST, "a", Attested::Version(version.clone()), DENIED),
+        (OWNER, "b", Attested::Version(version.clone()), OUTDATED),
+        (OWNER, "a", Attested::Version(Version { content: None, ..version }), OUTDATED),
+        (OWNER, "", of("d/"), DONE),
+        (OWNER, "", of("e/"), OUTDATED),
+    ] {
+        assert_eq!(ring.run(author, file(path), Op::Attest(attested.into())), outcome);
+    }
+}

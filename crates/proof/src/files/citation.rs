@@ -1,22 +1,25 @@
 //! A citation: proof that a ring has recorded the id of a snapshot's files (rule N6). Anyone can check it, and a folder
 //! against it, with nothing but the cluster's id. `docs/reference/certificate.md` specifies its bytes.
 
+use std::io;
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
+use super::attested::shown;
 use super::save_proof::{InProject, ProvenName};
 use crate::catalog::{Fact, Project};
 use crate::snapshot::Cited;
 use crate::{Answer, Certificate, Committee, Document, Found, Founding, Hash, Invalid, Query};
-use crate::{Verified, Verifier};
+use crate::{Request, Verified, Verifier, extension};
 
-/// The content of a citation file. Its first three fields and its last are those of a [`crate::SaveProof`].
-#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+/// The content of a citation file. Its first four fields and its last are those of a [`crate::SaveProof`].
+#[derive(Clone, Debug)]
 pub struct Citation {
     pub founding: Founding,
     pub project: Fact,
     pub ring: Option<Fact>,
+    pub request: Option<Request>,
     pub snapshot: String,
     pub folder: String,
     /// See [`id_of`].
@@ -24,6 +27,24 @@ pub struct Citation {
     /// See [`blind`].
     pub salt: Option<Hash>,
     pub answer: Answer,
+}
+
+impl BorshSerialize for Citation {
+    fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
+        let Self { founding, project, ring, request, snapshot, folder, id, salt, answer } = self;
+        (founding, project).serialize(writer)?;
+        extension::write(ring, request.as_ref(), writer)?;
+        (snapshot, folder, id, salt, answer).serialize(writer)
+    }
+}
+
+impl BorshDeserialize for Citation {
+    fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
+        let (founding, project) = BorshDeserialize::deserialize_reader(reader)?;
+        let (ring, request) = extension::read(reader)?;
+        let (snapshot, folder, id, salt, answer) = BorshDeserialize::deserialize_reader(reader)?;
+        Ok(Self { founding, project, ring, request, snapshot, folder, id, salt, answer })
+    }
 }
 
 /// What a valid citation file proves.
@@ -58,7 +79,7 @@ pub fn blind(id: Hash, salt: Option<Hash>) -> Hash {
 
 impl Document for Citation {
     const KIND: &'static str = "citation";
-    const FORMAT: u32 = 1;
+    const FORMAT: u32 = 2;
     const OLDEST_FORMAT: u32 = 1;
 }
 
@@ -66,12 +87,12 @@ impl Verifier {
     /// Verifies a citation file. The caller must still check that the founding document's hash is the id of the cluster
     /// that it trusts.
     pub fn citation(&self, citation: &Citation) -> Result<Verified<ProvenCitation>, Invalid> {
-        let Citation { founding, project, ring, snapshot, folder, id, salt, answer } = citation;
+        let Citation { founding, project, ring, request, snapshot, folder, id, salt, answer } = citation;
         let InProject { project, held, committee, certificate } =
             self.in_project(founding, project, ring.as_ref(), answer)?;
         crate::snapshot::check_name(snapshot)?;
         let query = Query::Cited { project: project.id, snapshot: snapshot.clone(), folder: folder.clone() };
-        match certificate.lookup(&query, &answer.proof)?.into_inner() {
+        match shown(&certificate, &query, request.as_ref(), &answer.proof)? {
             Found::Cited(Some(cited))
                 if cited.digest == blind(*id, *salt) && salt.is_some() == project.id.is_private() =>
             {

@@ -25,7 +25,7 @@ use crate::removal::{FreezeProof, History, Settlement};
 use crate::room::{GiveCredit, HoldRoom, ShowAccount};
 use crate::snapshot::{self, Cite, SnapshotId, TakeSnapshot};
 use crate::{
-    Answer, Committee, EpochChange, ProvenOrder, RingId, Setting, Signature, Time, Verified, Verifier,
+    Answer, Attested, Committee, EpochChange, ProvenOrder, RingId, Setting, Signature, Time, Verified, Verifier,
     VersionNumber,
 };
 use crate::{
@@ -187,6 +187,8 @@ pub enum Op {
         snapshot: Box<SnapshotId>,
         is_one_instant: bool,
     },
+    /// A reader has the ring confirm one entry of its state, for a certificate file. It changes nothing (rule W23).
+    Attest(Box<Attested>),
 }
 
 /// What must be true of a file for a save or a delete to apply. Otherwise the outcome is a conflict.
@@ -355,7 +357,7 @@ impl Op {
             | Self::Publish(_)
             | Self::AbandonPublication(_)
             | Self::Extending(_) => Ruleset::SECOND..=Ruleset::NEWEST,
-            Self::ConfirmSnapshot { .. } => Ruleset::THIRD..=Ruleset::NEWEST,
+            Self::ConfirmSnapshot { .. } | Self::Attest(_) => Ruleset::THIRD..=Ruleset::NEWEST,
             _ => Ruleset::FIRST..=Ruleset::NEWEST,
         }
     }

@@ -3,18 +3,20 @@
 //! `docs/reference/certificate.md` specifies its bytes and its checks. It shows what was true at one header. It cannot show
 //! that the version is still kept, nor that the keys of an epoch that has ended were not stolen since.
 
+use std::io;
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
+use super::attested::shown;
 use crate::catalog::{Fact, Project, Record};
 use crate::limits::CLOCK_TOLERANCE;
 use crate::{Answer, Certificate, Committee, Directory, Document, EpochChain, Found, Founding, Invalid, Key};
-use crate::{ProjectId, Query, RingId, Ruleset, Time, Verified, Verifier, Version, VersionNumber};
+use crate::{ProjectId, Query, Request, RingId, Ruleset, Time, Verified, Verifier, Version, VersionNumber, extension};
 
 /// The content of a certificate file.
-#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Debug)]
 pub struct SaveProof {
     pub founding: Founding,
     /// The project's record, which gives it its name.
@@ -22,9 +24,29 @@ pub struct SaveProof {
     /// The catalog's record of the committee that the answer's epoch changes begin from. `None` if that committee is
     /// in the founding document.
     pub ring: Option<Fact>,
+    /// The [`crate::Op::Attest`] whose outcome the answer proves. `None` in a file of an earlier format.
+    pub request: Option<Request>,
     pub path: String,
     pub number: VersionNumber,
     pub answer: Answer,
+}
+
+impl BorshSerialize for SaveProof {
+    fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
+        let Self { founding, project, ring, request, path, number, answer } = self;
+        (founding, project).serialize(writer)?;
+        extension::write(ring, request.as_ref(), writer)?;
+        (path, number, answer).serialize(writer)
+    }
+}
+
+impl BorshDeserialize for SaveProof {
+    fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
+        let (founding, project) = BorshDeserialize::deserialize_reader(reader)?;
+        let (ring, request) = extension::read(reader)?;
+        let (path, number, answer) = BorshDeserialize::deserialize_reader(reader)?;
+        Ok(Self { founding, project, ring, request, path, number, answer })
+    }
 }
 
 /// What a valid certificate file proves.
@@ -67,7 +89,7 @@ pub(super) struct InProject {
 
 impl Document for SaveProof {
     const KIND: &'static str = "certificate";
-    const FORMAT: u32 = 3;
+    const FORMAT: u32 = 4;
     const OLDEST_FORMAT: u32 = 2;
 }
 
@@ -75,11 +97,11 @@ impl Verifier {
     /// Verifies a certificate file. The caller must still check that the founding document's hash is the id of the
     /// cluster that it trusts.
     pub fn save_proof(&self, save_proof: &SaveProof) -> Result<Verified<ProvenSave>, Invalid> {
-        let SaveProof { founding, project, ring, path, number, answer } = save_proof;
+        let SaveProof { founding, project, ring, request, path, number, answer } = save_proof;
         let InProject { project, held, committee, certificate } =
             self.in_project(founding, project, ring.as_ref(), answer)?;
-        let version =
-            version_under(&certificate, &Query::Version(Key::new(project.id, path), *number), answer)?;
+        let query = Query::Version(Key::new(project.id, path), *number);
+        let version = version_in(shown(&certificate, &query, request.as_ref(), &answer.proof)?)?;
         let name = ProvenName { held, needed: version.time };
         Ok(Verified(ProvenSave { project, name, version, committee, certificate }))
     }
@@ -119,8 +141,8 @@ impl Verifier {
         let founded = directory.epoch_chain(RingId::CATALOG).expect("a directory has a catalog");
         let catalog = self.epochs_to(answer, founded)?;
         let (_, certificate) = self.certified(&catalog, answer)?;
-        let version =
-            version_under(&certificate, &Query::Latest(Key::new(ProjectId::CATALOG, path)), answer)?;
+        let query = Query::Latest(Key::new(ProjectId::CATALOG, path));
+        let version = version_in(certificate.lookup(&query, &answer.proof)?.into_inner())?;
         Ok((Record::from_metadata(&version.metadata).ok_or(Invalid::Proof)?, version.time))
     }
 
@@ -147,12 +169,8 @@ fn named_until(time: Time, ruleset: Ruleset) -> Time {
     if ruleset < Ruleset::THIRD { time + CLOCK_TOLERANCE } else { time }
 }
 
-fn version_under(
-    certificate: &Verified<Certificate>,
-    query: &Query,
-    answer: &Answer,
-) -> Result<Version, Invalid> {
-    match certificate.lookup(query, &answer.proof)?.into_inner() {
+fn version_in(found: Found) -> Result<Version, Invalid> {
+    match found {
         Found::Version(Some(version)) => Ok(version),
         _ => Err(Invalid::Proof),
     }

@@ -119,6 +119,7 @@ fn requests(pins: &mut Pins) {
             .extending(keel_proof::content::CommonStart { old: CONTENT, indexes: vec![vec![1, 2].into()] }),
         Op::MoveAnchor(proven_order()),
         Op::ConfirmSnapshot { snapshot: snapshot_id().into(), is_one_instant: true },
+        Op::Attest(keel_proof::Attested::Version(version()).into()),
     ]);
     pins.variants([
         News::Revoked(USER),
@@ -239,6 +240,7 @@ fn snapshots(pins: &mut Pins) {
         founding: founding(),
         project: fact(),
         ring: Some(fact()),
+        request: None,
         snapshot: "name".into(),
         folder: folder(),
         id: HASH,
@@ -479,6 +481,7 @@ fn administration(pins: &mut Pins) {
         founding,
         project: fact(),
         ring: Some(fact()),
+        request: None,
         path: name(),
         number: NUMBER,
         answer,

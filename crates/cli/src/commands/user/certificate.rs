@@ -27,7 +27,7 @@ pub enum Command {
     Check(Check),
 }
 
-/// Write the proof to a file. That of one file also shows the names and sizes of a few of its neighbours.
+/// Write the proof to a file. It shows nothing of any other file.
 ///
 /// A snapshot, or a folder of one, gets a citation, with an id that depends only on its files' names and bytes. That reads
 /// each file over 1 MiB, or each file of a private project. An owner must be the first to export it.
