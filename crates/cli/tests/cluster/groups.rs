@@ -172,3 +172,25 @@ fn invitations_are_listed_and_withdrawn_and_none_is_left_over() {
     }
     run("keel admin invite vera --yes; ada login vera.invite");
 }
+
+#[test]
+fn no_command_says_that_it_took_a_right_from_someone_who_never_had_it() {
+    let cluster = Cluster::start();
+    let shell = Shell::new(&cluster);
+    let run = |script: &str| shell.script(&format!("{PEOPLE} {script}"));
+    let me = shell.profile.key().public();
+    run(&format!("keel admin group lab --manager {me} --invitations 1 --yes; keel group invite lab ada"));
+    run("keel admin invite ada --yes; vera login ada.invite");
+    shell.fails("group remove lab ada", 3, "if you mean ada@lab");
+    run("ada login ada@lab.invite; keel share demo ada@lab");
+    for line in ["group remove lab ada", "unshare demo ada"] {
+        shell.fails(line, 3, "if you mean ada@lab");
+        assert!(shell.run(&format!("{line}@lab")).contains("no longer"));
+        assert!(!shell.run(&format!("{line}@lab")).contains("no longer"));
+    }
+    shell.fails(&format!("group remove lab {me}"), 3, "nobody was removed");
+
+    shell.fails(&format!("admin group labs --dismiss {me} --yes"), 3, "no group named");
+    shell.fails("admin group lab --dismiss ada --yes", 3, "not a manager");
+    (0..2).for_each(|_| _ = shell.run(&format!("admin group lab --dismiss {me} --yes")));
+}

@@ -43,6 +43,13 @@ impl User {
         Ok(self.records_under(prefix, recency).await?.all().filter_map(membership).collect())
     }
 
+    /// Whether the user is in the group now. `None` if no manager has ever added or removed her.
+    pub async fn is_member(&self, group: PublicKey, user: PublicKey) -> Result<Option<bool>, Error> {
+        let key = Record::Membership(Membership { group, user, is_member: true }).key();
+        let record = self.record(key, Recency::Fresh).await?;
+        Ok(if let Some(Record::Membership(it)) = record { Some(it.is_member) } else { None })
+    }
+
     /// As the group's manager, adds or removes a member. A ring that was missed gets the change once it is back.
     pub async fn set_member(&self, membership: Membership) -> Result<MissedRings, Error> {
         self.submit_change(ProjectId::CATALOG, Op::SetMember(membership)).await?.saved()?;

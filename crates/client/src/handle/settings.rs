@@ -3,7 +3,7 @@
 //! One request to the project's first ring decides a change. If the project has split, the members of its other
 //! rings then apply the first ring's log, and the client only waits for them.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use keel_proof::guard::Moment;
 use keel_proof::propagation::CHANGE_PERIOD;
@@ -92,6 +92,12 @@ impl User {
             rings.push(here);
         }
         Ok(rings)
+    }
+
+    /// Whoever has a right in the ring that decides rights. No other ring is needed.
+    pub async fn access_in_first_ring(&self, project: ProjectId) -> Result<BTreeSet<PublicKey>, Error> {
+        let members = self.members_at(&Key::new(project, ""), Recency::Fresh).await?.value;
+        Ok(members.into_keys().collect())
     }
 
     /// The grants in the ring that holds `key`. The evidence is that of the last page.

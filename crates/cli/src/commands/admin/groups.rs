@@ -2,9 +2,11 @@
 
 use anyhow::Result;
 use keel_admin::Amendment;
-use keel_client::Error;
-use keel_proof::catalog::Record;
+use keel_client::{Error, Recency};
+use keel_proof::PublicKey;
+use keel_proof::catalog::{Record, group_key};
 use keel_proof::group::Group;
+use keel_proof::limits::PAGE_ITEMS;
 
 use super::admin_ctx::AdminCtx;
 use super::words;
@@ -33,13 +35,17 @@ pub struct Args {
 
 pub async fn run(admin_ctx: &AdminCtx, args: &Args) -> Result<()> {
     let before = match admin_ctx.user_ctx.user.group(&args.name).await {
-        Err(Error::NotFound(_)) => None,
+        Err(Error::NotFound(_)) if args.dismiss.is_empty() => None,
         found => Some(found?),
     };
     let mut group =
         before.clone().unwrap_or(Group { name: args.name.clone(), managers: [].into(), invitations: 0 });
     for name in &args.dismiss {
-        group.managers.remove(&admin_ctx.person(name).await?);
+        let key = admin_ctx.person(name).await?;
+        if !group.managers.remove(&key) && !has_managed(admin_ctx, &group, key).await? {
+            let why = format!("{name} is not a manager of @{}; see `keel group ls`", group.name);
+            return Err(Error::NotFound(why).into());
+        }
     }
     for name in &args.manager {
         group.managers.insert(admin_ctx.person(name).await?);
@@ -49,6 +55,9 @@ pub async fn run(admin_ctx: &AdminCtx, args: &Args) -> Result<()> {
         say!("The group's managers and invitations stay as they are.");
     } else {
         let record = Record::Group(group.clone());
+        if before.is_none() {
+            say!("There is no @{} yet, so this creates it.", group.name);
+        }
         say!("{}", words::record(admin_ctx.directory(), &record));
         admin_ctx.confirm("Go ahead?")?;
         let amendment = Amendment { old: before.map(Record::Group), new: record };
@@ -57,4 +66,12 @@ pub async fn run(admin_ctx: &AdminCtx, args: &Args) -> Result<()> {
     require_all_rings(admin_ctx.user_ctx.user.spread_news().await?)?;
     say!("Done. Owners can share with @{}, and its managers use `keel group`.", args.name);
     admin_ctx.user_ctx.remember()
+}
+
+/// Whether the user was lately a manager of the group. A dismissal that missed a ring is run again.
+async fn has_managed(admin_ctx: &AdminCtx, group: &Group, user: PublicKey) -> Result<bool> {
+    let record = group_key(&group.key());
+    let versions = admin_ctx.user_ctx.user.history(&record, None, PAGE_ITEMS, Recency::Fresh).await?.value;
+    let mut records = versions.iter().filter_map(|version| Record::from_metadata(&version.metadata));
+    Ok(records.any(|record| matches!(record, Record::Group(then) if then.managers.contains(&user))))
 }

@@ -138,12 +138,39 @@ async fn set_member(user_ctx: &UserCtx, Member { group, user }: &Member, is_memb
         }
         key => key?,
     };
-    let missed = user_ctx.user.set_member(Membership { group: found.key(), user: key, is_member }).await;
+    let membership = Membership { group: found.key(), user: key, is_member };
+    let was_member = user_ctx.user.is_member(found.key(), key).await?;
+    // It is sent in any case, since a ring may have a membership that a recovery of the catalog has lost.
+    let missed = user_ctx.user.set_member(membership).await;
     require_all_rings(missed.map_err(|error| explain(error, group))?)?;
+    let relation = if is_member {
+        "is in"
+    } else if was_member == Some(true) || withdrew {
+        "is no longer in"
+    } else {
+        refuse_mistaken_removal(user_ctx, &found, user, was_member.is_some()).await?;
+        "was not in"
+    };
     user_ctx.show([Line {
-        text: format!("{} is {} @{group}", printable(user), if is_member { "in" } else { "no longer in" }),
+        text: format!("{} {relation} @{group}", printable(user)),
         json: json!({ "group": group, "user": key.to_string(), "member": is_member }),
     }])
+}
+
+/// For the removal of someone who was not a member. Only a repeated command may succeed.
+async fn refuse_mistaken_removal(user_ctx: &UserCtx, group: &Group, user: &str, has_left: bool) -> Result<()> {
+    let (name, full_name) = (&group.name, format!("{}@{}", tidy_name(user), group.name));
+    let is_invited = user_ctx.user.invitation(&full_name).await?.is_some_and(|it| !it.is_ended());
+    let is_member = match user_ctx.user.key_named(&full_name).await {
+        Err(Error::NotFound(_)) => None,
+        key => user_ctx.user.is_member(group.key(), key?).await?,
+    };
+    let advice = match (is_invited || is_member == Some(true), has_left) {
+        (true, _) => format!("if you mean {}, give that name", printable(&full_name)),
+        (false, false) => format!("see `keel group members {name}`"),
+        (false, true) => return Ok(()),
+    };
+    Err(Error::NotFound(format!("{} is not in @{name}, so nobody was removed; {advice}", printable(user))).into())
 }
 
 async fn invite(user_ctx: &UserCtx, args: &Invitee) -> Result<()> {

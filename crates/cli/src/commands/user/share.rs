@@ -1,8 +1,9 @@
 //! `keel share`, `keel unshare` and `keel project members`
 
 use anyhow::Result;
-use keel_client::{Access, Error, Recency};
-use keel_proof::{Refusal, Right};
+use keel_client::{Access, Certified, Error, Identity, Recency, tidy_name};
+use keel_proof::catalog::Project;
+use keel_proof::{Outcome, PublicKey, Refusal, Right};
 use serde_json::json;
 
 use super::address::project_name;
@@ -56,14 +57,35 @@ pub async fn share(user_ctx: &UserCtx, args: &Share) -> Result<()> {
         Level::Write => (Right::Write, "write"),
         Level::Owner => (Right::Own, "write and share"),
     };
-    grant(user_ctx, &args.target, Some(right), &format!("may {may}")).await
+    let (project, key) = resolve(user_ctx, &args.target, Some(right)).await?;
+    let (grant, effect) = ((key, Some(right)), format!("may {may}"));
+    let outcome = user_ctx.user.share(project.id, vec![grant]).await;
+    user_ctx.show([report(user_ctx, &args.target, &project, grant, outcome, &effect).await?])
 }
 
-pub async fn unshare(user_ctx: &UserCtx, args: &Unshare) -> Result<()> {
-    grant(user_ctx, &args.target, None, "may no longer use").await
+pub async fn unshare(user_ctx: &UserCtx, Unshare { target }: &Unshare) -> Result<()> {
+    let (project, key) = resolve(user_ctx, target, None).await?;
+    let access = match user_ctx.user.access_in_first_ring(project.id).await {
+        Err(Error::Denied) => Err(Error::Refused(Refusal::Denied)),
+        access => access,
+    }?;
+    let outcome = user_ctx.user.share(project.id, vec![(key, None)]).await;
+    let had_right = access.contains(&key);
+    let effect = if had_right { "may no longer use" } else { "had no right to take away in" };
+    let mut line = report(user_ctx, target, &project, (key, None), outcome, effect).await?;
+    if !had_right {
+        let (people, prefix) = (user_ctx.user.identities(access).await, format!("{}@", tidy_name(&target.user)));
+        if let Some(meant) = people.values().filter_map(Identity::name).find(|it| it.starts_with(&prefix)) {
+            let (typed, meant) = (printable(&target.user), printable(&meant));
+            let why = format!("{typed} {effect} keel://{}; if you mean {meant}, give that name", project.name);
+            return Err(Error::NotFound(why).into());
+        }
+    }
+    line.json["had_right"] = had_right.into();
+    user_ctx.show([line])
 }
 
-async fn grant(user_ctx: &UserCtx, target: &Target, right: Option<Right>, effect: &str) -> Result<()> {
+async fn resolve(user_ctx: &UserCtx, target: &Target, right: Option<Right>) -> Result<(Project, PublicKey)> {
     let project = user_ctx.project(&target.project).await?;
     if target.user.starts_with('@') && right == Some(Right::Own) {
         return usage("a group may read or write, but only a person may be an owner");
@@ -74,15 +96,22 @@ async fn grant(user_ctx: &UserCtx, target: &Target, right: Option<Right>, effect
         );
     }
     let key = user_ctx.user.key_named(&target.user).await?;
-    let is_private = project.id.is_private();
-    if is_private {
+    if project.id.is_private() {
         private::check_target(&project, &target.user, key, right)?;
     }
-    let outcome = user_ctx
-        .user
-        .share(project.id, vec![(key, right)])
-        .await
-        .and_then(|outcome| outcome.saved().map(|_| outcome));
+    Ok((project, key))
+}
+
+async fn report(
+    user_ctx: &UserCtx,
+    target: &Target,
+    project: &Project,
+    (key, right): (PublicKey, Option<Right>),
+    outcome: Result<Certified<Outcome>, Error>,
+    effect: &str,
+) -> Result<Line> {
+    let is_private = project.id.is_private();
+    let outcome = outcome.and_then(|outcome| outcome.saved().map(|_| outcome));
     let outcome = outcome.map_err(|error| explain(error, is_private && right.is_some()))?;
     let json = json!({
         "project": project.name,
@@ -99,13 +128,13 @@ async fn grant(user_ctx: &UserCtx, target: &Target, right: Option<Right>, effect
     {
         let (user, kept) = (printable(&target.user), format!("{kept:?}").to_lowercase());
         line.text = format!(
-            "{user}'s own right has changed, but {user} may still {kept} keel://{} as a member of a group; see \
+            "whatever {user}'s own right is now, {user} may still {kept} keel://{} as a member of a group; see \
              `keel project members` and `keel group members`",
             project.name
         );
         line.json["right_through_group"] = kept.into();
     }
-    user_ctx.show([line])
+    Ok(line)
 }
 
 /// Adds advice to an error. A request that carries a wrapped key gives that key to the servers, even if the ring
