@@ -298,7 +298,7 @@ impl PrivacyError {
             | Self::Forgotten
             | Self::NoSuchFingerprint(_)
             | Self::NameChanged(_) => Class::Unverified,
-            Self::SelfRemoval | Self::InvalidHolders | Self::Bypassed => Class::Usage,
+            Self::SelfRemoval | Self::AddedKeys(_) | Self::InvalidHolders | Self::Bypassed => Class::Usage,
         }
     }
 }

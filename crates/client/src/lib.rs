@@ -33,7 +33,7 @@ pub use floor_store::FloorStore;
 pub use handle::{Access, Change, ClosedProject, DeletedFile, DeletedPage, Earlier, Identity, IdentityKind};
 pub use handle::{Applied, Client, Draft, File, Page, Paging, Pick, Staged, User, WHOLE, moves_that_fit};
 pub use handle::{Changed, Feed};
-pub use handle::{KeyHolders, LeftBehind, Lister, MissedRings, origin_of};
+pub use handle::{AddedKeys, KeyHolders, LeftBehind, Lister, MissedRings, origin_of};
 pub use handle::{ListedSnapshot, Publication, TakenSnapshot, name_at, split_name};
 pub use private::{Fingerprint, Holder, PrivacyError, Role};
 pub use profile::{HOME_VARIABLE, Profile};

@@ -31,7 +31,7 @@ impl<'a> Shell<'a> {
         Self::with_key(cluster, cluster.profile().key())
     }
 
-    fn with_key(cluster: &'a Cluster, key: &SecretKey) -> Self {
+    pub fn with_key(cluster: &'a Cluster, key: &SecretKey) -> Self {
         let Self { folder, profile, .. } = Self::new(cluster);
         let founding = &profile.directory().founding;
         let profile = Profile::create(folder.path().join("home"), founding, key, profile.site()).unwrap();

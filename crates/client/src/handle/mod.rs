@@ -68,7 +68,7 @@ pub use lister::Lister;
 pub use moves::moves_that_fit;
 pub use past::{Change, DeletedFile, DeletedPage, Earlier};
 pub use people::{Access, Identity, IdentityKind};
-pub use private::KeyHolders;
+pub use private::{AddedKeys, KeyHolders};
 use private::PrivateProjects;
 pub use publication::Publication;
 pub use reads::{File, Page, Paging, Pick, WHOLE};

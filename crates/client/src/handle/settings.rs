@@ -10,7 +10,7 @@ use keel_proof::propagation::CHANGE_PERIOD;
 use keel_proof::{Found, Invalid, Key, Op, Outcome, ProjectId, PublicKey, Query, Refusal, Right, Setting};
 
 use super::User;
-use crate::{Certified, Error, Recency, Role};
+use crate::{AddedKeys, Certified, Error, Recency, Role};
 
 /// The outcome of a conditional change when another change came first.
 pub(super) const OVERTAKEN: Outcome = Outcome::Refused(Refusal::Outdated);
@@ -44,7 +44,7 @@ impl User {
     ///
     /// In a private project this also shares the project's key, and taking a right away changes that key, which
     /// takes a few seconds. ⚠ In a private project, get each user's public key from that user, and not from the
-    /// catalog.
+    /// catalog. A member who brought in other keys is removed only if `grants` names each of those too.
     pub async fn share(&self, project: ProjectId, grants: Vec<Grant>) -> Result<Certified<Outcome>, Error> {
         // A ring cannot tell a group's key from a person's, and would count an owner who can never sign.
         let owners = grants.iter().filter(|(_, right)| *right == Some(Right::Own));
@@ -60,11 +60,25 @@ impl User {
                 let why = "a private project cannot be shared with a group; share it with each person";
                 return Err(Error::Invalid(Invalid::Malformed(why)));
             }
-            return Box::pin(self.change_holders(project, &grants, Role::Owner)).await;
+            return Box::pin(self.change_holders(project, &grants, Role::Owner, None)).await;
         }
         let decided = self.decide(project, Op::Share { grants }).await?;
         self.await_decision(project, &decided).await?;
         Ok(decided)
+    }
+
+    /// Takes one user's right away, as [`Self::share`] does. `added_keys` says what becomes of the keys that she brought
+    /// into a private project.
+    pub async fn unshare(
+        &self,
+        project: ProjectId,
+        user: PublicKey,
+        added_keys: Option<AddedKeys>,
+    ) -> Result<Certified<Outcome>, Error> {
+        if project.is_private() {
+            return Box::pin(self.change_holders(project, &[(user, None)], Role::Owner, added_keys)).await;
+        }
+        self.share(project, vec![(user, None)]).await
     }
 
     /// If the first ring has made a change, waits until the project's other rings have it.

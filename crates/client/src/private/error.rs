@@ -57,6 +57,12 @@ pub enum PrivacyError {
     )]
     SelfRemoval,
     #[error(
+        "nothing was changed: that member brought in other keys, and any of them may be their own: {}. Run `keel unshare` \
+         with `--added-keys remove` to remove those too, or with `--added-keys keep` if you know whose each is",
+        Vec::from_iter(.0.iter().map(ToString::to_string)).join(", ")
+    )]
+    AddedKeys(Vec<keel_proof::PublicKey>),
+    #[error(
         "{0} is a private project that was restored under a new name; ask an owner for its fingerprint, and run \
          `keel project accept {0} FINGERPRINT`"
     )]

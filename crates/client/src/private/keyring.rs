@@ -5,7 +5,7 @@
 //! and needs no trust in a certificate. The ring lets anyone with an owner's right append, so an invalid entry is
 //! skipped.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 use std::str::FromStr;
 use std::sync::Arc;
@@ -266,6 +266,25 @@ impl Keyring {
             changes.insert(*user, None);
         }
         changes
+    }
+
+    /// The holders whom `leaver` brought in, directly or through others. Any of them may be another key of the same
+    /// person. That is not so of `remover`, or of whoever she brought in.
+    pub fn brought_in_by(&self, leaver: PublicKey, remover: PublicKey) -> BTreeSet<PublicKey> {
+        // The whole log is read, since a key in between may have been removed.
+        let entries = self.log.iter().filter_map(|(_, bytes)| borsh::from_slice::<(Entry, Signature)>(bytes).ok());
+        let (mut holders, mut brought) = (BTreeSet::new(), BTreeSet::new());
+        for (Entry { author, new_key, holders: named, .. }, _) in entries {
+            if author == leaver || brought.contains(&author) {
+                brought.extend(named.keys().filter(|user| !holders.contains(*user) && **user != remover));
+            }
+            if new_key.is_some() {
+                holders.clear();
+            }
+            holders.extend(named.into_keys());
+            brought.retain(|user| holders.contains(user));
+        }
+        brought
     }
 
     /// Makes the entry for these changes. If any of them is a removal, the random `secret` becomes the project's

@@ -1,7 +1,7 @@
 //! `keel share`, `keel unshare` and `keel project members`
 
 use anyhow::Result;
-use keel_client::{Access, Certified, Error, Identity, Recency, tidy_name};
+use keel_client::{Access, AddedKeys, Certified, Error, Identity, Recency, tidy_name};
 use keel_proof::catalog::Project;
 use keel_proof::{Outcome, PublicKey, Refusal, Right};
 use serde_json::json;
@@ -32,6 +32,15 @@ pub struct Share {
 pub struct Unshare {
     #[command(flatten)]
     target: Target,
+    /// What becomes of the keys that they brought into a private project, which may be their own. It is needed if there are any.
+    #[arg(long, value_enum, value_name = "FATE")]
+    added_keys: Option<Fate>,
+}
+
+#[derive(Clone, Copy, clap::ValueEnum)]
+enum Fate {
+    Remove,
+    Keep,
 }
 
 #[derive(clap::Args)]
@@ -63,13 +72,17 @@ pub async fn share(user_ctx: &UserCtx, args: &Share) -> Result<()> {
     user_ctx.show([report(user_ctx, &args.target, &project, grant, outcome, &effect).await?])
 }
 
-pub async fn unshare(user_ctx: &UserCtx, Unshare { target }: &Unshare) -> Result<()> {
+pub async fn unshare(user_ctx: &UserCtx, Unshare { target, added_keys }: &Unshare) -> Result<()> {
     let (project, key) = resolve(user_ctx, target, None).await?;
     let access = match user_ctx.user.access_in_first_ring(project.id).await {
         Err(Error::Denied) => Err(Error::Refused(Refusal::Denied)),
         access => access,
     }?;
-    let outcome = user_ctx.user.share(project.id, vec![(key, None)]).await;
+    let added_keys = added_keys.map(|fate| match fate {
+        Fate::Remove => AddedKeys::Remove,
+        Fate::Keep => AddedKeys::Keep,
+    });
+    let outcome = user_ctx.user.unshare(project.id, key, added_keys).await;
     let had_right = access.contains(&key);
     let effect = if had_right { "may no longer use" } else { "had no right to take away in" };
     let mut line = report(user_ctx, target, &project, (key, None), outcome, effect).await?;

@@ -1,6 +1,6 @@
 //! Changing who holds a private project's key, and checking that a keyring is the one that its owners mean.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -25,6 +25,13 @@ pub struct KeyHolders {
     pub holders: BTreeMap<PublicKey, Holder>,
     /// `None` until this user has accepted the project, since the servers could have chosen the keyring.
     pub fingerprint: Option<Fingerprint>,
+}
+
+/// What becomes of the keys that a removed member brought into a private project.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum AddedKeys {
+    Remove,
+    Keep,
 }
 
 impl User {
@@ -93,7 +100,7 @@ impl User {
 
     /// Adds a recovery key: an owner that lasts only while this user is an owner. Write its secret to disk first.
     pub async fn add_recovery_key(&self, project: ProjectId, key: PublicKey) -> Result<(), Error> {
-        self.change_holders(project, &[(key, Some(Right::Own))], Role::Recovery).await?.saved().map(drop)
+        self.change_holders(project, &[(key, Some(Right::Own))], Role::Recovery, None).await?.saved().map(drop)
     }
 
     /// Gives a new private project its first key, unless it has one.
@@ -119,6 +126,7 @@ impl User {
         project: ProjectId,
         grants: &[Grant],
         owners_role: Role,
+        added_keys: Option<AddedKeys>,
     ) -> Result<Certified<Outcome>, Error> {
         let asked = BTreeMap::from_iter(grants.iter().copied());
         for _ in 0..ATTEMPTS {
@@ -136,10 +144,19 @@ impl User {
                 _ => Role::Member,
             };
             let changes = asked.iter().map(|(user, right)| (*user, right.map(|right| role(user, right))));
-            let changes = log.keyring.with_consequences(changes.collect());
+            let mut changes = log.keyring.with_consequences(changes.collect());
+            let leavers = changes.iter().filter(|(_, role)| role.is_none());
+            let added = leavers.flat_map(|(leaver, _)| log.keyring.brought_in_by(*leaver, self.key()));
+            let added = BTreeSet::from_iter(added.filter(|user| !changes.contains_key(user)));
+            if added_keys == Some(AddedKeys::Remove) {
+                changes.extend(added.iter().map(|user| (*user, None)));
+            }
             let entry =
                 log.keyring.change(self.session.secret(), log.length, &changes, keel_net::entropy())?;
             self.require_accepted(project)?;
+            if added_keys.is_none() && !added.is_empty() {
+                return Err(PrivacyError::AddedKeys(Vec::from_iter(added)).into());
+            }
 
             let grants =
                 Vec::from_iter(changes.keys().map(|user| (*user, asked.get(user).copied().flatten())));

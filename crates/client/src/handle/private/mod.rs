@@ -18,7 +18,7 @@ use super::names::Naming;
 use crate::private::trust::{Known, Trust};
 use crate::{Error, PrivacyError};
 use keys::Cached;
-pub use members::KeyHolders;
+pub use members::{AddedKeys, KeyHolders};
 pub(super) use versions::{stored_piece, stored_span};
 
 /// What one user knows of private projects, and of the names of all projects.
