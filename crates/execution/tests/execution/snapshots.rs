@@ -407,7 +407,24 @@ fn n5_a_read_at_a_time_gives_that_version_or_an_error() {
     let (from, delimiter, at) = (String::new(), Some("/".into()), times[17].clone());
     let top =
         ring.look_up(Query::ListEarlier { prefix: file(""), from, delimiter, deleted: false, limit: 9, at });
-    assert_eq!(top, Found::Page { items: vec![Listed::Folder { path: "d/".into() }], next: None });
+    assert_eq!(top, Found::NotKept("d/a".into()));
+}
+
+#[test]
+fn n5_a_folder_is_listed_at_a_time_only_if_a_kept_version_shows_that_it_existed() {
+    let mut ring = Ring::with_project();
+    ring.put("d/old", 1);
+    let at = At::Time(ring.time);
+    ring.wait(Duration::from_secs(1));
+    let list = Query::ListEarlier { prefix: file(""), from: String::new(), delimiter: Some("/".into()), deleted: false, limit: 9, at };
+    let only_d = Found::Page { items: vec![Listed::Folder { path: "d/".into() }], next: None };
+    for path in ["d/new", "e/new", "c/new"] {
+        ring.put(path, 1);
+        ring.put(path, 2);
+        assert_eq!(ring.run(OWNER, file(path), Op::Erase(VersionNumber(1))), DONE);
+        let expected = if path == "d/new" { only_d.clone() } else { Found::NotKept(path.into()) };
+        assert_eq!(ring.look_up(list.clone()), expected);
+    }
 }
 
 #[test]

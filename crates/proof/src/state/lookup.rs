@@ -187,8 +187,16 @@ impl Listing<'_> {
         let mut items = Vec::new();
         let paths = Paths { prefix: self.prefix, from, end: self.end };
         let mut walk = Walk::new(map, paths, Wanted::All, self.deleted_names())?;
+        // A file whose earlier version is not kept. Only another file can still show that its folder existed.
+        let mut unknown = None::<String>;
         while let Some(path) = walk.place(map)? {
-            if is_full(map, items.len(), limit) {
+            let is_full = is_full(map, items.len(), limit);
+            if let Some(unknown) = unknown.take_if(|it| is_full || self.folder_of(it) != self.folder_of(path)) {
+                // A page that begins there has more room to look.
+                let goes_on = is_full && !items.is_empty();
+                return Ok(if goes_on { Found::Page { items, next: Some(unknown) } } else { Found::NotKept(unknown) });
+            }
+            if is_full {
                 return Ok(Found::Page { items, next: Some(path.to_owned()) });
             }
             let Some((path, latest)) = walk.take(map)? else { continue };
@@ -202,26 +210,29 @@ impl Listing<'_> {
                     return Ok(Found::Torn);
                 }
             }
-            // A folder that may have existed is shown, and listing it is the error.
-            let (folder, mut may_have_existed) = (self.folder_of(path), false);
+            let folder = self.folder_of(path);
             if let Some(earlier) = &mut self.earlier
                 && let Some(latest) = version.take()
             {
                 match earlier.version(map, path, latest)? {
                     Ok(then) => version = then,
-                    Err(NotKept) if folder.is_some() => may_have_existed = true,
+                    Err(NotKept) if folder.is_some() => _ = unknown.get_or_insert_with(|| path.to_owned()),
                     Err(NotKept) => return Ok(Found::NotKept(path.to_owned())),
                 }
             }
             let shown = version.filter(|version| version.content.is_some() || self.deleted);
             match (shown, folder) {
-                (shown, Some(folder)) if shown.is_some() || may_have_existed => {
+                (Some(_), Some(folder)) => {
+                    unknown = None;
                     items.push(Listed::Folder { path: folder.to_owned() });
                     walk.skip_to(past(folder));
                 }
                 (None, _) => {}
                 (Some(version), _) => items.push(Listed::File { path: path.to_owned(), version }),
             }
+        }
+        if let Some(unknown) = unknown {
+            return Ok(Found::NotKept(unknown));
         }
         // A folder that goes on in the next ring is listed once.
         let next = match (self.end, items.last()) {
