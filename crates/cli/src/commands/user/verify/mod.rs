@@ -94,7 +94,7 @@ pub async fn run(user_ctx: &UserCtx, args: &Args) -> Result<()> {
         user_ctx,
         args,
         &files,
-        evidence(user_ctx, &files).await?,
+        evidence(user_ctx, address, &files).await?,
         &unsaved,
         &lost,
         &outward_links,
@@ -116,11 +116,15 @@ async fn lost_among<'a>(user_ctx: &UserCtx, files: &'a [Stored]) -> Result<BTree
 }
 
 /// A fresh header from each ring that holds some of these files, which must be sorted.
-async fn evidence(user_ctx: &UserCtx, files: &[Stored]) -> Result<Vec<Certified<Option<Version>>>> {
+async fn evidence(user_ctx: &UserCtx, address: &Address, files: &[Stored]) -> Result<Vec<Certified<Option<Version>>>> {
     let mut headers = Vec::<Certified<_>>::new();
     for Stored { key, .. } in files {
         if headers.last().is_none_or(|last| !last.certificate.header.range.contains(key)) {
             headers.push(user_ctx.user.stat(key, Pick::Latest, Recency::Fresh).await?);
+            if address.is_earlier() {
+                // A snapshot is read under a header of any age, but never under an older one than the user has seen.
+                user_ctx.reader(address).await?.0.stat(key, Pick::Latest, Recency::Fresh).await?;
+            }
         }
     }
     Ok(headers)
