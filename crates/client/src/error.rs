@@ -224,6 +224,7 @@ impl Error {
                 | Refusal::InSnapshot
                 | Refusal::HasSnapshots
                 | Refusal::SnapshotNameUsed
+                | Refusal::ProjectNameKept
                 | Refusal::TooOften,
             ) => Class::Conflict,
             Self::Unknown { .. }

@@ -87,6 +87,9 @@ impl Execution {
         require(replaces_nothing, Refusal::Denied)?;
         let claim = record.to_claim(token_of_claim(metadata));
         require(*content == Content::of_chunk(&[]) && *metadata == claim, Refusal::Invalid)?;
+        if let Record::Project(project) = &record {
+            self.require_not_kept(key, project.id)?;
+        }
         self.check_record(&record)
     }
 

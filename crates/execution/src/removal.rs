@@ -13,7 +13,7 @@ use keel_proof::catalog::{Record, Restoration, removal_key};
 use keel_proof::removal::{Closure, FreezeProof, History, Progress, Removal, Settlement};
 use keel_proof::state::Note;
 use keel_proof::{
-    Certificate, Found, Key, Ledger, ProjectId, Proof, Query, Refusal, Request, RequestId, Right, Ruleset,
+    Certificate, Found, Height, Key, Ledger, ProjectId, Proof, Query, Refusal, Request, RequestId, Right, Ruleset,
 };
 
 use crate::execution::{Execution, Step, require};
@@ -30,10 +30,13 @@ impl Execution {
         {
             self.require_right(request, Right::Own)?;
         }
-        let ledger = self.ledger(project)?;
+        let mut ledger = self.ledger(project)?;
         require(ledger.snapshots.count == 0, Refusal::HasSnapshots)?;
         require(ledger.files == 0, Refusal::NotEmpty)?;
         require(ledger.old_versions == 0 || history != History::MustBeEmpty, Refusal::HasHistory)?;
+        if self.follows(Ruleset::THIRD) && self.state.has_removed_any_snapshot(project)? {
+            ledger.snapshots.written = self.born();
+        }
         // An owner's leave to erase holds for the whole attempt, since the catalog may be about to decide so.
         if !(ledger.frozen && history == History::Keep) {
             self.state.set_kept(project, history == History::Keep)?;
@@ -130,10 +133,10 @@ impl Execution {
         proof: &FreezeProof,
         decision: Progress,
     ) -> Step {
-        let (attempt, removal) =
+        let (frozen, removal) =
             (self.frozen_in(request, proof, Right::Own)?, self.removal_of(proof.project)?);
         let Progress::FrozenBelow(path) = removal.progress else { return Ok(()) };
-        require(attempt == removal.attempt, Refusal::Cancelled)?;
+        require(frozen.removal_attempt == removal.attempt, Refusal::Cancelled)?;
         let named = matches!(self.record(&request.key)?, Some(Record::Project(it)) if it.id == proof.project);
         require(named, Refusal::NoProject)?;
 
@@ -141,6 +144,9 @@ impl Execution {
         require(range.start <= reached, Refusal::Invalid)?;
         if range.end <= reached {
             return Ok(());
+        }
+        if self.follows(Ruleset::THIRD) && frozen.snapshots.written > Height(0) {
+            self.state.set_note(Note::kept_name(&request.key.path), &proof.project)?;
         }
         let progress = if range.end.project == proof.project {
             Progress::FrozenBelow(range.end.path.clone())
@@ -155,7 +161,7 @@ impl Execution {
     /// nothing.
     pub(crate) fn cancel_removal(&mut self, id: RequestId, request: &Request, proof: &FreezeProof) -> Step {
         let (attempt, removal) =
-            (self.frozen_in(request, proof, Right::Write)?, self.removal_of(proof.project)?);
+            (self.frozen_in(request, proof, Right::Write)?.removal_attempt, self.removal_of(proof.project)?);
         if removal.is_committed() || attempt != removal.attempt {
             return Ok(());
         }
@@ -184,11 +190,18 @@ impl Execution {
             require(self.is_enrolled(&request.author)?, Refusal::Denied)?;
             let record = Record::Project(restored.clone());
             require(self.record(&record.key())?.is_none(), Refusal::Overtaken)?;
+            self.require_not_kept(&record.key(), *project)?;
             self.publish(id, request, &record)?;
         } else {
             next.progress = Progress::Committed;
         }
         self.publish(id, request, &Record::Removal(next))
+    }
+
+    /// Rule N8: refuses to give this project a free name under which another has had snapshots.
+    pub(crate) fn require_not_kept(&self, name: &Key, project: ProjectId) -> Step {
+        let keeper = self.state.note::<ProjectId>(Note::kept_name(&name.path))?;
+        require(keeper.is_none_or(|it| it == project) || self.record(name)?.is_some(), Refusal::ProjectNameKept)
     }
 
     pub(crate) fn removal_of(&self, project: ProjectId) -> Step<Removal> {
@@ -198,9 +211,9 @@ impl Execution {
         })
     }
 
-    /// Checks the proof that a ring has frozen the project, and that the author has the needed right. Returns the
-    /// attempt in which the ring froze.
-    fn frozen_in(&self, request: &Request, proof: &FreezeProof, needed: Right) -> Step<u64> {
+    /// Checks the proof that a ring has frozen the project, and that the author has the needed right. Returns that
+    /// ring's ledger.
+    fn frozen_in(&self, request: &Request, proof: &FreezeProof, needed: Right) -> Step<Ledger> {
         require(request.key.project == ProjectId::CATALOG, Refusal::Invalid)?;
         let query = if self.follows(Ruleset::SECOND) { Query::Right } else { Query::RightUnderFirstRules };
         let right = self.proven(&proof.right, &query(proof.project, request.author))?;
@@ -208,7 +221,7 @@ impl Execution {
         let first_key = proof.ledger.0.header.range.start.clone().max(Key::new(proof.project, ""));
         require(first_key.project == proof.project, Refusal::Invalid)?;
         match self.proven(&proof.ledger, &Query::Ledger(first_key))? {
-            Found::Ledger(ledger) if ledger.frozen => Ok(ledger.removal_attempt),
+            Found::Ledger(ledger) if ledger.frozen => Ok(ledger),
             _ => Err(Refusal::Invalid.into()),
         }
     }

@@ -67,3 +67,22 @@ fn every_command_finds_a_version_that_only_a_snapshot_keeps() {
     shell.script("echo later | keel cp - keel://demo/d/f");
     assert_eq!(shell.json("log keel://demo/d/f", "version"), [4, 3, 1]);
 }
+
+#[test]
+fn n8_the_name_of_a_project_that_has_had_a_snapshot_goes_to_no_other() {
+    let cluster = Cluster::start();
+    let shell = Shell::new(&cluster);
+    let gateway = Gateway::start(&shell, "");
+    shell.script(
+        "for name in survey other; do
+           keel project create $name; echo 1 | keel cp - keel://$name/a; keel rm keel://$name/a
+         done
+         keel snapshot create survey paper; keel snapshot rm survey paper",
+    );
+    ["DELETE /survey", "DELETE /other"].iter().for_each(|line| assert_eq!(gateway.status(line, &[], ""), 204));
+    shell.fails("project restore other --as survey", 4, "had snapshots");
+    shell.script("keel project restore survey; keel project create survey; keel project rm --erase-history survey");
+    shell.fails("project create survey", 4, "had snapshots");
+    assert_eq!(gateway.status("PUT /survey", &[], ""), 409);
+    shell.run("project create other");
+}

@@ -308,6 +308,8 @@ pub enum Refusal {
     NoSnapshot,
     #[error("that is more files, or more of their names and metadata, than can be published at once")]
     TooMuchToPublish,
+    #[error("a removed project had snapshots under that name, whose addresses must never mean other files; choose another name")]
+    ProjectNameKept,
 }
 
 /// The form that is shown to people: `ID@EXPIRY`.

@@ -114,7 +114,7 @@ pub struct SnapshotTotals {
     /// The *pinned* versions are those that only snapshots keep.
     pub pinned_versions: u64,
     pub pinned_bytes: u64,
-    /// The last block that changed a file while there was a snapshot.
+    /// The last block that changed a file while there was a snapshot, or that froze a project which had had one (rule N8).
     pub written: Height,
     /// How many passes over the pinned versions are due, counting one that is under way. It is at most 2.
     pub passes_due: u8,

@@ -166,9 +166,16 @@ pub enum Note {
     Overdrawn(ProjectId, Limit),
     /// The digests of the latest orders that the ring was shown while their signers were in office.
     Foretold,
+    /// In the catalog: the only project that may have the name with this hash (rule N8).
+    KeptName(Hash),
 }
 
 impl Note {
+    /// For the name whose record has this path.
+    pub fn kept_name(path: &str) -> Self {
+        Self::KeptName(Hash::of("keel/kept-name/1", &path))
+    }
+
     pub fn invited(name: &str) -> Self {
         Self::Invited(Hash::of("keel/invited/1", &name))
     }
@@ -283,6 +290,7 @@ mod tests {
             Holds(ProjectId(9)),
             Overdrawn(ProjectId(9), Limit::Cap),
             Foretold,
+            KeptName(Hash([9; 32])),
         ] {
             let pinned = match note {
                 Catalog => vec![0],
@@ -305,6 +313,7 @@ mod tests {
                 Holds(_) => [&[17, 9][..], &[0; 15]].concat(),
                 Overdrawn(..) => [&[18, 9][..], &[0; 15], &[1]].concat(),
                 Foretold => vec![19],
+                KeptName(_) => [&[20][..], &[9; 32]].concat(),
             };
             assert_eq!(crate::encode(&note), pinned);
         }

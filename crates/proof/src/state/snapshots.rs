@@ -44,6 +44,10 @@ impl Changes {
         Ok(self.map.get::<()>(&section(project, Part::Snapshots), &named(REMOVED, name))?.is_some())
     }
 
+    pub fn has_removed_any_snapshot(&self, project: ProjectId) -> Lookup<bool> {
+        Ok(self.map.last_in_range::<()>(&section(project, Part::Snapshots), &[REMOVED], &[REMOVED + 1])?.is_some())
+    }
+
     pub fn has_snapshot_within(&self, project: ProjectId, heights: Range<Height>) -> Lookup<bool> {
         let [first, past] = [heights.start, heights.end].map(|height| by_height(height, ""));
         Ok(self.map.last_in_range::<()>(&section(project, Part::Snapshots), &first, &past)?.is_some())

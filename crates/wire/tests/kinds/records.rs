@@ -401,6 +401,7 @@ fn state(pins: &mut Pins) {
         SnapshotNameUsed,
         NoSnapshot,
         TooMuchToPublish,
+        ProjectNameKept,
     ]);
 }
 
