@@ -140,6 +140,9 @@ impl Execution {
                 self.change_rights(project, grants)?
             }
             Op::TakeSnapshot(take) => self.record_snapshot(id, request, take, change.time)?,
+            Op::ConfirmSnapshot { snapshot, is_one_instant } if self.follows(Ruleset::THIRD) => {
+                self.record_confirmation(project, snapshot, *is_one_instant)?
+            }
             Op::RemoveSnapshot(name) => self.forget_snapshot(project, name)?,
             Op::Configure(changes) => self.change_settings(request, changes, None)?,
             Op::ConfigureRings(changes, shares) => self.change_settings(request, changes, Some(shares))?,

@@ -30,11 +30,7 @@ impl Execution {
     ) -> Step {
         let snapshot = self.snapshot_for_owner(request, id)?;
         require(snapshot.author == request.author, Refusal::Denied)?;
-        if snapshot.timing == Timing::Unconfirmed {
-            let timing = if is_one_instant { Timing::OneInstant } else { Timing::InTurn };
-            self.state.add_snapshot(request.key.project, &Snapshot { timing, ..snapshot })?;
-        }
-        Ok(())
+        self.record_confirmation(request.key.project, id, is_one_instant)
     }
 
     fn snapshot_for_owner(&self, request: &Request, id: &SnapshotId) -> Step<Snapshot> {
@@ -106,6 +102,17 @@ impl Execution {
         ledger.snapshots.count += 1;
         self.ledgers.insert(project, ledger);
         self.has_changed_project = true;
+        Ok(())
+    }
+
+    /// Each ring notes it, so that its part can be read even if a recovery takes the snapshot from the first.
+    pub(crate) fn record_confirmation(&mut self, project: ProjectId, id: &SnapshotId, is_one_instant: bool) -> Step {
+        let snapshot = self.state.snapshot(project, &id.name)?;
+        if let Some(snapshot) = snapshot.filter(|it| it.id == *id && it.timing == Timing::Unconfirmed) {
+            let timing = if is_one_instant { Timing::OneInstant } else { Timing::InTurn };
+            self.state.add_snapshot(project, &Snapshot { timing, ..snapshot })?;
+            self.has_changed_project = true;
+        }
         Ok(())
     }
 

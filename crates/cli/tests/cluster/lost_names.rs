@@ -468,3 +468,18 @@ fn a_profile_finds_no_user_whose_enrolment_a_recovery_has_dropped() {
     assert!(matches!(find(&scene, "eve"), Err(keel_client::Error::NotFound(_))));
     find(&scene, "ada").unwrap();
 }
+
+#[test]
+fn n7_a_healthy_rings_part_is_read_though_the_first_ring_has_lost_the_snapshot() {
+    let mut scene = Scene::new();
+    let project = scene.create("reef");
+    scene.run("una", "cp precious keel://reef/z");
+    succeeds(&mut scene.0.order(&["split", "--at", "reef/m"]));
+    scene.fail(&SPARES, |scene| _ = scene.run("una", "snapshot create reef paper"));
+    fails(&mut scene.recover(&["--ring", &format!("0,{}", project.born_in())]), 5, "not finished");
+    ["b-1", "c-1", "d-1"].iter().for_each(|name| scene.0.start(name));
+    scene.reconcile();
+    assert_eq!(scene.run("ada", "cat keel://reef@paper/z"), "precious");
+    fails(&mut scene.keel("ada", "ls keel://reef@paper"), 3, "lacks its part");
+    fails(&mut scene.keel("una", "snapshot create reef paper"), 4, "never used twice");
+}

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use keel_proof::limits::PAGE_ITEMS;
 use keel_proof::snapshot::{Snapshot, SnapshotId, TakeSnapshot, Timing, check_name};
-use keel_proof::{Found, Key, Op, ProjectId, Query, Refusal, RequestId, RingId};
+use keel_proof::{Era, Found, Key, Op, ProjectId, Query, Refusal, RequestId, RingId};
 
 use super::{Client, User};
 use crate::{Certified, Error, Recency};
@@ -70,7 +70,10 @@ impl User {
         let TakenSnapshot { mut snapshot, is_one_instant } = self.review_snapshot(project, name).await?;
         if snapshot.timing == Timing::Unconfirmed {
             let op = Op::ConfirmSnapshot { snapshot: snapshot.id.clone().into(), is_one_instant };
-            self.submit(&self.prepare(Key::new(project, ""), op)?).await?.saved()?;
+            let confirmed = self.submit(&self.prepare(Key::new(project, ""), op)?).await?;
+            confirmed.saved()?;
+            // The snapshot is whole by now. A ring that has just gone down learns so when it is back.
+            _ = self.await_decision(project, &confirmed).await;
             snapshot.timing = if is_one_instant { Timing::OneInstant } else { Timing::InTurn };
         }
         Ok(TakenSnapshot {
@@ -136,7 +139,7 @@ impl User {
         Ok(all)
     }
 
-    /// The snapshot that has this name in the project's first ring, and whether it is confirmed.
+    /// The snapshot that has this name, and whether it is confirmed.
     pub(super) async fn snapshot_id(
         &self,
         project: ProjectId,
@@ -154,9 +157,18 @@ impl User {
         };
         let key = Key::new(project, "");
         let query = Query::Snapshots { key: key.clone(), from: name.into(), limit: 1 };
-        let (reading, _) =
+        let (reading, first) =
             self.ask_nearby(&key, query, None, |found| matches!(id_in(found), Some((_, true)))).await?;
-        let (id, is_confirmed) = id_in(&reading.found).ok_or(Error::Refused(Refusal::NoSnapshot))?;
+        // A recovery may have taken it, or its confirmation, from the first ring alone.
+        let mut next = first.next_part(project).filter(|_| first.certificate.header.era > Era(0));
+        let mut found = id_in(&reading.found);
+        while let Some(key) = next.filter(|_| !matches!(found, Some((_, true)))) {
+            let query = Query::Snapshots { key: key.clone(), from: name.into(), limit: 1 };
+            let (reading, later) = self.send(&key, query, None, Recency::Fresh).await?;
+            found = id_in(&reading.found).filter(|(_, is_confirmed)| *is_confirmed).or(found);
+            next = later.next_part(project);
+        }
+        let (id, is_confirmed) = found.ok_or(Error::Refused(Refusal::NoSnapshot))?;
         if is_confirmed {
             ids.lock().entry(project).or_default().insert(name.into(), id.request);
         }

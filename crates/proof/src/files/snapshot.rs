@@ -34,7 +34,7 @@ pub struct Snapshot {
     pub height: Height,
     /// The serial number of the map's root before that block (rule Q7).
     pub serial: u64,
-    /// Only the first ring's counts. It must stay the last field.
+    /// A later ring learns it from the first. It must stay the last field.
     pub timing: Timing,
 }
 
