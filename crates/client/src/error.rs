@@ -109,6 +109,11 @@ pub enum Error {
          remove it with `keel snapshot rm`, and take one under another name"
     )]
     IncompleteSnapshot,
+    #[error(
+        "the snapshot that you knew at this address was lost in a recovery, and another has been taken under its name; \
+         ask an owner for one under a new name"
+    )]
+    SnapshotReplaced,
     #[error("the ring's clock and this machine's differ, so that time cannot be read; check both")]
     ClocksDiffer,
     #[error("the owner {0:.8} has recorded an id for that folder which its files do not have")]
@@ -210,6 +215,7 @@ impl Error {
             | Self::Gone(_)
             | Self::NotKept(_)
             | Self::SnapshotMissing(_)
+            | Self::SnapshotReplaced
             | Self::NoRing
             | Self::Refused(Refusal::NoProject | Refusal::NoUpload | Refusal::NoSnapshot) => Class::NotFound,
             Self::Conflict { .. }

@@ -297,6 +297,7 @@ impl Execution {
                 self.confirm_snapshot(request, snapshot, *is_one_instant)?
             }
             Op::RemoveSnapshot(name) => self.remove_snapshot(request, name)?,
+            Op::RetireSnapshotNames(names) => self.retire_snapshot_names(request, names)?,
             Op::Cite(cite) => self.cite(request, cite)?,
             Op::Attest(attested) => self.attest(request, attested)?,
             Op::BeginPublication => self.begin_publication(id, request)?,

@@ -27,7 +27,8 @@ impl Rules {
             Op::Rekey { .. } | Op::RaiseRules { .. } | Op::Appoint(_) | Op::Join { .. } => false,
             Op::Import(_) | Op::ImportNews { .. } | Op::FollowCatalog(_) | Op::VouchForCatalog(_) => false,
             Op::Order(_) | Op::Announce { .. } | Op::NextKeys(_) | Op::Observe(_) => false,
-            Op::Enrol(_) | Op::Invite(_) | Op::SetMember(_) | Op::Attest(_) => false,
+            Op::Enrol(_) | Op::Invite(_) | Op::SetMember(_) => false,
+            Op::Attest(_) | Op::RetireSnapshotNames(_) => false,
             Op::Guarded(guarded) => self.postpones(&guarded.op),
             _ => true,
         }

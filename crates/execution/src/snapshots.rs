@@ -51,6 +51,13 @@ impl Execution {
         self.forget_snapshot(project, name)
     }
 
+    pub(crate) fn retire_snapshot_names(&mut self, request: &Request, names: &[String]) -> Step {
+        self.require_right(request, Right::Own)?;
+        self.require_first_ring(request)?;
+        require(names.iter().all(|name| check_name(name).is_ok()), Refusal::Invalid)?;
+        Ok(names.iter().try_for_each(|name| self.state.retire_snapshot_name(request.key.project, name))?)
+    }
+
     /// Rule N6. A folder's first citation stands, so a second changes nothing.
     pub(crate) fn cite(
         &mut self,

@@ -483,3 +483,21 @@ fn n7_a_healthy_rings_part_is_read_though_the_first_ring_has_lost_the_snapshot()
     fails(&mut scene.keel("ada", "ls keel://reef@paper"), 3, "lacks its part");
     fails(&mut scene.keel("una", "snapshot create reef paper"), 4, "never used twice");
 }
+
+#[test]
+fn n9_the_address_of_a_snapshot_that_every_ring_has_lost_means_no_other_files() {
+    let mut scene = Scene::new();
+    scene.create("reef");
+    for line in ["share reef ada --right owner", "cp precious keel://reef/a", "snapshot create reef kept"] {
+        scene.run("una", line);
+    }
+    scene.lose(&SPARES, |scene| {
+        ["first", "second"].iter().for_each(|name| _ = scene.run("una", &format!("snapshot create reef {name}")));
+    });
+    fails(&mut scene.keel("una", "snapshot create reef first"), 4, "never used twice");
+    scene.run("ada", "snapshot create reef first");
+    fails(&mut scene.keel("una", "cat keel://reef@first/a"), 3, "another has been taken");
+    scene.run("una", "accept-loss");
+    fails(&mut scene.keel("ada", "snapshot create reef second"), 4, "never used twice");
+    assert_eq!(scene.run("ada", "cat keel://reef@kept/a"), "precious");
+}

@@ -53,7 +53,7 @@ impl User {
             Some(time) if time.contains(':') => {
                 At::Time(parse_time(time, keel_net::now()).map_err(Error::Invalid)?)
             }
-            Some(snapshot) => At::Snapshot(Box::pin(self.snapshot_id(project, snapshot)).await?.0),
+            Some(snapshot) => At::Snapshot(Box::pin(self.open_snapshot(project, snapshot)).await?),
         };
         Ok(self.reader_at(project, at))
     }

@@ -105,7 +105,7 @@ impl User {
     }
 
     /// The name by which this user found the project, unless she came by its id in some other way.
-    fn found_as(&self, project: ProjectId) -> Option<Arc<str>> {
+    pub(super) fn found_as(&self, project: ProjectId) -> Option<Arc<str>> {
         match &self.opened {
             Some(opened) if opened.0 == project => Some(Arc::clone(&opened.1)),
             _ => self.private.found_as.lock().get(&project).cloned(),

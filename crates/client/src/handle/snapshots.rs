@@ -4,10 +4,13 @@ use std::collections::BTreeMap;
 
 use keel_proof::limits::PAGE_ITEMS;
 use keel_proof::snapshot::{Snapshot, SnapshotId, TakeSnapshot, Timing, check_name};
-use keel_proof::{Era, Found, Key, Op, ProjectId, Query, Refusal, RequestId, RingId};
+use keel_proof::{Era, Found, Key, Op, ProjectId, Query, Refusal, RequestId, Right, RingId};
 
 use super::{Client, User};
 use crate::{Certified, Error, Recency};
+
+/// So many of the longest names fit in any request.
+const NAMES_AT_ONCE: usize = 256;
 
 /// The request that took each confirmed snapshot which has been looked up. A name is never used twice, so they do not go stale.
 #[derive(Default)]
@@ -40,6 +43,10 @@ impl User {
     /// call, and none that begins after it. If the call fails, it may leave a snapshot that is not whole.
     pub async fn take_snapshot(&self, project: ProjectId, name: &str) -> Result<TakenSnapshot, Error> {
         check_name(name).map_err(Error::Invalid)?;
+        let address = self.address_of(project, name);
+        if self.known_snapshots().contains_key(&address) {
+            return Err(Error::Refused(Refusal::SnapshotNameUsed));
+        }
         let parts = self.ledgers(project, Recency::Fresh).await?;
         // A later ring may have a snapshot that a recovery of the first has lost.
         let listed = if parts.len() > 1 {
@@ -62,7 +69,54 @@ impl User {
             self.decide(project, Op::TakeSnapshot(TakeSnapshot { name: name.into(), eras }.into())).await?;
         decided.saved()?;
         self.await_decision(project, &decided).await.or_else(unless_a_ring_only_differs)?;
-        self.confirm_snapshot(project, name).await.map_err(Error::unfinished)
+        let taken = self.confirm_snapshot(project, name).await.map_err(Error::unfinished)?;
+        self.pin_snapshot(&address, taken.snapshot.id.request);
+        Ok(taken)
+    }
+
+    /// It has the project's name, since a recovery may lose the project too.
+    fn address_of(&self, project: ProjectId, snapshot: &str) -> String {
+        match self.found_as(project) {
+            Some(name) => format!("{name}@{snapshot}"),
+            None => format!("~{:x}@{snapshot}", project.0),
+        }
+    }
+
+    /// Rule N9: the snapshot of this name, unless the user has known another at its address.
+    pub(super) async fn open_snapshot(&self, project: ProjectId, name: &str) -> Result<SnapshotId, Error> {
+        let ((id, is_confirmed), address) = (self.snapshot_id(project, name).await?, self.address_of(project, name));
+        match self.known_snapshots().get(&address) {
+            Some(known) if *known != id.request => return Err(Error::SnapshotReplaced),
+            None if is_confirmed => self.pin_snapshot(&address, id.request),
+            _ => {}
+        }
+        Ok(id)
+    }
+
+    /// Rule N9: tells each recovered ring which snapshots this user has known in the projects that she owns. Nobody can
+    /// then take another under the name of one that is lost.
+    pub async fn retire_lost_snapshots(&self) -> Result<(), Error> {
+        let (known, mut by_project) = (self.known_snapshots(), BTreeMap::<_, Vec<String>>::new());
+        for (project, name) in known.keys().filter_map(|address| address.split_once('@')) {
+            if let Some(project) = self.means(project) {
+                by_project.entry(Key::new(project, "")).or_default().push(name.into());
+            }
+        }
+        for (first, names) in by_project {
+            match self.ledger_at(&first, Recency::NEVER_BACKWARD).await {
+                Ok(ledger) if ledger.certificate.header.era > Era(0) => {}
+                Ok(_) | Err(Error::Denied | Error::NoRing) => continue,
+                Err(error) => return Err(error),
+            }
+            for names in names.chunks(NAMES_AT_ONCE) {
+                let update = self.prepare(first.clone(), Op::RetireSnapshotNames(names.into()))?;
+                match self.submit_once(&update).await?.saved() {
+                    Ok(_) | Err(Error::Refused(Refusal::Denied | Refusal::NoProject)) => {}
+                    Err(error) => return Err(error),
+                }
+            }
+        }
+        Ok(())
     }
 
     /// Rule N7. ⚠ Only the call that took the snapshot may do this, since no other knows that the parts were taken in time.

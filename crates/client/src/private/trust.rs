@@ -1,13 +1,14 @@
-//! What a client remembers of projects: which one each name means, and each private one's keyring as far as it has
-//! been verified.
+//! What a client remembers of projects: which one each name means, which snapshot each address means, and each private
+//! one's keyring as far as it has been verified.
 //!
 //! Several commands and gateways may share a profile. So every change is a merge, and no merge goes backward.
 
 use std::collections::BTreeMap;
+use std::io;
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use keel_proof::{Document, ProjectId, Time};
+use keel_proof::{Document, ProjectId, RequestId, Time};
 
 use super::PrivacyError;
 use super::keyring::Keyring;
@@ -21,6 +22,15 @@ pub(crate) struct Trust {
     keyrings: BTreeMap<ProjectId, Known>,
     /// When the user last said that each of these projects was removed.
     forgotten: BTreeMap<ProjectId, Time>,
+    /// The request that took each `PROJECT@SNAPSHOT` which the user has taken or read (rule N9). It must stay the last field.
+    #[borsh(deserialize_with = "unless_absent")]
+    snapshots: Arc<BTreeMap<String, RequestId>>,
+}
+
+/// Reads the field that format 3 lacks.
+fn unless_absent<T: BorshDeserialize + Default>(reader: &mut impl io::Read) -> io::Result<T> {
+    let mut rest = Vec::new();
+    if reader.read_to_end(&mut rest)? == 0 { Ok(T::default()) } else { borsh::from_slice(&rest) }
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -40,7 +50,8 @@ pub(crate) struct Known {
 
 impl Document for Trust {
     const KIND: &'static str = "trust";
-    const FORMAT: u32 = 3;
+    const FORMAT: u32 = 4;
+    const OLDEST_FORMAT: u32 = 3;
 }
 
 impl Trust {
@@ -70,6 +81,17 @@ impl Trust {
 
     pub fn bind(&mut self, name: &str, project: Option<ProjectId>) {
         set(&mut self.bound, name, project);
+    }
+
+    pub fn snapshots(&self) -> &Arc<BTreeMap<String, RequestId>> {
+        &self.snapshots
+    }
+
+    /// An address keeps its first snapshot.
+    pub fn pin_snapshot(&mut self, address: &str, request: RequestId) {
+        if !self.snapshots.contains_key(address) {
+            Arc::make_mut(&mut self.snapshots).insert(address.into(), request);
+        }
     }
 
     /// Frees the name, and records its project as removed.
@@ -113,6 +135,7 @@ impl Trust {
         for (project, known) in &other.keyrings {
             self.learn(*project, known.clone());
         }
+        other.snapshots.iter().for_each(|(address, request)| self.pin_snapshot(address, *request));
         for (project, time) in &other.forgotten {
             let ours = self.forgotten.entry(*project).or_default();
             *ours = (*ours).max(*time);

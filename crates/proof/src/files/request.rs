@@ -189,6 +189,8 @@ pub enum Op {
     },
     /// A reader has the ring confirm one entry of its state, for a certificate file. It changes nothing (rule W23).
     Attest(Box<Attested>),
+    /// An owner tells the project's first ring that snapshots have had these names. Any that it still has stay (rule N9).
+    RetireSnapshotNames(Vec<String>),
 }
 
 /// What must be true of a file for a save or a delete to apply. Otherwise the outcome is a conflict.
@@ -359,7 +361,7 @@ impl Op {
             | Self::Publish(_)
             | Self::AbandonPublication(_)
             | Self::Extending(_) => Ruleset::SECOND..=Ruleset::NEWEST,
-            Self::ConfirmSnapshot { .. } | Self::Attest(_) => Ruleset::THIRD..=Ruleset::NEWEST,
+            Self::ConfirmSnapshot { .. } | Self::Attest(_) | Self::RetireSnapshotNames(_) => Ruleset::THIRD..=Ruleset::NEWEST,
             _ => Ruleset::FIRST..=Ruleset::NEWEST,
         }
     }

@@ -1,4 +1,4 @@
-//! Earlier states of a project: named snapshots, and moments in time (rules N1 to N7).
+//! Earlier states of a project: named snapshots, and moments in time (rules N1 to N9).
 
 use std::io;
 

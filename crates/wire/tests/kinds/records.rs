@@ -120,6 +120,7 @@ fn requests(pins: &mut Pins) {
         Op::MoveAnchor(proven_order()),
         Op::ConfirmSnapshot { snapshot: snapshot_id().into(), is_one_instant: true },
         Op::Attest(keel_proof::Attested::Version(version()).into()),
+        Op::RetireSnapshotNames(vec![name()]),
     ]);
     pins.variants([
         News::Revoked(USER),

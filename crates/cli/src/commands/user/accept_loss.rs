@@ -23,7 +23,9 @@ pub async fn run(user_ctx: &UserCtx) -> Result<()> {
         eprintln!("nothing that you have seen is lost");
     }
     user_ctx.show(lines)?;
-    failure.context("not every ring could be asked, so run this again if a loss is still reported")
+    failure.context("not every ring could be asked, so run this again if a loss is still reported")?;
+    let retired = user.retire_lost_snapshots().await;
+    retired.context("the names of lost snapshots may still be free, so run this again")
 }
 
 fn line(user_ctx: &UserCtx, floor: &Floor) -> Line {

@@ -9,8 +9,8 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
-use keel_proof::ProjectId;
 use keel_proof::catalog::Project;
+use keel_proof::{ProjectId, RequestId};
 use parking_lot::Mutex;
 
 use super::User;
@@ -78,6 +78,15 @@ impl User {
     pub(super) fn means(&self, name: &str) -> Option<ProjectId> {
         let trust = self.private.trust.lock();
         trust.pinned(name).or(trust.bound(name))
+    }
+
+    /// The request that took each `PROJECT@SNAPSHOT` which this user has taken or read.
+    pub(super) fn known_snapshots(&self) -> Arc<BTreeMap<String, RequestId>> {
+        Arc::clone(self.private.trust.lock().snapshots())
+    }
+
+    pub(super) fn pin_snapshot(&self, address: &str, request: RequestId) {
+        self.change_trust(|trust| trust.pin_snapshot(address, request));
     }
 
     /// Whether this user made this very record. A restored one names the project's creator too, whoever restored it.
