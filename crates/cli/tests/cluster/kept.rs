@@ -1,10 +1,10 @@
 //! Every command agrees on which versions of a file are kept, and on which was current last.
 
-use keel_client::Recency;
+use keel_client::{Error, Recency};
 use keel_proof::snapshot::TakeSnapshot;
 use keel_proof::{Era, Key, Op};
 
-use crate::harness::Cluster;
+use crate::harness::{Cluster, PATIENCE};
 use crate::projects::Shell;
 use crate::s3::Gateway;
 
@@ -85,4 +85,17 @@ fn n8_the_name_of_a_project_that_has_had_a_snapshot_goes_to_no_other() {
     shell.fails("project create survey", 4, "had snapshots");
     assert_eq!(gateway.status("PUT /survey", &[], ""), 409);
     shell.run("project create other");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn no_fresh_header_vouches_for_a_snapshot_that_has_been_removed_since_it_was_read() {
+    let cluster = Cluster::start();
+    let shell = Shell::new(&cluster);
+    shell.run("snapshot create demo paper");
+    let user = shell.profile.connect().unwrap().with_patience(PATIENCE);
+    let (reader, project) = user.open_project("demo@paper", Recency::Fresh).await.unwrap();
+    let file = Key::new(project.id, "hello.txt");
+    reader.fresh_evidence(&file).await.unwrap();
+    shell.run("snapshot rm demo paper");
+    assert!(matches!(reader.fresh_evidence(&file).await, Err(Error::SnapshotMissing(_))));
 }

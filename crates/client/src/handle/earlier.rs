@@ -14,7 +14,7 @@ use keel_wire::reads::Span;
 use tokio::time::{Instant, sleep};
 
 use super::propagation::PAUSE;
-use super::{Mode, READ_PATIENCE, User};
+use super::{Mode, Pick, READ_PATIENCE, User};
 use crate::core::Reading;
 use crate::{Certified, Error, Recency};
 
@@ -69,6 +69,17 @@ impl User {
 
     pub(super) fn in_the_present(&self) -> Self {
         Self { mode: None, ..self.clone() }
+    }
+
+    /// The file's latest version, under a fresh header. It fails unless the ring then still has the state that this user
+    /// reads, which a header of any age may have shown her.
+    pub async fn fresh_evidence(&self, key: &Key) -> Result<Certified<Option<Version>>, Error> {
+        let fresh = self.in_the_present().stat(key, Pick::Latest, Recency::Fresh).await?;
+        if self.earlier().is_some() {
+            // That read has raised this user's floor.
+            self.stat(key, Pick::Latest, Recency::NEVER_BACKWARD).await?;
+        }
+        Ok(fresh)
     }
 
     /// Answers a query about files as it would have been answered in the state `at`, had only that been kept.

@@ -117,14 +117,10 @@ async fn lost_among<'a>(user_ctx: &UserCtx, files: &'a [Stored]) -> Result<BTree
 
 /// A fresh header from each ring that holds some of these files, which must be sorted.
 async fn evidence(user_ctx: &UserCtx, address: &Address, files: &[Stored]) -> Result<Vec<Certified<Option<Version>>>> {
-    let mut headers = Vec::<Certified<_>>::new();
+    let (reader, mut headers) = (user_ctx.reader(address).await?.0, Vec::<Certified<_>>::new());
     for Stored { key, .. } in files {
         if headers.last().is_none_or(|last| !last.certificate.header.range.contains(key)) {
-            headers.push(user_ctx.user.stat(key, Pick::Latest, Recency::Fresh).await?);
-            if address.is_earlier() {
-                // A snapshot is read under a header of any age, but never under an older one than the user has seen.
-                user_ctx.reader(address).await?.0.stat(key, Pick::Latest, Recency::Fresh).await?;
-            }
+            headers.push(reader.fresh_evidence(key).await?);
         }
     }
     Ok(headers)
