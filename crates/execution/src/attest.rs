@@ -11,7 +11,8 @@ impl Execution {
         let is_so = match attested {
             Attested::Version(version) => {
                 let number = version.number;
-                let kept = [state.latest(key)?, state.old_version(key, number)?, state.pinned_version(key, number)?];
+                let kept =
+                    [state.latest(key)?, state.old_version(key, number)?, state.pinned_version(key, number)?];
                 kept.iter().flatten().any(|kept| kept == version)
             }
             Attested::Cited { snapshot, folder, cited } => {

@@ -13,7 +13,8 @@ use keel_proof::catalog::{Record, Restoration, removal_key};
 use keel_proof::removal::{Closure, FreezeProof, History, Progress, Removal, Settlement};
 use keel_proof::state::Note;
 use keel_proof::{
-    Certificate, Found, Height, Key, Ledger, ProjectId, Proof, Query, Refusal, Request, RequestId, Right, Ruleset,
+    Certificate, Found, Height, Key, Ledger, ProjectId, Proof, Query, Refusal, Request, RequestId, Right,
+    Ruleset,
 };
 
 use crate::execution::{Execution, Step, require};
@@ -201,7 +202,10 @@ impl Execution {
     /// Rule N8: refuses to give this project a free name under which another has had snapshots.
     pub(crate) fn require_not_kept(&self, name: &Key, project: ProjectId) -> Step {
         let keeper = self.state.note::<ProjectId>(Note::kept_name(&name.path))?;
-        require(keeper.is_none_or(|it| it == project) || self.record(name)?.is_some(), Refusal::ProjectNameKept)
+        require(
+            keeper.is_none_or(|it| it == project) || self.record(name)?.is_some(),
+            Refusal::ProjectNameKept,
+        )
     }
 
     pub(crate) fn removal_of(&self, project: ProjectId) -> Step<Removal> {

@@ -113,7 +113,12 @@ impl Execution {
     }
 
     /// Each ring notes it, so that its part can be read even if a recovery takes the snapshot from the first.
-    pub(crate) fn record_confirmation(&mut self, project: ProjectId, id: &SnapshotId, is_one_instant: bool) -> Step {
+    pub(crate) fn record_confirmation(
+        &mut self,
+        project: ProjectId,
+        id: &SnapshotId,
+        is_one_instant: bool,
+    ) -> Step {
         let snapshot = self.state.snapshot(project, &id.name)?;
         if let Some(snapshot) = snapshot.filter(|it| it.id == *id && it.timing == Timing::Unconfirmed) {
             let timing = if is_one_instant { Timing::OneInstant } else { Timing::InTurn };

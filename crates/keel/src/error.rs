@@ -52,9 +52,13 @@ impl Error {
             (Cause::Refused(Refusal::Quota), _) => ErrorKind::Quota,
             (Cause::Refused(Refusal::SpansRings), _) => ErrorKind::CrossesRings,
             // ⚠ Readers such as zarr take `NotFound` for a file that was never written, and fill in zeros.
-            (Cause::NotKept(_) | Cause::SnapshotMissing(_) | Cause::SnapshotReplaced | Cause::Refused(Refusal::NoSnapshot), _) => {
-                ErrorKind::NoLongerKept
-            }
+            (
+                Cause::NotKept(_)
+                | Cause::SnapshotMissing(_)
+                | Cause::SnapshotReplaced
+                | Cause::Refused(Refusal::NoSnapshot),
+                _,
+            ) => ErrorKind::NoLongerKept,
             (Cause::NoRing, _) => ErrorKind::Unavailable,
             (Cause::ReadOnly, _) => ErrorKind::ReadOnly,
             (_, Class::Usage) => ErrorKind::Invalid,

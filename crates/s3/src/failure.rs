@@ -83,14 +83,22 @@ impl From<Error> for Failure {
                 S3ErrorCode::BucketNotEmpty
             }
             // A tool would take 404 for a file that was absent, and leave it out.
-            (Error::NotKept(_) | Error::SnapshotMissing(_) | Error::SnapshotReplaced | Error::Refused(Refusal::NoSnapshot), _) => {
+            (
+                Error::NotKept(_)
+                | Error::SnapshotMissing(_)
+                | Error::SnapshotReplaced
+                | Error::Refused(Refusal::NoSnapshot),
+                _,
+            ) => {
                 return Self::custom("NoLongerKept", http::StatusCode::GONE, error.to_string());
             }
             (Error::NoRing, _) => S3ErrorCode::ServiceUnavailable,
             // As for a version under S3's object lock.
             (Error::Refused(Refusal::InSnapshot), _) => S3ErrorCode::AccessDenied,
             (Error::Refused(Refusal::NoUpload), _) => S3ErrorCode::NoSuchUpload,
-            (Error::NameTaken(_) | Error::Refused(Refusal::ProjectNameKept), _) => S3ErrorCode::BucketAlreadyExists,
+            (Error::NameTaken(_) | Error::Refused(Refusal::ProjectNameKept), _) => {
+                S3ErrorCode::BucketAlreadyExists
+            }
             (_, Class::Usage) => S3ErrorCode::InvalidArgument,
             (_, Class::NotFound) => S3ErrorCode::NoSuchBucket,
             (_, Class::Conflict) => S3ErrorCode::OperationAborted,

@@ -79,9 +79,13 @@ fn n8_the_name_of_a_project_that_has_had_a_snapshot_goes_to_no_other() {
          done
          keel snapshot create survey paper; keel snapshot rm survey paper",
     );
-    ["DELETE /survey", "DELETE /other"].iter().for_each(|line| assert_eq!(gateway.status(line, &[], ""), 204));
+    ["DELETE /survey", "DELETE /other"]
+        .iter()
+        .for_each(|line| assert_eq!(gateway.status(line, &[], ""), 204));
     shell.fails("project restore other --as survey", 4, "had snapshots");
-    shell.script("keel project restore survey; keel project create survey; keel project rm --erase-history survey");
+    shell.script(
+        "keel project restore survey; keel project create survey; keel project rm --erase-history survey",
+    );
     shell.fails("project create survey", 4, "had snapshots");
     assert_eq!(gateway.status("PUT /survey", &[], ""), 409);
     shell.run("project create other");

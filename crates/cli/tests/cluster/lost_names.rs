@@ -492,7 +492,9 @@ fn n9_the_address_of_a_snapshot_that_every_ring_has_lost_means_no_other_files() 
         scene.run("una", line);
     }
     scene.lose(&SPARES, |scene| {
-        ["first", "second"].iter().for_each(|name| _ = scene.run("una", &format!("snapshot create reef {name}")));
+        ["first", "second"]
+            .iter()
+            .for_each(|name| _ = scene.run("una", &format!("snapshot create reef {name}")));
     });
     fails(&mut scene.keel("una", "snapshot create reef first"), 4, "never used twice");
     scene.run("ada", "snapshot create reef first");

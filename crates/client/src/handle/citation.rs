@@ -46,10 +46,21 @@ impl User {
             }
             let project = owner.prove_name(name, cited.taken).await?;
             let (snapshot, folder) = (snapshot.name.clone(), folder.path.clone());
-            let attested = Attested::Cited { snapshot: snapshot.clone(), folder: folder.clone(), cited: cited.clone() };
+            let attested =
+                Attested::Cited { snapshot: snapshot.clone(), folder: folder.clone(), cited: cited.clone() };
             let (request, outcome) = Box::pin(owner.attest(&first, attested)).await?;
             let (founding, ring, answer) = owner.prove_answer(&outcome).await?;
-            Ok(Citation { founding, project, ring, request: Some(request), snapshot, folder, id, salt, answer })
+            Ok(Citation {
+                founding,
+                project,
+                ring,
+                request: Some(request),
+                snapshot,
+                folder,
+                id,
+                salt,
+                answer,
+            })
         };
         until_sound(gather, |citation| self.verifier().citation(citation).map(drop)).await
     }

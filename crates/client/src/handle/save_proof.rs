@@ -51,12 +51,24 @@ impl User {
         let project = self.prove_name(name, version.time).await?;
         let (request, outcome) = Box::pin(self.attest(key, Attested::Version(version.clone()))).await?;
         let (founding, ring, answer) = self.prove_answer(&outcome).await?;
-        Ok(SaveProof { founding, project, ring, request: Some(request), path: key.path.clone(), number, answer })
+        Ok(SaveProof {
+            founding,
+            project,
+            ring,
+            request: Some(request),
+            path: key.path.clone(),
+            number,
+            answer,
+        })
     }
 
     /// Rule W23: has the ring of `key` confirm what this user has just read there. If that has changed since, the outcome
     /// proves nothing, and [`until_sound`] reads again.
-    pub(super) async fn attest(&self, key: &Key, attested: Attested) -> Result<(Request, Certified<Outcome>), Error> {
+    pub(super) async fn attest(
+        &self,
+        key: &Key,
+        attested: Attested,
+    ) -> Result<(Request, Certified<Outcome>), Error> {
         // A ring that has just been upgraded is about to raise its rules.
         let until = Instant::now() + self.patience.unwrap_or(UPDATE_PATIENCE);
         while self.ledger_at(key, Recency::NEVER_BACKWARD).await?.certificate.header.ruleset < Ruleset::THIRD

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use keel_proof::limits::PAGE_ITEMS;
 use keel_proof::snapshot::{Snapshot, SnapshotId, TakeSnapshot, Timing, check_name};
-use keel_proof::{Era, Found, Key, Op, ProjectId, Query, Refusal, RequestId, Right, RingId};
+use keel_proof::{Era, Found, Key, Op, ProjectId, Query, Refusal, RequestId, RingId};
 
 use super::{Client, User};
 use crate::{Certified, Error, Recency};
@@ -84,7 +84,8 @@ impl User {
 
     /// Rule N9: the snapshot of this name, unless the user has known another at its address.
     pub(super) async fn open_snapshot(&self, project: ProjectId, name: &str) -> Result<SnapshotId, Error> {
-        let ((id, is_confirmed), address) = (self.snapshot_id(project, name).await?, self.address_of(project, name));
+        let ((id, is_confirmed), address) =
+            (self.snapshot_id(project, name).await?, self.address_of(project, name));
         match self.known_snapshots().get(&address) {
             Some(known) if *known != id.request => return Err(Error::SnapshotReplaced),
             None if is_confirmed => self.pin_snapshot(&address, id.request),

@@ -272,7 +272,8 @@ impl Keyring {
     /// person. That is not so of `remover`, or of whoever she brought in.
     pub fn brought_in_by(&self, leaver: PublicKey, remover: PublicKey) -> BTreeSet<PublicKey> {
         // The whole log is read, since a key in between may have been removed.
-        let entries = self.log.iter().filter_map(|(_, bytes)| borsh::from_slice::<(Entry, Signature)>(bytes).ok());
+        let entries =
+            self.log.iter().filter_map(|(_, bytes)| borsh::from_slice::<(Entry, Signature)>(bytes).ok());
         let (mut holders, mut brought) = (BTreeSet::new(), BTreeSet::new());
         for (Entry { author, new_key, holders: named, .. }, _) in entries {
             if author == leaver || brought.contains(&author) {

@@ -416,7 +416,14 @@ fn n5_a_folder_is_listed_at_a_time_only_if_a_kept_version_shows_that_it_existed(
     ring.put("d/old", 1);
     let at = At::Time(ring.time);
     ring.wait(Duration::from_secs(1));
-    let list = Query::ListEarlier { prefix: file(""), from: String::new(), delimiter: Some("/".into()), deleted: false, limit: 9, at };
+    let list = Query::ListEarlier {
+        prefix: file(""),
+        from: String::new(),
+        delimiter: Some("/".into()),
+        deleted: false,
+        limit: 9,
+        at,
+    };
     let only_d = Found::Page { items: vec![Listed::Folder { path: "d/".into() }], next: None };
     for path in ["d/new", "e/new", "c/new"] {
         ring.put(path, 1);
@@ -512,7 +519,8 @@ fn w23_a_ring_attests_only_what_it_has_and_only_to_a_reader() {
     ring.run(OWNER, file(""), Op::Cite(cite.into()));
     let query = Query::Cited { project: project().id, snapshot: "v1".into(), folder: "d/".into() };
     let Found::Cited(Some(cited)) = ring.look_up(query) else { panic!() };
-    let of = |folder: &str| Attested::Cited { snapshot: "v1".into(), folder: folder.into(), cited: cited.clone() };
+    let of =
+        |folder: &str| Attested::Cited { snapshot: "v1".into(), folder: folder.into(), cited: cited.clone() };
     let version = ring.tip.state.latest(&file("a")).unwrap().unwrap();
     ring.run(OWNER, file("a"), save(Condition::Always, b"two"));
     for (author, path, attested, outcome) in [

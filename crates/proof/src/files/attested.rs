@@ -21,7 +21,9 @@ impl Attested {
     /// The lookup that it stands for in a request for this key, and that lookup's result.
     fn into_lookup(self, key: &Key) -> (Query, Found) {
         match self {
-            Self::Version(version) => (Query::Version(key.clone(), version.number), Found::Version(Some(version))),
+            Self::Version(version) => {
+                (Query::Version(key.clone(), version.number), Found::Version(Some(version)))
+            }
             Self::Cited { snapshot, folder, cited } => {
                 (Query::Cited { project: key.project, snapshot, folder }, Found::Cited(Some(cited)))
             }

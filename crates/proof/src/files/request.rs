@@ -25,8 +25,8 @@ use crate::removal::{FreezeProof, History, Settlement};
 use crate::room::{GiveCredit, HoldRoom, ShowAccount};
 use crate::snapshot::{self, Cite, SnapshotId, TakeSnapshot};
 use crate::{
-    Answer, Attested, Committee, EpochChange, ProvenOrder, RingId, Setting, Signature, Time, Verified, Verifier,
-    VersionNumber,
+    Answer, Attested, Committee, EpochChange, ProvenOrder, RingId, Setting, Signature, Time, Verified,
+    Verifier, VersionNumber,
 };
 use crate::{
     Blob, ClusterId, Epoch, Hash, Invalid, Key, Metadata, Move, OfferedKey, Order, PublicKey, Receipt,
@@ -310,7 +310,9 @@ pub enum Refusal {
     NoSnapshot,
     #[error("that is more files, or more of their names and metadata, than can be published at once")]
     TooMuchToPublish,
-    #[error("a removed project had snapshots under that name, whose addresses must never mean other files; choose another name")]
+    #[error(
+        "a removed project had snapshots under that name, whose addresses must never mean other files; choose another name"
+    )]
     ProjectNameKept,
 }
 
@@ -361,7 +363,9 @@ impl Op {
             | Self::Publish(_)
             | Self::AbandonPublication(_)
             | Self::Extending(_) => Ruleset::SECOND..=Ruleset::NEWEST,
-            Self::ConfirmSnapshot { .. } | Self::Attest(_) | Self::RetireSnapshotNames(_) => Ruleset::THIRD..=Ruleset::NEWEST,
+            Self::ConfirmSnapshot { .. } | Self::Attest(_) | Self::RetireSnapshotNames(_) => {
+                Ruleset::THIRD..=Ruleset::NEWEST
+            }
             _ => Ruleset::FIRST..=Ruleset::NEWEST,
         }
     }

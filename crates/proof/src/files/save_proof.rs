@@ -13,7 +13,9 @@ use super::attested::shown;
 use crate::catalog::{Fact, Project, Record};
 use crate::limits::CLOCK_TOLERANCE;
 use crate::{Answer, Certificate, Committee, Directory, Document, EpochChain, Found, Founding, Invalid, Key};
-use crate::{ProjectId, Query, Request, RingId, Ruleset, Time, Verified, Verifier, Version, VersionNumber, extension};
+use crate::{
+    ProjectId, Query, Request, RingId, Ruleset, Time, Verified, Verifier, Version, VersionNumber, extension,
+};
 
 /// The content of a certificate file.
 #[derive(Clone, Debug)]

@@ -191,10 +191,15 @@ impl Listing<'_> {
         let mut unknown = None::<String>;
         while let Some(path) = walk.place(map)? {
             let is_full = is_full(map, items.len(), limit);
-            if let Some(unknown) = unknown.take_if(|it| is_full || self.folder_of(it) != self.folder_of(path)) {
+            if let Some(unknown) = unknown.take_if(|it| is_full || self.folder_of(it) != self.folder_of(path))
+            {
                 // A page that begins there has more room to look.
                 let goes_on = is_full && !items.is_empty();
-                return Ok(if goes_on { Found::Page { items, next: Some(unknown) } } else { Found::NotKept(unknown) });
+                return Ok(if goes_on {
+                    Found::Page { items, next: Some(unknown) }
+                } else {
+                    Found::NotKept(unknown)
+                });
             }
             if is_full {
                 return Ok(Found::Page { items, next: Some(path.to_owned()) });

@@ -45,7 +45,10 @@ impl Changes {
     }
 
     pub fn has_removed_any_snapshot(&self, project: ProjectId) -> Lookup<bool> {
-        Ok(self.map.last_in_range::<()>(&section(project, Part::Snapshots), &[REMOVED], &[REMOVED + 1])?.is_some())
+        Ok(self
+            .map
+            .last_in_range::<()>(&section(project, Part::Snapshots), &[REMOVED], &[REMOVED + 1])?
+            .is_some())
     }
 
     pub fn has_snapshot_within(&self, project: ProjectId, heights: Range<Height>) -> Lookup<bool> {

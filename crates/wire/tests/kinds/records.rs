@@ -119,8 +119,12 @@ fn requests(pins: &mut Pins) {
             .extending(keel_proof::content::CommonStart { old: CONTENT, indexes: vec![vec![1, 2].into()] }),
         Op::MoveAnchor(proven_order()),
         Op::ConfirmSnapshot { snapshot: snapshot_id().into(), is_one_instant: true },
-        Op::Attest(keel_proof::Attested::Version(version()).into()),
-        Op::RetireSnapshotNames(vec![name()]),
+        Op::Attest(Box::new(Attested::Cited {
+            snapshot: "name".into(),
+            folder: "path/".into(),
+            cited: Cited { taken: TIME, author: USER, time: TIME, files: 2, digest: HASH },
+        })),
+        Op::RetireSnapshotNames(vec!["name".into()]),
     ]);
     pins.variants([
         News::Revoked(USER),

@@ -158,7 +158,12 @@ async fn set_member(user_ctx: &UserCtx, Member { group, user }: &Member, is_memb
 }
 
 /// For the removal of someone who was not a member. Only a repeated command may succeed.
-async fn refuse_mistaken_removal(user_ctx: &UserCtx, group: &Group, user: &str, has_left: bool) -> Result<()> {
+async fn refuse_mistaken_removal(
+    user_ctx: &UserCtx,
+    group: &Group,
+    user: &str,
+    has_left: bool,
+) -> Result<()> {
     let (name, full_name) = (&group.name, format!("{}@{}", tidy_name(user), group.name));
     let is_invited = user_ctx.user.invitation(&full_name).await?.is_some_and(|it| !it.is_ended());
     let is_member = match user_ctx.user.key_named(&full_name).await {
@@ -170,7 +175,8 @@ async fn refuse_mistaken_removal(user_ctx: &UserCtx, group: &Group, user: &str, 
         (false, false) => format!("see `keel group members {name}`"),
         (false, true) => return Ok(()),
     };
-    Err(Error::NotFound(format!("{} is not in @{name}, so nobody was removed; {advice}", printable(user))).into())
+    Err(Error::NotFound(format!("{} is not in @{name}, so nobody was removed; {advice}", printable(user)))
+        .into())
 }
 
 async fn invite(user_ctx: &UserCtx, args: &Invitee) -> Result<()> {

@@ -87,10 +87,12 @@ pub async fn unshare(user_ctx: &UserCtx, Unshare { target, added_keys }: &Unshar
     let effect = if had_right { "may no longer use" } else { "had no right to take away in" };
     let mut line = report(user_ctx, target, &project, (key, None), outcome, effect).await?;
     if !had_right {
-        let (people, prefix) = (user_ctx.user.identities(access).await, format!("{}@", tidy_name(&target.user)));
+        let (people, prefix) =
+            (user_ctx.user.identities(access).await, format!("{}@", tidy_name(&target.user)));
         if let Some(meant) = people.values().filter_map(Identity::name).find(|it| it.starts_with(&prefix)) {
             let (typed, meant) = (printable(&target.user), printable(&meant));
-            let why = format!("{typed} {effect} keel://{}; if you mean {meant}, give that name", project.name);
+            let why =
+                format!("{typed} {effect} keel://{}; if you mean {meant}, give that name", project.name);
             return Err(Error::NotFound(why).into());
         }
     }

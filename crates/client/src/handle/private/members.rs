@@ -100,7 +100,10 @@ impl User {
 
     /// Adds a recovery key: an owner that lasts only while this user is an owner. Write its secret to disk first.
     pub async fn add_recovery_key(&self, project: ProjectId, key: PublicKey) -> Result<(), Error> {
-        self.change_holders(project, &[(key, Some(Right::Own))], Role::Recovery, None).await?.saved().map(drop)
+        self.change_holders(project, &[(key, Some(Right::Own))], Role::Recovery, None)
+            .await?
+            .saved()
+            .map(drop)
     }
 
     /// Gives a new private project its first key, unless it has one.

@@ -116,7 +116,11 @@ async fn lost_among<'a>(user_ctx: &UserCtx, files: &'a [Stored]) -> Result<BTree
 }
 
 /// A fresh header from each ring that holds some of these files, which must be sorted.
-async fn evidence(user_ctx: &UserCtx, address: &Address, files: &[Stored]) -> Result<Vec<Certified<Option<Version>>>> {
+async fn evidence(
+    user_ctx: &UserCtx,
+    address: &Address,
+    files: &[Stored],
+) -> Result<Vec<Certified<Option<Version>>>> {
     let (reader, mut headers) = (user_ctx.reader(address).await?.0, Vec::<Certified<_>>::new());
     for Stored { key, .. } in files {
         if headers.last().is_none_or(|last| !last.certificate.header.range.contains(key)) {
