@@ -137,7 +137,7 @@ async fn report(
     let mut line =
         Line { text: format!("{} {effect} keel://{}", printable(&target.user), project.name), json };
     if is_private {
-        private::after_grant(user_ctx, &project, right, &mut line).await?;
+        private::after_grant(user_ctx, project, right, &mut line).await?;
     } else if let Ok(Some(kept)) = user_ctx.user.right_of(key, project.id, Recency::NEVER_BACKWARD).await
         && Some(kept) > right
     {

@@ -7,7 +7,7 @@ use std::path::PathBuf;
 
 use anyhow::{Context, Result};
 use futures_util::{StreamExt, TryStreamExt, stream};
-use keel_client::{Certified, Error, Kind, Pick, PrivacyError, Recency, WHOLE};
+use keel_client::{Certified, Error, Kind, PrivacyError, Recency, WHOLE};
 use keel_proof::{Key, Version};
 use keel_sync::{Entry, Listing, LocalPath, OutwardLink};
 use serde_json::json;
