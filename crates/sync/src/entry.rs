@@ -35,7 +35,7 @@ pub struct LocalEntry {
     pub stamp: Stamp,
     /// Whether any later change shows: the last was over a tick before the stamp was taken, and no writer has been found.
     pub(crate) is_settled: bool,
-    /// Whether it was listed in a file system that lives in memory. There a write through a mapping may leave the
+    /// Whether it was listed in a file system that may live in memory. There a write through a mapping may leave the
     /// stamp as it was.
     pub(crate) is_in_memory: bool,
 }

@@ -22,8 +22,8 @@ use crate::listing::folders_above;
 use crate::scope::Scope;
 use crate::{Address, Entry, Excludes, Listing, LocalEntry, LocalPath, OutwardLink, Unstorable};
 
-/// The `statfs` types of tmpfs, ramfs and hugetlbfs.
-pub(super) const IN_MEMORY: [u32; 3] = [0x0102_1994, 0x8584_58f6, 0x9584_58f6];
+/// The `statfs` types of tmpfs, ramfs and hugetlbfs, and of an overlay, which does not say what is below it.
+pub(super) const IN_MEMORY: [u32; 4] = [0x0102_1994, 0x8584_58f6, 0x9584_58f6, 0x794c_7630];
 
 const OWNER_READS: u32 = 0o400;
 

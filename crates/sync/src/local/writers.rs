@@ -5,9 +5,10 @@ use std::ffi::OsStr;
 use std::fs::{self, File};
 use std::io;
 use std::os::fd::{AsRawFd, OwnedFd};
-use std::os::unix::fs::PermissionsExt;
+use std::os::unix::fs::{MetadataExt, PermissionsExt};
 use std::path::Path;
 
+use keel_client::Timestamp;
 use rustix::fs::SeekFrom;
 
 use super::walk::IN_MEMORY;
@@ -19,6 +20,9 @@ const REMOTE: [u32; 3] = [0x6969, 0xff53_4d42, 0xfe53_4d42];
 
 /// Linux's `F_SETSIG`, which libc lacks.
 const SET_SIGNAL: libc::c_int = 10;
+
+/// How long one `write` is taken to last at most, where no lease can show that the file has no writer.
+const LONGEST_WRITE_SECONDS: i64 = 3600;
 
 const OWNER_WRITES: u32 = 0o200;
 
@@ -54,27 +58,43 @@ impl LocalPath {
     }
 }
 
-/// Whether this file's bytes may change from now on while its stamp stays as it is. It first waits for a `write` that is
-/// under way, since that moved the file's times when it began, and does not when it ends.
+/// Whether this file's bytes may change from now on while its stamp stays as it is. A write moves a file's times when it
+/// begins, and not when it ends. So this first waits for a buffered write that is under way. Nothing lets a reader wait for
+/// a direct one, or for another machine's.
 pub(crate) fn may_change_unseen(file: &File) -> bool {
-    let Err(refusal) = try_lease(file) else { return is_on(file, &IN_MEMORY) };
-    // This takes the lock that a write holds, so it works on another user's file too. Its answer does not matter.
-    _ = rustix::fs::seek(file, SeekFrom::Data(i64::MAX as u64));
-    refusal.kind() == io::ErrorKind::WouldBlock && !is_on(file, &REMOTE) || is_on(file, &IN_MEMORY)
+    let writer = by_lease(file, &try_lease(file));
+    // A writer that is about to open the file must not wait for what follows.
+    _ = control(file, libc::F_SETLEASE, libc::F_UNLCK);
+    if writer != Writer::Absent {
+        // This takes the lock that a write holds, so it works on another user's file too. Its answer does not matter.
+        _ = rustix::fs::seek(file, SeekFrom::Data(i64::MAX as u64));
+    }
+    let began_after = Timestamp::from(keel_net::now()).seconds - LONGEST_WRITE_SECONDS;
+    is_on(file, &IN_MEMORY)
+        || match writer {
+            Writer::Found => true,
+            Writer::Absent => false,
+            Writer::Unknown => !file.metadata().is_ok_and(|it| it.ctime() < began_after),
+        }
 }
 
 fn is_on(file: &File, types: &[u32]) -> bool {
     rustix::fs::fstatfs(file).is_ok_and(|it| types.contains(&(it.f_type as u32)))
 }
 
-fn judge(file: &File, lease: io::Result<()>) -> Writer {
+fn by_lease(file: &File, lease: &io::Result<()>) -> Writer {
     let is_on = |types: &[u32]| is_on(file, types);
     match lease {
-        Ok(()) if is_on(&CLUSTERED) => Writer::Unknown,
-        Ok(()) => Writer::Absent,
+        Ok(()) if !is_on(&CLUSTERED) => Writer::Absent,
         Err(error) if error.kind() == io::ErrorKind::WouldBlock && !is_on(&REMOTE) => Writer::Found,
-        Err(_) if has_visible_writer(file) => Writer::Found,
-        Err(_) => Writer::Unknown,
+        _ => Writer::Unknown,
+    }
+}
+
+fn judge(file: &File, lease: io::Result<()>) -> Writer {
+    match by_lease(file, &lease) {
+        Writer::Unknown if lease.is_err() && has_visible_writer(file) => Writer::Found,
+        writer => writer,
     }
 }
 
@@ -85,17 +105,20 @@ pub(super) fn hold_writers(folder: &OwnedFd, name: &OsStr) -> Option<File> {
 
 /// Takes a read lease, which ends when the file is closed. Linux grants that only to the file's owner, and only while
 /// nobody has the file open or mapped to write.
-#[expect(unsafe_code, reason = "rustix has no leases")]
 fn try_lease(file: &File) -> io::Result<()> {
     // A writer that comes meanwhile is announced by a signal. The usual one would end this process, and SIGURG is
     // ignored.
-    for (command, argument) in [(SET_SIGNAL, libc::SIGURG), (libc::F_SETLEASE, libc::F_RDLCK)] {
-        // SAFETY: the descriptor is open while `file` is borrowed, and both commands take an integer.
-        if unsafe { libc::fcntl(file.as_raw_fd(), command, argument) } != 0 {
-            return Err(io::Error::last_os_error());
-        }
+    control(file, SET_SIGNAL, libc::SIGURG)?;
+    control(file, libc::F_SETLEASE, libc::F_RDLCK)
+}
+
+#[expect(unsafe_code, reason = "rustix has no leases")]
+fn control(file: &File, command: libc::c_int, argument: libc::c_int) -> io::Result<()> {
+    // SAFETY: the descriptor is open while `file` is borrowed, and each command of this file takes an integer.
+    match unsafe { libc::fcntl(file.as_raw_fd(), command, argument) } {
+        0 => Ok(()),
+        _ => Err(io::Error::last_os_error()),
     }
-    Ok(())
 }
 
 /// Searches the descriptors of every process that this user may look at. They are compared by name, since following

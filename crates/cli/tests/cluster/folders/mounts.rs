@@ -125,3 +125,50 @@ END
          keel sync top keel://demo/d; test $(keel cat keel://demo/d/uploaded keel://demo/d/compared) = finalfinal"#,
     );
 }
+
+#[test]
+fn a_stamp_is_not_trusted_during_a_direct_write_of_any_user() {
+    // The second half of each write comes from a mount that is stopped. The sync gets a lease only on its own file.
+    with_own_mounts(
+        r#"mkdir disk; truncate -s 200M image; mkfs.ext4 -q -b 4096 image; mount -o loop image disk; mkdir disk/d
+         head -c 16M /dev/zero | tee disk/d/own > disk/d/anothers; chown nobody disk/d/anothers; sync -f disk
+         head -c 16M /dev/urandom > new; keel cp new keel://demo/new
+         keel mount keel://demo m & mount=$!; trap 'kill -9 $mount' EXIT; until mountpoint -q m; do sleep 0.1; kill -0 $mount; done
+         python3 - $mount <<'END'
+import concurrent.futures, mmap, os, signal, subprocess, sys, time
+sync = "setpriv --bounding-set -lease keel sync disk/d keel://demo/d".split()
+first, new = mmap.mmap(-1, 8 << 20), mmap.mmap(os.open("m/new", os.O_RDONLY), 0, mmap.MAP_PRIVATE, mmap.PROT_READ)
+first.write(open("new", "rb").read(8 << 20))
+# It starts now, since a fork would wait for the writes.
+during = subprocess.Popen(["sh", "-c", 'read line; exec "$@"', "sh", *sync], stdin=subprocess.PIPE)
+files = [os.open(f"disk/d/{name}", os.O_WRONLY | os.O_DIRECT) for name in ("own", "anothers")]
+with concurrent.futures.ThreadPoolExecutor() as pool:
+    stopped = concurrent.futures.Future()
+    write = lambda file: stopped.result() or os.pwritev(file, [first, memoryview(new)[8 << 20:]], 0)
+    written = pool.map(write, files)
+    stopped.set_result(os.kill(int(sys.argv[1]), signal.SIGSTOP))
+    time.sleep(4)
+    try:
+        during.communicate(b"go\n", timeout=20)
+    except subprocess.TimeoutExpired:
+        pass
+    os.kill(int(sys.argv[1]), signal.SIGCONT)
+    assert list(written) == [16 << 20] * 2
+during.wait()
+subprocess.run(sync, check=True)
+END
+         for name in own anothers; do keel cat keel://demo/d/$name | cmp - new; done"#,
+    );
+}
+
+#[test]
+fn a_stamp_is_not_trusted_in_an_overlay() {
+    // A read maps a page of a tmpfs writable, so the write after it moves no time.
+    with_own_mounts(
+        r#"mkdir memory top; mount -t tmpfs memory memory; mkdir memory/lower memory/upper memory/work
+         mount -t overlay -o lowerdir=memory/lower,upperdir=memory/upper,workdir=memory/work top top
+         printf draft > top/array; sleep 3.2; keel sync top keel://demo/d
+         python3 -c 'import mmap; mapped = mmap.mmap(0, 0); mapped[:] = mapped[:].upper()' <> top/array
+         keel sync top keel://demo/d; test $(keel cat keel://demo/d/array) = DRAFT"#,
+    );
+}
