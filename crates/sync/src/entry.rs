@@ -38,6 +38,8 @@ pub struct LocalEntry {
     /// Whether it was listed in a file system that may live in memory. There a write through a mapping may leave the
     /// stamp as it was.
     pub(crate) is_in_memory: bool,
+    /// Whether it is a file with several hard links.
+    pub(crate) has_other_names: bool,
 }
 
 /// The results of `stat` that change when a local file is written. Every write after a [`write_back`] moves
@@ -162,6 +164,13 @@ impl Entry {
     pub async fn still_holds(&self, earlier: &State, user: &User, key: &Key) -> Result<bool> {
         let local = match self {
             Self::Local(local) if !self.is_folder() => local,
+            // The same bytes have another root under a private project's next key.
+            Self::Keel(file) if file.key.project.is_private() && !self.looks_like(earlier) => {
+                let Some(then) = file.earlier(user, earlier.version.unwrap_or_default()).await? else {
+                    return Ok(false);
+                };
+                return Ok(self.shared_content(&Self::Keel(then), user).await?.is_some());
+            }
             _ => return Ok(self.looks_like(earlier)),
         };
         let State { attributes, content, .. } = *earlier;
@@ -254,6 +263,7 @@ impl LocalEntry {
             stamp: Stamp { inode: stat.st_ino as u64, size: stat.st_size as u64, modified, changed },
             is_settled: is_over_a_tick_ago(changed),
             is_in_memory: false,
+            has_other_names: kind == Kind::File && stat.st_nlink > 1,
         })
     }
 

@@ -99,6 +99,14 @@ impl Stored {
         Ok(user.is_kept(&self.key, self.number, self.content).await?)
     }
 
+    /// Another version of this file, unless it has expired.
+    pub(crate) async fn earlier(&self, user: &User, number: VersionNumber) -> Result<Option<Self>> {
+        let next = VersionNumber(number.0.saturating_add(1));
+        let page = user.history(&self.key, Some(next), 1, Recency::NEVER_BACKWARD).await?;
+        let version = page.value.into_iter().find(|it| it.number == number);
+        Ok(version.and_then(|it| Self::of(self.address.clone(), self.key.project, it)))
+    }
+
     /// Whether a recovery has kept this version without its bytes. Nothing is sent unless one came after the save.
     pub async fn is_lost(&self, user: &User) -> Result<bool> {
         let is_in_doubt = self.stored_in < user.client().era_at(&self.key)?;

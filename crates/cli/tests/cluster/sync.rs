@@ -1,6 +1,7 @@
 //! `keel sync` never destroys newer work, and never takes a new version for an old one.
 
 mod last_copy;
+mod likeness;
 mod secrets;
 mod three_way;
 mod watching;

@@ -181,10 +181,11 @@ impl Applier<'_> {
         let note = |update: &SignedUpdate| self.note_sent(&name, update);
         let save =
             async |source| upload_noting(self.user(), &source, to, condition, &Metadata::new(), note).await;
-        if let (Action::SetAttributes(content), Some(Entry::Keel(mut old))) = (action, old) {
-            // The old version's content is saved again, so a large file's bytes need not move.
-            old.metadata.extend(source.attributes().to_labels());
-            return Ok(Copied { source: source.state(content), ..save(Source::Keel(old)).await? });
+        if let (Action::SetAttributes(content), Some(Entry::Keel(old))) = (action, old) {
+            return Ok(Copied {
+                source: source.state(content),
+                ..save(Source::Keel(old.made_like(&source))).await?
+            });
         }
         match Source::of_entry(source).context("there is nothing to copy")? {
             Source::Local(entry) if self.pair.is_watched => save(Source::Growing(entry)).await,
@@ -196,6 +197,13 @@ impl Applier<'_> {
         let file = source.stored().context("there is nothing to copy")?;
         let attributes = file.attributes();
         let path = self.local_path(&name, attributes.kind).with_context(|| file.address.to_string())?;
+        // ⚠ A file's other names must not change with it.
+        let action = match (action, &old) {
+            (Action::SetAttributes(content), Some(Entry::Local(old))) if old.has_other_names => {
+                Action::Copy(Some(content))
+            }
+            (action, _) => action,
+        };
         let (Action::SetAttributes(content), Some(Entry::Local(old))) = (&action, &old) else {
             if let Some(Entry::Local(old)) = old.clone().filter(|_| self.pair.is_watched) {
                 // Without the old bytes, the download only takes longer.

@@ -15,7 +15,7 @@ use tokio::sync::OnceCell;
 use super::Options;
 use super::record::{Agreed, Record};
 use crate::stored::keeps_long_enough;
-use crate::{Conflict, Entry, Remote, State};
+use crate::{Conflict, Entry, Lack, Remote, State, Stored};
 
 /// The permission bits that a running or killed download may have added to a folder.
 const OWNER_ALL: u32 = 0o700;
@@ -94,6 +94,9 @@ impl Judge<'_> {
         }
         let undoes_chmod = last.is_some_and(|last| has_other_mode(old, &last.destination));
         self.protect(undoes_chmod && source.attributes().mode_differs(old.attributes()), Conflict::Changed)?;
+        if let Some((source, old)) = source.stored().zip(old.stored()) {
+            self.protect_labels(source, old, last).await?;
+        }
         if let Some(content) = shared {
             self.protect(last.is_none() && has_newer_mode(old, source), Conflict::Unseen)?;
             let era = self.era_with_bytes(old, last).await?;
@@ -108,6 +111,26 @@ impl Judge<'_> {
         self.protect(left.is_none() && !was_dropped, Conflict::Changed)?;
         self.require_history(old).await?;
         Ok(Action::Copy(left))
+    }
+
+    /// Refuses to replace a label that someone has set at the destination.
+    async fn protect_labels(&self, source: &Stored, old: &Stored, last: Option<Agreed>) -> Result<()> {
+        let (wanted, found) = (source.labels(), old.labels());
+        if wanted == found {
+            return Ok(());
+        }
+        let loses_any = found.iter().any(|(name, value)| wanted.get(name) != Some(value));
+        // Earlier releases recorded two versions as agreed whatever their labels were.
+        let now = (Some(source.number), Some(old.number));
+        let last = last.filter(|last| (last.source.version, last.destination.version) != now);
+        let Some(number) = last.and_then(|last| last.destination.version) else {
+            return self.protect(loses_any, Conflict::Unseen);
+        };
+        if number >= old.number {
+            return Ok(());
+        }
+        let left = old.earlier(self.user, number).await?;
+        self.protect(left.map_or(loses_any, |left| left.labels() != found), Conflict::Changed)
     }
 
     /// Whether a watched file begins with all of a version in Keel that is longer than the recorded one. That is a save
@@ -268,11 +291,11 @@ fn agreement(source: &Entry, old: &Entry, content: Content, last: Option<Agreed>
     now.source.stored_in = known_era(&now.source, &last.unwrap_or(now).source);
     let (wanted, found) = (source.attributes(), old.attributes());
     // The last copy may have left a difference, if the destination's file system keeps no permissions.
-    if last.is_some_and(|last| (last.source.attributes, last.destination.attributes) == (wanted, found)) {
+    if last.is_some_and(|last| (last.source.attributes, last.destination.attributes) == (wanted, found))
+        && !has_other_labels(source, old)
+    {
         return Some(now);
     }
-    let is_lacking = wanted.mode.is_some() && found.mode.is_none()
-        || wanted.modified.is_some() && found.modified.is_none();
     // An attribute that the source lacks is not recorded as agreed, so a sync in the other direction still copies
     // it.
     now.destination.attributes = Attributes {
@@ -280,7 +303,11 @@ fn agreement(source: &Entry, old: &Entry, content: Content, last: Option<Agreed>
         modified: wanted.modified.and(found.modified),
         ..found
     };
-    (!is_lacking && !wanted.mode_differs(found) && !wanted.time_differs(found)).then_some(now)
+    source.lack_in(old).is_none().then_some(now)
+}
+
+fn has_other_labels(source: &Entry, old: &Entry) -> bool {
+    source.lack_in(old) == Some(Lack::Labels)
 }
 
 /// Whether someone has changed the permissions. A recovery that brings back an earlier version is no such change.

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use anyhow::{Context, Result};
 use futures_util::{StreamExt, TryStreamExt, stream};
 use keel_client::{Pick, User};
-use keel_sync::{Entry, Listing, LocalEntry, LocalPath, Stored};
+use keel_sync::{Entry, Lack, Listing, LocalEntry, LocalPath, Stored};
 use serde_json::json;
 
 use super::address::{Address, Place};
@@ -21,7 +21,7 @@ pub const AT_ONCE: usize = 64;
 #[derive(clap::Args)]
 #[command(
     after_help = "Each line begins with + for a file that only the second has, - for one that only the first \
-has, M for other bytes, or ~ for the same bytes with other permissions or another modification time. Nothing is printed \
+has, M for other bytes, or ~ for the same bytes with other permissions, labels or modification time. Nothing is printed \
 if the two are the same.
 
 Examples:
@@ -42,7 +42,7 @@ pub struct Difference {
     pub name: String,
     pub first: Option<Entry>,
     pub second: Option<Entry>,
-    has_same_bytes: bool,
+    pub has_same_bytes: bool,
 }
 
 type Entries = BTreeMap<String, Entry>;
@@ -67,22 +67,32 @@ pub async fn run(user_ctx: &UserCtx, args: &Args) -> Result<()> {
                 );
             }
         };
-    let mut differences = differences(&user_ctx.user, first, second).await?;
+    let lack = |first: &Entry, second: &Entry| match (first, second) {
+        (local @ Entry::Local(_), saved) | (saved, local @ Entry::Local(_)) => {
+            local.lack_after_download(saved, user_ctx.umask)
+        }
+        _ => first.lasting_lack_in(second).or(second.lasting_lack_in(first)),
+    };
+    let mut differences = differences(&user_ctx.user, first, second, lack).await?;
     differences.retain(|it| !it.first.iter().chain(&it.second).all(Entry::is_folder));
     user_ctx.show(differences.iter().map(Difference::line))
 }
 
-/// The names at which the two differ, in order. A folder's modification time does not count, since any temporary file moves it.
-pub async fn differences(user: &User, first: Entries, second: Entries) -> Result<Vec<Difference>> {
+/// The names at which the two differ, in order. `lack` compares two entries that have the same bytes.
+pub async fn differences(
+    user: &User,
+    first: Entries,
+    second: Entries,
+    lack: impl Fn(&Entry, &Entry) -> Option<Lack>,
+) -> Result<Vec<Difference>> {
     let mut pairs = BTreeMap::from_iter(first.into_iter().map(|(name, entry)| (name, (Some(entry), None))));
     second.into_iter().for_each(|(name, entry)| pairs.entry(name).or_default().1 = Some(entry));
     let compare = async |(name, (first, second)): (String, (Option<Entry>, Option<Entry>))| {
         let (mut has_same_bytes, mut is_same) = (false, false);
         if let Some((first, second)) = first.as_ref().zip(second.as_ref()) {
-            let (a, b) = (first.attributes(), second.attributes());
             has_same_bytes =
                 first.shared_content(second, user).await.with_context(|| printable(&name))?.is_some();
-            is_same = has_same_bytes && !a.mode_differs(b) && (first.is_folder() || !a.time_differs(b));
+            is_same = has_same_bytes && lack(first, second).is_none();
         }
         anyhow::Ok((!is_same).then_some(Difference { name, first, second, has_same_bytes }))
     };

@@ -5,6 +5,7 @@ use futures_util::stream::FuturesOrdered;
 use futures_util::{StreamExt, TryStreamExt, stream};
 use keel_client::{Certified, Error, Pick, Recency};
 use keel_proof::{Condition, Key, Move, Outcome, VersionNumber};
+use keel_sync::Entry;
 
 use super::address::Address;
 use super::batch::Batch;
@@ -59,15 +60,17 @@ struct Item {
     to: Address,
     to_key: Key,
     replaces: VersionNumber,
-    /// The file at the destination, if it has other bytes.
+    /// The file at the destination, if it has other bytes or fewer permissions.
     displaces: Option<Stored>,
+    /// Whether this is a marker that is only deleted, since the destination keeps its own.
+    gives_way: bool,
 }
 
 pub async fn run(user_ctx: &UserCtx, args: &Args) -> Result<()> {
     user_ctx.key(&args.destination).await?;
     user_ctx.key(&args.source).await?;
     // A project's root has no marker, so the marker of a folder that moves there is only deleted.
-    let (markers, pairs): (Vec<_>, Vec<_>) =
+    let (mut markers, pairs): (Vec<_>, Vec<_>) =
         pairs(user_ctx, args).await?.into_iter().partition(|(_, to)| to.path.is_empty());
     if let Some((file, _)) = markers.iter().find(|(file, _)| file.attributes().kind != Kind::Folder) {
         return usage(format!(
@@ -75,9 +78,9 @@ pub async fn run(user_ctx: &UserCtx, args: &Args) -> Result<()> {
             file.address
         ));
     }
-    let lookups =
-        stream::iter(pairs).map(|(file, to)| look_at_destination(user_ctx, file, to, args.if_absent));
-    let items: Vec<_> = lookups.buffered(LOOKUPS_AT_ONCE).try_collect().await?;
+    let lookups = stream::iter(pairs).map(|(file, to)| look_at_destination(user_ctx, file, to, args));
+    let mut items: Vec<_> = lookups.buffered(LOOKUPS_AT_ONCE).try_collect().await?;
+    markers.extend(items.extract_if(.., |item| item.gives_way).map(|item| (item.file, item.to)));
     args.consent.to_save(user_ctx, [&args.source], &args.destination).await?;
     ask_before_replacing(user_ctx, args, &items).await?;
     let (requests, copies) = divide(user_ctx, items)?;
@@ -144,7 +147,7 @@ async fn pairs(
     }
 }
 
-async fn look_at_destination(user_ctx: &UserCtx, file: Stored, to: Address, if_absent: bool) -> Result<Item> {
+async fn look_at_destination(user_ctx: &UserCtx, file: Stored, to: Address, args: &Args) -> Result<Item> {
     if to.path.len() > keel_proof::limits::PATH_BYTES {
         return usage(format!(
             "the new path of {} would have over 1024 bytes, so nothing was moved",
@@ -158,23 +161,32 @@ async fn look_at_destination(user_ctx: &UserCtx, file: Stored, to: Address, if_a
         .await
         .with_context(|| to.to_string())?
         .value;
-    let (replaces, live) = latest
-        .as_ref()
-        .map_or((VersionNumber(0), false), |version| (version.number, version.content.is_some()));
-    // Two folders of the same name are merged, so an existing marker is no conflict.
-    if if_absent && live && !to.is_folder() {
-        return Err(Error::Conflict { latest: replaces, live })
+    let replaces = latest.as_ref().map_or(VersionNumber(0), |version| version.number);
+    let old = latest.and_then(|version| Stored::of(to.clone(), to_key.project, version));
+    let mut item = Item { file, to, to_key, replaces, displaces: None, gives_way: false };
+    let (Some(old), Item { file, to, .. }) = (old, &item) else { return Ok(item) };
+    let entries = [file, &old].map(|it| Entry::Keel(it.clone()));
+    // Two folders of the same name are merged. The one that the user named keeps its permissions, and no other gains any.
+    if entries.iter().all(Entry::is_folder) {
+        let is_named = *to == args.destination.join("");
+        let [new, kept] = entries.map(|it| it.attributes().mode);
+        item.gives_way = file.widens(&old) || is_named && kept.is_some() && new != kept;
+        return Ok(item);
+    }
+    let [new, found] = &entries;
+    let has_its_bytes = async || matches!(new.shared_content(found, &user_ctx.user).await, Ok(Some(_)));
+    // A folder's move that was cut short has left such a copy.
+    let may_be_its_copy = args.recursive
+        && !user_ctx.share_a_ring(&file.key, &old.key)
+        && new.lack_in(found).or(found.lack_in(new)).is_none();
+    if args.if_absent && !(may_be_its_copy && has_its_bytes().await) {
+        return Err(Error::Conflict { latest: replaces, live: true })
             .with_context(|| format!("{to} exists, so nothing was moved"));
     }
-    let mut displaces = latest.and_then(|version| Stored::of(to.clone(), to_key.project, version));
-    // A move that was cut short has left such a copy, which a private project has encrypted in its own way.
-    if let Some(old) = &displaces
-        && let Ok(true) =
-            user_ctx.user.have_same_bytes((&file.key, file.content), (&old.key, old.content)).await
-    {
-        displaces = None;
+    if !args.if_absent && (file.widens(&old) || !has_its_bytes().await) {
+        item.displaces = Some(old);
     }
-    Ok(Item { file, to, to_key, replaces, displaces })
+    Ok(item)
 }
 
 /// A script that names the very file means to replace it. One that names a folder cannot know what is in the way.

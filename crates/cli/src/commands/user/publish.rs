@@ -83,7 +83,8 @@ async fn publish(
     tell_findings(user_ctx, &excludes, &local.excluded, &local.outward_links, true);
     let [had, files] = [&old, &local].map(|side| side.entries.values().filter(|it| !it.is_folder()).count());
     forget_lost(&user_ctx.user, &mut old, &local).await?;
-    let mut changes = differences(&user_ctx.user, old.entries, local.entries).await?;
+    let mut changes =
+        differences(&user_ctx.user, old.entries, local.entries, |old, new| new.lasting_lack_in(old)).await?;
     // A project's top has no marker, and a folder without one needs no delete.
     changes.retain(|it| {
         let has_version = it.second.is_some() || it.first.as_ref().is_some_and(|old| old.stored().is_some());
@@ -149,7 +150,9 @@ async fn ask_before_replacing(
     had: usize,
     files: usize,
 ) -> Result<()> {
-    let replaced = Vec::from_iter(changes.iter().filter_map(|it| it.first.as_ref()?.stored()));
+    let replaced = Vec::from_iter(
+        changes.iter().filter(|it| !it.has_same_bytes).filter_map(|it| it.first.as_ref()?.stored()),
+    );
     let what =
         format!("this leaves {files} in place of the {had} files in {}, and replaces or deletes", to.address);
     args.consent.to_destroy(user_ctx, &replaced, &what, (2 * files < had).then_some(Script::IsRefused)).await
@@ -157,8 +160,12 @@ async fn ask_before_replacing(
 
 /// Stages every change, or stops at the first that fails.
 async fn stage(user_ctx: &UserCtx, stager: &User, changes: Vec<Difference>, to: &Remote) -> Result<()> {
-    let job = |Difference { name, second, .. }| {
-        let (to, source) = (to.join(&name), second.and_then(Source::of_entry));
+    let job = |Difference { name, first, second, has_same_bytes }| {
+        let source = match (first, second) {
+            (Some(Entry::Keel(old)), Some(new)) if has_same_bytes => Some(Source::Keel(old.made_like(&new))),
+            (_, new) => new.and_then(Source::of_entry),
+        };
+        let to = to.join(&name);
         (source.as_ref().map_or(0, Source::size), async move {
             let staged = match source {
                 Some(source) => {

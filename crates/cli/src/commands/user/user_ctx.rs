@@ -16,6 +16,7 @@ use keel_proof::catalog::Project;
 use keel_proof::{Directory, Key, Listed, ProjectId, SiteId, Version, VersionNumber};
 pub use keel_sync::Stored;
 use keel_sync::{Remote, Session};
+use rustix::fs::Mode;
 
 use super::address::Address;
 use super::exit::usage;
@@ -49,6 +50,7 @@ pub struct UserCtx {
     /// Its fresh reads need only have what was saved before the command began (rule Q6).
     keel: Handle,
     pub json: bool,
+    pub umask: u32,
     /// The project that each name has meant in this command.
     projects: Mutex<BTreeMap<String, ProjectId>>,
 }
@@ -86,6 +88,7 @@ impl UserCtx {
         Ok(Self {
             keel: Handle::new(options.profile()?, settings)?,
             json: options.json,
+            umask: umask(),
             projects: Mutex::default(),
         })
     }
@@ -252,6 +255,13 @@ impl UserCtx {
         self.remember()?;
         show::print(lines, self.json)
     }
+}
+
+/// No call only reads the umask. The one that is set for an instant lets no other user in.
+fn umask() -> u32 {
+    let umask = rustix::process::umask(Mode::RWXG | Mode::RWXO);
+    rustix::process::umask(umask);
+    umask.as_raw_mode()
 }
 
 pub fn not_found(address: &Address, why: impl Into<String>) -> anyhow::Error {

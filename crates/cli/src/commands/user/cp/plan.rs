@@ -11,7 +11,6 @@ use anyhow::{Context, Result, anyhow};
 use keel_client::{Attributes, Error, Kind, Recency, printable};
 use keel_proof::Condition;
 use keel_sync::{Entry, Excludes, Exclusions, Listing, LocalPath, OutwardLink, Remote, Source, Stored};
-use rustix::fs::Mode;
 
 use super::Args;
 use crate::commands::user::address::{Address, Place};
@@ -131,8 +130,7 @@ impl Plan {
             Place::Standard => unreachable!("standard output needs no plan"),
         }
         if !args.recursive {
-            let umask = umask();
-            plan.copies.iter_mut().for_each(|copy| copy.limit_mode(umask));
+            plan.copies.iter_mut().for_each(|copy| copy.limit_mode(user_ctx.umask));
         }
         Ok(plan)
     }
@@ -286,13 +284,6 @@ fn refuse_to_spill(name: &str, source: &str, destination: &Place) -> Result<()> 
         "-r copies what is in {source}, and not the folder itself. To keep the folder, copy it to {inside}; to copy \
          only what is in it, write {source}/"
     ))
-}
-
-/// No call only reads the umask. The one that is set for an instant lets no other user in.
-fn umask() -> u32 {
-    let umask = rustix::process::umask(Mode::RWXG | Mode::RWXO);
-    rustix::process::umask(umask);
-    umask.as_raw_mode()
 }
 
 /// Whether the user named a device or a pipe, which is to be written to rather than replaced.

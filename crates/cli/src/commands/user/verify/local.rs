@@ -8,12 +8,11 @@ use anyhow::Result;
 use futures_util::{StreamExt, stream};
 use keel_client::{Attributes, Kind};
 use keel_proof::Key;
-use keel_sync::{Entry, Listing, LocalEntry, LocalPath, OutwardLink, Unstorable};
+use keel_sync::{Entry, Lack, Listing, LocalEntry, LocalPath, OutwardLink, Unstorable};
 
 use super::AT_ONCE;
 use crate::commands::user::user_ctx::{Stored, UserCtx};
 
-const EXECUTABLE: u32 = 0o111;
 const SET_GROUP: u32 = 0o2000;
 
 const LOST: &str = "Keel has lost its bytes; save it again";
@@ -72,16 +71,17 @@ pub async fn check_folder(
     Ok(unsaved)
 }
 
-/// A folder's attributes, less a setgid bit that a download would leave it because the folder above has one.
-fn without_inherited_group(local: &Entry, saved: Attributes) -> Attributes {
-    let (here, with_bit) = (local.attributes(), saved.mode.map(|mode| mode | SET_GROUP));
-    let Entry::Local(LocalEntry { path, .. }) = local else { return here };
-    let inherits = || path.to_path().join("..").metadata().is_ok_and(|above| above.mode() & SET_GROUP != 0);
-    if local.is_folder() && here.mode == with_bit && inherits() {
-        Attributes { mode: saved.mode, ..here }
-    } else {
-        here
+/// An entry, less a setgid bit that a download would leave it because the folder above has one.
+fn without_inherited_group(local: &Entry, saved: Attributes) -> Entry {
+    let mut entry = local.clone();
+    if let Entry::Local(LocalEntry { path, attributes, .. }) = &mut entry
+        && local.is_folder()
+        && attributes.mode == saved.mode.map(|mode| mode | SET_GROUP)
+        && path.to_path().join("..").metadata().is_ok_and(|above| above.mode() & SET_GROUP != 0)
+    {
+        attributes.mode = saved.mode;
     }
+    entry
 }
 
 /// How a download of `name` would differ from `local`. Folders' times are not compared, since any
@@ -98,19 +98,18 @@ async fn difference(
     }
     let other_kind = name.strip_suffix('/').map_or_else(|| format!("{name}/"), str::to_owned);
     let Some(in_keel) = saved.entries.get(name) else { return Ok(Some("it is not in Keel")) };
-    let (here, there) = (without_inherited_group(local, in_keel.attributes()), in_keel.attributes());
-    let is_program = here.kind == Kind::File && here.mode.is_some_and(|mode| mode & EXECUTABLE != 0);
+    let here = without_inherited_group(local, in_keel.attributes());
     Ok(if saved.entries.contains_key(&other_kind) {
         Some("Keel holds both a file and a folder of this name, and only one can come back")
     } else if in_keel.stored().is_some_and(|file| lost.contains(&file.key)) {
         Some(LOST)
     } else if local.shared_content(in_keel, &user_ctx.user).await?.is_none() {
         Some("Keel holds something else")
-    } else if here.mode_differs(there) || is_program && there.mode.is_none() {
-        Some("Keel has other permissions for it")
-    } else if here.time_differs(there) && !local.is_folder() {
-        Some("Keel has another modification time for it")
     } else {
-        None
+        here.lack_after_download(in_keel, user_ctx.umask).map(|lack| match lack {
+            Lack::Mode => "Keel has other permissions for it",
+            Lack::Time => "Keel has another modification time for it",
+            Lack::Labels => "Keel has other labels for it",
+        })
     })
 }

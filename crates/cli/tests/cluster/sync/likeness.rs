@@ -1,0 +1,112 @@
+//! Every command compares two files alike, and none adds a permission as a side effect.
+
+use super::CHANGED;
+use crate::harness::Cluster;
+use crate::projects::Shell;
+
+/// Keel has these files as a pipe saves them, with no permissions and no time.
+const PIPED: &str = "umask 022; mkdir -p r/staff; for name in plain run secret staff/list; do
+      echo $name | tee r/$name | keel cp --content-type text/csv - keel://demo/r/$name
+    done; chmod 755 r/run; chmod 600 r/secret; chmod 700 r/staff; touch -d 2020-01-01 r/plain";
+
+#[test]
+fn diff_shows_and_publish_saves_the_permissions_that_keel_lacks() {
+    let cluster = Cluster::start();
+    let shell = Shell::new(&cluster);
+    shell.script(&format!("{PIPED}; keel diff keel://demo/r r > diff"));
+    assert_eq!(super::text(&shell, "diff"), "~ run\n~ secret\n");
+    shell.script("keel publish r keel://demo/r; keel cp -r keel://demo/r back");
+    let state = |top| shell.script(&format!("cd {top}; stat -c '%a %Y' plain run secret staff"));
+    assert_eq!(state("back"), state("r"));
+    assert_eq!(shell.json("stat keel://demo/r/run", "metadata")[0]["content-type"], "text/csv");
+    assert!(shell.run("publish r keel://demo/r").contains("0 saved"));
+}
+
+#[test]
+fn verify_fails_for_what_would_come_back_with_more_permissions() {
+    let cluster = Cluster::start();
+    let shell = Shell::new(&cluster);
+    let said = shell.script(&format!("{PIPED}; keel verify -r keel://demo/r --local r || test $? = 7"));
+    let is_named = |name| said.lines().any(|line| line.contains("NOT SAVED") && line.contains(name));
+    assert_eq!(["plain", "list", "run", "secret", "staff"].map(is_named), [false, false, true, true, true]);
+    shell.script("umask 077; keel cp -r keel://demo/r back; keel verify -r keel://demo/r --local back");
+}
+
+#[test]
+fn a_sync_within_keel_carries_labels_over_and_spares_the_destinations() {
+    let cluster = Cluster::start();
+    let shell = Shell::new(&cluster);
+    let sync = "sync keel://demo/from keel://demo/to";
+    let label = || shell.json("stat keel://demo/to/x", "metadata")[0]["x-amz-meta-sample"].clone();
+    for (change, sample) in [("echo x > x", "1"), ("touch -d 2021-01-01 x", "2"), ("true", "3")] {
+        shell.script(&format!(
+            "{change}; keel cp --metadata sample={sample} x keel://demo/from/x; keel {sync}"
+        ));
+        assert_eq!(label(), sample);
+    }
+    assert!(shell.run(sync).contains("nothing to do"));
+    shell.script(&format!(
+        "keel cp --metadata sample=3 x keel://demo/to/x; keel cp x keel://demo/from/x; keel {sync}"
+    ));
+    assert!(label().is_null());
+    shell.run("cp --metadata sample=theirs x keel://demo/to/x");
+    assert_eq!(shell.run("diff keel://demo/from keel://demo/to"), "~ x\n");
+    shell.fails(sync, 4, CHANGED);
+    assert_eq!(label(), "theirs");
+}
+
+#[test]
+fn a_move_adds_no_permission_to_what_is_there() {
+    let cluster = Cluster::start();
+    let shell = Shell::new(&cluster);
+    shell.script(
+        "keel project create far; mkdir -p old/a old/b new/a new/b; echo y > new/y
+         chmod 700 old old/a new/b; chmod 755 new new/a old/b",
+    );
+    for project in ["demo", "far"] {
+        let modes = shell.script(&format!(
+            "(keel cp -r old keel://{project}/old; keel cp -r new keel://demo/new
+             keel mv -r --if-absent keel://demo/new keel://{project}/old; keel cp -r keel://{project}/old {project}) > log
+             cd {project}; stat -c %a . a b; cat y"
+        ));
+        assert_eq!(modes, "700\n700\n700\ny\n");
+        shell.fails("du keel://demo/new", 3, "no such folder");
+    }
+    shell.script(
+        "chmod 644 new/y; keel cp new/y keel://demo/new/; chmod 600 new/y; keel cp new/y keel://demo/old/",
+    );
+    shell.fails("mv -r keel://demo/new keel://demo/old", 2, "--yes");
+}
+
+#[test]
+fn a_move_of_a_folder_takes_its_own_copies_for_no_conflict() {
+    let cluster = Cluster::start();
+    let shell = Shell::new(&cluster);
+    shell.script(
+        "keel project create far; mkdir d; echo 1 > d/a; echo 2 > d/b; touch -r d/a d/b; keel cp -r d keel://demo/d
+         keel cp keel://demo/d/a keel://far/cut/a; keel cp keel://demo/d/b keel://far/other/a",
+    );
+    shell.fails("mv -r --if-absent keel://demo/d keel://far/other", 4, "nothing was moved");
+    shell.script(
+        "keel mv -r --if-absent keel://demo/d keel://far/cut; keel verify -r keel://far/cut --local d",
+    );
+}
+
+#[test]
+fn a_sync_changes_no_other_name_of_a_file() {
+    let modes = Shell::new(&Cluster::start()).script(
+        "mkdir up; echo same | tee up/a > up/b; chmod 600 up/*; touch -d 2020-01-01 up/*
+         both() { keel sync up keel://demo/f; keel sync keel://demo/f down; } > log
+         both; ln -f down/a down/b; ln down/a outside; chmod 666 up/a; both; stat -c %a down/a down/b outside",
+    );
+    assert_eq!(modes, "666\n600\n600\n");
+}
+
+#[test]
+fn the_same_bytes_under_a_new_key_are_no_conflict() {
+    Shell::new(&Cluster::start()).script(
+        "keel project create trial --private; mkdir d; echo one | tee d/a > d/b; keel sync d keel://trial/d
+         keel unshare trial $(keel admin keygen someone.key); keel cp d/a d/b keel://trial/d/
+         echo two > d/a; rm d/b; keel sync --delete d keel://trial/d; test -z \"$(keel diff d keel://trial/d)\"",
+    );
+}

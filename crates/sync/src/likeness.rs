@@ -1,0 +1,83 @@
+//! Whether two entries with the same kind and bytes are alike in all else: permissions, time and labels.
+
+use keel_client::{Attributes, Kind};
+use keel_proof::Metadata;
+
+use crate::{Entry, Stored};
+
+const EXECUTABLE: u32 = 0o111;
+
+/// How the names of the labels begin that Keel's own programs set. They differ between a file and its copy.
+const KEELS_OWN: [&str; 2] = ["keel.", "s3."];
+
+/// What a copy lacks of its original.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Lack {
+    Mode,
+    Time,
+    Labels,
+}
+
+impl Entry {
+    /// What `copy` lacks of this entry. A value that only this entry has is a difference. A disk has no labels, so those
+    /// count only within Keel.
+    pub fn lack_in(&self, copy: &Self) -> Option<Lack> {
+        let (wanted, found) = (self.attributes(), copy.attributes());
+        if wanted.mode.is_some() && wanted.mode != found.mode {
+            Some(Lack::Mode)
+        } else if self.stored().zip(copy.stored()).is_some_and(|(a, b)| a.labels() != b.labels()) {
+            Some(Lack::Labels)
+        } else if wanted.modified.is_some() && found.modified.is_none() || wanted.time_differs(found) {
+            Some(Lack::Time)
+        } else {
+            None
+        }
+    }
+
+    /// As [`Self::lack_in`], but for a folder's time, which any temporary file moves.
+    pub fn lasting_lack_in(&self, copy: &Self) -> Option<Lack> {
+        self.lack_in(copy).filter(|lack| !(self.is_folder() && *lack == Lack::Time))
+    }
+
+    /// What a download of `saved` would lack of this local entry. It makes up what Keel does not have. That counts only if
+    /// it would give more permissions, or a program would no longer run.
+    pub fn lack_after_download(&self, saved: &Self, umask: u32) -> Option<Lack> {
+        let (Self::Local(mut local), found) = (self.clone(), saved.attributes()) else {
+            return self.lasting_lack_in(saved);
+        };
+        let Attributes { kind, mode, modified } = local.attributes;
+        let (made_up, needed) = if kind == Kind::File { (0o666, EXECUTABLE) } else { (0o777, 0) };
+        local.attributes.mode =
+            mode.filter(|mode| found.mode.is_some() || made_up & !umask & !mode != 0 || mode & needed != 0);
+        local.attributes.modified = found.modified.and(modified);
+        Self::Local(local).lasting_lack_in(saved)
+    }
+}
+
+impl Stored {
+    /// The labels that users have set, besides the permissions and the time.
+    pub(crate) fn labels(&self) -> Metadata {
+        let (mut labels, attributes) = (self.metadata.clone(), self.attributes().to_labels());
+        labels.retain(|name, _| {
+            !attributes.contains_key(name) && !KEELS_OWN.iter().any(|own| name.starts_with(own))
+        });
+        labels
+    }
+
+    /// This version, with all that it lacks of an original with the same bytes. To save that moves no bytes.
+    pub fn made_like(mut self, original: &Entry) -> Self {
+        if let Some(original) = original.stored() {
+            self.labels().keys().for_each(|name| _ = self.metadata.remove(name));
+            self.metadata.extend(original.labels());
+        }
+        self.metadata.extend(original.attributes().to_labels());
+        self
+    }
+
+    /// Whether this version, in the place of `old`, may give someone a permission that `old` does not.
+    pub fn widens(&self, old: &Self) -> bool {
+        let Attributes { kind, mode, .. } = self.attributes();
+        let mode = mode.unwrap_or(if kind == Kind::File { 0o644 } else { 0o755 });
+        old.attributes().mode.is_some_and(|old| mode & !old != 0)
+    }
+}
