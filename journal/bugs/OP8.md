@@ -30,9 +30,7 @@ Added servers and sites have long ids, as have rings that are added after the ca
 
 ## What is left
 
-- If the server was off during the repeated `add`, `keel status` does not say that it has a ring to recover. `recover` finds it.
-- If an earlier release had added that server, it gets another id, and its ring stays on its disk unrecovered.
-- A catalog that is put back and goes on with no recovery has no new era, so it can still give out a lost ring's number while that ring's server is off.
+This fix left [OP8a](OP8a.md), [OP8b](OP8b.md) and [OP8c](OP8c.md), in which the lost ring's server is off.
 
 ## Tests
 

@@ -272,7 +272,11 @@ impl Check<'_> {
         let verify = |proof| self.directory.verify_earlier(self.verifier, proof).ok();
         let layouts = Vec::from_iter(self.grounds.layouts.0.iter().cloned().filter_map(verify));
         records.filter(|record| record.is_lasting()).try_for_each(|record| {
-            let had_it = layouts.iter().any(|layout| layout.records().any(|it| it == *record));
+            let shows = |had: Record| match (&had, record) {
+                (Record::Server(first), Record::Departure(second)) => second.repeats(first),
+                _ => had == *record,
+            };
+            let had_it = layouts.iter().any(|layout| layout.records().any(shows));
             proven(had_it, || format!("that the catalog ever had this record {}", record.key().path))
         })
     }

@@ -158,7 +158,7 @@ impl<'a> Planner<'a> {
     /// copying the ring is preferred. A server without room is the last choice, but is not ruled out: a ring's size
     /// counts shared chunks twice, so the ring may fit after all.
     fn fill(&mut self, ring: RingId, wanted: Option<SiteId>) -> Option<()> {
-        let taken = |site| self.rings[&ring].iter().any(|next_member| next_member.site == site);
+        let taken = |site| self.rings[&ring].iter().any(|it| self.directory.is_one_site(it.site, site));
         let seats = &self.survey.rings[&ring].seats;
         let idle =
             |server: &Server| seats.get(&server.id).is_none_or(|seat| seat.activity == Activity::Retired);

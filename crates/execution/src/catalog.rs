@@ -211,7 +211,12 @@ impl Execution {
     pub(crate) fn log_news(&mut self, record: &Record) -> Step {
         let news = match record {
             Record::User(user) if user.revoked => News::Revoked(user.key),
-            Record::Departure(server) => News::Revoked(server.identity),
+            // Rule W21: the key lives on if only a second id of its server is removed.
+            Record::Departure(server)
+                if !self.published_directory()?.servers.values().any(|first| server.repeats(first)) =>
+            {
+                News::Revoked(server.identity)
+            }
             Record::Membership(membership) => {
                 News::Membership(*membership, number_of(self.state.latest(&record.key())?.as_ref()))
             }

@@ -15,6 +15,7 @@ use keel_wire::reply::Reply;
 
 use super::REPAIRS_AN_ORDER;
 use super::repairs::Records;
+use crate::status::{Finding, Severity, Status};
 use crate::{Authority, Error, Heard, Operator, Question, Remote, Survey, Transport};
 
 /// A server keeps one layout for each loss that has not been mended, and the newest. A liar could show any number.
@@ -28,6 +29,27 @@ pub struct Restored {
     pub still_needed: BTreeSet<ServerId>,
 }
 
+#[derive(Default)]
+struct Shown {
+    layouts: Vec<Arc<ProvenLayout>>,
+    /// The ids that servers have for themselves in the layouts which they showed. Each runs under the lowest of its own.
+    own_ids: BTreeSet<ServerId>,
+}
+
+impl Status {
+    /// Adds the rings that the catalog has lost.
+    pub async fn with_lost_rings(mut self, operator: &Operator<Remote>, survey: &Survey) -> Self {
+        let rings = Vec::from_iter(operator.lost_rings(survey).await.iter().map(RingId::to_string));
+        if !rings.is_empty() {
+            let text = "the catalog has lost it, so its projects cannot be read; run `keel admin recover`";
+            self.verdict = Severity::Stopped;
+            self.findings
+                .insert(0, Finding { severity: self.verdict, verified: true, text: text.into(), rings });
+        }
+        self
+    }
+}
+
 impl Operator<Remote> {
     /// Restores what this profile proves, or a primary, or one of these servers that the profile does not list. It
     /// does nothing if the catalog cannot be read.
@@ -36,10 +58,30 @@ impl Operator<Remote> {
         authority: &dyn Authority,
         unlisted: &[Server],
     ) -> Result<Restored, Error> {
-        let (known, own) = (self.directory.digest_of_ids(), self.directory.layouts());
+        let shown = self.shown_layouts(&Vec::from_iter(self.directory.primaries()), unlisted).await;
+        let layouts = [self.directory.layouts(), &shown.layouts].concat();
+        if !layouts.iter().flat_map(|layout| layout.records()).any(|record| record.is_lasting()) {
+            return Ok(Restored::default());
+        }
+        self.restore_from(authority, &mut self.survey().await, &layouts, &shown.own_ids).await
+    }
+
+    /// The rings that the catalog has lost, and that this profile or a primary proves.
+    async fn lost_rings(&self, survey: &Survey) -> BTreeSet<RingId> {
+        let running =
+            Vec::from_iter(self.directory.primaries().filter(|it| survey.voting.contains_key(&it.id)));
+        let (directory, shown) = (&self.directory, self.shown_layouts(&running, &[]).await);
+        let records = directory.layouts().iter().chain(&shown.layouts).flat_map(|layout| layout.records());
+        let lost = records.filter(|it| directory.lacks(it) || directory.lost().contains(&it.key()));
+        lost.filter_map(|it| ring_of(&it)).collect()
+    }
+
+    /// What the unlisted primaries prove, and the listed ones too if a recovery may have lost some of the catalog.
+    async fn shown_layouts(&self, listed: &[&Server], unlisted: &[Server]) -> Shown {
+        let known = self.directory.digest_of_ids();
         let of_unlisted =
-            unlisted.iter().map(|it| self.layouts_of(known, move |ask| self.ask_unlisted(it, ask)));
-        let mut layouts = [own, &join_all(of_unlisted).await.concat()].concat();
+            async |server| (server, self.layouts_of(known, |ask| self.ask_unlisted(server, ask)).await);
+        let mut answers = join_all(unlisted.iter().map(of_unlisted)).await;
         let catalog = self.directory.trace(
             &self.verifier,
             RingId::CATALOG,
@@ -52,13 +94,19 @@ impl Operator<Remote> {
                     self.transport.ask(vec![(server, ask)]).await.pop()?
                 })
             };
-            let shown = join_all(self.directory.primaries().map(|server| of(server.id))).await.concat();
-            layouts.extend(shown.into_iter().filter(|layout| layout.as_of().0 < loss.epoch));
+            let mut shown = join_all(listed.iter().map(|server| of(server.id))).await;
+            shown.iter_mut().for_each(|layouts| layouts.retain(|layout| layout.as_of().0 < loss.epoch));
+            answers.extend(listed.iter().copied().zip(shown));
         }
-        if !layouts.iter().flat_map(|layout| layout.records()).any(|record| record.is_lasting()) {
-            return Ok(Restored::default());
+        let mut shown = Shown::default();
+        for (server, layouts) in answers {
+            shown.own_ids.extend(layouts.iter().flat_map(|it| it.records()).filter_map(|it| match it {
+                Record::Server(it) if it.identity == server.identity => Some(it.id),
+                _ => None,
+            }));
+            shown.layouts.extend(layouts);
         }
-        self.restore_from(authority, &mut self.survey().await, &layouts).await
+        shown
     }
 
     /// A server's proven layouts, unless its directory has the `known` digest.
@@ -84,6 +132,7 @@ impl<T: Transport> Operator<T> {
         authority: &dyn Authority,
         survey: &mut Survey,
         layouts: &[Arc<ProvenLayout>],
+        own_ids: &BTreeSet<ServerId>,
     ) -> Result<Restored, Error> {
         let (catalog, mut records) = (&survey.rings[&RingId::CATALOG], Records::default());
         if layouts.is_empty()
@@ -104,16 +153,16 @@ impl<T: Transport> Operator<T> {
                 && survey.rings.values().any(|ring| ring.needs_copy_of(server));
             published.servers.contains_key(&server) && (survey.seats_of(server) > 0 || has_a_copy)
         };
-        let proven = layouts.iter().flat_map(|layout| layout.records());
-        let still_needed =
-            BTreeSet::from_iter(proven.filter_map(|it| leaver(&it)).filter(|it| is_needed(survey, *it)));
-        let lost = lost_records(published.clone(), layouts, &still_needed);
+        let (proven, second_ids) = (layouts.iter().flat_map(|layout| layout.records()), second_ids(layouts));
+        let leavers =
+            BTreeSet::from_iter(proven.filter_map(|it| leaver(&it)).filter(|it| !second_ids.contains(it)));
+        let still_needed = BTreeSet::from_iter(leavers.iter().copied().filter(|it| is_needed(survey, *it)));
+        let lost = lost_records(published.clone(), layouts, &still_needed, own_ids);
         if lost.is_empty() {
             return Ok(Restored { has_changed: false, still_needed });
         }
         // The catalog has lost the names of those rings' projects too. A provisional one has yet to read every ring.
-        let rings =
-            lost.iter().filter_map(|it| if let Record::Ring(plan) = it { Some(plan.ring) } else { None });
+        let rings = lost.iter().filter_map(ring_of);
         let unread = (rings.clone().next().is_some() && !catalog.committee().is_provisional).then(|| {
             let passed_over = published.passed_over().chain(rings).collect();
             records.repair(reconciled_key().path, vec![Some(Record::Reconciled(Reconciled { passed_over }))])
@@ -134,7 +183,7 @@ impl<T: Transport> Operator<T> {
         if lost
             .iter()
             .filter_map(leaver)
-            .any(|it| published.servers.contains_key(&it) && survey.seats_of(it) > 0)
+            .any(|it| leavers.contains(&it) && published.servers.contains_key(&it) && survey.seats_of(it) > 0)
         {
             return Err(Error::Changed("layout/servers".into()));
         }
@@ -149,24 +198,60 @@ fn leaver(record: &Record) -> Option<ServerId> {
     if let Record::Departure(server) = record { Some(server.id) } else { None }
 }
 
+fn ring_of(record: &Record) -> Option<RingId> {
+    if let Record::Ring(plan) = record { Some(plan.ring) } else { None }
+}
+
+/// The ids that these layouts have removed only because they [repeat](Server::repeats) another.
+fn second_ids(layouts: &[Arc<ProvenLayout>]) -> BTreeSet<ServerId> {
+    let mut ids = BTreeSet::new();
+    for records in layouts.iter().map(|layout| Vec::from_iter(layout.records())) {
+        let is_second = |it: &Server| {
+            records.iter().any(|first| matches!(first, Record::Server(first) if it.repeats(first)))
+        };
+        ids.extend(
+            records
+                .iter()
+                .filter(|it| matches!(it, Record::Departure(it) if is_second(it)))
+                .filter_map(leaver),
+        );
+    }
+    ids
+}
+
 /// The records to write, the removals first. Of a record's versions, a removal counts, or else the latest.
+///
+/// A server that has been listed again gets its first id back only if it runs under that. Its second id is then removed.
 fn lost_records(
     mut published: Directory,
     layouts: &[Arc<ProvenLayout>],
     staying: &BTreeSet<ServerId>,
+    own_ids: &BTreeSet<ServerId>,
 ) -> Vec<Record> {
-    let versions = layouts.iter().flat_map(|layout| layout.versions());
+    let (versions, second_ids) = (layouts.iter().flat_map(|layout| layout.versions()), second_ids(layouts));
     let mut proven =
         Vec::from_iter(versions.filter_map(|it| Some((it.number, Record::from_metadata(&it.metadata)?))));
     proven.sort_by_cached_key(|(number, record)| {
-        (!matches!(record, Record::Departure(_)), std::cmp::Reverse((record.key(), *number)))
+        let turn = leaver(record).map_or(1, |it| if second_ids.contains(&it) { 2 } else { 0 });
+        (turn, std::cmp::Reverse((record.key(), *number)))
     });
     let mut lost = Vec::new();
-    for (_, record) in proven {
-        if published.lacks(&record) && leaver(&record).is_none_or(|it| !staying.contains(&it)) {
+    for (_, record) in &proven {
+        let is_wanted = match record {
+            Record::Departure(server) => !staying.contains(&server.id),
+            Record::Server(server) => {
+                let is_in_use = |it: &Server| it.repeats(server) && !second_ids.contains(&it.id);
+                !second_ids.contains(&server.id)
+                    && (own_ids.contains(&server.id) || !published.servers.values().any(is_in_use))
+            }
+            _ => true,
+        };
+        if is_wanted && published.lacks(record) {
             published.amend(record.clone());
-            lost.push(record);
+            lost.push(record.clone());
         }
     }
+    let is_second = |it: &&Server| published.servers.values().any(|first| it.repeats(first));
+    lost.extend(published.servers.values().filter(is_second).cloned().map(Record::Departure));
     lost
 }

@@ -65,7 +65,7 @@ impl<T: Transport> Operator<T> {
         let awaited = || due.iter().filter(|ring| !passed_over.contains(ring)).chain([&RingId::CATALOG]);
         if survey.rings[&RingId::CATALOG].committee().is_provisional && !self.directory.layouts().is_empty() {
             self.resurvey(&mut survey, |survey| is_saving(survey, &RingId::CATALOG)).await;
-            self.restore_from(authority, &mut survey, self.directory.layouts()).await?;
+            self.restore_from(authority, &mut survey, self.directory.layouts(), &BTreeSet::new()).await?;
         }
         self.resurvey(&mut survey, |survey| awaited().all(|ring| is_saving(survey, ring))).await;
         if is_saving(&survey, &RingId::CATALOG) {

@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use keel_proof::{Committee, Epoch, EpochChain, RingId, ServerId, View};
+use keel_proof::{Committee, Epoch, EpochChain, Member, RingId, Server, ServerId, View};
 
 use super::Recovery;
 use super::shown::{fenced_members, highest_firm};
@@ -34,7 +34,16 @@ impl<T: Transport> Operator<T> {
         first: &Survey,
         lost: &[ServerId],
     ) -> BTreeMap<RingId, Result<Recovery, Error>> {
-        let lost = &Vec::from_iter(lost.iter().chain(self.directory.departed.keys()).copied());
+        let directory = &self.directory;
+        // Rule W21: a restored ring may name a server by an id that it no longer has.
+        let has_another_id = |member: &&Member| {
+            let is_known = |it: &&Server| lost.contains(&it.id) || first.voting.contains_key(&it.id);
+            let mut known = directory.servers.values().filter(is_known).chain(directory.departed.values());
+            !directory.servers.contains_key(&member.server) && known.any(|it| it.identity == member.identity)
+        };
+        let members = first.rings.values().flat_map(|ring| &ring.committee().members);
+        let unused = members.filter(has_another_id).map(|member| &member.server);
+        let lost = &Vec::from_iter(lost.iter().chain(directory.departed.keys()).chain(unused).copied());
         let needs_the_lost = |ring: &RingSurvey| {
             let committee = ring.committee();
             // A member without its key does not count, since only a quorum can give it a new one.

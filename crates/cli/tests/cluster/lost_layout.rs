@@ -4,7 +4,10 @@ use std::collections::BTreeMap;
 use std::fs;
 use std::process::Command;
 
-use keel_proof::Directory;
+use keel_admin::Operator;
+use keel_client::Profile;
+use keel_proof::catalog::Record;
+use keel_proof::{Directory, Role, Server, ServerId, Site, SiteId};
 use keel_server::Folder;
 use rustix::process::Signal;
 
@@ -47,13 +50,21 @@ fn restore_and_recover(cluster: &mut Installation, options: &[&str]) {
     cluster.keel("ann", &["accept-loss"]).output().unwrap();
 }
 
-/// Site e has been added since the backups, and its ring 5 has the project q.
+/// Site e has been added since the backups, and its ring has the project q.
 fn with_a_new_site() -> Installation {
+    with_a_new_site_after(|_| {})
+}
+
+fn with_a_new_site_after(before_adding: impl Fn(&Installation)) -> Installation {
     let mut cluster = backed_up(Installation::running());
     cluster.sites.push("e");
     cluster.prepare("e-1", &[]);
+    before_adding(&cluster);
     succeeds(&mut cluster.order(&["add", "cluster.toml"]));
     cluster.install("e-1");
+    cluster.await_all_well();
+    // A server that was listed already gets a ring only once it answers.
+    succeeds(&mut cluster.order(&["add", "cluster.toml"]));
     cluster.await_all_well();
     // Server e-1 must sign the save.
     cluster.stop("a-1", Signal::KILL);
@@ -73,6 +84,10 @@ fn recovers_the_project(cluster: &Installation) {
     succeeds(&mut cluster.keel("una", &["accept-loss"]));
     assert_eq!(succeeds(&mut cluster.keel("una", &["cat", "keel://q/f"])), "precious");
     cluster.await_all_well();
+}
+
+pub fn last_ring(cluster: &Installation, server: &str) -> String {
+    directory_of(cluster, server).rings.keys().last().unwrap().to_string()
 }
 
 fn directory_of(cluster: &Installation, server: &str) -> Directory {
@@ -115,11 +130,76 @@ fn an_add_that_cannot_know_of_a_lost_ring_does_not_use_its_number_again() {
     recovers_the_project(&cluster);
 }
 
+/// Server e-1 is off during a restore, and while it is added again.
+fn add_again_in_its_absence(cluster: &mut Installation) {
+    cluster.stop("e-1", Signal::KILL);
+    put_back(cluster, "ann");
+    restore_and_recover(cluster, &[]);
+    fails(&mut cluster.order(&["add", "cluster.toml"]), 5, "start its servers");
+    cluster.start("e-1");
+}
+
+#[test]
+fn status_reports_a_ring_that_a_server_has_and_the_catalog_has_lost() {
+    let mut cluster = with_a_new_site();
+    add_again_in_its_absence(&mut cluster);
+    cluster.await_status(5, "the catalog has lost it");
+}
+
+#[test]
+fn a_server_that_was_added_twice_gets_back_the_id_that_an_earlier_release_gave_it() {
+    let mut cluster = with_a_new_site_after(|cluster| {
+        let file: toml::Table = cluster.file().parse().unwrap();
+        let site = Site { id: SiteId(4), name: "e".into(), round_trips_ms: Default::default() };
+        let server = Server {
+            id: ServerId(4),
+            name: "e-1".into(),
+            site: site.id,
+            role: Role::Primary,
+            address: file["servers"]["e-1"]["address"].as_str().unwrap().into(),
+            identity: Folder::new(cluster.path("e-1")).identity().unwrap().public(),
+        };
+        let keys = Vec::from(["ann", "bo"].map(|person| Profile::key_in(&cluster.path(person)).unwrap()));
+        tokio::runtime::Runtime::new().unwrap().block_on(async {
+            let operator = Operator::remote(Profile::open(cluster.path("ann")).unwrap().connect().unwrap());
+            operator.publish(&keys, vec![Record::Site(site), Record::Server(server)]).await.unwrap();
+        });
+    });
+    add_again_in_its_absence(&mut cluster);
+    cluster.await_status(5, "the catalog has lost it");
+    // The second signer sees the proof of the first id, and so agrees to remove the second.
+    let (has_succeeded, said) = cluster.finish(cluster.begin(&["recover", "--ring", "0"]), None);
+    assert!(has_succeeded, "{said}");
+    succeeds(&mut cluster.order(&["recover"]));
+    succeeds(&mut cluster.order(&["rebalance"]));
+    succeeds(&mut cluster.order(&["add", "cluster.toml"]));
+    recovers_the_project(&cluster);
+    save_in_new_project(&cluster, "r");
+}
+
+#[test]
+fn a_catalog_that_goes_back_unnoticed_gives_a_lost_rings_number_to_no_other() {
+    let cluster = Installation::running();
+    // Neither order is carried out, so each is planned on the same catalog.
+    let [first, second] = ["e", "f"].map(|site| {
+        let key = succeeds(&mut cluster.admin(&["prepare", site]));
+        let sites = format!("{site} = {{ a = 1, b = 1, c = 1, d = 1 }}\n[servers]");
+        let address = directory_of(&cluster, "a-1").servers[&ServerId(0)].address.replace(":74", ":75");
+        let line = format!("\nnew = {{ site = {site:?}, address = {address:?}, key = {:?} }}", key.trim());
+        fs::write(cluster.path("more.toml"), cluster.file().replace("[servers]", &sites) + &line).unwrap();
+        let said = cluster.keel("ann", &["admin", "add", "more.toml"]).output().unwrap().stdout;
+        let said = String::from_utf8(said).unwrap();
+        said.split_once("found ring ").unwrap().1.split(' ').next().unwrap().to_owned()
+    });
+    assert_ne!(first, second);
+}
+
 #[test]
 fn a_new_ring_that_was_passed_over_is_recovered_once_its_server_is_back() {
     let mut cluster = with_a_new_site();
     cluster.stop("e-1", Signal::KILL);
-    restore_and_recover(&mut cluster, &["--ring", "0,1,2,3,4", "--pass-over", "5"]);
+    let ring = last_ring(&cluster, "e-1");
+    restore_and_recover(&mut cluster, &["--ring", "0,1,2,3,4", "--pass-over", &ring]);
     cluster.start("e-1");
     recovers_the_project(&cluster);
 }
@@ -129,7 +209,8 @@ fn a_new_ring_of_which_no_copy_is_left_takes_projects_again() {
     let mut cluster = with_a_new_site();
     cluster.stop("e-1", Signal::KILL);
     fs::remove_dir_all(cluster.path("e-1/data")).unwrap();
-    restore_and_recover(&mut cluster, &["--ring", "0,1,2,3,4", "--pass-over", "5"]);
+    let ring = last_ring(&cluster, "e-1");
+    restore_and_recover(&mut cluster, &["--ring", "0,1,2,3,4", "--pass-over", &ring]);
     cluster.start("e-1");
     let said = succeeds(&mut cluster.order(&["recover"]));
     assert!(said.contains("SAVES MAY BE LOST: ALL"), "{said}");
@@ -264,7 +345,11 @@ fn a_recovery_repeats_a_revocation_although_a_ring_stays_down() {
     succeeds(&mut cluster.order(&["revoke", "una"]));
     cluster.stop("e-1", Signal::KILL);
     restore(&mut cluster);
-    fails(&mut cluster.order(&["recover", "--pass-over", "5"]), 5, "still have no quorum");
+    fails(
+        &mut cluster.order(&["recover", "--pass-over", &last_ring(&cluster, "e-1")]),
+        5,
+        "still have no quorum",
+    );
     cluster.keel("ann", &["accept-loss"]).output().unwrap();
     assert!(succeeds(&mut cluster.admin(&["users"])).contains("revoked"));
 }

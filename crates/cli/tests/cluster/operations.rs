@@ -99,7 +99,7 @@ fn a_cluster_grows_and_shrinks_until_no_founder_is_left() {
     newcomers
         .iter()
         .for_each(|name| cluster.prepare(name, if name.ends_with("cache") { &["--secondary"] } else { &[] }));
-    assert!(succeeds(&mut cluster.order(&["add", "cluster.toml"])).contains("found ring 5"));
+    assert!(succeeds(&mut cluster.order(&["add", "cluster.toml"])).contains("with [e-1, "));
     newcomers.iter().for_each(|name| cluster.install(name));
     cluster.await_all_well();
     assert!(succeeds(&mut cluster.order(&["rebalance"])).contains("-> a-2"));

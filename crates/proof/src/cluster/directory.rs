@@ -430,11 +430,18 @@ impl Directory {
         self.sites.get(&id).map_or_else(|| format!("site {id}"), |site| site.name.clone())
     }
 
-    /// Case and outer spaces matter only if they tell two sites apart.
+    /// Case and outer spaces matter only if they tell two sites apart. A site that was added twice has two ids (rule W21),
+    /// and this gives the second.
     pub fn site_named(&self, name: &str) -> Option<SiteId> {
         let folded = |name: &str| name.trim().to_lowercase();
         let alike = Vec::from_iter(self.sites.values().filter(|site| folded(&site.name) == folded(name)));
-        alike.iter().find(|site| alike.len() == 1 || site.name == name).map(|site| site.id)
+        let is_one_site = alike.iter().all(|site| site.name == alike[0].name);
+        alike.iter().rfind(|site| is_one_site || site.name == name).map(|site| site.id)
+    }
+
+    /// Whether these are [ids of one site](Self::site_named).
+    pub fn is_one_site(&self, a: SiteId, b: SiteId) -> bool {
+        a == b || self.sites.get(&a).zip(self.sites.get(&b)).is_some_and(|(a, b)| a.name == b.name)
     }
 
     /// The configured one-way delay between two sites.

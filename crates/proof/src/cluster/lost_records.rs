@@ -1,7 +1,7 @@
 //! Rule W21: which records of an earlier layout a catalog gets back, and what proves them.
 
 use crate::catalog::Record;
-use crate::{Directory, Epoch, Hash, Invalid, LayoutProof, ProvenLayout, RingId, Verifier};
+use crate::{Directory, Epoch, Hash, Invalid, LayoutProof, ProvenLayout, RingId, Server, Verifier};
 
 impl Record {
     /// Whether this record gives out an id or takes one away, which no loss may undo.
@@ -10,16 +10,28 @@ impl Record {
     }
 }
 
+impl Server {
+    /// Whether this record gives a second id to the server of `first`. That happens if the catalog has lost `first`, and
+    /// `first` is from a release whose ids counted up, which are lower than those that are made from keys.
+    pub fn repeats(&self, first: &Self) -> bool {
+        self.identity == first.identity && self.id > first.id
+    }
+}
+
 impl Directory {
     /// Whether this is a lasting record that the directory does not have, and that clashes with none that it has.
     pub fn lacks(&self, record: &Record) -> bool {
         let mut servers = self.servers.values().chain(self.departed.values());
         match record {
-            Record::Site(site) => self.sites.values().all(|it| it.id != site.id && it.name != site.name),
+            Record::Site(site) => {
+                self.sites.values().all(|it| it.id != site.id && (it.name != site.name || it.id > site.id))
+            }
             Record::Server(server) => {
+                let is_other = |it: &Server| it.id != server.id && it.identity != server.identity;
+                let fits = |it: &Server| it.repeats(server) || is_other(it) && it.name != server.name;
                 self.sites.contains_key(&server.site)
-                    && self.servers.values().all(|it| it.name != server.name)
-                    && servers.all(|it| it.id != server.id && it.identity != server.identity)
+                    && self.servers.values().all(fits)
+                    && self.departed.values().all(is_other)
             }
             Record::Ring(plan) => !self.rings.contains_key(&plan.ring),
             Record::Departure(server) => {

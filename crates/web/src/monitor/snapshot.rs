@@ -82,6 +82,8 @@ impl Snapshot {
         Self {
             time: watched.asked,
             status: Status::of(operator, watched, holdings, FULL_PERCENT)
+                .with_lost_rings(operator, survey)
+                .await
                 .with_propagation(operator, watched)
                 .await
                 .with_balancing(operator)

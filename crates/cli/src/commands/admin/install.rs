@@ -47,8 +47,8 @@ pub struct Files {
 /// to count its content.
 const REMOVE_PATIENCE: Duration = Duration::from_secs(20);
 
-/// The numbers of new rings leap with the catalog's era, since a recovery may have lost some (rule W21).
-const RINGS_AN_ERA: u64 = 100;
+/// How far the numbers of new rings may leap.
+const LONGEST_LEAP: u32 = 1_000_000;
 
 /// Take servers that have no seat left out of the cluster for good.
 #[derive(clap::Args)]
@@ -113,6 +113,14 @@ fn write_server_files(
         .with_context(|| format!("cannot write {}", unit_file.display()))?;
     folder.keep(&directory.directory_file())?;
     Ok(folder.configure(&cluster_spec.config(&server.name)?)?)
+}
+
+/// Rule W21: a server that the catalog has lost may have the only proof of its rings.
+fn say_how_to_start(Server { name, role, .. }: &Server, out: &Path) {
+    say!("Copy the files in {} to {name}, and start it.", out.join(name).display());
+    if *role == Role::Primary {
+        say!("  If it has run before, start it with the files that it has, and run `keel status`.");
+    }
 }
 
 /// Whether this server's files have all been written. A folder of its name may be that of a server which was removed.
@@ -184,7 +192,7 @@ pub async fn add(admin_ctx: &mut AdminCtx, args: &Files) -> Result<()> {
         let proven = admin_ctx.user_ctx.user.client().directory().directory_file().open()?;
         require_record(&server.name, proven.servers.get(&server.id) == Some(server))?;
         write_server_files(&cluster_spec, &proven, server, &args.out)?;
-        say!("Copy the files in {} to {}, and start it.", args.out.join(&server.name).display(), server.name);
+        say_how_to_start(server, &args.out);
     }
     // This includes rings that an earlier run founded, since they may have had no quorum then.
     let is_added = |ring: &RingId| !old.founding.rings.iter().any(|plan| plan.ring == *ring);
@@ -277,7 +285,7 @@ async fn introduce(
     for record in &records {
         let Record::Server(server) = record else { continue };
         write_server_files(cluster_spec, &directory, server, &args.out)?;
-        say!("Copy the files in {} to {}, and start it.", args.out.join(&server.name).display(), server.name);
+        say_how_to_start(server, &args.out);
     }
     say!(
         "Then run `keel admin recover` from this profile, and this command again for whatever else the file changes."
@@ -300,7 +308,13 @@ fn number_after(old: &Directory, cluster_spec: &ClusterSpec) -> Numbered {
         let mut new = ids_from(&cluster_spec.identity_of(name).0).map(ServerId);
         known.or_else(|| new.find(|id| servers.insert(*id))).expect("the ids never end")
     };
-    cluster_spec.numbered(site, server)
+    let mut numbered = cluster_spec.numbered(site, server);
+    for server in &mut numbered.servers {
+        if let Some(known) = old.servers.get(&server.id).filter(|it| old.is_one_site(it.site, server.site)) {
+            server.site = known.site;
+        }
+    }
+    numbered
 }
 
 /// Each has its highest bit set, since the founders' ids count from 0.
@@ -344,10 +358,12 @@ fn missing_rings(old: &Directory, wanted: &Numbered, survey: &Survey) -> Vec<Rin
     let rings = today.found().into_iter().flat_map(|founding| founding.rings).skip(1);
     let missing =
         rings.filter(|plan| old.rings_for(plan.members[0].site, (plan.members.len() / 3) as u8).is_empty());
-    let first_of_era = survey.rings[&RingId::CATALOG].committee().era.0 * RINGS_AN_ERA;
+    // Rule W21: the catalog may have lost rings, and nobody need know of that. So the numbers leap by a hash of the plans.
+    // A run that is repeated gets the same ones, and so finds its signatures.
+    let (missing, era) = (Vec::from_iter(missing), survey.rings[&RingId::CATALOG].committee().era);
+    let Hash([a, b, c, d, ..]) = Hash::of("keel/new-rings/1", &(era, &missing));
     let last = old.rings.keys().max().map_or(0, |last| last.0);
-    // The sum passes the lost rings of a large cluster in an early era too.
-    let ids = (last.max(first_of_era + old.founding.rings.len() as u64 - 1) + 1..).map(RingId);
+    let ids = (last + 1 + u64::from(u32::from_be_bytes([a, b, c, d]) % LONGEST_LEAP)..).map(RingId);
     ids.zip(missing).map(|(ring, plan)| RingPlan { ring, appointment: old.appointment(), ..plan }).collect()
 }
 

@@ -11,7 +11,9 @@ pub fn servers(directory: &Directory, names: &[String]) -> Result<Vec<ServerId>>
     let mut found = Vec::new();
     for name in names {
         let (site, before) = (directory.site_named(name), found.len());
-        let is_named = |server: &&Server| server.name == *name || Some(server.site) == site;
+        let is_named = |server: &&Server| {
+            server.name == *name || site.is_some_and(|it| directory.is_one_site(it, server.site))
+        };
         found.extend(directory.servers.values().filter(is_named).map(|server| server.id));
         if found.len() == before {
             found.extend(directory.departed.values().filter(is_named).map(|server| server.id));
