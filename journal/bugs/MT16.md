@@ -18,7 +18,7 @@ A change that ended badly gave its error only to those who were waiting at that 
 
 Two more changes were dropped with no word, and now count: `rmdir` of a folder whose mode a colleague has set, and `chmod` of a folder that a colleague has removed.
 
-As on Linux, the error is given once, and does not outlive the mount's process. The notice does.
+As on Linux, the error was given once. The fix of [FM2](FM2.md) has replaced that, and `Unreported`.
 
 ## Cost
 
@@ -26,4 +26,4 @@ None that was measured.
 
 ## Tests
 
-`a_conflict_that_is_over_fails_the_next_fsync_of_its_name_and_of_each_folder_above` and `a_removal_that_was_refused_fails_the_next_fsync_of_its_folder` in `mount/src/tests/conflicts.rs`. Planted bug: `mount-fsync-forgets-a-failure-that-is-over`.
+`a_conflict_that_is_over_fails_each_fsync_of_its_name_and_of_the_folders_above_until_it_is_dismissed` and `a_removal_that_was_refused_fails_the_next_fsync_of_its_folder` in `mount/src/tests/conflicts.rs`. Planted bug: `mount-fsync-forgets-a-failure-that-is-over`.

@@ -32,6 +32,8 @@ const UNLIMITED_BYTES: u64 = 1 << 50;
 /// An inode's bytes change only through this kernel, so its cached pages stay right.
 const OPENED: FopenFlags = FopenFlags::FOPEN_KEEP_CACHE;
 
+const SYNC_AFTER_CONFLICT: &str = "fsync fails, since a change has met a conflict; see `keel pending`";
+
 pub struct Fuse(pub Arc<Shared>);
 
 pub struct Shared {
@@ -475,12 +477,13 @@ impl Filesystem for Fuse {
         Ok(())
     }
 
-    fn fsync(&self, request: &Request, inode: INodeNo, _: FileHandle, _: bool, reply: ReplyEmpty) {
-        let thread = request.pid();
-        let is_caller =
-            move |process| std::path::Path::new(&format!("/proc/{process}/task/{thread}")).exists();
+    fn fsync(&self, _: &Request, inode: INodeNo, _: FileHandle, _: bool, reply: ReplyEmpty) {
         self.run(|shared| async move {
-            or_reply!(reply, shared, inode, shared.volume.sync_for(inode.0, is_caller).await);
+            let explained = |error| match error {
+                Error::Conflict => Error::Refused(error.errno(), SYNC_AFTER_CONFLICT.into()),
+                error => error,
+            };
+            or_reply!(reply, shared, inode, shared.volume.sync(inode.0).await.map_err(explained));
             reply.ok();
         });
     }

@@ -31,7 +31,7 @@ mod tree;
 mod volume;
 
 pub use error::{Error, Result};
-pub use journal::{About, Journal, Notice, Rescued, Unsaved};
+pub use journal::{About, Journal, Notice, Rescued, Undismissed, Unsaved};
 pub use mount::{Message, Mount, Options, is_dead, is_mounted, unmount};
 
 /// What the fuzzers call. It is no part of this crate's interface.

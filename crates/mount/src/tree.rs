@@ -338,6 +338,16 @@ pub fn name_of(path: &str) -> &str {
     path.strip_suffix('/').unwrap_or(path).rsplit('/').next().unwrap_or_default()
 }
 
+/// The path of the folder that holds this file or folder.
+pub fn folder_of(path: &str) -> &str {
+    folders_of(path.strip_suffix('/').unwrap_or(path)).last().unwrap_or_default()
+}
+
+/// Whether a path is that of this file or folder, or of something below it.
+pub fn is_within(path: &str, top: &str) -> bool {
+    path == top || ((top.is_empty() || top.ends_with('/')) && path.starts_with(top))
+}
+
 /// The paths of the folders on the way to this one, outermost first. A folder's own is the last.
 pub fn folders_of(path: &str) -> impl Iterator<Item = &str> {
     path.match_indices('/').map(|(index, _)| &path[..=index])

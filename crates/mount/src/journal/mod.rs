@@ -6,10 +6,12 @@
 //! | `log` | the changes, without their bytes |
 //! | `bytes-*` | the bytes |
 //! | `notices` | what the user has yet to be told |
+//! | `failed-*` | the changes for which `fsync` fails |
 //! | `unmounted` | empty. It tells the running mount to end. |
 
 mod change;
 mod contents;
+mod failures;
 mod log;
 mod rescue;
 mod spool;
@@ -24,6 +26,7 @@ use std::path::{Path, PathBuf};
 use borsh::{BorshDeserialize, BorshSerialize};
 pub use change::{Attempt, Change, Event, Token};
 pub(crate) use contents::{Contents, Plan, Reader, Source};
+pub use failures::{Failures, Undismissed};
 pub use log::Log;
 pub use rescue::Rescued;
 pub use spool::Spool;
@@ -106,8 +109,8 @@ impl Journal {
         Ok(journals)
     }
 
-    /// Takes over a journal of the same folder of Keel that has changes and no mount, or else makes a new one. It is the
-    /// caller's until the returned file is closed.
+    /// Takes over a journal of the same folder of Keel that has no mount, and has changes, or failures of a mount at
+    /// this local folder. Otherwise makes a new one. It is the caller's until the returned file is closed.
     pub(crate) fn claim(place: &Path, about: About) -> io::Result<(Self, File)> {
         let mut journals = Self::all(place)?;
         journals
@@ -115,7 +118,7 @@ impl Journal {
         journals.sort_by_key(|journal| journal.about.mounted_at != about.mounted_at);
         for journal in journals {
             if let Some(lock) = journal.lock_soon()?
-                && !journal.unsaved()?.is_empty()
+                && (!journal.unsaved()?.is_empty() || (journal.about.mounted_at == about.mounted_at && !journal.failures()?.is_empty()))
             {
                 return Self { about, ..journal }.describe(lock);
             }
@@ -238,6 +241,12 @@ impl Journal {
             Err(TryLockError::Error(error)) => Err(error),
         }
     }
+}
+
+fn files_named(folder: &Path, prefix: &str) -> io::Result<Vec<PathBuf>> {
+    let entries = or_none(fs::read_dir(folder))?.into_iter().flatten().collect::<io::Result<Vec<_>>>()?;
+    let named = entries.into_iter().filter(|entry| entry.file_name().as_bytes().starts_with(prefix.as_bytes()));
+    Ok(Vec::from_iter(named.map(|entry| entry.path())))
 }
 
 fn is_own(folder: &Path) -> io::Result<bool> {

@@ -1,7 +1,7 @@
 //! Each way in which two sites' changes can meet.
 
 use super::*;
-use crate::Error;
+use crate::{Error, Undismissed};
 use crate::volume::Description;
 
 /// Two mounts of a file `f` that holds "0", which the first has open.
@@ -96,7 +96,7 @@ fn a_rename_onto_a_version_that_was_never_shown_keeps_both() {
 }
 
 #[test]
-fn a_conflict_that_is_over_fails_the_next_fsync_of_its_name_and_of_each_folder_above() {
+fn a_conflict_that_is_over_fails_each_fsync_of_its_name_and_of_the_folders_above_until_it_is_dismissed() {
     with_seeds(10, async |store| {
         let there = Site::new(&store).await;
         for folder in ["d", "e"] {
@@ -116,14 +116,14 @@ fn a_conflict_that_is_over_fails_the_next_fsync_of_its_name_and_of_each_folder_a
             }
             here.volume.close(inode, true);
             pass(10_000).await;
-            for (path, first) in [("e", None), ("", Some(())), ("d", Some(())), ("d/f", Some(()))] {
-                let inode = here.find(path).await.unwrap();
-                assert_eq!(
-                    here.volume.sync(inode).await.err(),
-                    first.map(|()| Error::Conflict),
-                    "{way} {path}"
-                );
-                assert_eq!(here.volume.sync(inode).await, Ok(()));
+            for is_dismissed in [false, false, true] {
+                if is_dismissed {
+                    Undismissed::of(here.journal.path()).unwrap().dismiss().unwrap();
+                }
+                for path in ["e", "", "d", "d/f"] {
+                    let error = here.volume.sync(here.find(path).await.unwrap()).await.err();
+                    assert_eq!(error, (!is_dismissed && path != "e").then_some(Error::Conflict), "{way} {path}");
+                }
             }
         }
     });
@@ -153,5 +153,27 @@ fn a_rename_keeps_a_version_that_only_its_own_lookup_has_found() {
         here.find("f").await.unwrap();
         here.volume.rename((ROOT, "draft"), (ROOT, "f"), true).await.unwrap();
         assert_eq!(listing(&store), "f=0H f.conflict=0T");
+    });
+}
+
+#[test]
+fn a_conflict_fails_its_folders_fsync_through_later_saves_and_kills_until_its_copy_is_dealt_with() {
+    with_seeds(10, async |store| {
+        let (mut here, there, inode) = two_sites(&store).await;
+        there.save("f", "T").await;
+        here.add(inode, "H");
+        here.volume.close(inode, true);
+        here.settle().await;
+        here.save("f", "later").await;
+        for _ in 0..2 {
+            assert_eq!(here.volume.sync(ROOT).await, Err(Error::Conflict));
+            here.restart().await;
+        }
+        let copy = here.names("").await.unwrap().pop().unwrap();
+        if fastrand::bool() { here.remove(&copy, false).await } else { here.rename(&copy, "f", true).await }.unwrap();
+        for _ in 0..2 {
+            assert_eq!(here.volume.sync(ROOT).await, Ok(()));
+            here.restart().await;
+        }
     });
 }

@@ -233,10 +233,9 @@ fn a_database_that_syncs_its_folder_leaves_the_error_for_others() {
         here.add(mine, "H");
         here.settle().await;
         here.volume.lock(here.open("db").await.unwrap(), exclusive(1), None).await.unwrap();
-        for answer in [Err(Error::Conflict), Ok(())] {
-            assert_eq!(here.volume.sync_for(ROOT, |process| process == 1).await, answer);
+        for _ in 0..3 {
+            assert_eq!(here.volume.sync(ROOT).await, Err(Error::Conflict));
         }
-        assert_eq!(here.volume.sync(ROOT).await, Err(Error::Conflict));
     });
 }
 

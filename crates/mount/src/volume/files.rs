@@ -126,7 +126,7 @@ impl Volume {
 
     /// Applies events to a node's change, which is begun if there is none.
     pub(super) fn alter(&self, state: &mut State, inode: Inode, events: Vec<Event>) -> Result<()> {
-        let (State { tree, pending, unreported, .. }, now) = (state, self.remote.now());
+        let (State { tree, pending, failures, .. }, now) = (state, self.remote.now());
         let node = tree.node_mut(inode)?;
         if let Standing::Unlinked(change) = &mut node.standing {
             events.into_iter().for_each(|event| change.apply(event));
@@ -150,7 +150,7 @@ impl Volume {
             if node.token.replace(token).is_none() {
                 self.schedule(pending, token, now + SETTLE);
                 if node.folder.is_none() {
-                    unreported.take(&node.path);
+                    failures.start_afresh(&node.path);
                 }
             }
         }

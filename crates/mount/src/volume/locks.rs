@@ -46,13 +46,6 @@ pub struct LockedFile {
     last_close: Option<Duration>,
 }
 
-impl LockedFile {
-    /// Those that have a lock of `fcntl`.
-    pub fn processes(&self) -> impl Iterator<Item = u32> {
-        self.table.locks().iter().filter(|lock| !lock.is_flock).map(|lock| lock.pid)
-    }
-}
-
 impl Volume {
     /// Fails with `EAGAIN` if the lock is another's, unless it `waits`. Then it fails with `EINTR` once that is cancelled.
     pub async fn lock(&self, inode: Inode, lock: Lock, waits: Option<&CancellationToken>) -> Result<()> {

@@ -35,7 +35,7 @@ use tokio::sync::{Notify, RwLock};
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::freshness::Freshness;
-use crate::journal::{Change, Log, Notice, Spool};
+use crate::journal::{Change, Failures, Log, Notice, Spool};
 use crate::lock_table::Lock;
 use crate::pending::Pending;
 use crate::remote::{Holder, Remote};
@@ -94,7 +94,7 @@ struct State {
     /// The weight of the attempts that are under way.
     load: u64,
     prefetch: prefetch::Prefetch,
-    unreported: sync::Unreported,
+    failures: Failures,
     locked: locks::Locked,
     awaited_locks: Vec<(Inode, Lock)>,
     leases: leases::Leases,
@@ -129,14 +129,14 @@ impl Volume {
         let (log, recovered) = Log::open(journal, &spool)?;
         recovered.cut_short.into_iter().for_each(|path| (settings.tell)(Notice::CutShort { path }));
         let pending = Pending::new(log, recovered.changes, remote.now());
-        let (frozen, load, prefetch, unreported, locked, leases, top_marker) = Default::default();
+        let (frozen, load, prefetch, locked, leases, top_marker) = Default::default();
         let state = Mutex::new(State {
             tree,
             pending,
             frozen,
             load,
             prefetch,
-            unreported,
+            failures: Failures::open(journal)?,
             locked,
             awaited_locks: Vec::new(),
             leases,

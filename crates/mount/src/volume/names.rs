@@ -149,6 +149,7 @@ impl Volume {
         events.push((token, if may_be_in_keel { Event::Removed } else { Event::Ended }));
         state.pending.record(events, now)?;
         state.pending.drop_hold(&change.path);
+        state.failures.follow_removal(&change.path);
         if may_be_in_keel {
             let entry = state.pending.entry(token);
             entry.inode = None;
@@ -204,7 +205,7 @@ impl State {
         if node.attributes.kind == Kind::File {
             (node.opens, node.writers) = (1, 1);
         }
-        self.unreported.take(&node.path);
+        self.failures.start_afresh(&node.path);
         let inode = self.tree.add(parent, node)?;
         self.touch(parent)?;
         self.hand_out(inode)

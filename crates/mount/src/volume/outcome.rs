@@ -11,7 +11,7 @@ use crate::freshness::Stamp;
 use crate::journal::{Event, Notice, Token};
 use crate::pending::Entry;
 use crate::remote::Stored;
-use crate::tree::{Node, Standing, name_of};
+use crate::tree::{Node, Standing, folder_of, name_of};
 use crate::{Error, Result};
 
 /// The waits after failed attempts double from the first of these to the second.
@@ -35,7 +35,7 @@ impl Volume {
                 let has_new_bytes = entry.change.contents.unchanged().is_none();
                 state.pending.record(vec![(token, Event::Saved { revision, number, content })], now)?;
                 state.name_again(token, Some(number))?;
-                let mut is_named = false;
+                let (mut is_named, mut is_a_copy) = (false, false);
                 if let Some(inode) = inode {
                     let node = state.tree.node_mut(inode)?;
                     let is_own = has_new_bytes || node.stored.is_some_and(|stored| stored.is_own);
@@ -46,14 +46,14 @@ impl Volume {
                         time: node.changed,
                         is_own,
                     });
-                    is_named = node.is_named();
+                    (is_named, is_a_copy) = (node.is_named(), node.lost_path.as_ref().is_some_and(|lost| *lost != path));
                 }
                 state.tree.note_update(&path, stamp.filter(|_| is_named));
                 let entry = state.pending.entry(token);
                 let result = if entry.is_displaced { Err(Error::Conflict) } else { Ok(()) };
-                if let Err(error) = &result {
+                if is_a_copy || result.is_err() {
                     // The copy itself is saved under its name.
-                    state.unreported.add(&path[..path.len() - name_of(&path).len()], error);
+                    state.failures.add(folder_of(&path), Some(&path), &Error::Conflict);
                 }
                 if is_done {
                     return self.end(state, token, &result);
@@ -92,11 +92,12 @@ impl Volume {
             Notice::NotRemoved { path, why: "someone else has saved it since".into() }
         } else if is_folder {
             // Two sites that make one folder both get it. Of two changes to its mode or time, the later counts.
-            return match change.replaces.and(theirs) {
-                Some(theirs) => state.pending.record(redirect(&path, Some(theirs)), now),
-                None if change.replaces.is_some() => self.give_up(state, token, &Error::Conflict),
-                None => self.end(state, token, &Ok(())),
-            };
+            match change.replaces.and(theirs) {
+                Some(theirs) => return state.pending.record(redirect(&path, Some(theirs)), now),
+                None if change.replaces.is_some() => self.give_up(state, token, &Error::Conflict)?,
+                None => return self.end(state, token, &Ok(())),
+            }
+            Notice::NotDescribed { path }
         } else if is_moot {
             state.displace(token, &path)?;
             return self.end(state, token, &Ok(()));
@@ -113,7 +114,7 @@ impl Volume {
             let copy = copy_of(&path, &self.settings.top, fastrand::u32(..));
             state.pending.record(redirect(&copy, None), now)?;
             state.displace(token, &copy)?;
-            state.unreported.add(&path, &Error::Conflict);
+            state.failures.add(&path, Some(&copy), &Error::Conflict);
             Notice::BothKept { path, copy }
         };
         (self.settings.tell)(notice);
@@ -157,7 +158,7 @@ impl Volume {
 
     /// Ends a change that Keel will never have.
     fn give_up(&self, state: &mut State, token: Token, why: &Error) -> Result<()> {
-        state.unreported.add(&state.pending.entry(token).change.path, why);
+        state.failures.add(&state.pending.entry(token).change.path, None, why);
         self.end(state, token, &Err(Error::Conflict))
     }
 

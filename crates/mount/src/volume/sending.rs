@@ -87,6 +87,7 @@ impl Volume {
         self.sweep();
         self.sync_log().await?;
         self.remove_leases().await;
+        self.state.lock().failures.end_all();
         Ok(())
     }
 

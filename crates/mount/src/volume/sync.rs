@@ -1,55 +1,18 @@
 //! `fsync`: its success outlives a power cut, and it reports each failure, even one that was over before it began.
 
-use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 
 use keel::Kind;
 
-use super::locks::LockedFile;
 use super::{State, Volume};
 use crate::journal::Token;
-use crate::tree::{Inode, Standing, folders_of};
+use crate::tree::{Inode, ROOT, Standing};
 use crate::{Error, Result};
-
-/// For each path, what its next `fsync` fails with. Linux does the same for a failed write-back. With it are
-/// the processes that have been told without using it up.
-#[derive(Default)]
-pub struct Unreported(BTreeMap<String, (Error, BTreeSet<u32>)>);
-
-impl Unreported {
-    /// Notes that a change at this path is not in Keel under that name, and never will be.
-    pub fn add(&mut self, path: &str, error: &Error) {
-        self.0.extend(
-            folders_of(path).chain(["", path]).map(|path| (path.into(), (error.clone(), BTreeSet::new()))),
-        );
-    }
-
-    /// Also for a change that starts afresh at this path. The folders above it keep theirs.
-    pub fn take(&mut self, path: &str) -> Option<Error> {
-        self.0.remove(path).map(|(error, _)| error)
-    }
-
-    /// Gives the error once to this process, and keeps it for others.
-    fn show(&mut self, path: &str, process: u32) -> Option<Error> {
-        self.0.get_mut(path).and_then(|(error, told)| told.insert(process).then(|| error.clone()))
-    }
-
-    pub fn follow_rename(&mut self, from: &str, to: &str) {
-        self.take(to);
-        let is_moved = |path: &String| path == from || (from.ends_with('/') && path.starts_with(from));
-        for (path, error) in Vec::from_iter(self.0.extract_if(.., |path, _| is_moved(path))) {
-            self.0.insert(format!("{to}{}", &path[from.len()..]), error);
-        }
-    }
-}
 
 impl Volume {
     /// Returns once Keel has certified all that has been done to a file, or to anything in or below a folder. It fails
-    /// with a conflict if that is not under the name that the caller knows.
-    ///
-    /// A process that holds a lock of `fcntl` does not use up a folder's error: SQLite syncs its folder, and ignores the
-    /// result.
-    pub async fn sync_for(&self, inode: Inode, is_caller: impl Fn(u32) -> bool) -> Result<()> {
+    /// while any of that is among the [`Failures`](crate::journal::Failures).
+    pub async fn sync(&self, inode: Inode) -> Result<()> {
         let tokens = {
             let state = self.state.lock();
             let node = state.tree.node(inode)?;
@@ -63,27 +26,16 @@ impl Volume {
         if matches!(flushed, Ok(()) | Err(Error::Conflict)) {
             self.sync_log().await?;
             self.state.lock().require_lease_kept(inode)?;
-            let State { tree, unreported, locked, .. } = &mut *self.state.lock();
+            let State { tree, failures, .. } = &mut *self.state.lock();
             let node = tree.node(inode)?;
             let is_displaced = matches!(node.standing, Standing::Displaced);
             if is_displaced {
                 return Err(Error::Conflict);
             }
-            if node.folder.is_some()
-                && unreported.0.contains_key(&node.path)
-                && let Some(process) =
-                    locked.values().flat_map(LockedFile::processes).find(|it| is_caller(*it))
-            {
-                return unreported.show(&node.path, process).map_or(flushed, Err);
-            }
-            unreported.take(&node.path).map_or(Ok(()), Err)?;
+            let failure = failures.within(if inode == ROOT { "" } else { &node.path });
+            failure.map_or(Ok(()), Err)?;
         }
         flushed
-    }
-
-    #[cfg(test)]
-    pub async fn sync(&self, inode: Inode) -> Result<()> {
-        self.sync_for(inode, |_| false).await
     }
 
     /// Returns once no power cut can bring back a change that has ended.

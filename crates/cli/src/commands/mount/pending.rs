@@ -21,6 +21,9 @@ pub struct Args {
     /// Copy the pending files of stopped mounts into this new folder. That needs no server and no right.
     #[arg(long, value_name = "FOLDER")]
     copy_to: Option<PathBuf>,
+    /// Let `fsync` succeed again in spite of the listed changes that lost their names or were dropped.
+    #[arg(long, conflicts_with = "copy_to")]
+    dismiss: bool,
     #[command(flatten)]
     journals: Journals,
 }
@@ -31,6 +34,8 @@ pub fn run(args: &Args, options: &Options) -> Result<()> {
         return copy_to(folder, journals, options);
     }
     for journal in journals {
+        // Before the notices, so that none is dismissed unseen.
+        let failures = journal.failures()?;
         let (unsaved, folder) = (journal.unsaved()?, journal.about.mounted_at().to_string_lossy());
         let changes = unsaved.iter().map(|Unsaved { path, size, trouble }| {
             let address = Address { project: journal.about.project.clone(), path: path.clone() };
@@ -46,6 +51,14 @@ pub fn run(args: &Args, options: &Options) -> Result<()> {
             json: json!({ "mount": folder, "notice": notice.to_string() }),
         });
         show::print(changes.chain(notices), options.json)?;
+        if args.dismiss {
+            failures.dismiss()?;
+        } else if !failures.is_empty() && journal.is_in_use()? {
+            note!(
+                "In {folder}, `fsync` fails in the folders above a change that lost its name or was dropped. Remove or \
+                 rename each conflict's copy, or run `keel pending --dismiss`."
+            );
+        }
         if !unsaved.is_empty() && !journal.is_in_use()? {
             note!(
                 "The mount has stopped. `keel unmount {folder}` saves these, from {}. `keel pending --copy-to FOLDER` \
