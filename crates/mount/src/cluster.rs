@@ -175,10 +175,15 @@ impl Remote for Cluster {
         self.save(Save { path, replaces, attributes, contents, uploaded: None, label }).await.map(drop)
     }
 
-    async fn rename(&self, files: &[Renaming]) -> Result<Vec<VersionNumber>> {
+    fn moved_together(&self, files: &[Renaming]) -> Result<usize> {
         if !files.iter().all(|file| self.exact.share_a_ring(&file.from, &file.to)) {
             return Err(Errno::XDEV.into());
         }
+        Ok(self.exact.moved_together(files)?)
+    }
+
+    async fn rename(&self, files: &[Renaming]) -> Result<Vec<VersionNumber>> {
+        self.moved_together(files)?;
         Ok(self.exact.rename(files).await?)
     }
 }

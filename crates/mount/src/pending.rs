@@ -43,6 +43,8 @@ pub struct Entry {
     pub is_displaced: bool,
     /// Whether it is as an earlier mount left it.
     pub is_inherited: bool,
+    /// Whether its save decides the rename of a new folder, and so is sent though its path is frozen.
+    pub claims_a_name: bool,
     pub waiters: Vec<Waiter>,
 }
 
@@ -267,6 +269,7 @@ impl Entry {
             failures,
             is_displaced,
             is_inherited,
+            claims_a_name: false,
             waiters,
         }
     }

@@ -115,7 +115,10 @@ pub trait Remote: Send + Sync + 'static {
     /// Saves this path's lease, or removes it if there is no holder.
     async fn set_lease(&self, path: &str, replaces: VersionNumber, holder: Option<Holder>) -> Result<()>;
 
+    /// How many of these files, from the first on, move all together or not at all. It fails with `EXDEV` if any file
+    /// would change rings.
+    fn moved_together(&self, files: &[Renaming]) -> Result<usize>;
+
     /// Returns each file's new version. It fails with `EXDEV`, and moves nothing, if a file would change rings.
-    /// No file moves unless the first does.
     async fn rename(&self, files: &[Renaming]) -> Result<Vec<VersionNumber>>;
 }

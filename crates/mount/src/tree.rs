@@ -50,6 +50,10 @@ pub struct Node {
     pub writers: u32,
     /// Whether a program has asked for a lock on it.
     pub is_for_locking: bool,
+    /// Whether it has had a lease while it was new and not yet saved.
+    pub was_leased_unsaved: bool,
+    /// Whether a program has set its mode since it was last saved.
+    pub has_new_mode: bool,
     pub reader: Option<(Content, Arc<dyn Reader>)>,
     /// When its bytes were last fetched, in the prefetcher's count, and whether nobody has read them since.
     pub fetched_at: u64,
@@ -118,6 +122,8 @@ impl Node {
             opens: 0,
             writers: 0,
             is_for_locking: false,
+            was_leased_unsaved: false,
+            has_new_mode: false,
             reader: None,
             fetched_at: 0,
             is_fetched_ahead: false,

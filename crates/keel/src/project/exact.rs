@@ -284,6 +284,14 @@ impl Exact {
         self.project.keel.share_a_ring(&one, &other)
     }
 
+    /// How many of these files, from the first on, one request of [`Self::rename`] moves.
+    pub fn moved_together(&self, files: &[Renaming]) -> Result<usize> {
+        let as_move = |index: &usize| files[*index].to_move(VersionNumber(0));
+        let steps = self.project.keel.steps(self.project.record.id, 0..files.len(), as_move)?;
+        let first = steps.into_iter().find(|step| step.contains(&0)).unwrap_or_default();
+        Ok((0..).take_while(|index| first.contains(index)).count())
+    }
+
     /// Moves files, and returns each one's new version. Each request moves up to 256 of one ring, or none of them. So
     /// after an error some may have moved, unless there was only one. None moves unless the first does.
     pub async fn rename(&self, files: &[Renaming]) -> Result<Vec<VersionNumber>> {

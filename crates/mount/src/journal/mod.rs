@@ -6,6 +6,7 @@
 //! | `log` | the changes, without their bytes |
 //! | `bytes-*` | the bytes |
 //! | `notices` | what the user has yet to be told |
+//! | `moving-*` | the renames of folders that are under way |
 //! | `failed-*` | the changes for which `fsync` fails |
 //! | `unmounted` | empty. It tells the running mount to end. |
 
@@ -13,6 +14,7 @@ mod change;
 mod contents;
 mod failures;
 mod log;
+mod moves;
 mod rescue;
 mod spool;
 
@@ -28,6 +30,7 @@ pub use change::{Attempt, Change, Event, Token};
 pub(crate) use contents::{Contents, Plan, Reader, Source};
 pub use failures::{Failures, Undismissed};
 pub use log::Log;
+pub use moves::{Move, MovingFile};
 pub use rescue::Rescued;
 pub use spool::Spool;
 
@@ -57,8 +60,10 @@ pub struct About {
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Unsaved {
     pub path: String,
-    /// `None` for a removal.
+    /// `None` for a removal or a move.
     pub size: Option<u64>,
+    /// The new path, if this is a folder that has moved in part.
+    pub moves_to: Option<String>,
     /// Why the last attempt failed.
     pub trouble: Option<String>,
 }
@@ -80,6 +85,8 @@ pub enum Notice {
         "{path}: someone else saved it just before you renamed a file onto it, so theirs is kept as {copy}"
     )]
     TheirsKept { path: String, copy: String },
+    #[error("{path}: not moved to {to}, since one of the two was saved before its folder's rename had ended")]
+    NotMoved { path: String, to: String },
 }
 
 impl About {
@@ -118,7 +125,8 @@ impl Journal {
         journals.sort_by_key(|journal| journal.about.mounted_at != about.mounted_at);
         for journal in journals {
             if let Some(lock) = journal.lock_soon()?
-                && (!journal.unsaved()?.is_empty() || (journal.about.mounted_at == about.mounted_at && !journal.failures()?.is_empty()))
+                && (!journal.unsaved()?.is_empty()
+                    || (journal.about.mounted_at == about.mounted_at && !journal.failures()?.is_empty()))
             {
                 return Self { about, ..journal }.describe(lock);
             }
@@ -184,9 +192,13 @@ impl Journal {
         let unsaved = |Change { path, contents, is_removal, trouble, .. }| Unsaved {
             path,
             size: (!is_removal).then_some(contents.size()),
+            moves_to: None,
             trouble,
         };
         let mut all = Vec::from_iter(Log::peek(&self.folder)?.into_iter().map(unsaved));
+        let moving =
+            |Move { from, to, .. }| Unsaved { path: from, size: None, moves_to: Some(to), trouble: None };
+        all.extend(Move::all(&self.folder)?.into_iter().map(moving));
         all.sort();
         Ok(all)
     }
@@ -245,7 +257,8 @@ impl Journal {
 
 fn files_named(folder: &Path, prefix: &str) -> io::Result<Vec<PathBuf>> {
     let entries = or_none(fs::read_dir(folder))?.into_iter().flatten().collect::<io::Result<Vec<_>>>()?;
-    let named = entries.into_iter().filter(|entry| entry.file_name().as_bytes().starts_with(prefix.as_bytes()));
+    let named =
+        entries.into_iter().filter(|entry| entry.file_name().as_bytes().starts_with(prefix.as_bytes()));
     Ok(Vec::from_iter(named.map(|entry| entry.path())))
 }
 

@@ -1,8 +1,8 @@
 //! Each way in which two sites' changes can meet.
 
 use super::*;
-use crate::{Error, Undismissed};
 use crate::volume::Description;
+use crate::{Error, Undismissed};
 
 /// Two mounts of a file `f` that holds "0", which the first has open.
 async fn two_sites(store: &Shared<Store>) -> (Site, Site, Inode) {
@@ -122,7 +122,11 @@ fn a_conflict_that_is_over_fails_each_fsync_of_its_name_and_of_the_folders_above
                 }
                 for path in ["e", "", "d", "d/f"] {
                     let error = here.volume.sync(here.find(path).await.unwrap()).await.err();
-                    assert_eq!(error, (!is_dismissed && path != "e").then_some(Error::Conflict), "{way} {path}");
+                    assert_eq!(
+                        error,
+                        (!is_dismissed && path != "e").then_some(Error::Conflict),
+                        "{way} {path}"
+                    );
                 }
             }
         }
@@ -170,7 +174,8 @@ fn a_conflict_fails_its_folders_fsync_through_later_saves_and_kills_until_its_co
             here.restart().await;
         }
         let copy = here.names("").await.unwrap().pop().unwrap();
-        if fastrand::bool() { here.remove(&copy, false).await } else { here.rename(&copy, "f", true).await }.unwrap();
+        if fastrand::bool() { here.remove(&copy, false).await } else { here.rename(&copy, "f", true).await }
+            .unwrap();
         for _ in 0..2 {
             assert_eq!(here.volume.sync(ROOT).await, Ok(()));
             here.restart().await;

@@ -35,6 +35,10 @@ pub struct Store {
     pub has_first_labels: bool,
     /// What every listing fails with.
     pub failure_to_list: Option<Error>,
+    /// A save of more bytes than this is refused.
+    pub most_bytes: Option<usize>,
+    /// How many files one request moves.
+    pub most_moves: Option<usize>,
     pub reads: usize,
     pub updates: usize,
 }
@@ -281,6 +285,9 @@ impl Remote for Fake {
         let source = save.contents.source().map(|source| self.open(source));
         let bytes = save.contents.plan(0..u64::MAX).read(source.as_ref()).await?;
         let bytes = save.uploaded.map_or(bytes, |uploaded| *uploaded.downcast().unwrap());
+        if self.store.lock().most_bytes.is_some_and(|most| bytes.len() > most) {
+            return Err(Error::Refused(rustix::io::Errno::DQUOT, "full".into()));
+        }
         let content = Content::of_chunk(&bytes);
         self.store.lock().chunks.insert(content, bytes);
         let is_first = self.store.lock().has_first_labels;
@@ -316,6 +323,10 @@ impl Remote for Fake {
         if is_lost { Err(Error::Unavailable("no answer".into())) } else { Ok(()) }
     }
 
+    fn moved_together(&self, files: &[Renaming]) -> Result<usize> {
+        Ok(files.len().min(self.store.lock().most_moves.unwrap_or(usize::MAX)))
+    }
+
     async fn rename(&self, files: &[Renaming]) -> Result<Vec<VersionNumber>> {
         let (mut update, mut numbers) = (Update::new(), Vec::new());
         for Renaming { from, version, to, replaces, .. } in files.iter().cloned() {
@@ -325,6 +336,9 @@ impl Remote for Fake {
             };
             update.extend([(to, replaces, Next::CopyOf(from.clone())), (from, version, Next::Delete)]);
             numbers.push(VersionNumber(replaces.0 + 1));
+            if numbers.len() < files.len() && update.len() == 2 * self.moved_together(files)? {
+                self.update(std::mem::take(&mut update), false).await?;
+            }
         }
         self.update(update, false).await.map(|()| numbers)
     }

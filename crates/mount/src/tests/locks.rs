@@ -296,3 +296,87 @@ fn a_lock_in_a_snapshot_needs_no_lease() {
         assert_eq!(past.volume.lock(past.find("f").await.unwrap(), exclusive(1), None).await, Ok(()));
     });
 }
+
+#[test]
+fn a_lock_saves_nothing_of_a_new_folder_under_its_old_name() {
+    with_seeds(20, async |store| {
+        let site = Site::new(&store).await;
+        site.mkdir("draft").await.unwrap();
+        let fill = async {
+            for number in 0..50 {
+                site.append(&format!("draft/{number}"), "").await;
+                pass(100).await;
+            }
+        };
+        let lock = async {
+            let file = site.open("draft/f").await.unwrap();
+            site.volume.lock(file, exclusive(1), None).await.unwrap();
+            site.add(file, "x");
+            site.volume.close_handle(file, 1);
+            site.volume.close(file, true);
+        };
+        tokio::join!(fill, lock);
+        site.rename("draft", "final", true).await.unwrap();
+        assert!(store.lock().files.keys().all(|path| path.starts_with("final/")));
+        pass(5000).await;
+        assert!(store.lock().leases.values().all(|(_, holder)| holder.is_none()));
+    });
+}
+
+#[test]
+fn two_sites_that_lock_one_file_in_a_folder_that_both_make_lose_no_line() {
+    with_seeds(60, async |store| {
+        let append = async |site: Site| {
+            pass(fastrand::u64(..1000)).await;
+            _ = site.mkdir("d").await;
+            for number in 0..fastrand::u8(..8) {
+                site.volume.close(site.create(&format!("d/{number}"), false).await.unwrap(), true);
+                site.remove(&format!("d/{number}"), false).await.unwrap();
+            }
+            let mut file = site.open("d/f").await.unwrap();
+            while site.volume.lock(file, exclusive(1), Some(&CancellationToken::new())).await.is_err() {
+                site.volume.close(file, true);
+                file = site.open("d/f").await.unwrap();
+            }
+            site.add(file, "x");
+            pass(fastrand::u64(..8000)).await;
+            site.volume.close_handle(file, 1);
+            site.volume.close(file, true);
+            pass(60_000).await;
+        };
+        let (here, there) = (Site::new(&store).await, Site::new(&store).await);
+        tokio::join!(append(here), append(there));
+        assert_eq!(listing(&store), "d/= d/f=xx");
+    });
+}
+
+#[test]
+fn no_lock_drops_a_mode_that_was_set() {
+    for (mode, is_kept) in [(0o600, false), (0o644, true)] {
+        with_seeds(10, async |store| {
+            let (here, there) = (Site::new(&store).await, Site::new(&store).await);
+            let file = here.open("f").await.unwrap();
+            there.save("f", "").await;
+            here.volume.describe(file, Description { mode: Some(mode), ..Default::default() }).unwrap();
+            assert_eq!(here.volume.lock(file, exclusive(1), None).await.is_ok(), is_kept);
+            assert_eq!(here.volume.sync(ROOT).await.is_ok(), is_kept);
+        });
+    }
+}
+
+#[test]
+fn of_a_lock_and_another_sites_rename_of_its_folder_just_one_succeeds() {
+    with_seeds(100, async |store| {
+        let here = Site::new(&store).await;
+        here.mkdir("d").await.unwrap();
+        here.save("d/f", "0").await;
+        here.settle().await;
+        let (there, mine) = (Site::new(&store).await, here.open("d/f").await.unwrap());
+        let lock = async {
+            pass(fastrand::u64(..2000)).await;
+            here.volume.lock(mine, exclusive(1), None).await
+        };
+        let (locked, renamed) = tokio::join!(lock, there.rename("d", "e", true));
+        assert_ne!(locked.is_ok(), renamed.is_ok(), "{locked:?} {renamed:?}");
+    });
+}

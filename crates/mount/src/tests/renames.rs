@@ -73,3 +73,99 @@ fn a_kill_leaves_a_new_folder_whole_under_one_of_its_names() {
         assert!(whole.contains(&listing(&store)), "{}", listing(&store));
     });
 }
+
+/// A mount with a saved folder `draft`, which takes three requests to move.
+async fn with_a_saved_draft(store: &Shared<Store>) -> Site {
+    let site = Site::new(store).await;
+    site.mkdir("draft").await.unwrap();
+    for name in ["a", "b", "c", "d", "e"] {
+        site.append(&format!("draft/{name}"), "x").await;
+    }
+    site.settle().await;
+    store.lock().most_moves = Some(2);
+    site
+}
+
+fn whole(name: &str) -> String {
+    format!("{name}/= {name}/a=x {name}/b=x {name}/c=x {name}/d=x {name}/e=x")
+}
+
+async fn until_it_has_begun_to_move(store: &Shared<Store>) {
+    while !listing(store).contains("final") {
+        pass(1).await;
+    }
+}
+
+#[test]
+fn a_kill_leaves_a_saved_folder_whole_under_one_of_its_names() {
+    with_seeds(100, async |store| {
+        let mut site = with_a_saved_draft(&store).await;
+        let time = Duration::from_millis(fastrand::u64(..3000));
+        _ = tokio::time::timeout(time, site.rename("draft", "final", true)).await;
+        site.restart().await;
+        let names = site.names("").await.unwrap();
+        site.settle().await;
+        assert_eq!(listing(&store), whole(&names.concat()));
+    });
+}
+
+#[test]
+fn a_folders_move_that_an_error_cuts_short_fails_fsync_and_goes_on_later() {
+    for error in [Error::Unavailable("cut off".into()), Error::Refused(Errno::DQUOT, "full".into())] {
+        with_seeds(10, async |store| {
+            let site = with_a_saved_draft(&store).await;
+            let fail = async {
+                until_it_has_begun_to_move(&store).await;
+                store.lock().failure = Some(error.clone());
+            };
+            assert_eq!(tokio::join!(site.rename("draft", "final", true), fail).0, Err(error.clone()));
+            assert_eq!(site.volume.sync(ROOT).await, Err(error.clone()));
+            store.lock().failure = None;
+            pass(60_000).await;
+            assert_eq!(listing(&store), whole("final"));
+            assert_eq!(site.names("").await.unwrap(), ["final"]);
+            assert_eq!(site.volume.sync(ROOT).await, Ok(()));
+        });
+    }
+}
+
+#[test]
+fn a_file_that_is_saved_during_its_folders_move_goes_along_or_is_reported() {
+    with_seeds(20, async |store| {
+        let (mut site, is_killed) = (with_a_saved_draft(&store).await, fastrand::bool());
+        let save = async {
+            until_it_has_begun_to_move(&store).await;
+            store.lock().copy("draft/e", 1, "draft/e");
+            pass(if is_killed { 0 } else { 60_000 }).await;
+        };
+        tokio::select! { biased; () = save => {}, result = site.rename("draft", "final", true) => result.unwrap() }
+        site.restart().await;
+        let split = format!("draft/e=x {}", whole("final").replace(" final/e=x", ""));
+        assert_eq!(listing(&store), if is_killed { split } else { whole("final") });
+        assert_eq!(site.volume.sync(ROOT).await.is_err(), is_killed);
+        assert_eq!(matches!(site.notices.lock()[..], [Notice::NotMoved { .. }]), is_killed);
+    });
+}
+
+#[test]
+fn a_new_folder_whose_files_are_refused_does_not_get_its_new_name() {
+    with_seeds(20, async |store| {
+        let (here, there) = (Site::new(&store).await, Site::new(&store).await);
+        if fastrand::bool() {
+            here.volume.sync(here.mkdir("final").await.unwrap()).await.unwrap();
+        }
+        store.lock().most_bytes = Some(1);
+        for (site, name, text, answer) in
+            [(&here, "a", "large", Err(Errno::DQUOT)), (&there, "b", "x", Ok(()))]
+        {
+            site.mkdir(name).await.unwrap();
+            site.append(&format!("{name}/{name}"), text).await;
+            let before = site.names("").await.unwrap();
+            assert_eq!(site.rename(name, "final", true).await.map_err(|it| it.errno()), answer);
+            assert_eq!(site.names("").await.unwrap() == before, answer.is_err());
+        }
+        store.lock().most_bytes = None;
+        here.settle().await;
+        assert_eq!(listing(&store), "a/= a/a=large final/= final/b=x");
+    });
+}

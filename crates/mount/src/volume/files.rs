@@ -121,6 +121,8 @@ impl Volume {
                 Vec::from_iter(resized.into_iter().chain([Event::Described(new)])),
             )?;
         }
+        let node = state.tree.node_mut(inode)?;
+        node.has_new_mode |= mode.is_some() && node.token.is_some();
         state.stat(inode)
     }
 

@@ -3,20 +3,26 @@
 //!
 //! Its holder renews it, and it lapses by the ring's clock. It is given up only once what was written under it is saved,
 //! and its next holder begins with a round.
+//!
+//! A folder's rename has the leases of both its names. It takes those and then looks for leases below, while a lock
+//! takes its own and then looks for those above. So one of the two sees the other.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
 use futures_util::FutureExt;
-use futures_util::future::{join, join_all};
+use futures_util::future::{join, join_all, try_join_all};
 use rustix::io::Errno;
 use tokio::sync::{Mutex, Notify, OwnedMutexGuard};
 use tokio_util::task::AbortOnDropHandle;
 
 use super::Volume;
+use super::locks::ASK_EVERY;
 use super::names::RACES;
+use super::rename::WAIT_FOR_LOCKS;
 use crate::remote::Holder;
+use crate::tree::{folder_of, folders_of};
 use crate::{Error, Result};
 
 const LAPSES_AFTER_SECONDS: i64 = 60;
@@ -51,15 +57,39 @@ impl Volume {
             if !self.save_lease(name, &mut lease).await? {
                 return Ok(None);
             }
-            let need = self.fresh_need();
             let catch_up = async {
-                self.freshness.reach(need?).await?;
-                self.end_holds_of_shared_folders().await
+                let is_in_use = self.state.lock().leased().any(|(_, it)| it == name);
+                if !is_in_use && self.is_being_moved(name).await? {
+                    return Ok(false);
+                }
+                self.freshness.reach(self.fresh_need()?).await?;
+                self.end_holds_of_shared_folders().await.map(|()| true)
             };
-            catch_up.await.inspect_err(|_| lease.renewed = None)?;
+            if let failed @ (Ok(false) | Err(_)) = catch_up.await {
+                lease.renewed = None;
+                return failed.map(|_| None);
+            }
         }
         (lease.last_used, lease.saving) = (self.remote.now(), None);
         Ok(Some(lease))
+    }
+
+    /// As [`Self::lease`], but it outwaits a rename that is itself waiting for a lock, and will fail.
+    pub(super) async fn lease_for_a_lock(&self, name: &str) -> Result<Option<OwnedMutexGuard<Lease>>> {
+        let (lease, began) = (self.lease(name).await?, self.remote.now());
+        if lease.is_some() || !self.is_being_moved(name).await? {
+            return Ok(lease);
+        }
+        while self.remote.now() < began + 2 * WAIT_FOR_LOCKS && self.is_being_moved(name).await? {
+            tokio::time::sleep(ASK_EVERY).await;
+        }
+        self.lease(name).await
+    }
+
+    /// Whether another mount has the lease of a folder above this path.
+    async fn is_being_moved(&self, name: &str) -> Result<bool> {
+        let holders = try_join_all(folders_of(folder_of(name)).map(|folder| self.holder_of(folder))).await?;
+        Ok(holders.into_iter().any(|(_, holder)| holder.is_some() && holder != self.settings.holder))
     }
 
     /// A new folder that another site has made too would hide what the last holder saved there.
@@ -77,22 +107,23 @@ impl Volume {
         Ok(())
     }
 
-    /// Keeps a lease while this work lasts, and then gives it up. After an outage that is left to [`Self::keep_leases`].
-    pub(super) async fn use_up_lease(
+    /// Keeps leases while this work lasts, and then gives them up. After an outage that is left to [`Self::keep_leases`].
+    pub(super) async fn use_up_leases(
         &self,
-        name: &str,
-        mut lease: OwnedMutexGuard<Lease>,
+        mut leases: [(&str, OwnedMutexGuard<Lease>); 2],
         work: impl Future<Output = Result<()>>,
     ) -> Result<()> {
         let ended = Notify::new();
         let renew = async {
             while tokio::time::timeout(RENEW_EVERY, ended.notified()).await.is_err() {
-                _ = self.save_lease(name, &mut lease).await;
+                let [(name, lease), (other_name, other)] = &mut leases;
+                _ = join(self.save_lease(name, lease), self.save_lease(other_name, other)).await;
             }
         };
         let (result, ()) = join(work.inspect(|_| ended.notify_one()), renew).await;
         if !matches!(result, Err(Error::Unavailable(_))) {
-            _ = self.remove_lease(name, &mut lease).await;
+            let [(name, lease), (other_name, other)] = &mut leases;
+            _ = join(self.remove_lease(name, lease), self.remove_lease(other_name, other)).await;
         }
         result
     }
@@ -166,6 +197,13 @@ impl Volume {
         Ok(())
     }
 
+    /// Has a lease given up, if a killed mount at this folder has left it.
+    pub(super) fn inherit_lease(&self, name: &str) {
+        let left = || Arc::new(Mutex::new(Lease { may_be_own: true, ..Lease::default() }));
+        self.state.lock().leases.entry(name.into()).or_insert_with(left);
+        self.new_lease.notify_one();
+    }
+
     /// For a mount that has saved its last change. A lease that cannot be removed lapses.
     pub(super) async fn remove_leases(&self) {
         let leases = self.state.lock().leases.clone();
@@ -200,7 +238,8 @@ impl Volume {
 
     async fn tend(self: Arc<Self>, name: String, mut lease: OwnedMutexGuard<Lease>, is_in_use: bool) {
         let now = self.remote.now();
-        if is_in_use {
+        // Saving what was written under it would end the hold of a new folder.
+        if is_in_use || folders_of(folder_of(&name)).any(|it| self.state.lock().pending.is_held(it)) {
             lease.last_used = now;
         }
         if now < lease.next_try {

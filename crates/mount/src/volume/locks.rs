@@ -141,7 +141,7 @@ impl Volume {
         let mut lease = None;
         if let Some(name) = &name {
             if needs_lease {
-                lease = self.lease(name).await?;
+                lease = self.lease_for_a_lock(name).await?;
             }
             if lease.is_none() && (needs_lease || self.is_leased_elsewhere(name).await?) {
                 return Ok(false);
@@ -177,13 +177,16 @@ impl Volume {
         Ok(header.starts_with(b"SQLite format 3\0") && header.get(19) == Some(&2))
     }
 
-    /// Fails with `ESTALE` if Keel has other bytes under this name than those that the file began with. If it has the same
-    /// in a later version, a file that is open for writing takes that over. Returns false if a lock here prevents it.
+    /// Fails with `ESTALE` if Keel has other bytes under this name than those that the file began with, or if a mode
+    /// that was set has lost a conflict. If it has the same in a later version, a file that is open for writing takes that
+    /// over. Returns false if a lock here prevents it.
     async fn make_current(&self, inode: Inode, name: &str, is_leased: bool) -> Result<bool> {
         let (parent, is_new) =
             self.state.lock().tree.node(inode).map(|it| (it.parent, it.is_named() && it.stored.is_none()))?;
-        // Under a lease a new file is saved first, or a site that waits for the lock could still take its name.
-        if is_new && !is_leased {
+        // Under a lease a new file is saved first, to find whether another site has made it. In a folder that is still
+        // new, none has.
+        if is_new && (!is_leased || self.state.lock().is_unknown_elsewhere(inode)) {
+            self.state.lock().tree.node_mut(inode)?.was_leased_unsaved |= is_leased;
             return Ok(true);
         }
         for _ in 0..RACES {
@@ -193,18 +196,20 @@ impl Volume {
             if self.state.lock().tree.node(inode)?.is_named() {
                 self.know(parent, name_of(name), self.usual_need()?).await?;
             }
-            let (own, size) = {
+            let (own, size, new_mode) = {
                 let state = self.state.lock();
                 let node = state.tree.node(inode)?;
                 if matches!(node.standing, Standing::Named | Standing::Unlinked(_)) {
                     return Ok(true);
                 }
-                (node.stored.map(|stored| stored.content), state.stat(inode)?.size)
+                let new_mode = node.attributes.mode.filter(|_| node.has_new_mode);
+                (node.stored.map(|stored| stored.content), state.stat(inode)?.size, new_mode)
             };
             let theirs =
                 self.remote.find(name).await?.filter(|item| item.path == name).and_then(|item| item.stored);
             let is_same = |it: &Stored| Some(it.content) == own || (it.content.size, size) == (0, 0);
-            let theirs = theirs.filter(is_same).ok_or(Errno::STALE)?;
+            let has_mode = |it: &Stored| new_mode.is_none() || it.attributes.mode == new_mode;
+            let theirs = theirs.filter(is_same).filter(has_mode).ok_or(Errno::STALE)?;
             let mut state = self.state.lock();
             if state.tree.node(inode)?.writers == 0 {
                 return Ok(true);

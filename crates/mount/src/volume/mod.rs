@@ -11,6 +11,7 @@ mod leases;
 mod links;
 mod locks;
 mod lookup;
+mod moves;
 mod names;
 mod outcome;
 mod prefetch;
@@ -19,7 +20,7 @@ mod rename;
 mod sending;
 mod sync;
 
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -35,7 +36,7 @@ use tokio::sync::{Notify, RwLock};
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::freshness::Freshness;
-use crate::journal::{Change, Failures, Log, Notice, Spool};
+use crate::journal::{Change, Failures, Log, Move, Notice, Spool};
 use crate::lock_table::Lock;
 use crate::pending::Pending;
 use crate::remote::{Holder, Remote};
@@ -70,6 +71,9 @@ pub struct Volume {
     settings: Settings,
     state: Mutex<State>,
     spool: Mutex<Spool>,
+    journal: PathBuf,
+    /// Held while a move that was cut short is taken up.
+    finishing: tokio::sync::Mutex<()>,
     /// Held while segments are deleted, so that their room is free when any sweep returns.
     sweeping: Mutex<()>,
     /// See [`Attempt::run`](crate::journal::Attempt::run).
@@ -95,6 +99,8 @@ struct State {
     load: u64,
     prefetch: prefetch::Prefetch,
     failures: Failures,
+    /// The moves that were cut short.
+    moves: Vec<Arc<Move>>,
     locked: locks::Locked,
     awaited_locks: Vec<(Inode, Lock)>,
     leases: leases::Leases,
@@ -137,6 +143,7 @@ impl Volume {
             load,
             prefetch,
             failures: Failures::open(journal)?,
+            moves: Vec::from_iter(Move::all(journal)?.into_iter().map(Arc::new)),
             locked,
             awaited_locks: Vec::new(),
             leases,
@@ -150,6 +157,8 @@ impl Volume {
             settings,
             state,
             spool,
+            journal: journal.into(),
+            finishing: Default::default(),
             sweeping,
             run,
             naming,
@@ -172,9 +181,16 @@ impl Volume {
                 }
             }
         }));
+        // One that Keel refuses stays pending.
+        if let Err(error @ Error::Unavailable(_)) = volume.finish_moves("").await {
+            return Err(error);
+        }
         volume.recover().await?;
-        let mut tasks =
-            vec![tokio::spawn(volume.clone().send_changes()), tokio::spawn(volume.clone().keep_leases())];
+        let mut tasks = vec![
+            tokio::spawn(volume.clone().send_changes()),
+            tokio::spawn(volume.clone().keep_leases()),
+            tokio::spawn(volume.clone().keep_moving()),
+        ];
         if volume.settings.recency != Recency::Fixed {
             tasks.push(tokio::spawn(volume.freshness.clone().keep_ahead()));
         }

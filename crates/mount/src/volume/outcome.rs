@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use keel::{Kind, VersionNumber};
+use keel::{Attributes, Kind, VersionNumber};
 
 use super::names::{NAME_BYTES, PATH_BYTES};
 use super::sending::Outcome;
@@ -38,6 +38,7 @@ impl Volume {
                 let (mut is_named, mut is_a_copy) = (false, false);
                 if let Some(inode) = inode {
                     let node = state.tree.node_mut(inode)?;
+                    node.has_new_mode &= !is_done || node.lost_path.is_some();
                     let is_own = has_new_bytes || node.stored.is_some_and(|stored| stored.is_own);
                     node.stored = Some(Stored {
                         number,
@@ -46,7 +47,8 @@ impl Volume {
                         time: node.changed,
                         is_own,
                     });
-                    (is_named, is_a_copy) = (node.is_named(), node.lost_path.as_ref().is_some_and(|lost| *lost != path));
+                    (is_named, is_a_copy) =
+                        (node.is_named(), node.lost_path.as_ref().is_some_and(|lost| *lost != path));
                 }
                 state.tree.note_update(&path, stamp.filter(|_| is_named));
                 let entry = state.pending.entry(token);
@@ -66,8 +68,19 @@ impl Volume {
                 state.tree.note_update(&path, None);
                 return self.end(state, token, &Ok(()));
             }
-            Outcome::Overtaken { latest, is_live } => {
-                self.resolve(state, token, is_live.then_some(latest))?;
+            Outcome::Overtaken { theirs: Some(theirs), .. } if state.takes_over(token, theirs) => {
+                let replaces = Some(theirs.number);
+                state.pending.record(vec![(token, Event::Redirected { path, replaces })], now)?;
+                if let Some((inode, mode)) = inode.zip(theirs.attributes.mode)
+                    && let node @ Node { has_new_mode: false, .. } = state.tree.node(inode)?
+                {
+                    let attributes = Attributes { mode: Some(mode), ..node.attributes };
+                    self.alter(state, inode, vec![Event::Described(attributes)])?;
+                }
+            }
+            Outcome::Overtaken { latest, is_live, theirs } => {
+                let is_moot = is_live && state.only_opens_a_lock_file(token, theirs);
+                self.resolve(state, token, is_live.then_some(latest), is_moot)?;
                 state.tree.note_update(&path, None);
             }
             Outcome::Cancelled => {}
@@ -78,8 +91,13 @@ impl Volume {
     }
 
     /// Settles a conflict so that nobody's bytes are lost. `theirs` is the version that came first, unless it is a delete.
-    fn resolve(&self, state: &mut State, token: Token, theirs: Option<VersionNumber>) -> Result<()> {
-        let is_moot = theirs.is_some() && state.only_opens_a_lock_file(token);
+    fn resolve(
+        &self,
+        state: &mut State,
+        token: Token,
+        theirs: Option<VersionNumber>,
+        is_moot: bool,
+    ) -> Result<()> {
         let (change, now) = (&state.pending.entry(token).change, self.remote.now());
         let (path, is_folder) = (change.path.clone(), change.attributes.kind == Kind::Folder);
         let redirect =
@@ -180,13 +198,23 @@ impl Volume {
 impl State {
     /// Whether a change only makes an empty file to lock, or sets its time, as `9> lock` does before its turn. If another's
     /// save overtakes that, it is as if it had come first.
-    fn only_opens_a_lock_file(&self, token: Token) -> bool {
+    fn only_opens_a_lock_file(&self, token: Token, theirs: Option<Stored>) -> bool {
         let Some(Entry { change, inode: Some(inode), .. }) = self.pending.get(token) else { return false };
         let is_alike = |it: Stored| it.content.size == 0 && it.attributes.mode == change.attributes.mode;
         change.contents.size() == 0
             && self.tree.node(*inode).is_ok_and(|node| {
-                node.is_for_locking && node.stored.map_or(change.replaces.is_none(), is_alike)
+                node.is_for_locking
+                    && (!node.has_new_mode
+                        || theirs.is_some_and(|it| it.attributes.mode == node.attributes.mode))
+                    && node.stored.map_or(change.replaces.is_none(), is_alike)
             })
+    }
+
+    /// Whether a new file that had the lease has been overtaken only by an empty one, as a site makes that waits for the
+    /// lock. It is then as if it had opened that.
+    fn takes_over(&self, token: Token, theirs: Stored) -> bool {
+        let node = self.pending.get(token).and_then(|entry| self.tree.node(entry.inode?).ok());
+        theirs.content.size == 0 && node.is_some_and(|it| it.was_leased_unsaved && it.stored.is_none())
     }
 
     /// Gives a change's node its name back, if another's removal had taken it. `saved` is the version that it has just

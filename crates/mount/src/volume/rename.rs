@@ -1,6 +1,6 @@
 //! Renaming. Keel decides, unless no other site can know of either name.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use futures_util::future::try_join_all;
@@ -10,21 +10,23 @@ use keel::exact::Renaming;
 use rustix::io::Errno;
 
 use super::locks::ASK_EVERY;
+use super::moves::{Moved, moving};
 use super::names::{PATH_BYTES, RACES};
 use super::outcome::copy_of;
 use super::recovery::READS_AT_ONCE;
 use super::{Recency, State, Volume};
-use crate::journal::{Contents, Event, Notice, Source};
+use crate::journal::{Contents, Event, Move, Notice, Source};
 use crate::remote::{Save, Stored};
 use crate::tree::{Inode, Node, Standing, name_of, wall_time};
 use crate::{Error, Result};
 
 /// A lease outlasts its lock by a moment, so a rename waits this long for one to end.
-const WAIT_FOR_LOCKS: Duration = Duration::from_secs(5);
+pub const WAIT_FOR_LOCKS: Duration = Duration::from_secs(5);
 
 /// A folder, and a name in it.
 type Name<'a> = (Inode, &'a str);
 
+#[derive(Clone)]
 struct Rename<'a> {
     inode: Inode,
     from: Name<'a>,
@@ -35,9 +37,6 @@ struct Rename<'a> {
     began: Duration,
 }
 
-/// For each path that Keel has moved, the version that it had, and the one that it has under its new name.
-type Moved = BTreeMap<String, (VersionNumber, VersionNumber)>;
-
 impl Volume {
     /// Fails with `ESTALE` if someone else has changed the source. The kernel then looks it up again.
     pub async fn rename(&self, from: Name<'_>, to: Name<'_>, may_replace: bool) -> Result<()> {
@@ -45,6 +44,9 @@ impl Volume {
         let is_folder = self.state.lock().child_of_kind(from.0, from.1, true).is_ok();
         let alone = if is_folder { Some(self.naming.write().await) } else { None };
         let _naming = if is_folder { None } else { Some(self.naming.read().await) };
+        for (parent, name) in [from, to].into_iter().filter(|_| is_folder) {
+            self.finish_moves(&format!("{}{name}/", self.path(parent)?)).await?;
+        }
         self.know(to.0, to.1, self.usual_need()?).await?;
         let folder_in_the_way = self.state.lock().child_of_kind(to.0, to.1, true);
         if let Ok(folder) = folder_in_the_way {
@@ -75,33 +77,74 @@ impl Volume {
         if !is_folder {
             return self.rename_in_keel(&rename, false).await;
         }
-        // The lease keeps other sites' folders from the new name while that is missing or still empty.
-        let lease = loop {
-            if let Some(lease) = self.lease(&rename.new_path).await? {
-                break lease;
+        // These keep other sites' locks from the files, and their folders from the new name while that is still empty.
+        let (one, other) = (paths[0].min(paths[1]), paths[0].max(paths[1]));
+        let both = loop {
+            if let Some(first) = self.lease(one).await?
+                && let Some(second) = self.lease(other).await?
+            {
+                break [(one, first), (other, second)];
             }
             self.room_for_folder(&rename).await?;
             tokio::time::sleep(ASK_EVERY).await;
         };
+        let is_unsent = unsent.is_some();
         let work = async {
-            let is_unsent = unsent.is_some();
+            let _until_it_is_done = (unsent, frozen, leases, alone);
             if is_unsent {
-                self.freshness.reach(self.fresh_need()?).await?;
-                self.room_for_folder(&rename).await?;
-                self.redirect(&mut self.state.lock(), &rename, true)?;
+                self.rename_new_folder(&rename).await
             } else {
-                self.rename_in_keel(&rename, true).await?;
-            }
-            drop((unsent, frozen, leases, alone));
-            let tokens =
-                if is_unsent { self.state.lock().changes_below(&rename.new_path) } else { Vec::new() };
-            match self.flush(tokens).await {
-                Err(error @ Error::Unavailable(_)) => Err(error),
-                // The folder has its name. `fsync` tells of a file that was refused.
-                _ => Ok(()),
+                self.rename_in_keel(&rename, true).await
             }
         };
-        self.use_up_lease(&rename.new_path, lease, work).await
+        self.use_up_leases(both, work).await?;
+        let tokens = if is_unsent { self.state.lock().changes_below(&rename.new_path) } else { Vec::new() };
+        match self.flush(tokens).await {
+            Err(error @ Error::Unavailable(_)) => Err(error),
+            // The folder has its name. `fsync` tells of a file that was refused.
+            _ => Ok(()),
+        }
+    }
+
+    /// Renames a folder of which nothing has been sent. It has its new name once Keel has anything below that, since no
+    /// other folder can then replace it. So its smallest file is saved alone, and if Keel refuses that, the rename is
+    /// taken back. Both names must be frozen.
+    async fn rename_new_folder(&self, rename: &Rename<'_>) -> Result<()> {
+        self.freshness.reach(self.fresh_need()?).await?;
+        let (marker, is_live) = self.room_for_folder(rename).await?;
+        let usage = self.usage();
+        let first = {
+            let mut state = self.state.lock();
+            let changes =
+                Vec::from_iter(state.pending.saves().below(&rename.old_path).filter_map(|(path, token)| {
+                    Some((path == rename.old_path, state.pending.get(token)?.change.contents.size(), token))
+                }));
+            let size: u64 = changes.iter().map(|(_, size, _)| size).sum();
+            if usage.quota.is_some_and(|quota| size > quota.saturating_sub(usage.used_bytes)) {
+                return Err(Error::Refused(
+                    Errno::DQUOT,
+                    "the folder does not fit in the project's quota".into(),
+                ));
+            }
+            rename.target(&state, true)?;
+            self.redirect(&mut state, rename, None, is_live.then_some(marker))?;
+            let Some((.., first)) = changes.into_iter().min() else { return Ok(()) };
+            state.pending.entry(first).claims_a_name = true;
+            first
+        };
+        let saved = self.flush(vec![first]).await.or_else(Error::unless_conflict);
+        let mut state = self.state.lock();
+        if state.pending.get(first).is_some() {
+            let entry = state.pending.entry(first);
+            entry.claims_a_name = false;
+            if saved.is_err() && entry.change.in_doubt.is_empty() {
+                let Rename { from, to, old_path, new_path, .. } = rename.clone();
+                let back = Rename { from: to, to: from, old_path: new_path, new_path: old_path, ..*rename };
+                self.redirect(&mut state, &back, None, None)?;
+                state.tree.folder_mut(to.0)?.is_mixed = true;
+            }
+        }
+        saved
     }
 
     async fn rename_in_keel(&self, rename: &Rename<'_>, is_folder: bool) -> Result<()> {
@@ -139,16 +182,23 @@ impl Volume {
             }
             return Ok(false);
         }
-        self.redirect(state, rename, is_folder).map(|()| true)
+        self.redirect(state, rename, target, None).map(|()| true)
     }
 
-    /// Renames what has never been sent, in one frame of the journal.
-    fn redirect(&self, state: &mut State, rename: &Rename, is_folder: bool) -> Result<()> {
-        let target = rename.target(state, is_folder)?;
+    /// Renames what has never been sent, in one frame of the journal, which also removes `target`. The renamed node's save
+    /// then replaces this version.
+    fn redirect(
+        &self,
+        state: &mut State,
+        rename: &Rename,
+        target: Option<Inode>,
+        replaces: Option<VersionNumber>,
+    ) -> Result<()> {
         let (inodes, now, mut events) = (state.tree.subtree(rename.inode), self.remote.now(), Vec::new());
         for inode in &inodes {
             let node = state.tree.node(*inode)?;
-            let redirected = Event::Redirected { path: rename.path_for(&node.path)?, replaces: None };
+            let replaces = replaces.filter(|_| *inode == rename.inode);
+            let redirected = Event::Redirected { path: rename.path_for(&node.path)?, replaces };
             events.extend(node.token.map(|token| (token, redirected)));
         }
         match target {
@@ -272,48 +322,48 @@ impl Volume {
     /// The first request moves the marker, and so settles who has the new name before any other file moves.
     async fn move_folder(&self, rename: &Rename<'_>) -> Result<Moved> {
         self.freshness.reach(self.fresh_need()?).await?;
-        let replaces = self.room_for_folder(rename).await?;
+        let (marker, _) = self.room_for_folder(rename).await?;
         let began = self.remote.now();
-        let mut files = loop {
+        let files = loop {
             let files = self.remote.walk(&rename.old_path).await?;
             if !self.waits_for_a_lock(files.iter().map(|(path, _)| path.clone()).collect(), began).await? {
-                break files.into_iter().map(|(path, it)| rename.of(path, it)).collect::<Result<Vec<_>>>()?;
+                break Vec::from_iter(files.into_iter().map(|(path, it)| moving(path, it)));
             }
         };
-        let marker = files.first_mut().ok_or(Errno::NOENT)?;
-        marker.replaces = Some(replaces).filter(|_| marker.to == rename.new_path);
-        let moved = self.move_all(files).await;
+        files.iter().try_for_each(|file| rename.path_for(&file.path).map(drop))?;
+        let first = rename.path_for(&files.first().ok_or(Errno::NOENT)?.path)?;
+        let replaces = match self.remote.latest(&first).await? {
+            _ if first == rename.new_path => marker,
+            (latest, false) => latest,
+            _ => return Err(Errno::NOTEMPTY.into()),
+        };
+        let (from, to) = (rename.old_path.clone(), rename.new_path.clone());
+        let moved = self.move_in_parts(Move { from, to, files, replaces }).await;
         if moved == Err(Error::Conflict) && self.remote.latest(&rename.old_path).await?.1 {
             self.room_for_folder(rename).await?;
         }
         moved.map_err(|error| match error {
-            Error::Conflict => {
-                let why = "someone changed a file while its folder was renamed, so some files may have the old name";
-                Error::Refused(Errno::BUSY, why.into())
-            }
+            Error::Conflict => Error::Refused(
+                Errno::BUSY,
+                "someone changed the folder just then, so it was not renamed".into(),
+            ),
             error => error,
         })
     }
 
-    /// Fails unless Keel has room for a folder at the new name. Returns the latest version of the marker there.
+    /// Fails unless Keel has room for a folder at the new name. Returns the latest version of the marker there, and
+    /// whether that is not a delete.
     async fn room_for_folder(
         &self,
         Rename { new_path, may_replace, .. }: &Rename<'_>,
-    ) -> Result<VersionNumber> {
-        let (latest, _) = self.remote.latest(new_path).await?;
+    ) -> Result<(VersionNumber, bool)> {
+        let latest = self.remote.latest(new_path).await?;
         match self.remote.find(new_path.trim_end_matches('/')).await? {
             Some(_) if !may_replace => Err(Errno::EXIST.into()),
             Some(item) if item.path != *new_path => Err(Errno::NOTDIR.into()),
             Some(_) if self.remote.list(new_path, 0).await?.is_none() => Err(Errno::NOTEMPTY.into()),
             _ => Ok(latest),
         }
-    }
-
-    async fn move_all(&self, files: Vec<Renaming>) -> Result<Moved> {
-        let numbers = self.remote.rename(&files).await?;
-        Ok(Moved::from_iter(
-            files.into_iter().zip(numbers).map(|(file, new)| (file.from, (file.version, new))),
-        ))
     }
 
     /// Makes the tree, and the changes that began meanwhile, follow what Keel has moved.

@@ -13,7 +13,7 @@ use tokio_util::task::AbortOnDropHandle;
 use super::{State, Volume};
 use crate::journal::{Attempt, Change, Contents, Event, Token};
 use crate::pending::{Pending, Waiter};
-use crate::remote::{Label, Save, Uploaded};
+use crate::remote::{Label, Save, Stored, Uploaded};
 use crate::{Error, Result};
 
 /// How long a closed file waits. A program often sets its mode and time next, or removes it.
@@ -48,6 +48,8 @@ pub enum Outcome {
     Overtaken {
         latest: VersionNumber,
         is_live: bool,
+        /// That version, if it is a file's and has been read.
+        theirs: Option<Stored>,
     },
     /// The file was removed here during a long upload.
     Cancelled,
@@ -70,7 +72,10 @@ impl Volume {
             let tokens = self.state.lock().pending.tokens();
             if tokens.is_empty() {
                 self.sweep();
-                return Ok(());
+                match self.finish_moves("").await {
+                    Err(Error::Unavailable(_)) => tokio::time::sleep(SWEEP_EVERY).await,
+                    result => return result,
+                }
             }
             match self.wait_for(tokens, Duration::MAX).await {
                 Ok(()) | Err(Error::Conflict) => {}
@@ -81,7 +86,8 @@ impl Volume {
 
     /// Drains, and takes no change afterwards. Programs may still be in the folder, and the journal is removed next.
     pub async fn finish(&self) -> Result<()> {
-        while !self.state.lock().pending.close_if_empty() {
+        let close = |state: &mut State| state.moves.is_empty() && state.pending.close_if_empty();
+        while !close(&mut self.state.lock()) {
             self.drain().await?;
         }
         self.sweep();
@@ -247,7 +253,7 @@ impl Volume {
             None if *is_removal && in_doubt.is_empty() => return Ok(Outcome::Removed),
             // "Absent" would hold again after a delete, and a lost attempt could then apply.
             None => match self.inspect(*token, change).await? {
-                Outcome::Overtaken { latest, is_live: false } => latest,
+                Outcome::Overtaken { latest, is_live: false, .. } => latest,
                 outcome => return Ok(outcome),
             },
         };
@@ -291,7 +297,14 @@ impl Volume {
                 content: stored.content,
             });
         }
-        Ok(Outcome::Overtaken { latest, is_live })
+        let is_for_locking = {
+            let state = self.state.lock();
+            let inode = state.pending.get(token).and_then(|entry| entry.inode);
+            inode.is_some_and(|inode| state.tree.node(inode).is_ok_and(|node| node.is_for_locking))
+        };
+        let theirs = if is_live && is_for_locking { self.remote.find(&change.path).await? } else { None };
+        let theirs = theirs.filter(|it| it.path == change.path).and_then(|it| it.stored);
+        Ok(Outcome::Overtaken { latest, is_live, theirs: theirs.filter(|it| it.number == latest) })
     }
 }
 
@@ -300,7 +313,7 @@ impl State {
     fn ready_at(&self, token: Token, now: Duration) -> Duration {
         let Some(entry) = self.pending.get(token) else { return now };
         let change = &entry.change;
-        if self.is_frozen(&change.path) || self.pending.waits_for_removal(change) {
+        if (self.is_frozen(&change.path) && !entry.claims_a_name) || self.pending.waits_for_removal(change) {
             // Many may wait, as when a tree is removed and made again in an outage.
             return now + if entry.waiters.is_empty() { 10 * RECHECK } else { RECHECK };
         } else if change.is_removal || !entry.waiters.is_empty() {

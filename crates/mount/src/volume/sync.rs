@@ -24,6 +24,9 @@ impl Volume {
         };
         let flushed = self.flush(tokens).await;
         if matches!(flushed, Ok(()) | Err(Error::Conflict)) {
+            if self.stat(inode)?.attributes.kind == Kind::Folder {
+                self.finish_moves(&self.path(inode)?).await?;
+            }
             self.sync_log().await?;
             self.state.lock().require_lease_kept(inode)?;
             let State { tree, failures, .. } = &mut *self.state.lock();
@@ -49,14 +52,18 @@ impl Volume {
 
     async fn try_to_sync_log(&self) -> io::Result<()> {
         let sync = self.state.lock().pending.log().syncer();
-        // A second thread would make simulated runs differ.
-        if cfg!(test) { sync() } else { tokio::task::spawn_blocking(sync).await? }
+        blocking(sync).await
     }
 
     #[cfg(test)]
     pub fn synced_length_of_log(&self) -> u64 {
         self.state.lock().pending.log().synced_length()
     }
+}
+
+pub async fn blocking(work: impl FnOnce() -> io::Result<()> + Send + 'static) -> io::Result<()> {
+    // A second thread would make simulated runs differ.
+    if cfg!(test) { work() } else { tokio::task::spawn_blocking(work).await? }
 }
 
 impl State {

@@ -37,8 +37,15 @@ pub fn run(args: &Args, options: &Options) -> Result<()> {
         // Before the notices, so that none is dismissed unseen.
         let failures = journal.failures()?;
         let (unsaved, folder) = (journal.unsaved()?, journal.about.mounted_at().to_string_lossy());
-        let changes = unsaved.iter().map(|Unsaved { path, size, trouble }| {
+        let changes = unsaved.iter().map(|Unsaved { path, size, moves_to, trouble }| {
             let address = Address { project: journal.about.project.clone(), path: path.clone() };
+            if let Some(path) = moves_to.clone() {
+                let to = Address { project: address.project.clone(), path };
+                return Line {
+                    text: format!("{:<20}{address} -> {to}", "move"),
+                    json: json!({ "mount": folder, "action": "move", "url": address.url(), "to": to.url(), "size": null, "error": null }),
+                };
+            }
             let (action, amount) = size.map_or(("remove", String::new()), |size| ("save", show::size(size)));
             let why = trouble.as_ref().map(|why| format!("  ({})", printable(why))).unwrap_or_default();
             Line {

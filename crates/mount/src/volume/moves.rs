@@ -1,0 +1,175 @@
+//! Moving a saved folder, which may take many requests. The first decides. If it has applied, this mount or the next
+//! moves the rest, whatever comes between.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use keel::exact::Renaming;
+use keel::{Kind, VersionNumber};
+
+use super::Volume;
+use super::names::RACES;
+use crate::journal::{Contents, Event, Move, MovingFile, Notice, Source};
+use crate::remote::{Save, Stored};
+use crate::tree::is_within;
+use crate::{Error, Result};
+
+const RETRY: Duration = Duration::from_secs(10);
+
+/// For each path that Keel has moved, the version that it had, and the one that it has under its new name.
+pub type Moved = BTreeMap<String, (VersionNumber, VersionNumber)>;
+
+impl Volume {
+    pub(super) async fn move_all(&self, files: Vec<Renaming>) -> Result<Moved> {
+        let numbers = if files.is_empty() { Vec::new() } else { self.remote.rename(&files).await? };
+        Ok(Moved::from_iter(
+            files.into_iter().zip(numbers).map(|(file, new)| (file.from, (file.version, new))),
+        ))
+    }
+
+    /// If this fails with a conflict, nothing has moved.
+    pub(super) async fn move_in_parts(&self, plan: Move) -> Result<Moved> {
+        let plan = Arc::new(plan);
+        let mut first = Vec::from_iter(plan.files.iter().map(|file| renaming(&plan, file)));
+        first[0].replaces = Some(plan.replaces);
+        let rest = first.split_off(self.remote.moved_together(&first)?);
+        let (recorded, journal) = (plan.clone(), self.journal.clone());
+        super::sync::blocking(move || recorded.record(&journal)).await?;
+        let all = match self.move_all(first).await {
+            Ok(first) => match self.move_all(rest).await {
+                Ok(rest) => Ok(Moved::from_iter(first.into_iter().chain(rest))),
+                Err(Error::Conflict) => self.move_the_rest(&plan, true).await,
+                error => error,
+            },
+            Err(error) if error == Error::Conflict || error.is_denial() => {
+                plan.end(&self.journal)?;
+                return Err(error);
+            }
+            error => error,
+        };
+        if all.is_err() || plan.end(&self.journal).is_err() {
+            self.state.lock().moves.push(plan);
+        }
+        all
+    }
+
+    /// Ends the moves in, below or above this path that an error or a kill has cut short.
+    pub(super) async fn finish_moves(&self, path: &str) -> Result<()> {
+        let next = || {
+            let meets = |folder: &str| is_within(folder, path) || is_within(path, folder);
+            self.state.lock().moves.iter().find(|plan| meets(&plan.from) || meets(&plan.to)).cloned()
+        };
+        while next().is_some() {
+            let _turn = self.finishing.lock().await;
+            let Some(plan) = next() else { break };
+            let result = self.finish_move(&plan).await;
+            let mut state = self.state.lock();
+            state.moves.retain(|other| !Arc::ptr_eq(other, &plan));
+            // The others come first next time.
+            result.inspect_err(|_| state.moves.push(plan))?;
+        }
+        Ok(())
+    }
+
+    /// It never returns.
+    pub(super) async fn keep_moving(self: Arc<Self>) {
+        loop {
+            tokio::time::sleep(RETRY).await;
+            // `fsync` and unmounting try too, and give the error.
+            _ = self.finish_moves("").await;
+        }
+    }
+
+    async fn finish_move(&self, plan: &Move) -> Result<()> {
+        if self.settle_first_request(plan).await? {
+            let moved = self.move_the_rest(plan, false).await?;
+            // What an earlier mount's programs wrote during the move follows its files.
+            let (pending, mut events) = (&mut self.state.lock().pending, Vec::new());
+            for (path, token) in pending.saves().below(&plan.from) {
+                if let Some((entry, (old, new))) = pending.get(token).zip(moved.get(path))
+                    && (entry.inode.is_none()
+                        && entry.sending.is_none()
+                        && entry.change.replaces == Some(*old))
+                {
+                    events
+                        .push((token, Event::Redirected { path: plan.new_path(path), replaces: Some(*new) }));
+                }
+            }
+            pending.record(events, self.remote.now())?;
+        }
+        [&plan.from, &plan.to].into_iter().for_each(|name| self.inherit_lease(name));
+        Ok(plan.end(&self.journal)?)
+    }
+
+    /// Returns whether it has applied. If not, it never will.
+    async fn settle_first_request(&self, plan: &Move) -> Result<bool> {
+        let MovingFile { ref path, version, content, attributes } = plan.files[0];
+        let new_path = plan.new_path(path);
+        self.freshness.reach(self.fresh_need()?).await?;
+        if self.remote.latest(path).await?.0 == version {
+            // It may still be on its way. This save changes nothing but the version that it needs.
+            let contents = &Contents::of(Some(Source { path: path.clone(), content }));
+            let save = Save { path, replaces: version, attributes, contents, uploaded: None, label: None };
+            match self.remote.save(save).await {
+                Err(Error::Conflict) => {}
+                Err(error) if !error.is_denial() => return Err(error),
+                _ => return Ok(false),
+            }
+        }
+        let (latest, is_live) = self.remote.latest(path).await?;
+        let arrived = self.remote.find(&new_path).await?.and_then(|item| item.stored);
+        Ok(latest != version
+            && self.remote.latest(&new_path).await?.0 != plan.replaces
+            && (!is_live || arrived.is_some_and(|it| it.attributes == attributes)))
+    }
+
+    /// A version that was saved since the move began goes along only if the caller `still_waits`. Later on, it may be
+    /// part of a new folder that has the old name.
+    async fn move_the_rest(&self, plan: &Move, still_waits: bool) -> Result<Moved> {
+        for _ in 0..RACES {
+            self.freshness.reach(self.fresh_need()?).await?;
+            let old = BTreeMap::from_iter(self.remote.walk(&plan.from).await?);
+            let new = BTreeMap::from_iter(self.remote.walk(&plan.to).await?);
+            let (mut rest, mut moved, mut left) = (Vec::new(), Moved::new(), Vec::new());
+            for file in &plan.files {
+                match (old.get(&file.path), new.get(&plan.new_path(&file.path))) {
+                    (Some(it), None) if still_waits || it.number == file.version => {
+                        rest.push(renaming(plan, &moving(file.path.clone(), *it)))
+                    }
+                    (old, Some(new)) if old.is_none_or(|it| it.number != file.version) => {
+                        let is_same = new.content == file.content;
+                        moved.extend(is_same.then(|| (file.path.clone(), (file.version, new.number))));
+                    }
+                    (Some(_), _) if file.attributes.kind != Kind::Folder => left.push(&file.path),
+                    _ => {}
+                }
+            }
+            if rest.is_empty() {
+                for path in left {
+                    let to = plan.new_path(path);
+                    self.state.lock().failures.add(&to, None, &Error::Conflict);
+                    (self.settings.tell)(Notice::NotMoved { path: path.clone(), to });
+                }
+                return Ok(moved);
+            }
+            self.move_all(rest).await.map(drop).or_else(Error::unless_conflict)?;
+        }
+        Err(Error::Unavailable("others keep changing the files of a folder that is being renamed".into()))
+    }
+}
+
+pub fn moving(path: String, Stored { number, content, attributes, .. }: Stored) -> MovingFile {
+    MovingFile { path, version: number, content, attributes }
+}
+
+fn renaming(plan: &Move, &MovingFile { ref path, version, content, attributes }: &MovingFile) -> Renaming {
+    Renaming {
+        from: path.clone(),
+        version,
+        content,
+        kind: attributes.kind,
+        to: plan.new_path(path),
+        replaces: None,
+    }
+}
