@@ -286,15 +286,11 @@ impl Store {
                 pack_writer.push(Job::Write(Write::Chunk(id, bytes)), 0, true);
             }
             let (wal_writer, queue) = (
-                WalThread::new(Arc::clone(&self.shared), log, tally, Arc::clone(&pack_writer)),
+                WalThread::new(Arc::clone(&self.shared), log, tally, pack_writer),
                 Arc::new(Queue::within(self.queue_bytes)),
             );
             self.queues.extend([(Part::Chunks, chunks), (Part::Consensus, Arc::clone(&queue))]);
-            self.spawn("store-log".into(), move |_| {
-                let result = wal_writer.run(&queue);
-                [queue, pack_writer].iter().for_each(|queue| queue.close());
-                result
-            })?;
+            self.spawn("store-log".into(), move |_| wal_writer.run(&queue))?;
         }
         if self.shared.cache_sweep.is_some() {
             let (sweeping, stopped) = mpsc::channel();
@@ -330,7 +326,7 @@ impl Store {
         );
         self.shared.writers.lock().push(Arc::clone(&queue));
         let jobs = Arc::clone(&queue);
-        self.spawn(format!("store-{part:?}"), move |_| pack_writer.run(&jobs).inspect_err(|_| jobs.close()))?;
+        self.spawn(format!("store-{part:?}"), move |_| pack_writer.run(&jobs))?;
         Ok(queue)
     }
 

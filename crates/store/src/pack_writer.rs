@@ -15,7 +15,7 @@ use crate::background::Chore;
 use crate::chunks::{Packer, Place};
 use crate::index::Table;
 
-use crate::queue::Queue;
+use crate::queue::{Queue, Serving};
 
 use crate::{Completion, Shared};
 
@@ -85,6 +85,7 @@ impl PackWriter {
     /// Runs until the queue is closed, or until the first error. A failed sync must not be retried: the kernel may
     /// have dropped the data, and would then report success.
     pub fn run(mut self, queue: &Queue<Job>) -> io::Result<()> {
+        let _serving = Serving(queue);
         while let Some(jobs) = queue.take() {
             let mut freed = Vec::new();
             self.leave_a_full_disk()?;
@@ -217,5 +218,30 @@ mod tests {
             is_busy
         });
         assert!(!is_busy);
+    }
+
+    /// The writer is held between two checkpoints while the request is queued. It then panics on a job that is not for it.
+    #[test]
+    fn a_writer_that_fails_leaves_nobody_waiting_for_a_job_that_it_never_took() {
+        let (folder, queue) = (tempfile::tempdir().unwrap(), Queue::new());
+        let shared = Shared::open(folder.path(), &Config::new(Role::Primary), &[], Box::new(drop)).unwrap();
+        let write = |bytes: Vec<u8>| {
+            let id = ChunkId { project: ProjectId(1), hash: Hash::of_bytes(&bytes) };
+            queue.push(Job::Write(Write::Chunk(id, bytes.into())), 0, true);
+        };
+        (0..2).for_each(|_| queue.push(Job::Checkpoint(Ticket::default(), Vec::new()), 0, true));
+        (0..4).for_each(|nth| write(vec![nth; UNSYNCED_BYTES / 4]));
+        queue.push(Job::Write(Write::Mark), 0, true);
+
+        let ((chores, done), (confirm, confirmation)) = (mpsc::sync_channel(0), mpsc::channel());
+        let writer = PackWriter::new(Part::Chunks, Arc::new(shared), chores);
+        std::thread::scope(|threads| {
+            let writing = threads.spawn(|| writer.run(&queue));
+            done.iter().find(|chore| matches!(chore, Chore::Checkpoint(..))).unwrap();
+            queue.push(Job::Confirm(confirm), 0, true);
+            done.iter().for_each(drop);
+            assert!(writing.join().is_err());
+        });
+        assert_eq!(confirmation.try_recv(), Err(mpsc::TryRecvError::Disconnected));
     }
 }

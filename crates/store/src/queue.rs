@@ -105,3 +105,14 @@ impl<T> Queue<T> {
         self.changed.notify_all();
     }
 }
+
+/// The writing thread holds this while it runs. However that thread ends, the queue closes and drops the jobs that are
+/// left, so that nobody waits for room or for an answer.
+pub struct Serving<'a, T>(pub &'a Queue<T>);
+
+impl<T> Drop for Serving<'_, T> {
+    fn drop(&mut self) {
+        self.0.close();
+        self.0.state.lock().jobs.clear();
+    }
+}

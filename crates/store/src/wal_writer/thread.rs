@@ -12,7 +12,7 @@ use super::{Step, WalWriter};
 use crate::log::{CARRIED_BYTES, Folder, Log};
 use crate::pack_writer::{Job, weight};
 use crate::provenance::Tally;
-use crate::queue::Queue;
+use crate::queue::{Queue, Serving};
 use crate::{Completion, Shared};
 
 /// The pack writer is asked to sync its pack after this many bytes of content. More would make that sync long.
@@ -65,6 +65,7 @@ impl WalThread {
 
     /// Runs until the queue is closed, or until the first error.
     pub fn run(mut self, queue: &Queue<Job>) -> io::Result<()> {
+        let _serving = Serving(queue);
         match self.run_until_stopped(queue) {
             Err(Stopped::Failed(error)) => Err(error),
             Ok(()) | Err(Stopped::WithPackWriter) => Ok(()),
@@ -128,5 +129,12 @@ impl WalThread {
             self.confirmations.pop_front();
         }
         Ok(())
+    }
+}
+
+impl Drop for WalThread {
+    /// The pack writer finishes what it has been passed, and ends.
+    fn drop(&mut self) {
+        self.pack_writer.close();
     }
 }
