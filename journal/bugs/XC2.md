@@ -1,6 +1,6 @@
 # XC2: the gateway said 200 to writes of forked pyarrow workers, and dropped them
 
-**State:** fixed, but for one case that no gateway can tell from a retry
+**State:** fixed. The two cases that this fix left are [XC2a](XC2a.md) and [XC2b](XC2b.md).
 
 ## How it showed
 

@@ -35,6 +35,7 @@ pub struct Listener {
     socket: TcpListener,
     tls: Option<Renewing>,
     url: String,
+    port: u16,
 }
 
 impl Listener {
@@ -45,8 +46,9 @@ impl Listener {
         let bind = || {
             let socket = std::net::TcpListener::bind(address)?;
             socket.set_nonblocking(true)?;
-            let url = format!("{scheme}://{}", socket.local_addr()?);
-            Ok(Self { socket: TcpListener::from_std(socket)?, tls, url })
+            let bound = socket.local_addr()?;
+            let (url, port) = (format!("{scheme}://{bound}"), bound.port());
+            Ok(Self { socket: TcpListener::from_std(socket)?, tls, url, port })
         };
         bind().map_err(Error::io(format!("cannot listen on {address}")))
     }
@@ -54,6 +56,10 @@ impl Listener {
     /// The listener's URL, with the port that was bound and with no path.
     pub fn url(&self) -> &str {
         &self.url
+    }
+
+    pub fn port(&self) -> u16 {
+        self.port
     }
 
     /// Serves connections for ever. An error ends only the connection on which it happens.

@@ -34,10 +34,12 @@ const OTHER_ENDPOINTS: [&str; 5] =
     ["AWS_ENDPOINT", "AWS_S3_ENDPOINT", "RCLONE_S3_ENDPOINT", "S3_ENDPOINT", "S3_ENDPOINT_URL"];
 
 /// Another store's settings that would override the gateway's, and the proxies that `no_proxy` does not turn off.
-const REMOVED: [&str; 10] = [
+const REMOVED: [&str; 12] = [
     "AWS_ENDPOINT_URL_S3",
     "AWS_PROXY_URL",
     "AWS_SESSION_TOKEN",
+    "FSSPEC_S3A_CLIENT_KWARGS",
+    "FSSPEC_S3A_ENDPOINT_URL",
     "FSSPEC_S3_ENDPOINT_URL",
     "RCLONE_HTTP_PROXY",
     "RCLONE_S3_ACCESS_KEY_ID",
@@ -102,8 +104,8 @@ pub fn with_gateway(words: &[OsString], gateway: &Gateway) -> Command {
     // These two override the tools' files of configuration too.
     command.env("AWS_IGNORE_CONFIGURED_ENDPOINT_URLS", "false");
     if fsspec_has_an_endpoint() {
-        // ⚠ Only then, since s3fs also prefers this to an endpoint that the job itself names.
-        command.env("FSSPEC_S3_ENDPOINT_URL", gateway.url());
+        // s3fs reads the settings of `s3a` last. With no endpoint of its own, it takes `AWS_ENDPOINT_URL`.
+        command.env("FSSPEC_S3A", r#"{"endpoint_url": null, "client_kwargs": null}"#);
     }
     for (name, other) in [("no_proxy", "NO_PROXY"), ("NO_PROXY", "no_proxy")] {
         match env::var(name).or_else(|_| env::var(other)).unwrap_or_default().as_str() {
@@ -120,7 +122,7 @@ fn fsspec_has_an_endpoint() -> bool {
     let folder = env::var_os("FSSPEC_CONFIG_DIR").map_or_else(usual, PathBuf::from);
     let files = fs::read_dir(folder).into_iter().flatten().flatten().map(|entry| entry.path());
     let read = files.filter(|path| path.extension().is_some_and(|it| it == "ini" || it == "json"));
-    let variables = ["FSSPEC_S3", "FSSPEC_S3_CLIENT_KWARGS"].into_iter().flat_map(env::var);
+    let variables = ["FSSPEC_S3", "FSSPEC_S3A", "FSSPEC_S3_CLIENT_KWARGS"].into_iter().flat_map(env::var);
     read.flat_map(fs::read_to_string)
         .chain(variables)
         .any(|text| text.to_lowercase().contains("endpoint_url"))

@@ -34,11 +34,14 @@ fn a_job_has_its_own_exit_code_and_signals_and_no_other_stores_endpoint() {
     assert_eq!(job.0.wait().unwrap().code(), Some(99));
 }
 
+/// The settings that make s3fs take `AWS_ENDPOINT_URL`.
+const NO_ENDPOINT: &str = r#"{"endpoint_url": null, "client_kwargs": null}"#;
+
 #[test]
 fn no_variable_of_the_shell_leads_a_jobs_tools_to_another_host() {
     let cluster = Cluster::start();
-    let endpoints = ["FSSPEC_S3_ENDPOINT_URL", "RCLONE_S3_ENDPOINT", "S3_ENDPOINT_URL", "AWS_S3_ENDPOINT"];
-    let others = ["RCLONE_HTTP_PROXY", "AWS_PROXY_URL", "AWS_IGNORE_CONFIGURED_ENDPOINT_URLS"];
+    let endpoints = ["RCLONE_S3_ENDPOINT", "S3_ENDPOINT_URL", "AWS_S3_ENDPOINT"];
+    let others = ["FSSPEC_S3_ENDPOINT_URL", "FSSPEC_S3A", "RCLONE_HTTP_PROXY", "AWS_PROXY_URL", "AWS_IGNORE_CONFIGURED_ENDPOINT_URLS"];
     let mut job = cluster.keel(&["run", "env"]);
     job.env("FSSPEC_S3", r#"{"endpoint_url": "another-host"}"#);
     let seen = succeeds(job.envs(endpoints.iter().chain(&others).map(|name| (name, "another-host"))));
@@ -46,20 +49,20 @@ fn no_variable_of_the_shell_leads_a_jobs_tools_to_another_host() {
     for name in endpoints {
         assert_eq!(value(name), value("AWS_ENDPOINT_URL"), "{name}");
     }
-    assert_eq!(others.map(value), [None, None, Some("false")]);
+    assert_eq!(others.map(value), [None, Some(NO_ENDPOINT), None, None, Some("false")]);
 }
 
 #[test]
 fn s3fs_follows_the_jobs_own_endpoint_unless_its_configuration_has_another() {
     let (cluster, folder) = (Cluster::start(), tempfile::tempdir().unwrap());
     let seen = || {
-        let mut job = cluster.keel(&["run", "sh", "-c", "echo ${FSSPEC_S3_ENDPOINT_URL-unset}"]);
+        let mut job = cluster.keel(&["run", "sh", "-c", "echo ${FSSPEC_S3_ENDPOINT_URL-unset} $FSSPEC_S3A"]);
         job.env("FSSPEC_CONFIG_DIR", folder.path()).env_remove("FSSPEC_S3");
         succeeds(job.env("FSSPEC_S3_ENDPOINT_URL", "another-host"))
     };
     assert_eq!(seen(), "unset\n");
     std::fs::write(folder.path().join("s3.json"), r#"{"s3": {"endpoint_url": "another-host"}}"#).unwrap();
-    assert!(seen().starts_with("http://127.0.0.1:"));
+    assert_eq!(seen(), format!("unset {NO_ENDPOINT}\n"));
 }
 
 #[test]

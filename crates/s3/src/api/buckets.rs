@@ -107,8 +107,13 @@ pub async fn create_bucket(
         let is_settled = is_bad_name || *failure.0.code() == S3ErrorCode::BucketAlreadyOwnedByYou;
         if failure.is_final() && attempt.is_retry && !is_settled { failure.of_one_attempt() } else { failure }
     })?;
+    attempt.accept_earlier(exists(account, &name)).await?;
     account.note_creation(&name, &request.headers, what).await?;
     Ok(created)
+}
+
+async fn exists(account: &Account, name: &str) -> Result<bool> {
+    Ok(account.user.client().look_up_project(name, Recency::Fresh).await?.is_some())
 }
 
 async fn try_to_create(
@@ -224,6 +229,7 @@ pub async fn delete_bucket(
             _ => return Err(failure),
         }
     }
+    attempt.accept_earlier(async { Ok(!exists(account, name).await?) }).await?;
     Ok(S3Response::new(Default::default()))
 }
 
@@ -268,9 +274,11 @@ pub async fn put_bucket_versioning(
         _ => fail!(MalformedXML, "versioning is either Enabled or Suspended"),
     };
     let bucket = account.fresh_bucket(&request.input.bucket).await?;
-    let attempt = bucket.attempt(&bucket.key(""), &request.headers, &format!("{state:?}")).await?;
+    let attempt = account.attempt_on_bucket(bucket.name, &request.headers, &format!("{state:?}")).await?;
     if bucket.applied_in_removed(&bucket.key(""), attempt).await?.is_none() {
         bucket.user.configure_once(bucket.project, Setting::Versioning(state), attempt.token).await?;
     }
+    let stands = async { Ok(bucket.user.versioning_at(&bucket.key(""), Recency::Fresh).await? == state) };
+    attempt.accept_earlier(stands).await?;
     Ok(S3Response::new(Default::default()))
 }

@@ -73,6 +73,13 @@ pub async fn copy_object(account: &Account, request: S3Request<CopyObjectInput>)
     let applied = bucket.once(&key, attempt, copy).await?;
     let (written, (labels, source_id)) = (Written::of(applied)?, own.filter(|_| !applied.is_repeat).unzip());
     let labels = bucket.labels_of(&key, &written, labels).await?;
+    if applied.is_repeat {
+        let has_the_sources_bytes = async {
+            let now = source(account, &input.copy_source, &headers).await;
+            Ok(now.is_ok_and(|(now, ..)| labels.saved_etag().is_some_and(|copied| *copied == now.etag())))
+        };
+        attempt.accept_earlier(has_the_sources_bytes).await?;
+    }
     let result = CopyObjectResult {
         e_tag: labels.saved_etag().and_then(render::etag),
         last_modified: render::time(written.time),

@@ -5,12 +5,13 @@
 //! [`shared_ids`](super::shared_ids) tells them apart.
 
 use http::HeaderMap;
-use keel_client::{Applied, Error, Staged};
+use keel_client::{Applied, Error, Pick, Recency, Staged};
 use keel_proof::call::{Action, Call, Effect};
 use keel_proof::{Hash, Key};
 use s3s::s3_error;
 
 use super::Bucket;
+use super::shared_ids::unknown_call;
 use crate::failure::{Failure, Result};
 
 /// How the SDK that repeats its ids after a fork names itself in `User-Agent`. If any other's first attempt comes twice, a
@@ -23,11 +24,13 @@ pub struct Attempt {
     /// The same for every attempt of the call. `None` if the SDK sends no id for its calls.
     pub token: Option<Hash>,
     /// A second token that other calls share too. If this call succeeds, they get its answer.
-    alias: Option<Hash>,
+    pub(super) alias: Option<Hash>,
     /// Whether another attempt with this token may have been sent.
     pub is_retry: bool,
     /// Whether the SDK may give this id to another call too, and numbers its attempts.
     may_share_id: bool,
+    /// Whether a success that the ring remembers for this attempt may be another call's.
+    pub(super) may_be_anothers: bool,
 }
 
 impl Attempt {
@@ -40,7 +43,17 @@ impl Attempt {
         let token = text("amz-sdk-invocation-id").map(|id| Hash::of("keel/s3/call/1", &(id, what)));
         let may_share_id = text("user-agent").is_some_and(|agent| agent.contains(REPEATS_IDS))
             && text("amz-sdk-request").is_some();
-        Self { token, alias: None, is_retry: token.is_some() && !is_first, may_share_id }
+        let is_retry = token.is_some() && !is_first;
+        Self { token, alias: None, is_retry, may_share_id, may_be_anothers: false }
+    }
+
+    /// Lets an earlier success answer this attempt. One that may be another call's does so only if it `stands`, so that
+    /// applying this attempt would leave things as they are.
+    pub async fn accept_earlier(&self, stands: impl Future<Output = Result<bool>>) -> Result<()> {
+        if self.may_be_anothers && !Box::pin(stands).await? {
+            return unknown_call();
+        }
+        Ok(())
     }
 
     pub(super) fn token_if_shareable(&self) -> Option<Hash> {
@@ -100,6 +113,30 @@ impl Bucket<'_> {
     /// before a final failure is reported, the ring is asked for an earlier attempt's effect, which is then
     /// returned instead.
     pub async fn once(
+        &self,
+        key: &Key,
+        attempt: Attempt,
+        work: impl Future<Output = Result<Applied>>,
+    ) -> Result<Applied> {
+        let applied = self.first_success(key, attempt, work).await?;
+        if applied.is_repeat {
+            attempt.accept_earlier(self.stands(key, applied.effect)).await?;
+        }
+        Ok(applied)
+    }
+
+    /// Whether the object is still as this effect left it.
+    async fn stands(&self, key: &Key, effect: Effect) -> Result<bool> {
+        let latest = self.user.stat(key, Pick::Latest, Recency::Fresh).await?.value;
+        Ok(match effect {
+            Effect::Version { number, time, .. } => latest.is_some_and(|it| (it.number, it.time) == (number, time)),
+            Effect::Nothing => latest.is_none_or(|it| it.content.is_none()),
+            // The others name a version or an upload, whose id is never used again.
+            _ => true,
+        })
+    }
+
+    async fn first_success(
         &self,
         key: &Key,
         attempt: Attempt,

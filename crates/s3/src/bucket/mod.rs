@@ -46,6 +46,8 @@ pub struct Account {
     /// The user who reads the earlier state that a request names. Each request has its own clone of the account, and names
     /// at most one such state: its bucket, or the source of its copy.
     earlier: OnceLock<User>,
+    /// The port that the gateway listens on.
+    port: u16,
     open_calls: shared_ids::OpenCalls,
     /// The request's call, if it is one of those.
     call: Option<Arc<shared_ids::OpenCall>>,
@@ -72,7 +74,7 @@ impl Deref for Account {
 }
 
 impl Account {
-    pub fn new(keel: Handle, budget: Budget, at: Option<Time>) -> Self {
+    pub fn new(keel: Handle, budget: Budget, at: Option<Time>, port: u16) -> Self {
         Self {
             keel,
             budget,
@@ -80,6 +82,7 @@ impl Account {
             at,
             only: None,
             earlier: OnceLock::new(),
+            port,
             open_calls: Default::default(),
             call: None,
         }

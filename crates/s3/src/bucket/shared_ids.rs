@@ -3,9 +3,15 @@
 //! A call has one first attempt. So the ring notes each first attempt before it is tried, and one that finds such a note
 //! begins a new call. That call gets a random token, which only this gateway knows, until it has answered the call.
 //! The ring also notes that the id is shared. Any other retry with it could then be of either call, and gets 503.
+//!
+//! Two requests could be of an earlier call or of a new one: a retry whose first attempt this gateway does not have open,
+//! and a first attempt that comes through a proxy and was signed in the same second as an earlier one. Neither applies
+//! again. See [`Attempt::accept_earlier`].
 
 use std::collections::BTreeMap;
+use std::net::SocketAddr;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 
 use http::HeaderMap;
 use keel_client::{Error, Recency, SignedUpdate, User};
@@ -25,7 +31,9 @@ pub(super) struct OpenCalls(Arc<quick_cache::sync::Cache<Hash, Arc<OpenCall>>>);
 pub(super) struct OpenCall {
     name: Hash,
     /// Whether another call was open under this name, whose retries look the same.
-    has_twin: bool,
+    has_twin: AtomicBool,
+    /// When its first attempt was signed, if a proxy may have sent that twice.
+    signed: Option<String>,
     /// By path and by the token that the id gives. Only a bulk delete has several.
     notes: Mutex<BTreeMap<(String, Hash), SharedNote>>,
 }
@@ -78,14 +86,22 @@ impl Account {
             if attempt.is_retry {
                 return open;
             }
-            let call = Arc::new(OpenCall { name, has_twin: open.is_some(), notes: Mutex::default() });
+            let signed = request.headers.get("x-amz-date").filter(|_| !self.is_direct(&request.headers));
+            let signed = signed.and_then(|date| date.to_str().ok()).map(str::to_owned);
+            let call = Arc::new(OpenCall { name, has_twin: open.is_some().into(), signed, notes: Mutex::default() });
             self.open_calls.0.insert(name, Arc::clone(&call));
             Some(call)
         });
-        if attempt.is_retry && call.as_ref().is_some_and(|call| call.has_twin) {
+        if attempt.is_retry && call.as_ref().is_some_and(|call| call.has_twin.load(Ordering::Relaxed)) {
             return unknown_call();
         }
         Ok(Self { call, ..self.clone() })
+    }
+
+    /// Whether the SDK itself dialled this gateway. It signs the address that it dials.
+    fn is_direct(&self, headers: &HeaderMap) -> bool {
+        let dialled = headers.get("host").and_then(|host| host.to_str().ok()?.parse::<SocketAddr>().ok());
+        dialled.is_some_and(|it| it.ip().is_loopback() && it.port() == self.port) && !headers.contains_key("via")
     }
 
     /// Forgets the request's call, if this answer ends it. A later retry may be of a new call, whose first attempt
@@ -100,42 +116,73 @@ impl Account {
         }
     }
 
-    /// As [`Bucket::attempt`], for a call that creates or deletes the bucket of this name.
+    /// As [`Bucket::attempt`], for a call that creates, configures or deletes the bucket of this name.
     pub async fn attempt_on_bucket(&self, name: &str, headers: &HeaderMap, what: &str) -> Result<Attempt> {
-        let mut attempt = Attempt::of(headers, what);
-        if let Some(token) = attempt.token_if_shareable() {
-            let project = self.user.client().look_up_project(name, Recency::Fresh).await?;
-            let top = project.map(|project| Key::new(project.id, ""));
-            let place = Place::Bucket(name, top.as_ref());
-            attempt.token = Some(Box::pin(place.token_of(&self.user, self.call.as_deref(), token)).await?);
+        let attempt = Attempt::of(headers, what);
+        if attempt.token_if_shareable().is_none() {
+            return Ok(attempt);
+        }
+        let project = self.user.client().look_up_project(name, Recency::Fresh).await?;
+        let top = project.map(|project| Key::new(project.id, ""));
+        let (place, call) = (Place::Bucket(name, top.as_ref()), self.call.as_deref());
+        let attempt = place.tell_apart(&self.user, call, attempt).await?;
+        // Such a call carries no alias to the ring, so its first attempt notes it.
+        if let Some((alias, call)) = attempt.alias.zip(call).filter(|_| !attempt.is_retry) {
+            let is_noted = match &top {
+                Some(top) => Note::default().finds_another(&self.user, top, alias).await,
+                None => Ok(false),
+            };
+            let is_noted = match is_noted {
+                Ok(false) | Err(Error::Refused(_)) => place.is_in_removed(&self.user, alias).await,
+                is_noted => is_noted,
+            };
+            if is_noted? {
+                call.has_twin.store(true, Ordering::Relaxed);
+                return unknown_call();
+            }
         }
         Ok(attempt)
     }
 
     /// Notes the first attempt of a call that has created a bucket. Until then, no ring could.
     pub async fn note_creation(&self, name: &str, headers: &HeaderMap, what: &str) -> Result<()> {
-        let token = Attempt::of(headers, what).token.filter(|_| self.call.is_some());
-        let Some((token, project)) = token.zip(self.user.client().known_project(name)) else { return Ok(()) };
-        match self.user.use_up(Key::new(project.id, ""), first_attempt(token)).await {
-            // The bucket has been deleted already.
-            Err(Error::Refused(Refusal::NoProject)) => Ok(()),
-            noted => Ok(noted?),
+        let Some((token, call)) = Attempt::of(headers, what).token.zip(self.call.as_ref()) else { return Ok(()) };
+        let Some(project) = self.user.client().known_project(name) else { return Ok(()) };
+        for note in [first_attempt(token)].into_iter().chain(call.alias(token)) {
+            match self.user.use_up(Key::new(project.id, ""), note).await {
+                // The bucket has been deleted already.
+                Err(Error::Refused(Refusal::NoProject)) => {}
+                noted => noted?,
+            }
         }
+        Ok(())
+    }
+}
+
+impl OpenCall {
+    /// What every copy of the call's first attempt has in common.
+    fn alias(&self, token: Hash) -> Option<Hash> {
+        self.signed.as_ref().map(|signed| Hash::of("keel/s3/signed/1", &(token, signed)))
     }
 }
 
 impl Bucket<'_> {
     /// The attempt that a request makes on this key. `what` is as in [`Attempt::of`].
     pub async fn attempt(&self, key: &Key, headers: &HeaderMap, what: &str) -> Result<Attempt> {
-        let mut attempt = Attempt::of(headers, what);
-        if let Some(token) = attempt.token_if_shareable() {
-            attempt.token = Some(Box::pin(Place::File(key).token_of(self.user, self.call, token)).await?);
-        }
-        Ok(attempt)
+        Place::File(key).tell_apart(self.user, self.call, Attempt::of(headers, what)).await
     }
 }
 
 impl<'a> Place<'a> {
+    async fn tell_apart(self, user: &User, call: Option<&OpenCall>, mut attempt: Attempt) -> Result<Attempt> {
+        if let Some(token) = attempt.token_if_shareable() {
+            let own = Box::pin(self.token_of(user, call, token)).await?;
+            (attempt.token, attempt.alias) = (Some(own), call.and_then(|call| call.alias(token)));
+            attempt.may_be_anothers = call.is_none() || (attempt.alias.is_some() && own != token);
+        }
+        Ok(attempt)
+    }
+
     /// The token under which a call applies. `token` is the one that its id gives.
     async fn token_of(self, user: &User, call: Option<&OpenCall>, token: Hash) -> Result<Hash> {
         let Some(call) = call else {
@@ -215,10 +262,10 @@ impl Note {
     }
 }
 
-fn unknown_call<T>() -> Result<T> {
+pub(super) fn unknown_call<T>() -> Result<T> {
     fail!(
         ServiceUnavailable,
-        "several calls have had this amz-sdk-invocation-id, as in processes that were forked, so it is not known \
+        "several calls may have had this amz-sdk-invocation-id, as in processes that were forked, so it is not known \
          whether this one has applied; look at the object, and call again"
     )
 }

@@ -74,7 +74,7 @@ impl Gateway {
         client.act_as_gateway();
         for (keel, budget) in users {
             let key = AccessKey::of(&keel.profile)?;
-            accounts.push((key.id.clone(), Account::new(keel, budget, at)));
+            accounts.push((key.id.clone(), Account::new(keel, budget, at, listener.port())));
             gateway.keys.push(key);
         }
 

@@ -72,7 +72,7 @@ impl Gateway {
         let (gateway, runtime, listener) = Self::bind(options)?;
         let api = runtime.block_on(async {
             let (keel, budget) = options.connect(profile, &[])?.swap_remove(0);
-            let (client, account) = (keel.user.client().clone(), Account::new(keel, budget, None));
+            let (client, account) = (keel.user.client().clone(), Account::new(keel, budget, None, listener.port()));
             let api = account.remembering(PublicApi::new(&account, folders)).await;
             tokio::spawn(async move { client.warm(&[]).await });
             api

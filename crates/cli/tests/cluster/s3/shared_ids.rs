@@ -84,9 +84,7 @@ fn a_new_call_never_gets_the_success_of_one_whose_first_attempt_was_lost() {
     assert_eq!([2, 1, 2].map(|number| gateway.attempt_of_cpp("PUT /demo/a", number)), [200, 503, 503]);
 }
 
-// Known issue XC2a.
 #[test]
-#[should_panic(expected = "a write that got 200 was dropped")]
 fn a_call_with_a_used_id_is_not_dropped_if_its_first_attempt_is_lost() {
     let cluster = Cluster::start();
     let shell = Shell::new(&cluster);
@@ -99,15 +97,50 @@ fn a_call_with_a_used_id_is_not_dropped_if_its_first_attempt_is_lost() {
     }
 }
 
-// Known issue XC2b.
 #[test]
-#[should_panic(expected = "one call applied twice")]
-fn a_first_attempt_that_a_proxy_repeats_applies_once() {
+fn a_retry_that_may_be_a_new_call_succeeds_only_while_the_first_success_stands() {
     let cluster = Cluster::start();
     let shell = Shell::new(&cluster);
     let gateway = Gateway::start(&shell, "");
-    assert_eq!(gateway.attempt_of_cpp("PUT /demo/a", 1), 200);
+    shell.script("echo 1 | keel cp - keel://demo/source");
+    assert_eq!(gateway.status("PUT /kelp", &[], ""), 200);
+    for (line, source, success, change) in [
+        ("PUT /demo/copy", Some("x-amz-copy-source:demo/source"), 200, "echo 2 | keel cp - keel://demo/source"),
+        ("DELETE /demo/never", None, 204, "echo 1 | keel cp - keel://demo/never"),
+        ("PUT /reef", None, 200, "keel project rm reef --yes"),
+        ("DELETE /kelp", None, 204, "keel project create kelp"),
+    ] {
+        let attempt = |number: u32| {
+            let number = format!("amz-sdk-request:attempt={number}");
+            let headers = ["amz-sdk-invocation-id:one", &number, "user-agent:aws-sdk-cpp/1.11"];
+            gateway.status(line, &[&headers[..], source.as_slice()].concat(), "")
+        };
+        assert_eq!([1, 2].map(attempt), [success; 2], "{line}");
+        shell.script(change);
+        assert_eq!(attempt(2), 503, "{line}");
+    }
+}
+
+#[test]
+fn a_first_attempt_that_a_proxy_repeats_applies_once() {
+    let cluster = Cluster::start();
+    let shell = Shell::new(&cluster);
+    let gateways = [(); 2].map(|()| Gateway::start(&shell, ""));
+    let first = ["amz-sdk-invocation-id:one", "amz-sdk-request:attempt=1", "user-agent:aws-sdk-cpp/1.11"];
+    let proxied = |line| gateways[0].sign(line, &first, "") + "via:1.1 proxy\r\ncontent-length:0\r\n\r\n";
+
+    let put = proxied("PUT /demo/a");
+    assert_eq!(gateways.each_ref().map(|gateway| gateway.status_of(&put)), ["200"; 2]);
     shell.script("echo later | keel cp - keel://demo/a");
-    gateway.attempt_of_cpp("PUT /demo/a", 1);
+    assert_eq!(gateways[1].status_of(&put), "503");
+    assert_eq!(gateways.each_ref().map(|gateway| gateway.attempt_of_cpp("PUT /demo/a", 2)), [503; 2]);
     assert_eq!(shell.run("cat keel://demo/a"), "later\n", "one call applied twice");
+    assert_eq!(shell.json("log keel://demo/a", "version").len(), 2);
+
+    let (create, delete) = (proxied("PUT /reef"), proxied("DELETE /reef"));
+    assert_eq!([&create, &delete, &create].map(|it| gateways[0].status_of(it)), ["200", "204", "503"]);
+    assert_eq!(gateways[0].status("PUT /reef", &[], ""), 200);
+    assert_eq!(gateways[1].status_of(&delete), "503");
+    assert_eq!(gateways.each_ref().map(|gateway| gateway.attempt_of_cpp("DELETE /reef", 2)), [503; 2]);
+    assert_eq!(gateways[0].status("HEAD /reef", &[], ""), 200);
 }
