@@ -28,7 +28,7 @@ class Outsider:
 
     def __init__(self, user: User, *addresses: str) -> None:
         self.address = f"{user.world.desks[user.site].ip}:9200"
-        words = ["--listen", self.address, *(f"--public={it}" for it in addresses)]
+        words = ["--yes", "--no-tls", "--listen", self.address, *(f"--public={it}" for it in addresses)]
         self.process = start(user, "keel", "--json", "--timeout", 60, "s3", *words, stdout=subprocess.PIPE)
         next(iter(self.process.stdout or []))
 

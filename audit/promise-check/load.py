@@ -261,7 +261,7 @@ class Gateway:
 
     def start(self):
         user = self.user
-        words = [*user.world.desks[user.site].enter, "keel", "--json", "s3", "--listen", self.address, *["--max-stale", self.stale] * bool(self.stale)]
+        words = [*user.world.desks[user.site].enter, "keel", "--json", "s3", "--no-tls", "--listen", self.address, *["--max-stale", self.stale] * bool(self.stale)]
         with open(user.world.out / "logs" / f"gateway-{user.name}.log", "a") as log:
             self.process = user.world.spawn(words, env={**os.environ, "KEEL_HOME": str(user.profile)}, stdout=subprocess.PIPE, stderr=log)
         if first := self.process.stdout.readline():
@@ -357,7 +357,7 @@ class Site:
     def __init__(self, user, port):
         self.user, self.address = user, f"{user.world.desks[user.site].ip}:{port}"
         with open(user.world.out / "logs" / f"gateway-web-{user.name}.log", "a") as log:
-            self.process = user.world.spawn([*user.world.desks[user.site].enter, "keel", "--json", "web", "--listen", self.address], env={**os.environ, "KEEL_HOME": str(user.profile)}, stdout=subprocess.PIPE, stderr=log)
+            self.process = user.world.spawn([*user.world.desks[user.site].enter, "keel", "--json", "web", "--no-tls", "--listen", self.address], env={**os.environ, "KEEL_HOME": str(user.profile)}, stdout=subprocess.PIPE, stderr=log)
         self.url = json.loads(self.process.stdout.readline())["url"]
         token = self.url.rpartition("=")[2]
         _, headers, _ = self.ask("GET", f"/?token={token}", {})

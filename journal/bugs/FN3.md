@@ -1,26 +1,23 @@
-# FN3: in a job, s3fs ignores the gateway that the job names, and silently reads other bytes
+# FN3: in a job, s3fs ignored the gateway that a step named
 
-**State:** narrowed
+**State:** fixed
 
 ## How it showed
 
-A model found it, testing the fix of [CL6](CL6.md). A step of a job set the variables that `keel s3 --at` printed, and s3fs read the present.
+A model, trying to break the fix of [CL6](CL6.md), pasted the variables of `keel s3 --at` into a job, and read today's bytes.
 
 ## Cause
 
-`keel run` always set `FSSPEC_S3_ENDPOINT_URL`, which s3fs prefers.
+`keel run` set `FSSPEC_S3_ENDPOINT_URL`, which s3fs prefers to `AWS_ENDPOINT_URL`. A first fix set it only if fsspec's configuration had an endpoint, and so left the bug in that case.
 
 ## Fix
 
-The variable is removed, so s3fs follows `AWS_ENDPOINT_URL`. It is set only if fsspec's configuration has an `endpoint_url`, which would send the job's files elsewhere.
-
-With such a configuration the bug still shows. s3fs then ignores `AWS_ENDPOINT_URL` outside a job too. `keel s3` does not print the variable, since that would break every use of `client_kwargs`.
+In that case `keel run` now turns the configured endpoint off, through `FSSPEC_S3A`, which s3fs reads last. s3fs then follows `AWS_ENDPOINT_URL`, as other tools do.
 
 ## Cost
 
-`keel run` reads fsspec's files of configuration.
+Such a job does not get the configuration's `client_kwargs`, since they may hold the endpoint.
 
 ## Tests
 
-`cli/cluster/jobs::s3fs_follows_the_jobs_own_endpoint_unless_its_configuration_has_another`. Planted: `job-always-overrides-s3fs`.
-`audit/bugs/FN3.sh` shows what is left.
+`s3fs_follows_the_jobs_own_endpoint_unless_its_configuration_has_another`. The script, which runs the real s3fs, exits with 0.

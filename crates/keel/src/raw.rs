@@ -3,7 +3,9 @@
 //! They show certificates, and speak S3's calls, so they work with the client's types and errors. Those may change with
 //! any release.
 
+mod creation;
 mod moves;
+mod restores;
 
 use std::io;
 use std::ops::Range;

@@ -46,6 +46,8 @@ pub struct Target {
 struct TargetQuery {
     #[serde(default)]
     path: String,
+    /// The path in hex, from a form. A browser changes the line breaks of a form's text.
+    hex: Option<String>,
     version: Option<u64>,
     /// The id of the project that the page showed.
     id: Option<String>,
@@ -88,8 +90,14 @@ impl FromRequestParts<Arc<Account>> for Target {
     async fn from_request_parts(parts: &mut Parts, account: &Arc<Account>) -> Result<Self> {
         let Path(name) =
             Path::<String>::from_request_parts(parts, account).await.map_err(Failure::malformed)?;
-        let Query(TargetQuery { path, version, id }) =
+        let Query(TargetQuery { path, hex, version, id }) =
             Query::try_from_uri(&parts.uri).map_err(Failure::malformed)?;
+        let path = match hex.map(hex::decode) {
+            Some(bytes) => {
+                String::from_utf8(bytes.map_err(Failure::malformed)?).map_err(Failure::malformed)?
+            }
+            None => path,
+        };
         // A page links to each folder on the path, so its size grows with the square of the path's length.
         if path.len() > PATH_BYTES {
             return Err(Failure::malformed(format!("a path may have at most {PATH_BYTES} bytes")));
@@ -138,8 +146,10 @@ impl Target {
 
     /// The user's right in the project. It only decides which buttons are shown: the ring enforces it.
     pub async fn right(&self) -> Result<Option<Right>, Error> {
-        let most = if self.reader.earlier().is_some() { Right::Read } else { Right::Own };
-        Ok(self.user().right(self.project.id, self.account.recency).await?.min(Some(most)))
+        if self.reader.earlier().is_some() {
+            return Ok(Some(Right::Read));
+        }
+        self.user().right(self.project.id, self.account.recency).await
     }
 
     /// The version that the address names, which may be a delete, and the certified answer that it came in.

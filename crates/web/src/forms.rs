@@ -13,6 +13,7 @@ use serde::Deserialize;
 
 use crate::account::{Account, Target};
 use crate::failure::{Failure, Result};
+use crate::folders::require_no_clash;
 use crate::links::with;
 use crate::pages;
 
@@ -68,7 +69,16 @@ pub async fn create_project(
     let directory = account.user.client().directory();
     let home = directory.site_named(&form.home).ok_or_else(|| Failure::malformed("there is no such site"))?;
     let (user, name, faults) = (&account.user, form.name.trim(), directory.usual_faults(home));
-    let is_private = user.is_private_by_default(name).await?;
+    let claimed = user.client().look_up_project(name, Recency::Fresh).await?;
+    if let Some(project) = &claimed {
+        // With no right, the name is another's, or the user's own creation was cut short and goes on.
+        if user.right(project.id, Recency::Fresh).await?.is_some() {
+            return Err(Failure::new(StatusCode::CONFLICT, "you already have a project of this name"));
+        }
+    } else if let Some(advice) = account.why_only_the_command_creates(name).await? {
+        return Err(Failure::new(StatusCode::FORBIDDEN, advice));
+    }
+    let is_private = claimed.is_some_and(|project| project.id.is_private());
     match user.create_project_once(name, home, faults, is_private, None, Condition::Absent).await {
         Err(Error::Refused(Refusal::Denied)) => Err(Failure::new(
             StatusCode::FORBIDDEN,
@@ -87,6 +97,13 @@ pub async fn delete(target: Target, Query(seen): Query<Seen>) -> Result<Redirect
 /// Saves an old version again, as the newest.
 pub async fn restore(target: Target, Query(seen): Query<Seen>) -> Result<Redirect> {
     let (old, _) = target.version().await?;
+    let latest = target.user().stat(&target.key, Pick::Latest, Recency::Fresh).await?.value;
+    if old.content.is_some()
+        && latest.is_some_and(|it| it.content.is_none() && it.number == VersionNumber(seen.latest))
+    {
+        require_no_clash(&target, target.path()).await?;
+        target.account.restore_folders_above(&target.key, &old).await?;
+    }
     let outcome = target.user().restore(&target.key, &old, VersionNumber(seen.latest)).await?;
     let new = unless_repeated(&target, outcome.saved(), old.content).await?;
     Ok(Redirect::to(&with(&target.links().version(target.path(), new), "restored", old.number)))

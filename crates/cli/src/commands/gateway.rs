@@ -8,7 +8,7 @@ use keel_client::Profile;
 use keel_s3::Tls;
 
 use super::user::Options;
-use crate::commands::user::exit::note;
+use crate::commands::user::exit::usage;
 
 #[derive(clap::Args)]
 pub struct GatewayArgs {
@@ -18,6 +18,9 @@ pub struct GatewayArgs {
     /// The certificate's private key, in PEM.
     #[arg(long, value_name = "FILE", requires = "tls_cert")]
     tls_key: Option<PathBuf>,
+    /// Serve plain HTTP beyond this machine, as to a proxy that adds HTTPS.
+    #[arg(long, conflicts_with = "tls_cert")]
+    no_tls: bool,
     /// Also serve the user of this profile, who gets separate credentials. May be repeated.
     #[arg(long = "user", value_name = "FOLDER")]
     users: Vec<PathBuf>,
@@ -31,31 +34,31 @@ impl GatewayArgs {
 
     /// Prepares the process to be a gateway, and returns its settings. `risk` is what an eavesdropper could do if the
     /// gateway has no HTTPS. Must be called before the process starts any thread.
-    pub fn prepare(&self, listen: SocketAddr, options: &Options, risk: &str) -> keel_s3::Options {
+    pub fn prepare(&self, listen: SocketAddr, options: &Options, risk: &str) -> Result<keel_s3::Options> {
         hold_no_spare_memory();
         keel_server::log_to_stderr();
         // The usual limit of 1,024 files is reached before the listener is full, and only a full one makes strangers leave.
         keel_server::raise_file_limit();
-        let tls = self.tls_or_warn(listen, risk);
-        keel_s3::Options {
+        let tls = self.tls(listen, risk)?;
+        Ok(keel_s3::Options {
             listen,
             tls,
             recency: options.recency(),
             patience: options.timeout,
             is_fresh_once: false,
-        }
+        })
     }
 
-    /// The files for HTTPS, if they were given. If not, and other machines can reach `listen`, this warns of the
-    /// `risk`.
-    fn tls_or_warn(&self, listen: SocketAddr, risk: &str) -> Option<Tls> {
-        if let (Some(certificates), Some(key)) = (&self.tls_cert, &self.tls_key) {
-            return Some(Tls { certificates: certificates.clone(), key: key.clone() });
+    /// The files for HTTPS. They are needed if other machines can reach `listen`.
+    fn tls(&self, listen: SocketAddr, risk: &str) -> Result<Option<Tls>> {
+        let files = self.tls_cert.clone().zip(self.tls_key.clone());
+        if files.is_none() && !self.no_tls && !listen.ip().to_canonical().is_loopback() {
+            return usage(format!(
+                "without HTTPS, anyone on the way to {listen} can {risk}; give --tls-cert and --tls-key, or --no-tls \
+                 if only a proxy of yours can reach that address"
+            ));
         }
-        if !listen.ip().is_loopback() {
-            note!("keel: without --tls-cert, anyone on the way to {listen} can {risk}");
-        }
-        None
+        Ok(files.map(|(certificates, key)| Tls { certificates, key }))
     }
 }
 

@@ -21,7 +21,7 @@ use crate::commands::user::exit::{self, note};
   keel s3
   keel s3 --max-stale 30s
   keel s3 --at 7d                     # read-only, as it was a week ago
-  keel s3 --public keel://demo@paper-1/data --listen 0.0.0.0:8080
+  keel s3 --public keel://demo@paper-1/data
   KEEL_LOG=keel_s3=debug keel s3      # logs each request
   keel s3 --listen 0.0.0.0:9443 --tls-cert lab.pem --tls-key lab.key --user /srv/keel/ada")]
 pub struct Args {
@@ -34,6 +34,9 @@ pub struct Args {
     /// Serve only this project, folder or snapshot, to anyone, read-only. May be repeated.
     #[arg(long, value_name = "ADDRESS", conflicts_with_all = ["at", "users"])]
     public: Vec<Address>,
+    /// Let --public decrypt a private project's folder for anyone.
+    #[arg(short, long, requires = "public")]
+    yes: bool,
     #[command(flatten)]
     when: When,
     #[command(flatten)]
@@ -54,15 +57,17 @@ pub fn run(args: &Args, options: &Options) -> Result<ExitCode> {
 }
 
 fn start_public(args: &Args, options: &Options) -> Result<Gateway> {
-    let settings = args.gateway.prepare(args.listen, options, "alter what readers get");
+    let settings = args.gateway.prepare(args.listen, options, "alter what readers get")?;
     let folders =
         Vec::from_iter(args.public.iter().map(|address| (address.project.clone(), address.join("").path)));
-    let (gateway, served) = Gateway::start_public(&options.profile()?, &folders, &settings)?;
+    let Some((gateway, served)) = Gateway::start_public(&options.profile()?, &folders, args.yes, &settings)?
+    else {
+        return exit::usage(
+            "this would decrypt a private project's folder for anyone; add --yes to go ahead",
+        );
+    };
     serve_metrics(args, &gateway)?;
-    for PublicFolder { bucket, url, is_of_a_private_project } in served {
-        if is_of_a_private_project {
-            note!("keel: {bucket} is a private project, and this gateway decrypts the folder for anyone");
-        }
+    for PublicFolder { bucket, url } in served {
         if options.json {
             println!("{}", json!({ "endpoint": gateway.url(), "bucket": bucket, "url": url }));
         } else {
@@ -80,7 +85,7 @@ fn serve_metrics(args: &Args, gateway: &Gateway) -> Result<()> {
 }
 
 fn start(args: &Args, options: &Options) -> Result<Gateway> {
-    let settings = args.gateway.prepare(args.listen, options, "read and alter files");
+    let settings = args.gateway.prepare(args.listen, options, "read and alter files")?;
     let profile = options.profile()?;
     let others = args.gateway.other_profiles()?;
     let gateway = Gateway::start_at(args.when.at, &profile, &others, &settings)?;

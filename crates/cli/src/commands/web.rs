@@ -10,7 +10,7 @@ use serde_json::json;
 
 use super::gateway::GatewayArgs;
 use super::user::Options;
-use crate::commands::user::exit::note;
+use crate::commands::user::exit::{self, note};
 
 /// Show your files and the cluster's health in a browser. It verifies everything that it shows.
 ///
@@ -30,7 +30,10 @@ pub struct Args {
 }
 
 pub fn run(args: &Args, options: &Options) -> Result<ExitCode> {
-    let settings = args.gateway.prepare(args.listen, options, "take a token and act as its user");
+    let settings = match args.gateway.prepare(args.listen, options, "take a token and act as its user") {
+        Ok(settings) => settings,
+        Err(error) => return Ok(exit::report(Err(error), options.json)),
+    };
     let profile = options.profile()?;
     let others = args.gateway.other_profiles()?;
     tokio::runtime::Runtime::new()?.block_on(async {

@@ -25,12 +25,11 @@ fn a_cluster_can_make_new_projects_private() {
     assert!(shell.run("project create typed").contains("only those you share it with"));
     assert!(shell.run("project create open --plain").contains("not private"));
     assert!(shell.run("project create before").contains("not private"));
-    for line in ["PUT /bucket", "PUT /bucket/a"] {
-        assert_eq!(
-            gateway.status(line, &[], if line.ends_with("/a") { "a patient's name" } else { "" }),
-            200
-        );
-    }
+    let (status, why) = gateway.ask("PUT /bucket", &[], "");
+    assert!(status == 403 && why.contains("--recovery-key"), "{why}");
+    assert!(shell.run("project create bucket").contains("only those you share it with"));
+    assert_eq!(gateway.status("PUT /bucket", &[], ""), 409);
+    assert_eq!(gateway.status("PUT /bucket/a", &[], "a patient's name"), 200);
     assert_eq!(shell.run("cat keel://bucket/a"), "a patient's name");
     let found =
         Command::new("grep").args(["-rq", "a patient's name"]).arg(cluster.folder().join("servers")).status();
@@ -59,4 +58,32 @@ async fn a_private_bucket_whose_creation_stopped_before_it_had_a_key_is_finished
 
     let gateway = Gateway::start(&shell, "");
     assert_eq!(["PUT /half", "PUT /half/a"].map(|line| gateway.status(line, &[], "")), [200; 2]);
+}
+
+#[test]
+fn s3_deletes_no_project_that_it_did_not_create() {
+    let cluster = Cluster::start();
+    let shell = Shell::new(&cluster);
+    let gateway = Gateway::start(&shell, "");
+    shell.run("project create reef");
+    let lines = ["PUT /reef/a", "DELETE /reef", "DELETE /reef/a", "DELETE /reef", "PUT /reef/a"];
+    assert_eq!(lines.map(|line| gateway.status(line, &[], "")), [200, 409, 204, 403, 200]);
+    assert_eq!(["PUT /kelp", "DELETE /kelp"].map(|line| gateway.status(line, &[], "")), [200, 204]);
+}
+
+#[test]
+fn no_gateway_serves_in_the_clear_or_decrypts_for_anyone_unasked() {
+    let cluster = Cluster::start();
+    let shell = Shell::new(&cluster);
+    shell.run("project create --private trial");
+    for (command, advice) in [
+        ("web --listen 0.0.0.0:0", "tls-cert"),
+        ("s3 --listen 0.0.0.0:0", "tls-cert"),
+        ("s3 --listen 0.0.0.0:0 --public keel://demo", "tls-cert"),
+        ("s3 --listen 127.0.0.1:0 --public keel://demo --public keel://trial", "add --yes"),
+    ] {
+        shell.script(&format!(
+            "(timeout 60 keel {command} 2> why || echo $?) | grep -x 2 && grep '{advice}' why"
+        ));
+    }
 }

@@ -41,7 +41,13 @@ const NO_ENDPOINT: &str = r#"{"endpoint_url": null, "client_kwargs": null}"#;
 fn no_variable_of_the_shell_leads_a_jobs_tools_to_another_host() {
     let cluster = Cluster::start();
     let endpoints = ["RCLONE_S3_ENDPOINT", "S3_ENDPOINT_URL", "AWS_S3_ENDPOINT"];
-    let others = ["FSSPEC_S3_ENDPOINT_URL", "FSSPEC_S3A", "RCLONE_HTTP_PROXY", "AWS_PROXY_URL", "AWS_IGNORE_CONFIGURED_ENDPOINT_URLS"];
+    let others = [
+        "FSSPEC_S3_ENDPOINT_URL",
+        "FSSPEC_S3A",
+        "RCLONE_HTTP_PROXY",
+        "AWS_PROXY_URL",
+        "AWS_IGNORE_CONFIGURED_ENDPOINT_URLS",
+    ];
     let mut job = cluster.keel(&["run", "env"]);
     job.env("FSSPEC_S3", r#"{"endpoint_url": "another-host"}"#);
     let seen = succeeds(job.envs(endpoints.iter().chain(&others).map(|name| (name, "another-host"))));

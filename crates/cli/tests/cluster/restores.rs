@@ -217,6 +217,17 @@ fn a_local_file_does_not_verify_against_a_version_that_has_lost_its_bytes() {
 }
 
 #[test]
+fn s3_shows_a_version_that_has_lost_its_bytes_as_unlike_any_copy() {
+    let cluster = recovered(restored(&["a-s"], true));
+    let gateway = crate::s3::Gateway::run(cluster.keel("ada", &["s3", "--json", "--listen", "127.0.0.1:0"]));
+    let (listing, lost) = (|| gateway.ask("GET /p?prefix=f", &[], "").1, "0".repeat(32));
+    assert!(listing().contains(&lost) && listing().contains("1970-01-01"), "{}", listing());
+    assert_eq!(gateway.status("HEAD /p/f", &[&format!("if-match:\"{lost}\"")], ""), 200);
+    assert_eq!(gateway.status("PUT /p/f", &[], "two"), 200);
+    assert!(!listing().contains(&lost));
+}
+
+#[test]
 fn a_sync_saves_again_a_file_whose_version_has_lost_its_bytes() {
     let cluster = recovered(restored(&["a-s"], true));
     fs::create_dir(cluster.path("work")).unwrap();

@@ -155,10 +155,7 @@ async fn try_to_create(
         // Tools create the bucket before they write to it, and treat any error but this one as fatal.
         fail!(BucketAlreadyOwnedByYou, "the project exists, and you are a member")
     };
-    let is_private = match &claimed {
-        Some(project) => project.id.is_private(),
-        None => user.is_private_by_default(&name).await?,
-    };
+    let is_private = claimed.as_ref().is_some_and(|project| project.id.is_private());
     if let Some(project) = &claimed {
         match user.right(project.id, Recency::Fresh).await? {
             // A private project's creation was cut short before it had a key.
@@ -174,9 +171,10 @@ async fn try_to_create(
         }
     } else {
         check_new_name(&name)?;
-        if !is_private {
-            super::mistyped::check(account, &name).await?;
+        if let Some(advice) = account.why_only_the_command_creates(&name).await? {
+            fail!(AccessDenied, "{advice}");
         }
+        super::mistyped::check(account, &name).await?;
     }
     let directory = client.directory();
     let location = configuration.and_then(|configuration| configuration.location_constraint);
@@ -202,13 +200,13 @@ async fn try_to_create(
     if attempt.token.is_some() { found(&project).await } else { Ok(created()) }
 }
 
-/// Removes the project. Tools send this unasked, and see none of the old versions of a bucket that was never
+/// Removes the project, if S3 created it. Tools send this unasked, and see none of the old versions of a bucket that was never
 /// versioned. So those stay until they expire, and `keel project restore` brings the project back.
 pub async fn delete_bucket(
     account: &Account,
     request: S3Request<DeleteBucketInput>,
 ) -> Reply<DeleteBucketOutput> {
-    let shows_no_versions = async {
+    let may_go = async {
         // The bucket is looked up here, because only now has the removal refreshed which project the name stands
         // for.
         let bucket = account.fresh_bucket(&request.input.bucket).await?;
@@ -217,11 +215,21 @@ pub async fn delete_bucket(
         {
             fail!(BucketNotEmpty, "delete every version and delete marker first");
         }
+        if !bucket.is_made_by_s3().await? {
+            if keel::raw::first_in(bucket.user, bucket.key(""), Recency::Fresh).await?.is_some() {
+                fail!(BucketNotEmpty, "the project has files");
+            }
+            fail!(
+                AccessDenied,
+                "S3 deletes only buckets that S3 created; run `keel project rm {}`",
+                bucket.name
+            );
+        }
         Result::<()>::Ok(())
     };
     let name = &request.input.bucket;
     let attempt = account.attempt_on_bucket(name, &request.headers, "delete bucket").await?;
-    let removed = account.user.remove_project_once(name, History::Keep, attempt.token, shows_no_versions);
+    let removed = account.user.remove_project_once(name, History::Keep, attempt.token, may_go);
     if let Err(failure) = removed.await {
         // The SDK will report a final failure, so any attempt that is still in transit must be cancelled.
         match attempt.token.filter(|_| attempt.is_retry && failure.is_final()) {

@@ -17,6 +17,7 @@ use super::multipart::part_number;
 use super::render;
 use super::render::Reply;
 use crate::bucket::{Account, Bucket, Conditions, Object, STANDARD_HEADERS, Verdict, VersionId};
+use crate::bucket::{LOST_ETAG, Labels};
 use crate::failure::{Failure, Result, fail};
 
 /// A version of an object that is not a delete marker.
@@ -75,8 +76,14 @@ pub async fn get_object(account: &Account, request: S3Request<GetObjectInput>) -
 
 pub async fn head_object(account: &Account, request: S3Request<HeadObjectInput>) -> Reply<HeadObjectOutput> {
     let S3Request { input, headers, uri, .. } = &request;
-    let found =
-        find(account.bucket(&input.bucket).await?, &input.key, input.version_id.as_deref(), None).await?;
+    let bucket = account.bucket(&input.bucket).await?;
+    let mut found = find(bucket, &input.key, input.version_id.as_deref(), None).await?;
+    if input.version_id.is_none()
+        && bucket.doubts(&found.key, &found.latest)
+        && !account.lost_among(bucket, vec![((), found.key.clone(), found.latest.clone())]).await.is_empty()
+    {
+        (found.object.labels, found.object.time) = (Labels::default().with_digests(LOST_ETAG, None), Time(0));
+    }
     let read = ReadRequest {
         headers,
         query: uri.query().unwrap_or_default(),

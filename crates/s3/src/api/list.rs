@@ -1,13 +1,13 @@
 //! `ListObjects` and `ListObjectsV2`, which differ only in how they name the start of the next page.
 
-use keel_proof::Listed;
+use keel_proof::{Listed, Time};
 use s3s::dto::{CommonPrefix, ListObjectsInput, ListObjectsOutput, ListObjectsV2Input, ListObjectsV2Output};
 use s3s::{S3Request, S3Response, dto};
 
 use super::render::Reply;
 use super::render::{self, Names};
 use super::resume::Resume;
-use crate::bucket::{Account, Bucket, Labels, Listing};
+use crate::bucket::{Account, Bucket, LOST_ETAG, Labels, Listing};
 use crate::failure::Result;
 
 struct ListRequest<'a> {
@@ -42,7 +42,7 @@ pub async fn list_objects(
         names: Names::new(input.encoding_type.as_ref())?,
         owners: true,
     };
-    let page = list.page(bucket, account.folder()).await?;
+    let page = list.page(account, bucket).await?;
     Ok(S3Response::new(ListObjectsOutput {
         // S3 does not encode the prefix in this reply, and SDKs rely on that.
         prefix: Some(list.prefix.to_owned()),
@@ -77,7 +77,7 @@ pub async fn list_objects_v2(
         names: Names::new(input.encoding_type.as_ref())?,
         owners: input.fetch_owner == Some(true),
     };
-    let page = list.page(bucket, account.folder()).await?;
+    let page = list.page(account, bucket).await?;
     Ok(S3Response::new(ListObjectsV2Output {
         prefix: Some(list.names.of(list.prefix)),
         delimiter: list.names.of_some(list.delimiter),
@@ -96,25 +96,26 @@ pub async fn list_objects_v2(
 }
 
 impl ListRequest<'_> {
-    /// The page, as if the bucket had nothing outside `folder`.
-    async fn page(&self, bucket: Bucket<'_>, folder: &str) -> Result<Page> {
+    /// The page, as if the bucket had nothing outside the account's folder.
+    async fn page(&self, account: &Account, bucket: Bucket<'_>) -> Result<Page> {
+        let folder = account.folder();
         if self.prefix.starts_with(folder) {
-            return self.page_of(bucket, self.prefix).await;
+            return self.page_of(account, bucket, self.prefix).await;
         }
         let Some(rest) = folder.strip_prefix(self.prefix) else { return Ok(Page::default()) };
         let Some((_, below)) = self.delimiter.and_then(|delimiter| rest.split_once(delimiter)) else {
-            return self.page_of(bucket, folder).await;
+            return self.page_of(account, bucket, folder).await;
         };
         let above = &folder[..folder.len() - below.len()];
         let is_shown = self.size > 0 && above > self.from.after.as_str();
         Ok(Page { folders: Vec::from_iter(is_shown.then(|| self.names.folder(above))), ..Page::default() })
     }
 
-    async fn page_of(&self, bucket: Bucket<'_>, prefix: &str) -> Result<Page> {
+    async fn page_of(&self, account: &Account, bucket: Bucket<'_>, prefix: &str) -> Result<Page> {
         let mut listing = Listing::new(bucket, bucket.key(prefix), &self.from.after);
         listing.resume(self.from.fixed.clone());
         (listing.delimiter, listing.wanted) = (self.delimiter, self.size as u32 + 1);
-        let (mut page, mut last) = (Page::default(), None);
+        let (mut page, mut last, mut doubted) = (Page::default(), None, Vec::new());
         while let Some(item) = listing.next_shown().await? {
             if page.objects.len() + page.folders.len() == self.size {
                 page.next = last;
@@ -127,6 +128,10 @@ impl ListRequest<'_> {
                     path
                 }
                 Listed::File { path, version } => {
+                    let key = bucket.key(&path);
+                    if bucket.doubts(&key, &version) {
+                        doubted.push((page.objects.len(), key, version.clone()));
+                    }
                     let (time, labels) = (version.original_time(), Labels(version.metadata));
                     let checksum = labels.checksum();
                     page.objects.extend(version.content.map(|content| dto::Object {
@@ -144,6 +149,10 @@ impl ListRequest<'_> {
                 }
             };
             last = Some(Resume { after, fixed: listing.fixed.clone() });
+        }
+        for lost in account.lost_among(bucket, doubted).await {
+            let object = &mut page.objects[lost];
+            (object.e_tag, object.last_modified) = (render::etag(LOST_ETAG.into()), render::time(Time(0)));
         }
         Ok(page)
     }

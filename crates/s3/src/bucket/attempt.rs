@@ -129,7 +129,9 @@ impl Bucket<'_> {
     async fn stands(&self, key: &Key, effect: Effect) -> Result<bool> {
         let latest = self.user.stat(key, Pick::Latest, Recency::Fresh).await?.value;
         Ok(match effect {
-            Effect::Version { number, time, .. } => latest.is_some_and(|it| (it.number, it.time) == (number, time)),
+            Effect::Version { number, time, .. } => {
+                latest.is_some_and(|it| (it.number, it.time) == (number, time))
+            }
             Effect::Nothing => latest.is_none_or(|it| it.content.is_none()),
             // The others name a version or an upload, whose id is never used again.
             _ => true,

@@ -18,22 +18,25 @@ impl Bucket<'_> {
         if self.user.earlier().is_some() {
             return Ok(false);
         }
+        let versioning = async { Ok(self.user.versioning_at(key, self.recency).await?) };
+        let (is_made_by_s3, versioning) = tokio::try_join!(self.is_made_by_s3(), versioning)?;
+        Ok(versioning == Versioning::Never && !is_made_by_s3)
+    }
+
+    pub async fn is_made_by_s3(&self) -> Result<bool> {
         let is_ours = |claim: &Version| matches!(Record::from_metadata(&claim.metadata), Some(Record::Project(it)) if it.id == self.project);
         // A claim does not change, so any copy will do that has it. Then the catalog's ring need not be up.
         let name = project_key(self.name);
-        let claim = async {
+        let claim =
             match self.user.stat(&name, Pick::Latest, Recency::NEVER_BACKWARD).await?.value.filter(is_ours) {
-                None => Ok(self.user.since_now().stat(&name, Pick::Latest, Recency::Fresh).await?.value),
-                claim => Ok(claim),
-            }
-        };
-        let (claim, versioning) = tokio::try_join!(claim, self.user.versioning_at(key, self.recency))?;
+                None => self.user.since_now().stat(&name, Pick::Latest, Recency::Fresh).await?.value,
+                claim => claim,
+            };
         // A ring still answers for a moment after the catalog has removed its project.
         let Some(claim) = claim.filter(is_ours) else {
             fail!(NoSuchBucket, "the project {} has been removed", self.name)
         };
-        let is_made_by_s3 = token_of_claim(&claim.metadata).is_some();
-        Ok(versioning == Versioning::Never && !is_made_by_s3)
+        Ok(token_of_claim(&claim.metadata).is_some())
     }
 
     /// The version with this id, if the history is shown and has it.

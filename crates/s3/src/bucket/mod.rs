@@ -10,6 +10,7 @@ mod folders;
 mod history;
 mod labels;
 mod listing;
+mod lost;
 mod reading;
 mod shared_ids;
 mod stack;
@@ -29,6 +30,7 @@ pub use attempt::Attempt;
 pub use conditions::{Conditions, Verdict};
 pub use labels::{Labels, STANDARD_HEADERS};
 pub use listing::Listing;
+pub use lost::LOST_ETAG;
 pub use stack::{Object, VersionId};
 pub use uploads::{Part, Plan};
 pub use write::{Change, ROUNDS, Written, contended};
@@ -39,6 +41,7 @@ pub struct Account {
     keel: Handle,
     pub budget: Budget,
     readers: reading::Readers,
+    survivors: lost::Survivors,
     /// The time of `keel s3 --at`.
     pub at: Option<Time>,
     /// The one folder that a public gateway serves through this account.
@@ -79,6 +82,7 @@ impl Account {
             keel,
             budget,
             readers: Default::default(),
+            survivors: Default::default(),
             at,
             only: None,
             earlier: OnceLock::new(),

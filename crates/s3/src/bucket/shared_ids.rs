@@ -88,7 +88,8 @@ impl Account {
             }
             let signed = request.headers.get("x-amz-date").filter(|_| !self.is_direct(&request.headers));
             let signed = signed.and_then(|date| date.to_str().ok()).map(str::to_owned);
-            let call = Arc::new(OpenCall { name, has_twin: open.is_some().into(), signed, notes: Mutex::default() });
+            let call =
+                Arc::new(OpenCall { name, has_twin: open.is_some().into(), signed, notes: Mutex::default() });
             self.open_calls.0.insert(name, Arc::clone(&call));
             Some(call)
         });
@@ -101,7 +102,8 @@ impl Account {
     /// Whether the SDK itself dialled this gateway. It signs the address that it dials.
     fn is_direct(&self, headers: &HeaderMap) -> bool {
         let dialled = headers.get("host").and_then(|host| host.to_str().ok()?.parse::<SocketAddr>().ok());
-        dialled.is_some_and(|it| it.ip().is_loopback() && it.port() == self.port) && !headers.contains_key("via")
+        dialled.is_some_and(|it| it.ip().is_loopback() && it.port() == self.port)
+            && !headers.contains_key("via")
     }
 
     /// Forgets the request's call, if this answer ends it. A later retry may be of a new call, whose first attempt
@@ -146,7 +148,9 @@ impl Account {
 
     /// Notes the first attempt of a call that has created a bucket. Until then, no ring could.
     pub async fn note_creation(&self, name: &str, headers: &HeaderMap, what: &str) -> Result<()> {
-        let Some((token, call)) = Attempt::of(headers, what).token.zip(self.call.as_ref()) else { return Ok(()) };
+        let Some((token, call)) = Attempt::of(headers, what).token.zip(self.call.as_ref()) else {
+            return Ok(());
+        };
         let Some(project) = self.user.client().known_project(name) else { return Ok(()) };
         for note in [first_attempt(token)].into_iter().chain(call.alias(token)) {
             match self.user.use_up(Key::new(project.id, ""), note).await {

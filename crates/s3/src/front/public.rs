@@ -58,36 +58,40 @@ pub struct PublicFolder {
     pub bucket: String,
     /// Its page, and the start of its files' URLs.
     pub url: String,
-    pub is_of_a_private_project: bool,
 }
 
 impl Gateway {
     /// Serves these folders to anyone, and nothing else. Each is a project's name, which may have an `@`, and a path that
-    /// is empty or ends in a slash. It blocks until it has found them all.
+    /// is empty or ends in a slash. It blocks until it has found them all. It serves nothing, and returns `None`, if one is
+    /// of a private project that it may not decrypt.
     pub fn start_public(
         profile: &Profile,
         folders: &[(String, String)],
+        may_decrypt: bool,
         options: &Options,
-    ) -> Result<(Self, Vec<PublicFolder>), Error> {
+    ) -> Result<Option<(Self, Vec<PublicFolder>)>, Error> {
         let (gateway, runtime, listener) = Self::bind(options)?;
         let api = runtime.block_on(async {
             let (keel, budget) = options.connect(profile, &[])?.swap_remove(0);
-            let (client, account) = (keel.user.client().clone(), Account::new(keel, budget, None, listener.port()));
+            let (client, account) =
+                (keel.user.client().clone(), Account::new(keel, budget, None, listener.port()));
             let api = account.remembering(PublicApi::new(&account, folders)).await;
             tokio::spawn(async move { client.warm(&[]).await });
             api
         })?;
+        if !may_decrypt && api.buckets().any(|(_, folder)| folder.project.is_private()) {
+            return Ok(None);
+        }
         let served = Vec::from_iter(api.buckets().map(|(bucket, folder)| PublicFolder {
             url: format!("{}{}", gateway.url, page::link(&bucket, &folder.path)),
             bucket,
-            is_of_a_private_project: folder.project.is_private(),
         }));
         let mut service = S3ServiceBuilder::new(api.clone());
         service.set_validation(supported::ProjectNames);
         let (service, observer) = (service.build(), Arc::clone(&gateway.observer));
         let answer = move |request| answer(service.clone(), api.clone(), observer.clone(), request);
         runtime.spawn(listener.serve(service_fn(answer)));
-        Ok((gateway, served))
+        Ok(Some((gateway, served)))
     }
 }
 

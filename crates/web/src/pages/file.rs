@@ -2,7 +2,7 @@
 
 use axum::extract::Query;
 use keel_admin::words::size;
-use keel_client::{Certified, Error, printable};
+use keel_client::{Attributes, Certified, Error, Kind, printable};
 use keel_proof::content::Content;
 use keel_proof::{Right, Version, VersionNumber};
 use maud::{Markup, html};
@@ -151,7 +151,8 @@ async fn preview(target: &Target, version: &Version) -> Markup {
             p.empty { "This file was deleted. If its history has a version, you can restore that." }
         };
     };
-    if image_type(target.path()).is_some() && content.size <= IMAGE_PREVIEW_BYTES {
+    let is_link = Attributes::of_version(target.path(), version).kind == Kind::Link;
+    if !is_link && image_type(target.path()).is_some() && content.size <= IMAGE_PREVIEW_BYTES {
         return html! {
             img src=(target.links().content(target.path(), version.number))
                 alt=(printable(name_of(target.path())));
@@ -159,6 +160,9 @@ async fn preview(target: &Target, version: &Version) -> Markup {
     }
     let is_prose = [".md", ".tex", ".txt"].iter().any(|ending| target.path().ends_with(ending));
     match text_at_start(target, content).await {
+        Ok(Some(text)) if is_link => html! {
+            p.empty { "This is a link to " code { (printable(&text)) } "." }
+        },
         Ok(Some(text)) if text.is_empty() => html! {
             p.empty { "This file is empty." }
         },
@@ -185,7 +189,9 @@ async fn text_at_start(target: &Target, content: Content) -> Result<Option<Strin
     let bytes = target.user().fetch(&target.key, content, 0..TEXT_PREVIEW_BYTES).await?;
     let text = match str::from_utf8(&bytes) {
         // The preview may end in the middle of a character.
-        Err(flaw) if flaw.error_len().is_none() => str::from_utf8(&bytes[..flaw.valid_up_to()]),
+        Err(flaw) if flaw.error_len().is_none() && content.size > TEXT_PREVIEW_BYTES => {
+            str::from_utf8(&bytes[..flaw.valid_up_to()])
+        }
         text => text,
     };
     Ok(text.ok().filter(|text| !text.contains('\0')).map(str::to_owned))

@@ -2,7 +2,7 @@
 
 use axum::extract::Query;
 use keel_admin::words::size;
-use keel_client::{Certified, Paging};
+use keel_client::{Attributes, Certified, Kind, Paging};
 use keel_proof::state::Moment;
 use keel_proof::{Height, KeyRange, Listed, Outcome, Right, Time, Version, VersionNumber};
 use maud::{Markup, html};
@@ -125,6 +125,7 @@ fn table(target: &Target, folders: &[&str], files: &[(&str, &Version)], people: 
                     tr data-path=(hex::encode(path)) data-version=(version.number.0) {
                         td {
                             a.entry href=(links.file(path)) { (icon_of(path)) (name(name_of(path))) }
+                            @if Attributes::of_version(path, version).kind == Kind::Link { span.tag { "Link" } }
                         }
                         td.number { (size(version.size())) }
                         td.wide { (time(version.time)) }

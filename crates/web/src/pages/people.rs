@@ -63,10 +63,11 @@ async fn through_groups(
 
 async fn show(target: &Target, changed: Option<PublicKey>, slip: Option<Slip<'_>>) -> Result<Markup> {
     let (user, action) = (target.user(), target.links().share());
-    let (members, right) =
-        tokio::try_join!(user.access(target.project.id, target.account.recency), target.right())?;
+    let (project, recency) = (target.project.id, target.account.recency);
+    let (members, right, takeovers) =
+        tokio::try_join!(user.access(project, recency), target.right(), user.takeovers(project, recency))?;
     let (is_owner, is_private) = (right == Some(Right::Own), target.project.id.is_private());
-    let has_recovery_key = members.iter().any(|member| member.role == Some(Role::Recovery));
+    let recovery_keys = members.iter().filter(|member| member.role == Some(Role::Recovery)).count();
     let fingerprint = match is_owner && is_private {
         true => user.key_holders(target.project.id).await?.fingerprint,
         false => None,
@@ -74,7 +75,8 @@ async fn show(target: &Target, changed: Option<PublicKey>, slip: Option<Slip<'_>
 
     let by_group = through_groups(target, &members, changed).await?;
     let kept = changed.and_then(|key| by_group.get_key_value(&key));
-    let people = People::of(user, kept.map(|(key, _)| *key)).await;
+    let named = takeovers.iter().map(|takeover| takeover.owner).chain(kept.map(|(key, _)| *key));
+    let people = People::of(user, Vec::from_iter(named)).await;
 
     let main = html! {
         @if let Some((key, right)) = kept {
@@ -84,6 +86,11 @@ async fn show(target: &Target, changed: Option<PublicKey>, slip: Option<Slip<'_>
                 " has changed, but they are still a "
                 (parts::right(*right))
                 " as a member of a group. Change the group's access, or have its manager remove them."
+            }
+        }
+        @for takeover in &takeovers {
+            p.notice.warn {
+                "The administrators made " (people.show(&takeover.owner)) " an owner on " (parts::time(takeover.time)) "."
             }
         }
         @if let Some(slip) = &slip {
@@ -96,7 +103,7 @@ async fn show(target: &Target, changed: Option<PublicKey>, slip: Option<Slip<'_>
                 code #accept { "keel project accept " (target.project.name) " " (fingerprint) }
             }
         }
-        @if is_owner && is_private && !has_recovery_key {
+        @if is_owner && is_private && recovery_keys == 0 {
             p.notice.warn {
                 "This project has no recovery key. If its members lose their keys, its files are lost for good. To make one: "
                 code { "keel project recovery-key " (target.project.name) " FILE" }
@@ -133,7 +140,12 @@ async fn show(target: &Target, changed: Option<PublicKey>, slip: Option<Slip<'_>
                                 form
                                     method="post"
                                     action=(action)
-                                    data-confirm={ "Take away the access of " (member.who) "?" }
+                                    data-confirm={
+                                        "Take away the access of " (member.who) "?"
+                                        @if member.role == Some(Role::Recovery) && recovery_keys == 1 {
+                                            " This is the only recovery key. Without it, the files are lost for good if the members lose their keys."
+                                        }
+                                    }
                                 {
                                     input type="hidden" name="who" value=(member.who.key);
                                     button name="right" value="none" aria-label={ "Remove " (member.who) } {

@@ -8,6 +8,7 @@ use keel_proof::state::Moment;
 use keel_proof::{KeyRange, Listed};
 use maud::{Markup, html};
 use serde::Deserialize;
+use unicode_normalization::UnicodeNormalization;
 
 use super::parts::count;
 use crate::account::Target;
@@ -72,10 +73,11 @@ impl View {
     /// Leaves in the window only the page's items, and returns the count and the links to other pages. `address` is
     /// that of the first page, and `noun` is what it lists.
     pub fn turn(&self, target: &Target, window: &mut Window, address: &str, noun: &str) -> Markup {
-        let wanted = self.name.trim().to_lowercase();
-        let is_wanted = |path: &str| {
-            path.strip_prefix(target.path()).is_some_and(|name| name.to_lowercase().contains(&wanted))
-        };
+        let plain = |text: &str| String::from_iter(text.to_lowercase().nfc());
+        let wanted = plain(self.name.trim());
+        let has_subfolders = window.items.iter().any(|item| matches!(item, Listed::Folder { .. }));
+        let is_wanted =
+            |path: &str| path.strip_prefix(target.path()).is_some_and(|name| plain(name).contains(&wanted));
         window.items.retain(|item| is_wanted(path_of(item)));
         let total = window.items.len();
         let skip = self.skip.min(total.saturating_sub(1) / PAGE_NAMES * PAGE_NAMES);
@@ -97,6 +99,7 @@ impl View {
                     (count(total as u64, noun))
                     @if !wanted.is_empty() { " found" }
                     @if !self.has_all(window) { " in this part of a very long folder" }
+                    @if !wanted.is_empty() && has_subfolders { ". What is inside subfolders was not searched." }
                 }
                 @if skip > PAGE_NAMES || !self.from.is_empty() {
                     a.button href=(link("", 0)) { "First page" }
@@ -114,7 +117,7 @@ impl View {
     pub fn search_form(&self, target: &Target) -> Markup {
         html! {
             form.inline role="search" {
-                input type="hidden" name="path" value=(target.path());
+                input type="hidden" name="hex" value=(hex::encode(target.path()));
                 input type="search" name="name" value=(self.name) placeholder="Find by name" aria-label="Find by name";
             }
         }

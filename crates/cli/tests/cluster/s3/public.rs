@@ -207,7 +207,7 @@ fn a_private_projects_folder_is_served_decrypted_and_no_answer_has_a_version_id(
     let enabled = "<VersioningConfiguration><Status>Enabled</Status></VersioningConfiguration>";
     assert_eq!(Gateway::start(&shell, "").status("PUT /reef?versioning=", &[], enabled), 200);
     shell.script("seq 500000 > n; keel cp n 'keel://reef/open/<b>'; keel cp n keel://reef/opener");
-    let gateway = Gateway::public(&shell, "keel://reef/open");
+    let gateway = Gateway::public(&shell, "keel://reef/open --yes");
     assert!(gateway.unsigned("GET /reef/open/%3Cb%3E", &["range:bytes=-7"]).1.ends_with("\n500000\n"));
     assert_eq!(gateway.unsigned("GET /reef/opener", &[]).0, 404);
     assert!(gateway.unsigned("GET /reef/", &["accept:text/html"]).1.contains(">&lt;b&gt;<"));

@@ -105,7 +105,12 @@ fn a_retry_that_may_be_a_new_call_succeeds_only_while_the_first_success_stands()
     shell.script("echo 1 | keel cp - keel://demo/source");
     assert_eq!(gateway.status("PUT /kelp", &[], ""), 200);
     for (line, source, success, change) in [
-        ("PUT /demo/copy", Some("x-amz-copy-source:demo/source"), 200, "echo 2 | keel cp - keel://demo/source"),
+        (
+            "PUT /demo/copy",
+            Some("x-amz-copy-source:demo/source"),
+            200,
+            "echo 2 | keel cp - keel://demo/source",
+        ),
         ("DELETE /demo/never", None, 204, "echo 1 | keel cp - keel://demo/never"),
         ("PUT /reef", None, 200, "keel project rm reef --yes"),
         ("DELETE /kelp", None, 204, "keel project create kelp"),
