@@ -126,7 +126,10 @@ def closings() -> None:
     ring, s3 = project(ann, "p"), L.Gateway(ann, 9000).s3
 
     def close_and_restore(name: str) -> None:
-        project(ann, name, bob, flags=["--private"] * (rng.random() < 0.3))
+        # S3 deletes only a bucket that it has created.
+        s3_code(s3.create_bucket, Bucket=name)
+        ann.insist("project", "create", name)
+        bob.join(ann, name)
         saves = [bob.put((name, path), data := L.make(name, rng.choice(SIZES[1:]))) | {"data": data} for path in "aazz"]
         if rng.random() < 0.5:
             keel(None, "admin", "split", "--at", f"{name}/m")

@@ -21,7 +21,7 @@ Behind a proxy, or from another host, a forked worker gets 503 if it repeats ano
 
 ## Tests
 
-`a_first_attempt_that_a_proxy_repeats_applies_once`. As an expected failure it signed its request twice, which no proxy does, and which is what two workers do. It now sends the same bytes again, to two gateways, and tries buckets too. Planted: `s3-applies-a-proxys-copy`.
+`a_first_attempt_that_a_proxy_repeats_applies_once`. As an expected failure it signed its request twice, which no proxy does, and which is what two workers do. It now sends the same bytes again, to two gateways, and tries buckets too. The tester's script finds the newer file kept, but pyarrow gets 503, so it stays as the script of XC2c. Planted: `s3-applies-a-proxys-copy`.
 
 ## What else was weighed
 

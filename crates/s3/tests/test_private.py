@@ -178,7 +178,7 @@ def test_a_slip_in_a_private_buckets_name_saves_nothing(user, client, private, t
 def test_a_refusal_that_only_a_person_can_lift_is_no_503(user, private):
     once = Bucket(user.boto(retries={"total_max_attempts": 1}), private.name)
     once.list_objects_v2()
-    once.delete_bucket()
+    user.run("keel", "project", "rm", private.name)
     with refused("AccessDenied") as caught:
         once.create_bucket()
     assert "keel project forget" in str(caught.value)

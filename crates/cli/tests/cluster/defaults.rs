@@ -67,7 +67,7 @@ fn s3_deletes_no_project_that_it_did_not_create() {
     let gateway = Gateway::start(&shell, "");
     shell.run("project create reef");
     let lines = ["PUT /reef/a", "DELETE /reef", "DELETE /reef/a", "DELETE /reef", "PUT /reef/a"];
-    assert_eq!(lines.map(|line| gateway.status(line, &[], "")), [200, 409, 204, 403, 200]);
+    assert_eq!(lines.map(|line| gateway.status(line, &[], "")), [200, 409, 204, 409, 200]);
     assert_eq!(["PUT /kelp", "DELETE /kelp"].map(|line| gateway.status(line, &[], "")), [200, 204]);
 }
 

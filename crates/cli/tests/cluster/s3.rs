@@ -521,12 +521,13 @@ fn a_retry_does_not_apply_again_in_a_new_bucket_of_the_same_name() {
     let shell = Shell::new(&cluster);
     let gateway = Gateway::start(&shell, "");
     let attempt = |line, number| gateway.attempt(line, number);
-    shell.run("project create reef");
+    assert_eq!(gateway.status("PUT /reef", &[], ""), 200);
     let calls = [("PUT /reef/a", 200), ("DELETE /reef/a", 204), ("DELETE /reef", 204)];
     calls.iter().for_each(|(line, status)| assert_eq!(attempt(line, 1), *status, "{line}"));
     assert_eq!(attempt("DELETE /reef", 2), 204);
 
-    shell.script("keel project create reef; echo precious | keel cp - keel://reef/a");
+    assert_eq!(gateway.status("PUT /reef", &[], ""), 200);
+    shell.script("echo precious | keel cp - keel://reef/a");
     calls.iter().for_each(|(line, status)| assert_eq!(attempt(line, 3), *status, "{line}"));
     // The first attempt may be the one that comes late.
     calls.iter().for_each(|(line, status)| assert_eq!(attempt(line, 1), *status, "{line}"));
@@ -642,14 +643,19 @@ fn a_bucket_stays_once_a_retry_is_told_that_it_was_not_deleted() {
     let cluster = Cluster::start();
     let shell = Shell::new(&cluster);
     let gateway = Gateway::start(&shell, "");
-    let fill = "keel project create reef; echo precious | keel cp - keel://reef/a";
-    shell.script(fill);
+    let fill = || {
+        assert_eq!(gateway.status("PUT /reef", &[], ""), 200);
+        shell.script("echo precious | keel cp - keel://reef/a");
+    };
+    fill();
     assert_eq!(gateway.attempt("DELETE /reef", 2), 409);
     shell.run("rm keel://reef/a");
     assert_eq!(gateway.attempt("DELETE /reef", 1), 409);
     assert_eq!(shell.run("cat --version 1 keel://reef/a"), "precious\n");
 
-    shell.script(&format!("keel project rm --erase-history reef; {fill}; keel rm keel://reef/a"));
+    shell.run("project rm --erase-history reef");
+    fill();
+    shell.run("rm keel://reef/a");
     gateway.attempt("DELETE /reef", 1);
     assert_eq!(shell.run("cat --version 1 keel://reef/a"), "precious\n");
 }

@@ -216,11 +216,8 @@ pub async fn delete_bucket(
             fail!(BucketNotEmpty, "delete every version and delete marker first");
         }
         if !bucket.is_made_by_s3().await? {
-            if keel::raw::first_in(bucket.user, bucket.key(""), Recency::Fresh).await?.is_some() {
-                fail!(BucketNotEmpty, "the project has files");
-            }
             fail!(
-                AccessDenied,
+                BucketNotEmpty,
                 "S3 deletes only buckets that S3 created; run `keel project rm {}`",
                 bucket.name
             );

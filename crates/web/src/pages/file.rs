@@ -161,7 +161,7 @@ async fn preview(target: &Target, version: &Version) -> Markup {
     let is_prose = [".md", ".tex", ".txt"].iter().any(|ending| target.path().ends_with(ending));
     match text_at_start(target, content).await {
         Ok(Some(text)) if is_link => html! {
-            p.empty { "This is a link to " code { (printable(&text)) } "." }
+            p.empty { "This is a link to " (printable(&text)) }
         },
         Ok(Some(text)) if text.is_empty() => html! {
             p.empty { "This file is empty." }
