@@ -73,7 +73,7 @@ def test_a_tool_that_deletes_all_that_it_sees_leaves_nothing(user, project, tmp_
         project.delete_object(Key="top/h/i/empty/")
         user.run("rclone", "delete", f"keel:{project.name}")
     assert project.keys() == []
-    user.run("keel", "project", "rm", project.name)
+    user.run("keel", "project", "rm", "--erase-history", project.name)
 
 
 def test_a_mode_reads_the_same_in_octal_and_as_c_reads_a_number(user, project, tmp_path):
