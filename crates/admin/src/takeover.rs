@@ -20,7 +20,10 @@ impl Operator<Remote> {
     ) -> Result<(), Error> {
         let (user, rings) = (self.user(), KeyRange::of(project.id));
         // Import the project first, in case its creation was interrupted.
-        user.import(user.prove(project_key(&project.name), Recency::Fresh).await?, &rings).await?;
+        let holder = user.client().look_up_project(&project.name, Recency::Fresh).await?;
+        if holder.is_some_and(|holder| holder.id == project.id) {
+            user.import(user.prove(project_key(&project.name), Recency::Fresh).await?, &rings).await?;
+        }
         // A ring refuses an order that was planned before its last takeover. That may be an interrupted run's, which was
         // still on its way.
         for _ in 0..ATTEMPTS {

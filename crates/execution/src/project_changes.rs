@@ -94,7 +94,7 @@ impl Execution {
     pub(crate) fn vouch(&mut self, request: &Request, after: u64, change: &ProjectChange) -> Step {
         let (server, project) = (self.member_who_signed(request)?, request.key.project);
         require(self.rules.committee.range.continued_project() == Some(project), Refusal::Invalid)?;
-        require(self.owners(project)? > 0, Refusal::NoProject)?;
+        self.require_governed(project)?;
         require(self.state.watermark(project)?.number == after && after < change.number, Refusal::Outdated)?;
 
         let mut vouchers = self.state.vouchers(project)?;

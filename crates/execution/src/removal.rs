@@ -188,8 +188,12 @@ impl Execution {
             let closed_in = restored.restored.as_ref().map(|Restoration { closed_in, .. }| *closed_in);
             let is_sound = restored.id == *project && restored.check().is_ok();
             require(is_sound && closed_in == standing.closure.map(|it| it.attempt), Refusal::Invalid)?;
-            require(self.is_enrolled(&request.author)?, Refusal::Denied)?;
             let record = Record::Project(restored.clone());
+            // A recovery key is not enrolled, so it may take no name but the one that its project has just had.
+            let is_rescue = self.follows(Ruleset::THIRD)
+                && project.is_private()
+                && self.was_last_at(&record.key(), *project)?;
+            require(is_rescue || self.is_enrolled(&request.author)?, Refusal::Denied)?;
             require(self.record(&record.key())?.is_none(), Refusal::Overtaken)?;
             self.require_not_kept(&record.key(), *project)?;
             self.publish(id, request, &record)?;
@@ -197,6 +201,12 @@ impl Execution {
             next.progress = Progress::Committed;
         }
         self.publish(id, request, &Record::Removal(next))
+    }
+
+    /// Whether this project is the last to have had a name that is now free.
+    fn was_last_at(&self, name: &Key, project: ProjectId) -> Step<bool> {
+        let last = self.state.replaced_version(name)?.and_then(|it| Record::from_metadata(&it.metadata));
+        Ok(matches!(last, Some(Record::Project(last)) if last.id == project))
     }
 
     /// Rule N8: refuses to give this project a free name under which another has had snapshots.

@@ -3,8 +3,9 @@
 
 use std::collections::BTreeMap;
 
+use keel_proof::removal::Closure;
 use keel_proof::state::Note;
-use keel_proof::{Blob, ProjectId, PublicKey, Refusal, Request, Right};
+use keel_proof::{Blob, ProjectId, PublicKey, Refusal, Request, Right, Ruleset};
 
 use crate::execution::{Execution, Step, require};
 
@@ -89,7 +90,8 @@ impl Execution {
     }
 
     fn set_grants(&mut self, project: ProjectId, grants: &BTreeMap<PublicKey, Option<Right>>) -> Step {
-        let mut owners = self.owners(project)?;
+        let closed = self.closed_but_governed(project)?;
+        let mut owners = closed.and_then(|it| it.owners).unwrap_or(self.owners(project)?);
         for (user, right) in grants {
             require(right.is_none() || !user.is_weak(), Refusal::Invalid)?;
             owners += u64::from(*right == Some(Right::Own));
@@ -99,7 +101,19 @@ impl Execution {
         for (user, right) in grants {
             self.state.set_grant(project, user, *right)?;
         }
-        Ok(self.state.set_note(Note::Owners(project), &owners)?)
+        Ok(match closed {
+            Some(closure) => self.state.set_closure(project, Closure { owners: Some(owners), ..closure }),
+            None => self.state.set_note(Note::Owners(project), &owners),
+        }?)
+    }
+
+    /// The project's closure, if it is closed and its rights may still change, as by a takeover (rule W18).
+    fn closed_but_governed(&self, project: ProjectId) -> Step<Option<Closure>> {
+        Ok(self.state.closure(project)?.filter(|it| it.owners.is_some() && self.follows(Ruleset::THIRD)))
+    }
+
+    pub(crate) fn require_governed(&self, project: ProjectId) -> Step {
+        require(self.owners(project)? > 0 || self.closed_but_governed(project)?.is_some(), Refusal::NoProject)
     }
 
     pub(crate) fn owners(&self, project: ProjectId) -> Step<u64> {

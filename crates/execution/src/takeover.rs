@@ -25,7 +25,7 @@ impl Execution {
             return Err(Refusal::Invalid.into());
         };
         require(project.id == request.key.project && project.check().is_ok(), Refusal::Invalid)?;
-        require(self.owners(project.id)? > 0, Refusal::NoProject)?;
+        self.require_governed(project.id)?;
         let order = proven_order.order.digest();
         let takeovers = self.state.takeovers(project.id)?;
         if takeovers.iter().any(|earlier| earlier.order == order) {

@@ -207,3 +207,24 @@ fn a_split_project_is_closed_restored_and_counted_while_each_member_in_turn_is_d
         eventually("all is well", || cluster.keel(&["status"]).output().unwrap().status.success());
     }
 }
+
+#[test]
+fn a_removed_project_outlives_its_owners_key() {
+    let cluster = Cluster::start();
+    let (administrator, heir) = (Shell::new(&cluster), Shell::stranger(&cluster));
+    let gateway = Gateway::start(&administrator, "");
+    let bystander = Shell::with_key(&cluster, &keel_proof::SecretKey::from_seed([8; 32]));
+    tidied(&administrator, "survey", "", &bystander);
+    tidied(&administrator, "trial", "--recovery-key trial.recovery", &bystander);
+    ["DELETE /survey", "DELETE /trial"]
+        .iter()
+        .for_each(|line| assert_eq!(gateway.status(line, &[], ""), 204));
+
+    let said = administrator.script(
+        "keel admin invite vera --yes; KEEL_HOME=$PWD/vera keel login vera.invite; keel admin set-owner survey vera --yes
+         export KEEL_HOME=$PWD/vera; keel project restore survey; keel cat --version 1 keel://survey/z",
+    );
+    assert!(said.ends_with("late"), "{said}");
+    heir.run(&format!("project recover {}", administrator.path("trial.recovery").display()));
+    assert_eq!(heir.run("cat --version 1 keel://trial/z"), "late");
+}

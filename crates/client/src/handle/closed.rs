@@ -36,10 +36,43 @@ pub struct ClosedProject {
 }
 
 impl User {
-    /// The closed projects that have had this name, the last first.
+    /// The closed projects that have had this name, and of which this user is a member, the last first.
     pub async fn closed_projects(&self, name: &str) -> Result<Vec<ClosedProject>, Error> {
+        let mut closed = Vec::new();
+        for (project, named_by, removed) in self.former_records(name).await? {
+            if let [first, rest @ ..] = &self.closed_parts(project.id).await?[..] {
+                let mut ledger = first.ledger;
+                rest.iter().for_each(|part| ledger.add(&part.ledger));
+                let was_renamed = self.was_closed_again(&project, first, removed).await?;
+                closed.push(ClosedProject {
+                    project,
+                    removed,
+                    named_by,
+                    right: first.right,
+                    ledger,
+                    was_renamed,
+                });
+            }
+        }
+        Ok(closed)
+    }
+
+    /// The projects that have had this name and that the catalog has closed, whoever their members are, the last first.
+    /// Each comes with the time at which it lost the name.
+    pub async fn restorable_projects(&self, name: &str) -> Result<Vec<(Project, Time)>, Error> {
+        let mut restorable = Vec::new();
+        for (project, _, removed) in self.former_records(name).await? {
+            if self.decision(project.id).await?.is_some_and(|(it, _)| it.is_committed() && !it.erases()) {
+                restorable.push((project, removed));
+            }
+        }
+        Ok(restorable)
+    }
+
+    /// The last record of each project that has lost this name, with who gave it the name, and when it lost it.
+    async fn former_records(&self, name: &str) -> Result<Vec<(Project, PublicKey, Time)>, Error> {
         let (record, mut before, mut removed) = (project_key(name), None, None);
-        let (mut seen, mut closed) = (BTreeSet::new(), Vec::new());
+        let (mut seen, mut records) = (BTreeSet::new(), Vec::new());
         loop {
             let versions = self.history(&record, before, PAGE_ITEMS, Recency::Fresh).await?.value;
             for version in &versions {
@@ -47,25 +80,14 @@ impl User {
                     && project.check().is_ok()
                     && seen.insert(project.id)
                     && let Some(removed) = removed
-                    && let [first, rest @ ..] = &self.closed_parts(project.id).await?[..]
                 {
-                    let mut ledger = first.ledger;
-                    rest.iter().for_each(|part| ledger.add(&part.ledger));
-                    let was_renamed = self.was_closed_again(&project, first, removed).await?;
-                    closed.push(ClosedProject {
-                        project,
-                        removed,
-                        named_by: version.author,
-                        right: first.right,
-                        ledger,
-                        was_renamed,
-                    });
+                    records.push((project, version.author, removed));
                 }
                 removed = Some(version.time);
             }
             before = versions.last().map(|oldest| oldest.number).filter(|number| number.count() > 1);
             if before.is_none() {
-                return Ok(closed);
+                return Ok(records);
             }
         }
     }

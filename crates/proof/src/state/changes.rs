@@ -53,6 +53,14 @@ impl Changes {
         self.map.insert(&section(key.project, Part::History), &place, version)
     }
 
+    /// The version that the file's latest replaced, in whatever era, if it is still in the history.
+    pub fn replaced_version(&self, key: &Key) -> Result<Option<Version>, MissingNode> {
+        let Some(latest) = self.latest(key)? else { return Ok(None) };
+        let place =
+            schema::history_key(&key.path, crate::VersionNumber(latest.number.count().saturating_sub(1)));
+        self.map.get(&section(key.project, Part::History), &place)
+    }
+
     pub fn outcome(&self, request: &RequestKey) -> Result<Option<Outcome>, MissingNode> {
         self.map.get(OUTCOMES, &schema::outcome_key(request))
     }

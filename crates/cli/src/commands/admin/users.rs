@@ -5,9 +5,9 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use keel_admin::Amendment;
-use keel_client::{Recency, tidy_name};
-use keel_proof::catalog::{Record, User};
-use keel_proof::{Document, PublicKey};
+use keel_client::{Error, LeftBehind, Recency, tidy_name};
+use keel_proof::catalog::{Project, Record, User};
+use keel_proof::{Document, PublicKey, Time};
 use serde_json::json;
 
 use super::admin_ctx::AdminCtx;
@@ -46,6 +46,7 @@ pub struct Revoke {
 Example:
   keel admin set-owner corals vera")]
 pub struct SetOwner {
+    /// Its name, or NAME~ID for one that an S3 tool has removed.
     #[arg(value_parser = project_name)]
     project: String,
     /// An enrolled user's name, or the key that their `keel whoami` shows.
@@ -147,8 +148,8 @@ async fn withdraw(admin_ctx: &AdminCtx, name: &str) -> Result<bool> {
 }
 
 pub async fn set_owner(admin_ctx: &AdminCtx, args: &SetOwner) -> Result<()> {
-    let client = admin_ctx.user_ctx.user.client();
-    let (project, owner) = (client.project(&args.project).await?, admin_ctx.person(&args.user).await?);
+    let (project, owner) =
+        (project_to_give(admin_ctx, &args.project).await?, admin_ctx.person(&args.user).await?);
     if everyone(admin_ctx).await?.iter().any(|user| user.key == owner && user.revoked) {
         return usage(format!("the key {owner} is revoked; invite its user again, and name the new key"));
     }
@@ -168,6 +169,33 @@ pub async fn set_owner(admin_ctx: &AdminCtx, args: &SetOwner) -> Result<()> {
     )?;
     say!("{user} is an owner of keel://{name}, in each of its rings.");
     admin_ctx.user_ctx.remember()
+}
+
+/// The project of this name, or else the one removed project that has had it. Any other is named as `NAME~ID`.
+async fn project_to_give(admin_ctx: &AdminCtx, typed: &str) -> Result<Project> {
+    let (user, by_id) = (&admin_ctx.user_ctx.user, LeftBehind::parse(typed));
+    let mut removed = user.restorable_projects(by_id.as_ref().map_or(typed, |it| &it.name)).await?;
+    removed.retain(|(project, _)| by_id.as_ref().is_none_or(|it| it.project == project.id));
+    let line = |(Project { name, id, owner, .. }, time): &(Project, Time)| {
+        format!("\n  {name}~{:x}  created by {owner:.8}  removed {}", id.0, date(*time))
+    };
+    let list = String::from_iter(removed.iter().map(line));
+    match (user.client().project(typed).await, &removed[..]) {
+        (Err(Error::NotFound(_)), [(project, _)]) => {
+            say!(
+                "This is a removed project, which its new owner can bring back with `keel project restore`:{list}"
+            );
+            Ok(project.clone())
+        }
+        (Err(Error::NotFound(_)), [_, ..]) => {
+            usage(format!("several removed projects have had that name; choose one:{list}"))
+        }
+        (Ok(project), [_, ..]) => {
+            say!("These removed projects have had that name too, and each needs a command of its own:{list}");
+            Ok(project)
+        }
+        (found, _) => Ok(found?),
+    }
 }
 
 async fn spread(admin_ctx: &AdminCtx, users: &[User]) -> Result<()> {

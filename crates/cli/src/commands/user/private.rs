@@ -9,7 +9,7 @@ use anyhow::{Context, Result, ensure};
 use borsh::{BorshDeserialize, BorshSerialize};
 use keel_client::{Access, Error, Fingerprint, KeyHolders, PrivacyError, Recency, Role};
 use keel_proof::catalog::Project;
-use keel_proof::{ClusterId, Document, ProjectId, PublicKey, Right, SecretKey};
+use keel_proof::{ClusterId, Document, ProjectId, PublicKey, Refusal, Right, SecretKey};
 use serde_json::json;
 
 use super::address::project_name;
@@ -95,6 +95,13 @@ pub async fn recover(user_ctx: &UserCtx, file: &Path) -> Result<()> {
     let shared = match user_ctx.user.recover_project(&name, &fingerprint, SecretKey::from_seed(seed)).await {
         Err(error @ (Error::Denied | Error::Privacy(PrivacyError::NoKey))) => {
             return Err(error).context("this recovery key has been removed from the project");
+        }
+        Err(error @ (Error::NameTaken(_) | Error::Refused(Refusal::Denied))) => {
+            return Err(error).context(format!(
+                "the project was removed, and its name has been used since. Have the administrators run `keel admin set-owner \
+                 {name}~{:x} YOU`, run `keel project restore --as` with a new name, and then run this again",
+                fingerprint.project.0
+            ));
         }
         shared => shared?,
     };

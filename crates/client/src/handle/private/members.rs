@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use keel_proof::catalog::Project;
-use keel_proof::{Blob, Era, Op, Outcome, ProjectId, PublicKey, Refusal, Right, SecretKey, Time};
+use keel_proof::{Blob, Era, KeyRange, Op, Outcome, ProjectId, PublicKey, Refusal, Right, SecretKey, Time};
 
 use super::keys::{LEASE, Log};
 use crate::handle::settings::{Grant, OVERTAKEN};
@@ -84,6 +84,16 @@ impl User {
         let project = fingerprint.project;
         let (rescuer, known) = (self.client.user(recovery_key), self.known_keyring(project));
         let rescuer = User { patience: self.patience, ..rescuer };
+        if self.client.look_up_project(name, Recency::Fresh).await?.is_none_or(|it| it.id != project) {
+            // An S3 tool may have removed it, and a closed project takes no new owner from a member.
+            let closed = Box::pin(rescuer.closed_projects(name)).await?;
+            if let Some(closed) = closed.iter().find(|it| it.project.id == project) {
+                Box::pin(rescuer.restore_project(closed, name)).await?;
+            }
+        } else if rescuer.right(project, Recency::Fresh).await?.is_none() {
+            // An earlier run may have been cut short.
+            Box::pin(rescuer.import_removal(&KeyRange::of(project))).await?;
+        }
         if known.includes(fingerprint) {
             rescuer.learn_keyring(&known, Some(keel_net::now()));
         } else {
