@@ -116,6 +116,11 @@ fn a_private_project_comes_back_with_its_keys_and_a_new_name_must_be_accepted() 
     accept(&member, &owner, "old");
     assert_eq!(member.run("cat keel://old/a keel://old/z"), "earlylate");
 
+    let from_a_backup = Shell::elsewhere(&cluster);
+    from_a_backup.fails("cat keel://old/a", 6, "keel project accept old");
+    from_a_backup.run("project accept old --unchecked");
+    assert_eq!(from_a_backup.run("cat keel://old/a"), "early");
+
     owner.run("admin invite heir --out heir.invite --yes");
     for line in ["login heir.invite", "project recover trial.recovery", "cat keel://old/a"] {
         succeeds(owner.command(line).env(HOME_VARIABLE, owner.path("heir")));

@@ -64,7 +64,7 @@ pub enum PrivacyError {
     AddedKeys(Vec<keel_proof::PublicKey>),
     #[error(
         "{0} is a private project that was restored under a new name; ask an owner for its fingerprint, and run \
-         `keel project accept {0} FINGERPRINT`"
+         `keel project accept {0} FINGERPRINT`, or give `--unchecked` if nobody has it"
     )]
     Renamed(String),
     #[error(

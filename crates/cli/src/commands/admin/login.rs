@@ -60,6 +60,17 @@ impl Document for KeyBackup {
     const OLDEST_FORMAT: u32 = 3;
 }
 
+/// The key in a backup, or in a profile's own file. `None` if the file is neither.
+pub fn users_key_in(file: &std::path::Path) -> Result<Option<SecretKey>> {
+    let text =
+        files::document_in(&std::fs::read(file).with_context(|| format!("cannot read {}", file.display()))?);
+    if text.starts_with(format!("keel {} ", KeyBackup::KIND).as_bytes()) {
+        return Ok(Some(SecretKey::from_seed(files::read::<KeyBackup>(file)?.seed)));
+    }
+    let seed = String::from_utf8_lossy(&text).trim().parse::<keel_proof::Hash>().ok();
+    Ok(seed.map(|seed| SecretKey::from_seed(seed.0)))
+}
+
 pub async fn back_up(BackUp { file }: &BackUp, options: &Options) -> Result<()> {
     // An existing file may be the only copy of some other key.
     if file.symlink_metadata().is_ok() {

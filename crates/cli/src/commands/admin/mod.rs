@@ -18,7 +18,7 @@ mod groups;
 mod install;
 mod keyring;
 mod link;
-mod login;
+pub mod login;
 mod lost_orders;
 mod ok_to_stop;
 mod projects;

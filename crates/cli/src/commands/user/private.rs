@@ -16,6 +16,7 @@ use super::address::project_name;
 use super::exit::usage;
 use super::show::{self, Line, printable};
 use super::user_ctx::UserCtx;
+use crate::commands::admin::login;
 use crate::commands::files;
 
 /// Check that a private project is the one that its owner shared with you. You do this once on each machine.
@@ -58,7 +59,13 @@ impl Document for RecoveryKey {
 pub async fn accept(user_ctx: &UserCtx, Accept { name, fingerprint, .. }: &Accept) -> Result<()> {
     match fingerprint {
         Some(fingerprint) => user_ctx.user.accept_project(name, fingerprint).await?,
-        None => user_ctx.user.accept_project_unchecked(private_project(user_ctx, name).await?).await?,
+        None => {
+            let project = user_ctx.user.client().project(name).await?;
+            if !project.id.is_private() {
+                private_project(user_ctx, name).await?;
+            }
+            user_ctx.user.accept_project_unchecked(&project).await?
+        }
     }
     let text = format!("accepted keel://{name}; what you save there is encrypted for its members alone");
     user_ctx.show([Line { text, json: json!({ "name": name, "outcome": "accepted" }) }])
@@ -80,8 +87,11 @@ pub async fn new_recovery_key(
     user_ctx.show([Line { text, json: json!({ "name": name, "recovery_key": file.display().to_string() }) }])
 }
 
-/// Makes this profile's user an owner, by the authority of a recovery key.
+/// Makes this profile's user an owner, by the authority of a recovery key, or of her own former key.
 pub async fn recover(user_ctx: &UserCtx, file: &Path) -> Result<()> {
+    if let Some(former) = login::users_key_in(file)? {
+        return inherit(user_ctx, &former).await;
+    }
     let RecoveryKey { cluster, name, fingerprint, seed } = files::read(file)?;
     let client = user_ctx.user.client();
     ensure!(cluster == client.directory().cluster, "{} is for another cluster", file.display());
@@ -110,6 +120,45 @@ pub async fn recover(user_ctx: &UserCtx, file: &Path) -> Result<()> {
         holder_lines(user_ctx, &shared)
     );
     user_ctx.show([Line { text, json: json!({ "name": name, "outcome": "recovered" }) }])
+}
+
+/// Gets the key of each private project that this user has been made an owner of, and that her former key owned.
+async fn inherit(user_ctx: &UserCtx, former: &SecretKey) -> Result<()> {
+    let (user, mut lines) = (&user_ctx.user, Vec::new());
+    let mut failure = Ok(());
+    for project in user.projects(Recency::Fresh).await?.iter().filter(|it| it.id.is_private()) {
+        let Project { id, name, .. } = project;
+        let inherited = async {
+            let is_inherited = user.right(*id, Recency::Fresh).await? == Some(Right::Own)
+                && user.inherit_key(*id, former).await?;
+            if !is_inherited {
+                return Ok(None);
+            }
+            user.accept_name(project)?;
+            user.key_holders(*id).await.map(Some)
+        };
+        match inherited.await {
+            Ok(Some(KeyHolders { fingerprint, .. })) => {
+                let accept = if fingerprint.is_none() {
+                    format!("`keel project accept {name}` and ")
+                } else {
+                    String::new()
+                };
+                let text = format!(
+                    "keel://{name} is yours. To shut the old key out, run {accept}`keel unshare {name} {}`.",
+                    former.public()
+                );
+                lines.push(Line { text, json: json!({ "name": name, "outcome": "recovered" }) });
+            }
+            Ok(None) => {}
+            Err(error) => failure = Err(error).context(format!("cannot try keel://{name}; run this again")),
+        }
+    }
+    if lines.is_empty() && failure.is_ok() {
+        let why = "that key owned no private project that you own; ask the administrators to run `keel admin set-owner` for each";
+        return Err(Error::NotFound(why.into()).into());
+    }
+    user_ctx.show(lines).and(failure)
 }
 
 /// Refuses an existing file, which may be the only copy of some other key.

@@ -44,6 +44,9 @@ pub enum Command {
     },
     RecoveryKey(private::NewRecoveryKey),
     /// Become an owner of a private project, with its recovery key.
+    ///
+    /// It also takes your own revoked key, as a backup or a `user.key`. That opens each private project which the key owned, once
+    /// `keel admin set-owner` has made you an owner of it.
     Recover {
         file: PathBuf,
     },

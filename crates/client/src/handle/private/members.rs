@@ -64,7 +64,9 @@ impl User {
     }
 
     /// As [`Self::accept_project`], with whatever the servers show now.
-    pub async fn accept_project_unchecked(&self, project: ProjectId) -> Result<(), Error> {
+    pub async fn accept_project_unchecked(&self, record: &Project) -> Result<(), Error> {
+        self.accept_name(record)?;
+        let project = record.id;
         let keyring = self.read_keyring(project, Recency::Fresh).await?.keyring;
         keyring.fingerprint().ok_or(PrivacyError::NoKeyring)?;
         self.learn_keyring(&keyring, Some(keel_net::now()));
@@ -108,6 +110,33 @@ impl User {
         Ok(shared)
     }
 
+    /// Gives this user the key of a project in which she has an owner's right, by the authority of an owner's key that may
+    /// have been revoked. That key only signs the entry, and this user submits it. Returns whether it is such a key.
+    pub async fn inherit_key(&self, project: ProjectId, former: &SecretKey) -> Result<bool, Error> {
+        for _ in 0..ATTEMPTS {
+            let mut log =
+                self.read_keyring_from((*self.known_keyring(project)).clone(), Recency::Fresh).await?;
+            let role = |user| log.keyring.holders().get(&user).map(|holder| holder.role);
+            if role(former.public()).is_none_or(|role| role == Role::Member) {
+                return Ok(false);
+            }
+            // She trusts the keyring as far as a profile of her former key would.
+            let is_founder = log.keyring.founder() == Some(former.public());
+            self.learn_keyring(&log.keyring, is_founder.then(keel_net::now));
+            if role(self.key()) == Some(Role::Owner) {
+                return self.await_rings(project).await.map(|()| true);
+            }
+            log = self.keyring_to_change(project).await?;
+            let changes = BTreeMap::from([(self.key(), Some(Role::Owner))]);
+            let entry = log.keyring.change(former, log.length, &changes, keel_net::entropy())?;
+            let outcome = self.append(log, entry, Vec::new()).await?;
+            if outcome.value != OVERTAKEN {
+                outcome.saved()?;
+            }
+        }
+        Err(Error::Refused(Refusal::Outdated))
+    }
+
     /// Adds a recovery key: an owner that lasts only while this user is an owner. Write its secret to disk first.
     pub async fn add_recovery_key(&self, project: ProjectId, key: PublicKey) -> Result<(), Error> {
         self.change_holders(project, &[(key, Some(Right::Own))], Role::Recovery, None)
@@ -143,14 +172,7 @@ impl User {
     ) -> Result<Certified<Outcome>, Error> {
         let asked = BTreeMap::from_iter(grants.iter().copied());
         for _ in 0..ATTEMPTS {
-            let log = match self.read_keyring(project, Recency::Fresh).await {
-                Err(Error::Privacy(PrivacyError::KeyringRolledBack)) => self.restore_keyring(project).await?,
-                // ⚠ A recovery may have lost entries that this user never saw, and a new one would take their place.
-                Ok(log) if log.era > Era(0) && self.has_lost_entries(&log).await? => {
-                    self.restore_keyring(project).await?
-                }
-                log => log?,
-            };
+            let log = self.keyring_to_change(project).await?;
             let role = |user, right| match (right, log.keyring.holders().get(user)) {
                 (Right::Own, Some(Holder { role: Role::Recovery, .. })) => Role::Recovery,
                 (Right::Own, _) => owners_role,
@@ -184,6 +206,18 @@ impl User {
             return Ok(decided);
         }
         Err(Error::Refused(Refusal::Outdated))
+    }
+
+    /// The keyring, once it has again whatever entries a recovery took from it.
+    async fn keyring_to_change(&self, project: ProjectId) -> Result<Log, Error> {
+        match self.read_keyring(project, Recency::Fresh).await {
+            Err(Error::Privacy(PrivacyError::KeyringRolledBack)) => self.restore_keyring(project).await,
+            // ⚠ A recovery may have lost entries that this user never saw, and a new one would take their place.
+            Ok(log) if log.era > Era(0) && self.has_lost_entries(&log).await? => {
+                self.restore_keyring(project).await
+            }
+            log => log,
+        }
     }
 
     async fn has_lost_entries(&self, log: &Log) -> Result<bool, Error> {

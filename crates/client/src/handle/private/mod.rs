@@ -116,6 +116,17 @@ impl User {
         Ok(())
     }
 
+    /// Takes the servers' word that a private project has this name, even if it was created under another. The name must not
+    /// mean another project to this user.
+    pub fn accept_name(&self, project: &Project) -> Result<(), Error> {
+        if self.means(&project.name).is_none_or(|meant| meant == project.id)
+            && self.pinned_project(&project.name).is_none()
+        {
+            self.change_trust(|trust| trust.pin(&project.name, Some(project.id)));
+        }
+        self.bind(project)
+    }
+
     /// Lets the name mean the project that this user has restored under it. A private one is accepted again only if it
     /// was before.
     pub(super) fn take_back(&self, Project { id, name, .. }: &Project) -> Result<(), Error> {
