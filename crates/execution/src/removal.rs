@@ -33,8 +33,12 @@ impl Execution {
         }
         let mut ledger = self.ledger(project)?;
         require(ledger.snapshots.count == 0, Refusal::HasSnapshots)?;
+        let has_history = ledger.old_versions > 0 && history == History::MustBeEmpty;
+        if self.follows(Ruleset::THIRD) && (ledger.files > 0 || has_history) {
+            require(!self.state.has_yet_to_shed(&self.rules.committee.range, project)?, Refusal::Shedding)?;
+        }
         require(ledger.files == 0, Refusal::NotEmpty)?;
-        require(ledger.old_versions == 0 || history != History::MustBeEmpty, Refusal::HasHistory)?;
+        require(!has_history, Refusal::HasHistory)?;
         if self.follows(Ruleset::THIRD) && self.state.has_removed_any_snapshot(project)? {
             ledger.snapshots.written = self.born();
         }

@@ -19,7 +19,7 @@ use crate::{Certified, Error, Recency};
 /// How often a proof is tried. It is tried again only if the catalog did not know the ring's current epoch.
 pub(super) const PROOF_ATTEMPTS: usize = 8;
 
-/// The pause between two tries to thaw a ring.
+/// The pause between two tries to freeze or thaw a ring.
 const THAW_PAUSE: Duration = Duration::from_millis(500);
 
 /// [`Op::Remove`] or [`Op::Close`].
@@ -165,6 +165,11 @@ impl User {
         if frozen.value == Outcome::Refused(Refusal::NoProject) {
             // The project's creation was cut short.
             self.import(self.prove(project_key(name), Recency::NEVER_BACKWARD).await?, rings).await?;
+            frozen = self.submit_across(rings, Op::Freeze(history)).await?;
+        }
+        let until = Instant::now() + self.patience.unwrap_or(UPDATE_PATIENCE);
+        while frozen.value == Outcome::Refused(Refusal::Shedding) && Instant::now() < until {
+            sleep(THAW_PAUSE).await;
             frozen = self.submit_across(rings, Op::Freeze(history)).await?;
         }
         frozen.saved().map(drop)

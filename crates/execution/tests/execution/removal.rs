@@ -226,3 +226,18 @@ fn a_ring_whose_recovery_drops_a_freeze_can_finish_the_removal() {
     assert_eq!(ring.follow(&catalog), DONE);
     assert!(!is_kept(&ring));
 }
+
+#[test]
+fn a_ring_that_still_counts_its_other_halfs_files_does_not_say_that_it_has_files() {
+    for path in ["a", "z"] {
+        let mut lower = Ring::with_project();
+        lower.put(path, 1);
+        assert_eq!(lower.split(Some("m")), DONE);
+        let upper = lower.child_ring();
+        let (mut full, mut empty) = if path == "a" { (lower, upper) } else { (upper, lower) };
+        empty.time = empty.tip.header.time;
+        assert_eq!(empty.freeze(), Outcome::Refused(Refusal::Shedding));
+        empty.beat(1);
+        assert_eq!([empty.freeze(), full.freeze()], [DONE, Outcome::Refused(Refusal::NotEmpty)]);
+    }
+}

@@ -314,6 +314,8 @@ pub enum Refusal {
         "a removed project had snapshots under that name, whose addresses must never mean other files; choose another name"
     )]
     ProjectNameKept,
+    #[error("the project has just been split, and its rings still count each other's files; try again soon")]
+    Shedding,
 }
 
 /// The form that is shown to people: `ID@EXPIRY`.

@@ -109,6 +109,20 @@ impl Changes {
         Ok(())
     }
 
+    /// Whether the project's ledger still counts versions that lie outside the range.
+    pub fn has_yet_to_shed(&self, range: &KeyRange, project: ProjectId) -> Result<bool, MissingNode> {
+        for name in [Part::Files, Part::History].map(|part| section(project, part)) {
+            let [start, end] = State::bounds(range, project, &name);
+            let below = start.map(|start| (Vec::new(), start));
+            for (first, past) in below.into_iter().chain(end.map(|end| (end, schema::PAST_ALL.into()))) {
+                if self.map.last_in_range::<Version>(&name, &first, &past)?.is_some() {
+                    return Ok(true);
+                }
+            }
+        }
+        Ok(false)
+    }
+
     /// Rule W13. The share falls with the bytes, unless a recount has counted them in both halves.
     fn shed_entries(&mut self, project: ProjectId, name: &[u8], keys: &[Vec<u8>]) -> Result<(), MissingNode> {
         let counted = self.books(project)?.count.map(|count| State::bounds(&count.range, project, name));

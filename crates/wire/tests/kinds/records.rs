@@ -407,6 +407,7 @@ fn state(pins: &mut Pins) {
         NoSnapshot,
         TooMuchToPublish,
         ProjectNameKept,
+        Shedding,
     ]);
 }
 
