@@ -61,6 +61,8 @@ struct Seat {
     watermarks: Watermarks,
     /// Whether the ring has part of a project whose first ring is another.
     continues_a_project: bool,
+    /// The same of a closed project, whose log may still gain a takeover (rule W18).
+    continues_a_closed_project: bool,
 }
 
 /// What a member does about its ring's epochs.
@@ -204,7 +206,9 @@ impl Propagation {
     async fn follow_first_ring(self: Arc<Self>, ring: RingId) {
         loop {
             let until = Instant::now() + PERIOD;
-            if let Some(seat) = self.seat(ring).filter(|seat| seat.continues_a_project) {
+            if let Some(seat) =
+                self.seat(ring).filter(|seat| seat.continues_a_project || seat.continues_a_closed_project)
+            {
                 let after = seat.watermarks.project.number;
                 let vouched = self.user().vouch_for_next_change(&seat.first_key, after).await;
                 // More changes may be waiting, so go on as soon as the ring has applied this one.
@@ -279,11 +283,14 @@ impl Propagation {
         let Snapshot { epoch_chain, state, .. } = self.snapshots.lock().get(&ring)?.clone();
         let (committee, me) = (epoch_chain.committee(), self.identity.public());
         let owners = |project| state.note::<u64>(Note::Owners(project)).ok().flatten();
+        let is_closed =
+            |project| matches!(state.change().closure(project), Ok(Some(it)) if it.owners.is_some());
         Some(Seat {
             place: committee.members.iter().position(|member| member.identity == me)?,
             first_key: committee.range.start.clone(),
             watermarks: state.watermarks(committee.range.start.project).ok()?,
             continues_a_project: committee.range.continued_project().and_then(owners) > Some(0),
+            continues_a_closed_project: committee.range.continued_project().is_some_and(is_closed),
         })
     }
 

@@ -21,6 +21,16 @@ fn tidied(shell: &Shell, name: &str, options: &str, stranger: &Shell) {
     ));
 }
 
+/// Removes the projects as `DeleteBucket` does.
+pub fn close(shell: &Shell, names: &[&str]) {
+    tokio::runtime::Runtime::new().unwrap().block_on(async {
+        let user = shell.profile.connect().unwrap().with_patience(crate::harness::PATIENCE);
+        for name in names {
+            user.remove_project(name, History::Keep).await.unwrap();
+        }
+    });
+}
+
 fn accept(member: &Shell, owner: &Shell, name: &str) {
     let fingerprint = owner.json(&format!("project show {name}"), "fingerprint").remove(0);
     member.run(&format!("project accept {name} {}", fingerprint.as_str().unwrap()));
@@ -217,13 +227,10 @@ fn a_split_project_is_closed_restored_and_counted_while_each_member_in_turn_is_d
 fn a_removed_project_outlives_its_owners_key() {
     let cluster = Cluster::start();
     let (administrator, heir) = (Shell::new(&cluster), Shell::stranger(&cluster));
-    let gateway = Gateway::start(&administrator, "");
     let bystander = Shell::with_key(&cluster, &keel_proof::SecretKey::from_seed([8; 32]));
     tidied(&administrator, "survey", "", &bystander);
     tidied(&administrator, "trial", "--recovery-key trial.recovery", &bystander);
-    ["DELETE /survey", "DELETE /trial"]
-        .iter()
-        .for_each(|line| assert_eq!(gateway.status(line, &[], ""), 204));
+    close(&administrator, &["survey", "trial"]);
 
     let said = administrator.script(
         "keel admin invite vera --yes; KEEL_HOME=$PWD/vera keel login vera.invite; keel admin set-owner survey vera --yes

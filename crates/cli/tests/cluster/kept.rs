@@ -79,9 +79,7 @@ fn n8_the_name_of_a_project_that_has_had_a_snapshot_goes_to_no_other() {
          done
          keel snapshot create survey paper; keel snapshot rm survey paper",
     );
-    ["DELETE /survey", "DELETE /other"]
-        .iter()
-        .for_each(|line| assert_eq!(gateway.status(line, &[], ""), 204));
+    crate::closed::close(&shell, &["survey", "other"]);
     shell.fails("project restore other --as survey", 4, "had snapshots");
     shell.script(
         "keel project restore survey; keel project create survey; keel project rm --erase-history survey",
