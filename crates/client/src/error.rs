@@ -298,6 +298,7 @@ impl PrivacyError {
             | Self::NotAccepted
             | Self::Renamed(_)
             | Self::WouldExpose
+            | Self::MakerRevoked
             | Self::NotOwner => Class::Denied,
             Self::Undecryptable
             | Self::Malformed

@@ -53,6 +53,10 @@ pub enum PrivacyError {
     #[error("only an owner who was given the key as an owner can share a private project")]
     NotOwner,
     #[error(
+        "whoever made this recovery key has been revoked, so only an enrolled user may use it; ask for an invitation"
+    )]
+    MakerRevoked,
+    #[error(
         "you would know the new key, so you cannot remove yourself from a private project; ask another owner"
     )]
     SelfRemoval,

@@ -10,7 +10,7 @@ use keel_proof::{Blob, Era, KeyRange, Op, Outcome, ProjectId, PublicKey, Refusal
 use super::keys::{LEASE, Log};
 use crate::handle::settings::{Grant, OVERTAKEN};
 use crate::private::keyring::Keyring;
-use crate::{Certified, Error, Fingerprint, Holder, PrivacyError, Recency, Role, User};
+use crate::{Certified, Error, Fingerprint, Holder, IdentityKind, PrivacyError, Recency, Role, User};
 
 /// How often an entry is tried. It is tried again only if another owner's entry was appended first.
 const ATTEMPTS: usize = 16;
@@ -104,10 +104,20 @@ impl User {
                 return Err(PrivacyError::KeyringRolledBack.into());
             }
         }
+        Box::pin(self.require_not_shut_out(&rescuer.key_holders(project).await?, rescuer.key())).await?;
         rescuer.share(project, vec![(self.key(), Some(Right::Own))]).await?.saved()?;
         let shared = rescuer.key_holders(project).await?;
         self.accept_project(name, &shared.fingerprint.ok_or(PrivacyError::NotAccepted)?).await?;
         Ok(shared)
+    }
+
+    /// A revoked user may have kept the recovery keys that she made. So they serve only someone who has been enrolled.
+    async fn require_not_shut_out(&self, now: &KeyHolders, recovery_key: PublicKey) -> Result<(), Error> {
+        let Some(holder) = now.holders.get(&recovery_key) else { return Ok(()) };
+        let is_shut_out =
+            matches!(self.identify(holder.added_by).await?, IdentityKind::User { revoked: true, .. })
+                && !matches!(self.identify(self.key()).await?, IdentityKind::User { revoked: false, .. });
+        if is_shut_out { Err(PrivacyError::MakerRevoked.into()) } else { Ok(()) }
     }
 
     /// Gives this user the key of a project in which she has an owner's right, by the authority of an owner's key that may
