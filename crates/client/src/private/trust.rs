@@ -59,6 +59,10 @@ impl Trust {
         self.names.get(name)?.project
     }
 
+    pub fn pinned_projects(&self) -> Vec<ProjectId> {
+        self.names.values().filter_map(|pin| pin.project).collect()
+    }
+
     pub fn has_names(&self) -> bool {
         !self.names.is_empty()
     }

@@ -24,7 +24,9 @@ pub async fn run(user_ctx: &UserCtx) -> Result<()> {
     }
     user_ctx.show(lines)?;
     failure.context("not every ring could be asked, so run this again if a loss is still reported")?;
-    let retired = user.retire_lost_snapshots().await;
+    let (restored, retired) = tokio::join!(user.restore_lost_keys(), user.retire_lost_snapshots());
+    restored
+        .context("a private project may be back under a key that a removed member has, so run this again")?;
     retired.context("the names of lost snapshots may still be free, so run this again")
 }
 

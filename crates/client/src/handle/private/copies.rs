@@ -61,6 +61,7 @@ impl User {
     pub(super) async fn read_copies(
         &self,
         project: ProjectId,
+        recency: Recency,
         is_enough: impl Fn(&Keyring) -> bool,
     ) -> Result<(), Error> {
         let (mut next, verifier) = (Some(Key::new(project, "")), self.verifier());
@@ -68,7 +69,7 @@ impl User {
             let mut keyring = Arc::unwrap_or_clone(self.known_keyring(project));
             let (mut position, mut has_more) = (keyring.end(), true);
             while has_more {
-                let page = self.keyring_page(&key, position, Recency::Fresh).await?;
+                let page = self.keyring_page(&key, position, recency).await?;
                 for entry in &page.value.0 {
                     keyring.apply(&verifier, position, entry);
                     position += 1;

@@ -43,6 +43,8 @@ pub(super) struct Cached {
     /// Concurrent saves and reads share one read of the keyring.
     reading: Turns,
     pub copies: Mutex<Copies>,
+    /// The era of a split project's first ring, and the last era in which the other rings' copies were compared with it.
+    eras: Mutex<(Era, Era)>,
 }
 
 pub(super) type Opened = Result<Arc<Keys>, PrivacyError>;
@@ -93,9 +95,27 @@ impl User {
             // If this fails, the first save after the lease has ended tries again, and reports the error.
             cached.reading.take_if_free(Box::pin(async move { _ = user.renew_lease(project).await }));
         }
+        let (era, compared) = *cached.eras.lock();
+        if era > compared {
+            Box::pin(self.require_no_lost_key(project)).await?;
+            cached.eras.lock().1 = era;
+        }
         let keys = self.known_keys(project)?;
         self.require_accepted(project)?;
         Ok(Arc::clone(keys.current()))
+    }
+
+    /// ⚠ Fails if a later ring has a change of key that a recovery has taken from the first. This user may never have seen it.
+    async fn require_no_lost_key(&self, project: ProjectId) -> Result<(), Error> {
+        // A lost entry that changed no key must not be remembered, or it would stop her saves too.
+        let apart = Self { private: Arc::default(), ..self.clone() };
+        apart.learn_keyring(&self.known_keyring(project), None);
+        apart.read_copies(project, Recency::NEVER_BACKWARD, |_| false).await?;
+        if apart.known_keyring(project).has_newer_key_than(&self.known_keyring(project)) {
+            apart.read_keyring(project, Recency::Fresh).await?;
+            self.read_keyring(project, Recency::NEVER_BACKWARD).await?;
+        }
+        Ok(())
     }
 
     /// The user's keys, including this generation if the project has it. The outer error means that the keyring
@@ -121,7 +141,8 @@ impl User {
             if !self.has_key(project, generation) {
                 let fresh = self.read_keyring(project, Recency::Fresh).await;
                 if matches!(fresh, Ok(_) | Err(Error::Privacy(PrivacyError::KeyringRolledBack))) {
-                    self.read_copies(project, |keyring| keyring.generations() > generation).await?;
+                    self.read_copies(project, Recency::Fresh, |keyring| keyring.generations() > generation)
+                        .await?;
                 }
                 if !self.has_key(project, generation) {
                     fresh?;
@@ -167,6 +188,9 @@ impl User {
         self.learn_keyring(&log.keyring, None);
         let cached = self.cached(project);
         cached.copies.lock().note(log.keyring.generations(), &log.range);
+        if log.range.end.project == project {
+            cached.eras.lock().0 = log.era;
+        }
         let mut confirmed = cached.confirmed.lock();
         // An earlier confirmation that lies in the future is from before the clock was set back.
         *confirmed = if *confirmed <= keel_net::now() { log.as_of.max(*confirmed) } else { log.as_of };

@@ -10,7 +10,7 @@ use keel_proof::{Blob, Era, KeyRange, Op, Outcome, ProjectId, PublicKey, Refusal
 use super::keys::{LEASE, Log};
 use crate::handle::settings::{Grant, OVERTAKEN};
 use crate::private::keyring::Keyring;
-use crate::{Certified, Error, Fingerprint, Holder, IdentityKind, PrivacyError, Recency, Role, User};
+use crate::{Certified, Class, Error, Fingerprint, Holder, IdentityKind, PrivacyError, Recency, Role, User};
 
 /// How often an entry is tried. It is tried again only if another owner's entry was appended first.
 const ATTEMPTS: usize = 16;
@@ -218,6 +218,26 @@ impl User {
         Err(Error::Refused(Refusal::Outdated))
     }
 
+    /// Puts back the changes of key that this user has seen in the projects that she owns, and that a recovery has dropped.
+    /// Until then, a member who never saw one saves under a key that a removed member has.
+    pub async fn restore_lost_keys(&self) -> Result<(), Error> {
+        for project in self.trust().pinned_projects() {
+            let known = self.known_keyring(project);
+            let is_owner = known.holders().get(&self.key()).is_some_and(|it| it.role != Role::Member);
+            if !is_owner || self.require_accepted(project).is_err() {
+                continue;
+            }
+            match self.read_whole_keyring(project).await {
+                Ok(shown) if known.extends(&shown) && known.has_newer_key_than(&shown) => {}
+                Err(error) if error.class() == Class::Unavailable => return Err(error),
+                _ => continue,
+            }
+            self.restore_keyring(project).await?;
+            outlast_leases(keel_net::now()).await;
+        }
+        Ok(())
+    }
+
     /// The keyring, once it has again whatever entries a recovery took from it.
     async fn keyring_to_change(&self, project: ProjectId) -> Result<Log, Error> {
         match self.read_keyring(project, Recency::Fresh).await {
@@ -232,7 +252,7 @@ impl User {
 
     async fn has_lost_entries(&self, log: &Log) -> Result<bool, Error> {
         let (project, is_longer) = (log.keyring.project(), |known: &Keyring| !log.keyring.extends(known));
-        self.read_copies(project, is_longer).await?;
+        self.read_copies(project, Recency::Fresh, is_longer).await?;
         Ok(is_longer(&self.known_keyring(project)))
     }
 
@@ -241,7 +261,7 @@ impl User {
     /// rights are not restored.
     async fn restore_keyring(&self, project: ProjectId) -> Result<Log, Error> {
         self.require_accepted(project)?;
-        self.read_copies(project, |_| false).await?;
+        self.read_copies(project, Recency::Fresh, |_| false).await?;
         let (known, shown) = (self.known_keyring(project), self.read_whole_keyring(project).await?);
         let mut restored = (*shown).clone();
         for (position, entry) in known.entries_missing_from(&shown).into_iter().flatten() {
