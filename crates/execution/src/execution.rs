@@ -274,6 +274,7 @@ impl Execution {
             }
             Op::Foretell(proven_order) => self.foretell(request, proven_order)?,
             Op::Vouch { after, change } => self.vouch(request, *after, change)?,
+            Op::VouchForLoss(start, end) => self.vouch_for_loss(request, *start, *end)?,
             Op::GiveRoom(give) => self.give_room(request, give)?,
             Op::TakeRoom(take) => self.take_room(request, take)?,
             Op::GiveCredit(give) => self.give_credit(request, give)?,

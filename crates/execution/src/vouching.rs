@@ -3,7 +3,8 @@
 
 use std::collections::BTreeMap;
 
-use keel_proof::{Hash, Refusal, Request, ServerId};
+use keel_proof::state::Note;
+use keel_proof::{Hash, Refusal, Request, ServerId, Time};
 
 use crate::execution::{Execution, Step};
 
@@ -12,6 +13,19 @@ impl Execution {
     pub(crate) fn member_who_signed(&self, request: &Request) -> Step<ServerId> {
         let member = self.rules.committee.members.iter().find(|member| member.identity == request.author);
         Ok(member.ok_or(Refusal::Denied)?.server)
+    }
+
+    /// Rule N5. Only the members' epoch chains have the recoveries that earlier rules did not note.
+    pub(crate) fn vouch_for_loss(&mut self, request: &Request, start: Time, end: Time) -> Step {
+        let server = self.member_who_signed(request)?;
+        let mut vouchers = self.state.note(Note::LossVouchers)?.unwrap_or_default();
+        if !self.timeline.has_noted(start, end)
+            && self.count_word(&mut vouchers, server, Hash::of("keel/loss/1", &(start, end)))
+        {
+            self.timeline.lose(start, end);
+            self.state.set_note(Note::Timeline, &self.timeline)?;
+        }
+        Ok(self.state.set_note(Note::LossVouchers, &vouchers)?)
     }
 
     /// Adds a member's word, in place of its last. Returns whether f+1 members now say the same, and if so, forgets

@@ -19,7 +19,7 @@ use keel_machine::{Event, Snapshot};
 use keel_proof::propagation::Watermarks;
 use keel_proof::state::Note;
 use keel_proof::{Committee, Directory, Epoch, EpochChain, Key, Op, RingId, SecretKey, SiteId, Verifier};
-use keel_proof::{Header, Ruleset};
+use keel_proof::{EpochChange, Header, Ruleset};
 use keel_proof::{KeyRange, ProjectId};
 use parking_lot::Mutex;
 use tokio::runtime;
@@ -153,6 +153,7 @@ impl Propagation {
                     set.spawn(Arc::clone(&self).settle_share(ring));
                     set.spawn(Arc::clone(&self).complete_register(ring));
                     set.spawn(Arc::clone(&self).tend_epochs(ring));
+                    set.spawn(Arc::clone(&self).tell_of_losses(ring));
                 }
             }
             sleep(PERIOD).await;
@@ -201,6 +202,27 @@ impl Propagation {
             }
             sleep(REGISTER_PERIOD).await;
         }
+    }
+
+    async fn tell_of_losses(self: Arc<Self>, ring: RingId) {
+        loop {
+            sleep(PERIOD).await;
+            if let Some(op) = self.loss_to_vouch_for(ring)
+                && let Some(seat) = self.seat(ring)
+            {
+                let user = self.user();
+                self.note(ring, async { user.submit(&user.prepare(seat.first_key, op)?).await }.await);
+            }
+        }
+    }
+
+    /// Rule N5: the first recovery in the ring's epoch chain that its timeline lacks.
+    fn loss_to_vouch_for(&self, ring: RingId) -> Option<Op> {
+        let Snapshot { epoch_chain, state, .. } = self.snapshots.lock().get(&ring)?.clone();
+        let mut losses = epoch_chain.since(Epoch(0)).iter().filter_map(EpochChange::unnoted_loss);
+        let (start, end) =
+            losses.find(|(start, end)| state.timeline().is_ok_and(|it| !it.has_noted(*start, *end)))?;
+        (epoch_chain.committee().ruleset >= Ruleset::THIRD).then_some(Op::VouchForLoss(start, end))
     }
 
     async fn follow_first_ring(self: Arc<Self>, ring: RingId) {

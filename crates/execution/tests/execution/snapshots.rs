@@ -534,3 +534,18 @@ fn w23_a_ring_attests_only_what_it_has_and_only_to_a_reader() {
         assert_eq!(ring.run(author, file(path), Op::Attest(attested.into())), outcome);
     }
 }
+
+#[test]
+fn n5_two_members_and_nobody_else_tell_a_ring_of_a_loss_under_earlier_rules() {
+    let mut ring = Ring::with_project();
+    ring.put("a", 1);
+    let (start, end) = (ring.time, ring.time + Duration::from_secs(1));
+    ring.beat(2);
+    for (author, outcome, is_read) in
+        [(OWNER, DENIED, true), (IDENTITY, DONE, true), (IDENTITY, DONE, true), (IDENTITY + 1, DONE, false)]
+    {
+        assert_eq!(ring.run(author, file(""), Op::VouchForLoss(start, end)), outcome);
+        assert_eq!(ring.files_at(&At::Time(start)).is_ok(), is_read);
+    }
+    assert_eq!(ring.files_at(&At::Time(end)), Ok(sized(&[("a", 1)])));
+}

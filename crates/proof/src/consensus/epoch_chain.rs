@@ -14,7 +14,7 @@ use crate::{
     Certificate, Command, Committee, Epoch, Header, Height, Invalid, ProvenOrder, ServerId, Verified,
     Verifier,
 };
-use crate::{KeyRange, RingId, Ruleset};
+use crate::{KeyRange, RingId, Ruleset, Time};
 
 /// How one epoch gave way to the next.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -85,6 +85,16 @@ impl EpochChange {
     /// The administrators' order, if this is a recovery.
     pub fn recovery_order(&self) -> Option<&ProvenOrder> {
         if let Self::Recovery(proven_order) = self { Some(proven_order) } else { None }
+    }
+
+    /// Rule N5: the times whose saves this may have dropped, if it is a recovery under rules that did not note them. Under
+    /// the first rules, nothing says whether a recovery dropped any.
+    pub fn unnoted_loss(&self) -> Option<(Time, Time)> {
+        let order = &self.recovery_order()?.order;
+        let (last, next) = recovery(&order.command).ok()?;
+        let may_lose = next.is_provisional || next.ruleset == Ruleset::FIRST;
+        let is_unnoted = next.recovered_from.is_some() && next.ruleset < Ruleset::THIRD;
+        (may_lose && is_unnoted && last.time < order.planned).then_some((last.time, order.planned))
     }
 
     /// The ring whose epoch this epoch change claims to end.

@@ -191,6 +191,9 @@ pub enum Op {
     Attest(Box<Attested>),
     /// An owner tells the project's first ring that snapshots have had these names. Any that it still has stay (rule N9).
     RetireSnapshotNames(Vec<String>),
+    /// A member says, under its identity key, that a recovery under earlier rules may have lost the saves between these times
+    /// (rule N5).
+    VouchForLoss(Time, Time),
 }
 
 /// What must be true of a file for a save or a delete to apply. Otherwise the outcome is a conflict.
@@ -365,9 +368,10 @@ impl Op {
             | Self::Publish(_)
             | Self::AbandonPublication(_)
             | Self::Extending(_) => Ruleset::SECOND..=Ruleset::NEWEST,
-            Self::ConfirmSnapshot { .. } | Self::Attest(_) | Self::RetireSnapshotNames(_) => {
-                Ruleset::THIRD..=Ruleset::NEWEST
-            }
+            Self::ConfirmSnapshot { .. }
+            | Self::Attest(_)
+            | Self::RetireSnapshotNames(_)
+            | Self::VouchForLoss(..) => Ruleset::THIRD..=Ruleset::NEWEST,
             _ => Ruleset::FIRST..=Ruleset::NEWEST,
         }
     }

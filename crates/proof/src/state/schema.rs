@@ -168,6 +168,8 @@ pub enum Note {
     Foretold,
     /// In the catalog: the only project that may have the name with this hash (rule N8).
     KeptName(Hash),
+    /// For each member, the digest of the lost times that it vouches for.
+    LossVouchers,
 }
 
 impl Note {
@@ -291,6 +293,7 @@ mod tests {
             Overdrawn(ProjectId(9), Limit::Cap),
             Foretold,
             KeptName(Hash([9; 32])),
+            LossVouchers,
         ] {
             let pinned = match note {
                 Catalog => vec![0],
@@ -314,6 +317,7 @@ mod tests {
                 Overdrawn(..) => [&[18, 9][..], &[0; 15], &[1]].concat(),
                 Foretold => vec![19],
                 KeptName(_) => [&[20][..], &[9; 32]].concat(),
+                LossVouchers => vec![21],
             };
             assert_eq!(crate::encode(&note), pinned);
         }

@@ -122,6 +122,11 @@ impl Timeline {
         }
     }
 
+    /// Whether all the times between these two are noted as lost.
+    pub fn has_noted(&self, start: Time, end: Time) -> bool {
+        self.lost.iter().any(|lost| lost.0 <= start && end <= lost.1)
+    }
+
     /// Whether a recovery may have dropped what the ring held at this time.
     pub fn has_lost(&self, time: Time) -> bool {
         self.lost.iter().any(|(start, end)| (*start..*end).contains(&time))

@@ -125,6 +125,7 @@ fn requests(pins: &mut Pins) {
             cited: Cited { taken: TIME, author: USER, time: TIME, files: 2, digest: HASH },
         })),
         Op::RetireSnapshotNames(vec!["name".into()]),
+        Op::VouchForLoss(TIME, TIME),
     ]);
     pins.variants([
         News::Revoked(USER),
