@@ -342,6 +342,7 @@ impl Execution {
             self.state.forget_outcomes(self.timeline.settled(self.time) - OUTCOME_RETENTION)?;
             self.state.forget_effects(self.steady_time())?;
         }
+        self.note_gap()?;
         self.sweep(self.time.since(self.parent.time), self.outcomes.len())?;
         if new_second {
             self.do_chores()?;

@@ -24,6 +24,7 @@ mod dry_run;
 mod execution;
 mod files;
 mod first_rules;
+mod gaps;
 mod groups;
 mod guard;
 mod import;

@@ -132,15 +132,16 @@ impl Execution {
         let not_before = version.stack.replaced_again.unwrap_or_default();
         let is_past = |time: Time| {
             let replaced = self.timeline.steady(time).max(self.timeline.steady(not_before));
-            settings.keep_for().is_some_and(|age| replaced + age <= self.steady_time())
+            let Some(end) = settings.keep_for().map(|age| replaced + age) else { return Ok(false) };
+            Ok(end <= self.steady_time() && end <= self.time_without_gaps(replaced)?)
         };
-        if replaced.is_some_and(is_past) {
-            return Ok(true);
+        if let Some(replaced) = replaced {
+            return is_past(replaced);
         }
         // Decide without reading the latest version if possible, since that is in another part of the map.
-        if replaced.is_some() || !is_past(version.time) {
+        if !is_past(version.time)? {
             return Ok(false);
         }
-        Ok(self.state.latest(key)?.is_some_and(|latest| is_past(latest.time)))
+        self.state.latest(key)?.map_or(Ok(false), |latest| is_past(latest.time))
     }
 }

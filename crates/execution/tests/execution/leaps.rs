@@ -38,6 +38,18 @@ fn a_leap_adds_nothing_to_a_versions_age() {
     assert_eq!(sweep(&mut ring), [2]);
 }
 
+#[test]
+fn a_jump_that_is_too_short_for_a_leap_adds_nothing_to_a_versions_age() {
+    let mut ring = Ring::with_project();
+    ring.run(OWNER, file(""), Op::Configure(vec![Setting::KeepSeconds(Some(300))]));
+    (0..2).for_each(|_| _ = ring.put("a", 1));
+    (0..100).for_each(|_| assert!(ring.set_clocks(ring.time + 400 * SECOND)));
+    (0..290).for_each(|_| ring.beat(1));
+    assert_eq!(ring.numbers("a"), [2, 1]);
+    (0..50).for_each(|_| ring.beat(1));
+    assert_eq!(ring.numbers("a"), [2]);
+}
+
 /// The assumption on clocks: ages count the time for which a ring has run. It cannot tell this case from the last test's.
 #[test]
 fn a_version_expires_once_its_ring_has_run_for_its_limit_however_long_it_was_switched_off() {

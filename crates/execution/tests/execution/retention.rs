@@ -123,7 +123,9 @@ fn a_batch_expires_a_bounded_number_of_versions_and_the_next_goes_on() {
         }
         ring.commit(draft);
     }
-    ring.beat(60);
+    ring.wait(Duration::from_secs(60));
+    ring.stand_in_for_a_recent_block();
+    ring.beat(0);
     assert_eq!(ring.ledger().old_versions, 1493 - 512);
     (0..2).for_each(|_| ring.beat(1));
     assert_eq!(ring.ledger().old_versions, 0);

@@ -140,9 +140,13 @@ impl Ring {
     pub fn wait(&mut self, duration: Duration) {
         self.time = self.time + duration;
         if self.time.since(self.tip.header.time) > limits::LEAP && self.tip.header.height > Height(0) {
-            self.tip.header.time = self.time - Duration::from_secs(1);
-            self.recent.clear();
+            self.stand_in_for_a_recent_block();
         }
+    }
+
+    pub fn stand_in_for_a_recent_block(&mut self) {
+        self.tip.header.time = self.time - Duration::from_secs(1);
+        self.recent.clear();
     }
 
     /// Puts this state in the tip's place, as if a block had made it.

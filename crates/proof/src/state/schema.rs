@@ -170,6 +170,8 @@ pub enum Note {
     KeptName(Hash),
     /// For each member, the digest of the lost times that it vouches for.
     LossVouchers,
+    /// The long steps of the ring's time that were no leaps, each with the steady time at its end (rule H5).
+    Gaps,
 }
 
 impl Note {
@@ -294,6 +296,7 @@ mod tests {
             Foretold,
             KeptName(Hash([9; 32])),
             LossVouchers,
+            Gaps,
         ] {
             let pinned = match note {
                 Catalog => vec![0],
@@ -318,6 +321,7 @@ mod tests {
                 Foretold => vec![19],
                 KeptName(_) => [&[20][..], &[9; 32]].concat(),
                 LossVouchers => vec![21],
+                Gaps => vec![22],
             };
             assert_eq!(crate::encode(&note), pinned);
         }
