@@ -272,3 +272,23 @@ fn several_writers_wait_for_room_in_a_small_journal() {
         seq 4 | xargs -P 4 -I N dd if=/dev/zero of=m/N bs=1M count=40; keel unmount m
         test $(keel cat keel://demo/{1,2,3,4} | wc -c) = $((160 << 20))"#);
 }
+
+#[test]
+fn a_line_that_is_appended_to_a_large_log_counts_only_its_new_chunks() {
+    run(r#"
+        keel project create vault --private; head -c 9000000 /dev/urandom > start
+        for project in demo vault; do
+          keel project set $project --quota 26MB; cp start log; keel cp log keel://$project/log; keel mount -b keel://$project m
+          for line in 1 2 3 4; do echo $line >> log; echo $line >> m/log; sync m/log; done
+          keel unmount m; keel cat keel://$project/log | cmp - log
+        done"#);
+}
+
+#[test]
+fn a_folders_sync_fails_after_a_conflict_until_that_is_dismissed_even_after_a_kill() {
+    run(r#"
+        start keel://demo m; exec 3>> m/hello.txt; echo theirs | keel cp - keel://demo/hello.txt; echo mine >&3; exec 3>&-
+        exits 1 Stale sync m; exits 1 Stale sync m; kill -9 $pid; wait $pid || true
+        keel mount -b keel://demo m; exits 1 Stale sync m; keel pending --dismiss | grep conflict; sync m
+        exits 4 conflict keel unmount m"#);
+}

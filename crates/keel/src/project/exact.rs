@@ -258,7 +258,7 @@ impl Exact {
         };
         let staging = Vec::from_iter(parts.into_iter().map(stage));
         let ranges: Vec<_> = stream::iter(staging).buffered(AT_ONCE).try_collect().await?;
-        Ok(Upload { staged: user.stage_joined(from, &ranges, &to).await?, labels: Metadata::new() })
+        Ok(Upload { staged: user.stage_changed(from, &ranges, &to).await?, labels: Metadata::new() })
     }
 
     /// Saves an upload with these further labels, if `replaces` is the path's latest version.

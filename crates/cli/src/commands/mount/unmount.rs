@@ -7,7 +7,7 @@ use anyhow::{Context, Result};
 use keel_client::Class;
 use keel_mount::{Journal, Mount};
 
-use super::{Journals, class_of, not_started, open_project, real_path};
+use super::{Journals, class_of, open_project, real_path};
 use crate::commands::user::Options;
 use crate::commands::user::exit::{Reworded, note, usage};
 
@@ -71,7 +71,7 @@ pub async fn run(args: &Args, options: &Options) -> Result<()> {
                 is_fresh,
                 trusts_links,
             };
-            save_the_rest(&Mount::start(project, wanted, drop).await.map_err(not_started)?).await?;
+            save_the_rest(&Mount::start(project, wanted, drop).await.map_err(not_all_saved)?).await?;
         }
     }
     let (mut notices, mut unsaved) = (0, 0);
@@ -95,14 +95,15 @@ pub async fn run(args: &Args, options: &Options) -> Result<()> {
 }
 
 pub async fn save_the_rest(mount: &Mount) -> Result<()> {
-    let refused = |error: keel_mount::Error| {
-        let why = format!(
-            "not all is saved: {error}. `keel pending` lists the rest, which stays on this machine. `keel unmount` tries \
-             again, and a new mount shows those files"
-        );
-        Reworded { why, class: class_of(&error) }.into()
-    };
-    say_if_slow(async { mount.finish().await.map_err(refused) }).await
+    say_if_slow(async { Ok(mount.finish().await.map_err(not_all_saved)?) }).await
+}
+
+fn not_all_saved(error: keel_mount::Error) -> Reworded {
+    let why = format!(
+        "not all is saved: {error}. `keel pending` lists the rest, which stays on this machine. `keel unmount` tries \
+         again, and a new mount shows those files"
+    );
+    Reworded { why, class: class_of(&error) }
 }
 
 async fn say_if_slow(wait: impl Future<Output = Result<()>>) -> Result<()> {

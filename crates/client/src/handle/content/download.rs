@@ -30,6 +30,8 @@ const PIECES_AHEAD: usize = 512;
 /// The most memory that is reserved in advance. A file's stated size comes from its author, who may lie.
 const RESERVED_BYTES: u64 = 256 * 1024 * 1024;
 
+const HISTORY_PAGE: u32 = 256;
+
 impl User {
     /// Writes a range of the content of a version of this file, as far as the range exists.
     pub async fn download(
@@ -48,6 +50,34 @@ impl User {
 
     /// As [`Self::download`], and copies no byte. Each piece is a part of one chunk.
     pub async fn download_pieces(
+        &self,
+        key: &Key,
+        content: Content,
+        range: Range<u64>,
+        sink: impl Sink<Bytes, Error = io::Error> + Unpin,
+    ) -> Result<(), Error> {
+        match self.download_chunks(key, content, range, sink).await {
+            Err(Error::BytesLost(_)) if !Box::pin(self.is_in_history(key, content)).await? => {
+                Err(Error::NotKept(key.path.clone()))
+            }
+            result => result,
+        }
+    }
+
+    /// Whether any kept version of this file has this content. The servers drop the chunks of the others.
+    async fn is_in_history(&self, key: &Key, content: Content) -> Result<bool, Error> {
+        let (user, mut before) = (Self { mode: None, ..self.clone() }, None);
+        loop {
+            let page = user.history(key, before, HISTORY_PAGE, Recency::Fresh).await?.value;
+            before = page.last().map(|oldest| oldest.number);
+            if before.is_none() || page.iter().any(|version| version.content == Some(content)) {
+                return Ok(before.is_some());
+            }
+        }
+    }
+
+    /// As [`Self::download_pieces`], for content that need not be a whole version's.
+    pub(super) async fn download_chunks(
         &self,
         key: &Key,
         content: Content,
@@ -247,9 +277,12 @@ impl User {
 
     pub(super) async fn fetch_chunk(&self, key: &Key, need: Need) -> Result<(Blob, Instant), Error> {
         let operation = Operation::Fetch { key: key.clone(), need };
-        let Done::Fetched(bytes) = self.run(key, operation, 3 * READ_PATIENCE).await? else {
-            unreachable!("a fetch ends in bytes")
-        };
+        let fetched = self.run(key, operation, 3 * READ_PATIENCE).await;
+        // A server's denial proves nothing, and so has counted as a lack of the chunk. A fresh read proves one.
+        if matches!(fetched, Err(Error::BytesLost(_))) {
+            Box::pin(self.ledger_at(key, Recency::Fresh)).await?;
+        }
+        let Done::Fetched(bytes) = fetched? else { unreachable!("a fetch ends in bytes") };
         Ok((bytes, self.client.driver().now()))
     }
 

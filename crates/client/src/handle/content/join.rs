@@ -5,13 +5,15 @@
 
 use std::ops::Range;
 
-use futures_util::{StreamExt, TryStreamExt, stream};
+use bytes::Bytes;
+use futures_util::{SinkExt, StreamExt, TryStreamExt, stream};
 use keel_proof::content::{CHUNK_BYTES, Content, Piece};
 use keel_proof::{Invalid, Key};
 use tokio::sync::mpsc;
 
+use super::growth::NewIndexes;
 use crate::private::encoder::{Encoder, Roots, Trees};
-use crate::{Error, Staged, User};
+use crate::{Error, Recency, Staged, User};
 
 /// How many ranges are walked at a time, and how many indexes are sent at a time.
 const AT_ONCE: usize = 32;
@@ -29,6 +31,30 @@ impl User {
         ranges: &[(Content, Range<u64>)],
         to: &Key,
     ) -> Result<Staged, Error> {
+        self.join(from, ranges, to, &mut NewIndexes::default()).await
+    }
+
+    /// As [`Self::stage_joined`], for the next version of `to`. A quota counts only once the chunks that both begin with.
+    pub async fn stage_changed(
+        &self,
+        from: &Key,
+        ranges: &[(Content, Range<u64>)],
+        to: &Key,
+    ) -> Result<Staged, Error> {
+        let mut indexes = NewIndexes::default();
+        let mut staged = self.join(from, ranges, to, &mut indexes).await?;
+        let start = Box::pin(self.common_start(to, staged.stored, &indexes, Recency::NEVER_BACKWARD)).await?;
+        staged.start = start.map(Box::new);
+        Ok(staged)
+    }
+
+    async fn join(
+        &self,
+        from: &Key,
+        ranges: &[(Content, Range<u64>)],
+        to: &Key,
+        noted: &mut NewIndexes,
+    ) -> Result<Staged, Error> {
         let size = |(content, range): &(Content, Range<u64>)| {
             range.end.min(content.size).saturating_sub(range.start)
         };
@@ -37,7 +63,7 @@ impl User {
         {
             return self.relay(from, ranges, to).await;
         }
-        match self.index(to, ranges.to_vec()).await {
+        match self.index(to, ranges.to_vec(), noted).await {
             Ok(roots) => self.get_receipts(to, roots, keel_net::now()).await,
             Err(error) => Err(self.explain(to, error).await),
         }
@@ -70,7 +96,12 @@ impl User {
 
     /// Makes the indexes over the ranges' chunks, and puts them on a quorum. A few indexes can describe any number of
     /// chunks, so each chunk is taken as it is found, and each new index is sent as it is made.
-    async fn index(&self, key: &Key, ranges: Vec<(Content, Range<u64>)>) -> Result<Roots, Error> {
+    async fn index(
+        &self,
+        key: &Key,
+        ranges: Vec<(Content, Range<u64>)>,
+        noted: &mut NewIndexes,
+    ) -> Result<Roots, Error> {
         let ((begun, mut walks), (made, mut indexes)) = (mpsc::unbounded_channel(), mpsc::channel(AT_ONCE));
         // The walks run together, and their chunks are taken in the order in which they began.
         let walk = stream::iter(ranges).map(move |(content, range)| {
@@ -97,7 +128,10 @@ impl User {
             }
             Ok(roots)
         };
-        let puts = stream::poll_fn(|cx| indexes.poll_recv(cx)).map(|index| self.put_chunk(key, index, None));
+        let puts = stream::poll_fn(|cx| indexes.poll_recv(cx)).map(|index| {
+            noted.note(std::slice::from_ref(&index));
+            self.put_chunk(key, index, None)
+        });
         let put = puts.buffer_unordered(AT_ONCE).try_for_each(|_| async { Ok(()) });
         tokio::try_join!(biased; walk, build, put).map(|((), roots, ())| roots)
     }
@@ -123,7 +157,10 @@ impl User {
                 }
                 let mut chunk = Content { size, root: hash, depth: 0 };
                 if range != (0..size) {
-                    let bytes = self.fetch(key, chunk, range).await?;
+                    let mut parts = Vec::<Bytes>::new();
+                    let sink = (&mut parts).sink_map_err(std::io::Error::other);
+                    Box::pin(self.download_chunks(key, chunk, range, sink)).await?;
+                    let bytes = Bytes::from(parts.concat());
                     let (roots, cut) = self.encoder(key.project).await?.chunk(bytes);
                     chunk = roots.readers;
                     self.put_chunk(key, cut, None).await?;

@@ -47,7 +47,7 @@ pub struct Staged {
     /// The content as readers will see it.
     pub content: Content,
     /// The content as the servers hold it. It differs only in a private project.
-    stored: Content,
+    pub(super) stored: Content,
     project: ProjectId,
     /// A file of one chunk is sent with its save, in `bytes`. Larger content is already on the ring, and has
     /// `receipts`.
@@ -56,7 +56,7 @@ pub struct Staged {
     /// When the staging began, in case the receipts must be renewed.
     began: Time,
     /// Set if the content extends its file's latest version.
-    start: Option<Box<CommonStart>>,
+    pub(super) start: Option<Box<CommonStart>>,
 }
 
 impl Staged {
