@@ -81,12 +81,12 @@ pub enum Notice {
     NotDescribed { path: String },
     #[error("{path}: the machine stopped before the last writes to it reached the disk, so they may be lost")]
     CutShort { path: String },
-    #[error(
-        "{path}: someone else saved it just before you renamed a file onto it, so theirs is kept as {copy}"
-    )]
+    #[error("{path}: you replaced a version that you had not read, so that is kept as {copy}")]
     TheirsKept { path: String, copy: String },
     #[error("{path}: not moved to {to}, since one of the two was saved before its folder's rename had ended")]
     NotMoved { path: String, to: String },
+    #[error("{path}: a file and a folder were both made with this name; rename the file to see the folder")]
+    Hidden { path: String },
 }
 
 impl About {
@@ -140,7 +140,12 @@ impl Journal {
             return Err(io::Error::other(why));
         }
         let lock = File::create_new(folder.join(ABOUT))?;
-        lock.lock()?;
+        if let Err(why) = lock.lock() {
+            drop(lock);
+            fs::remove_dir_all(&folder)?;
+            let why = format!("the disk of {} gives no lock ({why}); use --journals", place.display());
+            return Err(io::Error::other(why));
+        }
         Self { folder, about }.describe(lock)
     }
 

@@ -1,15 +1,19 @@
 //! Getting pending bytes out of a journal without Keel, as when the project or the user's right is gone.
 
+use std::ffi::OsString;
 use std::fs::{self, File};
 use std::io;
 use std::ops::Range;
+use std::os::unix::ffi::OsStringExt;
+use std::os::unix::fs::{PermissionsExt, symlink};
 use std::path::{Component, Path, PathBuf};
 
-use keel::Kind;
+use keel::{Attributes, Kind};
+use rustix::fs::{AtFlags, CWD, Timespec, Timestamps, utimensat};
 
-use super::{Change, Journal, Log, Spool};
+use super::{Change, Contents, Journal, Log, Spool};
 
-/// A pending file that has been copied out.
+/// A pending file, folder or link that has been copied out.
 pub struct Rescued {
     pub path: String,
     pub copy: PathBuf,
@@ -18,29 +22,66 @@ pub struct Rescued {
 }
 
 impl Journal {
-    /// Copies the pending files of a stopped mount below a folder, and overwrites nothing. Also returns the paths whose
-    /// last writes a power cut took.
-    pub fn copy_to(&self, folder: &Path) -> io::Result<(Vec<Rescued>, Vec<String>)> {
-        let (recovered, mut rescued) = (Log::recover(&self.folder, &Spool::open(&self.folder)?)?, Vec::new());
-        for (token, Change { path, attributes, contents, is_removal, .. }) in recovered.changes {
-            if is_removal || attributes.kind != Kind::File || contents.unchanged().is_some() {
-                continue;
-            }
-            let parts = Path::new(&self.about.project).components().chain(Path::new(&path).components());
+    /// Copies the pending files, folders and links of stopped mounts below a folder, with their modes and times, and
+    /// overwrites nothing. Returns what it took from each journal, and the paths whose last writes a power cut took.
+    pub fn copy_to(journals: &[Self], folder: &Path) -> io::Result<Vec<(Vec<Rescued>, Vec<String>)>> {
+        let (mut changes, mut results, mut made) = (Vec::new(), Vec::new(), Vec::new());
+        for (index, journal) in journals.iter().enumerate() {
+            let recovered = Log::recover(&journal.folder, &Spool::open(&journal.folder)?)?;
+            changes.extend(recovered.changes.into_iter().map(|(token, change)| (index, token, change)));
+            results.push((Vec::new(), recovered.cut_short));
+        }
+        changes.retain(|(.., change)| !change.is_removal && change.contents.unchanged().is_none());
+        changes.sort_by_key(|(.., change)| (change.attributes.kind == Kind::Link, change.path.clone()));
+        for (index, token, Change { path, attributes, contents, .. }) in changes {
+            let parts =
+                Path::new(&journals[index].about.project).components().chain(Path::new(&path).components());
             let below = PathBuf::from_iter(parts.filter(|part| matches!(part, Component::Normal(_))));
             let draft = folder.join(format!("{:016x}", token.0));
-            let file = File::create_new(&draft)?;
-            file.set_len(contents.size())?;
-            let missing = contents.plan(0..contents.size()).write_local(&file)?;
-            file.sync_data()?;
+            let missing = make(&draft, attributes.kind, &contents)?;
             let named = folder.join(if missing.is_empty() { "whole" } else { "partial" }).join(below);
             // Two changes may have one path, and a disk may refuse a name.
-            let is_named = !named.exists()
+            let is_named = !named.ancestors().take_while(|it| *it != folder).any(Path::is_symlink)
+                && !named.exists()
                 && named.parent().is_some_and(|parent| fs::create_dir_all(parent).is_ok())
                 && fs::rename(&draft, &named).is_ok();
-            rescued.push(Rescued { path, copy: if is_named { named } else { draft }, missing });
+            let copy = if is_named { named } else { draft };
+            made.push((copy.clone(), attributes));
+            results[index].0.push(Rescued { path, copy, missing });
         }
-        rescued.sort_by(|one, other| one.path.cmp(&other.path));
-        Ok((rescued, recovered.cut_short))
+        // A folder's mode may allow no new names, and each would move its time.
+        made.into_iter().try_for_each(|(copy, attributes)| describe(&copy, attributes))?;
+        Ok(results)
     }
+}
+
+/// Returns the ranges that the journal does not have.
+fn make(path: &Path, kind: Kind, contents: &Contents) -> io::Result<Vec<Range<u64>>> {
+    if kind == Kind::Folder {
+        return fs::create_dir(path).map(|()| Vec::new());
+    }
+    let file = File::create_new(path)?;
+    file.set_len(contents.size())?;
+    let missing = contents.plan(0..contents.size()).write_local(&file)?;
+    file.sync_data()?;
+    if kind == Kind::Link {
+        let target = OsString::from_vec(fs::read(path)?);
+        fs::remove_file(path)?;
+        symlink(target, path)?;
+    }
+    Ok(missing)
+}
+
+fn describe(path: &Path, Attributes { kind, mode, modified }: Attributes) -> io::Result<()> {
+    if let Some(mode) = mode.filter(|_| kind != Kind::Link) {
+        fs::set_permissions(path, PermissionsExt::from_mode(mode))?;
+    }
+    let Some(time) = modified else { return Ok(()) };
+    let time = Timespec { tv_sec: time.seconds, tv_nsec: time.nanos.into() };
+    Ok(utimensat(
+        CWD,
+        path,
+        &Timestamps { last_access: time, last_modification: time },
+        AtFlags::SYMLINK_NOFOLLOW,
+    )?)
 }

@@ -182,3 +182,53 @@ fn a_conflict_fails_its_folders_fsync_through_later_saves_and_kills_until_its_co
         }
     });
 }
+
+#[test]
+fn an_editors_save_keeps_a_version_that_came_after_its_last_read() {
+    with_seeds(60, async |store| {
+        let (here, there, inode) = two_sites(&store).await;
+        here.volume.close(inode, true);
+        let (reads_before, reads_after, renames) = (fastrand::bool(), fastrand::bool(), fastrand::bool());
+        if reads_before {
+            here.read("f").await.unwrap();
+        }
+        there.save("f", "T").await;
+        for _ in 0..2 {
+            pass(10_000).await;
+            here.find("f").await.unwrap();
+        }
+        if reads_after {
+            here.read("f").await.unwrap();
+        }
+        for text in ["first", "second", "H"] {
+            if renames {
+                here.save("draft", text).await;
+                here.rename("draft", "f", true).await.unwrap();
+            } else {
+                let truncation = Description { size: Some(0), ..Default::default() };
+                here.volume.describe(here.find("f").await.unwrap(), truncation).unwrap();
+                here.save("f", text).await;
+            }
+        }
+        here.volume.sync(ROOT).await.unwrap();
+        let is_kept = reads_before && !reads_after;
+        assert_eq!(listing(&store), if is_kept { "f=H f.conflict=0T" } else { "f=H" });
+        assert_eq!(matches!(here.notices.lock()[..], [Notice::TheirsKept { .. }]), is_kept);
+    });
+}
+
+#[test]
+fn of_two_sites_that_make_a_file_and_a_folder_of_one_name_one_is_told() {
+    with_seeds(20, async |store| {
+        let (here, there) = (Site::new(&store).await, Site::new(&store).await);
+        let (folder, file) = tokio::join!(here.mkdir("out"), there.create("out", false));
+        folder.and(file).unwrap();
+        let sync = async |site: &Site| {
+            pass(fastrand::u64(..500)).await;
+            let is_told = site.volume.sync(ROOT).await.is_err();
+            assert_eq!(matches!(site.notices.lock()[..], [Notice::Hidden { .. }]), is_told);
+            is_told
+        };
+        assert_ne!(tokio::join!(sync(&here), sync(&there)), (false, false));
+    });
+}

@@ -263,3 +263,29 @@ fn a_journal_of_a_later_format_is_not_called_damaged() {
     let why = crate::journal::Log::peek(folder.path()).unwrap_err().to_string();
     assert!(why.contains("is in format 12") && !why.contains("damaged"), "{why}");
 }
+
+#[test]
+fn pending_links_empty_folders_modes_and_times_are_copied_out() {
+    use std::os::unix::fs::MetadataExt;
+    with_seeds(1, async |store| {
+        let mut site = Site::new(&store).await;
+        store.lock().failure = Some(crate::Error::Refused(Errno::ACCESS, "no right".into()));
+        site.mkdir("empty").await.unwrap();
+        site.make("link", New::Link { target: b"go" }).await.unwrap();
+        let file = site.make("go", New::File { mode: 0o750, is_exclusive: false }).await.unwrap();
+        site.add(file, "true");
+        let modified = Some(keel::Timestamp { seconds: 7, nanos: 0 });
+        site.volume.describe(file, crate::volume::Description { modified, ..Default::default() }).unwrap();
+        site.kill();
+        let (identity, top, machine, mounted_at) = Default::default();
+        let about = crate::journal::About { identity, top, project: "lab".into(), machine, mounted_at };
+        let out = site.journal.path().join("out");
+        std::fs::create_dir(&out).unwrap();
+        crate::Journal::copy_to(&[crate::Journal { folder: site.journal.path().into(), about }], &out)
+            .unwrap();
+        let copy = |name| out.join("whole/lab").join(name);
+        assert!(copy("empty").is_dir() && copy("link").is_symlink());
+        let found = std::fs::metadata(copy("link")).unwrap();
+        assert_eq!((found.len(), found.mode() & 0o777, found.mtime()), (4, 0o750, 7));
+    });
+}

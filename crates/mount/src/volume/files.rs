@@ -29,9 +29,11 @@ impl Volume {
     /// A writer fails with `ESTALE` if the name has passed to another inode since the kernel looked it up, a moment ago.
     /// The kernel then looks again.
     pub fn open(&self, inode: Inode, writes: bool) -> Result<()> {
-        let mut state = self.state.lock();
-        let node = state.tree.node_mut(inode)?;
-        if writes && matches!(node.standing, Standing::Displaced | Standing::Superseded) {
+        let State { tree, last_read, .. } = &mut *self.state.lock();
+        let node = tree.node_mut(inode)?;
+        if !writes {
+            last_read.note(node);
+        } else if matches!(node.standing, Standing::Displaced | Standing::Superseded) {
             return Err(Errno::STALE.into());
         }
         node.is_news_until = Duration::ZERO;
@@ -63,6 +65,8 @@ impl Volume {
             // It fails only if the file's folder is gone.
             _ = self.prefetch_after(&mut state, inode);
         }
+        let State { tree, last_read, .. } = &mut *state;
+        last_read.note(tree.node(inode)?);
         let node = state.tree.node(inode)?;
         let saved =
             Contents::of(node.stored.map(|it| Source { path: node.path.clone(), content: it.content }));
@@ -128,6 +132,7 @@ impl Volume {
 
     /// Applies events to a node's change, which is begun if there is none.
     pub(super) fn alter(&self, state: &mut State, inode: Inode, events: Vec<Event>) -> Result<()> {
+        self.keep_unread(state, inode, &events)?;
         let (State { tree, pending, failures, .. }, now) = (state, self.remote.now());
         let node = tree.node_mut(inode)?;
         if let Standing::Unlinked(change) = &mut node.standing {

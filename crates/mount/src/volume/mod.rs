@@ -19,6 +19,7 @@ mod recovery;
 mod rename;
 mod sending;
 mod sync;
+mod unread;
 
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -99,6 +100,7 @@ struct State {
     load: u64,
     prefetch: prefetch::Prefetch,
     failures: Failures,
+    last_read: unread::LastRead,
     /// The moves that were cut short.
     moves: Vec<Arc<Move>>,
     locked: locks::Locked,
@@ -144,6 +146,7 @@ impl Volume {
             prefetch,
             failures: Failures::open(journal)?,
             moves: Vec::from_iter(Move::all(journal)?.into_iter().map(Arc::new)),
+            last_read: Default::default(),
             locked,
             awaited_locks: Vec::new(),
             leases,

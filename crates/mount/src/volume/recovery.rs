@@ -73,7 +73,7 @@ impl Volume {
 
 impl State {
     /// Gives a change a node, unless another has its name. It is sent either way.
-    fn show(&mut self, token: Token) -> Result<()> {
+    pub(super) fn show(&mut self, token: Token) -> Result<()> {
         let Change { path, replaces, attributes, contents, is_removal, .. } =
             self.pending.entry(token).change.clone();
         if is_removal {

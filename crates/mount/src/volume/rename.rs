@@ -271,7 +271,8 @@ impl Volume {
             let node = state.tree.node(rename.inode)?;
             let target = state.child_of_kind(rename.to.0, rename.to.1, false).ok();
             let is_shown = |target: &&Node| {
-                self.settings.recency == Recency::Fresh || rename.began >= target.is_news_until
+                (self.settings.recency == Recency::Fresh || rename.began >= target.is_news_until)
+                    && !state.last_read.is_behind(target)
             };
             let shown = target.and_then(|it| Some(state.tree.node(it).ok().filter(is_shown)?.stored?.number));
             (node.stored.filter(|_| node.is_named()).ok_or(Errno::STALE)?, shown)
@@ -403,6 +404,9 @@ impl Volume {
         }
         for (inode, path, stored) in nodes {
             let node = state.tree.node_mut(inode)?;
+            if let Some(stored) = stored {
+                state.last_read.follow_rename(&node.path, &path, stored.content);
+            }
             (node.path, node.stored) = (path, stored);
         }
         self.move_name(state, rename)

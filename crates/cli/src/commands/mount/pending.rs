@@ -96,9 +96,9 @@ fn copy_to(folder: &Path, journals: Vec<Journal>, options: &Options) -> Result<(
         .mode(0o700)
         .create(folder)
         .with_context(|| format!("cannot make {}", folder.display()))?;
-    for journal in stopped {
-        let (rescued, cut_short) =
-            journal.copy_to(folder).with_context(|| format!("cannot copy to {}", folder.display()))?;
+    let copies =
+        Journal::copy_to(&stopped, folder).with_context(|| format!("cannot copy to {}", folder.display()))?;
+    for (journal, (rescued, cut_short)) in stopped.into_iter().zip(copies) {
         let lines = rescued.into_iter().map(|Rescued { path, copy, missing }| {
             let (address, copy) =
                 (Address { project: journal.about.project.clone(), path }, copy.to_string_lossy());
