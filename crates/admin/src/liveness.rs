@@ -24,6 +24,10 @@ pub const STOPPED_AFTER: Duration = Duration::from_secs(10);
 /// stopped.
 const POLL: Duration = Duration::from_millis(250);
 
+/// A member is missed after 350 ms without a heartbeat, and its last may have been under way for a while.
+const MISSED_AFTER: Duration = Duration::from_millis(700);
+const LOOKS: usize = 4;
+
 /// The result of watching some rings.
 pub struct Watched {
     /// The last survey that was taken.
@@ -75,6 +79,20 @@ impl<T: Transport> Operator<T> {
             }
         }
         watched
+    }
+
+    /// A survey that shows any member which was cut off before this call. It is repeated a few times while some member may be
+    /// about to count.
+    pub async fn survey_from_now(&self) -> Survey {
+        let mut looks = 0;
+        loop {
+            self.transport.pause(MISSED_AFTER).await;
+            let survey = self.survey().await;
+            looks += 1;
+            if looks == LOOKS || !survey.is_checking() {
+                return survey;
+            }
+        }
     }
 
     pub async fn catalog_has_stopped(&self, first: &Survey) -> bool {

@@ -235,17 +235,28 @@ impl Survey {
         self.votes(ring, member) && self.handicap(ring, member).is_none()
     }
 
-    /// Until it hears of a split, a member speaks only of the parent.
+    /// By the member's own word, or else by that of more than f others.
     fn handicap(&self, ring: &RingSurvey, member: ServerId) -> Option<Handicap> {
+        // Until it hears of a split, a member speaks only of the parent.
         let of_parent = || self.rings.get(ring.epoch_chain.ancestors().first()?)?.seats.get(&member);
-        ring.seats.get(&member).or_else(of_parent)?.handicap
+        let (seat, committee) = (ring.seats.get(&member).or_else(of_parent)?, ring.committee());
+        let voters = committee.servers().filter(|other| ring.is(*other, Activity::Voting));
+        let apart = voters.filter(|it| seat.unheard.contains(it) || ring.seats[it].unheard.contains(&member));
+        let witnessed = [
+            (Handicap::ContentDoubted, self.doubters(ring, member, |_| true).len()),
+            (Handicap::CutOff, if ring.is(member, Activity::Voting) { apart.count() } else { 0 }),
+        ];
+        let shown = witnessed.into_iter().find(|(_, witnesses)| *witnesses > committee.faults());
+        seat.handicap.or(shown.map(|(handicap, _)| handicap))
     }
 
-    /// Whether some member will count as soon as it has checked its content, if it lacks none.
+    /// Whether some member may count in a moment: once it has checked or fetched its content, or a late heartbeat has come.
     pub fn is_checking(&self) -> bool {
-        let mut seats = self.rings.values().flat_map(|ring| ring.seats.values());
-        seats.any(|seat| {
-            seat.activity == Activity::Voting && seat.handicap == Some(Handicap::ContentUnchecked)
+        use Handicap::{ContentBehind, ContentUnchecked, CutOff};
+        self.rings.values().any(|ring| {
+            let mut voters = ring.committee().servers().filter(|member| ring.is(*member, Activity::Voting));
+            voters
+                .any(|it| matches!(self.handicap(ring, it), Some(ContentUnchecked | ContentBehind | CutOff)))
         })
     }
 
@@ -452,7 +463,8 @@ impl Judge<'_> {
             let is_of_content = |it| matches!(it, Handicap::ContentUnchecked | Handicap::ContentLacking);
             let is_said = !matches!(stage, Stage::Voting | Stage::Checking)
                 && !self.survey.is_entering_epoch(surveyed, server);
-            if let Some(handicap) = handicap.filter(|it| !(is_said && is_of_content(*it))) {
+            let is_news = |it: &Handicap| *it != Handicap::ContentDoubted && !(is_said && is_of_content(*it));
+            if let Some(handicap) = handicap.filter(is_news) {
                 self.find(Severity::Degraded, false, Some(ring), format!("{name} {}", handicap.in_words()));
             }
             if is_member {

@@ -3,7 +3,7 @@
 //! A save needs receipts from only 2f+1 members, so the other f may not have its content when its block becomes
 //! final.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -26,6 +26,9 @@ const STEPS_IN_ALL: usize = 16 * STEPS;
 /// The wait before a missing chunk is fetched, since the upload may still be on its way to us.
 const GRACE: Duration = Duration::from_millis(250);
 
+/// A member that has lacked a save for this long does not keep up with the uploads.
+const LATE: Duration = Duration::from_secs(2);
+
 /// Gatherings of one ring that begin in the same period of the ring's time skip the subtrees that another has
 /// visited. The period is well under a receipt's lifetime, so the lease from the first gathering still covers the
 /// save of the last.
@@ -36,15 +39,16 @@ type Group = (RingId, u64);
 
 #[derive(Default)]
 pub struct Backfill {
-    queued: VecDeque<(RingId, ProjectId, Content, Owner)>,
-    gatherings: Vec<(Group, Gathering)>,
+    /// Each save has the time at which it was queued.
+    queued: VecDeque<(RingId, ProjectId, Content, Owner, Instant)>,
+    gatherings: Vec<(Group, Gathering, Instant)>,
     visited: BTreeMap<Group, Visited>,
     next_tick: Instant,
 }
 
 impl Backfill {
     /// Queues the large content that these final blocks saved. Returns false if there was no room for all of it.
-    pub fn queue(&mut self, snapshot: &Snapshot, blocks: &[Arc<Block>]) -> bool {
+    pub fn queue(&mut self, now: Instant, snapshot: &Snapshot, blocks: &[Arc<Block>]) -> bool {
         let entries = blocks.iter().flat_map(|block| &block.batch.entries);
         for request in entries.map(|entry| &entry.signed.request) {
             let Some(content) = request.large_content() else { continue };
@@ -58,7 +62,7 @@ impl Backfill {
                 return false;
             }
             let saver = Owner::new(&request.author, keel_wire::chunks::file_tag(&request.key.path));
-            self.queued.push_back((snapshot.ring(), request.key.project, content, saver));
+            self.queued.push_back((snapshot.ring(), request.key.project, content, saver, now));
         }
         true
     }
@@ -71,7 +75,7 @@ impl Backfill {
         }
         self.next_tick = now + TICK;
         while self.gatherings.len() < AT_ONCE
-            && let Some((ring, project, content, saver)) = self.queued.pop_front()
+            && let Some((ring, project, content, saver, queued)) = self.queued.pop_front()
         {
             // A reconciliation pass may have gone by this file before the version was saved. The lease keeps that
             // pass from collecting the chunks.
@@ -82,11 +86,12 @@ impl Backfill {
                 ..Options::default()
             };
             let group = group_of(ring, ctx);
-            self.gatherings
-                .extend(Gathering::new(ring, project, content, options).map(|gathering| (group, gathering)));
+            self.gatherings.extend(
+                Gathering::new(ring, project, content, options).map(|gathering| (group, gathering, queued)),
+            );
         }
         let steps = STEPS.min(STEPS_IN_ALL / self.gatherings.len().max(1));
-        self.gatherings.retain_mut(|(group, gathering)| {
+        self.gatherings.retain_mut(|(group, gathering, _)| {
             let visited = self.visited.entry(*group).or_default();
             match gathering.advance(now, &mut Budget::of(steps), visited, ctx, out) {
                 Ok(progress) => progress != Progress::Complete,
@@ -105,13 +110,20 @@ impl Backfill {
     fn forget_idle_groups(&mut self, ctx: &Ctx) {
         self.visited.retain(|group, _| {
             let is_open = !self.queued.is_empty() && *group == group_of(group.0, ctx);
-            is_open || self.gatherings.iter().any(|(of, _)| of == group)
+            is_open || self.gatherings.iter().any(|(of, ..)| of == group)
         });
     }
 
     pub fn is_filling(&self, ring: RingId) -> bool {
-        self.gatherings.iter().any(|(_, it)| it.ring == ring)
+        self.gatherings.iter().any(|(_, it, _)| it.ring == ring)
             || self.queued.iter().any(|(of, ..)| *of == ring)
+    }
+
+    /// The rings with a save that is [`LATE`].
+    pub fn late_rings(&self, now: Instant) -> BTreeSet<RingId> {
+        let begun = self.gatherings.iter().map(|(_, it, queued)| (it.ring, queued));
+        let all = begun.chain(self.queued.iter().map(|(ring, .., queued)| (*ring, queued)));
+        all.take_while(|(_, queued)| now.since(**queued) > LATE).map(|(ring, _)| ring).collect()
     }
 
     pub fn deadline(&self) -> Option<Instant> {
@@ -220,9 +232,10 @@ mod tests {
         chunks.extend(indexes.into_iter().map(|(index, _)| index).chain([root]));
 
         let (mut ctx, mut backfill, mut out) = (server_with(chunks), Backfill::default(), Vec::new());
-        backfill
-            .queued
-            .extend([(RingId::CATALOG, ProjectId(1), content, Owner { writer: 1, file: 1 }); 2 * AT_ONCE]);
+        backfill.queued.extend(
+            [(RingId::CATALOG, ProjectId(1), content, Owner { writer: 1, file: 1 }, Instant::default());
+                2 * AT_ONCE],
+        );
         while let Some(now) = backfill.deadline() {
             assert!(backfill.poll(now, &mut ctx, &mut out).is_empty());
             for action in out.extract_if(.., |action| matches!(action, Action::Prefetch(..))) {

@@ -124,7 +124,8 @@ impl Challenger {
             let tag = Tag(self.rng.below(u64::MAX));
             let SampleVersion { project, saved, .. } = open.sample_version;
             let (chunk, offset) = (ChunkId { project, hash: open.piece.hash }, open.piece.range.start);
-            let challenge = Challenge { ring: open.ring, chunk, offset, saved };
+            let is_doubted = self.doubts.iter().any(|doubt| doubt.server == open.member);
+            let challenge = Challenge { ring: open.ring, chunk, offset, saved, is_doubted };
             out.push(send(open.member, ToChunks::Challenge(tag, challenge)));
             self.open.insert(tag, OpenChallenge { until: now + PATIENCE, ..open });
         }
@@ -229,7 +230,7 @@ impl Responder {
     pub fn on_challenge(
         &mut self,
         from: (ServerId, Tag),
-        challenge @ Challenge { ring, chunk, offset, saved }: Challenge,
+        challenge @ Challenge { ring, chunk, offset, saved, .. }: Challenge,
         has_all_content: impl FnOnce() -> bool,
         ctx: &Ctx,
         out: &mut Vec<Action>,

@@ -44,6 +44,7 @@ mod reconcile;
 mod refill;
 mod scrub;
 mod seats;
+mod shortfall;
 mod supply;
 mod unsaved;
 mod unstored;
@@ -65,6 +66,7 @@ use purge::Purge;
 use reconcile::Reconciler;
 use refill::Transfers;
 use scrub::Scrub;
+use shortfall::Shortfalls;
 
 /// The [`Machine`] of the chunks part.
 pub struct ChunkServer {
@@ -75,6 +77,7 @@ pub struct ChunkServer {
     scrub: Scrub,
     challenger: Challenger,
     responder: Responder,
+    shortfalls: Shortfalls,
     transfers: Transfers,
     purge: Purge,
     newcomers: Newcomers,
@@ -93,6 +96,7 @@ impl ChunkServer {
                 periods,
             ),
             responder: Responder::default(),
+            shortfalls: Shortfalls::default(),
             transfers: Transfers::default(),
             purge: Purge::default(),
             newcomers: Newcomers::default(),
@@ -104,7 +108,7 @@ impl ChunkServer {
         match event {
             Event::Certified { snapshot, blocks } => {
                 let ring = snapshot.ring();
-                let queued = self.backfill.queue(&snapshot, &blocks);
+                let queued = self.backfill.queue(now, &snapshot, &blocks);
                 self.reconciler.take_in(&snapshot, &blocks);
                 let range = &snapshot.epoch_chain.committee().range;
                 if self.ctx.seats.get(ring).is_some_and(|last| last.epoch_chain.committee().range != *range) {
@@ -173,6 +177,7 @@ impl Machine for ChunkServer {
             Input::Message(Peer::Server(from), Message::Chunks(ToChunks::Challenge(tag, asked))) => {
                 let has_all_content =
                     || self.reconciler.lacks_nothing(asked.ring) && !self.backfill.is_filling(asked.ring);
+                self.shortfalls.on_challenge(from, asked.is_doubted);
                 self.responder.on_challenge((from, tag), asked, has_all_content, &self.ctx, out);
             }
             Input::Message(Peer::Server(from), Message::Chunks(ToChunks::Response(tag, response))) => {
@@ -214,6 +219,7 @@ impl Machine for ChunkServer {
         for (ring, gap) in self.backfill.poll(now, ctx, out) {
             self.reconciler.retry(now, ring, gap, out);
         }
+        self.shortfalls.poll(now, &ctx.seats, &self.backfill, out);
         for ring in ctx.take_unmended() {
             self.intake.stop_renewing(ring);
             self.reconciler.retry(now, ring, Gap::default(), out);
@@ -250,6 +256,7 @@ impl Machine for ChunkServer {
             self.reconciler.deadline(),
             self.ctx.unsaved.deadline(),
             self.scrub.deadline(),
+            self.shortfalls.deadline(),
         ];
         let foreground =
             [self.intake.deadline(), self.ctx.fetcher.deadline(), self.ctx.local_chunks.deadline()];

@@ -175,4 +175,6 @@ pub enum Count {
     /// The last result is withdrawn until the check has been repeated. The member still `has_content` if that result lacked
     /// nothing, and only the ring's members or range have changed.
     Withdrawn { has_content: bool },
+    /// Why the member may lack content all the same, if it may.
+    Shortfall(Option<keel_wire::admin::Handicap>),
 }

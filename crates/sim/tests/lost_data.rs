@@ -382,3 +382,43 @@ fn a_member_that_nobody_helps_reads_its_own_state_again() {
     sim.run_for(secs(20));
     assert!(sim.rare.get(&RareEvent::CaughtUpByCopy).copied() > before);
 }
+
+fn survey(sim: &mut Sim) -> keel_admin::Survey {
+    let job = sim.operate(async |operator| operator.survey().await);
+    sim.finish(&job, secs(20)).unwrap()
+}
+
+fn counts(survey: &keel_admin::Survey) -> bool {
+    survey.counts(&survey.rings[&RingId(1)], HOLDER)
+}
+
+#[test]
+fn a_member_that_fails_challenges_says_so_and_does_not_count_whatever_it_says() {
+    let mut sim = cluster(|periods| {
+        challenging(periods);
+        periods.scrub_bytes_per_second = NonZero::new(1).unwrap();
+    });
+    save_files(&mut sim, [4096; 100]);
+    sim.run_for(secs(30));
+    sim.rot_chunks(HOLDER);
+    sim.run_for(secs(5));
+    let mut surveyed = survey(&mut sim);
+    let seat = surveyed.rings.get_mut(&RingId(1)).unwrap().seats.get_mut(&HOLDER).unwrap();
+    assert_eq!(seat.handicap.take(), Some(keel_wire::admin::Handicap::ContentDoubted));
+    assert!(!counts(&surveyed));
+    sim.run_for(secs(300));
+    assert!(counts(&survey(&mut sim)));
+}
+
+#[test]
+fn a_member_does_not_count_while_it_fetches_saves_that_it_missed() {
+    let mut sim = cluster(|_| ());
+    sim.run_for(secs(5));
+    sim.lose(|_, to, message| to == Node::Server(HOLDER) && matches!(message, Message::Chunks(_)));
+    save_files(&mut sim, [200_000]);
+    sim.run_for(Duration::from_millis(2500));
+    assert!(!counts(&survey(&mut sim)));
+    sim.reconnect();
+    sim.run_for(secs(40));
+    assert!(sim.holds_all(HOLDER) && counts(&survey(&mut sim)));
+}

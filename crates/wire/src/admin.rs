@@ -121,6 +121,11 @@ pub enum Handicap {
     /// It has not compared its chunks with the ring's versions since it started, skipped blocks, or failed to fetch one.
     ContentUnchecked,
     ContentLacking,
+    /// It is still fetching saves that became final seconds ago.
+    ContentBehind,
+    /// More than f members say that it has failed or ignored their storage challenges.
+    ContentDoubted,
+    CutOff,
 }
 
 impl Handicap {
@@ -132,6 +137,9 @@ impl Handicap {
             Self::DiskNearlyFull => "is down to its disk's reserve, and takes no upload",
             Self::ContentUnchecked => "is checking that it has all content",
             Self::ContentLacking => "lacks some content",
+            Self::ContentBehind => "is still fetching the content of recent saves",
+            Self::ContentDoubted => "has failed the other members' checks of its content",
+            Self::CutOff => "is cut off from the other members",
         }
     }
 }

@@ -133,6 +133,8 @@ pub struct Challenge {
     pub offset: u64,
     /// When the version was saved.
     pub saved: Time,
+    /// Whether the sender holds earlier challenges against the receiver, whose `/health` goes by that.
+    pub is_doubted: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]

@@ -12,6 +12,9 @@ use keel_wire::consensus::Progress;
 /// A member counts as silent after this long: three missed heartbeats, and some slack.
 pub(crate) const SILENCE: Duration = Duration::from_millis(350);
 
+/// No delay or lost packet explains this long a silence.
+const LOST: Duration = Duration::from_secs(3);
+
 /// A member trails if its heartbeats take longer than this to show a height that we have reached.
 const TRAILING: Duration = Duration::from_millis(500);
 
@@ -87,6 +90,10 @@ impl Peers {
 
     pub fn is_alive(&self, now: Instant, server: ServerId) -> bool {
         self.heard.get(&server).is_some_and(|heard| now.since(heard.at) <= SILENCE)
+    }
+
+    pub fn is_lost(&self, now: Instant, server: ServerId) -> bool {
+        self.heard.get(&server).is_some_and(|heard| now.since(heard.at) > LOST)
     }
 
     /// Whether the server is alive, and not [`STUCK`]. One that nobody can reach may still send heartbeats.

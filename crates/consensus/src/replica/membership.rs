@@ -21,7 +21,7 @@ use keel_proof::state::{Mark, Past};
 use keel_proof::{
     Certificate, Entry, Hash, Header, Height, Invalid, Op, Phase, Proof, ProvenOrder, RingId, ServerId, Time,
 };
-use keel_wire::admin::Inventory;
+use keel_wire::admin::{Handicap, Inventory};
 use keel_wire::consensus::ToMember;
 
 use super::Replica;
@@ -69,6 +69,8 @@ pub(super) struct Membership {
     pub inventory: Option<Inventory>,
     /// Whether we are known to have all of that content.
     pub has_content: bool,
+    /// See [`Count::Shortfall`].
+    pub shortfall: Option<Handicap>,
     /// The bytes that each of the latest blocks with content saved, to add to the chunks part's next count.
     recent_saves: VecDeque<(Height, u64)>,
     /// How many requests have become final since the server started.
@@ -192,6 +194,7 @@ impl Replica {
                 (Some(self.membership.with_later_saves((found, height))), found.lacking == 0)
             }
             Count::Withdrawn { has_content } => (None, has_content),
+            Count::Shortfall(shortfall) => return self.membership.shortfall = shortfall,
         };
         match self.membership.inventory {
             // Content that we had no room for is not gone.

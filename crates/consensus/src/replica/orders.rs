@@ -195,14 +195,16 @@ impl Replica {
 
     fn handicap(&self, ctx: &Ctx) -> Option<Handicap> {
         let (disk, membership) = (&ctx.context.disk, &self.membership);
+        let is_lost = |member| self.pacemaker.peers().is_lost(ctx.instant(), member);
         let all = [
             (Handicap::DiskExhausted, disk.is_exhausted()),
             (Handicap::DiskStalled, disk.is_stalled()),
             (Handicap::DiskNearlyFull, disk.nearly_full()),
             (Handicap::ContentLacking, membership.inventory.is_some_and(|found| found.lacking > 0)),
             (Handicap::ContentUnchecked, !membership.has_content),
+            (Handicap::CutOff, self.others().next().is_some() && self.others().all(is_lost)),
         ];
-        all.into_iter().find_map(|(handicap, holds)| holds.then_some(handicap))
+        all.into_iter().find_map(|(handicap, holds)| holds.then_some(handicap)).or(membership.shortfall)
     }
 
     /// This replica's report for an operator.

@@ -218,3 +218,17 @@ fn a_full_member_is_no_spare_and_two_stop_an_idle_ring() {
         assert_eq!((spare_faults(&survey), survey.is_out_of_space(&survey.rings[&RING])), expected);
     }
 }
+
+#[test]
+fn a_member_is_no_spare_from_the_moment_that_it_is_cut_off_either_way() {
+    let (member, others) = ([Node::Server(ServerId(2))], [0, 1, 3].map(|id| Node::Server(ServerId(id))));
+    for (from, to) in [(&member[..], &others[..]), (&others[..], &member[..])] {
+        let mut sim = cluster(1, []);
+        save(&mut sim, 0, 100);
+        sim.run_for(secs(5));
+        assert_eq!(spare_faults(&survey(&mut sim)), 1);
+        sim.cut(from, to);
+        let job = sim.operate(async |operator| operator.survey_from_now().await);
+        assert_eq!(spare_faults(&sim.finish(&job, JOB).unwrap()), 0);
+    }
+}

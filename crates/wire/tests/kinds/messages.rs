@@ -167,7 +167,10 @@ fn to_chunks(pins: &mut Pins) {
     pins.variants([
         ToChunks::Upload(uploader, claim.clone()),
         ToChunks::Member { ring: RING, chunk: CHUNK, message: Transfer::Lack },
-        ToChunks::Challenge(TAG, Challenge { ring: RING, chunk: CHUNK, offset: 1, saved: TIME }),
+        ToChunks::Challenge(
+            TAG,
+            Challenge { ring: RING, chunk: CHUNK, offset: 1, saved: TIME, is_doubted: true },
+        ),
         ToChunks::Response(TAG, Response::NotYet),
         ToChunks::Errand { errand: errand.clone(), signature, source: SERVER },
         ToChunks::Receipt(TAG, receipt()),
@@ -241,5 +244,14 @@ fn replies(pins: &mut Pins) {
     use Activity::*;
     pins.variants([Voting, CatchingUp, Copying, AwaitingEpoch, Fenced, Retired]);
     use keel_wire::admin::Handicap::*;
-    pins.variants([DiskExhausted, DiskStalled, DiskNearlyFull, ContentUnchecked, ContentLacking]);
+    pins.variants([
+        DiskExhausted,
+        DiskStalled,
+        DiskNearlyFull,
+        ContentUnchecked,
+        ContentLacking,
+        ContentBehind,
+        ContentDoubted,
+        CutOff,
+    ]);
 }

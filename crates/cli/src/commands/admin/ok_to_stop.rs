@@ -19,7 +19,7 @@ pub struct Args {
 }
 
 pub async fn run(admin_ctx: &AdminCtx, Args { names }: &Args) -> Result<ExitCode> {
-    let (stopping, survey) = (admin_ctx.servers(names)?, admin_ctx.operator.survey().await);
+    let (stopping, survey) = (admin_ctx.servers(names)?, admin_ctx.operator.survey_from_now().await);
     let is_touched = |ring: &&RingSurvey| ring.committee().servers().any(|server| stopping.contains(&server));
     // ⚠ A ring that shows no quorum may have other members by now, or may have split.
     let rings = survey.rings.values().filter(|ring| is_touched(ring) || !survey.shows_quorum(ring));

@@ -204,7 +204,7 @@ kinds! {
 structures! {
     Answer { epoch_changes, certificate, proof }
     ReplyTo { tag, ring, epoch, mark }
-    Challenge { ring, chunk, offset, saved }
+    Challenge { ring, chunk, offset, saved, is_doubted }
     Entry { signed, receipts }
     Floor { era, height, marks }
     Held { header, nodes }
