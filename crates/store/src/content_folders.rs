@@ -103,21 +103,24 @@ impl ContentFolders {
         Ok(lengths)
     }
 
-    /// The folder with the most free space, of those with room if there are any, for [`Self::add_pack`].
+    /// The folder with the most free space, of those with most of their reserve left, for [`Self::add_pack`].
     pub fn emptiest(&self) -> usize {
         let free = |(_, folder): &(_, &ContentFolder)| {
-            device::space_under(&folder.path).map(|it| (it.room() > 0, it.free))
+            device::space_under(&folder.path).map(|it| (reserve_left(it), it.free))
         };
         let named = self.folders.iter().enumerate().filter(|(_, folder)| !folder.is_retiring);
         named.max_by_key(free).map_or(0, |(home, _)| home)
     }
 
-    /// Whether this pack's disk is down to its reserve, while another has room. The pack must then grow no more.
+    /// Whether this pack's disk is down to its reserve, while another is better off. The pack must then grow no more,
+    /// since content is admitted by the [best of the disks](Self::space).
     pub fn is_crowded_out(&self, pack: u64) -> bool {
-        let has_room = |folder: &ContentFolder| !folder.is_retiring && !device::nearly_full(&folder.path);
+        let left = |folder: &ContentFolder| match folder.is_retiring {
+            true => 0,
+            false => device::space_under(&folder.path).map_or(WHOLE_RESERVE, reserve_left),
+        };
         self.folders.iter().filter(|folder| !folder.is_retiring).count() > 1
-            && !has_room(self.home(pack))
-            && self.folders.iter().any(has_room)
+            && is_worse_off(left(self.home(pack)), self.folders.iter().map(left))
     }
 
     /// Gives a new pack in this folder a number above `last`.
@@ -221,6 +224,17 @@ impl ContentFolder {
     }
 }
 
+const WHOLE_RESERVE: u64 = 1024;
+
+fn reserve_left(disk: Space) -> u64 {
+    ((disk.free - disk.room()) * WHOLE_RESERVE).checked_div(disk.reserve()).unwrap_or(WHOLE_RESERVE)
+}
+
+/// Saves stop when the best disk has a quarter of its reserve. The margin is less, and keeps the packs from being tiny.
+fn is_worse_off(left: u64, mut others: impl Iterator<Item = u64>) -> bool {
+    left < WHOLE_RESERVE && others.any(|other| other >= (left + WHOLE_RESERVE / 16).min(WHOLE_RESERVE))
+}
+
 fn together(disks: &[Space]) -> Option<Space> {
     let (total, room) =
         (disks.iter().map(|disk| disk.total).sum(), disks.iter().map(|disk| disk.room()).sum::<u64>());
@@ -249,6 +263,17 @@ fn random() -> u64 {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_pack_leaves_a_full_disk_whenever_the_disks_together_still_take_saves() {
+        let disk = |free_mib: u64| Space { free: free_mib << 20, total: 1 << 40 };
+        let leaves =
+            |ours, other| is_worse_off(reserve_left(disk(ours)), [reserve_left(disk(other))].into_iter());
+        for other in (0..3000).filter(|other| !together(&[disk(300), disk(*other)]).unwrap().is_exhausted()) {
+            assert!(leaves(300, other), "beside {other} MiB");
+        }
+        assert!(leaves(2040, 2050) && !leaves(1000, 1010) && !leaves(2050, 9000));
+    }
 
     #[test]
     fn disks_together_have_room_only_while_one_of_them_has() {
