@@ -603,7 +603,9 @@ impl Mirror {
         if is_due && following.storing.is_none() {
             following.storing_updates = std::mem::take(&mut following.updates);
             following.checkpoint_at = ctx.after(CHECKPOINT_EVERY + ctx.jitter(CHECKPOINT_EVERY));
-            if following.stored != chain.header().root {
+            // The store judges a cached chunk only by a checkpoint that came after it.
+            if std::mem::take(&mut self.reads.contents.has_cached) || following.stored != chain.header().root
+            {
                 following.stored = chain.header().root;
                 following.storing = Some(ctx.checkpoint(chain.snapshot.clone()));
             }

@@ -29,6 +29,8 @@ pub struct Contents {
     streams: Pulls<Waiter>,
     /// The most recently read large chunks, newest first.
     hot: VecDeque<(ChunkId, Slicer)>,
+    /// Whether a chunk has been cached since the owner last cleared this.
+    pub has_cached: bool,
 }
 
 enum Waiter {
@@ -64,7 +66,12 @@ impl Delivery {
 
 impl Contents {
     pub fn new() -> Self {
-        Self { reads: Pulls::new(Purpose::Read), streams: Pulls::new(Purpose::Stream), hot: VecDeque::new() }
+        Self {
+            reads: Pulls::new(Purpose::Read),
+            streams: Pulls::new(Purpose::Stream),
+            hot: VecDeque::new(),
+            has_cached: false,
+        }
     }
 
     fn pulls(&mut self, purpose: Purpose) -> &mut Pulls<Waiter> {
@@ -151,6 +158,7 @@ impl Contents {
             }
         }
         self.keep_hot(chunk, slicer);
+        self.has_cached = true;
         ctx.out.push(Action::Write(Write::Cache(chunk, bytes)));
         if ctx.topology.role == Role::Primary {
             ctx.out.push(Action::Tell(Part::Chunks, Event::Lacking(ctx.ring, chunk)));

@@ -3,6 +3,9 @@
 //! Once a checkpoint shows that a ring has dropped content, a *sweep* walks the ring's versions, and erases every cached
 //! chunk that it does not come across. It can follow only the index chunks that are cached, so a chunk that was cached
 //! without its index goes too, and is fetched again when it is next read.
+//!
+//! ⚠ A download that is under way goes on caching an erased version, for as long as any source has it. So later checkpoints
+//! bring further sweeps, ever further apart.
 
 use std::collections::{BTreeMap, HashSet};
 use std::sync::mpsc::{Receiver, RecvTimeoutError};
@@ -36,29 +39,45 @@ struct Latest {
     /// Where the cache ended at that moment. A later chunk may be of a later version. `None` for a checkpoint from before
     /// the restart.
     cached: Option<Position>,
+    noted: Instant,
+}
+
+/// A ring's last sweep.
+struct Swept {
+    /// The ring's total of released bytes, and when a checkpoint first had that total.
+    released: (u64, Instant),
+    /// When the sweep's checkpoint was noted.
+    noted: Instant,
+}
+
+impl Swept {
+    fn may_be_repeated(&self) -> bool {
+        self.noted.elapsed() >= (self.noted.duration_since(self.released.1) / 4).min(LONGEST_PAUSE)
+    }
 }
 
 impl CacheSweep {
     pub fn note(&self, snapshots: &[Snapshot], cached: Option<Position>) {
         for snapshot in snapshots {
             let (state, range) = (snapshot.state.clone(), snapshot.epoch_chain.committee().range.clone());
-            self.0.lock().insert(snapshot.ring(), Latest { state, range, cached });
+            self.0.lock().insert(snapshot.ring(), Latest { state, range, cached, noted: Instant::now() });
         }
     }
 
     /// Runs until the sender of `stopped` is dropped.
     pub fn run(&self, shared: &Shared, stopped: &Receiver<()>) {
         let rest = |time| (stopped.recv_timeout(time) == Err(RecvTimeoutError::Timeout)).then_some(());
-        // Each ring's total of released bytes at its last sweep.
-        let (mut swept, mut pause) = (BTreeMap::new(), PAUSE);
+        let (mut swept, mut pause) = (BTreeMap::<RingId, Swept>::new(), PAUSE);
         while rest(pause).is_some() {
             let (began, rings) = (Instant::now(), self.0.lock().clone());
-            for (ring, Latest { state, range, cached }) in rings {
-                if let (Some(cached), Ok(released)) = (cached, state.released_bytes())
-                    && released != swept.get(&ring).copied().unwrap_or(0)
+            for (ring, Latest { state, range, cached, noted }) in rings {
+                if let (Some(cached), Ok(released @ 1..)) = (cached, state.released_bytes())
+                    && let last = swept.get(&ring).filter(|last| last.released.0 == released)
+                    && last.is_none_or(|last| last.noted < noted && last.may_be_repeated())
                     && self.sweep(shared, &range, cached, &rest).is_some()
                 {
-                    swept.insert(ring, released);
+                    let released = last.map_or((released, noted), |last| last.released);
+                    swept.insert(ring, Swept { released, noted });
                 }
             }
             pause = (began.elapsed() * PAUSE_PER_SWEEP).clamp(PAUSE, LONGEST_PAUSE);

@@ -92,3 +92,21 @@ fn the_cache_lists_no_more_chunks_than_its_memory_allows() {
     let has = |nth| running.store.disk().chunk(&chunk(nth, 50).0).is_some();
     assert!(running.store.memory().cache_entries <= 1 << 19 && (16_000..20_000).all(has));
 }
+
+#[test]
+fn what_a_download_caches_after_its_version_was_erased_is_erased_too() {
+    let server = secondary();
+    let running = server.start();
+    let state = saved(&State::empty(running.store.disk().nodes(RING)), [0]);
+    let mut changes = state.change();
+    changes.set_note(Note::Released, &2000u64).unwrap();
+    let state = changes.finish().unwrap();
+    for nth in 1..3 {
+        let id = ChunkId { project: ProjectId::CATALOG, hash: chunk(nth, 1000).0.hash };
+        running.cache((id, chunk(nth, 1000).1));
+        running.checkpoint(server.certify(nth, &state));
+        let end = &chunk(nth, 1000).1[968..];
+        let holds = |file| fs::read(file).unwrap().windows(32).any(|window| window == end);
+        wait_until(|| !files_in(&server.path("cache")).into_iter().any(holds));
+    }
+}
