@@ -14,10 +14,18 @@ pub struct Buffers {
     pub unsent: usize,
     /// Whether a frame is decoded however much it grows. Members send each other lists that only the frame bounds.
     pub takes_any_message: bool,
+    /// How many connections may be in each of the two stages of a handshake.
+    pub handshakes: usize,
 }
 
 impl Default for Buffers {
     fn default() -> Self {
-        Self { arriving: 128 << 20, client_frame: FRAME_BYTES, unsent: 128 << 20, takes_any_message: true }
+        Self {
+            arriving: 128 << 20,
+            client_frame: FRAME_BYTES,
+            unsent: 128 << 20,
+            takes_any_message: true,
+            handshakes: crate::accept::PLACES,
+        }
     }
 }

@@ -113,6 +113,7 @@ impl Shares {
                         client_frame: READ_BYTES,
                         unsent: size((4 * part).max(LEAST)),
                         takes_any_message: false,
+                        ..Buffers::default()
                     },
                     huge_pages: memory >= HUGE_PAGES_FROM,
                 }

@@ -66,6 +66,25 @@ pub fn raise_file_limit() -> u64 {
     getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX)
 }
 
+/// The process's limit of open files, and how it is shared. A quarter is kept for other servers, and for the files that are
+/// being written.
+#[derive(Clone, Copy)]
+pub(crate) struct Descriptors(pub usize);
+
+impl Descriptors {
+    /// Two for handshakes, the monitor's, and the store's three.
+    const POOLS: usize = 6;
+    const LARGEST_POOL: usize = 1024;
+
+    pub fn pool(self, most: usize) -> usize {
+        most.min(self.0 / 16)
+    }
+
+    pub fn clients(self) -> usize {
+        self.0 / 4 * 3 - Self::POOLS * self.pool(Self::LARGEST_POOL)
+    }
+}
+
 /// Turns transparent huge pages off. The allocator asks for them, and each is then wholly resident, however little
 /// of it is used.
 pub fn refuse_huge_pages() {

@@ -23,7 +23,8 @@ use crate::memory::Shares;
 use crate::monitor::Monitor;
 use crate::parts::Parts;
 use crate::process::{
-    HANDSHAKE_THREAD, raise_file_limit, refuse_huge_pages, report_panics, survive_file_size_limit,
+    Descriptors, HANDSHAKE_THREAD, raise_file_limit, refuse_huge_pages, report_panics,
+    survive_file_size_limit,
 };
 use crate::propagation::Propagation;
 use crate::signer::Signer;
@@ -66,8 +67,10 @@ impl Server {
             (folder.config()?, folder.identity()?, Arc::new(folder.directory()?));
         let me = directory.servers.values().find(|server| server.identity == identity.public());
         let me = me.ok_or(Error::NotListed(identity.public()))?.clone();
-        let memory = config.memory(me.role);
-        let most_clients = fit_the_process(&memory);
+        let mut memory = config.memory(me.role);
+        fit_the_process(&memory);
+        let descriptors = Descriptors(usize::try_from(raise_file_limit()).unwrap_or(usize::MAX));
+        memory.buffers.handshakes = descriptors.pool(memory.buffers.handshakes);
         let (stop, fatal) = mpsc::channel();
         report_panics(stop.clone());
 
@@ -78,7 +81,7 @@ impl Server {
         let endpoint = Endpoint::server(directory.cluster, &identity, &me);
         let network =
             Arc::new(Network::new(endpoint, Arc::clone(&directory), hooks.wan).with_buffers(memory.buffers));
-        network.limit_clients(most_clients, memory.replies);
+        network.limit_clients(memory.clients.min(descriptors.clients()), memory.replies);
         let sockets = network.take_sockets().map_err(Error::Thread)?;
 
         let verifier = Verifier::default();
@@ -120,7 +123,8 @@ impl Server {
         let (monitor, replies) = tokio::sync::mpsc::unbounded_channel();
         if let Some(listener) = scrapes {
             runtime.spawn(
-                Monitor::new(me.id, Arc::clone(&parts), Arc::clone(&metrics), replies).serve(listener),
+                Monitor::new(me.id, Arc::clone(&parts), Arc::clone(&metrics), replies)
+                    .serve(listener, descriptors),
             );
         }
         let world = Arc::new(World {
@@ -195,16 +199,14 @@ impl Server {
     }
 }
 
-/// Sets the process's limits to suit these shares. Returns how many clients there is room for.
-fn fit_the_process(memory: &Shares) -> usize {
+/// Sets the process's limits to suit these shares.
+fn fit_the_process(memory: &Shares) {
     if !memory.huge_pages {
         refuse_huge_pages();
     }
     if memory.is_small() {
         crate::heap::become_frugal();
     }
-    // A quarter of the open files is kept for the disk and for other servers.
-    memory.clients.min(usize::try_from(raise_file_limit() / 4 * 3).unwrap_or(usize::MAX))
 }
 
 fn cannot_listen(address: &str) -> impl FnOnce(std::io::Error) -> Error {

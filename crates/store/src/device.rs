@@ -107,6 +107,12 @@ pub fn space_under(folder: &Path) -> Option<Space> {
     Some(Space { free: bytes(disk.f_bavail), total: bytes(usable) })
 }
 
+/// How many files one of the store's three caches of them may keep open: `most`, or a sixteenth of the process's limit.
+pub fn open_files(most: usize) -> usize {
+    let limit = rustix::process::getrlimit(rustix::process::Resource::Nofile).current;
+    limit.map_or(most, |limit| (limit as usize / 16).clamp(16, most))
+}
+
 pub fn nearly_full(folder: &Path) -> bool {
     space_under(folder).is_some_and(|space| space.total > 0 && space.room() == 0)
 }

@@ -81,7 +81,7 @@ impl Index {
         let database = Database::builder(&*folder)
             .cache_size(memory_bytes / 4)
             .max_journaling_size(64 << 20)
-            .max_cached_files(Some(128))
+            .max_cached_files(Some(crate::device::open_files(128)))
             .worker_threads(1)
             .open()?;
         let memtable_bytes = memory_bytes / 4;

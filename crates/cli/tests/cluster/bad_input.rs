@@ -7,7 +7,7 @@ use std::process::{Command, Stdio};
 
 use keel_proof::Hash;
 
-use crate::harness::{Cluster, KEEL, RING, fails, keel};
+use crate::harness::{Cluster, KEEL, Process, RING, eventually, fails, keel};
 use crate::writers::Writers;
 
 fn serve(cluster: &Cluster, name: &str) -> Command {
@@ -105,4 +105,22 @@ fn a_server_whose_disk_is_full_stops_and_loses_nothing() {
     cluster.restart(full);
     cluster.kill(&RING[..2]);
     writers.audit();
+}
+
+#[test]
+fn silent_connections_leave_a_server_with_few_descriptors_enough_for_its_disk() {
+    crate::harness::raise_file_limit();
+    let (cluster, name) = (Cluster::start(), RING[3]);
+    cluster.kill(&[name]);
+    let mut limited = Command::new("sh");
+    limited.args(["-c", r#"ulimit -n 1024; exec "$0" serve --exit-with-parent "$1""#, KEEL]);
+    limited.arg(cluster.server(name)).stdin(Stdio::piped()).stderr(Stdio::null());
+    let (mut server, address) = (Process(limited.spawn().unwrap()), cluster.address(name));
+    eventually("it listens", || TcpStream::connect(&address).is_ok());
+    let _silent = Vec::from_iter((0..1100).map(|_| TcpStream::connect(&address).unwrap()));
+
+    // Only five of the seven are left, so every save now needs its vote.
+    cluster.kill(&RING[..2]);
+    Writers::start(&cluster).audit();
+    assert!(server.0.try_wait().unwrap().is_none());
 }

@@ -20,8 +20,8 @@ use tokio::sync::oneshot;
 
 use super::connection::Lease;
 
-/// The most connections in each of the two stages.
-const PLACES: usize = 1024;
+/// The most connections in each of the two stages, unless the process has few descriptors.
+pub(crate) const PLACES: usize = 1024;
 
 /// How many places of a listed server's address do not count: enough for all its lanes and stripes at once.
 const KEPT_PLACES: isize = 16;
@@ -41,6 +41,7 @@ pub(super) type Displaced = oneshot::Receiver<Infallible>;
 /// The connections at one stage of the handshake.
 pub(super) struct Handshakes {
     protected_for: Duration,
+    places: usize,
     /// Each address's connections, oldest first. No list is empty.
     by_source: HashMap<IpAddr, VecDeque<Place>>,
     taken: usize,
@@ -57,12 +58,22 @@ impl Handshakes {
     /// The first stage: connections that have sent nothing. An honest dialer sends at once, so these need no
     /// protection.
     pub fn silent() -> Self {
-        Self { protected_for: Duration::ZERO, by_source: HashMap::new(), taken: 0, listed: HashSet::new() }
+        Self {
+            protected_for: Duration::ZERO,
+            places: PLACES,
+            by_source: HashMap::new(),
+            taken: 0,
+            listed: HashSet::new(),
+        }
     }
 
     /// The second stage: connections that have sent their first byte.
     pub fn begun() -> Self {
         Self { protected_for: PROTECTED_FOR, ..Self::silent() }
+    }
+
+    pub fn within(self, places: usize) -> Self {
+        Self { places, ..self }
     }
 
     /// Sets the addresses of each listed server.
@@ -79,7 +90,7 @@ impl Handshakes {
     /// Gives a connection a place, displacing another if need be. `None` if there is no place for it.
     pub fn enter(&mut self, now: Instant, from: IpAddr, connection: u64) -> Option<Displaced> {
         let source = source_of(from);
-        if self.taken >= PLACES {
+        if self.taken >= self.places {
             let own = self.counted(&source, self.by_source.get(&source).map_or(0, VecDeque::len));
             let (&largest_source, places) = self.by_source.iter().max_by_key(|(source, places)| {
                 (self.counted(source, places.len()), Reverse(places[0].began))

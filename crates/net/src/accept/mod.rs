@@ -28,6 +28,7 @@ use self::arriving::{Arriving, Source};
 pub(crate) use self::clients::Clients;
 use self::connection::{Lease, answer, welcoming};
 use self::handshakes::Handshakes;
+pub(crate) use self::handshakes::PLACES;
 use self::reader::Reception;
 pub(crate) use self::reader::{Next, Reader};
 use crate::dial::HANDSHAKE;
@@ -92,8 +93,8 @@ impl Acceptor {
                 meter,
                 client_frame_bytes: buffers.client_frame,
             }),
-            silent: Mutex::new(Handshakes::silent()),
-            handshakes: Mutex::new(Handshakes::begun()),
+            silent: Mutex::new(Handshakes::silent().within(buffers.handshakes)),
+            handshakes: Mutex::new(Handshakes::begun().within(buffers.handshakes)),
             servers,
             clients,
             threads,

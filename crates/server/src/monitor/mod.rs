@@ -29,6 +29,7 @@ use tokio::time::{sleep, timeout};
 use self::pages::Findings;
 use crate::Metrics;
 use crate::parts::Parts;
+use crate::process::Descriptors;
 
 /// The client that the monitor appears as to the machines. Real links are numbered from zero, so none has this
 /// number.
@@ -59,8 +60,9 @@ impl Monitor {
         Self { me, parts, metrics, replies: Mutex::new((Tag(0), replies)) }
     }
 
-    pub async fn serve(self, listener: keel_net::Listener) {
-        let (monitor, mut places) = (Arc::new(self), Places::new(CONNECTIONS, PROTECTED_FOR));
+    pub async fn serve(self, listener: keel_net::Listener, descriptors: Descriptors) {
+        let (monitor, mut places) =
+            (Arc::new(self), Places::new(descriptors.pool(CONNECTIONS), PROTECTED_FOR));
         loop {
             let Ok((stream, _)) = listener.accept().await else {
                 sleep(PATIENCE).await;

@@ -70,7 +70,7 @@ impl Files {
             device,
             page_cache,
             last_number: 0.into(),
-            readers: quick_cache::sync::Cache::new(OPEN_SEGMENTS),
+            readers: quick_cache::sync::Cache::new(device::open_files(OPEN_SEGMENTS)),
             last_unread: Mutex::default(),
         }
     }

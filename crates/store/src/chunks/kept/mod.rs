@@ -132,7 +132,7 @@ impl Kept {
             queued_bytes: 0.into(),
             unreadable: Mutex::default(),
             lengths: Mutex::new(lengths.clone()),
-            readers: quick_cache::sync::Cache::new(OPEN_PACKS),
+            readers: quick_cache::sync::Cache::new(device::open_files(OPEN_PACKS)),
             indexing: Mutex::default(),
             guard: Mutex::default(),
         };
