@@ -8,7 +8,7 @@ use keel_sim::{Ask, Capacity, Detail, Shape, Sim};
 use crate::{RING, begin_replacing, save};
 
 /// How many saves succeed in 20 s, while users send more than twice what the leader's link carries.
-fn saved_in_an_overload(has_move: bool) -> usize {
+fn saved_in_an_overload(seed: u64, has_move: bool) -> usize {
     let links = Some(Capacity { primary_mbit_s: Some(10), ..Capacity::default() });
     let shape = Shape {
         links,
@@ -16,7 +16,7 @@ fn saved_in_an_overload(has_move: bool) -> usize {
         secondaries: Vec::new(),
         ..Shape::tolerating(1)
     };
-    let mut sim = Sim::new(1, shape, Detail::Nothing);
+    let mut sim = Sim::new(seed, shape, Detail::Nothing);
     (0..20).for_each(|_| _ = save(&mut sim, 0, 1_000_000));
     let leader = sim.leader(RING);
     let _job = has_move.then(|| begin_replacing(&mut sim, vec![leader]));
@@ -32,9 +32,11 @@ fn saved_in_an_overload(has_move: bool) -> usize {
 #[test]
 #[should_panic(expected = "a move makes the overload worse")]
 fn a_move_costs_an_overloaded_ring_under_a_tenth_of_its_saves() {
-    let [without, with] = [false, true].map(saved_in_an_overload);
-    assert!(
-        with * 10 > without * 9,
-        "a move makes the overload worse: {with} saves, and {without} without it"
-    );
+    for seed in 1..=6 {
+        let [without, with] = [false, true].map(|has_move| saved_in_an_overload(seed, has_move));
+        assert!(
+            with * 10 > without * 9,
+            "a move makes the overload worse: {with} saves, and {without} without it"
+        );
+    }
 }
