@@ -20,7 +20,8 @@ pub enum Error {
     )]
     NotListed(PublicKey),
     #[error(
-        "cannot listen on {address}: {error}; stop what is using it, or change `listen` or `metrics` in server.toml"
+        "cannot listen on {address}: {error}; stop what is using it, or change `listen` or `metrics` in server.toml. \
+         If the server has moved, give it the founding.keel that `keel admin add` wrote"
     )]
     Listen { address: String, error: io::Error },
     #[error(

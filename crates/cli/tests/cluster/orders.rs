@@ -692,3 +692,16 @@ fn no_more_addresses_change_at_once_than_the_catalog_can_do_without() {
     respell(1).unwrap();
     succeeds(&mut cluster.order(&["add", "new.toml"]));
 }
+
+#[test]
+fn a_server_whose_address_changes_gets_files_that_have_the_new_one() {
+    let cluster = Installation::running();
+    for port in [":07401", ":7401"] {
+        fs::write(cluster.path("new.toml"), cluster.file().replacen(":7401", port, 1)).unwrap();
+        let said = succeeds(&mut cluster.order(&["add", "new.toml"]));
+        let folder = said.split_once("Copy the files in ").unwrap().1.split(' ').next().unwrap();
+        let written = keel_server::Folder::new(cluster.path(folder)).directory().unwrap();
+        assert!(written.servers.values().any(|server| server.address.ends_with(port)));
+        cluster.await_all_well();
+    }
+}

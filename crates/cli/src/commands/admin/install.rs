@@ -185,6 +185,22 @@ pub async fn add(admin_ctx: &mut AdminCtx, args: &Files) -> Result<()> {
         operator.submit_publication(orders).await?;
         admin_ctx.user_ctx.remember()?;
     }
+    // A server listens where its own founding.keel says, and no other server would reach it there to tell it more.
+    let has_moved = |server: &&Server| {
+        let written = Folder::new(args.out.join(&server.name)).directory().ok();
+        let mut known = written.iter().chain([old]).filter_map(|it| it.servers.get(&server.id));
+        known.any(|it| it.identity == server.identity && it.address != server.address)
+    };
+    for server in wanted.servers.iter().filter(has_moved) {
+        let proven = admin_ctx.user_ctx.user.client().directory().directory_file().open()?;
+        require_record(&server.name, proven.servers.get(&server.id) == Some(server))?;
+        write_server_files(&cluster_spec, &proven, server, &args.out)?;
+        let (name, folder) = (&server.name, args.out.join(&server.name));
+        say!(
+            "Copy the files in {} to {name}, and start it again. Only founding.keel is needed.",
+            folder.display()
+        );
+    }
     // This includes servers that an interrupted run published.
     let lacks_files =
         |server: &&Server| !old.founding.servers.contains(server) && !has_files(server, &args.out);
