@@ -116,6 +116,12 @@ pub trait Disk: Send + Sync {
     fn is_stalled(&self) -> bool {
         false
     }
+
+    /// Whether the writes that wait have filled their memory, and none is being finished. Many more would block the machine,
+    /// and with it the server's reads (rule X5).
+    fn is_stuck(&self) -> bool {
+        false
+    }
 }
 
 /// The result of [`Disk::scrub`].

@@ -287,8 +287,9 @@ impl Store {
             }
             let (wal_writer, queue) = (
                 WalThread::new(Arc::clone(&self.shared), log, tally, pack_writer),
-                Arc::new(Queue::within(self.queue_bytes)),
+                Arc::new(Queue::within(self.queue_bytes).with_slack()),
             );
+            self.shared.writers.lock().push(Arc::clone(&queue));
             self.queues.extend([(Part::Chunks, chunks), (Part::Consensus, Arc::clone(&queue))]);
             self.spawn("store-log".into(), move |_| wal_writer.run(&queue))?;
         }
@@ -320,9 +321,10 @@ impl Store {
         part: Part,
         chores: &mpsc::SyncSender<Chore>,
     ) -> io::Result<Arc<Queue<Job>>> {
+        let queue = Queue::within(self.queue_bytes);
         let (pack_writer, queue) = (
             PackWriter::new(part, Arc::clone(&self.shared), chores.clone()),
-            Arc::new(Queue::within(self.queue_bytes)),
+            Arc::new(if part == Part::Reads { queue.with_slack() } else { queue }),
         );
         self.shared.writers.lock().push(Arc::clone(&queue));
         let jobs = Arc::clone(&queue);

@@ -13,10 +13,15 @@ const WAKE_BYTES: usize = 256 << 10;
 const FULL_BYTES: usize = 64 << 20;
 const LEAST_FULL_BYTES: usize = 12 << 20;
 
+/// A full queue is *stuck* once its thread has finished nothing for this long.
+const STUCK_AFTER: Duration = Duration::from_secs(1);
+
 pub struct Queue<T> {
     state: Mutex<State<T>>,
     changed: Condvar,
     full_bytes: usize,
+    /// See [`Self::with_slack`].
+    slack_bytes: usize,
 }
 
 struct State<T> {
@@ -32,6 +37,12 @@ struct State<T> {
     busy_since: Option<Instant>,
 }
 
+impl<T> State<T> {
+    fn has_stalled(&self) -> bool {
+        self.busy_since.is_some_and(|since| since.elapsed() > STUCK_AFTER)
+    }
+}
+
 impl<T> Queue<T> {
     pub fn new() -> Self {
         let state = State {
@@ -42,11 +53,24 @@ impl<T> Queue<T> {
             closed: false,
             busy_since: None,
         };
-        Self { state: Mutex::new(state), changed: Condvar::new(), full_bytes: FULL_BYTES }
+        Self { state: Mutex::new(state), changed: Condvar::new(), full_bytes: FULL_BYTES, slack_bytes: 0 }
     }
 
     pub fn within(bytes: u64) -> Self {
         Self { full_bytes: (bytes as usize).clamp(LEAST_FULL_BYTES, FULL_BYTES), ..Self::new() }
+    }
+
+    /// For a machine that stops writing while its queue [is stuck](Self::is_stuck). The queue then takes as much again, so
+    /// that the machine goes on with its other work.
+    pub fn with_slack(self) -> Self {
+        Self { slack_bytes: self.full_bytes, ..self }
+    }
+
+    pub fn is_stuck(&self) -> bool {
+        self.slack_bytes > 0 && {
+            let state = self.state.lock();
+            state.queued_bytes + state.taken_bytes >= self.full_bytes && state.has_stalled()
+        }
     }
 
     /// Whether the writing thread is so far behind that optional work should be dropped.
@@ -68,8 +92,15 @@ impl<T> Queue<T> {
 
     pub fn push_all(&self, jobs: impl IntoIterator<Item = T>, bytes: usize, urgent: bool) {
         let mut state = self.state.lock();
-        self.changed
-            .wait_while(&mut state, |s| !s.closed && s.queued_bytes + s.taken_bytes >= self.full_bytes);
+        let most =
+            |state: &State<T>| self.full_bytes + if state.has_stalled() { self.slack_bytes } else { 0 };
+        while !state.closed
+            && let bytes = state.queued_bytes + state.taken_bytes
+            && bytes >= self.full_bytes
+            && bytes >= most(&state)
+        {
+            self.changed.wait_for(&mut state, STUCK_AFTER / 4);
+        }
         if !state.closed {
             state.jobs.extend(jobs);
             state.queued_bytes += bytes;
@@ -114,5 +145,27 @@ impl<T> Drop for Serving<'_, T> {
     fn drop(&mut self) {
         self.0.close();
         self.0.state.lock().jobs.clear();
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::{Arc, mpsc};
+
+    use super::*;
+
+    #[test]
+    fn a_thread_that_hangs_does_not_block_its_machine_for_good() {
+        let (queue, (done, pushed)) = (Arc::new(Queue::within(0).with_slack()), mpsc::channel());
+        queue.push((), LEAST_FULL_BYTES, true);
+        queue.take();
+        let theirs = Arc::clone(&queue);
+        std::thread::spawn(move || {
+            theirs.push((), 1, true);
+            done.send(())
+        });
+        assert!(pushed.recv_timeout(Duration::from_secs(60)).is_ok() && queue.is_stuck());
+        queue.release(LEAST_FULL_BYTES);
+        assert!(!queue.is_stuck());
     }
 }

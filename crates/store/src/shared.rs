@@ -42,7 +42,7 @@ pub struct Shared {
     pub hot_bytes: u64,
     pub nodes: Arc<Nodes>,
     pub report: Arc<dyn Fn(Completion) + Send + Sync>,
-    /// The pack writers' queues.
+    /// The writing threads' queues.
     pub writers: Mutex<Vec<Arc<Queue<Job>>>>,
     page_cache: Arc<PageCache>,
     /// When the file system was last asked, and how much of its room is not yet spoken for.
@@ -201,6 +201,10 @@ impl Disk for Shared {
 
     fn is_stalled(&self) -> bool {
         self.writers.lock().iter().any(|queue| queue.busy_for() > STALLED_AFTER)
+    }
+
+    fn is_stuck(&self) -> bool {
+        self.writers.lock().iter().any(|queue| queue.is_stuck())
     }
 
     /// The space for content, unless the data folder's disk is nearer to being full. Copied nodes take their room once they are queued.

@@ -83,7 +83,8 @@ impl Checkpoints {
     /// Starts a checkpoint if one is due.
     pub fn tick(&mut self, ctx: &mut Ctx, replicas: &Replicas) {
         let updates = replicas.iter().map(Replica::weighed_updates).sum();
-        let is_late = self.due.is_none() && self.updates + self.most_unstored <= updates;
+        let is_late =
+            self.due.is_none() && self.updates + self.most_unstored <= updates || ctx.context.disk.is_stuck();
         if is_late && !*ctx.waits_for_checkpoint {
             ctx.rare(RingId::CATALOG, RareEvent::WaitedForCheckpoint);
         }

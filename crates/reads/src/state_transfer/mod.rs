@@ -322,6 +322,7 @@ impl Transfer {
         let disk = &ctx.topology.context.disk;
         let left = |space: Space| Space { free: space.free.saturating_sub(unwritten), ..space };
         if disk.nearly_full() && disk.space().is_some_and(|space| !left(space).has_room_for_state(is_needed))
+            || disk.is_stuck()
         {
             if !is_waiting {
                 ctx.rare(RareEvent::CopyWaitsForRoom);
