@@ -125,3 +125,30 @@ tests:
         exp_alerts:
           - exp_labels: { severity: page, ring: "2" }
             exp_annotations: { summary: "Too many members of ring 2 are out of disk space. Run `keel status`." }
+  - name: a full member stops a ring of four only if another is down
+    input_series:
+      - { series: 'keel_ring_out_of_space{ring="1",instance="m0"}', values: '1' }
+      - { series: 'keel_ring_quorum{ring="1",instance="m0"}', values: '3' }
+      - { series: 'keel_ring_out_of_space{ring="1",instance="m1"}', values: '0' }
+      - { series: 'keel_ring_quorum{ring="1",instance="m1"}', values: '3' }
+      - { series: 'keel_ring_out_of_space{ring="1",instance="m2"}', values: '0' }
+      - { series: 'keel_ring_quorum{ring="1",instance="m2"}', values: '3' }
+      - { series: 'keel_ring_out_of_space{ring="1",instance="m3"}', values: '0' }
+      - { series: 'keel_ring_quorum{ring="1",instance="m3"}', values: '3' }
+      - { series: 'keel_ring_out_of_space{ring="2",instance="m0"}', values: '1' }
+      - { series: 'keel_ring_quorum{ring="2",instance="m0"}', values: '3' }
+      - { series: 'keel_ring_out_of_space{ring="2",instance="m1"}', values: '0' }
+      - { series: 'keel_ring_quorum{ring="2",instance="m1"}', values: '3' }
+      - { series: 'keel_ring_out_of_space{ring="2",instance="m2"}', values: '0' }
+      - { series: 'keel_ring_quorum{ring="2",instance="m2"}', values: '3' }
+      - { series: 'keel_ring_out_of_space{ring="3",instance="m0"}', values: '0' }
+      - { series: 'keel_ring_quorum{ring="3",instance="m0"}', values: '3' }
+      - { series: 'keel_ring_out_of_space{ring="3",instance="m1"}', values: '0' }
+      - { series: 'keel_ring_quorum{ring="3",instance="m1"}', values: '3' }
+      - { series: 'keel_ring_out_of_space{ring="3",instance="m2"}', values: '0' }
+      - { series: 'keel_ring_quorum{ring="3",instance="m2"}', values: '3' }
+    alert_rule_test:
+      - alertname: KeelRingOutOfSpace
+        exp_alerts:
+          - exp_labels: { severity: page, ring: "2" }
+            exp_annotations: { summary: "Too many members of ring 2 are out of disk space. Run `keel status`." }

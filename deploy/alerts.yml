@@ -19,6 +19,8 @@ groups:
         expr: |
           3 * count by (ring) (group by (ring, instance) (keel_ring_out_of_space == 1))
             > count by (ring) (group by (ring, instance) (keel_ring_out_of_space))
+          or count by (ring) (group by (ring, instance) (keel_ring_out_of_space == 0)) < quantile by (ring) (0.5, max by (ring, instance) (keel_ring_quorum))
+            and on (ring) keel_ring_out_of_space == 1
         labels: { severity: page }
         annotations: { summary: "Too many members of ring {{ $labels.ring }} are out of disk space. Run `keel status`." }
       - alert: KeelAllServersDown

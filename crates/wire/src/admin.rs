@@ -109,6 +109,8 @@ pub struct SeatReport {
     /// If 2f members have answered since its start, and that is not enough: the members and followers that have not
     /// (rule R1).
     pub awaited: Vec<ServerId>,
+    /// How many members a save needs in the newest epoch.
+    pub quorum: u32,
 }
 
 /// Why a member does not count, even if it votes. It counts only if it could sign any save now, and has all its content.

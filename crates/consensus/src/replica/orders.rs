@@ -256,6 +256,7 @@ impl Replica {
             fence: ctx.fences.order_for(self.pbft.committee()).cloned().map(Box::new),
             timeline: self.blocks.last().state.timeline().unwrap_or_default(),
             awaited: self.restart.awaited(),
+            quorum: self.pbft.committee().quorum() as u32,
         }
     }
 }

@@ -80,6 +80,7 @@ impl Findings {
         gauge("ring_out_of_space", "1 if this member takes no save, since its disk is full", &|seat| {
             Some((seat.handicap == Some(Handicap::DiskExhausted)).into())
         });
+        gauge("ring_quorum", "How many members a save needs", &|seat| Some(seat.quorum.into()));
         gauge("ring_epoch", "Changes of the ring's members or keys", &|seat| Some(seat.epoch.0));
         gauge("ring_view", "Rises with each change of leader", &|seat| Some(seat.view.0));
         gauge("ring_liars", "Members proven to have signed two headers", &|seat| {

@@ -257,6 +257,7 @@ pub fn report() -> Report {
         view: VIEW,
         activity: Activity::Copying,
         inventory: Some(Inventory { epoch: EPOCH, read_back: EPOCH, bytes: 1, lacking: 2, lacks_room: true }),
+        quorum: 3,
         handicap: Some(keel_wire::admin::Handicap::ContentLacking),
         updates: 3,
         is_censored: true,
