@@ -104,9 +104,13 @@ fn what_a_download_caches_after_its_version_was_erased_is_erased_too() {
     for nth in 1..3 {
         let id = ChunkId { project: ProjectId::CATALOG, hash: chunk(nth, 1000).0.hash };
         running.cache((id, chunk(nth, 1000).1));
-        running.checkpoint(server.certify(nth, &state));
         let end = &chunk(nth, 1000).1[968..];
         let holds = |file| fs::read(file).unwrap().windows(32).any(|window| window == end);
-        wait_until(|| !files_in(&server.path("cache")).into_iter().any(holds));
+        let is_on_disk = || files_in(&server.path("cache")).into_iter().any(holds);
+        wait_until(is_on_disk);
+        wait_until(|| {
+            running.checkpoint(server.certify(nth, &state));
+            !is_on_disk()
+        });
     }
 }
