@@ -72,4 +72,6 @@ pub enum Doubt {
          have failed to mount"
     )]
     OtherDisk { deleted: usize, first: String },
+    #[error("a watch has already held back the delete or the older version of {first}")]
+    Held { first: String },
 }

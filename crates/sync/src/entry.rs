@@ -311,7 +311,7 @@ impl LocalEntry {
     }
 
     /// The content that an upload of this file or link would have had, under each key that the project has had.
-    async fn contents(&self, user: &User, project: ProjectId) -> Result<Vec<Content>> {
+    pub(crate) async fn contents(&self, user: &User, project: ProjectId) -> Result<Vec<Content>> {
         let (entry, user) = (self.clone(), user.clone());
         if entry.attributes.kind == Kind::File {
             write_back(self.path.to_path()).await?;

@@ -10,7 +10,7 @@ use std::path::PathBuf;
 use anyhow::{Context, Result, ensure};
 use keel_client::{Draft, Error, Kind, Profile};
 use keel_proof::limits::PATH_BYTES;
-use rustix::fs::{Access, AtFlags, Dir, DirEntry, FileType, Stat};
+use rustix::fs::{Access, AtFlags, FileType, RawDir, SeekFrom, Stat};
 use rustix::io::Errno;
 
 use super::kept;
@@ -26,6 +26,10 @@ use crate::{Address, Entry, Excludes, Listing, LocalEntry, LocalPath, OutwardLin
 pub(super) const IN_MEMORY: [u32; 4] = [0x0102_1994, 0x8584_58f6, 0x9584_58f6, 0x794c_7630];
 
 const OWNER_READS: u32 = 0o400;
+
+/// The room for a folder's first reading, and what an entry takes of it at most besides its name.
+const LISTING_BYTES: usize = 256 * 1024;
+const ENTRY_BYTES: usize = 32;
 
 /// The file system of the top, and of each folder that is on another than the folder above it.
 #[derive(Clone, Default)]
@@ -322,9 +326,26 @@ impl Walk<'_> {
     }
 }
 
+/// ⚠ A local file system changes no name during one call, but a name that is replaced between two calls may be in neither.
+/// So a large folder is read again, with room for all of it.
 fn all_parts(folder: &OwnedFd) -> rustix::io::Result<Vec<(OsString, FileType)>> {
-    let part = |item: DirEntry| (OsStr::from_bytes(item.file_name().to_bytes()).into(), item.file_type());
-    Dir::read_from(folder)?.map(|item| item.map(part)).collect()
+    let mut room = LISTING_BYTES;
+    loop {
+        let (mut buffer, mut parts) = (Vec::with_capacity(room), Vec::<(OsString, _)>::new());
+        let mut items = RawDir::new(folder, buffer.spare_capacity_mut());
+        // A folder that has just been removed is empty.
+        while let Some(item) = items.next().filter(|item| !matches!(item, Err(Errno::NOENT))) {
+            parts.push(
+                item.map(|item| (OsStr::from_bytes(item.file_name().to_bytes()).into(), item.file_type()))?,
+            );
+        }
+        let bytes: usize = parts.iter().map(|(part, _)| part.len() + ENTRY_BYTES).sum();
+        if 2 * bytes <= room {
+            return Ok(parts);
+        }
+        room = 3 * bytes;
+        rustix::fs::seek(folder, SeekFrom::Start(0))?;
+    }
 }
 
 fn parts_found<'a>(folder: &OwnedFd, parts: impl Iterator<Item = &'a String>) -> Vec<(OsString, FileType)> {

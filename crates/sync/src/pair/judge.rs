@@ -20,8 +20,11 @@ use crate::{Conflict, Entry, Lack, Remote, State, Stored};
 /// The permission bits that a running or killed download may have added to a folder.
 const OWNER_ALL: u32 = 0o700;
 
-/// How many of a file's versions are read at once, in search of one from before a recovery.
+/// How many of a file's versions are read at once, in search of one.
 const HISTORY_PAGE: u32 = 64;
+
+/// How far this machine's clock may be ahead of a ring that takes its requests.
+const CLOCKS_APART: Duration = Duration::from_secs(600);
 
 pub enum Action {
     /// The two sides agree.
@@ -51,13 +54,11 @@ pub struct Judge<'a> {
 impl Judge<'_> {
     /// Decides on a name that the source has. An error is a [`Conflict`], or a failure to compare.
     pub async fn update(&self, name: &str, source: &mut Entry, old: Option<&mut Entry>) -> Result<Action> {
-        let last = self.unanswered(name, old.as_deref()).or(self.last(name));
+        let last = self.last_done(name, old.as_deref()).await?;
         let Some(old) = old else {
             if let Some((folder, last)) = self.destination.filter(|_| self.respects_deletes).zip(last) {
                 ensure!(
-                    self.options.force
-                        || !self.was_deleted(folder, name, &last.destination).await?
-                        || self.has_sent_latest(folder, name).await?,
+                    self.options.force || !self.was_deleted(folder, name, &last.destination).await?,
                     Conflict::Deleted
                 );
             }
@@ -148,7 +149,7 @@ impl Judge<'_> {
     /// Whether a name that only the destination has may be deleted. Returns its content, if that is what the last sync
     /// left.
     pub async fn check_delete(&self, name: &str, stray: &Entry) -> Result<Option<Content>> {
-        let last = self.unanswered(name, Some(stray)).or(self.last(name));
+        let last = self.last_done(name, Some(stray)).await?;
         self.protect(last.is_none(), Conflict::Added)?;
         let left = self.content_if_as_left(name, stray, last).await?;
         let has_other_mode = last.is_some_and(|last| has_other_mode(stray, &last.destination));
@@ -186,17 +187,43 @@ impl Judge<'_> {
         Ok(())
     }
 
-    /// What the record would say of a version that this sync saved, had the answer come.
-    fn unanswered(&self, name: &str, at_destination: Option<&Entry>) -> Option<Agreed> {
-        let destination =
-            at_destination?.stored().filter(|file| self.record.sent.has(name, file.request))?.state();
-        Some(Agreed { source: State::new(destination.attributes, destination.content), destination })
-    }
-
-    async fn has_sent_latest(&self, folder: &Remote, name: &str) -> Result<bool> {
-        let key = folder.join(name).key();
-        let latest = self.user.stat_stored(&key, Pick::Latest, Recency::NEVER_BACKWARD).await?.value;
-        Ok(latest.is_some_and(|latest| self.record.sent.has(name, latest.request)))
+    /// What the record would say, had it got the answer to each request that a sync has sent for this name.
+    async fn last_done(&self, name: &str, at_destination: Option<&Entry>) -> Result<Option<Agreed>> {
+        let last = self.last(name);
+        let Some((to, sent)) = self.destination.zip(self.record.sent.since(name)) else { return Ok(last) };
+        let saved = |destination: State| Agreed {
+            source: State::new(destination.attributes, destination.content),
+            destination,
+        };
+        if let Some(file) =
+            at_destination.and_then(Entry::stored).filter(|it| self.record.sent.has(name, it.request))
+        {
+            return Ok(Some(saved(file.state())));
+        }
+        let (to, recorded) =
+            (to.join(name), last.and_then(|last| last.destination.version).unwrap_or_default());
+        let (mut latest, mut before, mut found) = (None, None, 0);
+        loop {
+            let mut page =
+                self.user.history(&to.key(), before, HISTORY_PAGE, Recency::NEVER_BACKWARD).await?.value;
+            page.retain(|version| version.number > recorded);
+            let Some((first, end)) = page.first().zip(page.last()) else { break };
+            (latest, before, found) =
+                (latest.or(Some((first.number, first.time))), Some(end.number), found + page.len() as u64);
+            if let Some(own) = page.into_iter().find(|version| self.record.sent.has(name, version.request)) {
+                return Ok(Stored::of(to.address, to.project, own).map(|file| saved(file.state())));
+            }
+        }
+        // A version that has expired may be the sync's own, and then the latest is someone's later work.
+        if latest.is_some_and(|(number, time)| {
+            number.count() > recorded.count() + found && time + CLOCKS_APART >= sent
+        }) && !name.ends_with('/')
+        {
+            // No file is like this state.
+            let unknown = State::new(Attributes::bare(Kind::Folder), Content::of_chunk(&[]));
+            return Ok(Some(saved(unknown)));
+        }
+        Ok(last)
     }
 
     fn last(&self, name: &str) -> Option<Agreed> {

@@ -159,6 +159,10 @@ impl<'a> Pair<'a> {
     fn note_agreed(&self, plan: &mut Plan) {
         let mut record = self.record.borrow_mut();
         record.disks = std::mem::take(&mut plan.disks);
+        // The user has now seen the folder's size.
+        if self.options.yes || self.options.force || self.options.delete && !self.is_watched {
+            record.holds.set_shrunk(0);
+        }
         plan.forgotten.iter().for_each(|name| record.note(name, None));
         for update in &plan.updates {
             if let Action::Keep(agreed) = &update.action {

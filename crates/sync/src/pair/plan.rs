@@ -135,7 +135,7 @@ impl Pair<'_> {
         plan.is_idle = plan.finds_nothing_to_do(record);
         plan.is_unconditional = options.force && !plan.is_idle && judge.may_replace_in_keel().await?;
         if !options.yes && !options.force {
-            plan.doubt = doubt(&plan, record, judge.source.is_none(), files);
+            plan.doubt = doubt(&plan, &judge, files).await;
             plan.errors.extend(plan.doubt.clone().map(|doubt| Conflict::Doubtful(doubt).into()));
         }
         Ok(plan)

@@ -172,3 +172,15 @@ fn a_stamp_is_not_trusted_in_an_overlay() {
          keel sync top keel://demo/d; test $(keel cat keel://demo/d/array) = DRAFT"#,
     );
 }
+
+#[test]
+fn a_name_that_is_replaced_during_a_listing_is_listed() {
+    with_own_mounts(
+        r#"mkdir disk; truncate -s 320M image; mkfs.btrfs -q image; mount -o loop image disk; mkdir disk/d
+         (cd disk/d; seq -f %0200.0f 3000 | xargs touch; touch checkpoint); keel sync --exclude '0*' disk/d keel://demo/d
+         python3 -c 'import os
+while True: open("disk/next", "w").close(); os.rename("disk/next", "disk/d/checkpoint")' & trap "kill $!" EXIT
+         for turn in $(seq 20); do keel sync --delete --dry-run --exclude '0*' disk/d keel://demo/d; done > said
+         test -z "$(grep delete said)""#,
+    );
+}

@@ -96,3 +96,35 @@ fn a_pair_that_stays_open_syncs_again_and_again() {
         }
     });
 }
+
+#[test]
+fn only_a_file_with_the_same_bytes_counts_as_moved() {
+    let cluster = Cluster::start();
+    let shell = Shell::new(&cluster);
+    shell.script(
+        "for set in a b; do mkdir -p $set/$set; for n in 1 2 3; do echo $set$n > $set/$set/$n; done; done; touch -d 2020-01-01 */*/?
+         keel sync a keel://demo/d; keel sync keel://demo/d down; mv a/a a/moved; keel sync --delete a keel://demo/d
+         keel sync --delete keel://demo/d down; rm -r a/moved; mv b/b a",
+    );
+    shell.fails("sync --delete a keel://demo/d", 4, "would delete 3");
+    shell.run("sync --delete --yes a keel://demo/d");
+    shell.fails("sync --delete keel://demo/d down", 4, "would delete 3");
+}
+
+#[test]
+fn a_sync_that_was_killed_undoes_nobodys_later_work() {
+    let cluster = Cluster::start();
+    let shell = Shell::new(&cluster);
+    shell.script("mkdir run; echo good > run/table; keel sync run keel://demo/");
+    // This leaves what a kill after the save would: the record from before it, and the list of requests with it.
+    let killed = "record=$(ls $KEEL_HOME/syncs/*.sent); record=${record%.sent}; cp $record record; ln $record.sent $record.link
+        keel sync run keel://demo/; cp record $record; mv $record.link $record.sent";
+    shell.script(&format!("echo spoilt > run/table; {killed}; keel restore --version 1 keel://demo/table"));
+    shell.fails("sync run keel://demo/", 4, super::CHANGED);
+    assert_eq!(shell.run("cat keel://demo/table"), "good\n");
+    shell.run("sync --force run keel://demo/");
+    shell.script(&format!("echo x > run/new; {killed}; keel rm keel://demo/new"));
+    shell.fails("sync run keel://demo/", 4, "it has been deleted");
+    shell.run("rm --erase-version 1 keel://demo/new");
+    shell.fails("sync run keel://demo/", 4, "it has been deleted");
+}

@@ -323,3 +323,80 @@ fn a_rotated_log_goes_through_two_private_projects() {
     }
     assert_eq!(watches.map(stop), [Some(0); 3]);
 }
+
+#[test]
+fn a_moved_file_keeps_its_old_name_while_the_new_one_waits_for_its_turn() {
+    let cluster = Cluster::start();
+    let shell = Shell::new(&cluster);
+    shell.write("a/run.tmp", "1");
+    let _up = watch(&shell, "up", "--every 1h --delete a keel://demo/d");
+    shell.script("mkdir done; ln a/run.tmp done/run.csv");
+    let open = File::options().append(true).open(shell.path("done/run.csv")).unwrap();
+    shell.script("touch done/run.csv; mv done a; rm a/run.tmp; sleep 2");
+    ["first", "second"].iter().for_each(|name| pass_a_round(&shell, name));
+    assert!(in_keel(&shell, "d/run.tmp").or(in_keel(&shell, "d/done/run.csv")).is_some());
+    drop(open);
+    eventually("the new name has come", || in_keel(&shell, "d/done/run.csv").is_some());
+    eventually("the old name has gone", || in_keel(&shell, "d/run.tmp").is_none());
+}
+
+#[test]
+fn a_moved_file_keeps_its_old_name_while_it_is_rewritten_too_fast_to_be_saved() {
+    let cluster = Cluster::start();
+    let shell = Shell::new(&cluster);
+    shell.write("a/before", noise(1, 8));
+    let _up = watch(&shell, "up", "--every 3 --delete a keel://demo/d");
+    let file = File::options().read(true).write(true).open(shell.path("a/before")).unwrap();
+    let mut python = std::process::Command::new("python3");
+    let program = "import os\nwhile True: os.pwrite(0, os.urandom(16), 0)";
+    let writer = Process(python.args(["-c", program]).stdin(file).spawn().unwrap());
+    eventually("the writer is at work", || shell.read("a/before").unwrap()[..16] != noise(1, 1)[..16]);
+    shell.script("mv a/before a/after");
+    for turn in 0..10 {
+        shell.script("sleep 1");
+        pass_a_round(&shell, &turn.to_string());
+        assert!(in_keel(&shell, "d/before").or_else(|| in_keel(&shell, "d/after")).is_some());
+    }
+    drop(writer);
+    eventually("the old name has gone", || in_keel(&shell, "d/before").is_none());
+    assert!(in_keel(&shell, "d/after").is_some());
+}
+
+#[test]
+fn what_a_watch_has_held_back_is_held_by_the_next_sync() {
+    let cluster = Cluster::start();
+    let shell = Shell::new(&cluster);
+    shell.script("mkdir -p a/most new; for n in 1 2 3; do echo $n > a/most/$n; done; cd new; touch $(seq 9)");
+    let up = watch(&shell, "up", "--delete a keel://demo/d");
+    shell.script("mv a/most away");
+    says(&shell, "up", "some changes are held back");
+    shell.script("mv new a");
+    assert_eq!(stop(up), Some(4));
+    shell.fails("sync --delete a keel://demo/d", 4, "a watch has already held back");
+    shell.script(
+        "mv away a/most; keel sync a keel://demo/d; rm -r a/most; keel sync --delete a keel://demo/d",
+    );
+}
+
+#[test]
+fn deletes_add_up_unless_new_files_make_up_for_them() {
+    let cluster = Cluster::start();
+    let shell = Shell::new(&cluster);
+    shell.script("mkdir a; cd a; touch 1 2 3 4");
+    let start = || watch(&shell, "up", "--every 0.2 --delete a keel://demo/d");
+    let remove = |name: u32| {
+        shell.script(&format!("rm a/{name}"));
+        eventually("the delete has arrived", || in_keel(&shell, &format!("d/{name}")).is_none());
+    };
+    let up = start();
+    for name in 1..=4 {
+        remove(name);
+        pass_a_round(&shell, &(name + 4).to_string());
+    }
+    [5, 6].into_iter().for_each(remove);
+    assert_eq!(stop(up), Some(0));
+    let _up = start();
+    shell.script("rm a/7");
+    says(&shell, "up", "some changes are held back");
+    assert!(in_keel(&shell, "d/7").is_some());
+}

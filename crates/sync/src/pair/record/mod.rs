@@ -20,9 +20,11 @@ use crate::local::Disks;
 use crate::scope::Scope;
 use crate::{State, on_disk};
 
+mod holds;
 mod sent;
 mod unmarked;
 
+use holds::Holds;
 use sent::Sent;
 
 /// The records' folder in the profile. A record's name is the hash of its two folders, with `NAME_DOMAIN`.
@@ -70,6 +72,7 @@ pub struct Record {
     /// The file systems that the local side is on now.
     pub disks: Disks,
     pub sent: Sent,
+    pub holds: Holds,
     written: Changes,
     unwritten: Changes,
     /// How many changes the file has, outdated ones too.
@@ -115,6 +118,7 @@ impl Record {
         written.retain(|_, noted| noted.is_some());
         Ok(Self {
             sent: Sent::beside(&path)?,
+            holds: Holds::beside(&path)?,
             path,
             _lock: lock,
             is_reversed,
@@ -151,6 +155,7 @@ impl Record {
 
     /// Notes what the two sides now hold under this name. `None` forgets the name.
     pub fn note(&mut self, name: &str, agreed: Option<Agreed>) {
+        self.holds.release(name);
         let states = agreed.map(|agreed| self.orient([agreed.source, agreed.destination]));
         let noted = states.map(|states| Noted { states, disk: self.disks.of(name) });
         if self.noted(name) != noted || self.unwritten.contains_key(name) {
@@ -177,6 +182,7 @@ impl Record {
     }
 
     fn write(&mut self) -> io::Result<()> {
+        self.holds.write()?;
         self.written.extend(self.unwritten.clone());
         // After a write that fails part way, nothing may be appended.
         if std::mem::replace(&mut self.needs_rewrite, true) {

@@ -9,16 +9,19 @@ use std::io::{self, Write};
 use std::path::{Path, PathBuf};
 
 use borsh::BorshDeserialize;
-use keel_proof::{RequestId, encode};
+use keel_proof::{RequestId, Time, encode};
 
 /// How many of one name's requests are remembered. One that is refused again and again must not fill the file.
 const MOST_FOR_A_NAME: usize = 32;
+
+/// The file begins with this. Without it, its requests have no times.
+const MARK: &[u8] = b"keel sync requests 2\n";
 
 pub struct Sent {
     path: PathBuf,
     /// It stays open, since a network file system sends a file's writes when the file is closed.
     file: Option<File>,
-    requests: BTreeMap<String, Vec<RequestId>>,
+    requests: BTreeMap<String, Vec<(RequestId, Time)>>,
     /// Whether the file may hold anything else, such as a torn end.
     is_outdated: bool,
 }
@@ -27,27 +30,36 @@ impl Sent {
     pub fn beside(record: &Path) -> io::Result<Self> {
         let path = record.with_extension("sent");
         let bytes = if path.try_exists()? { fs::read(&path)? } else { Vec::new() };
-        let (mut sent, mut rest) = (
-            Self { path, file: None, requests: BTreeMap::new(), is_outdated: !bytes.is_empty() },
-            &bytes[..],
-        );
-        while let Ok((name, request)) = BorshDeserialize::deserialize(&mut rest) {
-            sent.insert(name, request);
+        let mut sent = Self { path, file: None, requests: BTreeMap::new(), is_outdated: !bytes.is_empty() };
+        let marked = bytes.strip_prefix(MARK);
+        let mut rest = marked.unwrap_or(&bytes);
+        while let Ok((name, request)) = BorshDeserialize::deserialize(&mut rest)
+            && let Ok(time) = if marked.is_some() { Time::deserialize(&mut rest) } else { Ok(Time(0)) }
+        {
+            sent.insert(name, (request, time));
         }
         Ok(sent)
     }
 
     pub fn has(&self, name: &str, request: RequestId) -> bool {
-        self.requests.get(name).is_some_and(|requests| requests.contains(&request))
+        self.requests.get(name).is_some_and(|requests| requests.iter().any(|(id, _)| *id == request))
     }
 
+    /// When the first request for this name was sent, if any was.
+    pub fn since(&self, name: &str) -> Option<Time> {
+        Some(self.requests.get(name)?.first()?.1)
+    }
+
+    /// Call [`Self::settle`] first, which mends a torn end.
     pub fn note(&mut self, name: &str, request: RequestId) -> io::Result<()> {
+        let request = (request, keel_net::now());
+        let mark = if self.requests.is_empty() { MARK } else { &[] };
         self.insert(name.into(), request);
         let file = match &mut self.file {
             Some(file) => file,
             closed => closed.insert(File::options().create(true).append(true).open(&self.path)?),
         };
-        file.write_all(&encode(&(name, request))).inspect_err(|_| self.is_outdated = true)
+        file.write_all(&[mark, &encode(&(name, request))].concat()).inspect_err(|_| self.is_outdated = true)
     }
 
     /// Forgets the requests for names whose state the record now has.
@@ -56,8 +68,9 @@ impl Sent {
         if self.is_outdated {
             let all =
                 self.requests.iter().flat_map(|(name, all)| all.iter().map(move |request| (name, request)));
+            let mark = MARK.iter().copied().filter(|_| !self.requests.is_empty());
             let draft = self.path.with_extension("sent-new");
-            fs::write(&draft, Vec::from_iter(all.flat_map(|item| encode(&item))))?;
+            fs::write(&draft, Vec::from_iter(mark.chain(all.flat_map(|item| encode(&item)))))?;
             self.file = None;
             fs::rename(draft, &self.path)?;
             self.is_outdated = false;
@@ -65,7 +78,7 @@ impl Sent {
         Ok(())
     }
 
-    fn insert(&mut self, name: String, request: RequestId) {
+    fn insert(&mut self, name: String, request: (RequestId, Time)) {
         let requests = self.requests.entry(name).or_default();
         requests.push(request);
         if requests.len() > MOST_FOR_A_NAME {

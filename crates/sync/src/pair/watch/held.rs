@@ -1,48 +1,121 @@
-//! What one round has held back, the next must not let through only because it sees less, or later.
+//! A round sees a part of the folder at one moment. It must not delete what a sync of the whole would have kept.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::time::Instant;
 
-use super::schedule::Schedule;
+use super::schedule::{Event, Names, Schedule};
+use crate::UntrustedLink;
 use crate::growing::Changed;
 use crate::pair::apply::is_conflict;
-use crate::pair::doubt::is_dated_back;
+use crate::pair::doubt::undone;
+use crate::pair::record::{Agreed, Record};
 use crate::pair::{Change, Plan};
-use crate::{Doubt, UntrustedLink};
+use crate::scope::Scope;
 
+/// Any file that has not arrived may be the new name of one that is to be deleted.
 #[derive(Default)]
 pub struct Held {
-    /// The files that a doubt has kept from being deleted or dated back. New files would soon outnumber them.
-    doubted: BTreeMap<String, Doubt>,
-    /// The copies that may have failed. Each may be the new name of a file that is to be deleted.
-    unarrived: BTreeSet<String>,
+    /// The copies that have failed.
+    failed: BTreeSet<String>,
+    /// The names that could not be planned, or that changed while they were read.
+    unsent: BTreeSet<String>,
+    /// The deletes that wait, each with when it was first planned. A later change cannot be its new name.
+    postponed: BTreeMap<String, Instant>,
+    /// What those have waited for.
+    awaited: BTreeSet<String>,
+    /// How many of those were made up for by new files before they were done.
+    made_up: usize,
 }
 
+/// A plan's changes, each with what the record had for its name.
+pub struct Planned(Vec<(Change, String, Option<Agreed>)>);
+
 impl Held {
+    /// A postponed delete is judged together with what it waited for, which may have turned out to be unreadable.
+    pub fn widen(&self, scope: &mut Scope, due: &Names) {
+        if due.keys().any(|name| self.postponed.contains_key(name)) {
+            self.awaited.iter().for_each(|name| scope.add(name));
+        }
+    }
+
     /// Takes out of the plan what must wait. Returns the deletes that are to be tried again.
-    pub fn restrict(&mut self, plan: &mut Plan, schedule: &Schedule) -> Vec<String> {
-        let (dated_back, others): (Vec<_>, Vec<_>) = plan.updates.iter().partition(|it| is_dated_back(it));
-        others.iter().for_each(|update| _ = self.doubted.remove(&update.name));
-        let undone = Vec::from_iter(deletes(plan).chain(dated_back.iter().map(|update| &*update.name)));
-        match &plan.doubt {
-            Some(doubt) => self.doubted.extend(undone.iter().map(|&name| (name.to_owned(), doubt.clone()))),
-            None => plan.doubt = undone.iter().find_map(|&name| self.doubted.get(name)).cloned(),
+    pub fn restrict(
+        &mut self,
+        plan: &mut Plan,
+        record: &mut Record,
+        schedule: &Schedule,
+        due: &Names,
+    ) -> Vec<String> {
+        if plan.doubt.is_some() {
+            undone(plan).for_each(|name| record.holds.hold(name));
         }
         plan.hold_what_is_doubted();
 
-        self.unarrived.retain(|name| schedule.has(name));
-        if self.unarrived.is_empty() {
-            return Vec::new();
+        for names in [&mut self.failed, &mut self.unsent] {
+            names.retain(|name| schedule.has(name) && !due.contains_key(name));
         }
-        let later = deletes(plan).map(String::from).collect();
-        plan.hold_deletes();
-        later
+        let may_arrive = |name: &String, event| match event {
+            Event::Removed => false,
+            Event::Failed(_) => self.unsent.contains(name),
+            Event::Written | Event::Finished | Event::Touched => true,
+        };
+        let waiting = || schedule.waiting().filter(|(name, _, event)| may_arrive(name, *event));
+        let (oldest, now) = (waiting().map(|(_, since, _)| since).min(), Instant::now());
+        let mut later = BTreeMap::new();
+        for name in deletes(plan) {
+            let planned = self.postponed.remove(name).unwrap_or(now);
+            if !self.failed.is_empty() || oldest.is_some_and(|since| since <= planned) {
+                later.insert(name.to_owned(), planned);
+            }
+        }
+        self.postponed.retain(|name, _| schedule.has(name));
+        self.postponed.extend(later.clone());
+        if self.postponed.is_empty() {
+            self.awaited.clear();
+        } else if later.values().any(|planned| *planned == now) {
+            self.awaited.extend(waiting().map(|(name, ..)| name.clone()));
+        }
+        if !self.failed.is_empty() {
+            plan.hold_deletes();
+        }
+        for removals in [&mut plan.obstacles, &mut plan.strays] {
+            removals.retain(|removal| !later.contains_key(&removal.name));
+        }
+        later.into_keys().collect()
     }
 
-    /// Notes the errors that a round's copies and deletes met. A file that is always being rewritten holds nothing back.
-    pub fn note(&mut self, copies: Vec<String>, errors: &[anyhow::Error]) {
-        if !errors.iter().all(|it| is_conflict(it) || it.is::<UntrustedLink>() || it.is::<Changed>()) {
-            self.unarrived.extend(copies);
+    pub fn has_postponed(&self) -> bool {
+        !self.postponed.is_empty()
+    }
+
+    /// Notes what became of a round's changes, given the errors that they met.
+    pub fn note(&mut self, planned: Planned, record: &mut Record, errors: &[anyhow::Error]) {
+        let is_harmless = |error: &anyhow::Error| is_conflict(error) || error.is::<UntrustedLink>();
+        let (changed, others): (Vec<_>, Vec<_>) =
+            errors.iter().filter(|error| !is_harmless(error)).partition(|error| error.is::<Changed>());
+        let (mut deleted, mut added) = (record.holds.shrunk(), self.made_up);
+        for (change, name, before) in planned.0 {
+            let (after, files) = (record.get(&name), usize::from(!name.ends_with('/')));
+            match change {
+                Change::Delete if before != after => deleted += files,
+                _ if before != after => {
+                    added += if before.is_none() { files } else { 0 };
+                    self.awaited.remove(&name);
+                }
+                Change::Copy if !others.is_empty() => _ = self.failed.insert(name),
+                Change::Copy if !changed.is_empty() => _ = self.unsent.insert(name),
+                Change::Delete => _ = self.postponed.insert(name, Instant::now()),
+                _ => {}
+            }
         }
+        record.holds.set_shrunk(deleted.saturating_sub(added));
+        self.made_up = added.saturating_sub(deleted).min(self.postponed.len());
+    }
+}
+
+impl Planned {
+    pub fn of(plan: &Plan, record: &Record) -> Self {
+        Self(plan.changes().map(|(change, name)| (change, name.into(), record.get(name))).collect())
     }
 }
 

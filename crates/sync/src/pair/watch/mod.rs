@@ -12,11 +12,11 @@ use std::time::{Duration, Instant};
 use anyhow::{Result, anyhow, ensure};
 use keel_client::Kind;
 
-use super::{Change, FLUSH_EVERY, Pair, Plan, Report};
+use super::{FLUSH_EVERY, Pair, Plan, Report};
 use crate::growing::Changed;
 use crate::scope::Scope;
 use crate::{Entry, Excludes, Exclusions, Listing, LocalEntry, OutwardLink};
-use held::Held;
+use held::{Held, Planned};
 use schedule::{Event, Names, Schedule, next_try};
 use view::{View, list_both};
 
@@ -119,6 +119,7 @@ impl<'a> Watch<'a> {
             scope = Scope::whole();
         } else {
             names.keys().for_each(|name| scope.add(name));
+            self.held.widen(&mut scope, &names);
         }
         let oldest = names.values().copied().chain(changes.blind_since).min().unwrap_or(began);
         let mut round = Round::default();
@@ -126,7 +127,7 @@ impl<'a> Watch<'a> {
             Ok(plan) => {
                 let is_planned = plan.errors.iter().all(needs_the_user);
                 self.note_scan(&scope, began);
-                self.apply(plan, |name| names.get(name).copied().unwrap_or(oldest), &mut round).await;
+                self.apply(plan, &names, oldest, &mut round).await;
                 is_planned
             }
             Err(error) => {
@@ -151,15 +152,20 @@ impl<'a> Watch<'a> {
         let (source, destination) =
             list_both(&self.pair, [&mut self.changes.source, &mut self.destination], scope)?;
         let unready = self.changes.unready(&source, due);
+        // A name that the listing lacks may have been moved just before. A last scan has listed the new name too.
+        if !self.changes.schedule.is_hurried {
+            self.changes.read_notices()?;
+        }
         self.pair.plan_of(source, destination, scope, &unready).await
     }
 
-    async fn apply(&mut self, mut plan: Plan, since: impl Fn(&str) -> Instant, round: &mut Round) {
+    async fn apply(&mut self, mut plan: Plan, due: &Names, oldest: Instant, round: &mut Round) {
+        let since = |name: &str| due.get(name).copied().unwrap_or(oldest);
         let Self { pair, changes, held, destination, .. } = self;
-        let later = held.restrict(&mut plan, &changes.schedule);
+        let later = held.restrict(&mut plan, pair.record.get_mut(), &changes.schedule, due);
+        later.iter().for_each(|name| changes.schedule.end_rest(name));
         changes.try_again(later.iter().map(|name| (name.clone(), since(name))).collect(), None);
-        let copies = plan.changes().filter(|(change, _)| *change == Change::Copy);
-        let copies = copies.map(|(_, name)| name.to_owned()).collect();
+        let before = Planned::of(&plan, pair.record.get_mut());
         (round.excluded, round.outward_links) =
             (plan.excluded.clone(), std::mem::take(&mut plan.outward_links));
         let planned = Names::from_iter(plan.changes().map(|(_, name)| (name.to_owned(), since(name))));
@@ -174,11 +180,14 @@ impl<'a> Watch<'a> {
             never = changes.keep_looking() => never,
             never = keep_following(destination) => never,
         };
-        if round.report.errors.len() > errors_of_plan {
-            held.note(copies, &round.report.errors[..round.report.errors.len() - errors_of_plan]);
+        let errors = &round.report.errors[..round.report.errors.len() - errors_of_plan];
+        held.note(before, pair.record.get_mut(), errors);
+        if !errors.is_empty() {
             changes.try_again(planned, None);
         }
-        round.report.errors.retain(|error| changes.schedule.is_hurried || !error.is::<Changed>());
+        round.report.errors.extend(pair.record.get_mut().flush().err());
+        let tells_of_changed = changes.schedule.is_hurried || held.has_postponed();
+        round.report.errors.retain(|error| tells_of_changed || !error.is::<Changed>());
         if let View::Local(Some(notices)) = &mut changes.source
             && std::mem::take(&mut notices.is_at_limit)
         {
@@ -208,19 +217,21 @@ impl Changes {
                     self.schedule.note(name, Event::Finished, Instant::now());
                 }
             }
-            View::Local(notices) => {
-                tokio::time::sleep(LOOK_EVERY).await;
-                let now = Instant::now();
-                // A notice's name may be a file's or a folder's.
-                let note = |name: String, event| {
-                    if !(self.excludes.cover(&name) && self.excludes.cover(&format!("{name}/"))) {
-                        self.schedule.note(name, event, now);
-                    }
-                };
-                if notices.as_mut().map(|notices| notices.read(note)).transpose()? == Some(false) {
-                    self.next_scan = *self.blind_since.get_or_insert(now);
-                }
+            View::Local(_) => tokio::time::sleep(LOOK_EVERY).await,
+        }
+        self.read_notices()
+    }
+
+    fn read_notices(&mut self) -> Result<()> {
+        let (View::Local(Some(notices)), now) = (&mut self.source, Instant::now()) else { return Ok(()) };
+        // A notice's name may be a file's or a folder's.
+        let note = |name: String, event| {
+            if !(self.excludes.cover(&name) && self.excludes.cover(&format!("{name}/"))) {
+                self.schedule.note(name, event, now);
             }
+        };
+        if !notices.read(note)? {
+            self.next_scan = *self.blind_since.get_or_insert(now);
         }
         Ok(())
     }

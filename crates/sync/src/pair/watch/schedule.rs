@@ -68,8 +68,18 @@ impl Schedule {
         self.resting.insert(name, now + self.every.max(Duration::from_secs(size / READ_BYTES_A_SECOND)));
     }
 
+    /// Notes that a name has gone, so that its delete need not wait for the end of its rest.
+    pub fn end_rest(&mut self, name: &str) {
+        self.resting.remove(name);
+    }
+
     pub fn has(&self, name: &str) -> bool {
         self.waiting.contains_key(name)
+    }
+
+    /// Each name that waits, with the time of its oldest change, and its last event.
+    pub fn waiting(&self) -> impl Iterator<Item = (&String, Instant, Event)> {
+        self.waiting.iter().map(|(name, &(since, event))| (name, since, event))
     }
 
     pub fn has_due(&self, now: Instant) -> bool {
