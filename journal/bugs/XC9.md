@@ -12,11 +12,14 @@ The listing took many calls. Btrfs gives a replaced name a position past the end
 
 ## Fix
 
-A folder is read with room for all of it, so one call lists it, under the folder's lock. That holds for `cp -r`, `publish` and `verify` too. A `stat` before each delete would mend only `sync`, and would mislead on a disk that ignores case.
+Before `sync` or `publish` deletes a file, `Listing::look_again` asks for it by name, and lists it if it is there. A name that differs from a listed one only in case is not asked for.
+`cp -r` has no name to ask for. So a folder that changes during its reading is read again, three times at most, and a name in any reading counts.
+
+The first try read each folder in one call, which holds its lock. The test still lost the name in 10 of 20 listings, since Btrfs fixes the end at `open` or `lseek`, and not in that call.
 
 ## Cost
 
-A folder of over about 2,500 names is read twice.
+A `stat` for each file that is to be deleted, and more readings of a busy folder.
 
 ## Tests
 

@@ -210,6 +210,13 @@ impl Profile {
         shelf::list(&seen, &[Floors::KIND, Trust::KIND]).map_err(cannot_read(&seen))
     }
 
+    /// Fails if the profile's disk is full or read-only. Call it before an update, whose answer must be recorded.
+    pub fn require_room(&self) -> Result<(), Error> {
+        let written = tempfile::tempfile_in(&*self.folder)
+            .and_then(|mut file| io::Write::write_all(&mut file, &[1; 4096]));
+        written.map_err(cannot_record(&self.folder))
+    }
+
     /// Makes what the user has seen durable. Call it before showing anyone an answer, so that no later
     /// command can show an older one. It blocks on the disk.
     pub fn remember(&self, user: &User) -> Result<(), Error> {

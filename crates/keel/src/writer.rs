@@ -95,6 +95,7 @@ impl Writer {
                 _ = pipe.shutdown().await;
                 let (staged, labels) = finish(staging).await?;
                 self.metadata.extend(labels);
+                self.keel.user.keep_mode(&self.key, self.condition, &mut self.metadata).await?;
                 let (user, Self { key, condition, metadata, .. }) = (&self.keel.user, &self);
                 self.submit(user.prepare_staged(key, staged, *condition, metadata.clone())).await
             }
@@ -109,6 +110,7 @@ impl Writer {
         let mut md5 = Md5::default();
         md5.update(&bytes);
         self.metadata.extend(md5.into_label().await);
+        self.keel.user.keep_mode(&self.key, self.condition, &mut self.metadata).await?;
         self.submit(self.keel.user.prepare_save(&self.key, bytes, self.condition, self.metadata.clone()))
             .await
     }

@@ -2,11 +2,11 @@
 
 use std::collections::BTreeSet;
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, ensure};
 use ignore::Match;
 use ignore::gitignore::{Gitignore, GitignoreBuilder};
 
-use crate::listing::{folders_above, split};
+use crate::listing::folders_above;
 
 #[derive(Clone)]
 pub struct Excludes {
@@ -86,14 +86,6 @@ impl Excludes {
 }
 
 impl Exclusions {
-    /// Refuses to delete a file that may be one of the keys which were left out, under the name that it had before a move.
-    pub fn require_not_moved(&self, name: &str) -> Result<()> {
-        let moved = self.secrets.iter().find(|key| !key.ends_with('/') && split(key).1 == split(name).1);
-        moved.map_or(Ok(()), |key| {
-            bail!("it may be the key {key:?}, which was left out; save that by name, and `keel rm` this")
-        })
-    }
-
     pub fn extend(&mut self, other: &Self) {
         self.names.extend(other.names.iter().cloned());
         self.secrets.extend(other.secrets.iter().cloned());

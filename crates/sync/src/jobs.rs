@@ -13,7 +13,7 @@ use crate::pace::Pace;
 const AT_ONCE: usize = 1024;
 
 /// Runs the jobs, each of which comes with its file's size, and passes each result to `take`. Returns how many were
-/// given up because the cluster does not answer.
+/// never begun, because the cluster does not answer.
 ///
 /// A job's state takes many kilobytes, so each is made only when its turn comes.
 pub async fn run_jobs<T>(
@@ -21,8 +21,10 @@ pub async fn run_jobs<T>(
     mut take: impl FnMut(Result<T>),
 ) -> usize {
     let (mut under_way, mut pace) = (FuturesUnordered::new(), Pace::new());
-    while !pace.is_hopeless() {
+    // ⚠ A job that has begun may have sent its update, so it is always awaited and reported.
+    loop {
         while under_way.len() < AT_ONCE
+            && !pace.is_hopeless()
             && pace.has_room()
             && let Some((size, job)) = jobs.next()
         {
@@ -35,5 +37,26 @@ pub async fn run_jobs<T>(
         pace.end(Instant::now(), size, took, class != Some(Class::Unavailable));
         take(result);
     }
-    jobs.len() + under_way.len()
+    jobs.len()
+}
+
+#[cfg(test)]
+mod tests {
+    use std::cell::Cell;
+
+    use futures_util::FutureExt;
+
+    use super::*;
+
+    #[test]
+    fn each_job_that_has_begun_is_reported_in_an_outage() {
+        let (begun, mut reported) = (Cell::new(0), 0);
+        let job = |_| {
+            begun.update(|count| count + 1);
+            (0, async { Err::<(), _>(Error::Refused(keel_proof::Refusal::Provisional).into()) })
+        };
+        let given_up = run_jobs((0..1000).map(job), |_| reported += 1).now_or_never().unwrap();
+        assert!(given_up > 0);
+        assert_eq!((reported, given_up), (begun.get(), 1000 - begun.get()));
+    }
 }

@@ -2,11 +2,12 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use anyhow::{Result, anyhow};
+use anyhow::{Result, anyhow, ensure};
+use keel_client::User;
 
 use crate::local::Disks;
 use crate::scope::Subtrees;
-use crate::{Entry, Excludes, Exclusions, LocalPath, OutwardLink, Remote, Session, Stored};
+use crate::{Entry, Excludes, Exclusions, LocalEntry, LocalPath, OutwardLink, Remote, Session, Stored};
 
 /// The entries of a folder, by name. A name is a path from the top of the folder, and the top's own name is empty.
 /// A folder's name ends in a slash, so it sorts just before everything that the folder holds.
@@ -23,6 +24,8 @@ pub struct Listing {
     pub(crate) asides: Vec<LocalPath>,
     /// The names of the folders of kept files.
     pub(crate) kept: Vec<String>,
+    /// The file with the key of each secret that was left out.
+    pub(crate) keys: Vec<LocalEntry>,
     pub(crate) disks: Disks,
 }
 
@@ -88,6 +91,18 @@ impl Listing {
         let mut spared = Subtrees::default();
         secrets.iter().for_each(|name| spared.insert(name));
         self.entries.retain(|name, _| !spared.hold(name));
+    }
+
+    /// Refuses to delete from Keel a file with the bytes of a key that this listing left out. The key may have been moved.
+    pub async fn require_not_moved(&self, stray: &Entry, user: &User) -> Result<()> {
+        for key in self.keys.iter().filter(|key| stray.stored().is_some() && key.stamp.size == stray.size()) {
+            ensure!(
+                stray.shared_content(&Entry::Local(key.clone()), user).await?.is_none(),
+                "it may be the key {}, which was left out; save that by name, and `keel rm` this",
+                key.path
+            );
+        }
+        Ok(())
     }
 
     /// Whether a file or a folder has this name, which has no slash at its end.

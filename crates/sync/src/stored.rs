@@ -77,11 +77,11 @@ impl Session<'_> {
                 Listed::Folder { .. } => None,
             }));
         }
+        self.remember()?;
         if files.is_empty() && !folder.address.path.is_empty() {
             return Err(Error::NotFound("there is no such folder".into()))
                 .context(folder.address.to_string());
         }
-        self.remember()?;
         Ok(files)
     }
 }

@@ -53,8 +53,7 @@ impl Source {
         if let Self::Local(listed) | Self::Growing(listed) = self
             && listed.attributes.kind == Kind::File
         {
-            let path = listed.path.clone();
-            on_disk(move || path.require_no_key()).await?;
+            listed.path.require_no_key(user).await?;
         }
         let (staged, attributes) = match self {
             Self::Growing(listed) if listed.attributes.kind == Kind::File => {
@@ -128,6 +127,9 @@ pub(crate) async fn upload_noting(
     let mut metadata = source.metadata(user, state.attributes, md5).await;
     if state.attributes.kind == Kind::File {
         metadata.extend(labels.clone());
+    }
+    if !matches!(source, Source::Keel(_)) {
+        user.keep_mode(&key, condition, &mut metadata).await.context("not saved")?;
     }
     let update = user.prepare_staged(&key, staged, condition, metadata).await?;
     note(&update)?;

@@ -36,6 +36,7 @@ struct Shared {
     is_forgetful: bool,
     /// The floors, and how often they have changed.
     floors: Mutex<(Floors, u64)>,
+    has_signed: AtomicBool,
 }
 
 /// A signed update. However often it is submitted, it applies at most once.
@@ -62,6 +63,11 @@ impl Session {
         Self::with(key, cluster, link_key, false)
     }
 
+    /// Whether it has signed any update.
+    pub fn has_signed(&self) -> bool {
+        self.0.has_signed.load(Ordering::Relaxed)
+    }
+
     /// A session that acts for no person. It gives up a floor that is lost, since nobody could accept that for it.
     pub(crate) fn forgetful(link_key: &SecretKey, cluster: ClusterId) -> Self {
         Self::with(link_key.clone(), cluster, &link_key.public(), true)
@@ -71,6 +77,7 @@ impl Session {
         let delegation = Delegation::new(&key, cluster, link_key);
         let is_anonymous = delegation.user == *link_key;
         Self(Arc::new(Shared {
+            has_signed: AtomicBool::new(false),
             key,
             cluster,
             delegation,
@@ -118,6 +125,7 @@ impl Session {
             return Err(PrivacyError::Bypassed.into());
         }
         self.refuse_dropped_numbers(&request)?;
+        self.0.has_signed.store(true, Ordering::Relaxed);
         let carried = request.inline_content().or(request.large_content().filter(|_| !bytes.is_empty()));
         let matches_bytes = match carried {
             Some(Content { size, depth, .. }) => depth == 0 && size == bytes.len() as u64,

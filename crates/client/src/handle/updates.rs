@@ -11,7 +11,7 @@ use keel_proof::{Blob, Condition, Invalid, Key, Metadata, Op, Order, Outcome, Pr
 use super::room::is_share_full;
 use super::{Mode, READ_PATIENCE, UPDATE_PATIENCE, User};
 use crate::core::{Done, Operation};
-use crate::{Certified, Error, SignedUpdate, Ticket};
+use crate::{Attributes, Certified, Class, Error, Kind, Pick, Recency, SignedUpdate, Ticket};
 
 /// How often a request that a frozen project or a full ring refused is replaced by a new one, its *successor*. More would
 /// be needed only if an owner kept trying to remove the project. Room under a quota is held for the last.
@@ -26,6 +26,29 @@ impl User {
         condition: Condition,
     ) -> Result<Certified<Outcome>, Error> {
         self.submit(&self.prepare_save(key, bytes, condition, Metadata::new()).await?).await
+    }
+
+    /// Gives a save that brings no permissions those of the file that it replaces, so that a private file stays private.
+    pub async fn keep_mode(
+        &self,
+        key: &Key,
+        condition: Condition,
+        labels: &mut Metadata,
+    ) -> Result<(), Error> {
+        if condition == Condition::Absent
+            || Attributes::of_labels("", 1, labels).mode.is_some()
+            || key.path.ends_with('/')
+        {
+            return Ok(());
+        }
+        let old = match Box::pin(self.stat(key, Pick::Latest, Recency::NEVER_BACKWARD)).await {
+            Err(error) if error.class() == Class::Unavailable => return Err(error),
+            // A version that this user cannot read must not stand in the way of the next.
+            found => found.ok().and_then(|found| found.value),
+        };
+        let old = old.map(|old| Attributes::of_version(&key.path, &old)).filter(|old| old.kind == Kind::File);
+        labels.extend(old.into_iter().flat_map(|old| Attributes { modified: None, ..old }.to_labels()));
+        Ok(())
     }
 
     pub async fn delete(&self, key: &Key, condition: Condition) -> Result<Certified<Outcome>, Error> {

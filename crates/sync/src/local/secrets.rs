@@ -8,12 +8,12 @@ use std::os::fd::OwnedFd;
 use std::path::Path;
 
 use anyhow::{Result, ensure};
-use keel_client::{Kind, Profile};
-use keel_proof::Hash;
+use keel_client::{Kind, Profile, User};
+use keel_proof::{Hash, SecretKey};
 
 use super::path::stat_in;
 use super::write::open_file;
-use crate::LocalPath;
+use crate::{LocalPath, on_disk};
 
 /// The files that hold a user's and a server's key, and nothing else.
 const BARE_KEYS: [&str; 2] = ["user.key", "identity.key"];
@@ -36,21 +36,48 @@ pub(super) fn is_secret(folder: &OwnedFd, name: &OsStr, kind: Kind) -> bool {
 
 impl LocalPath {
     /// A listing reads only the files that are named like keys. This is for any other, when it is about to be saved.
-    pub(crate) fn require_no_key(&self) -> Result<()> {
-        let (folder, name) = self.open_parent()?;
-        // A listing has a bare key only if the user named its profile.
+    pub(crate) async fn require_no_key(&self, user: &User) -> Result<()> {
+        let path = self.clone();
+        let start = on_disk(move || {
+            let (folder, name) = path.open_parent()?;
+            // A listing has a bare key only if the user named its profile.
+            Ok(if is_named_like_a_bare_key(&name) { String::new() } else { start_of(&folder, &name) })
+        });
+        let start = start.await?;
         ensure!(
-            BARE_KEYS.iter().any(|bare| name == *bare) || !is_key(&folder, &name),
+            !has_first_words(&start) && !is_someones_key(&start, user).await,
             "{self} holds a secret key of Keel's; exclude it, or save it by a copy that names it"
         );
         Ok(())
     }
 }
 
+/// A bare key looks like any hash. It is known by its public half, if that is a user's, an administrator's or a server's.
+async fn is_someones_key(text: &str, user: &User) -> bool {
+    let Ok(Hash(seed)) = text.trim().parse() else { return false };
+    let (key, directory) = (SecretKey::from_seed(seed).public(), user.client().directory());
+    key == user.key()
+        || directory.administrators.keys.contains(&key)
+        || directory.servers.values().any(|server| server.identity == key)
+        || Box::pin(user.identities([key])).await.values().any(|identity| identity.name().is_some())
+}
+
 fn is_key(folder: &OwnedFd, name: &OsStr) -> bool {
-    // What cannot be read cannot be uploaded either.
+    let start = start_of(folder, name);
+    has_first_words(&start) || is_named_like_a_bare_key(name) && start.trim().parse::<Hash>().is_ok()
+}
+
+fn has_first_words(start: &str) -> bool {
+    FIRST_WORDS.iter().any(|words| start.starts_with(words))
+}
+
+fn is_named_like_a_bare_key(name: &OsStr) -> bool {
+    BARE_KEYS.iter().any(|bare| name == *bare)
+}
+
+/// It is empty if the file cannot be read, and so cannot be uploaded either.
+fn start_of(folder: &OwnedFd, name: &OsStr) -> String {
     let mut start = String::new();
     _ = open_file(folder, name).and_then(|file| file.take(100).read_to_string(&mut start));
-    FIRST_WORDS.iter().any(|words| start.starts_with(words))
-        || BARE_KEYS.iter().any(|bare| name == *bare) && start.trim().parse::<Hash>().is_ok()
+    start
 }

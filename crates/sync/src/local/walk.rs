@@ -1,6 +1,6 @@
 //! Lists a folder on this machine.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, HashSet};
 use std::ffi::{OsStr, OsString};
 use std::io;
 use std::os::fd::OwnedFd;
@@ -10,15 +10,15 @@ use std::path::PathBuf;
 use anyhow::{Context, Result, ensure};
 use keel_client::{Draft, Error, Kind, Profile};
 use keel_proof::limits::PATH_BYTES;
-use rustix::fs::{Access, AtFlags, FileType, RawDir, SeekFrom, Stat};
+use rustix::fs::{Access, AtFlags, Dir, DirEntry, FileType, Stat};
 use rustix::io::Errno;
 
-use super::kept;
 use super::links::has_inward_form;
 use super::path::stat_in;
 use super::secrets::is_secret;
+use super::{fold, kept};
 use crate::entry::Special;
-use crate::listing::folders_above;
+use crate::listing::{folders_above, split};
 use crate::scope::Scope;
 use crate::{Address, Entry, Excludes, Listing, LocalEntry, LocalPath, OutwardLink, Unstorable};
 
@@ -27,9 +27,7 @@ pub(super) const IN_MEMORY: [u32; 4] = [0x0102_1994, 0x8584_58f6, 0x9584_58f6, 0
 
 const OWNER_READS: u32 = 0o400;
 
-/// The room for a folder's first reading, and what an entry takes of it at most besides its name.
-const LISTING_BYTES: usize = 256 * 1024;
-const ENTRY_BYTES: usize = 32;
+const MOST_READINGS: usize = 3;
 
 /// The file system of the top, and of each folder that is on another than the folder above it.
 #[derive(Clone, Default)]
@@ -119,6 +117,41 @@ impl Listing {
             .entries
             .retain(|name, entry| !(entry.is_folder() && name.split('/').any(kept::is_folder_name)));
         Ok(listing)
+    }
+
+    /// ⚠ Asks by name for each file that only `in_keel` has, and adds those that are there. Call it before those are deleted,
+    /// since every reading of a busy folder may have missed one.
+    pub fn look_again(
+        &mut self,
+        path: &LocalPath,
+        (address, in_keel): (&Address, &Self),
+        follows_links: bool,
+    ) -> Result<()> {
+        let is_missing = |(name, entry): &(&String, &Entry)| {
+            !entry.is_folder()
+                && !self.entries.contains_key(*name)
+                && self.entries.contains_key(split(name).0)
+        };
+        let mut missing = Vec::from_iter(in_keel.entries.iter().filter(is_missing).map(|(name, _)| name));
+        if missing.is_empty() {
+            return Ok(());
+        }
+        // A disk that ignores case finds a listed file under any spelling.
+        let listed = HashSet::<_>::from_iter(self.entries.keys().map(|name| fold(name)));
+        missing.retain(|name| !listed.contains(&fold(name)));
+        let (mut scope, all) = (Scope::default(), Excludes::default());
+        missing.iter().for_each(|name| scope.add(name));
+        let mut found = Self::of_local_part(
+            path,
+            address,
+            &all,
+            follows_links,
+            Purpose::Copying,
+            &scope,
+            &mut |_, _| {},
+        )?;
+        self.entries.extend(missing.into_iter().filter_map(|name| found.entries.remove_entry(name)));
+        Ok(())
     }
 
     /// As [`Self::of_local`], for a part of the folder. `on_folder` is called before each folder is read.
@@ -299,6 +332,8 @@ impl Walk<'_> {
         let name = if kind == Kind::Folder { format!("{name}/") } else { name.to_owned() };
         if self.spares_secrets && is_secret(folder, part, kind) {
             self.listing.excluded.secrets.insert(name);
+            let of_profile = || LocalEntry::at(&entry.path.join(Profile::FILES[0].as_ref())).ok().flatten();
+            self.listing.keys.extend(if kind == Kind::Folder { of_profile() } else { Some(entry) });
             return Ok(());
         }
         let in_keel = self.in_keel.join(&name).path;
@@ -326,26 +361,19 @@ impl Walk<'_> {
     }
 }
 
-/// ⚠ A local file system changes no name during one call, but a name that is replaced between two calls may be in neither.
-/// So a large folder is read again, with room for all of it.
+/// A reading may miss a name that is replaced meanwhile. So a folder that has changed is read again, and any reading counts.
 fn all_parts(folder: &OwnedFd) -> rustix::io::Result<Vec<(OsString, FileType)>> {
-    let mut room = LISTING_BYTES;
-    loop {
-        let (mut buffer, mut parts) = (Vec::with_capacity(room), Vec::<(OsString, _)>::new());
-        let mut items = RawDir::new(folder, buffer.spare_capacity_mut());
-        // A folder that has just been removed is empty.
-        while let Some(item) = items.next().filter(|item| !matches!(item, Err(Errno::NOENT))) {
-            parts.push(
-                item.map(|item| (OsStr::from_bytes(item.file_name().to_bytes()).into(), item.file_type()))?,
-            );
+    let part = |item: DirEntry| (OsStr::from_bytes(item.file_name().to_bytes()).into(), item.file_type());
+    let changed = || rustix::fs::fstat(folder).map(|it| (it.st_ctime, it.st_ctime_nsec));
+    let mut parts = BTreeMap::new();
+    for _ in 0..MOST_READINGS {
+        let before = changed()?;
+        parts.append(&mut Dir::read_from(folder)?.map(|item| item.map(part)).collect::<Result<_, _>>()?);
+        if changed()? == before {
+            break;
         }
-        let bytes: usize = parts.iter().map(|(part, _)| part.len() + ENTRY_BYTES).sum();
-        if 2 * bytes <= room {
-            return Ok(parts);
-        }
-        room = 3 * bytes;
-        rustix::fs::seek(folder, SeekFrom::Start(0))?;
     }
+    Ok(Vec::from_iter(parts))
 }
 
 fn parts_found<'a>(folder: &OwnedFd, parts: impl Iterator<Item = &'a String>) -> Vec<(OsString, FileType)> {

@@ -246,10 +246,13 @@ impl Judge<'_> {
 
     /// Whether this version is the recorded one, or is known to have followed it.
     ///
-    /// ⚠ Every number of a later era is higher, whatever the recovery has dropped. So only a version of the recorded
-    /// era shows that the ring kept the recorded one.
+    /// ⚠ Every number of a later era is higher, whatever the recovery has dropped. So after one that may have lost
+    /// saves, only a version of the recorded era shows that the ring kept the recorded one.
     async fn goes_on_from(&self, key: &Key, mut number: VersionNumber, recorded: &State) -> Result<bool> {
         let Some(recorded) = recorded.version else { return Ok(true) };
+        if self.user.client().has_kept_all_of(key, recorded.era())? {
+            return Ok(recorded <= number);
+        }
         let is_open =
             |number: VersionNumber| number.era() > recorded.era() && number.count() > recorded.count();
         while is_open(number) {

@@ -77,7 +77,8 @@ impl Pair<'_> {
     pub async fn plan(&mut self) -> Result<Plan> {
         let (source, destination) = tokio::join!(self.list(&self.source), self.list(&self.destination));
         // A source that is missing is an error, never a reason to delete everything.
-        let (source, destination) = (source?, if_found(destination)?);
+        let (mut source, destination) = (source?, if_found(destination)?);
+        self.look_again(&mut source, destination.as_ref())?;
         self.plan_of(source, destination, &Scope::whole(), &[]).await
     }
 
@@ -139,6 +140,16 @@ impl Pair<'_> {
             plan.errors.extend(plan.doubt.clone().map(|doubt| Conflict::Doubtful(doubt).into()));
         }
         Ok(plan)
+    }
+
+    /// See [`Listing::look_again`].
+    pub(super) fn look_again(&self, source: &mut Listing, destination: Option<&Listing>) -> Result<()> {
+        match (&self.top, self.destination.remote().zip(destination)) {
+            (Some(top), Some((to, listed))) if self.options.delete => {
+                source.look_again(top, (&to.address, listed), self.options.follow_links)
+            }
+            _ => Ok(()),
+        }
     }
 
     async fn list(&self, side: &Side) -> Result<Listing> {
@@ -269,7 +280,10 @@ impl Plan {
                 _ if !judge.options.delete && !is_replaced => None,
                 Entry::Implied => Some(Ok(None)),
                 _ => Some(
-                    source.excluded.require_not_moved(&name).and(judge.check_delete(&name, &entry).await),
+                    source
+                        .require_not_moved(&entry, judge.user)
+                        .await
+                        .and(judge.check_delete(&name, &entry).await),
                 ),
             };
             (name, entry, verdict)

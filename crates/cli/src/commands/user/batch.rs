@@ -15,7 +15,7 @@ pub async fn run(
 ) -> Result<()> {
     let mut batch = Batch::new(user_ctx);
     batch.run(vec![0; jobs.len()], jobs).await;
-    batch.summarize(did)?;
+    batch.summarize(did);
     batch.finish()
 }
 
@@ -80,24 +80,24 @@ impl<'a> Batch<'a> {
     }
 
     /// Shows the results since the last summary. `did` is its verb, as in "copied 3 of 3 files".
-    pub fn summarize(&mut self, did: &str) -> Result<()> {
-        let (lines, undone) = (std::mem::take(&mut self.lines), std::mem::take(&mut self.undone));
-        if self.user_ctx.json {
-            return self.user_ctx.show(lines);
+    pub fn summarize(&mut self, did: &str) {
+        let (mut lines, undone) = (std::mem::take(&mut self.lines), std::mem::take(&mut self.undone));
+        if !self.user_ctx.json {
+            let (folders, files): (Vec<_>, Vec<_>) = lines.into_iter().partition(Line::is_of_folder);
+            let summary = |text| vec![Line { text, json: ().into() }];
+            lines = match files.len() + undone {
+                0 if folders.len() > 1 => summary(format!("{did} {} folders", folders.len())),
+                0 => folders,
+                1 => files,
+                total => summary(format!("{did} {} of {total} files", files.len())),
+            };
         }
-        let (folders, files): (Vec<_>, Vec<_>) = lines.into_iter().partition(Line::is_of_folder);
-        let summary = |text| vec![Line { text, json: ().into() }];
-        self.user_ctx.show(match files.len() + undone {
-            0 if folders.len() > 1 => summary(format!("{did} {} folders", folders.len())),
-            0 => folders,
-            1 => files,
-            total => summary(format!("{did} {} of {total} files", files.len())),
-        })
+        self.errors.extend(self.user_ctx.show(lines).err());
     }
 
-    /// Shows every error. The exit code is that of a conflict only if nothing else went wrong.
+    /// Shows every error. The exit code is that of the gravest.
     pub fn finish(mut self) -> Result<()> {
-        self.errors.sort_by_key(|error| !exit::is_conflict(error));
+        self.errors.sort_by_key(exit::gravity);
         let Some(last) = self.errors.pop() else { return Ok(()) };
         self.errors.iter().for_each(|error| exit::warn(error, self.user_ctx.json));
         Err(last)

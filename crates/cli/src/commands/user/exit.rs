@@ -59,17 +59,34 @@ pub fn without_ticket(error: anyhow::Error) -> anyhow::Error {
     error.downcast().map_or_else(|other| other, |unknown| Error::without_ticket(unknown).into())
 }
 
+pub fn is_not_found(error: &anyhow::Error) -> bool {
+    class(error) == Some(Class::NotFound)
+}
+
 pub fn is_unverified(error: &anyhow::Error) -> bool {
     class(error) == Some(Class::Unverified)
 }
 
-pub fn is_conflict(error: &anyhow::Error) -> bool {
-    class(error) == Some(Class::Conflict)
+/// Orders errors from the mildest to the gravest, which sets a command's exit code.
+pub fn gravity(error: &anyhow::Error) -> u8 {
+    match class(error) {
+        Some(Class::Conflict) => 0,
+        None | Some(Class::Local) => 1,
+        Some(Class::Usage) => 2,
+        Some(Class::NotFound) => 3,
+        Some(Class::Denied) => 4,
+        Some(Class::Unavailable) => 5,
+        Some(Class::Unverified) => 6,
+    }
+}
+
+pub fn has_reader_left(error: &anyhow::Error) -> bool {
+    io_kind(error) == Some(io::ErrorKind::BrokenPipe)
 }
 
 pub fn report(result: anyhow::Result<()>, json: bool) -> ExitCode {
     let Err(error) = result else { return ExitCode::SUCCESS };
-    if io_kind(&error) == Some(io::ErrorKind::BrokenPipe) {
+    if has_reader_left(&error) {
         return ExitCode::from(READER_LEFT);
     }
     warn(&error, json);

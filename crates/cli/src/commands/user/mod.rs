@@ -87,6 +87,14 @@ pub enum Command {
     Find(elsewhere::Anything),
 }
 
+impl Command {
+    fn may_update(&self) -> bool {
+        use Command::*;
+        matches!(self, Cp(_) | Sync(_) | Publish(_) | Mv(_) | Rm(_) | Restore(_))
+            || matches!(self, Snapshot(_) | Project(_) | Share(_) | Unshare(_) | Group(_))
+    }
+}
+
 pub fn run(command: &Command, options: &Options) -> Result<ExitCode> {
     let mut builder = tokio::runtime::Builder::new_multi_thread();
     let runtime = builder.worker_threads(4).max_blocking_threads(DISK_THREADS).enable_all().build()?;
@@ -101,6 +109,9 @@ async fn run_command(command: &Command, options: &Options) -> Result<()> {
         return certificate::check(args, options);
     }
     let user_ctx = UserCtx::open(options)?;
+    if command.may_update() {
+        user_ctx.profile.require_room()?;
+    }
     let result = match command {
         Command::Cp(args) => cp::run(&user_ctx, args).await,
         Command::Sync(args) => sync::run(&user_ctx, args).await,
@@ -135,5 +146,10 @@ async fn run_command(command: &Command, options: &Options) -> Result<()> {
         eprintln!("no quorum answered; the newest state that could be proved is {age} old");
     }
     // Remember what was seen even after an error, since "no such file" and "conflict" are verified answers too.
-    result.and(user_ctx.remember())
+    let remembered = user_ctx.remember();
+    if result.as_ref().is_err_and(exit::is_not_found) {
+        remembered.and(result)
+    } else {
+        result.and(remembered)
+    }
 }

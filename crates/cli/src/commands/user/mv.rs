@@ -105,7 +105,7 @@ pub async fn run(user_ctx: &UserCtx, args: &Args) -> Result<()> {
     }
     if batch.has_errors() {
         batch.add_undone(waiting.map(Vec::len).sum::<usize>() + copies.len());
-        batch.summarize("moved")?;
+        batch.summarize("moved");
         return batch.finish();
     }
     let sizes = copies.iter().map(|item| item.file.content.size).collect();
@@ -113,7 +113,7 @@ pub async fn run(user_ctx: &UserCtx, args: &Args) -> Result<()> {
     for (marker, _) in markers {
         batch.add(rm::delete(user_ctx, &marker.address, Condition::Version(marker.number)).await);
     }
-    batch.summarize("moved")?;
+    batch.summarize("moved");
     batch.finish()
 }
 

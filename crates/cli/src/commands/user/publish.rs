@@ -54,7 +54,7 @@ pub async fn run(user_ctx: &UserCtx, args: &Args) -> Result<()> {
     }
     let publication = user_ctx.user.begin_publication(&to.key()).await.context("nothing was published");
     let publication = publication.map_err(|error| explain(error, args))?;
-    let result = publish(user_ctx, args, &publication, local, &to).await;
+    let result = publish(user_ctx, args, &publication, &top, local, &to).await;
     // What is left of a publication ends by itself in a day.
     if result.as_ref().is_err_and(|error| !exit::is_unavailable(error)) {
         _ = publication.abandon().await;
@@ -66,6 +66,7 @@ async fn publish(
     user_ctx: &UserCtx,
     args: &Args,
     publication: &Publication,
+    top: &LocalPath,
     mut local: Listing,
     to: &Remote,
 ) -> Result<()> {
@@ -75,8 +76,12 @@ async fn publish(
         old => old?,
     };
     old.spare(&local.excluded.secrets);
-    for name in old.entries.keys().filter(|name| !local.entries.contains_key(*name)) {
-        local.excluded.require_not_moved(name).with_context(|| format!("nothing was published: {name}"))?;
+    local.look_again(top, (&to.address, &old), args.picking.follow_links)?;
+    for (name, stray) in old.entries.iter().filter(|(name, _)| !local.entries.contains_key(*name)) {
+        local
+            .require_not_moved(stray, &user_ctx.user)
+            .await
+            .with_context(|| format!("nothing was published: {name}"))?;
     }
     require_no_clash(&old, &local, to)?;
     local.excluded.extend(&old.excluded);

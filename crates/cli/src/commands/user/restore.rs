@@ -115,7 +115,8 @@ async fn carry_out(
     }
     let sizes = steps.iter().map(|step| step.old.as_ref().map_or(0, Version::size)).collect();
     batch.run(sizes, steps.iter().map(|step| step.apply(user_ctx))).await;
-    batch.summarize(did)
+    batch.summarize(did);
+    Ok(())
 }
 
 async fn plan_file(user_ctx: &UserCtx, Args { address, version, at, .. }: &Args) -> Result<Step> {

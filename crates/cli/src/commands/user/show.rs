@@ -1,5 +1,6 @@
 //! Formatting results, as text for people and as JSON for programs.
 
+use std::borrow::Borrow;
 use std::io::{self, BufWriter, Write};
 use std::time::Duration;
 
@@ -23,9 +24,18 @@ impl Line {
     }
 }
 
-pub fn print(lines: impl IntoIterator<Item = Line>, as_json: bool) -> anyhow::Result<()> {
-    let mut out = BufWriter::new(io::stdout().lock());
-    for Line { text, json } in lines {
+pub fn print(lines: impl IntoIterator<Item = impl Borrow<Line>>, as_json: bool) -> anyhow::Result<()> {
+    write(io::stdout().lock(), lines, as_json)
+}
+
+pub fn write(
+    out: impl Write,
+    lines: impl IntoIterator<Item = impl Borrow<Line>>,
+    as_json: bool,
+) -> anyhow::Result<()> {
+    let mut out = BufWriter::new(out);
+    for line in lines {
+        let Line { text, json } = line.borrow();
         if as_json { writeln!(out, "{json}")? } else { writeln!(out, "{text}")? }
     }
     Ok(out.flush()?)

@@ -112,7 +112,7 @@ pub async fn run(user_ctx: &UserCtx, args: &Args) -> Result<()> {
     for (did, step) in [("copied", copied), ("deleted", deleted)] {
         step.done.into_iter().for_each(|done| batch.add(Ok(line(user_ctx, done))));
         batch.add_undone(step.undone);
-        batch.summarize(did).unwrap_or_else(|error| batch.add_error(error));
+        batch.summarize(did);
     }
     kept.iter().for_each(|kept| tell_kept(user_ctx, kept));
     errors.into_iter().for_each(|error| batch.add_error(error));

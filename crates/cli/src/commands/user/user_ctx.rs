@@ -11,7 +11,7 @@ use std::time::Duration;
 use anyhow::{Context, Result};
 use futures_util::{StreamExt, stream};
 use keel::raw::{Handle, Settings, directory_with_site};
-use keel_client::{Certified, Error, LeftBehind, Lister, Pick, Profile, Recency, User, split_name};
+use keel_client::{Certified, Class, Error, LeftBehind, Lister, Pick, Profile, Recency, User, split_name};
 use keel_proof::catalog::Project;
 use keel_proof::{Directory, Key, Listed, ProjectId, SiteId, Version, VersionNumber};
 pub use keel_sync::Stored;
@@ -19,7 +19,7 @@ use keel_sync::{Remote, Session};
 use rustix::fs::Mode;
 
 use super::address::Address;
-use super::exit::usage;
+use super::exit::{Reworded, has_reader_left, is_unavailable, usage};
 use super::show::{self, Line};
 use crate::commands::typed;
 
@@ -248,12 +248,32 @@ impl UserCtx {
     }
 
     pub fn remember(&self) -> Result<()> {
-        self.session().remember()
+        self.session().remember().map_err(|error| self.after_updates(error))
     }
 
+    /// If the results of an update cannot be recorded or printed, they go to standard error.
     pub fn show(&self, lines: impl IntoIterator<Item = Line>) -> Result<()> {
-        self.remember()?;
-        show::print(lines, self.json)
+        if !self.user.session().has_signed() {
+            return self.remember().and_then(|()| show::print(lines, self.json));
+        }
+        let lines = Vec::from_iter(lines);
+        let print = |()| show::print(&lines, self.json).map_err(|error| self.after_updates(error));
+        let shown = self.remember().and_then(print);
+        if shown.as_ref().is_err_and(is_unavailable) {
+            _ = show::write(std::io::stderr().lock(), lines, self.json);
+        }
+        shown
+    }
+
+    /// ⚠ Once an update is sent, a fault on this machine must not pass for that update's failure.
+    fn after_updates(&self, error: anyhow::Error) -> anyhow::Error {
+        if !self.user.session().has_signed() || has_reader_left(&error) {
+            return error;
+        }
+        let why = format!(
+            "any change that this command has made stands, but it cannot record or print that: {error:#}"
+        );
+        Reworded { why, class: Class::Unavailable }.into()
     }
 }
 

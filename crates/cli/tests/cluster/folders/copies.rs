@@ -186,3 +186,12 @@ fn a_copy_can_set_metadata() {
     }
     shell.fails("cp --metadata a=1 keel://demo/b b", 2, "saved in Keel");
 }
+
+#[test]
+fn a_copy_does_not_guess_in_an_outage_whether_its_destination_is_a_folder() {
+    let cluster = Cluster::start();
+    let shell = Shell::new(&cluster);
+    shell.script("echo a > a; keel cp a keel://demo/sub/first");
+    cluster.kill(&crate::harness::RING[1..]);
+    shell.fails("cp a keel://demo/sub --timeout 5s", 5, "not saved: cannot tell whether");
+}

@@ -184,3 +184,18 @@ while True: open("disk/next", "w").close(); os.rename("disk/next", "disk/d/check
          test -z "$(grep delete said)""#,
     );
 }
+
+#[test]
+fn a_full_disk_hides_no_update_and_no_answer_goes_unrecorded() {
+    with_own_mounts(
+        r#"mkdir disk set; echo 1 > set/a; keel cp set/a keel://demo/gone/; mount -t tmpfs -o size=2m disk disk
+         cp -a $KEEL_HOME disk/profile; cat /dev/zero > disk/fill || true; keel rm keel://demo/gone/a
+         for command in 'cp set/a keel://demo/a' 'rm keel://demo/hello.txt' 'publish set keel://demo/set' 'du keel://demo/gone'; do
+           exits 1 'cannot write to the profile' env KEEL_HOME=disk/profile keel $command
+         done
+         test "$(keel ls -r keel://demo)" = hello.txt
+         exits 5 'saved keel://demo/a as version 1' sh -c 'keel cp set/a keel://demo/a > /dev/full'
+         rm disk/fill; mkfifo pipe; (exec 3> pipe; cat /dev/zero > disk/fill || echo 1 >&3) &
+         exits 5 'saved keel://demo/b as version 1' env KEEL_HOME=disk/profile keel cp pipe keel://demo/b"#,
+    );
+}

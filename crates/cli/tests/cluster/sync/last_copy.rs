@@ -288,3 +288,26 @@ fn verify_vouches_for_no_folder_that_has_a_last_copy() {
     shell.fails(verify, 7, "1 local files are not saved");
     shell.script(&format!("rm d/sub/.keel-*; keel {verify}"));
 }
+
+#[test]
+fn a_recovery_that_lost_nothing_casts_no_doubt() {
+    let mut cluster = with_spares();
+    fs::write(cluster.path("first"), "1").and_then(|()| fs::write(cluster.path("second"), "2")).unwrap();
+    let run = |cluster: &Installation, lines: &[&str]| {
+        lines.iter().for_each(|line| _ = succeeds(&mut una(cluster, line)))
+    };
+    run(
+        &cluster,
+        &["project create p", "cp first keel://p/edited", "cp first keel://p/removed", "sync keel://p copy"],
+    );
+    cluster.await_all_well();
+    ["c-1", "d-1"].iter().for_each(|name| _ = cluster.stop(name, Signal::KILL));
+    succeeds(&mut cluster.order(&["recover", "--lost", "c-1,d-1"]));
+    run(
+        &cluster,
+        &["cp second keel://p/edited", "rm --erase-version 1 keel://p/edited", "rm keel://p/removed"],
+    );
+    run(&cluster, &["sync --delete keel://p copy"]);
+    assert_eq!(fs::read(cluster.path("copy/edited")).unwrap(), b"2");
+    assert!(!cluster.path("copy/removed").exists());
+}

@@ -110,3 +110,14 @@ fn the_same_bytes_under_a_new_key_are_no_conflict() {
          echo two > d/a; rm d/b; keel sync --delete d keel://trial/d; test -z \"$(keel diff d keel://trial/d)\"",
     );
 }
+
+#[test]
+fn a_save_that_brings_no_mode_keeps_the_files() {
+    let modes = Shell::new(&Cluster::start()).script(
+        "umask 022; mkdir d; echo 1 | tee d/token > d/gone; chmod 600 d/*; ln -s token d/link
+         (keel cp -r d keel://demo/d; keel rm keel://demo/d/gone
+          for name in token gone link; do echo 2 | keel cp - keel://demo/d/$name; done; keel cp -r keel://demo/d back) > log
+         stat -c %a back/token back/gone back/link",
+    );
+    assert_eq!(modes, "600\n644\n644\n");
+}

@@ -58,3 +58,32 @@ fn a_key_is_not_uploaded_under_another_name_nor_deleted_because_it_is_left_out()
     }
     shell.run("verify keel://demo/k/a/una.key --local k/b/una.key");
 }
+
+#[test]
+fn a_saved_key_is_not_deleted_when_it_or_its_profile_is_renamed() {
+    let cluster = Cluster::start();
+    let shell = Shell::new(&cluster);
+    shell.script(
+        "mkdir k; echo notes > k/notes; keel back-up-key k/una.key; cp -a $KEEL_HOME k/profile; echo slides > k/talk.key
+         keel cp -r k keel://demo/k; keel cp k/una.key keel://demo/k/; keel cp -r k/profile keel://demo/k/profile",
+    );
+    for (old, new) in [("una.key", "2026.key"), ("profile", "renamed")] {
+        shell.script(&format!("mv k/{old} k/{new}"));
+        shell.fails("publish --yes k keel://demo/k", 1, "it may be the key");
+        shell.fails("sync --delete --force k keel://demo/k", 1, "it may be the key");
+        shell.script(&format!("mv k/{new} k/{old}"));
+    }
+    shell.script("rm k/talk.key; keel publish k keel://demo/k; keel cat keel://demo/k/una.key keel://demo/k/profile/site");
+}
+
+#[test]
+fn a_bare_key_is_not_uploaded_under_another_name_and_a_hash_is() {
+    let cluster = Cluster::start();
+    let shell = Shell::new(&cluster);
+    shell.script(
+        "mkdir k; keel admin invite bob --yes; KEEL_HOME=bob keel login bob.invite; cp bob/user.key k/bob.key
+         cp $KEEL_HOME/user.key k/user.key.bak; sha256sum k/bob.key | cut -c -64 > k/hash",
+    );
+    shell.fails("sync k keel://demo/k", 1, "holds a secret key");
+    assert_eq!(shell.run("ls -r keel://demo/k"), "k/hash\n");
+}

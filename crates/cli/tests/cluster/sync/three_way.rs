@@ -128,3 +128,13 @@ fn a_sync_that_was_killed_undoes_nobodys_later_work() {
     shell.run("rm --erase-version 1 keel://demo/new");
     shell.fails("sync run keel://demo/", 4, "it has been deleted");
 }
+
+#[test]
+fn the_gravest_error_sets_the_exit_code() {
+    let cluster = Cluster::start();
+    let shell = Shell::new(&cluster);
+    shell.script(
+        "mkdir run; mkfifo run/pipe; head -c 2M /dev/urandom > run/result; keel project set demo --quota 1MB",
+    );
+    shell.fails("sync run keel://demo/run", 6, "it is a pipe");
+}

@@ -400,3 +400,34 @@ fn deletes_add_up_unless_new_files_make_up_for_them() {
     says(&shell, "up", "some changes are held back");
     assert!(in_keel(&shell, "d/7").is_some());
 }
+
+#[test]
+fn a_watch_under_nohup_outlasts_its_terminal() {
+    Shell::new(&Cluster::start()).script(
+        "mkdir a; nohup keel sync --watch a keel://demo/d > log 2>&1 & until grep -q watching log; do sleep 0.1; kill -0 $!; done
+         for n in 1 2 3; do kill -HUP $!; echo > a/$n; until grep -q d/$n log; do sleep 0.1; kill -0 $!; done; done
+         kill $!; wait $!",
+    );
+}
+
+#[test]
+fn a_watch_whose_reader_has_left_makes_its_last_scan() {
+    let cluster = Cluster::start();
+    let shell = Shell::new(&cluster);
+    shell.script("mkdir a; echo 1 > a/log; ln a/log elsewhere; keel sync a keel://demo/d");
+    let mut command = shell.command("sync --watch --scan-every 24h a keel://demo/d");
+    command.stdout(std::process::Stdio::piped()).stderr(File::create(shell.path("up")).unwrap());
+    let mut up = Process(command.spawn().unwrap());
+    says(&shell, "up", "watching for changes");
+    // No notice tells of this write.
+    shell.script("echo 2 >> elsewhere");
+    drop(up.0.stdout.take());
+    eventually("the watch has ended", || {
+        shell.script("mktemp -p a");
+        up.0.try_wait().unwrap().is_some()
+    });
+    assert_eq!(
+        (up.0.wait().unwrap().code(), shell.run("cat keel://demo/d/log")),
+        (Some(141), "1\n2\n".into())
+    );
+}

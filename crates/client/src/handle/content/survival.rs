@@ -11,6 +11,18 @@ impl Client {
     pub fn era_at(&self, key: &Key) -> Result<Era, Error> {
         Ok(self.committee(self.ring_of(key)?).era)
     }
+
+    /// Whether this key's ring is known to have kept every save of this era. A recovery that may lose one begins with a
+    /// provisional epoch (rule W16).
+    pub fn has_kept_all_of(&self, key: &Key, era: Era) -> Result<bool, Error> {
+        let ring = self.ring_of(key)?;
+        Ok(self.driver().cluster_view(|cluster_view| {
+            cluster_view.epoch_chains().filter(|chain| chain.ring() == ring).any(|chain| {
+                chain.committees().iter().any(|it| it.era == era)
+                    && !chain.committees().iter().any(|it| it.era > era && it.is_provisional)
+            })
+        }))
+    }
 }
 
 impl User {

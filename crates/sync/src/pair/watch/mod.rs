@@ -7,6 +7,7 @@ mod notices;
 mod schedule;
 mod view;
 
+use std::collections::BTreeSet;
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, anyhow, ensure};
@@ -33,6 +34,8 @@ pub struct Watch<'a> {
     changes: Changes,
     destination: View,
     held: Held,
+    /// The keys and profiles that are left out. Every round lists them, since one may be a deleted file's new name.
+    secrets: BTreeSet<String>,
     scan_every: Option<Duration>,
 }
 
@@ -75,7 +78,7 @@ impl<'a> Watch<'a> {
             next_scan: now,
             blind_since: Some(now),
         };
-        Ok(Self { pair, changes, destination, held: Held::default(), scan_every })
+        Ok(Self { pair, changes, destination, held: Held::default(), secrets: BTreeSet::new(), scan_every })
     }
 
     /// Returns once a round is due. It may be dropped, or called again after an error, with nothing lost.
@@ -149,8 +152,10 @@ impl<'a> Watch<'a> {
             followed.catch_up().await?;
             followed.changed.clear();
         }
+        self.secrets.iter().for_each(|name| scope.add(name));
         let (source, destination) =
             list_both(&self.pair, [&mut self.changes.source, &mut self.destination], scope)?;
+        self.secrets.clone_from(&source.excluded.secrets);
         let unready = self.changes.unready(&source, due);
         // A name that the listing lacks may have been moved just before. A last scan has listed the new name too.
         if !self.changes.schedule.is_hurried {

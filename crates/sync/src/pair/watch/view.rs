@@ -70,5 +70,6 @@ pub fn list_both(
         *scope = Scope::whole();
         from = source.list(pair, scope)?;
     }
+    pair.look_again(&mut from, to.as_ref())?;
     Ok((from, to))
 }

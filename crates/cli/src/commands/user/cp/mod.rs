@@ -100,7 +100,7 @@ pub async fn run(user_ctx: &UserCtx, args: &Args) -> Result<()> {
             finished.map(|_| line(user_ctx, Done::Local(LocalChange::Made, path.clone(), Kind::Folder))),
         );
     }
-    batch.summarize("copied")?;
+    batch.summarize("copied");
     batch.finish()
 }
 

@@ -5,10 +5,9 @@ use std::fs;
 use std::io::ErrorKind;
 use std::os::unix::ffi::OsStrExt;
 use std::path::{Path, PathBuf};
-use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow};
-use keel_client::{Attributes, Error, Kind, Recency, printable};
+use keel_client::{Attributes, Class, Error, Kind, Recency, printable};
 use keel_proof::Condition;
 use keel_sync::{Entry, Excludes, Exclusions, Listing, LocalPath, OutwardLink, Remote, Source, Stored};
 
@@ -18,9 +17,6 @@ use crate::commands::user::exit::usage;
 use crate::commands::user::folder::require_slash_on_link;
 use crate::commands::user::pipes;
 use crate::commands::user::user_ctx::UserCtx;
-
-/// How long a save waits to learn whether its destination is a folder. A save needs no server that can read.
-const FOLDER_PATIENCE: Duration = Duration::from_secs(2);
 
 /// The folders in which the system keeps links to a process's own streams.
 const STREAM_FOLDERS: [&str; 3] = ["/dev", "/dev/fd", "/proc/self/fd"];
@@ -267,8 +263,11 @@ fn names_a_folder(destination: &Place) -> Result<bool> {
 /// Whether Keel has a folder at this address, and no file. As with the system's `cp`, a file then goes into it.
 async fn is_only_a_folder(user_ctx: &UserCtx, address: &Address) -> Result<bool> {
     let key = user_ctx.key_to_save(address).await?;
-    let look = user_ctx.is_only_a_folder(&key, Recency::NEVER_BACKWARD);
-    Ok(matches!(tokio::time::timeout(FOLDER_PATIENCE, look).await, Ok(Ok(true))))
+    match user_ctx.is_only_a_folder(&key, Recency::NEVER_BACKWARD).await {
+        // The save itself says why this user may not, or that there is no such project.
+        Err(error) if matches!(error.class(), Class::Denied | Class::NotFound) => Ok(false),
+        found => found.with_context(|| format!("not saved: cannot tell whether {address} is a folder")),
+    }
 }
 
 /// `-r` copies what is in a folder, where the system's `cp` would copy the folder itself into one that exists. Into the

@@ -38,28 +38,37 @@ pub async fn run(
     let mut teller =
         Teller { user_ctx, told: HashSet::new(), kept_files: 0, cut_off_since: None, lag_told: None };
     let work = async {
-        let mut has_begun = false;
-        while let Some(waited) =
-            tokio::select! { biased; _ = first.signalled() => None, waited = watch.wait() => Some(waited) }
+        let (mut has_begun, mut batch) = (false, Batch::new(user_ctx));
+        // A watch that can no longer tell what it does stops, as for a signal.
+        while !batch.has_errors()
+            && let Some(waited) = tokio::select! { biased; _ = first.signalled() => None, waited = watch.wait() => Some(waited) }
         {
             if let Err(error) = waited {
                 if !is_unavailable(&error) {
                     return Err(error);
                 }
                 teller.tell_error(error);
-                teller.tell_lag(&watch, Duration::ZERO)?;
+                teller.tell_lag(&watch, Duration::ZERO).unwrap_or_else(|error| batch.add_error(error));
                 continue;
             }
-            let round = watch.round().await;
+            let mut round = watch.round().await;
             if round.is_scan && !std::mem::replace(&mut has_begun, true) {
                 tell_findings(user_ctx, excludes, &round.excluded, &round.outward_links, is_upload);
                 tell(user_ctx, "watching for changes", json!({ "watching": true }));
             }
-            teller.tell_round(&watch, round)?;
+            if let Some(error) = round.report.errors.pop_if(|error| round.has_failed && is_unverified(error))
+            {
+                return Err(error);
+            }
+            teller.tell_round(&watch, round).unwrap_or_else(|error| batch.add_error(error));
         }
         watch.hurry().await?;
-        let (mut last, mut batch) = (watch.round().await, Batch::new(user_ctx));
-        teller.tell_done(&mut last)?;
+        let mut last = watch.round().await;
+        if let Err(error) = teller.tell_done(&mut last)
+            && !batch.has_errors()
+        {
+            batch.add_error(error);
+        }
         last.report.errors.into_iter().for_each(|error| batch.add_error(error));
         batch.finish()
     };
@@ -74,10 +83,7 @@ pub async fn run(
 impl Teller<'_> {
     fn tell_round(&mut self, watch: &Watch, mut round: Round) -> Result<()> {
         self.tell_done(&mut round)?;
-        let mut errors = round.report.errors;
-        if let Some(error) = errors.pop_if(|error| round.has_failed && is_unverified(error)) {
-            return Err(error);
-        }
+        let errors = round.report.errors;
         if !errors.iter().any(is_unavailable) && self.cut_off_since.take().is_some() {
             tell(self.user_ctx, "the servers answer again", json!({ "cut_off": false }));
         }
