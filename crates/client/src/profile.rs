@@ -4,6 +4,7 @@
 
 mod format_5;
 mod memory;
+mod secrets;
 pub(crate) mod shelf;
 
 use std::fs::{self, DirBuilder};

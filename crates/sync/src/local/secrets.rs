@@ -9,7 +9,7 @@ use std::path::Path;
 
 use anyhow::{Result, ensure};
 use keel_client::{Kind, Profile, User};
-use keel_proof::{Hash, SecretKey};
+use keel_proof::Hash;
 
 use super::path::stat_in;
 use super::write::open_file;
@@ -18,8 +18,7 @@ use crate::{LocalPath, on_disk};
 /// The files that hold a user's and a server's key, and nothing else.
 const BARE_KEYS: [&str; 2] = ["user.key", "identity.key"];
 
-/// How the other files with a key begin, and how the manual ends their names.
-const FIRST_WORDS: [&str; 3] = ["keel key-backup ", "keel recovery-key ", "keel invite "];
+/// How the manual ends the names of the other files with a key.
 const ENDINGS: [&str; 3] = [".key", ".recovery", ".invite"];
 
 pub(super) fn is_secret(folder: &OwnedFd, name: &OsStr, kind: Kind) -> bool {
@@ -45,30 +44,17 @@ impl LocalPath {
         });
         let start = start.await?;
         ensure!(
-            !has_first_words(&start) && !is_someones_key(&start, user).await,
+            !user.is_secret(start.as_bytes()).await,
             "{self} holds a secret key of Keel's; exclude it, or save it by a copy that names it"
         );
         Ok(())
     }
 }
 
-/// A bare key looks like any hash. It is known by its public half, if that is a user's, an administrator's or a server's.
-async fn is_someones_key(text: &str, user: &User) -> bool {
-    let Ok(Hash(seed)) = text.trim().parse() else { return false };
-    let (key, directory) = (SecretKey::from_seed(seed).public(), user.client().directory());
-    key == user.key()
-        || directory.administrators.keys.contains(&key)
-        || directory.servers.values().any(|server| server.identity == key)
-        || Box::pin(user.identities([key])).await.values().any(|identity| identity.name().is_some())
-}
-
 fn is_key(folder: &OwnedFd, name: &OsStr) -> bool {
     let start = start_of(folder, name);
-    has_first_words(&start) || is_named_like_a_bare_key(name) && start.trim().parse::<Hash>().is_ok()
-}
-
-fn has_first_words(start: &str) -> bool {
-    FIRST_WORDS.iter().any(|words| start.starts_with(words))
+    Profile::begins_like_a_key(start.as_bytes())
+        || is_named_like_a_bare_key(name) && start.trim().parse::<Hash>().is_ok()
 }
 
 fn is_named_like_a_bare_key(name: &OsStr) -> bool {

@@ -1,11 +1,14 @@
 //! `keel restore`
 
+mod noted;
+
 use std::collections::BTreeSet;
 use std::time::UNIX_EPOCH;
 
 use anyhow::{Context, Result};
-use keel_client::{Change, Earlier, Pick};
-use keel_proof::{Condition, Time, Version, VersionNumber};
+use keel::raw::first_in;
+use keel_client::{Change, Earlier, Error, Pick};
+use keel_proof::{Condition, Key, Time, Version, VersionNumber};
 use serde_json::json;
 
 use super::address::Address;
@@ -72,6 +75,14 @@ pub async fn run(user_ctx: &UserCtx, args: &Args) -> Result<()> {
         let deletes = if batch.has_errors() { &[] } else { &deletes[..] };
         ask_before_replacing(user_ctx, args.consent, &folder, &restores, deletes).await?;
     }
+    if !args.dry_run {
+        restore_folders_above(user_ctx, if args.recursive { &folder } else { &args.address }, &restores)
+            .await?;
+        if let Some(moment) = args.at {
+            let versions = restores.iter().filter_map(|step| Some((&*step.address.path, step.old.as_ref()?)));
+            noted::add(user_ctx, &user_ctx.key(&args.address).await?, moment, versions).await?;
+        }
+    }
     carry_out(user_ctx, &restores, "restored", args.dry_run, &mut batch).await?;
     // Delete only if every restore worked. A file that was moved since that time may be the only copy of a file
     // that did not come back.
@@ -81,6 +92,24 @@ pub async fn run(user_ctx: &UserCtx, args: &Args) -> Result<()> {
         note!("keel: nothing is deleted, because not every file can be brought back");
     }
     batch.finish()
+}
+
+/// A file that comes back into a deleted folder must not lose the protection of that folder's permissions.
+async fn restore_folders_above(user_ctx: &UserCtx, address: &Address, restores: &[Step]) -> Result<()> {
+    let key = user_ctx.key(address).await?;
+    if let Some(oldest) = restores.iter().filter_map(|step| step.old.as_ref()).min_by_key(|old| old.time)
+        && let Some(slash) = key.path.rfind('/')
+        && first_in(&user_ctx.user, Key::new(key.project, &key.path[..=slash]), user_ctx.recency)
+            .await?
+            .is_none()
+    {
+        user_ctx
+            .restore_folders_above(&key, oldest)
+            .await
+            .map_err(Error::without_ticket)
+            .with_context(|| format!("the folders above {address}"))?;
+    }
+    Ok(())
 }
 
 async fn ask_before_replacing(
@@ -180,16 +209,19 @@ async fn plan_folder(
 ) -> Result<Vec<Step>> {
     let (project, mut lister) =
         (user_ctx.key(folder).await?.project, user_ctx.lister_with_deleted(folder).await?);
+    let restored = noted::read(user_ctx, project, moment)?;
     let (mut steps, mut newer, mut count) = (Vec::new(), 0, 0);
     while let Some(items) = lister.next().await? {
         count += items.len();
         let changes = user_ctx.user.changes_since(project, items, moment).await?;
         for Change { path, latest, earlier } in changes {
+            let is_back = restored.contains(&noted::digest(&path, &latest));
             let (address, latest) = (folder.with_path(path), latest.number);
             match earlier {
                 Earlier::Live(old) => steps.push(Step { address, old: Some(*old), latest }),
                 Earlier::Absent if delete => steps.push(Step { address, old: None, latest }),
                 Earlier::Absent => newer += 1,
+                Earlier::Unknown if is_back => {}
                 Earlier::Unknown => batch.add(Err(no_longer_known(&address))),
             }
         }

@@ -195,3 +195,28 @@ fn a_copy_does_not_guess_in_an_outage_whether_its_destination_is_a_folder() {
     cluster.kill(&crate::harness::RING[1..]);
     shell.fails("cp a keel://demo/sub --timeout 5s", 5, "not saved: cannot tell whether");
 }
+
+#[test]
+fn a_restore_goes_on_after_it_has_pushed_out_the_versions_that_it_brought_back() {
+    let cluster = Cluster::start();
+    let shell = Shell::new(&cluster);
+    shell.script(
+        "keel project set demo --keep-versions 1 --yes; echo good | keel cp - keel://demo/d/a
+         sleep 4; date -u +%FT%T.%6NZ > then; sleep 4; for name in a junk; do echo bad | keel cp - keel://demo/d/$name; done
+         keel restore -r --at $(cat then) keel://demo/d; keel restore -r --delete --at $(cat then) keel://demo/d
+         test $(keel ls -r keel://demo/d) = d/a -a $(keel cat keel://demo/d/a) = good
+         echo worse | keel cp - keel://demo/d/a; keel restore -r --at $(cat then) keel://demo/d && exit 1; test $? = 3",
+    );
+}
+
+#[test]
+fn a_restore_brings_back_the_deleted_folders_above() {
+    let modes = Shell::new(&Cluster::start()).script(
+        "mkdir -p d/staff/pay; chmod 700 d/staff; echo 1 > d/staff/pay/list; keel cp -r d keel://demo/d > log
+         for what in pay/list 'pay -r'; do
+           (keel rm -r keel://demo/d; keel restore keel://demo/d/staff/$what; keel cp -r keel://demo/d back) > log
+           stat -c %a back/staff; rm -r back
+         done",
+    );
+    assert_eq!(modes, "700\n700\n");
+}

@@ -1,0 +1,28 @@
+//! Knows the files in which Keel keeps a secret key, by their first bytes.
+
+use keel_proof::{Hash, SecretKey};
+
+use super::{Profile, parse};
+use crate::User;
+
+const FIRST_WORDS: [&str; 3] = ["keel key-backup ", "keel recovery-key ", "keel invite "];
+
+impl Profile {
+    /// Whether a file that begins so is a key's backup, a recovery key or an invitation.
+    pub fn begins_like_a_key(start: &[u8]) -> bool {
+        FIRST_WORDS.iter().any(|words| start.starts_with(words.as_bytes()))
+    }
+}
+
+impl User {
+    /// Whether a file holds one of Keel's keys, given its first 100 bytes or more. A bare key looks like any hash. It is
+    /// known by its public half, if that is a user's, an administrator's or a server's.
+    pub async fn is_secret(&self, start: &[u8]) -> bool {
+        let Some(Hash(seed)) = parse(start) else { return Profile::begins_like_a_key(start) };
+        let (key, directory) = (SecretKey::from_seed(seed).public(), self.client().directory());
+        key == self.key()
+            || directory.administrators.keys.contains(&key)
+            || directory.servers.values().any(|server| server.identity == key)
+            || Box::pin(self.identities([key])).await.values().any(|identity| identity.name().is_some())
+    }
+}
