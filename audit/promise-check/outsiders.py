@@ -22,7 +22,7 @@ class Outsiders:
         self.user, self.record, world = load.users[3], record, load.world
         desk = world.desks[self.user.site]
         self.address, env = f"{desk.ip}:9200", {**os.environ, "KEEL_HOME": str(self.user.profile)}
-        words = [*desk.enter, "keel", "--json", "s3", "--public", "keel://alpha/k", "--no-tls", "--listen", self.address]
+        words = [*desk.enter, "keel", "--json", "s3", "--public=keel://alpha/k", "--no-tls", "--listen", self.address]
         self.user.put(("alpha", "k/first"), make("alpha", 100))
         with open(world.out / "logs" / "gateway-public.log", "a") as log:
             self.process = world.spawn(words, env=env, stdout=subprocess.PIPE, stderr=log)

@@ -113,6 +113,25 @@ impl Project {
         self.create(to, condition)?.commit_copy(source).await
     }
 
+    /// Makes the folder `to`, with the permissions and labels of `source`'s folder `from`, and none of its files. It
+    /// does nothing if `from` has none of its own, or if `to` has some already.
+    pub async fn copy_folder(&self, source: &Self, from: &str, to: &str) -> Result<()> {
+        let Some(marker) = source.stat(&folder_prefix(from)).await?.version else { return Ok(()) };
+        let (user, from, to) =
+            (&self.keel.user, source.key(&folder_prefix(from))?, self.key_to_save(&folder_prefix(to))?);
+        let Some(content) = marker.content else { return Ok(()) };
+        let copy = async {
+            let mut labels = marker.metadata.clone();
+            user.label_copy(keel_client::origin_of(&marker), content.size, &mut labels);
+            let staged = user.stage_copy(&from, content, &to).await?;
+            Saved::of(user.submit(&user.prepare_staged(&to, staged, Condition::Absent, labels).await?).await?)
+        };
+        match self.keel.updating(copy).await {
+            Err(error) if error.kind() == crate::ErrorKind::Conflict => Ok(()),
+            saved => saved.map(drop),
+        }
+    }
+
     /// The same project, into which [`Self::copy`] takes a private project's files even if this one is plain. The operator
     /// of any server can then read them.
     pub fn in_the_clear(&self) -> Self {

@@ -33,18 +33,18 @@ class Compressed(io.BufferedIOBase):
     mode = "wb"
 
     def __init__(self, compress: Callable[..., IO[bytes]], writer: Writer) -> None:
-        self._writer = writer
+        self._writer, self._start = writer, writer.tell()
         self._compressor = compress(_LeftOpen(writer), mode="w")
 
     def seekable(self) -> bool:
         """Text gets a byte order mark only in a file that says so."""
-        return self._compressor.seekable()
+        return self._start > 0 or self._compressor.seekable()
 
     def writable(self) -> bool:
         return True
 
     def tell(self) -> int:
-        return self._compressor.tell()
+        return self._start + self._compressor.tell()
 
     def write(self, data: ReadableBuffer) -> int:
         return self._compressor.write(data)

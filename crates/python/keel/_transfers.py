@@ -64,7 +64,7 @@ def _replacing(path: str, mode: int | None) -> Iterator[IO[bytes]]:
         return
     folder = os.path.dirname(path) or "."
     os.makedirs(folder, exist_ok=True)
-    draft = os.path.join(folder, f".keel-{secrets.token_hex(8)}")
+    draft = os.path.join(folder, f".keel-{secrets.token_hex(8)}.part")
     old_mode = os.stat(path).st_mode & 0o777 if os.path.isfile(path) else None
     try:
         with open(os.open(draft, os.O_WRONLY | os.O_CREAT | os.O_EXCL, old_mode or mode or 0o666), "wb") as file:

@@ -7,16 +7,13 @@ import io
 import os
 import re
 import shutil
-import sys
 import threading
-import traceback
 import warnings
 from collections.abc import Mapping
 from typing import TYPE_CHECKING, NoReturn
 
-from . import _native
-from ._errors import Local
-from ._process import native
+from . import _native, _unsaved
+from ._closing import destructors_running, failure_since, failures_being_handled
 from ._values import Saved
 
 if TYPE_CHECKING:
@@ -30,7 +27,7 @@ if TYPE_CHECKING:
 PIECE_BYTES = 1 << 20
 
 USERS_LABEL = "x-amz-meta-"
-LASTING_LABEL = re.compile(f"content-type$|{USERS_LABEL}(?!mtime$|md5chksum$)")
+LASTING_LABEL = re.compile(f"content-type$|{USERS_LABEL}(?!mtime$|md5chksum$|s3cmd-attrs$)")
 
 
 class Writer(io.BufferedIOBase):
@@ -51,7 +48,14 @@ class Writer(io.BufferedIOBase):
         self._opened: _native.Writer | None = opened
         self._labels, self._held, self._size = labels, bytearray(), 0
         self._process, self._lock = os.getpid(), threading.RLock()
-        self._earlier_failures, self._is_abandoned = _failures_being_handled(), False
+        self._earlier_failures, self._is_abandoned = failures_being_handled(), False
+        self._earlier_destructors, self._is_append, self._is_counted = (destructors_running(), False, True)
+        self._address = f"{project.name}/{path}"
+        _unsaved.count(1)
+
+    def seekable(self) -> bool:
+        """It cannot seek. But text puts a byte order mark in the middle of any file that says so."""
+        return self._is_append and self._size > 0
 
     def writable(self) -> bool:
         return True
@@ -79,6 +83,8 @@ class Writer(io.BufferedIOBase):
                     opened = self._take()
                     opened.write(self._held).wait()
                     self.saved = Saved(self.project, self.path, opened.commit(self._labels, None).wait())
+                    if not self._is_append:
+                        _unsaved.note_replaced(self._address)
                 return self.saved
             finally:
                 self.discard()
@@ -88,32 +94,41 @@ class Writer(io.BufferedIOBase):
         # After a fork, the lock may be held by a thread that is gone.
         with self._lock if self._process == os.getpid() else contextlib.nullcontext():
             self._opened, self._held, self._earlier_failures = None, bytearray(), []
+            self._stop_counting()
             super().close()
 
     def close(self) -> None:
         if self.closed:
             return
-        if self._is_abandoned or any(
-            frame.f_code.co_name == "__del__" for frame, _ in traceback.walk_stack(sys._getframe())
-        ):
-            # No exception can reach the program from here, and it must not pass for one that has saved its work.
-            if self._process == os.getpid():
-                native.get().fail_at_exit()
-            self._give_up("it was never closed; the program will not exit with 0")
+        if self.autocommit and (self._is_abandoned or destructors_running() - self._earlier_destructors):
+            self._drop()
         elif failure := failure_since(self._earlier_failures):
             self._give_up("it was closed because of an exception; `commit` saves in spite of one")
             raise failure
         elif self.autocommit:
             self.commit()
+        self._stop_counting()
         super().close()
 
     def __exit__(self, kind: object, cause: BaseException | None, *_: object) -> None:
-        self._earlier_failures = _failures_being_handled()
+        self._earlier_failures = failures_being_handled()
         self.close() if cause is None else give_up(self, cause)
 
     def __del__(self) -> None:
-        if self._opened is not None and self._process == os.getpid():
-            self.close()
+        if self._opened is not None and self._process == os.getpid() and not self.closed:
+            self._drop()
+        self._stop_counting()
+
+    def _drop(self) -> None:
+        """No exception reaches the program from a destructor, so its exit code must tell."""
+        if self._process == os.getpid():
+            _unsaved.note_dropped(self._address)
+        self._give_up("it was never closed")
+
+    def _stop_counting(self) -> None:
+        if self._is_counted and self._process == os.getpid():
+            self._is_counted = False
+            _unsaved.count(-1)
 
     def _dealloc_warn(self, wrapper: object) -> None:
         """The wrappers of `io` call this when they are collected, before they close the file."""
@@ -147,32 +162,12 @@ class Writer(io.BufferedIOBase):
         return opened
 
 
-def failure_since(earlier: list[BaseException]) -> BaseException | None:
-    """What to raise in place of a save, if an exception is being handled that is not one of `earlier`."""
-    failure = sys.exception()
-    if failure is None or any(failure is known for known in earlier):
-        return None
-    # A signal's handler may exit with 0 in the middle of a file, and a generator ends when its consumer fails.
-    ends = GeneratorExit | StopIteration | StopAsyncIteration
-    if isinstance(failure, ends) or isinstance(failure, SystemExit) and not failure.code:
-        return Local(f"a file was not saved, since {type(failure).__name__} came while it was being written")
-    return failure
-
-
 def give_up(file: Writer | Compressed, cause: BaseException) -> None:
     """Ends a `with` block that an exception has left. One that would pass for success is replaced."""
     was_open = not file.closed
     file.discard()
     if was_open and (failure := failure_since([])) and failure is not cause:
         raise failure
-
-
-def _failures_being_handled() -> list[BaseException]:
-    failures, failure = list[BaseException](), sys.exception()
-    while failure is not None and not any(failure is seen for seen in failures):
-        failures.append(failure)
-        failure = failure.__context__
-    return failures
 
 
 def labels_of(metadata: Mapping[str, str] | None, content_type: str | None) -> dict[str, bytes]:

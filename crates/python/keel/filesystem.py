@@ -1,38 +1,43 @@
 """`keel://project/path` for fsspec, and so for pandas, xarray, zarr, pyarrow, h5py and DuckDB."""
 
+import asyncio
 import contextlib
 import errno
 import math
 import os
 import re
-import sys
 from collections.abc import AsyncIterator, Callable, Coroutine, Iterable, Iterator, Mapping
 from datetime import datetime
-from glob import has_magic
+from functools import partialmethod
+from glob import escape, has_magic
 from pathlib import PurePosixPath
 from typing import IO, Any, TypeVar, cast
 
-from fsspec.asyn import AsyncFileSystem, _run_coros_in_chunks, get_loop, sync
+from fsspec.asyn import AsyncFileSystem, get_loop
 from fsspec.callbacks import DEFAULT_CALLBACK, Callback
 from fsspec.compression import compr
 from fsspec.core import get_compression
-from fsspec.implementations.cached import LocalTempFile
 from fsspec.implementations.local import make_path_posix
 from fsspec.utils import other_paths
 
-from . import _native, _transfers
-from ._awaiting import finish
+from . import _local, _native, _transfers
+from ._awaiting import finish, together, wait_for
+from ._closing import mode_of_finished_cache_file
 from ._errors import Conflict, CrossesRings, Invalid, NoLongerKept, NotFound, ReadOnly
 from ._layers import Compressed, Text
+from ._mapper import Mapper
 from ._project import Keel
 from ._reader import Reader
 from ._tree import Info, depth_of, matches_and_below, walk
 from ._values import Entry, entry_of
-from ._writer import PIECE_BYTES, Writer, failure_since, labels_of
+from ._writer import PIECE_BYTES, Writer, labels_of
 
 T = TypeVar("T")
 
 ALWAYS = (None, False)
+
+CALLS_AT_ONCE = 1280
+OPEN_FILES_AT_ONCE = 128
 
 # fsspec makes a file system for each thread and each way of calling. Those with the same options share connections,
 # a cache and their one fresh round.
@@ -57,7 +62,34 @@ class KeelFileSystem(AsyncFileSystem):  # type: ignore[misc]
         **options: Any,
     ) -> None:
         super().__init__(asynchronous=asynchronous, batch_size=batch_size)
-        self.keel = _keels.setdefault(frozenset(options.items()), Keel(**options))
+        self.keel = _keel_with(options)
+        self._fresh_keel = _keel_with(options | {"fresh": "always", "max_stale": None})
+
+    @property
+    def _intrans(self) -> bool:
+        """A fork's child is in no transaction, since nobody would complete its copy."""
+        return self.__dict__.get("_transactions_process") == os.getpid()
+
+    @_intrans.setter
+    def _intrans(self, is_open: bool) -> None:
+        self._transactions_process = os.getpid() if is_open else None
+
+    def _wait_for(self, method: str, /, *args: Any, **kwargs: Any) -> Any:
+        return wait_for(getattr(self, method), *args, **kwargs)
+
+    # fsspec's own blocking forms of these would go on changing files after Ctrl-C.
+    copy = partialmethod(_wait_for, "_copy")
+    cp_file = partialmethod(_wait_for, "_cp_file")
+    get = partialmethod(_wait_for, "_get")
+    get_file = partialmethod(_wait_for, "_get_file")
+    pipe = partialmethod(_wait_for, "_pipe")
+    pipe_file = partialmethod(_wait_for, "_pipe_file")
+    put_file = partialmethod(_wait_for, "_put_file")
+    rm = partialmethod(_wait_for, "_rm")
+    rm_file = partialmethod(_wait_for, "_rm_file")
+
+    def get_mapper(self, root: str = "", *args: Any, **kwargs: Any) -> Mapper:
+        return Mapper(root, self, *args, **kwargs)
 
     @property
     def loop(self) -> Any:
@@ -85,6 +117,12 @@ class KeelFileSystem(AsyncFileSystem):  # type: ignore[misc]
             return False
 
     async def _isdir(self, path: str) -> bool:
+        """A final slash picks a folder over a file of the same name."""
+        name, inside = self._split(path)
+        if inside and os.fspath(path).endswith("/"):
+            with contextlib.suppress(NotFound):
+                return bool(await finish(self.keel._named(name).stat(f"{inside}/")))
+            return False
         return await self._type(path) == "directory"
 
     def modified(self, path: str) -> datetime:
@@ -182,10 +220,53 @@ class KeelFileSystem(AsyncFileSystem):  # type: ignore[misc]
         for folder in [to for info, to in pairs if info["type"] == "directory"]:
             os.makedirs(folder, exist_ok=True)
         pairs = [(info, to) for info, to in pairs if info["type"] != "directory"]
+        await self._transfer(self._get_file, pairs, callback, batch_size, kwargs)
+
+    async def _put(
+        self,
+        lpath: Any,
+        rpath: Any,
+        recursive: bool = False,
+        callback: Callback = DEFAULT_CALLBACK,
+        batch_size: int | None = None,
+        maxdepth: int | None = None,
+        **kwargs: Any,
+    ) -> None:
+        paths = [os.path.abspath(make_path_posix(path)) for path in (lpath if _is_several(lpath) else [lpath])]
+        if _is_several(rpath):
+            pairs = [
+                (info, os.fspath(to) + name.removeprefix(path))
+                for path, to in zip(paths, rpath, strict=True)
+                for name, info in (
+                    _local.expand(path, recursive, maxdepth) if os.path.isdir(path) else {path: _named(path)}
+                ).items()
+            ]
+        else:
+            each = [await asyncio.to_thread(_local.expand, path, recursive, maxdepth) for path in paths]
+            found, rpath = ({name: info for one in each for name, info in one.items()}, os.fspath(rpath))
+            if not recursive or maxdepth is not None and not _is_several(lpath):
+                found = {name: info for name, info in found.items() if info["type"] != "directory"}
+            is_folder = rpath.endswith("/") or await self._isdir(rpath)
+            keeps_name = not _is_several(lpath) and (
+                is_folder and not os.fspath(lpath).endswith("/") if os.path.lexists(paths[0]) else len(found) == 1
+            )
+            pairs = _with_targets(found, rpath, keeps_name, _is_several(lpath))
+        files = [(info, to) for info, to in pairs if not os.path.isdir(info["name"])]
+        await self._transfer(self._put_file, files, callback, batch_size, kwargs)
+
+    async def _transfer(
+        self, one: object, pairs: list[tuple[Info, str]], callback: Callback, batch_size: int | None, options: Any
+    ) -> None:
+        async def transfer(info: Info, to: str) -> None:
+            await self._as_listed(callback.branch_coro(one), info, to, **options)
+            callback.relative_update(1)
+
         callback.set_size(len(pairs))
-        get_file = callback.branch_coro(self._get_file)
-        gets = [self._as_listed(get_file, info, to, **kwargs) for info, to in pairs]
-        await _run_coros_in_chunks(gets, batch_size=batch_size or self.batch_size, callback=callback)
+        await self._together((transfer(*pair) for pair in pairs), batch_size or self.batch_size or OPEN_FILES_AT_ONCE)
+
+    async def _pipe(self, path: Any, value: Any = None, batch_size: int | None = None, **kwargs: Any) -> None:
+        values = path if isinstance(path, Mapping) else {path: value}
+        await self._together((self._pipe_file(*item, **kwargs) for item in values.items()), batch_size)
 
     async def _du(self, path: str, total: bool = True, **kwargs: Any) -> int | dict[str, int]:
         found: Any = await self._find(path, detail=True, **kwargs)
@@ -217,10 +298,25 @@ class KeelFileSystem(AsyncFileSystem):  # type: ignore[misc]
         await finish(writer.commit(labels, None))
 
     def put(self, *args: Any, **kwargs: Any) -> Any:
-        """fsspec's caches write a local file, and call this when that is closed, for whatever reason."""
-        if isinstance(sys._getframe(1).f_locals.get("self"), LocalTempFile) and (failure := failure_since([])):
-            raise failure
-        return sync(self.loop, self._put, *args, **kwargs)
+        """fsspec's caches call this for a file that was written to them."""
+        mode = mode_of_finished_cache_file()
+        if mode.startswith(("a", "x")):
+            local, path = (name[0] if _is_several(name) else name for name in args)
+            kwargs |= self._condition_of_cached(local, path, mode)
+        return wait_for(self._put, *args, **kwargs)
+
+    def _condition_of_cached(self, local: str, path: str, mode: str) -> dict[str, object]:
+        """A cache appends to its own copy, however old that is."""
+        name, inside = self._split(path)
+        with (
+            contextlib.suppress(NotFound),
+            self._fresh_keel.project(name).open(inside) as old,
+            open(local, "rb") as new,
+        ):
+            if "x" in mode or any(piece != new.read(len(piece)) for piece in iter(lambda: old.read(PIECE_BYTES), b"")):
+                raise Conflict(f"{path!r} has been saved since it was cached")
+            return {"if_version": old.version}
+        return {"mode": "create"}
 
     async def _put_file(
         self, lpath: str, rpath: str, mode: str = "overwrite", callback: Callback = DEFAULT_CALLBACK, **kwargs: Any
@@ -242,7 +338,9 @@ class KeelFileSystem(AsyncFileSystem):  # type: ignore[misc]
                 await self._as_listed(self._cp_file, info, to, **kwargs)
 
         pairs = await self._pair_in_keel(path1, path2, recursive, maxdepth)
-        await self._together((copy(*pair) for pair in pairs), batch_size)
+        if recursive and not _is_several(path1):
+            await self._copy_folders(pairs, kwargs.get("in_the_clear", False))
+        await self._together((copy(info, to) for info, to in pairs if info["type"] != "directory"), batch_size)
 
     async def _cp_file(
         self, path1: str, path2: str, in_the_clear: bool = False, version: int | None = None, **others: object
@@ -281,14 +379,17 @@ class KeelFileSystem(AsyncFileSystem):  # type: ignore[misc]
             raise IsADirectoryError(f"{path1!r} is a folder; pass recursive=True")
         if is_folder and f"{self._strip_protocol(path2)}/".startswith(f"{self._strip_protocol(path1)}/"):
             raise Invalid(f"cannot move {path1!r} into itself")
-        pairs = sync(self.loop, self._pair_in_keel, path1, path2, recursive, maxdepth)
-        plan = [(info["name"], to) for info, to in pairs]
+        wait_for(self._require_no_guess, path1)
+        pairs = wait_for(self._pair_in_keel, path1, path2, recursive, maxdepth)
+        plan = [(info["name"], to) for info, to in pairs if info["type"] != "directory"]
         paths = [path for pair in plan for path in set(map(self._split, pair))]
         if len(paths) != len(set(paths)):
             raise Invalid("two of these moves name the same path, so nothing was moved")
-        sync(self.loop, self._together, [self._mv_file(*pair, in_the_clear) for pair in plan])
-        if is_folder:
-            sync(self.loop, self._remove_below, path1, lambda entry: entry.kind == "folder")
+        if recursive and not _is_several(path1):
+            wait_for(self._copy_folders, pairs, in_the_clear)
+        wait_for(self._together, (self._mv_file(*pair, in_the_clear) for pair in plan))
+        if is_folder and maxdepth is None and all(self._split(it["name"]) != self._split(to) for it, to in pairs):
+            wait_for(self._remove_below, path1, lambda entry: entry.kind == "folder")
 
     async def _rm_file(self, path: str, if_version: int | None = None, **others: object) -> None:
         _refuse_ours(others)
@@ -311,19 +412,22 @@ class KeelFileSystem(AsyncFileSystem):  # type: ignore[misc]
             else:
                 await self._together(map(self._rm_file, await self._find(path, maxdepth)))
 
+        await self._require_no_guess(path)
         paths = set[str]()
         for pattern in path if _is_several(path) else [path]:
             found = await self._expand_one(pattern, False, maxdepth)
             matches = [name for name in found if recursive or found[name]["type"] != "directory"]
-            paths.update(matches or [self._strip_protocol(pattern)])
+            slash = "/" * os.fspath(pattern).endswith("/")
+            paths.update(name + slash for name in matches or [self._strip_protocol(pattern)])
         # What is in a folder goes with that folder.
-        tops = (path for path in paths if not recursive or paths.isdisjoint(map(str, PurePosixPath(path).parents)))
+        bare = {path.rstrip("/") for path in paths}
+        tops = (path for path in paths if not recursive or bare.isdisjoint(map(str, PurePosixPath(path).parents)))
         await self._together(map(remove, tops))
 
     def rmdir(self, path: str) -> None:
         if self.ls(path):
             raise OSError(errno.ENOTEMPTY, "it is not an empty folder", path)
-        sync(self.loop, self._remove_below, path, lambda entry: entry.kind == "folder")
+        wait_for(self._remove_below, path, lambda entry: entry.kind == "folder")
 
     def open(
         self,
@@ -367,7 +471,10 @@ class KeelFileSystem(AsyncFileSystem):  # type: ignore[misc]
         name, inside = self._split(path)
         project, old = self.keel.project(name), None
         if mode == "xb" and self.exists(path):
-            raise Conflict(f"{path!r} exists")
+            # That answer may be stale.
+            with contextlib.suppress(NotFound):
+                self._fresh_keel.project(name).stat(inside)
+                raise Conflict(f"{path!r} exists")
         if mode == "rb" or mode == "ab" and self.exists(path):
             old = project.open(inside, version=version)
             _refuse_link(path, old.entry.kind)
@@ -379,7 +486,7 @@ class KeelFileSystem(AsyncFileSystem):  # type: ignore[misc]
         writer = project.create(
             inside, if_version=if_version, if_absent=if_absent, metadata=metadata, content_type=content_type
         )
-        writer.autocommit = False
+        writer.autocommit, writer._is_append = False, mode == "ab"
         if old is not None:
             writer._continue(old)
         writer.autocommit = autocommit
@@ -394,12 +501,27 @@ class KeelFileSystem(AsyncFileSystem):  # type: ignore[misc]
         """A name that exists is no pattern, whatever it has in it."""
         return has_magic(name) and (has_magic(name.partition("/")[0]) or not await self._exists(name))
 
+    async def _require_no_guess(self, path: Any) -> None:
+        """Names often have brackets, and tools clear a name before they use it. So brackets alone delete nothing."""
+        for name in map(self._strip_protocol, path if _is_several(path) else [path]):
+            if "[" in name and not re.search(r"[*?]", name) and await self._is_pattern(name):
+                raise NotFound(f"there is no {name!r}; to delete or move what it matches, pass the result of `glob`")
+
+    async def _escape_folders(self, pattern: str) -> str:
+        """Takes the pattern's longest leading folder that exists as it is."""
+        folder = pattern
+        while has_magic((folder := folder.rpartition("/")[0]).partition("/")[2]):
+            if not await self._is_pattern(folder):
+                return escape(folder) + pattern.removeprefix(folder)
+        return pattern
+
     async def _expand(self, path: Any, recursive: bool, maxdepth: int | None = None) -> dict[str, Info]:
         """What a path, a pattern or a list of them stands for. Each is listed once, and gives the versions to read."""
         paths = path if _is_several(path) else [path]
         each = await self._together(self._expand_one(one, recursive, maxdepth) for one in paths)
-        if paths and not any(each):
-            raise NotFound(f"there is no file or folder like {path!r}")
+        missing = [one for one, found in zip(paths, each, strict=True) if not found and not has_magic(os.fspath(one))]
+        if missing or paths and not any(each):
+            raise NotFound(f"there is no file or folder like {missing or path!r}")
         return {name: info for found in each for name, info in found.items()}
 
     async def _expand_one(self, path: Any, recursive: bool, maxdepth: int | None) -> Any:
@@ -407,7 +529,7 @@ class KeelFileSystem(AsyncFileSystem):  # type: ignore[misc]
         if not await self._is_pattern(name):
             return await self._find(name, maxdepth, withdirs=True, detail=True) if recursive else {name: _named(name)}
         # With a final slash, only folders match.
-        pattern = name + "/" * os.fspath(path).endswith("/")
+        pattern = await self._escape_folders(name) + "/" * os.fspath(path).endswith("/")
         if not recursive:
             return await self._glob(pattern, maxdepth, detail=True)
         tree: Any = await self._find(re.split(r"[*?[]", name)[0].rpartition("/")[0], withdirs=True, detail=True)
@@ -433,7 +555,13 @@ class KeelFileSystem(AsyncFileSystem):  # type: ignore[misc]
     ) -> list[tuple[Info, str]]:
         """Each file and folder of a copy, with where it goes by fsspec's rules. `is_folder` is about `to`."""
         if _is_several(source) and _is_several(to):
-            return list(zip(map(_named, source), to, strict=True))
+            if not recursive:
+                return list(zip(map(_named, source), to, strict=True))
+            pairs = (
+                self._pair(old, os.fspath(new).rstrip("/"), False, True, maxdepth)
+                for old, new in zip(source, to, strict=True)
+            )
+            return [pair for each in await self._together(pairs) for pair in each]
         found, keeps_name = await self._expand(source, recursive, maxdepth), False
         if not _is_several(source):
             name = self._strip_protocol(source)
@@ -444,17 +572,25 @@ class KeelFileSystem(AsyncFileSystem):  # type: ignore[misc]
                 found = {name: info for name, info in found.items() if info["type"] != "directory"}
             is_folder = is_folder or isinstance(to, str) and to.endswith("/")
             keeps_name = is_folder and not os.fspath(source).endswith("/") if is_literal else len(found) == 1
-        names = sorted(found)
-        targets = other_paths(names, to, exists=keeps_name, flatten=_is_several(source)) if names else []
-        return [(found[name], target) for name, target in zip(names, targets, strict=True)]
+        return _with_targets(found, to, keeps_name, _is_several(source))
 
     async def _pair_in_keel(
         self, source: Any, to: Any, recursive: bool, maxdepth: int | None
     ) -> list[tuple[Info, str]]:
-        """As `_pair`, for the files alone."""
         to = to if _is_several(to) else os.fspath(to)
-        pairs = await self._pair(source, to, isinstance(to, str) and await self._isdir(to), recursive, maxdepth)
-        return [(info, target) for info, target in pairs if info["type"] != "directory"]
+        return await self._pair(source, to, isinstance(to, str) and await self._isdir(to), recursive, maxdepth)
+
+    async def _copy_folders(self, pairs: list[tuple[Info, str]], in_the_clear: bool) -> None:
+        """Gives each new folder the permissions and labels of its source. One that exists keeps its own."""
+
+        async def copy(source: str, to: str) -> None:
+            target, new = self._locate(to)
+            with contextlib.suppress(NotFound):
+                await finish(target.copy_folder(*self._split(source), new, bool(in_the_clear)))
+
+        folders = [(info["name"], to) for info, to in pairs if info["type"] == "directory" and "/" in info["name"]]
+        exist = await self._together(self._isdir(f"{to.rstrip('/')}/") for _, to in folders)
+        await self._together(copy(*pair) for pair, exists in zip(folders, exist, strict=True) if not exists)
 
     def _split(self, path: str) -> tuple[str, str]:
         name, _, inside = self._strip_protocol(path).partition("/")
@@ -474,7 +610,11 @@ class KeelFileSystem(AsyncFileSystem):  # type: ignore[misc]
 
     async def _entries(self, path: str, is_recursive: bool) -> list[Entry]:
         name, inside = self._split(path)
-        listing, entries, goes_on = await finish(self.keel._named(name).list(inside, is_recursive)), list[Entry](), True
+        listing, entries, goes_on = (
+            await finish(self.keel._named(name).list(inside, is_recursive)),
+            list[Entry](),
+            True,
+        )
         while goes_on:
             page, goes_on = await finish(listing.page())
             entries += map(entry_of, page)
@@ -536,10 +676,21 @@ class KeelFileSystem(AsyncFileSystem):  # type: ignore[misc]
     async def _together(
         self, calls: Iterable[Coroutine[Any, Any, T]], batch_size: int | None = None, returns_errors: bool = False
     ) -> list[T]:
-        results: list[T] = await _run_coros_in_chunks(
-            list(calls), batch_size=batch_size or self.batch_size, nofiles=True, return_exceptions=returns_errors
-        )
-        return results
+        return await together(calls, batch_size or self.batch_size or CALLS_AT_ONCE, returns_errors)
+
+
+def _keel_with(options: dict[str, Any]) -> Keel:
+    return _keels.setdefault(frozenset(options.items()), Keel(**options))
+
+
+def _with_targets(found: dict[str, Info], to: Any, keeps_name: bool, flattens: bool) -> list[tuple[Info, str]]:
+    names = sorted(found)
+    targets = other_paths(names, to, exists=keeps_name, flatten=flattens) if names else []
+    pairs = [(found[name], target) for name, target in zip(names, targets, strict=True)]
+    files = [target for info, target in pairs if info["type"] != "directory"]
+    if len(set(files)) < len(files):
+        raise Invalid("two of these files would get the same name, so nothing was changed")
+    return pairs
 
 
 def _is_several(path: object) -> bool:

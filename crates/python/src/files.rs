@@ -130,3 +130,8 @@ impl Writer {
 fn unusable() -> PyErr {
     PyValueError::new_err("the file is closed, or another call is writing it")
 }
+
+#[pyfunction]
+pub fn is_secret(path: std::path::PathBuf) -> bool {
+    keel_sync::LocalPath::holds_a_secret(&path)
+}

@@ -20,7 +20,8 @@ fn _native(module: &Bound<'_, PyModule>) -> PyResult<()> {
     module.add("VERSION", env!("CARGO_PKG_VERSION"))?;
     module.add("JOB_VARIABLE", keel::JOB_VARIABLE)?;
     module.add_function(wrap_pyfunction!(project::connect, module)?)?;
-    module.add_function(wrap_pyfunction!(exit::fail_at_exit, module)?)?;
+    module.add_function(wrap_pyfunction!(exit::count_unsaved, module)?)?;
+    module.add_function(wrap_pyfunction!(files::is_secret, module)?)?;
     module.add_class::<Call>()?;
     module.add_class::<call::Completions>()?;
     module.add_class::<project::Keel>()?;

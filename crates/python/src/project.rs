@@ -123,6 +123,14 @@ impl Project {
         }))
     }
 
+    fn copy_folder(&self, source: String, old: String, new: String, in_the_clear: bool) -> Call {
+        let keel = self.0.keel.clone();
+        self.call(async move |project| {
+            let project = if in_the_clear { project.in_the_clear() } else { project };
+            project.copy_folder(&keel.project(&source).await?, &old, &new).await
+        })
+    }
+
     fn remove(&self, path: String, guard: Guard) -> PyResult<Call> {
         let condition = condition(guard)?;
         Ok(self.call(async move |project| Ok(project.remove(&path, condition).await?.version.0)))

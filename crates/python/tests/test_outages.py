@@ -38,6 +38,10 @@ def test_an_outage_is_not_taken_for_a_missing_file_and_a_ticket_finds_the_outcom
         for ask in [fs.exists, fs.isfile, fs.isdir, fs.find, lambda path: list(fs.walk(path))]:
             with pytest.raises(keel.Unavailable):
                 ask("demo/hello.txt")
+        mapper = fs.get_mapper("demo")
+        for change in [mapper.clear, lambda: mapper.getitems(["hello.txt"], on_error="omit")]:
+            with pytest.raises(keel.Unavailable):
+                change()
     hasty = keel.Keel(profile=demo.profile, timeout=5).project("demo")
     patient.write("warm", b"")
     hasty.write("warm", b"")

@@ -2,6 +2,8 @@
 
 use std::ffi::OsString;
 use std::fs::{self, File};
+use std::io::Write;
+use std::os::fd::IntoRawFd;
 use std::os::unix::process::ExitStatusExt;
 use std::path::PathBuf;
 use std::process::{ExitCode, ExitStatus};
@@ -11,6 +13,7 @@ use anyhow::Result;
 use futures_util::FutureExt;
 use futures_util::future::select_all;
 use keel_s3::Gateway;
+use rustix::fs::{MemfdFlags, memfd_create};
 use rustix::process::{Pid, Signal, getpgrp, kill_process};
 use tokio::process::{Child, Command};
 use tokio::signal::unix::{Signal as Listener, SignalKind, signal};
@@ -70,7 +73,7 @@ pub fn run(args: &Args, options: &Options) -> Result<ExitCode> {
     let (recency, patience) = (options.recency(), options.timeout);
     let settings = keel_s3::Options { recency, patience, is_fresh_once: true, ..Default::default() };
     let gateway = Gateway::start(&options.profile()?, &[], &settings)?;
-    let mut command = with_gateway(&args.command, &gateway);
+    let mut command = with_gateway(&args.command, &gateway)?;
     command.env(keel::JOB_VARIABLE, "1").envs(options.site.iter().map(|site| ("KEEL_SITE", site)));
     tokio::runtime::Builder::new_current_thread().enable_all().build()?.block_on(async {
         let listeners = listen()?;
@@ -90,7 +93,7 @@ pub fn run(args: &Args, options: &Options) -> Result<ExitCode> {
 }
 
 /// A command whose S3 tools reach this gateway, as its first user.
-pub fn with_gateway(words: &[OsString], gateway: &Gateway) -> Command {
+pub fn with_gateway(words: &[OsString], gateway: &Gateway) -> io::Result<Command> {
     let mut command = Command::new(&words[0]);
     command.args(&words[1..]).kill_on_drop(true);
     command.envs(gateway.environment(&gateway.keys()[0])).envs(gateway.rclone_environment());
@@ -113,7 +116,16 @@ pub fn with_gateway(words: &[OsString], gateway: &Gateway) -> Command {
             hosts => command.env(name, format!("{hosts},127.0.0.1").trim_start_matches(',')),
         };
     }
-    command
+    command.env("S3CMD_CONFIG", s3cmd_configuration(gateway)?);
+    Ok(command)
+}
+
+/// The path of a file that is only in memory, and lasts as long as this process. s3cmd takes its host from no variable.
+fn s3cmd_configuration(gateway: &Gateway) -> io::Result<String> {
+    let mut file = File::from(memfd_create("s3cfg", MemfdFlags::CLOEXEC)?);
+    let host = gateway.url().trim_start_matches("http://");
+    writeln!(file, "[default]\nhost_base = {host}\nhost_bucket = {host}\nuse_https = false")?;
+    Ok(format!("/proc/{}/fd/{}", std::process::id(), file.into_raw_fd()))
 }
 
 /// Whether fsspec's configuration may give s3fs an endpoint.

@@ -59,6 +59,13 @@ fn no_variable_of_the_shell_leads_a_jobs_tools_to_another_host() {
 }
 
 #[test]
+fn s3cmd_gets_a_configuration_that_names_the_jobs_gateway() {
+    let cluster = Cluster::start();
+    let check = r#"grep -c "^host_b.* = ${AWS_ENDPOINT_URL#http://}$" "$S3CMD_CONFIG""#;
+    assert_eq!(succeeds(cluster.keel(&["run", "sh", "-c", check]).env("S3CMD_CONFIG", "another")), "2\n");
+}
+
+#[test]
 fn s3fs_follows_the_jobs_own_endpoint_unless_its_configuration_has_another() {
     let (cluster, folder) = (Cluster::start(), tempfile::tempdir().unwrap());
     let seen = || {

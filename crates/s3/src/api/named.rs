@@ -16,6 +16,7 @@ pub struct NamedBuckets {
     is_read: bool,
     /// Whether the request is a write, of which another attempt may be in transit.
     is_retried_write: bool,
+    is_creation: bool,
 }
 
 impl NamedBuckets {
@@ -26,6 +27,9 @@ impl NamedBuckets {
         Self {
             names: [bucket(request.uri.path()), forwarded.or(source.and_then(bucket))],
             is_read: request.method.is_safe(),
+            is_creation: request.method == http::Method::PUT
+                && request.uri.query().is_none()
+                && !request.uri.path().trim_matches('/').contains('/'),
             is_retried_write: !request.method.is_safe() && Attempt::of(&request.headers, "").is_retry,
         }
     }
@@ -58,7 +62,7 @@ impl NamedBuckets {
         let client = account.user.client();
         let known = self.names.each_ref().map(|name| client.known_project(name.as_ref()?));
         let failure = match operation.await {
-            Err(failure) if failure.is_denial() => failure,
+            Err(failure) if failure.is_denial() && !self.is_creation => failure,
             result => return result,
         };
         for known in known.into_iter().flatten() {

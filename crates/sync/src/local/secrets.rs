@@ -51,6 +51,16 @@ impl LocalPath {
     }
 }
 
+impl LocalPath {
+    /// Whether this is a profile or a key, for an interface that lists folders itself.
+    pub fn holds_a_secret(path: &Path) -> bool {
+        let found = path.canonicalize().ok().and_then(|path| Self::typed(&path).ok()?.open_parent().ok());
+        found.is_some_and(|(folder, name)| {
+            if path.is_file() { is_key(&folder, &name) } else { is_secret(&folder, &name, Kind::Folder) }
+        })
+    }
+}
+
 fn is_key(folder: &OwnedFd, name: &OsStr) -> bool {
     let start = start_of(folder, name);
     Profile::begins_like_a_key(start.as_bytes())

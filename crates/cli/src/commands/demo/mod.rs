@@ -82,7 +82,7 @@ async fn show(args: &Args, demo: &Demo, servers: &mut Servers) -> Result<i32> {
 async fn run_command(words: &[OsString], demo: &Demo, gateway: &Gateway, web_address: &str) -> Result<i32> {
     let path = env::var_os("PATH").unwrap_or_default();
     let path = env::join_paths(iter::once(own_folder()?).chain(env::split_paths(&path)))?;
-    let mut command = with_gateway(words, gateway);
+    let mut command = with_gateway(words, gateway)?;
     command.env("PATH", path).env(HOME_VARIABLE, demo.profile.folder()).env(WEB_VARIABLE, web_address);
     let status = command.status().await.with_context(|| format!("cannot run {}", words[0].display()))?;
     Ok(code_of(status))

@@ -1,0 +1,54 @@
+"""Keeps a program from passing for a success, if it or one of its workers has left a file unsaved."""
+
+import atexit
+import contextlib
+import multiprocessing
+import os
+from pathlib import Path
+
+from ._process import PerProcess, native
+
+# A worker's exit code reaches nobody, so it writes to this file of its parent's, which is only in memory.
+_REPORTS = "keel-unsaved"
+_reports, _importer = os.memfd_create(_REPORTS), os.getpid()
+
+# The addresses of the files that were dropped, and have not been written anew since.
+_dropped: PerProcess[set[str]] = PerProcess(set)
+
+
+def count(change: int) -> None:
+    native.get().count_unsaved(change)
+
+
+def note_dropped(address: str) -> None:
+    if address not in _dropped.get():
+        _dropped.get().add(address)
+        _report(1)
+
+
+def note_replaced(address: str) -> None:
+    if address in _dropped.get():
+        _dropped.get().discard(address)
+        _report(-1)
+
+
+def _report(change: int) -> None:
+    count(change)
+    if multiprocessing.parent_process() is None:
+        return
+    # The one that a fork inherited, or else the parent's.
+    for process in ["self", getattr(multiprocessing.parent_process(), "pid", "self")]:
+        for file in Path(f"/proc/{process}/fd").glob("*"):
+            with contextlib.suppress(OSError):
+                if _REPORTS in os.readlink(file) and (process != "self" or _importer != os.getpid()):
+                    with open(file, "ab") as reports:
+                        reports.write(b"+" if change > 0 else b"-")
+                    return
+
+
+@atexit.register
+def _count_those_of_workers() -> None:
+    with contextlib.suppress(OSError):
+        reports = os.pread(_reports, os.fstat(_reports).st_size, 0)
+        if reports.count(b"+") > reports.count(b"-") and _REPORTS in os.readlink(f"/proc/self/fd/{_reports}"):
+            count(1)

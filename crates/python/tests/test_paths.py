@@ -1,0 +1,112 @@
+"""A call changes what it was given, all of it, and nothing else."""
+
+import asyncio
+import os
+import shutil
+import signal
+import threading
+
+import fsspec
+import keel
+import pytest
+from harness import run
+
+
+def test_brackets_in_a_name_reach_no_neighbour(fs, name):
+    fs.pipe({f"{name}/run1/k": b"1", f"{name}/set1/k": b"1", f"{name}/set[1]/other": b"2"})
+    with pytest.raises(keel.NotFound):
+        fs.rm(f"{name}/run[1-3]", recursive=True)
+    with pytest.raises(keel.NotFound):
+        fs.mv(f"{name}/run[1-3]/k", f"{name}/out")
+    for mapper in [fs.get_mapper(f"{name}/run[1]"), fsspec.get_mapper(f"keel://{name}/set[1]")]:
+        assert mapper.get("k") is None
+    fs.rm(f"{name}/set[1]/*")
+    assert fs.find(name) == [f"{name}/run1/k", f"{name}/set1/k"]
+
+
+def test_put_saves_each_file_that_it_is_given_or_fails(fs, name, tmp_path):
+    for file in ["s[1]", "s1", "report [final]"]:
+        (tmp_path / file).write_text(file)
+    fs.put(str(tmp_path / "s[1]"), f"{name}/one/")
+    fs.put([str(tmp_path / "s1"), str(tmp_path / "report [final]")], f"{name}/two/")
+    with pytest.raises(FileNotFoundError):
+        fs.put([str(tmp_path / "s1"), str(tmp_path / "none [x]")], f"{name}/three/")
+    (tmp_path / "link").symlink_to(tmp_path.parent)
+    with pytest.raises(keel.Invalid, match="link to a folder"):
+        fs.put(str(tmp_path), f"{name}/four", recursive=True)
+    assert fs.find(name) == [f"{name}/{path}" for path in ["one/s[1]", "two/report [final]", "two/s1"]]
+
+
+def test_put_of_a_folder_leaves_out_the_users_key(fs, name, tmp_path):
+    (tmp_path / "profile").mkdir()
+    for file in ["user.key", "founding.keel"]:
+        shutil.copy(f"{os.environ['KEEL_HOME']}/{file}", tmp_path / "profile")
+    run("keel", "back-up-key", tmp_path / "backup")
+    (tmp_path / "data").write_text("x")
+    with pytest.warns(RuntimeWarning, match="secret key"):
+        fs.put(f"{tmp_path}/", name, recursive=True)
+    assert fs.find(name) == [f"{name}/data"]
+
+
+@pytest.mark.parametrize("verb", ["mv", "copy"])
+def test_a_folder_keeps_its_permissions_and_its_empty_folders(fs, name, tmp_path, verb):
+    (tmp_path / "study/empty").mkdir(parents=True)
+    (tmp_path / "study/own").mkdir(mode=0o700)
+    (tmp_path / "study/own/a").write_text("x")
+    run("keel", "sync", tmp_path / "study", f"keel://{name}/study")
+    getattr(fs, verb)(f"{name}/study", f"{name}/new", recursive=True)
+    run("keel", "sync", f"keel://{name}/new", tmp_path / "back")
+    assert (tmp_path / "back/empty").is_dir() and (tmp_path / "back/own").stat().st_mode & 0o777 == 0o700
+    assert fs.exists(f"{name}/study") == (verb == "copy")
+
+
+def test_a_final_slash_names_the_folder_and_not_the_file(fs, name):
+    fs.pipe({f"{name}/x": b"", f"{name}/x/a": b""})
+    fs.rm(f"{name}/x/", recursive=True)
+    assert fs.find(name) == [f"{name}/x"]
+
+
+def test_mode_x_reports_no_conflict_on_a_stale_answer(fs, name, monkeypatch):
+    monkeypatch.setattr(fs, "exists", lambda path: True)
+    fs.open(f"{name}/lock", "xb").close()
+    with pytest.raises(keel.Conflict):
+        fs.open(f"{name}/lock", "xb")
+
+
+def test_an_interrupt_ends_the_call_in_the_background_too(fs, name, monkeypatch):
+    fs.pipe(f"{name}/d/a", b"")
+    ended = threading.Event()
+
+    async def list_for_ever(*_, **__):
+        os.kill(os.getpid(), signal.SIGUSR1)
+        try:
+            await asyncio.Event().wait()
+        finally:
+            ended.set()
+
+    monkeypatch.setattr(fs, "_entries", list_for_ever)
+    signal.signal(signal.SIGUSR1, signal.default_int_handler)
+    with pytest.raises(KeyboardInterrupt):
+        fs.rm(f"{name}/d", recursive=True)
+    assert ended.wait(120)
+
+
+def test_a_copy_of_a_list_is_whole_or_fails(fs, name):
+    fs.pipe({f"{name}/a/x": b"a", f"{name}/b/x": b"b"})
+    folders = [f"{name}/a", f"{name}/b"]
+    with pytest.raises(keel.Invalid):
+        fs.copy(folders, f"{name}/out/", recursive=True)
+    with pytest.raises(keel.NotFound):
+        fs.copy([folders[0], f"{name}/none"], f"{name}/out/", recursive=True)
+    fs.copy(folders, [f"{name}/out/1", f"{name}/out/2"], recursive=True)
+    assert fs.cat(f"{name}/out", recursive=True) == {f"{name}/out/1/x": b"a", f"{name}/out/2/x": b"b"}
+
+
+def test_put_fails_for_a_folder_that_it_cannot_list(fs, name, tmp_path, monkeypatch):
+    def deny(real):
+        return lambda path: real("/none/such" if str(path).endswith("locked") else path)
+
+    (tmp_path / "locked").mkdir()
+    (monkeypatch.setattr(os, "listdir", deny(os.listdir)), monkeypatch.setattr(os, "scandir", deny(os.scandir)))
+    with pytest.raises(OSError, match="none/such"):
+        fs.put(str(tmp_path), name, recursive=True)
