@@ -3,10 +3,12 @@
 use keel_client::{Error, Recency};
 use keel_proof::snapshot::TakeSnapshot;
 use keel_proof::{Era, Key, Op};
+use rustix::process::Signal;
 
-use crate::harness::{Cluster, PATIENCE};
+use crate::harness::{Cluster, PATIENCE, succeeds};
 use crate::projects::Shell;
 use crate::s3::Gateway;
+use crate::site_by_site::Installation;
 
 #[test]
 fn a_restore_brings_back_the_version_that_was_current_last() {
@@ -100,4 +102,25 @@ async fn no_fresh_header_vouches_for_a_snapshot_that_has_been_removed_since_it_w
     reader.fresh_evidence(&file).await.unwrap();
     shell.run("snapshot rm demo paper");
     assert!(matches!(reader.fresh_evidence(&file).await, Err(Error::SnapshotMissing(_))));
+}
+
+#[test]
+fn a_profile_that_has_not_used_a_project_reads_its_snapshot_with_no_quorum() {
+    let mut cluster = Installation::running();
+    succeeds(&mut cluster.order(&["invite", "una"]));
+    let run = |cluster: &Installation, person, line: &str| {
+        succeeds(&mut cluster.keel(person, &Vec::from_iter(line.split(' '))))
+    };
+    for line in ["login una.invite", "back-up-key una.key"] {
+        run(&cluster, "una", line);
+    }
+    run(&cluster, "away", "login --backup una.key");
+    for line in ["project create survey", "cp cluster.toml keel://survey/a", "snapshot create survey paper"] {
+        run(&cluster, "una", line);
+    }
+    // Of any two members, one signs this later save, and so has the snapshot.
+    run(&cluster, "una", "cp cluster.toml keel://survey/b");
+    cluster.await_all_well();
+    ["c-1", "d-1"].iter().for_each(|name| _ = cluster.stop(name, Signal::KILL));
+    assert_eq!(run(&cluster, "away", "ls keel://survey@paper --timeout 60"), "a\n");
 }

@@ -42,7 +42,7 @@ pub fn parse_time(text: &str, now: Time) -> Result<Time, Invalid> {
 impl User {
     /// As [`Self::project`], for a name that may have an `@`. It also returns the user who reads that state.
     pub async fn open_project(&self, name: &str, recency: Recency) -> Result<(Self, Project), Error> {
-        let project = self.project(split_name(name).0, recency).await?;
+        let project = self.project_in(name, recency).await?;
         Ok((self.reader_of(project.id, name).await?.by_name(&project), project))
     }
 

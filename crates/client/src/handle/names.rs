@@ -82,6 +82,15 @@ impl User {
         if super::split_name(name).1.is_some() {
             return Err(Error::ReadOnly);
         }
+        self.project_in(name, recency).await
+    }
+
+    /// As [`Self::project`], for a name that may have an `@`.
+    pub async fn project_in(&self, address: &str, recency: Recency) -> Result<Project, Error> {
+        let (name, when) = super::split_name(address);
+        // A snapshot is read with no quorum, and its project keeps its name for good (rules N3 and N8).
+        let is_snapshot = when.is_some_and(|when| !when.contains(':'));
+        let of_the_ring = if is_snapshot { Recency::NEVER_BACKWARD } else { recency };
         let meant = || self.client.known_project(name).filter(|known| self.means(name) == Some(known.id));
         if let Some(project) = meant() {
             let key = Key::new(project.id, "");
@@ -92,7 +101,7 @@ impl User {
         }
         let project = match meant() {
             Some(project) => project,
-            None => Box::pin(self.look_up(name, recency)).await?,
+            None => Box::pin(self.look_up(name, of_the_ring)).await?,
         };
         self.bind(&project)?;
         self.private.found_as.lock().insert(project.id, name.into());

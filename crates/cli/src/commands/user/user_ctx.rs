@@ -11,7 +11,7 @@ use std::time::Duration;
 use anyhow::{Context, Result};
 use futures_util::{StreamExt, stream};
 use keel::raw::{Handle, Settings, directory_with_site};
-use keel_client::{Certified, Class, Error, LeftBehind, Lister, Pick, Profile, Recency, User, split_name};
+use keel_client::{Certified, Class, Error, LeftBehind, Lister, Pick, Profile, Recency, User};
 use keel_proof::catalog::Project;
 use keel_proof::{Directory, Key, Listed, ProjectId, SiteId, Version, VersionNumber};
 pub use keel_sync::Stored;
@@ -100,7 +100,11 @@ impl UserCtx {
     /// ⚠ A name means one project for the whole command. What was planned for a project that has been removed
     /// meanwhile must not be done to the next, where the same version numbers are other files.
     async fn same_project(&self, name: &str, recency: Recency) -> Result<Project> {
-        let project = self.user.project(name, recency).await?;
+        self.unless_made_anew(self.user.project(name, recency).await?)
+    }
+
+    fn unless_made_anew(&self, project: Project) -> Result<Project> {
+        let name = &project.name;
         let mut projects = self.projects.lock().unwrap_or_else(PoisonError::into_inner);
         if *projects.entry(name.into()).or_insert(project.id) != project.id {
             let why = format!("the project {name:?} has just been made anew; run the command again");
@@ -127,7 +131,7 @@ impl UserCtx {
     pub async fn remote(&self, address: &Address) -> Result<Remote> {
         let project = match LeftBehind::parse(&address.project) {
             Some(left) => left.project,
-            None => self.project(split_name(&address.project).0).await?.id,
+            None => self.unless_made_anew(self.user.project_in(&address.project, self.recency).await?)?.id,
         };
         Ok(Remote { address: address.clone(), project })
     }
