@@ -110,14 +110,13 @@ fn a_project_whose_name_was_taken_comes_back_under_another_and_the_old_name_neve
 fn a_private_project_comes_back_with_its_keys_and_a_new_name_must_be_accepted() {
     let cluster = Cluster::start();
     let (owner, member) = (Shell::new(&cluster), Shell::stranger(&cluster));
-    let gateway = Gateway::start(&owner, "");
     tidied(&owner, "trial", "--private --recovery-key trial.recovery", &member);
     accept(&member, &owner, "trial");
-    assert_eq!(gateway.status("DELETE /trial", &[], ""), 204);
+    close(&owner, &["trial"]);
     owner.run("project restore trial");
     assert_eq!(member.run("cat --version 1 keel://trial/z"), "late");
 
-    assert_eq!(gateway.status("DELETE /trial", &[], ""), 204);
+    close(&owner, &["trial"]);
     owner.script("keel project forget trial; keel project create trial --private");
     assert!(owner.run("project restore trial --as old").contains("keel project accept old"));
     owner.run("restore -r keel://old");
