@@ -28,4 +28,4 @@ A saved folder's rename syncs a file on the journal's disk, with about 100 bytes
 
 ## Tests
 
-`a_kill_leaves_a_saved_folder_whole_under_one_of_its_names` and the two after it in `mount/src/tests/renames.rs`. `a_lock_saves_nothing_of_a_new_folder_under_its_old_name` and the one after it in `locks.rs`. Four planted bugs name them.
+`a_kill_leaves_a_saved_folder_whole_under_one_of_its_names`, the two after it, and `a_request_that_applies_long_after_its_rename_has_failed_splits_no_folder` in `mount/src/tests/renames.rs`. `a_lock_saves_nothing_of_a_new_folder_under_its_old_name` and the one after it in `locks.rs`. Four planted bugs name them.

@@ -37,7 +37,7 @@ pub struct Store {
     pub failure_to_list: Option<Error>,
     /// A save of more bytes than this is refused.
     pub most_bytes: Option<usize>,
-    /// How many files one request moves.
+    /// How many files one request moves. If this is set, a move too may lose its answer.
     pub most_moves: Option<usize>,
     pub reads: usize,
     pub updates: usize,
@@ -337,10 +337,11 @@ impl Remote for Fake {
             update.extend([(to, replaces, Next::CopyOf(from.clone())), (from, version, Next::Delete)]);
             numbers.push(VersionNumber(replaces.0 + 1));
             if numbers.len() < files.len() && update.len() == 2 * self.moved_together(files)? {
-                self.update(std::mem::take(&mut update), false).await?;
+                self.update(std::mem::take(&mut update), true).await?;
             }
         }
-        self.update(update, false).await.map(|()| numbers)
+        let may_be_lost = self.store.lock().most_moves.is_some();
+        self.update(update, may_be_lost).await.map(|()| numbers)
     }
 }
 

@@ -169,3 +169,16 @@ fn a_new_folder_whose_files_are_refused_does_not_get_its_new_name() {
         assert_eq!(listing(&store), "a/= a/a=large final/= final/b=x");
     });
 }
+
+#[test]
+fn a_request_that_applies_long_after_its_rename_has_failed_splits_no_folder() {
+    with_seeds(200, async |store| {
+        let site = with_a_saved_draft(&store).await;
+        store.lock().loses_answers = true;
+        let result = site.rename("draft", "final", true).await;
+        site.settle().await;
+        let is_renamed = result.is_ok() || listing(&store).contains("final");
+        assert_eq!(listing(&store), whole(if is_renamed { "final" } else { "draft" }));
+        assert_eq!(*site.notices.lock(), []);
+    });
+}
