@@ -33,7 +33,7 @@ pub struct Recovery {
 pub enum Bytes {
     /// A member has found all of them on its disk.
     Counted,
-    /// No member has looked since it started. But enough have always had their seats and keys, and so their receipts' bytes.
+    /// Too few members have looked since they started. But enough have always had their seats and keys, and so their receipts' bytes.
     Presumed,
     Unproven,
 }
@@ -51,10 +51,19 @@ impl Recovery {
             self.found.epoch_chain.committees().iter().all(|it| it.member(*server).ok() == named)
                 && seats.get(server).is_none_or(|seat| seat.activity == Activity::CatchingUp)
         };
-        if committee.ring == RingId::CATALOG || self.highest().is_none() || self.holders().iter().any(has_all)
+        // A count covers the member's own state. Later saves are covered only if one of their receipts must be left.
+        let held = self.holders().into_iter().filter_map(|it| held_by(&self.found, seats.get(&it)?, true));
+        let latest = held.map(|it| it.position()).max();
+        let is_level =
+            |server: &ServerId| held_by(&self.found, &seats[server], false).map(|it| it.position()) >= latest;
+        let (counted, others): (Vec<_>, Vec<_>) = self.survivors.iter().copied().partition(has_all);
+        if committee.ring == RingId::CATALOG
+            || self.highest().is_none()
+            || counted.len() > committee.faults()
+            || self.holders().iter().any(|it| has_all(it) && is_level(it) && seats[it].handicap.is_none())
         {
             Bytes::Counted
-        } else if self.survivors.iter().copied().filter(is_presumed).count() > committee.faults() {
+        } else if counted.len() + others.into_iter().filter(is_presumed).count() > committee.faults() {
             Bytes::Presumed
         } else {
             Bytes::Unproven

@@ -3,7 +3,7 @@
 use keel_admin::{Bytes, Error, Recovery};
 use keel_client::core::Recency;
 use keel_proof::{Command, Order, ServerId};
-use keel_sim::{Damage, Detail, Shape, Sim, key};
+use keel_sim::{Damage, Detail, Node, Shape, Sim, key};
 
 use crate::recoveries::recover;
 use crate::{JOB, LARGE, RING, read, save, secs, servers};
@@ -111,4 +111,22 @@ fn survivors_that_are_still_fetching_content_do_not_vouch_for_it() {
         let plan = plan(&mut sim, servers(0..2));
         assert_eq!((plan.witnesses(), plan.bytes()), (1, bytes));
     }
+}
+
+#[test]
+fn a_count_does_not_vouch_for_the_content_of_later_saves() {
+    let mut sim = crate::cluster(1, 0..2);
+    sim.run_for(secs(10));
+    sim.lose(|from, to, _| matches!((from, to), (Node::Server(_), Node::Server(ServerId(3)))));
+    save(&mut sim, 0, LARGE);
+    sim.run_for(secs(2));
+    sim.lose(|from, to, message| {
+        matches!(message, keel_wire::Message::Chunks(_))
+            || matches!((from, to), (Node::Server(_), Node::Server(ServerId(3))))
+    });
+    sim.wipe(ServerId(2));
+    sim.start(ServerId(2));
+    sim.run_for(secs(10));
+    servers(0..2).into_iter().for_each(|server| sim.kill(server));
+    assert_eq!(plan(&mut sim, servers(0..2)).bytes(), Bytes::Unproven);
 }
