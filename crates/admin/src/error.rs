@@ -48,6 +48,16 @@ pub enum Error {
     #[error("ring {0}: no member that has any of its data is left, so there is nothing to recover from")]
     NoSurvivor(RingId),
     #[error(
+        "ring {ring}: no server in the cluster has any of its data. Its members {removed} were removed, and so were not \
+         asked. If they run from backups, see \"After a restore from backups\" in docs/run/runbook.md"
+    )]
+    OnlyRemoved { ring: RingId, removed: String },
+    #[error(
+        "every order carries all changes of administrators, and there is no room for this one, so nothing was changed. A \
+         change to fewer keys may still fit"
+    )]
+    TooManyRotations,
+    #[error(
         "ring {0}: a ring needs primaries at four sites, and fewer answer; add new ones with `keel admin add`, which works without the catalog, start them, and name only the lost servers of their sites"
     )]
     TooFewSites(RingId),
@@ -81,7 +91,7 @@ impl Error {
             Self::Signing(_) => Class::Local,
             Self::Catalog(error) => error.class(),
             Self::Refused { .. } => Class::Denied,
-            Self::Unsplittable { .. } => Class::Usage,
+            Self::Unsplittable { .. } | Self::TooManyRotations => Class::Usage,
             Self::Changed(_)
             | Self::Outdated
             | Self::Rival(_)
@@ -94,6 +104,7 @@ impl Error {
             | Self::Unaccounted { .. }
             | Self::BehindTheCatalog(_)
             | Self::NoSurvivor(_)
+            | Self::OnlyRemoved { .. }
             | Self::TooFewSites(_)
             | Self::Lacking { .. }
             | Self::StillNeeded { .. }

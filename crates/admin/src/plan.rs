@@ -68,13 +68,17 @@ impl<T: Transport> Operator<T> {
 
     /// Plans to replace removed members, to restore the size of rings that a recovery shrank, to grow the catalog with
     /// the cluster, to bring each ring as near its home as possible,
-    /// and to even out each site. The servers in `barred` get no new seat.
-    pub fn plan_rebalance(&self, survey: &Survey, barred: &[ServerId]) -> Vec<Move> {
-        let mut planner = Planner::new(&self.directory, survey, barred);
+    /// and to even out each site. The servers in `barred` get no new seat, and those in `spared` only one that would
+    /// otherwise stay empty.
+    pub fn plan_rebalance(&self, survey: &Survey, barred: &[ServerId], spared: &[ServerId]) -> Vec<Move> {
+        let (both, mut planner) = ([barred, spared].concat(), Planner::new(&self.directory, survey, barred));
+        planner.spared.extend(spared);
         planner.rings.retain(|ring, _| survey.rings[ring].has_quorum());
         for ring in Vec::from_iter(planner.rings.keys().copied()) {
+            planner.barred = barred;
             planner.replace_unlisted(ring);
             planner.grow(ring, self.directory.intended_size(ring));
+            planner.barred = &both;
             while planner.come_nearer(ring).is_some() {}
         }
         for site in self.directory.sites.keys() {

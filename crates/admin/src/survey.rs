@@ -234,21 +234,27 @@ impl Survey {
         self.rings.values().filter(|ring| ring.committee().member(server).is_ok()).count()
     }
 
-    /// The primaries that answered, once had a seat, and have none now.
+    /// The primaries that answered, have no seat, and lost their last one in a move, and not in a recovery.
     pub fn drained(&self) -> Vec<ServerId> {
         self.voting.keys().copied().filter(|server| self.is_drained(*server)).collect()
     }
 
+    /// As [`Self::drained`], with those that are silent.
+    pub fn all_drained(&self, directory: &Directory) -> Vec<ServerId> {
+        directory.primaries().map(|server| server.id).filter(|server| self.is_drained(*server)).collect()
+    }
+
     fn is_drained(&self, server: ServerId) -> bool {
-        let sat = |ring: &RingSurvey| {
-            ring.epoch_chain
-                .committees()
-                .iter()
-                .rev()
-                .skip(1)
-                .any(|committee| committee.member(server).is_ok())
+        let departure = |ring: &RingSurvey| {
+            let change = ring.epoch_chain.since(ring.epoch_chain.last_epoch_with(server)?).first()?;
+            Some(
+                change
+                    .recovery_order()
+                    .map_or((change.last_header().time, true), |it| (it.order.planned, false)),
+            )
         };
-        self.seats_of(server) == 0 && self.rings.values().any(sat)
+        self.seats_of(server) == 0
+            && self.rings.values().filter_map(departure).max().is_some_and(|(_, has_moved)| has_moved)
     }
 
     /// The members that are not in `lost` and report nothing of this ring, but show the key that its committee names.

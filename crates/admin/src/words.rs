@@ -63,6 +63,15 @@ pub fn stage(progress: &Progress) -> String {
     }
 }
 
+/// The servers and sites in a policy's list.
+pub fn excepted(directory: &Directory, ids: impl IntoIterator<Item = keel_proof::ServerId>) -> String {
+    let name = |id| match directory.sites.values().find(|site| Policy::whole_site(site.id) == id) {
+        Some(site) => format!("any server at {}", site.name),
+        None => directory.server_name(id),
+    };
+    Vec::from_iter(ids.into_iter().map(name)).join(", ")
+}
+
 /// Describes everything that a policy allows, since an administrator relies on this text when signing.
 pub fn policy(directory: &Directory, Policy { paused, limits, except, .. }: &Policy) -> String {
     let dead = limits.replace_after().map_or("never replace a silent primary".into(), |wait| {
@@ -72,7 +81,7 @@ pub fn policy(directory: &Directory, Policy { paused, limits, except, .. }: &Pol
         true => "even inside any project, which shows everyone the start of one of its files' names",
         false => "and inside a project only if its owners allow that",
     };
-    let except = match directory.server_names(except.iter().copied()) {
+    let except = match excepted(directory, except.iter().copied()) {
         names if names.is_empty() => names,
         names => format!("; give no seat to {names}"),
     };

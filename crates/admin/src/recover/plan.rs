@@ -103,7 +103,11 @@ impl<T: Transport> Operator<T> {
             keyless.extend(old.servers().filter(|it| !lost.contains(it) && survey.voting.contains_key(it)));
         }
         if survivors.is_empty() && keyless.is_empty() {
-            return Err(Error::NoSurvivor(ring));
+            let removed = old.servers().filter(|server| self.directory.departed.contains_key(server));
+            return Err(match self.directory.server_names(removed) {
+                none if none.is_empty() => Error::NoSurvivor(ring),
+                removed => Error::OnlyRemoved { ring, removed },
+            });
         }
         old.servers()
             .filter(|server| !survivors.contains(server) && !keyless.contains(server))

@@ -705,3 +705,53 @@ fn a_server_whose_address_changes_gets_files_that_have_the_new_one() {
         cluster.await_all_well();
     }
 }
+
+#[test]
+fn a_change_of_administrators_that_leaves_no_room_for_orders_is_refused_whole() {
+    let mut cluster = Installation::running();
+    cluster.add(&["b-2"]);
+    let people = Vec::from_iter((0..20).map(|nth| format!("k{nth}")));
+    let keys = Vec::from_iter(people.iter().map(|person| cluster.key_of(person)));
+    let order = |words: &[&str]| {
+        let mut command = cluster.admin(words);
+        command.arg("--key=bo/user.key").args(people.iter().map(|person| format!("--key={person}/user.key")));
+        command
+    };
+    let rotate = || order(&["rotate", "--threshold", "20"]).args(&keys).output().unwrap();
+    // A ring that is slow to answer makes a run end with 5, and takes the change with the next.
+    let refusal = std::iter::repeat_with(rotate).take(40).find(|it| it.status.code() == Some(2)).unwrap();
+    assert!(String::from_utf8_lossy(&refusal.stderr).contains("nothing was changed"), "{refusal:?}");
+    succeeds(&mut order(&["announce"]));
+    succeeds(&mut order(&["replace", "b-1"]));
+}
+
+#[test]
+fn a_drained_server_gets_no_seat_from_a_rebalance_or_a_new_policy_until_it_is_included() {
+    let mut cluster = Installation::running();
+    cluster.add(&["b-2"]);
+    succeeds(&mut cluster.order(&["drain", "b-1"]));
+    let said = succeeds(&mut cluster.order(&["rebalance"]));
+    assert!(said.contains("No seat has to move") && said.contains("--include b-1"), "{said}");
+    let proposed = cluster.keel("ann", &["admin", "balance", "set"]).output().unwrap();
+    assert!(String::from_utf8_lossy(&proposed.stdout).contains("give no seat to b-1"), "{proposed:?}");
+    assert!(succeeds(&mut cluster.order(&["rebalance", "--include", "b-1"])).contains("b-2 -> b-1"));
+}
+
+#[test]
+fn a_policy_that_excepts_a_site_excepts_its_later_servers() {
+    let mut cluster = Installation::running();
+    succeeds(&mut cluster.order(&["balance", "set", "--except", "b,c-1"]));
+    cluster.add(&["b-2", "c-2"]);
+    let directory = Profile::open(cluster.path("ann")).unwrap().directory().clone();
+    let excepted = directory.primaries().filter(|it| directory.policy.as_ref().unwrap().excepts(it));
+    assert_eq!(directory.server_names(excepted.map(|it| it.id)), "b-1, c-1, b-2");
+}
+
+#[test]
+fn an_administrator_is_revoked_only_once_she_is_out_of_office() {
+    let cluster = Installation::running();
+    let [ann, bo, cy] = ["ann", "bo", "cy"].map(|person| cluster.key_of(person));
+    fails(&mut cluster.order(&["revoke", &cy]), 2, "keel admin rotate");
+    succeeds(&mut cluster.order(&["rotate", "--threshold", "2", &ann, &bo]));
+    succeeds(&mut cluster.order(&["revoke", &cy]));
+}

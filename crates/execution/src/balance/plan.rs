@@ -187,8 +187,7 @@ impl<'a> Plan<'a> {
             };
             let could_take_a_half = |server: &Server| {
                 let is_neighbour = |member: &Member| member.site == server.site && member.server != server.id;
-                committee.members.iter().any(is_neighbour)
-                    && !self.situation.policy.except.contains(&server.id)
+                committee.members.iter().any(is_neighbour) && !self.situation.policy.excepts(server)
             };
             if self.is_settled(ring)
                 && history.splits.is_over(self.situation.now)
@@ -214,7 +213,7 @@ impl<'a> Plan<'a> {
     fn may_join(&self, server: ServerId, ring: RingId) -> bool {
         let rings = self.rings_joined_by(server).chain([ring]);
         let bytes = rings.map(|ring| self.history.rings[&ring].load().bytes).fold(0, u64::saturating_add);
-        !self.situation.policy.except.contains(&server)
+        !self.situation.directory.servers.get(&server).is_some_and(|it| self.situation.policy.excepts(it))
             && self.committees[&ring].member(server).is_err()
             && !self.history.is_dead(server)
             && self.history.servers[&server].failures.is_over(self.situation.now)

@@ -10,6 +10,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 pub use super::decision::DecisionProof;
 use crate::catalog::Record;
 use crate::{Command, Committee, Epoch, Invalid, MemberChange, RingId, ServerId, Split, Time, extension};
+use crate::{Ruleset, Server, SiteId};
 
 /// The most rings in one [`Observation`], which must fit in a request.
 pub const OBSERVED_RINGS: usize = 1024;
@@ -22,7 +23,7 @@ pub struct Policy {
     /// While this is set, the catalog decides nothing new.
     pub paused: bool,
     pub limits: Limits,
-    /// These servers are given no seat.
+    /// These servers are given no seat. An entry may stand for a [whole site](Self::whole_site).
     pub except: BTreeSet<ServerId>,
 }
 
@@ -179,6 +180,16 @@ impl Limits {
 }
 
 impl Policy {
+    /// No server has such an id: the founders' count from 0, and later ones have their highest bit set.
+    pub fn whole_site(site: SiteId) -> ServerId {
+        ServerId(0x7fff_0000 | u32::from(site.0))
+    }
+
+    pub fn excepts(&self, server: &Server) -> bool {
+        self.except.contains(&server.id)
+            || self.catalog.ruleset >= Ruleset::THIRD && self.except.contains(&Self::whole_site(server.site))
+    }
+
     /// The policy that this command publishes, if any.
     pub fn published_by(command: &Command) -> Option<&Self> {
         let Command::Publish(records) = command else { return None };

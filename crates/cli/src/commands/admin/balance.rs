@@ -63,7 +63,7 @@ pub struct Changes {
 
 pub async fn run(admin_ctx: &AdminCtx, command: &Command) -> Result<()> {
     let current = admin_ctx.directory().policy.clone();
-    let policy = match (command, current) {
+    let mut policy = match (command, current) {
         (Command::Set(changes), current) => changes.applied_to(admin_ctx, current)?,
         (_, None) => {
             return usage("there is no policy for balancing; sign one with `keel admin balance set`");
@@ -72,6 +72,11 @@ pub async fn run(admin_ctx: &AdminCtx, command: &Command) -> Result<()> {
         (Command::Pause, Some(policy)) => Policy { paused: true, ..policy },
         (Command::Resume, Some(policy)) => Policy { paused: false, ..policy },
     };
+    // A drain adds its servers only to a policy that is in force.
+    let has_own_list = matches!(command, Command::Set(Changes { except: Some(_), .. }));
+    if admin_ctx.directory().policy_in_force().is_none() && !has_own_list {
+        policy.except.extend(admin_ctx.operator.survey().await.all_drained(admin_ctx.directory()));
+    }
     say!("{}", keel_admin::words::policy(admin_ctx.directory(), &policy));
     if matches!(command, Command::Set(_)) {
         admin_ctx.confirm("Sign this policy? Splits cannot be undone.")?;
@@ -81,6 +86,14 @@ pub async fn run(admin_ctx: &AdminCtx, command: &Command) -> Result<()> {
     Ok(())
 }
 
+/// What stands for these primaries and sites in a policy's list.
+pub fn excepted(admin_ctx: &AdminCtx, names: &[String]) -> Result<Vec<ServerId>> {
+    let (directory, mut ids) = (admin_ctx.directory(), admin_ctx.servers(names)?);
+    ids.retain(|id| directory.primaries().any(|server| server.id == *id));
+    ids.extend(names.iter().filter_map(|name| directory.site_named(name)).map(Policy::whole_site));
+    Ok(ids)
+}
+
 /// Stops the balancer from giving new seats to servers that are being drained. The drain goes on even if this
 /// fails.
 pub async fn except(admin_ctx: &AdminCtx, servers: &[ServerId]) {
@@ -88,12 +101,11 @@ pub async fn except(admin_ctx: &AdminCtx, servers: &[ServerId]) {
     _ = admin_ctx.user_ctx.user.client().refresh_layout().await;
     let operator = Operator::remote(admin_ctx.user_ctx.user.clone());
     let Some(mut policy) = operator.directory().policy_in_force().cloned() else { return };
-    let primaries = admin_ctx.directory().primaries().map(|server| server.id);
-    let new = Vec::from_iter(primaries.filter(|id| servers.contains(id) && policy.except.insert(*id)));
+    let new = Vec::from_iter(servers.iter().copied().filter(|id| policy.except.insert(*id)));
     if new.is_empty() {
         return;
     }
-    let names = admin_ctx.directory().server_names(new);
+    let names = keel_admin::words::excepted(admin_ctx.directory(), new);
     match publish(admin_ctx, &operator, policy).await {
         Ok(()) => {
             say!("Balancing now gives no seat to {names}; `keel admin balance set --except` changes that.")
@@ -138,8 +150,7 @@ impl Changes {
             split_by_name: self.split_by_name.unwrap_or(old.split_by_name),
         };
         if let Some(names) = &self.except {
-            policy.except = admin_ctx.servers(names)?.into_iter().collect();
-            policy.except.retain(|id| admin_ctx.directory().primaries().any(|server| server.id == *id));
+            policy.except = excepted(admin_ctx, names)?.into_iter().collect();
         }
         policy.limits.check().map_or_else(|why| usage(why.to_string()), |()| Ok(policy))
     }

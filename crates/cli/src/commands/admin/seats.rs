@@ -29,14 +29,18 @@ pub struct Rebalance {
     /// Servers or sites that must get no new seats.
     #[arg(long, value_name = "NAMES", value_delimiter = ',')]
     except: Vec<String>,
+    /// Servers or sites that were drained or replaced, and are to get their share of seats again.
+    #[arg(long, value_name = "NAMES", value_delimiter = ',')]
+    include: Vec<String>,
 }
 
 pub async fn replace(admin_ctx: &AdminCtx, args: &Replace) -> Result<()> {
     let (leavers, mut unwilling) = (admin_ctx.servers(&args.names)?, Vec::new());
+    let excepted = balance::excepted(admin_ctx, &args.names)?;
     loop {
         let mut survey = admin_ctx.operator.survey_and_watch().await;
         survey.voting.retain(|server, _| !unwilling.contains(server));
-        let result = replace_by_plan(admin_ctx, survey, &leavers).await;
+        let result = replace_by_plan(admin_ctx, survey, &leavers, &excepted).await;
         match result.as_ref().err().and_then(|error| error.downcast_ref()) {
             Some(refusal @ Error::Refused { server, .. }) => {
                 note!("keel: {refusal}; planning again without it");
@@ -47,7 +51,12 @@ pub async fn replace(admin_ctx: &AdminCtx, args: &Replace) -> Result<()> {
     }
 }
 
-async fn replace_by_plan(admin_ctx: &AdminCtx, mut survey: Survey, leavers: &[ServerId]) -> Result<()> {
+async fn replace_by_plan(
+    admin_ctx: &AdminCtx,
+    mut survey: Survey,
+    leavers: &[ServerId],
+    excepted: &[ServerId],
+) -> Result<()> {
     admin_ctx.operator.measure_room(&mut survey).await;
     let (drained, mut stuck) = (survey.drained(), 0);
     // A ring that cannot move does not stop the other rings from moving.
@@ -66,7 +75,7 @@ async fn replace_by_plan(admin_ctx: &AdminCtx, mut survey: Survey, leavers: &[Se
     }
     warn_of_full_joiners(admin_ctx, &survey, &moves);
     if stuck == 0 || !moves.is_empty() {
-        carry_out(admin_ctx, &moves, leavers).await?;
+        carry_out(admin_ctx, &moves, excepted).await?;
     }
     if stuck > 0 {
         return unavailable(format!("{stuck} rings could not be moved"));
@@ -121,9 +130,18 @@ pub async fn rebalance(admin_ctx: &AdminCtx, args: &Rebalance) -> Result<()> {
     let (barred, mut survey) =
         (admin_ctx.servers(&args.except)?, admin_ctx.operator.survey_and_watch().await);
     admin_ctx.operator.measure_room(&mut survey).await;
-    let moves = admin_ctx.operator.plan_rebalance(&survey, &barred);
-    for name in joiners_among(admin_ctx, &survey.drained(), &moves) {
-        say!("{name} was drained, and gets seats again. `--except {name}` keeps it empty.");
+    let (included, mut spared) = (admin_ctx.servers(&args.include)?, survey.drained());
+    spared.retain(|server| !included.contains(server) && !barred.contains(server));
+    let moves = admin_ctx.operator.plan_rebalance(&survey, &barred, &spared);
+    let needed = joiners_among(admin_ctx, &spared, &moves);
+    for name in spared.iter().map(|server| admin_ctx.directory().server_name(*server)) {
+        if needed.contains(&name) {
+            say!(
+                "{name} was drained, but no other server can take these seats. `--except {name}` keeps it empty."
+            );
+        } else {
+            say!("{name} was drained, and stays empty. `--include {name}` gives it seats again.");
+        }
     }
     warn_of_full_joiners(admin_ctx, &survey, &moves);
     carry_out(admin_ctx, &moves, &[]).await

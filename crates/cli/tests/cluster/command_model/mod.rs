@@ -47,7 +47,7 @@ fn reshape_rings(administrator: &mut Terminal, round: u64) {
         format!("split --at {PROJECT}/{first}"),
         "replace hamburg".into(),
         format!("split --at {PROJECT}/{second}"),
-        "rebalance".into(),
+        "rebalance --include hamburg".into(),
     ] {
         (0..STEPS / 10).for_each(|_| steps::of_owner(administrator));
         let line = format!("admin {change} --yes");
