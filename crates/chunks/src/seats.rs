@@ -25,6 +25,7 @@ pub struct Seats {
 pub struct Holders {
     /// Nearest first.
     pub members: Vec<(ServerId, Duration)>,
+    /// The former members. After a recovery that may have lost saves, the secondaries follow.
     pub former: Vec<(ServerId, Duration)>,
 }
 
@@ -151,6 +152,9 @@ impl Seats {
         let past = epoch_chain.committees().iter().rev().flat_map(|past| past.servers());
         let former = past.filter(|server| listed.insert(*server)).filter_map(|server| servers.get(&server));
         let former = former.filter(|server| server.role == Role::Primary);
+        let may_have_lost = epoch_chain.committees().iter().any(|past| past.is_provisional);
+        let caches = may_have_lost.then(|| servers.values().filter(|server| server.role == Role::Secondary));
+        let former = former.chain(caches.into_iter().flatten());
         Holders { members, former: former.map(|server| (server.id, round_trip(server.site))).collect() }
     }
 

@@ -111,6 +111,17 @@ impl Part {
             Message::Reply(..) => None,
         }
     }
+
+    /// As [`Self::of`], on a server that may have no part for chunks. A secondary answers a refill from its cache.
+    pub fn handling(message: &Message, is_primary: impl FnOnce() -> bool) -> Option<Self> {
+        use keel_wire::chunks::{ToChunks, Transfer};
+        match message {
+            Message::Chunks(ToChunks::Member { message: Transfer::Refill, .. }) if !is_primary() => {
+                Some(Self::Reads)
+            }
+            _ => Self::of(message),
+        }
+    }
 }
 
 /// Each class has its own threads and its own limit, so that no small read waits behind a download or a copy.

@@ -4,9 +4,7 @@ use std::fmt;
 
 use keel_proof::map::MissingNode;
 use keel_proof::state::{Bookmark, State};
-use keel_proof::{
-    Epoch, EpochChain, Found, Hash, Header, Height, Key, KeyRange, Query, RingId, Term, Time, Version,
-};
+use keel_proof::{Epoch, EpochChain, Hash, Header, Height, Key, KeyRange, RingId, Term, Time, Version};
 
 use crate::Snapshot;
 
@@ -39,7 +37,7 @@ pub struct Dropped {
     state: State,
     /// The last header that is certain to be in both histories.
     kept: (Height, Time),
-    /// If set, only the files count that this later state has replaced, and whose version it no longer keeps.
+    /// If set, only the files count that this later state has replaced.
     replaced_in: Option<State>,
 }
 
@@ -85,7 +83,8 @@ impl Dropped {
         Self::new(ours, by, (ancestor.height, ancestor.time))
     }
 
-    /// The last version that we have of each file, if a later state has only newer ones. Nobody may have their bytes.
+    /// The last version that we have of each file, if a later state has newer ones. Nobody may have their bytes, and
+    /// ours has expired or will, since the rules of expiry cannot see that.
     pub fn replaced(ours: Branch, later: &Snapshot) -> Box<Self> {
         let (header, replaced_in) = (&later.certificate.header, Some(later.state.clone()));
         Box::new(Self { replaced_in, range: header.range.clone(), ..*Self::whole(ours, header.epoch.next()) })
@@ -104,7 +103,7 @@ impl Dropped {
         })
     }
 
-    /// Whether these versions have only expired, so that no save is dropped.
+    /// Whether these versions have only been replaced, so that no save is dropped.
     pub fn has_expired(&self) -> bool {
         self.replaced_in.is_some()
     }
@@ -139,11 +138,9 @@ impl Dropped {
 
     fn is_replaced(&self, key: &Key, version: &Version, later: &State) -> Result<bool, MissingNode> {
         let is_newer = |it: Version| it.content.is_some() && it.content != version.content;
-        let is_kept = || later.prove(&self.range, &Query::Version(key.clone(), version.number));
         Ok(version.content.is_some()
             && later.latest(key)?.is_some_and(is_newer)
-            && self.state.latest(key)?.is_some_and(|it| it.number == version.number)
-            && !matches!(is_kept()?.0, Found::Version(Some(_))))
+            && self.state.latest(key)?.is_some_and(|it| it.number == version.number))
     }
 }
 

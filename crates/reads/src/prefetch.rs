@@ -6,6 +6,7 @@ use std::sync::Arc;
 
 use keel_execution::{Rules, has_upkeep};
 use keel_machine::{Action, Context, Lookup, Peer, PrefetchClass, Prefetcher, Snapshot, Ticket};
+use keel_proof::content::ChunkId;
 use keel_proof::{Block, RingId};
 use keel_wire::reads::{Purpose, ToMirror, ToReads};
 
@@ -25,6 +26,7 @@ pub enum Waiting {
     Message(Peer, Box<ToReads>),
     Read(Box<ColdRead>),
     Pushes(RingId),
+    Refill(Peer, RingId, ChunkId),
 }
 
 impl Prefetches {
@@ -40,6 +42,13 @@ impl Prefetches {
             self.cold_reads.insert(*ticket);
         }
         has_room
+    }
+
+    /// Starts reading a chunk for a member's refill. Returns whether there was room.
+    pub fn refill(&mut self, from: Peer, ring: RingId, chunk: ChunkId, out: &mut Vec<Action>) -> bool {
+        let (waiting, read) =
+            (Waiting::Refill(from, ring, chunk), Lookup::new(move |disk| drop(disk.chunk(&chunk))));
+        self.prefetcher.start_in(PrefetchClass::Bulk, waiting, BULK_CHUNK_BYTES, vec![read], out).is_none()
     }
 
     /// Starts dry runs of these blocks. Returns false if they need none, or there is no room.
@@ -70,7 +79,7 @@ impl Prefetches {
         let waiting = Waiting::Message(from, Box::new(message));
         match self.prefetcher.start_in(class, waiting, bytes, lookups, out)? {
             Waiting::Message(from, message) => Some((from, *message)),
-            Waiting::Read(_) | Waiting::Pushes(_) => None,
+            Waiting::Read(_) | Waiting::Pushes(_) | Waiting::Refill(..) => None,
         }
     }
 
@@ -84,7 +93,7 @@ impl Prefetches {
         self.prefetcher.cancel(|work| match work {
             Waiting::Message(from, _) => *from == peer,
             Waiting::Read(read) => Peer::Client(read.reader.link) == peer,
-            Waiting::Pushes(_) => false,
+            Waiting::Pushes(_) | Waiting::Refill(..) => false,
         });
     }
 }

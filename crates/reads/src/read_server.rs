@@ -7,9 +7,11 @@ use keel_machine::admission::KnownUser;
 use keel_machine::{
     Action, Context, Event, Input, Instant, Link, Machine, Notice, Now, Part, Peer, Recovered, Ticket,
 };
+use keel_proof::content::ChunkId;
 use keel_proof::{Delegation, Directory, EpochChain, Query, RingId, Role};
 use keel_wire::Message;
 use keel_wire::admin::Holdings;
+use keel_wire::chunks::{ToChunks, Transfer};
 use keel_wire::consensus::ToConsensus;
 use keel_wire::reads::{ToMirror, ToReads};
 use keel_wire::reply::{Declined, Reply};
@@ -166,11 +168,18 @@ impl ReadServer {
                     mirror.on_cold_read(&mut ctx, *read);
                 }
             }
+            Some(Waiting::Refill(from, ring, chunk)) => out.push(self.give_back(from, ring, chunk)),
             Some(Waiting::Pushes(ring)) => {
                 self.mirrors.get_mut(&ring).into_iter().for_each(Mirror::resume_pushes)
             }
             None => {}
         }
+    }
+
+    /// Rule M6: after a recovery, our cache may have a chunk's last copy.
+    fn give_back(&self, to: Peer, ring: RingId, chunk: ChunkId) -> Action {
+        let message = self.topology.context.disk.chunk(&chunk).map_or(Transfer::Lack, Transfer::Here);
+        Action::Send(to, Message::Chunks(ToChunks::Member { ring, chunk, message }))
     }
 
     fn on_message(&mut self, now: Now, from: Peer, message: ToReads, out: &mut Vec<Action>) {
@@ -377,6 +386,14 @@ impl Machine for ReadServer {
     fn handle(&mut self, now: Now, input: Input, out: &mut Vec<Action>) {
         match input {
             Input::Message(from, Message::Reads(message)) => self.prefetch_message(now, from, message, out),
+            Input::Message(
+                from,
+                Message::Chunks(ToChunks::Member { ring, chunk, message: Transfer::Refill }),
+            ) => {
+                if !self.shared.prefetches.refill(from, ring, chunk, out) {
+                    out.push(self.give_back(from, ring, chunk));
+                }
+            }
             Input::Event(event) => self.on_event(now, event, out),
             Input::Prefetched(ticket) => self.on_prefetched(now, ticket, out),
             Input::Checkpointed(ticket) => {

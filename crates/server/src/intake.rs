@@ -17,7 +17,8 @@ impl Inbox for Intake {
         let Arrival { from: peer, ref message, wire_bytes, memory_bytes, unread_for } = arrival;
         let (world, size) = (&self.0, Size::new(message.lane(), wire_bytes, memory_bytes));
         // A reply has no part, and admission refuses it, so the default does not matter.
-        let (now, part) = (world.clock.instant(), Part::of(message).unwrap_or(Part::Reads));
+        let part = Part::handling(message, || world.parts.get(Part::Chunks).is_some());
+        let (now, part) = (world.clock.instant(), part.unwrap_or(Part::Reads));
         let (mut admission, inputs) = (world.admission.lock(), world.parts.get(part));
         let account = admission.payer(now, peer, message, wire_bytes);
         let payer = Payer { peer, account, is_limited: admission.is_limited(now, account) };

@@ -2,8 +2,10 @@
 //!
 //! ```text
 //! set-aside/ring-R-before-epoch-E-T/versions.tsv   one line for each version, with the name of its content
+//! set-aside/ring-R-before-epoch-E-T/labels.tsv     one line for each label of those versions
 //! set-aside/ring-R-before-epoch-E-T/HASH           a version's content
-//! set-aside/ring-R-before-epoch-E-T/HASH.chunk     one chunk of a content that could not be joined
+//! set-aside/ring-R-before-epoch-E-T/HASH.chunk     one chunk of a content that is private, or could not be joined
+//! set-aside/ring-R-before-epoch-E-T/HASH.private   a private version, from which a member can decrypt those chunks
 //! copied-out/DIGEST                                 an empty file for each dropped state that needs no further copy
 //! ```
 
@@ -15,7 +17,7 @@ use std::time::Instant;
 
 use keel_machine::{Disk, Dropped};
 use keel_proof::content::{ChunkId, Content, DistinctWalk, Need, Visited, Walk};
-use keel_proof::{Blob, Hash, Key, ProjectId, RingId, Time, Version};
+use keel_proof::{Blob, Document, Hash, Key, ProjectId, RingId, SealedVersion, Time, Version};
 
 use crate::device;
 use crate::shared::Shared;
@@ -26,6 +28,7 @@ const FOLDER: &str = "set-aside";
 const COPIED_OUT: &str = "copied-out";
 
 const LIST: &str = "versions.tsv";
+const LABELS: &str = "labels.tsv";
 
 /// The pins of a copy are not its ring's, which the other parts release as they please, nor those of another copy.
 pub fn pins_of(dropped: &Dropped) -> (RingId, Time) {
@@ -63,6 +66,8 @@ fn copy_out(shared: &Shared, dropped: &Dropped) -> io::Result<bool> {
     let (listed, mut has_news, mut is_whole) = (listed(&all, &of_ring)?, false, true);
     let mut list = BufWriter::new(File::create(draft.join(LIST))?);
     writeln!(list, "project\tpath\tversion\tmicroseconds\tauthor\tcontent")?;
+    let mut labels = BufWriter::new(File::create(draft.join(LABELS))?);
+    writeln!(labels, "project\tpath\tversion\tmicroseconds\tauthor\tname\tvalue")?;
     // Every restored member copies its expired versions at once, and a ring cannot do without them all.
     let spared = dropped.has_expired().then(|| room(&draft) / 2);
     let began = Instant::now();
@@ -80,17 +85,27 @@ fn copy_out(shared: &Shared, dropped: &Dropped) -> io::Result<bool> {
                 .map(|content| copy(shared, &draft, key.project, content, spared))
                 .transpose()?;
             writeln!(list, "{line}\t{}", content.as_deref().unwrap_or("deleted"))?;
+            for (name, value) in version.metadata.iter() {
+                writeln!(labels, "{line}\t{}\t{}", name.escape_debug(), value.escape_ascii())?;
+            }
+            if let Some(content) = version.content.filter(|_| key.project.is_private()) {
+                let mut file = File::create(draft.join(format!("{}.private", content.root)))?;
+                file.write_all(SealedVersion { key, version }.to_text().as_bytes())?;
+                shared.device.sync(&file)?;
+            }
             has_news = true;
         }
     }
-    let list = list.into_inner()?;
+    let (list, labels) = (list.into_inner()?, labels.into_inner()?);
     if !has_news {
         // An earlier run may have left content here.
         fs::remove_file(draft.join(LIST))?;
+        fs::remove_file(draft.join(LABELS))?;
         _ = fs::remove_dir(&draft);
         return Ok(is_whole);
     }
     shared.device.sync(&list)?;
+    shared.device.sync(&labels)?;
     shared.device.sync_folder(&draft)?;
     fs::rename(&draft, &done)?;
     shared.device.sync_folder(&all)?;
@@ -138,7 +153,8 @@ fn copy(
     }
     // A few chunks can describe terabytes.
     let fits = shared.space().is_none_or(|space| content.size <= space.room() / 2);
-    if fits && join(shared, &folder.join(&name), project, content)? {
+    // Each chunk of a private content is sealed by itself, so joining them would lose where each ends.
+    if fits && !project.is_private() && join(shared, &folder.join(&name), project, content)? {
         return Ok(name);
     }
     let (mut visited, mut found) = (Visited::default(), 0);

@@ -20,13 +20,14 @@ mod choose;
 mod deliver;
 mod fence;
 mod layout;
+mod losses;
 mod plan;
 mod recovery;
 mod shown;
 mod step;
 
 use futures_util::future::join_all;
-use keel_proof::{Command, EpochChain, Header, ProvenOrder, Reservation, RingId};
+use keel_proof::{Command, EpochChain, Header, ProvenOrder, Refusal, Reservation, RingId};
 
 use crate::moves::Goal;
 use crate::{Authority, Error, Operator, Progress, Stage, Transport};
@@ -116,7 +117,11 @@ impl<T: Transport> Operator<T> {
         if results.iter().flatten().any(|recovered| recovered.is_provisional) {
             let quorums =
                 Vec::from_iter(goals.iter().map(|goal| Goal { joiners: Vec::new(), ..goal.clone() }));
-            self.drive_to_goals(authority, &quorums, |_| {}).await?;
+            match self.drive_to_goals(authority, &quorums, |_| {}).await {
+                // The catalog takes no announcement of a ring that it has lost. The reconciliation restores and announces it.
+                Err(Error::Catalog(keel_client::Error::Refused(Refusal::Invalid))) => {}
+                driven => driven?,
+            }
             self.reconcile(authority, passed_over).await?;
         }
         let mut latest = Vec::new();

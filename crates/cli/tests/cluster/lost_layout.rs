@@ -261,7 +261,7 @@ fn a_recovery_repeats_the_profiles_revocations_and_its_order_for_private_project
 
     let off = ["admin", "--yes", "--key", "ann/user.key", "private-by-default", "off"];
     succeeds(&mut cluster.keel("bo", &off));
-    assert!(!succeeds(&mut cluster.order(&["recover"])).contains("Once more"));
+    assert!(!succeeds(&mut cluster.order(&["recover"])).contains("It is to:"));
 }
 
 #[test]
@@ -277,20 +277,6 @@ fn the_backups_version_is_set_aside_if_the_secondarys_state_has_only_versions_wi
     let save = |cluster: &Installation, text| {
         fs::write(cluster.path("f"), text).unwrap();
         succeeds(&mut cluster.keel("ada", &["cp", "f", "keel://p/f"]));
-    };
-    // Each ring certifies a later header at the secondary, so the save is final at the members too.
-    let spread = |cluster: &Installation| {
-        let heights = |server| {
-            let metrics = cluster.get(server, "/metrics");
-            let lines =
-                metrics.lines().filter_map(|it| it.strip_prefix("keel_ring_height{")?.split_once("} "));
-            BTreeMap::from_iter(lines.map(|(ring, height)| (ring.to_owned(), height.parse::<f64>().unwrap())))
-        };
-        let reached = Vec::from_iter(OLD.into_iter().flat_map(heights));
-        eventually("the secondary has the save", || {
-            let followed = heights("a-s");
-            reached.iter().all(|(ring, height)| followed.get(ring) > Some(height))
-        });
     };
     save(&cluster, "thesis");
     spread(&cluster);
@@ -362,4 +348,89 @@ fn a_recovery_ring_by_ring_repeats_the_profiles_revocations_too() {
     succeeds(&mut cluster.order(&["recover", "--ring", "1,2,3,4"]));
     succeeds(&mut cluster.keel("ann", &["accept-loss"]));
     assert!(succeeds(&mut cluster.admin(&["users"])).contains("revoked"));
+}
+
+/// Each ring certifies a later header at the secondary, so the save is final at the members too.
+fn spread(cluster: &Installation) {
+    let heights = |server| {
+        let metrics = cluster.get(server, "/metrics");
+        let lines = metrics.lines().filter_map(|it| it.strip_prefix("keel_ring_height{")?.split_once("} "));
+        BTreeMap::from_iter(lines.map(|(ring, height)| (ring.to_owned(), height.parse::<f64>().unwrap())))
+    };
+    let reached = Vec::from_iter(OLD.into_iter().flat_map(heights));
+    eventually("the secondary has the save", || {
+        let followed = heights("a-s");
+        reached.iter().all(|(ring, height)| followed.get(ring) > Some(height))
+    });
+}
+
+#[test]
+fn a_restore_keeps_the_backups_version_with_its_labels_and_what_only_a_cache_has() {
+    let mut cluster = Installation::running();
+    cluster.prepare("a-s", &["--secondary"]);
+    succeeds(&mut cluster.order(&["add", "cluster.toml"]));
+    cluster.install("a-s");
+    succeeds(&mut cluster.order(&["invite", "ada"]));
+    succeeds(&mut cluster.keel("ada", &["login", "ada.invite"]));
+    succeeds(&mut cluster.keel("ada", &["project", "create", "p"]));
+    let save = |cluster: &Installation, text: &str| {
+        fs::write(cluster.path("f"), text).unwrap();
+        succeeds(&mut cluster.keel("ada", &["cp", "f", "keel://p/f", "--metadata", "sample=REEF-42"]));
+        spread(cluster);
+    };
+    save(&cluster, "thesis");
+    let (mut cluster, later) =
+        (backed_up(cluster), String::from_iter((0..500_000).map(|it| format!("{it} "))));
+    save(&cluster, &later);
+    // A read may go to a member, so this waits until the secondary has the file by itself.
+    eventually("the secondary has cached it", || {
+        let read = |cluster: &Installation| {
+            let arguments = ["cat", "--max-stale", "5m", "--timeout", "3s", "keel://p/f"];
+            cluster.keel("ada", &arguments).output().unwrap().status.success()
+        };
+        read(&cluster);
+        OLD.iter().for_each(|name| cluster.signal(name, Signal::STOP));
+        let is_cached = read(&cluster);
+        OLD.iter().for_each(|name| cluster.signal(name, Signal::CONT));
+        is_cached
+    });
+    restore_and_recover(&mut cluster, &[]);
+    cluster.stop("a-s", Signal::KILL);
+    succeeds(&mut cluster.keel("ada", &["accept-loss"]));
+    assert!(succeeds(&mut cluster.keel("ada", &["cat", "keel://p/f"])) == later);
+    // It has not expired yet, and will.
+    eventually("it is set aside", || OLD.iter().any(|server| has_set_aside(&cluster, server, "thesis")));
+    eventually("so are its labels", || {
+        let folders = OLD.iter().filter_map(|it| fs::read_dir(cluster.path(it).join("data/set-aside")).ok());
+        let mut lists =
+            folders.flatten().flatten().map(|it| fs::read_to_string(it.path().join("labels.tsv")));
+        lists.any(|list| list.is_ok_and(|it| it.contains("sample\tREEF-42")))
+    });
+}
+
+#[test]
+fn a_restore_brings_back_no_dismissed_manager_and_no_used_invitation_and_tells_every_member() {
+    let cluster = Installation::running();
+    for person in ["li", "eve"] {
+        succeeds(&mut cluster.order(&["invite", person]));
+    }
+    succeeds(&mut cluster.keel("li", &["login", "li.invite"]));
+    succeeds(&mut cluster.keel("li", &["project", "create", "p"]));
+    succeeds(&mut cluster.order(&["group", "lab", "--manager", "li", "--invitations", "5"]));
+    let mut cluster = backed_up(cluster);
+    assert!(!succeeds(&mut cluster.keel("li", &["project", "show", "p"])).contains("lost"));
+    succeeds(&mut cluster.order(&["group", "lab", "--dismiss", "li"]));
+    succeeds(&mut cluster.keel("eve", &["login", "eve.invite"]));
+    restore_and_recover(&mut cluster, &[]);
+    succeeds(&mut cluster.keel("li", &["accept-loss"]));
+    fails(&mut cluster.keel("li", &["group", "invite", "lab", "friend"]), 6, "");
+    fails(&mut cluster.keel("thief", &["login", "eve.invite"]), 6, "");
+    assert!(succeeds(&mut cluster.keel("li", &["project", "show", "p"])).contains("may have lost saves"));
+
+    // Later orders stand.
+    succeeds(&mut cluster.order(&["invite", "eve"]));
+    succeeds(&mut cluster.order(&["group", "lab", "--manager", "li"]));
+    assert!(!succeeds(&mut cluster.order(&["recover"])).contains("It is to:"));
+    succeeds(&mut cluster.keel("eve", &["accept-loss"]));
+    succeeds(&mut cluster.keel("eve", &["login", "eve.invite"]));
 }

@@ -179,6 +179,10 @@ impl Installation {
         self.running.insert(name.into(), Process(command.spawn().unwrap()));
     }
 
+    pub fn signal(&self, name: &str, signal: Signal) {
+        self.running[name].signal(signal);
+    }
+
     /// Stops a server. Returns whether it exited by itself, and successfully.
     pub fn stop(&mut self, name: &str, signal: Signal) -> bool {
         let mut server = self.running.remove(name).unwrap();

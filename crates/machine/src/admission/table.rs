@@ -213,8 +213,9 @@ fn to_chunks(message: &ToChunks) -> Row {
             Transfer::Want { .. } | Transfer::Expect | Transfer::Refill => {
                 from(Primary, SMALL).asks(KeptChunk)
             }
-            Transfer::Here(_) => from(Primary, CHUNK).answers(KeptChunk),
-            Transfer::Lack | Transfer::Coming => from(Primary, SMALL).answers(KeptChunk),
+            Transfer::Here(_) => from(Server, CHUNK).answers(KeptChunk),
+            Transfer::Lack => from(Server, SMALL).answers(KeptChunk),
+            Transfer::Coming => from(Primary, SMALL).answers(KeptChunk),
             Transfer::Take => from(Primary, SMALL).asks(Takeover),
             Transfer::Taken => from(Primary, SMALL).answers(Takeover),
         },

@@ -6,7 +6,7 @@ use std::io;
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::content::Content;
-use crate::{Blob, Era, Height, PublicKey, RequestId, Time, VersionNumber, extension};
+use crate::{Blob, Document, Era, Height, Key, PublicKey, RequestId, Time, VersionNumber, extension};
 
 /// The user's own labels, which servers never interpret outside the catalog.
 pub type Metadata = BTreeMap<String, Blob>;
@@ -41,6 +41,18 @@ impl BorshDeserialize for Version {
         let (metadata, stack) = (decode_metadata(reader)?, StackInfo::deserialize_reader(reader)?);
         Ok(Self { number, author, request, time, content, born, metadata, stack })
     }
+}
+
+/// A private version that a server has set aside, as it had it (rule F6).
+#[derive(BorshSerialize, BorshDeserialize)]
+pub struct SealedVersion {
+    pub key: Key,
+    pub version: Version,
+}
+
+impl Document for SealedVersion {
+    const KIND: &'static str = "sealed-version";
+    const FORMAT: u32 = 1;
 }
 
 /// S3's three states of a bucket. Keel keeps a file's history in each; the state decides what S3 shows of it.

@@ -139,7 +139,8 @@ impl Sim {
 
     fn deliver(&mut self, Envelope { from, side, to, message }: Envelope) {
         let (sender, now) = (self.node(from), self.clock());
-        match (from, to, Part::of(&message), message) {
+        let is_primary = || self.directory.primaries().any(|it| Peer::Server(it.id) == to);
+        match (from, to, Part::handling(&message, is_primary), message) {
             (_, Peer::Server(server), Some(part), message) => {
                 let hears = |host: &usize| self.hosts[*host].hears(sender, side);
                 let (first, twin) = self.hosts_of(server);

@@ -1,4 +1,5 @@
 //! After a recovery: giving again this profile's orders that protect data, if the catalog and every ring have lost them.
+//! The invitations that may have been used in the lost history are ended too.
 
 use std::collections::BTreeMap;
 
@@ -6,7 +7,8 @@ use anyhow::{Result, ensure};
 use keel_admin::{Amendment, Operator};
 use keel_client::{Pick, Recency};
 use keel_proof::catalog::{Record, User};
-use keel_proof::{Command, RingId};
+use keel_proof::group::Group;
+use keel_proof::{Command, ProjectId, RingId};
 
 use super::admin_ctx::AdminCtx;
 use super::words;
@@ -14,43 +16,53 @@ use crate::commands::user::show::printable;
 
 pub async fn repeat(admin_ctx: &AdminCtx) -> Result<()> {
     let client = admin_ctx.user_ctx.user.client();
-    let was_lossy = |order: &Command| matches!(order, Command::Recover { next, .. } if next.is_provisional);
-    if !client
-        .catalog_epoch_changes()
-        .iter()
-        .filter_map(|it| it.recovery_order())
-        .any(|it| was_lossy(it.command()))
-    {
-        return Ok(());
-    }
+    let survey = admin_ctx.operator.survey().await;
+    let losses = survey.losses(ProjectId::CATALOG);
+    let Some(latest) = losses.iter().map(|it| it.start).max() else { return Ok(()) };
     // Until the catalog has read the rings, they may still have those orders.
-    if admin_ctx.operator.survey().await.rings[&RingId::CATALOG].committee().is_provisional {
+    if survey.rings[&RingId::CATALOG].committee().is_provisional {
         return Ok(());
     }
-    let published = admin_ctx.keyring.given()?.into_iter().flat_map(|order| match order.command {
-        Command::Publish(records) => records,
-        _ => Vec::new(),
-    });
-    let last = BTreeMap::from_iter(published.map(|(replaces, record)| (record.key(), (replaces, record))));
+    let mut last = BTreeMap::new();
+    for order in admin_ctx.keyring.given()? {
+        if let Command::Publish(records) = order.command {
+            last.extend(records.into_iter().map(|(replaces, it)| (it.key(), (order.planned, replaces, it))));
+        }
+    }
     // The profile's own floors may be lost.
     let (user, mut lost) = (client.user(admin_ctx.user_ctx.profile.key().clone()), Vec::new());
-    for (key, (replaces, new)) in last {
-        if protects(&new) {
-            let is_revocation = matches!(new, Record::User(_));
-            let found = user.stat(&key, Pick::Latest, Recency::Fresh).await?.value;
-            let old = found.as_ref().and_then(|it| Record::from_metadata(&it.metadata));
-            // A later order may have changed a setting. None undoes a revocation.
-            if old.as_ref().is_none_or(|old| !protects(old))
-                && (is_revocation || found.is_none_or(|it| it.number <= replaces))
-            {
-                lost.push(Amendment { old, new });
-            }
+    for (key, (planned, replaces, given)) in last {
+        if !protects(&given) && !matches!(given, Record::Group(_)) {
+            continue;
+        }
+        let found = user.stat(&key, Pick::Latest, Recency::Fresh).await?.value;
+        let old = found.as_ref().and_then(|it| Record::from_metadata(&it.metadata));
+        // A later order may have changed a setting. None undoes a revocation.
+        let is_latest = found.is_none_or(|it| it.number <= replaces);
+        let new = match (&old, given) {
+            // A manager makes new versions of a group's record too, so its number does not clear her.
+            (Some(Record::Group(now)), Record::Group(given)) => (is_latest
+                || losses.iter().any(|it| it.contains(&planned)))
+            .then(|| Record::Group(within(now, &given))),
+            (_, Record::Group(_)) => None,
+            (Some(old), _) if protects(old) => None,
+            (_, given) => (is_latest || matches!(given, Record::User(_))).then_some(given),
+        };
+        lost.extend(new.filter(|new| old.as_ref() != Some(new)).map(|new| Amendment { old, new }));
+    }
+    for invitation in user.open_invitations(Recency::Fresh).await? {
+        // Revoking a user ends her name's invitation by itself.
+        let ends_it = |it: &Amendment| matches!(&it.new, Record::User(user) if user.name == invitation.name);
+        let old = Record::Invitation(invitation.clone().into());
+        let found = user.stat(&old.key(), Pick::Latest, Recency::Fresh).await?.value;
+        if found.is_some_and(|it| it.time <= latest) && !lost.iter().any(ends_it) {
+            lost.push(Amendment { old: Some(old), new: Record::Invitation(invitation.ended().into()) });
         }
     }
     if lost.is_empty() {
         return Ok(());
     }
-    say!("The catalog lacks orders that were given from this profile. Once more, it is to:");
+    say!("The catalog has lost orders from this profile, or may have lost the use of invitations. It is to:");
     lost.iter().for_each(|it| say!("  {}", printable(&words::record(admin_ctx.directory(), &it.new))));
     let agreed = admin_ctx.confirm("Go ahead?").is_ok();
     ensure!(agreed, "those orders are not in force; run this command again, and answer y or add --yes");
@@ -65,4 +77,13 @@ pub async fn repeat(admin_ctx: &AdminCtx) -> Result<()> {
 
 fn protects(record: &Record) -> bool {
     matches!(record, Record::User(User { revoked: true, .. }) | Record::PrivateByDefault(true))
+}
+
+/// The group without the powers that an order has taken away. It gives none, since a later order may be lost too.
+fn within(now: &Group, given: &Group) -> Group {
+    Group {
+        managers: &now.managers & &given.managers,
+        invitations: now.invitations.min(given.invitations),
+        ..now.clone()
+    }
 }

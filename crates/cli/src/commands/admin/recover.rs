@@ -134,8 +134,8 @@ async fn recover_rings(admin_ctx: &AdminCtx, args: &Args, lost: &[ServerId]) -> 
                     say!("{} {does} again, from height {}.", words::ring(directory, ring), last.height);
                     if is_provisional && ring == RingId::CATALOG {
                         say!(
-                            "  Orders since {} may be lost. Each administrator should run this command, and then repeat \
-                             any others that docs/run/runbook.md lists.",
+                            "  Orders since {} may be lost, so a key that was revoked since may have its rights again. Each \
+                             administrator should run this command, check `keel admin users`, and repeat any other orders that docs/run/runbook.md lists.",
                             date(last.time)
                         );
                     }
@@ -226,6 +226,12 @@ fn findings(directory: &Directory, plan: &Recovery) -> String {
         lines.push(format!(
             "  RUNNING    {}: named as lost, but answering; check the names. They are fenced too, and what they prove is kept",
             names(&running)
+        ));
+    }
+    if missing.len() >= old.quorum() {
+        lines.push(format!(
+            "  KEEP OFF   {}: together they could confirm saves that this ring never gets. Start them only while its new members run",
+            names(&missing)
         ));
     }
     if !plan.absentees.is_empty() {

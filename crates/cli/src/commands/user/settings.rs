@@ -1,8 +1,11 @@
 //! `keel project show` and `set`: a project's retention and quota.
 
+use std::ops::Range;
+
 use anyhow::Result;
+use keel_admin::Operator;
 use keel_client::{Certified, Recency};
-use keel_proof::{Ledger, ProjectId, Right, Setting, Settings, Takeover, Versioning};
+use keel_proof::{Era, Ledger, ProjectId, Right, Setting, Settings, Takeover, Time, Versioning};
 use serde_json::json;
 
 use super::address::project_name;
@@ -46,6 +49,16 @@ pub async fn show(user_ctx: &UserCtx, name: &str) -> Result<()> {
     report(user_ctx, name, project, user_ctx.recency).await
 }
 
+/// A client knows a ring's epochs only from the last that was announced, so the servers are asked for the earlier ones.
+async fn losses_of(user_ctx: &UserCtx, project: ProjectId, parts: &[Certified<Ledger>]) -> Vec<Range<Time>> {
+    let era_of =
+        |part: &Certified<Ledger>| user_ctx.user.client().committee(part.certificate.header.ring).era;
+    if parts.iter().all(|part| era_of(part) == Era(0)) {
+        return Vec::new();
+    }
+    Operator::remote(user_ctx.user.clone()).survey().await.losses(project)
+}
+
 async fn report(user_ctx: &UserCtx, name: &str, project: ProjectId, recency: Recency) -> Result<()> {
     let (parts, takeovers) =
         tokio::try_join!(user_ctx.user.ledgers(project, recency), user_ctx.user.takeovers(project, recency))?;
@@ -56,7 +69,17 @@ async fn report(user_ctx: &UserCtx, name: &str, project: ProjectId, recency: Rec
         let row = ("takeover", format!("the administrators made {who} an owner at {}", show::date(*time)));
         (row, json!({ "owner": owner.to_string(), "name": who.name(), "time": show::date(*time) }))
     };
-    let (rows, objects): (Vec<_>, Vec<_>) = takeovers.iter().map(describe).unzip();
+    let (mut rows, objects): (Vec<_>, Vec<_>) = takeovers.iter().map(describe).unzip();
+    let mut losses = Vec::new();
+    for period in losses_of(user_ctx, project, &parts).await {
+        let (since, time) = (show::date(period.start), show::date(period.end));
+        let text = format!(
+            "a recovery at {time} may have lost saves since {since}, and the bytes of earlier ones, which `keel verify -r` lists"
+        );
+        rows.push(("loss", text));
+        losses.push(json!({ "since": since, "time": time }));
+    }
+    line.json["losses"] = losses.into();
     line.text = format!("{}\n{}", line.text, show::table(&rows)).trim_end().to_owned();
     line.json["takeovers"] = objects.into();
     line.json["private"] = project.is_private().into();
