@@ -49,3 +49,45 @@ fn the_servers_of_a_dropped_split_set_both_halves_aside_and_are_removed_without_
         assert!(said.contains("a-1 keeps saves") && !said.contains("wipe"), "{said}");
     }
 }
+
+#[test]
+fn the_author_decrypts_a_private_file_that_was_set_aside_with_its_labels() {
+    let (mut cluster, spares) = (Installation::running(), ["a-2", "b-2", "c-2"]);
+    succeeds(&mut cluster.order(&["invite", "una"]));
+    succeeds(&mut cluster.keel("una", &["login", "una.invite"]));
+    spares.iter().for_each(|name| cluster.prepare(name, &[]));
+    succeeds(&mut cluster.order(&["add", "cluster.toml"]));
+    spares.iter().for_each(|name| cluster.install(name));
+    // The survivor must sign the project and its key.
+    cluster.stop("c-1", Signal::KILL);
+    succeeds(&mut cluster.keel("una", &["project", "create", "p", "--private"]));
+    cluster.start("c-1");
+    cluster.await_all_well();
+
+    cluster.stop("d-1", Signal::KILL);
+    let texts = [0, 3, 500_000].map(|count| String::from_iter((0..count).map(|it| format!("{it} "))));
+    for text in &texts {
+        fs::write(cluster.path("f"), text).unwrap();
+        succeeds(&mut cluster.keel("una", &["cp", "f", "keel://p/f", "--metadata", "sample=REEF-42"]));
+    }
+    LOST.iter().for_each(|name| _ = cluster.stop(name, Signal::KILL));
+    cluster.start("d-1");
+    let said = succeeds(&mut cluster.order(&["recover", "--lost", &LOST.join(",")]));
+    assert!(said.contains("KEEP OFF"), "{said}");
+    LOST.iter().for_each(|name| cluster.start(name));
+    succeeds(&mut cluster.keel("una", &["accept-loss"]));
+
+    let entries = |folder| fs::read_dir(folder).into_iter().flatten().flatten().map(|entry| entry.path());
+    eventually("each version is decrypted", || {
+        let files =
+            LOST.iter().flat_map(|it| entries(cluster.path(it).join("data/set-aside"))).flat_map(entries);
+        let sealed = files.filter(|file| file.extension().is_some_and(|it| it == "private"));
+        let opened =
+            sealed.map(|file| cluster.keel("una", &["project", "decrypt"]).arg(file).output().unwrap());
+        let whole = opened.filter(|it| {
+            it.status.success() && String::from_utf8_lossy(&it.stderr).contains("sample=REEF-42")
+        });
+        let found = Vec::from_iter(whole.map(|it| it.stdout));
+        texts.iter().all(|text| found.iter().any(|it| it == text.as_bytes()))
+    });
+}

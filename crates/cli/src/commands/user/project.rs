@@ -50,6 +50,11 @@ pub enum Command {
     Recover {
         file: PathBuf,
     },
+    /// Print a private file that a server has set aside, and show its labels on standard error.
+    Decrypt {
+        /// A `.private` file, in a copy of its folder.
+        file: PathBuf,
+    },
     #[command(hide = true, alias = "mv")]
     Rename(super::elsewhere::Anything),
 }
@@ -90,6 +95,7 @@ pub async fn run(user_ctx: &UserCtx, command: &Command) -> Result<()> {
         Command::Set(args) => settings::set(user_ctx, args).await,
         Command::Rm(args) => removal::remove(user_ctx, args).await,
         Command::Restore(args) => removal::restore(user_ctx, args).await,
+        Command::Decrypt { file } => private::decrypt(user_ctx, file).await,
         Command::Accept(args) => private::accept(user_ctx, args).await,
         Command::Forget { name } => private::forget(user_ctx, name).await,
         Command::RecoveryKey(args) => private::new_recovery_key(user_ctx, args).await,

@@ -3,6 +3,7 @@
 mod copies;
 mod keys;
 mod members;
+mod set_aside;
 mod versions;
 
 use std::collections::BTreeMap;
