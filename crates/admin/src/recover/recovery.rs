@@ -31,7 +31,7 @@ pub struct Recovery {
 /// What shows that the members which are left have the bytes of the versions that they keep.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Bytes {
-    /// A member has found all of them on its disk.
+    /// f+1 survivors lacked none when they last looked.
     Counted,
     /// Too few members have looked since they started. But enough have always had their seats and keys, and so their receipts' bytes.
     Presumed,
@@ -51,16 +51,9 @@ impl Recovery {
             self.found.epoch_chain.committees().iter().all(|it| it.member(*server).ok() == named)
                 && seats.get(server).is_none_or(|seat| seat.activity == Activity::CatchingUp)
         };
-        // A count covers the member's own state. Later saves are covered only if one of their receipts must be left.
-        let held = self.holders().into_iter().filter_map(|it| held_by(&self.found, seats.get(&it)?, true));
-        let latest = held.map(|it| it.position()).max();
-        let is_level =
-            |server: &ServerId| held_by(&self.found, &seats[server], false).map(|it| it.position()) >= latest;
+        // ⚠ One count is not enough, since it says nothing of later saves. Among f+1 members, one gave a receipt for each.
         let (counted, others): (Vec<_>, Vec<_>) = self.survivors.iter().copied().partition(has_all);
-        if committee.ring == RingId::CATALOG
-            || self.highest().is_none()
-            || counted.len() > committee.faults()
-            || self.holders().iter().any(|it| has_all(it) && is_level(it) && seats[it].handicap.is_none())
+        if committee.ring == RingId::CATALOG || self.highest().is_none() || counted.len() > committee.faults()
         {
             Bytes::Counted
         } else if counted.len() + others.into_iter().filter(is_presumed).count() > committee.faults() {

@@ -424,13 +424,12 @@ fn a_restore_brings_back_no_dismissed_manager_and_no_used_invitation_and_tells_e
     restore_and_recover(&mut cluster, &[]);
     succeeds(&mut cluster.keel("li", &["accept-loss"]));
     fails(&mut cluster.keel("li", &["group", "invite", "lab", "friend"]), 6, "");
-    fails(&mut cluster.keel("thief", &["login", "eve.invite"]), 6, "");
+    fails(&mut cluster.keel("thief", &["login", "eve.invite"]), 4, "used or has expired");
     assert!(succeeds(&mut cluster.keel("li", &["project", "show", "p"])).contains("may have lost saves"));
 
     // Later orders stand.
     succeeds(&mut cluster.order(&["invite", "eve"]));
     succeeds(&mut cluster.order(&["group", "lab", "--manager", "li"]));
     assert!(!succeeds(&mut cluster.order(&["recover"])).contains("It is to:"));
-    succeeds(&mut cluster.keel("eve", &["accept-loss"]));
-    succeeds(&mut cluster.keel("eve", &["login", "eve.invite"]));
+    succeeds(&mut cluster.keel("eve-again", &["login", "eve.invite"]));
 }

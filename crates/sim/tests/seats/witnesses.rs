@@ -93,7 +93,7 @@ fn a_recovery_stops_if_its_witness_has_lost_its_state_since_the_plan() {
 /// Server 3 has missed a large save, and server 2 has been admitted again with an empty disk. Neither has fetched it yet.
 #[test]
 fn survivors_that_are_still_fetching_content_do_not_vouch_for_it() {
-    for (is_wiped, bytes) in [(true, Bytes::Unproven), (false, Bytes::Counted)] {
+    for is_wiped in [true, false] {
         let mut sim = crate::cluster(1, 0..2);
         sim.run_for(secs(2));
         sim.kill(ServerId(3));
@@ -109,24 +109,28 @@ fn survivors_that_are_still_fetching_content_do_not_vouch_for_it() {
         sim.run_for(secs(10));
         servers(0..2).into_iter().for_each(|server| sim.kill(server));
         let plan = plan(&mut sim, servers(0..2));
-        assert_eq!((plan.witnesses(), plan.bytes()), (1, bytes));
+        assert_eq!((plan.witnesses(), plan.bytes()), (1, Bytes::Unproven));
     }
 }
 
 #[test]
 fn a_count_does_not_vouch_for_the_content_of_later_saves() {
-    let mut sim = crate::cluster(1, 0..2);
-    sim.run_for(secs(10));
-    sim.lose(|from, to, _| matches!((from, to), (Node::Server(_), Node::Server(ServerId(3)))));
-    save(&mut sim, 0, LARGE);
-    sim.run_for(secs(2));
-    sim.lose(|from, to, message| {
-        matches!(message, keel_wire::Message::Chunks(_))
-            || matches!((from, to), (Node::Server(_), Node::Server(ServerId(3))))
-    });
-    sim.wipe(ServerId(2));
-    sim.start(ServerId(2));
-    sim.run_for(secs(10));
-    servers(0..2).into_iter().for_each(|server| sim.kill(server));
-    assert_eq!(plan(&mut sim, servers(0..2)).bytes(), Bytes::Unproven);
+    for (is_wiped, bytes) in [(true, Bytes::Unproven), (false, Bytes::Counted)] {
+        let mut sim = crate::cluster(1, 0..2);
+        let is_cut = |from, to| matches!((from, to), (Node::Server(_), Node::Server(ServerId(3))));
+        sim.run_for(secs(10));
+        sim.lose(move |from, to, _| is_cut(from, to));
+        save(&mut sim, 0, LARGE);
+        sim.run_for(secs(2));
+        sim.lose(move |from, to, message| {
+            matches!(message, keel_wire::Message::Chunks(_)) || is_cut(from, to)
+        });
+        if is_wiped {
+            sim.wipe(ServerId(2));
+            sim.start(ServerId(2));
+        }
+        sim.run_for(secs(10));
+        servers(0..2).into_iter().for_each(|server| sim.kill(server));
+        assert_eq!(plan(&mut sim, servers(0..2)).bytes(), bytes);
+    }
 }

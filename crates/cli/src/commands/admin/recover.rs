@@ -182,8 +182,8 @@ fn findings(directory: &Directory, plan: &Recovery) -> String {
                 .into(),
         },
         _ if plan.bytes() == Bytes::Unproven => {
-            "SAVES MAY BE LOST: the bytes of any that only the missing members had, since no member that is left has found \
-             all content on its disk. Their names and numbers are kept"
+            "SAVES MAY BE LOST: the bytes of any that only the missing members had, since too few survivors have found \
+             all content on their disks. Their names and numbers are kept"
                 .into()
         }
         1 => format!("nothing saved is lost, unless a survivor lies{unchecked}"),
