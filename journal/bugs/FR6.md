@@ -16,4 +16,4 @@ That refusal no longer ends the command. The reconciliation restores the ring an
 
 ## Tests
 
-Its script was run again. It has no plain test yet.
+`one_run_recovers_from_a_second_restore_of_the_same_backups` in `cli/tests/cluster/lost_layout.rs`.

@@ -12,7 +12,7 @@ A manager who was dismissed after the backups could invite people again. An invi
 
 ## Fix
 
-It now takes from a group whatever managers and invitations the profile's last order for it had left out, if that order is lost. It never adds any. It also repeats the withdrawal of an invitation, and ends every open one that is older than the loss.
+It now takes from a group whatever managers and invitations the profile's last order for it had left out, if that order is lost. It never adds any. It also ends every open invitation that is older than the loss.
 
 ## Cost
 

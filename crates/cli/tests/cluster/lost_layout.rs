@@ -433,3 +433,19 @@ fn a_restore_brings_back_no_dismissed_manager_and_no_used_invitation_and_tells_e
     assert!(!succeeds(&mut cluster.order(&["recover"])).contains("It is to:"));
     succeeds(&mut cluster.keel("eve-again", &["login", "eve.invite"]));
 }
+
+#[test]
+fn one_run_recovers_from_a_second_restore_of_the_same_backups() {
+    let mut cluster = with_a_new_site();
+    succeeds(&mut cluster.keel("una", &["cp", "f", "keel://q/z"]));
+    succeeds(&mut cluster.order(&["split", "--at", "q/m"]));
+    cluster.await_all_well();
+    let copies = OLD.map(|name| ["backup", "again"].map(|it| cluster.path(name).with_extension(it)));
+    copies.iter().for_each(|both| _ = succeeds(Command::new("cp").arg("-a").args(both)));
+    restore_and_recover(&mut cluster, &[]);
+    cluster.await_all_well();
+    copies.iter().for_each(|[backup, again]| fs::rename(again, backup).unwrap());
+    restore_and_recover(&mut cluster, &[]);
+    succeeds(&mut cluster.keel("una", &["accept-loss"]));
+    assert_eq!(succeeds(&mut cluster.keel("una", &["cat", "keel://q/f"])), "precious");
+}

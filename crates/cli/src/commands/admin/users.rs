@@ -117,6 +117,12 @@ pub async fn revoke(admin_ctx: &AdminCtx, args: &Revoke) -> Result<()> {
         };
         users.push(User { key, name: String::new(), revoked: false });
     }
+    if users.iter().any(|user| admin_ctx.directory().administrators.keys.contains(&user.key)) {
+        return usage(
+            "that is an administrator's key, and could still give orders, so it was not revoked. First run `keel admin \
+             rotate` without it",
+        );
+    }
     let active = users.iter().filter(|user| !user.revoked);
     let amendments = Vec::from_iter(active.map(|user| Amendment {
         old: is_enrolled.then(|| Record::User(user.clone())),

@@ -3,7 +3,6 @@
 
 use std::collections::BTreeSet;
 use std::fs;
-use std::io::{self, Write};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
@@ -55,21 +54,6 @@ struct RecoveryKey {
 impl Document for RecoveryKey {
     const KIND: &'static str = "recovery-key";
     const FORMAT: u32 = 1;
-}
-
-pub async fn decrypt(user_ctx: &UserCtx, file: &Path) -> Result<()> {
-    let read = |hash| {
-        let chunk = file.with_file_name(format!("{hash}.chunk"));
-        fs::read(&chunk)
-            .with_context(|| format!("cannot read {}; another server may have it", chunk.display()))
-    };
-    let mut out = io::stdout();
-    let version =
-        user_ctx.user.decrypt_set_aside(files::read(file)?, read, |bytes| Ok(out.write_all(bytes)?)).await?;
-    for (name, value) in &version.metadata {
-        eprintln!("{}={}", printable(name), value.escape_ascii());
-    }
-    Ok(out.flush()?)
 }
 
 pub async fn accept(user_ctx: &UserCtx, Accept { name, fingerprint, .. }: &Accept) -> Result<()> {

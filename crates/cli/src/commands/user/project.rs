@@ -1,5 +1,7 @@
 //! `keel project`
 
+mod decrypt;
+
 use std::path::PathBuf;
 
 use anyhow::{Context, Result};
@@ -95,7 +97,7 @@ pub async fn run(user_ctx: &UserCtx, command: &Command) -> Result<()> {
         Command::Set(args) => settings::set(user_ctx, args).await,
         Command::Rm(args) => removal::remove(user_ctx, args).await,
         Command::Restore(args) => removal::restore(user_ctx, args).await,
-        Command::Decrypt { file } => private::decrypt(user_ctx, file).await,
+        Command::Decrypt { file } => decrypt::run(user_ctx, file).await,
         Command::Accept(args) => private::accept(user_ctx, args).await,
         Command::Forget { name } => private::forget(user_ctx, name).await,
         Command::RecoveryKey(args) => private::new_recovery_key(user_ctx, args).await,
