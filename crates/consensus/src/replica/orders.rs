@@ -185,7 +185,7 @@ impl Replica {
         let taken = self.reservations.after(committee.epoch).filter_map(ProvenOrder::reservation);
         let firm = self.reservations.firm_after(committee.epoch).and_then(ProvenOrder::reservation);
         // Rule F4: if enough members survived, a header that is only prepared above the reserved one was never saved.
-        let locked = self.pbft.held_lock().map(|it| it.position());
+        let locked = self.pbft.held_lock().map(|it| it.position()).max(self.lost_position());
         let locked =
             firm.filter(|firm| !firm.may_lose_saves).map_or(locked, |firm| locked.min(firm.position));
         let held = locked.max(certified.map(|it| it.position()));

@@ -11,8 +11,8 @@ use crate::{Committee, Epoch, Hash, Member, Position, PublicKey, SecretKey, Sign
 pub struct Testimony {
     /// A member without the key that the committee names may have forgotten a vote.
     pub voting: PublicKey,
-    /// Where the highest header that it holds was prepared, if that was in this epoch. A lock counts only up to a firm
-    /// reservation that cannot lose saves.
+    /// Where the highest header that it holds, or has lost, was prepared, if that was in this epoch. A lock counts only
+    /// up to a firm reservation that cannot lose saves.
     pub held: Option<Position>,
     /// The rank of the highest reservation that it has taken.
     pub promised: Option<(Epoch, u32, Hash)>,

@@ -134,3 +134,16 @@ fn a_count_does_not_vouch_for_the_content_of_later_saves() {
         assert_eq!(plan(&mut sim, servers(0..2)).bytes(), bytes);
     }
 }
+
+#[test]
+fn a_survivor_testifies_to_the_votes_whose_state_it_has_lost() {
+    let mut sim = after_a_save_without_server_3();
+    lose_state(&mut sim, ServerId(0));
+    let first = plan(&mut sim, servers(1..3));
+    let job = sim.operate(async move |operator| operator.recover(&Interrupted, &[first], |_| {}).await);
+    assert!(matches!(sim.finish(&job, JOB).unwrap(), Err(Error::Signing(_))));
+    let seats = plan(&mut sim, servers(1..3)).found.seats;
+    let [stateless, behind] = [0, 3].map(|it| seats[&ServerId(it)].testimony.unwrap().testimony.held);
+    // So its word does not confirm a recovery from the other's header.
+    assert!(stateless > behind, "{stateless:?} {behind:?}");
+}
