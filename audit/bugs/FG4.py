@@ -14,7 +14,7 @@ URL, KEY, SECRET = (os.environ["AWS_" + it] for it in ["ENDPOINT_URL", "ACCESS_K
 
 sh(f"umask {'022' if control else '027'}; mkdir -p d/x/y/z; echo 1 > d/x/y/z/f")
 for name in ["first", "second"]:
-    sh(f"keel project create {name}; keel sync d keel://{name}/d")
+    sh(f"aws --endpoint-url {URL} s3 mb s3://{name}; keel sync d keel://{name}/d")
 fs = s3fs.S3FileSystem(endpoint_url=URL, key=KEY, secret=SECRET, use_listings_cache=False)
 rounds = 0
 while fs.exists("first/d") and rounds < 9:

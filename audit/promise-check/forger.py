@@ -121,9 +121,9 @@ def voting_key(server, wanted):
     raise LookupError(f"no voting key in the log of {server.name}")
 
 
-def certify(voters, cluster, ring, epoch, height, span, root, successors=None):
+def certify(voters, cluster, ring, epoch, height, span, root, successors=None, term=None):
     """A certificate of a new header, by the voting keys that `voters` has for some servers' ids."""
-    handover = (b"\3" + digest(b"keel/successors/1", many(successors)) if successors else b"\2") + RULES + os.urandom(8)  # The last is its term.
+    handover = (b"\3" + digest(b"keel/successors/1", many(successors)) if successors else b"\2") + RULES + (os.urandom(8) if term is None else u64(term))
     header = cluster + u64(ring) + span + u64(epoch) + u64(height) + os.urandom(32) + micros() + os.urandom(32) + root + handover + u64(height)
     statement = cluster + u64(ring) + u64(epoch) + b"\0\1" + u64(1000) + u64(height) + digest(b"keel/head/1", header)
     leaf = digest(b"keel/list/leaf/1", digest(b"keel/statement/1", statement))

@@ -276,7 +276,7 @@ def stolen_ring():
     forger.impersonate(fake, serve)
     with meanwhile(colleague):
         for name, (changes, to, epoch, claimed) in forgeries.items():
-            tip, seen = lambda: many(changes) + forger.certify(voters, ours, to, epoch, 10**6 + 1, claimed, root), []
+            tip, seen = lambda: many(changes) + forger.certify(voters, ours, to, epoch, 10**6 + 1, claimed, root, term=old.answer.certificate.header.term), []
             pushes = [b"\1\3" + u64(it) + body for it in {victim, prey.ring} for body in (b"\1" + u32(0) + tip() + b"\0", b"\3" + tip())]
             kept = [Connection((s.ip, 7400), ours, key=key_in(thief.folder / "identity.key"), server_id=thief.id) for thief in robbed for s in w.servers if s not in robbed + [fake]]
             [connection.send(b"".join(map(frame, pushes))) for connection in kept]

@@ -14,6 +14,10 @@ use crate::s3::Gateway;
 /// Makes a project in two rings, each of which keeps a deleted file. The stranger may write in it.
 fn tidied(shell: &Shell, name: &str, options: &str, stranger: &Shell) {
     let key = stranger.profile.key().public();
+    // S3 deletes only a bucket that it has created.
+    if options.is_empty() {
+        assert_eq!(Gateway::start(shell, "").status(&format!("PUT /{name}"), &[], ""), 200);
+    }
     shell.script(&format!(
         "keel project create {name} {options}; keel admin split --at {name}/m --yes
          keel share {name} {key} --right write

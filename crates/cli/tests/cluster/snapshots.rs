@@ -145,7 +145,8 @@ async fn every_interface_reads_a_snapshot_and_changes_nothing_through_it() {
         "DELETE /demo.AT.v1",
     ];
     assert_eq!(lines.map(|line| gateway.status(line, &[], "")), [200, 410, 403, 403, 403]);
-    shell.script("keel project create bare; keel snapshot create bare v1");
+    assert_eq!(gateway.status("PUT /bare", &[], ""), 200);
+    shell.run("snapshot create bare v1");
     assert!(gateway.ask("DELETE /bare", &[], "").1.contains("BucketNotEmpty"));
     assert_eq!(gateway.status("GET /bare.AT.v1/d/a", &[], ""), 404);
 

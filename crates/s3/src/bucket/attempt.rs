@@ -4,14 +4,16 @@
 //! that reaches it, and answers the others with the first one's effect. Where two calls may have one id,
 //! [`shared_ids`](super::shared_ids) tells them apart.
 
+use std::collections::BTreeSet;
+
 use http::HeaderMap;
 use keel_client::{Applied, Error, Pick, Recency, Staged};
 use keel_proof::call::{Action, Call, Effect};
 use keel_proof::{Hash, Key};
 use s3s::s3_error;
 
-use super::Bucket;
 use super::shared_ids::unknown_call;
+use super::{Bucket, STANDARD_HEADERS};
 use crate::failure::{Failure, Result};
 
 /// How the SDK that repeats its ids after a fork names itself in `User-Agent`. If any other's first attempt comes twice, a
@@ -40,9 +42,10 @@ impl Attempt {
         let text = |name| headers.get(name).and_then(|value| value.to_str().ok());
         let is_first =
             text("amz-sdk-request").is_some_and(|it| it.split(';').any(|it| it.trim() == "attempt=1"));
-        let token = text("amz-sdk-invocation-id").map(|id| Hash::of("keel/s3/call/1", &(id, what)));
         let may_share_id = text("user-agent").is_some_and(|agent| agent.contains(REPEATS_IDS))
             && text("amz-sdk-request").is_some();
+        let what = if may_share_id { &format!("{what} {:?}", labels_and_conditions(headers)) } else { what };
+        let token = text("amz-sdk-invocation-id").map(|id| Hash::of("keel/s3/call/1", &(id, what)));
         let is_retry = token.is_some() && !is_first;
         Self { token, alias: None, is_retry, may_share_id, may_be_anothers: false }
     }
@@ -76,6 +79,15 @@ impl Attempt {
         let alias = Some(Hash::of("keel/s3/completion/1", &(upload, etag)));
         Self { alias, ..Self::of(headers, &format!("complete {upload} {etag}")) }
     }
+}
+
+fn labels_and_conditions(headers: &HeaderMap) -> BTreeSet<(&str, &[u8])> {
+    let starts = ["if-", "x-amz-copy-source", "x-amz-if-", "x-amz-meta"];
+    let all = headers.iter().map(|(name, value)| (name.as_str(), value.as_bytes()));
+    all.filter(|(name, _)| {
+        STANDARD_HEADERS.contains(name) || starts.iter().any(|start| name.starts_with(start))
+    })
+    .collect()
 }
 
 /// The error for a call whose effect is not its action's. That happens only if another attempt failed and

@@ -149,3 +149,17 @@ fn a_first_attempt_that_a_proxy_repeats_applies_once() {
     assert_eq!(gateways.each_ref().map(|gateway| gateway.attempt_of_cpp("DELETE /reef", 2)), [503; 2]);
     assert_eq!(gateways[0].status("HEAD /reef", &[], ""), 200);
 }
+
+#[test]
+fn calls_with_one_id_and_other_labels_or_conditions_are_not_one_call() {
+    let cluster = Cluster::start();
+    let shell = Shell::new(&cluster);
+    let gateway = Gateway::start(&shell, "");
+    let retry = ["amz-sdk-invocation-id:one", "amz-sdk-request:attempt=2", "user-agent:aws-sdk-cpp/1.11"];
+    let put = |header| gateway.status("PUT /demo/a", &[&retry[..], &[header]].concat(), "");
+    assert_eq!(
+        ["x-amz-meta-state:running", "x-amz-meta-state:done", "if-none-match:*"].map(put),
+        [200, 200, 412]
+    );
+    assert_eq!(shell.json("log keel://demo/a", "version").len(), 2);
+}
