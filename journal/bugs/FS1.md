@@ -14,6 +14,8 @@ Whether a member counts went only by its own word, and its own check looks only 
 
 A member does not count while more than f others doubt it, whatever it says. Each challenge tells it whether its sender does, so `/health` goes by the same verdicts.
 
+At first a doubt could then last for ever, if all content was deleted. It now also ends once 100 draws in a row have found nothing to challenge.
+
 ## What else was considered
 
 **Having the member count its own failures.** It cannot tell a lost chunk from an expired one, and would forgive itself at another time than the others do.
@@ -24,4 +26,4 @@ A challenge has one more byte. A member that has failed counts again only after 
 
 ## Tests
 
-The simulator's `a_member_that_fails_challenges_says_so_and_does_not_count_whatever_it_says`.
+The simulator's `a_member_that_fails_challenges_says_so_and_does_not_count_whatever_it_says` and `a_doubted_member_counts_again_once_nothing_is_left_to_challenge`.

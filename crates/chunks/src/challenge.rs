@@ -37,7 +37,8 @@ const RINGS_DRAWN: usize = 8;
 /// The most challenges of one member that wait for our disk. Any more are ignored.
 const UNANSWERED: usize = 16;
 
-/// A member's failures are forgotten once it has passed this many challenges in a row.
+/// A member's failures are forgotten once it has passed this many challenges in a row, or once as many draws in a row
+/// have found nothing left to ask for.
 const FORGIVEN_AFTER: u64 = 100;
 /// A member is reported once it has left this many challenges in a row unanswered.
 const EVASIVE_AFTER: u64 = 20;
@@ -52,6 +53,7 @@ pub struct Challenger {
     choosing: Option<Aside<Option<OpenChallenge>>>,
     /// Whether the last challenge was to pick its version by size.
     went_by_size: bool,
+    empty_draws: u64,
     next_tick: Instant,
     periods: Periods,
 }
@@ -96,6 +98,7 @@ impl Challenger {
             rng: HashChainRng(seed),
             choosing: None,
             went_by_size: false,
+            empty_draws: 0,
             next_tick: now + periods.challenge,
             periods,
         }
@@ -120,7 +123,14 @@ impl Challenger {
         ctx: &Ctx,
         out: &mut Vec<Action>,
     ) {
-        if let Some(open) = Aside::finish(&mut self.choosing).flatten() {
+        let drawn = Aside::finish(&mut self.choosing);
+        self.empty_draws += u64::from(matches!(drawn, Some(None)));
+        if self.empty_draws >= FORGIVEN_AFTER {
+            self.records.clear();
+            self.tell_doubts(out);
+        }
+        if let Some(open) = drawn.flatten() {
+            self.empty_draws = 0;
             let tag = Tag(self.rng.below(u64::MAX));
             let SampleVersion { project, saved, .. } = open.sample_version;
             let (chunk, offset) = (ChunkId { project, hash: open.piece.hash }, open.piece.range.start);
@@ -184,6 +194,10 @@ impl Challenger {
             Verdict::Unanswered => record.unanswered += 1,
             Verdict::Moot => {}
         }
+        self.tell_doubts(out);
+    }
+
+    fn tell_doubts(&mut self, out: &mut Vec<Action>) {
         let doubts = Vec::from_iter(self.records.iter().filter_map(|(server, it)| it.doubt(*server)));
         if doubts != self.doubts {
             self.doubts.clone_from(&doubts);

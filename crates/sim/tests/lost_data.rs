@@ -422,3 +422,18 @@ fn a_member_does_not_count_while_it_fetches_saves_that_it_missed() {
     sim.run_for(secs(40));
     assert!(sim.holds_all(HOLDER) && counts(&survey(&mut sim)));
 }
+
+#[test]
+fn a_doubted_member_counts_again_once_nothing_is_left_to_challenge() {
+    let mut sim = cluster(challenging);
+    sim.call(0, Ask::Administer(sim.file(""), Op::Configure(vec![Setting::KeepVersions(Some(0))])));
+    save(&mut sim, "file", 0, 4096);
+    sim.lose(|_, to, message| {
+        to == Node::Server(HOLDER) && matches!(message, Message::Chunks(ToChunks::Challenge(..)))
+    });
+    sim.run_for(secs(60));
+    assert!(!counts(&survey(&mut sim)));
+    sim.call(1, Ask::Delete(sim.file("file"), Condition::Always));
+    sim.run_for(secs(60));
+    assert!(counts(&survey(&mut sim)));
+}
