@@ -217,6 +217,13 @@ fn harmless_version(claimed: &str) -> String {
     claimed.chars().take(VERSION_LENGTH).map(shown).collect()
 }
 
+/// The one of these members that is out of touch with most of the others, if any is with one.
+fn most_apart(ring: &RingSurvey, members: &[ServerId]) -> Option<ServerId> {
+    let misses = |a: &ServerId, b: &ServerId| ring.seats.get(a).is_some_and(|seat| seat.unheard.contains(b));
+    let apart = |a: &ServerId| members.iter().filter(|b| misses(a, b) || misses(b, a)).count();
+    members.iter().copied().filter(|member| apart(member) > 0).max_by_key(apart)
+}
+
 impl Survey {
     /// How many more members may fail before those that [count](Self::counts) are no quorum.
     pub fn spare_faults(&self, ring: &RingSurvey) -> isize {
@@ -226,8 +233,12 @@ impl Survey {
     /// As [`Self::spare_faults`], once these servers have stopped. Below zero, they must not.
     pub fn spare_without(&self, ring: &RingSurvey, stopped: &[ServerId]) -> isize {
         let running = ring.committee().servers().filter(|server| !stopped.contains(server));
-        running.filter(|server| self.counts(ring, *server)).count() as isize
-            - ring.committee().quorum() as isize
+        let mut left = Vec::from_iter(running.filter(|server| self.counts(ring, *server)));
+        // Two members that do not hear each other make no quorum together, so only one of them counts.
+        while let Some(worst) = most_apart(ring, &left) {
+            left.retain(|server| *server != worst);
+        }
+        left.len() as isize - ring.committee().quorum() as isize
     }
 
     /// Whether this member could sign a save now, and has all its content.
@@ -255,8 +266,11 @@ impl Survey {
         use Handicap::{ContentBehind, ContentUnchecked, CutOff};
         self.rings.values().any(|ring| {
             let mut voters = ring.committee().servers().filter(|member| ring.is(*member, Activity::Voting));
-            voters
-                .any(|it| matches!(self.handicap(ring, it), Some(ContentUnchecked | ContentBehind | CutOff)))
+            let counted = Vec::from_iter(ring.committee().servers().filter(|it| self.counts(ring, *it)));
+            most_apart(ring, &counted).is_some()
+                || voters.any(|it| {
+                    matches!(self.handicap(ring, it), Some(ContentUnchecked | ContentBehind | CutOff))
+                })
         })
     }
 

@@ -232,3 +232,15 @@ fn a_member_is_no_spare_from_the_moment_that_it_is_cut_off_either_way() {
         assert_eq!(spare_faults(&sim.finish(&job, JOB).unwrap()), 0);
     }
 }
+
+#[test]
+fn of_two_members_that_do_not_hear_each_other_only_one_counts() {
+    let (mut sim, [a, b]) = (cluster(1, []), [2, 3].map(|id| [Node::Server(ServerId(id))]));
+    save(&mut sim, 0, 100);
+    sim.run_for(secs(5));
+    sim.cut(&a, &b);
+    sim.cut(&b, &a);
+    sim.run_for(secs(2));
+    let survey = survey(&mut sim);
+    assert_eq!([0, 3].map(|id| survey.spare_without(&survey.rings[&RING], &[ServerId(id)])), [-1, 0]);
+}
