@@ -1,5 +1,6 @@
 //! All that reads or changes a folder on this machine.
 
+mod disks;
 mod expect;
 mod kept;
 mod links;
@@ -10,10 +11,11 @@ mod walk;
 mod write;
 mod writers;
 
+pub(crate) use disks::Disks;
 pub use expect::{Expect, Fate};
 pub use kept::Kept;
 pub use links::{LinkRule, OutwardLink, UntrustedLink};
 pub use path::LocalPath;
 pub(crate) use spelling::{fold, respell};
-pub(crate) use walk::{Disks, Purpose};
+pub(crate) use walk::Purpose;
 pub(crate) use writers::may_change_unseen;

@@ -13,12 +13,13 @@ use keel_proof::limits::PATH_BYTES;
 use rustix::fs::{Access, AtFlags, Dir, DirEntry, FileType, Stat};
 use rustix::io::Errno;
 
+use super::disks::Disk;
 use super::links::has_inward_form;
 use super::path::stat_in;
 use super::secrets::is_secret;
 use super::{fold, kept};
 use crate::entry::Special;
-use crate::listing::{folders_above, split};
+use crate::listing::split;
 use crate::scope::Scope;
 use crate::{Address, Entry, Excludes, Listing, LocalEntry, LocalPath, OutwardLink, Unstorable};
 
@@ -28,20 +29,6 @@ pub(super) const IN_MEMORY: [u32; 4] = [0x0102_1994, 0x8584_58f6, 0x9584_58f6, 0
 const OWNER_READS: u32 = 0o400;
 
 const MOST_READINGS: usize = 3;
-
-/// The file system of the top, and of each folder that is on another than the folder above it.
-#[derive(Clone, Default)]
-pub struct Disks(BTreeMap<String, u64>);
-
-/// A mounted file system.
-#[derive(Clone, Copy)]
-struct Disk {
-    /// This may change at each boot.
-    device: u64,
-    /// This does not, on most kinds of file system.
-    id: u64,
-    is_in_memory: bool,
-}
 
 /// A folder that is still to be listed.
 struct Folder {
@@ -195,28 +182,6 @@ impl Listing {
     }
 }
 
-impl Disks {
-    /// For a top that is yet to be made.
-    pub fn of_missing(top: &LocalPath) -> Self {
-        let disk = top.open_nearest_folder().and_then(|folder| Disk::of(&folder, 0));
-        Self(disk.map(|disk| (String::new(), disk.id)).into_iter().collect())
-    }
-
-    /// The file system that has this name, or would have it. `None` in Keel.
-    pub fn of(&self, name: &str) -> Option<u64> {
-        [""].into_iter().chain(folders_above(name)).filter_map(|folder| self.0.get(folder)).last().copied()
-    }
-}
-
-impl Disk {
-    fn of(folder: &OwnedFd, device: u64) -> Result<Self> {
-        let kind = rustix::fs::fstatfs(folder).map_err(io::Error::from)?.f_type as u32;
-        // Some kinds have no id, and are told apart from other kinds only.
-        let id = rustix::fs::fstatvfs(folder).map_err(io::Error::from)?.f_fsid ^ u64::from(kind);
-        Ok(Self { device, id, is_in_memory: IN_MEMORY.contains(&kind) })
-    }
-}
-
 impl Walk<'_> {
     /// Adds a folder and the files and links in it, and notes its subfolders.
     fn list(&mut self, at: &Folder) -> Result<()> {
@@ -227,11 +192,7 @@ impl Walk<'_> {
             None => all_parts(&folder).map_err(io::Error::from)?,
         };
         let stat = rustix::fs::fstat(&folder).map_err(io::Error::from)?;
-        let known = at.disk.filter(|disk| disk.device == stat.st_dev);
-        let disk = known.map_or_else(|| Disk::of(&folder, stat.st_dev), Ok)?;
-        if known.is_none() {
-            self.listing.disks.0.insert(at.name.clone(), disk.id);
-        }
+        let disk = self.listing.disks.add(&at.name, &folder, &stat, at.disk)?;
         self.listing.entries.insert(at.name.clone(), Entry::Local(LocalEntry::of_stat(&at.path, &stat)?));
         for (part, kind) in &items {
             let text = part.to_string_lossy();

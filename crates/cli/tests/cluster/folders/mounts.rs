@@ -199,3 +199,22 @@ fn a_full_disk_hides_no_update_and_no_answer_goes_unrecorded() {
          exits 5 'saved keel://demo/b as version 1' env KEEL_HOME=disk/profile keel cp pipe keel://demo/b"#,
     );
 }
+
+#[test]
+fn a_missing_bind_mount_deletes_nothing() {
+    with_own_mounts(
+        "mkdir -p work/data store/sub; touch work/1 work/2 store/sub/x store/sub/y; mount --bind store work/data
+         keel sync work keel://demo/work; umount work/data; exits 4 'failed to mount' keel sync --delete work keel://demo/work
+         mount --bind store work/data; rm store/sub/y; keel sync --delete work keel://demo/work; keel cat keel://demo/work/data/sub/x",
+    );
+}
+
+#[test]
+fn another_xfs_disk_on_the_same_device_deletes_nothing() {
+    with_own_mounts(
+        "mkdir -p lab/usb; touch lab/1 lab/2; truncate -s 320M image; device=$(losetup --find --show image); trap 'losetup -d $device' EXIT
+         mkfs.xfs -q $device; mount $device lab/usb; touch lab/usb/x lab/usb/y; keel sync lab keel://demo/lab
+         umount lab/usb; mount $device lab/usb; rm lab/usb/y; keel sync --delete lab keel://demo/lab
+         umount lab/usb; mkfs.xfs -qf $device; mount $device lab/usb; exits 4 'failed to mount' keel sync --delete lab keel://demo/lab",
+    );
+}
