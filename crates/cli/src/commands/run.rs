@@ -147,18 +147,8 @@ pub fn code_of(status: ExitStatus) -> i32 {
 
 /// A signal that is ignored, as under `nohup`, is left so. The job then ignores it too.
 fn listen() -> io::Result<Vec<(Signal, Listener)>> {
-    let heeded = PASSED_ON.into_iter().filter(|it| *it == Signal::TERM || !is_ignored(*it));
+    let heeded = PASSED_ON.into_iter().filter(|it| *it == Signal::TERM || !super::stop::is_ignored(*it));
     heeded.map(|it| Ok((it, signal(SignalKind::from_raw(it.as_raw()))?))).collect()
-}
-
-#[expect(unsafe_code, reason = "no safe call reads a signal's action")]
-fn is_ignored(signal: Signal) -> bool {
-    // SAFETY: zeros are a valid action, and with no new action the call only fills in the old one.
-    unsafe {
-        let mut old: libc::sigaction = std::mem::zeroed();
-        libc::sigaction(signal.as_raw(), std::ptr::null(), &mut old);
-        old.sa_sigaction == libc::SIG_IGN
-    }
 }
 
 /// Waits for the job, which can so go on saving after it has been told to stop.
