@@ -7,12 +7,16 @@ use keel_proof::{Directory, ServerId};
 use crate::RingSurvey;
 
 impl RingSurvey {
-    /// The silent servers that f+1 members, and so an honest one, say that they wait for.
+    /// The silent servers that members say that they wait for, where those members and the silent ones leave no quorum.
+    /// So liars cannot make a ring that could do without them seem to wait, nor name a member that has reported.
     pub fn awaited(&self) -> Vec<ServerId> {
         let committee = self.committee();
         let lists = Vec::from_iter(committee.servers().filter_map(|it| Some(&self.seats.get(&it)?.awaited)));
         let is_confirmed = |server: &ServerId| {
-            lists.iter().filter(|list| list.contains(server)).count() > committee.faults()
+            let waiting = lists.iter().filter(|list| list.contains(server)).count();
+            let silent =
+                if self.seats.contains_key(server) { 0 } else { committee.members.len() - lists.len() };
+            waiting + silent > committee.faults()
         };
         let named = BTreeSet::from_iter(lists.iter().copied().flatten().copied());
         named.into_iter().filter(is_confirmed).collect()

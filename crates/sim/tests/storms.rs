@@ -80,9 +80,7 @@ fn rings_whose_roll_call_has_ended_vote_in_time_on_a_second_seed() {
     assert_listings_are_answered(Faults::Handovers, &[9_300_459]);
 }
 
-// Known issue K111.
 #[test]
-#[should_panic(expected = "honest members vote again")]
 fn a_member_goes_on_voting_after_it_lost_power_beside_a_wiped_one() {
     assert_eq!(storm(9_101_857, Faults::Any, Detail::Nothing).verdict, Ok(()));
 }

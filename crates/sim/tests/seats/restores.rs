@@ -423,3 +423,23 @@ fn a_ring_that_cannot_resume_fails_no_fresh_read_in_another_ring() {
     read(&mut sim, 0, Recency::Fresh).unwrap();
     assert!(is_answered, "the read failed while another ring waited");
 }
+
+/// Two members of seven are down, and two more lose power together. Those two are no more than could be lying, but the
+/// ring has no quorum without them.
+#[test]
+fn status_says_why_a_ring_waits_though_only_f_members_do() {
+    for seed in 0..6 {
+        let mut sim =
+            Sim::new(seed, Shape { secondaries: Vec::new(), ..Shape::tolerating(2) }, Detail::Nothing);
+        save(&mut sim, 0, 100);
+        (3..7).for_each(|id| sim.cut_power(ServerId(id)));
+        start(&mut sim, [3, 4]);
+        assert_saves_nothing_for(&mut sim, secs(20));
+        let why = why_it_waits(&mut sim);
+        assert!(why.ends_with("`keel admin recover --lost server5,server6`"), "status says {why:?}");
+        start(&mut sim, [5, 6]);
+        sim.run_for(SILENCE + secs(2));
+        save(&mut sim, 0, 100);
+        assert_eq!((why_it_waits(&mut sim), sim.check()), (String::new(), Ok(())));
+    }
+}
