@@ -43,10 +43,21 @@ Two things took more than was counted. A mailbox counted a message of 100 MiB as
 The fuzz target `message` compares each decoded message's allocations with its size on the wire, and with the estimate. It showed that the estimate leaves out a list's spare capacity: 130 records took 33,200 bytes,
 and were counted as 27,581. That space is never written, so the estimate was left as it is, and the target allows twice the estimate.
 
-## Still open
+## Primaries
 
-A secondary now stops decoding at a limit: see [K32](K32.md). A primary does not, since members send each other ranges of blocks and lists of requests that only the frame's size bounds. Each sender would have to cut those by their decoded size first.
-The test `no_frame_takes_more_than_a_small_primary_has_for_all_frames` in `net/src/accept/arriving.rs` is marked as expected to fail. A client also decodes each reply before it is counted, with the same bound of 13 times.
+A secondary stops decoding at a limit: see [K32](K32.md). A primary did not, since members sent each other lists of blocks that only the frame's size bounded.
+Now a member cuts its answers to both kinds of fetch by their decoded size too. Every server stops decoding at 24 MiB, whatever its memory, and the switch for primaries is gone.
+A member does not hold an answer against its sender if the next block may not have fitted. If the blocks under one certificate are too many for a range, they are fetched by hash, as when they exceed a frame.
+
+It costs one more walk of each block that is served. A primary also counts while it decodes a frame of over 500 kB, such as a chunk or a full proposal. Neither was timed.
+
+The tests are `no_frame_takes_more_than_a_small_primary_has_for_all_frames`, and `blocks_that_grow_most_when_decoded_come_in_answers_that_a_member_decodes` in `consensus/tests/member/ranges.rs`.
+The simulator fails any run in which an honest server sends a message beyond the limit. The planted bugs are `fetch-cut-only-on-the-wire` and `range-cut-only-on-the-wire`.
+
+## Still open (G2a)
+
+Each primary has two budgets of its own, and one frame may exceed each. So a lying primary can hold up to 24 MiB in each. One allowance for all would let a liar hold up honest proposals, as K32 says of pushes.
+`lying_primaries_together_hold_no_more_than_the_budget_and_one_message` is expected to fail. A client also decodes each reply before it is counted, with the bound of 13 times.
 
 ## The first script, run again
 

@@ -12,8 +12,6 @@ pub struct Buffers {
     pub client_frame: usize,
     /// For the frames that wait to be written to one lane of one server.
     pub unsent: usize,
-    /// Whether a frame is decoded however much it grows. Members send each other lists that only the frame bounds.
-    pub takes_any_message: bool,
     /// How many connections may be in each of the two stages of a handshake.
     pub handshakes: usize,
 }
@@ -24,7 +22,6 @@ impl Default for Buffers {
             arriving: 128 << 20,
             client_frame: FRAME_BYTES,
             unsent: 128 << 20,
-            takes_any_message: true,
             handshakes: crate::accept::PLACES,
         }
     }

@@ -112,7 +112,6 @@ impl Shares {
                         arriving: size(8 * part),
                         client_frame: READ_BYTES,
                         unsent: size((4 * part).max(LEAST)),
-                        takes_any_message: false,
                         ..Buffers::default()
                     },
                     huge_pages: memory >= HUGE_PAGES_FROM,

@@ -14,7 +14,7 @@ const FIELD_BYTES: usize = 48;
 /// No valid block takes more. A batch's weight is limited, and no entry takes over 49 bytes for 32 of its weight.
 pub const BLOCK_MEMORY: usize = 19 << 20;
 
-/// No honest message to a secondary takes more. The largest is a push that ends in the largest block.
+/// No honest message to a server takes more. The largest are pushes and answers to fetches that end in the largest block.
 pub const PUSH_MEMORY: usize = 24 << 20;
 
 /// Adds up the fields of an encoding, of which each is one write.

@@ -83,8 +83,18 @@ pub(crate) struct Orphans {
 
 /// About how many bytes this block and its content take on the wire. The content is not read.
 pub(crate) fn bytes_with_content(block: &Block) -> usize {
+    borsh::object_length(block).unwrap_or(0) + content_bytes(block)
+}
+
+/// The most memory that a block with its content counts as, once a peer has decoded it.
+pub(crate) fn memory_with_content(block: &Block) -> usize {
+    let around_content = keel_wire::memory_bytes(&keel_wire::Inline::from(keel_proof::Blob::from(vec![0])));
+    keel_wire::memory_bytes(block) + around_content * (block.batch.entries.len() + 1) + content_bytes(block)
+}
+
+fn content_bytes(block: &Block) -> usize {
     let contents = block.batch.entries.iter().filter_map(|entry| entry.signed.request.inline_content());
-    borsh::object_length(block).unwrap_or(0) + contents.map(|content| content.size as usize).sum::<usize>()
+    contents.map(|content| content.size as usize).sum()
 }
 
 /// About how many bytes a block with its content takes on the wire.

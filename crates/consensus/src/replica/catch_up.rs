@@ -20,7 +20,7 @@ use keel_wire::reads::Tip;
 
 use super::Replica;
 use super::choices::Choices;
-use super::serve_blocks::FETCH_BYTES;
+use super::serve_blocks::{FETCH_BYTES, FETCH_MEMORY};
 use crate::blocks::BlockId;
 use crate::blocks::block_tree::{BlockTree, RECENT, RECENT_BLOCKS};
 use crate::blocks::orphans::{Origin, full_block_bytes};
@@ -483,6 +483,7 @@ impl Replica {
         if is_late && (count == 0 || self.first_missing(Height(u64::MAX), header) != Some(header)) {
             return Ok(());
         }
+        let is_short = bytes < FETCH_BYTES && keel_wire::memory_bytes(&full_blocks) < FETCH_MEMORY;
         for full_block in full_blocks {
             if full_block.block.header.hash() != next {
                 self.catch_up.try_another_peer();
@@ -494,7 +495,7 @@ impl Replica {
         }
         ctx.rare(self.ring(), RareEvent::FetchedBlocks);
         // A peer that sends much less than it could is no better than a peer that sends nothing.
-        if count == 0 || bytes < FETCH_BYTES && self.first_missing(Height(u64::MAX), next).is_some() {
+        if count == 0 || is_short && self.first_missing(Height(u64::MAX), next).is_some() {
             self.catch_up.try_another_peer();
         }
         if bytes >= FETCH_BYTES {

@@ -5,11 +5,11 @@ use std::sync::Arc;
 use keel_machine::Disk;
 use keel_proof::content::ChunkId;
 use keel_proof::{Blob, Block, Certificate, Entry, Hash, Height, ServerId, Verified};
-use keel_wire::FRAME_BYTES;
 use keel_wire::consensus::{FullBlock, ToMember};
+use keel_wire::{BLOCK_MEMORY, FRAME_BYTES, PUSH_MEMORY};
 
 use super::Replica;
-use crate::blocks::orphans::{bytes_with_content, full_block_bytes};
+use crate::blocks::orphans::{bytes_with_content, full_block_bytes, memory_with_content};
 use crate::blocks::ranges::RANGES_AHEAD;
 use crate::ctx::Ctx;
 
@@ -22,6 +22,12 @@ const ANSWER_BYTES: usize = 3 * 1024 * 1024;
 /// An answer never has more than this, which leaves room in a frame for the certificate.
 const MOST_ANSWER_BYTES: usize = FRAME_BYTES / 8 * 7;
 
+/// Nor do its blocks take more than this once they are decoded, since the peer refuses a message beyond [`PUSH_MEMORY`].
+const MOST_ANSWER_MEMORY: usize = PUSH_MEMORY - (1 << 20);
+
+/// An answer to a fetch that takes this much memory may have had no room for the next block.
+pub(super) const FETCH_MEMORY: usize = MOST_ANSWER_MEMORY - BLOCK_MEMORY;
+
 impl Replica {
     /// Answers a fetch by hash, unless the peer is over its rate.
     pub(super) fn on_fetch(&mut self, ctx: &mut Ctx, from: ServerId, header: Hash, above: Height) {
@@ -29,10 +35,13 @@ impl Replica {
             return;
         }
         let (mut full_blocks, mut bytes, mut next) = (Vec::new(), 0, header);
+        let mut room = MOST_ANSWER_MEMORY;
         while bytes < FETCH_BYTES
             && let Some(block) =
                 self.blocks.block(&next).filter(|block| full_blocks.is_empty() || block.header.height > above)
+            && let Some(left) = room.checked_sub(memory_with_content(block))
         {
+            room = left;
             let full_block = self.full_block(ctx, block);
             bytes += full_block_bytes(&full_block);
             next = block.header.parent;
@@ -68,10 +77,13 @@ impl Replica {
     /// The blocks that answer a `FetchRange`, and the certificate of the last.
     pub(super) fn range(&self, above: Height, up_to: Height) -> (Vec<Arc<Block>>, Option<Certificate>) {
         let (mut blocks, mut bytes, mut last, mut reached) = (Vec::new(), 0, None, above);
+        let mut room = MOST_ANSWER_MEMORY;
         while reached < up_to
             && bytes < ANSWER_BYTES
             && let Some((run, certificate)) = self.blocks.final_run_above(reached, MOST_ANSWER_BYTES - bytes)
+            && let Some(left) = room.checked_sub(run.iter().map(|block| memory_with_content(block)).sum())
         {
+            room = left;
             bytes += run.iter().map(|block| bytes_with_content(block)).sum::<usize>();
             blocks.extend(run);
             (reached, last) = (certificate.header.height, Some(certificate));

@@ -104,3 +104,43 @@ fn a_range_that_does_not_come_is_asked_of_another_peer() {
     assert_ne!(send_first_range(&mut stage, full_block, certificate), silent);
     assert_eq!(stage.final_header().map(|header| header.height), Some(Height(4)));
 }
+
+/// Labels are what grows most for its weight. Each block has its own certificate, and all three fit in a frame.
+#[test]
+fn blocks_that_grow_most_when_decoded_come_in_answers_that_a_member_decodes() {
+    use keel_proof::{Blob, Condition, Metadata, Op, content::Content};
+    let names =
+        (0..409u32).map(|nth| String::from_iter([nth / 26, nth % 26].map(|it| char::from(b'a' + it as u8))));
+    let metadata = Metadata::from_iter(names.map(|name| (name, Blob::default())));
+    let op = Op::Save { condition: Condition::Always, content: Content::of_chunk(&[]), metadata };
+    let mut stage = Stage::new(3);
+    let mut tip = stage.peers.genesis.clone();
+    for _ in 0..3 {
+        let entries = Vec::from_iter((0..160).map(|_| {
+            let mut entry = stage.peers.entry(0, stage.now.time, op.clone());
+            let key = keel_proof::Key::new(entry.signed.request.key.project, "file");
+            entry.signed = keel_proof::Request { key, ..entry.signed.request.clone() }
+                .sign(&crate::peers::key("identity", 0));
+            entry
+        }));
+        tip = stage.peers.build_of(&tip, 0, stage.now.time, entries);
+        stage.propose(0, &tip);
+        stage.votes(&[0, 1, 2], Phase::Commit, 0, &tip);
+    }
+    assert_eq!(stage.final_header(), Some(tip.clone()));
+    let above = Height(0);
+    for request in
+        [ToMember::Fetch { header: tip.hash(), above }, ToMember::FetchRange { above, up_to: tip.height }]
+    {
+        stage.actions.clear();
+        stage.hear(1, request);
+        stage.run_for(MOMENT);
+        let is_answer = |it: &&ToMember| matches!(it, ToMember::Fetched { .. } | ToMember::Range { .. });
+        let message = stage.said().find(is_answer).unwrap().clone();
+        let message = Message::Consensus(ToConsensus::Member { ring: tip.ring, epoch: tip.epoch, message });
+        assert!(message.memory_bytes() > 8 << 20, "the answer has no block");
+        assert!(
+            Message::decode_within(&keel_proof::encode(&message), keel_wire::PUSH_MEMORY).unwrap().is_some()
+        );
+    }
+}

@@ -7,8 +7,8 @@
 //! A few sponsors together can use up the budget of all users. So each user may have one frame at a time, of up to the
 //! size of a save, outside the shared budgets. That frame holds a *pass*.
 //!
-//! A frame that takes more memory once it is decoded draws that too, and waits for it undecoded. A secondary stops
-//! decoding a frame that alone outgrows all its budget, and closes the link.
+//! A frame that takes more memory once it is decoded draws that too, and waits for it undecoded. A server stops
+//! decoding a frame that outgrows every honest message, and closes the link.
 
 use std::collections::HashMap;
 use std::collections::hash_map::Entry;
@@ -48,8 +48,6 @@ pub(super) struct Source {
 
 pub(super) struct Arriving {
     bytes: usize,
-    /// The most that one decoded message may take.
-    message_bytes: usize,
     /// How much of each budget is in use. None is zero.
     used: Mutex<HashMap<Draft, usize>>,
 }
@@ -90,12 +88,11 @@ pub(super) struct Reservation {
 
 impl Arriving {
     pub fn new(bytes: usize) -> Self {
-        Self { bytes, message_bytes: bytes.max(PUSH_MEMORY), used: Mutex::default() }
+        Self { bytes, used: Mutex::default() }
     }
 
     pub fn of(buffers: &Buffers) -> Self {
-        let arriving = Self::new(buffers.arriving);
-        if buffers.takes_any_message { Self { message_bytes: usize::MAX, ..arriving } } else { arriving }
+        Self::new(buffers.arriving)
     }
 
     /// The budgets that a frame of this size draws on, narrowest first, with their sizes.
@@ -142,7 +139,7 @@ impl Reservation {
         let (message, memory_bytes) = match self.decoded_bytes {
             Some(bytes) => (None, bytes),
             None => {
-                let message = Message::decode_within(body, self.arriving.message_bytes)
+                let message = Message::decode_within(body, PUSH_MEMORY)
                     .map_err(|_| LinkError::Garbage)?
                     .ok_or(LinkError::Oversized(body.len()))?;
                 let bytes = message.memory_bytes();
@@ -403,9 +400,27 @@ mod tests {
         assert!(!is_taken || held <= budget, "one frame holds {} MiB", held / MIB);
     }
 
-    // Known issue G2.
+    // Known issue G2a.
     #[test]
-    #[should_panic(expected = "one frame holds")]
+    #[should_panic(expected = "two liars hold")]
+    fn lying_primaries_together_hold_no_more_than_the_budget_and_one_message() {
+        let nodes = vec![(Hash::default(), Blob::default()); 130_000];
+        let message = ToMirror::Nodes { root: Hash::default(), nodes };
+        let body = encode(&Message::Reads(ToReads::Mirror { ring: RingId(1), message }));
+        let (arriving, mut frames, mut held) = (with_memory(16 * MIB), Vec::new(), 0);
+        for liar in [1, 2].map(|id| Account::Server(ServerId(id))) {
+            for lane in [Lane::Bulk, Lane::Votes] {
+                let mut frame = Frame::new(&arriving, Source { lane, is_secondary: false });
+                if frame.read(body.len(), body.len(), liar) {
+                    held += frame.0.decode(&body, || liar).unwrap().map_or(0, |(_, bytes)| bytes);
+                }
+                frames.push(frame);
+            }
+        }
+        assert!(held <= 16 * MIB + PUSH_MEMORY, "two liars hold {} MiB", held / MIB);
+    }
+
+    #[test]
     fn no_frame_takes_more_than_a_small_primary_has_for_all_frames() {
         let (budget, (body, held)) = (24 * MIB, frame_that_grows());
         let arriving = Arc::new(Arriving::of(&Buffers { arriving: budget, ..Buffers::default() }));

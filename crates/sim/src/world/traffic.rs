@@ -61,6 +61,10 @@ impl Sim {
                 fits || self.is_liar(server),
                 "s{server} sends {bytes} bytes, more than a frame ({lane:?})"
             );
+            assert!(
+                message.memory_bytes() <= keel_wire::PUSH_MEMORY || self.is_liar(server),
+                "s{server} sends a message that no server would decode ({lane:?})"
+            );
         }
         fits
     }
