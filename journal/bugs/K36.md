@@ -26,3 +26,9 @@ None was tried. Ordering nothing for an overloaded ring was rejected: spreading 
 and 90 if it swung by up to 90% from period to period. At 2.4 times the limit it made 15 either way. So swings may explain the 129, but that is not shown.
 
 No test shows the lost saves. The simulator has no scenario that joins full links and the balancer.
+
+## A trace of the move
+
+The test now counts 182 saves with the move, and 246 without. The project's ring never reaches its handover in those 20 s, so no pause for a new epoch is the cause.
+From the time that the joiner has opened its replica, the ring saves about 10 a second, against up to 16. Its leader is deposed three times, for being late, and that also happens without the move.
+We take it that the joiner's copying and following share the members' full links with the proposals, but did not count those bytes. Ranking them lower would put off the move that ends the overload. No fix was built.

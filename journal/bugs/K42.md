@@ -31,3 +31,5 @@ A lying server's name could resolve to thousands of addresses, each of which had
 
 Before the handshake, only its address tells a server from a stranger. So a stranger who shares that address still keeps it out, and a server that dials from another address than its listed one gains nothing.
 `a_flood_from_a_listed_servers_own_address_does_not_keep_it_out` is marked as expected to fail. A flood that outruns the handshakes' thread fills the kernel's queue, which all dialers share. That has no test.
+
+No choice of places can pass that test but by luck: the server's call and the stranger's have the same address, and differ in nothing else. A cure needs a first packet that proves its sender cheaply, such as a MAC under a key that the two servers share. That is a new handshake, and was not tried.

@@ -15,6 +15,8 @@ The limit that mended [KH20a](KH20a.md) is for each key, and an owner can make a
 None. One limit for the whole project could be used up by her, so removals of owners would have to be exempt, and she could then fill the log with removals of her own keys.
 Such an owner can also remove all the other owners, so the cure is the administrators' `revoke`, which does not wait in this log.
 
+Giving a new owner no burst would pass the test and mend nothing, since she need only make her keys a minute sooner. Charging a key's changes to whoever made it an owner would let her use up the pace of the owner who invited her. Neither was built.
+
 ## Cost
 
 None.
