@@ -14,7 +14,7 @@ Each of these asks one server, and leaves it only when it misses a fixed timeout
 ## Fix
 
 A state transfer times its source. If the answers take over 500 ms beyond the round trip, it goes on with any source that is untimed or was twice as quick. It first waits for what it has asked for, so that two sources never share a slow link.
-No source is dropped for this, so on a slow link each is tried once and the copy goes on. A secondary whose parent is sluggish also tries its next best candidates. The client's transfers are as they were.
+No source is dropped for this, so on a slow link each is tried once and the copy goes on. A secondary whose parent is sluggish also tries its next best candidates.
 
 ## Cost
 
@@ -29,5 +29,34 @@ What is left has three expected failures:
 | test | in | what it shows |
 |---|---|---|
 | `an_entry_member_that_is_always_just_in_time_is_gone_round` | `sim/tests/content.rs` | Every upload of 3 MB takes 5.8 s or more, against 1.1 s. |
-| `a_silent_entry_member_costs_a_new_client_under_three_seconds` | the same | A client's first upload takes 6.0 s, against 1.1 s. |
+| `a_silent_entry_member_costs_a_new_client_under_three_seconds` | the same | A client's first upload takes 5.1 s, against 0.6 s. |
 | `a_download_leaves_a_server_that_is_always_just_in_time` | `client/tests/core/slow_links.rs` | All 20 chunks come from a server that takes 1.9 s over each. |
+
+## An upload that never found its way round two slow members
+
+With two of seven members 1.5 s late, every upload of 3 MB took 9 to 12 s, against 1.1 s. The client blames a hop of its plan, avoids both ends, and gives up after f such detours. A trace of each chunk showed that it blamed hops between honest members:
+
+| cause | fix |
+|---|---|
+| A member's request overtook the client's offer to its source, which said that it lacked the chunk. The member then turned to its nearest peer, a slow one. | If any peer has lately been slow, it asks the planned source a second time. |
+| An honest source behind two slow members seemed silent, and was shunned for 20 s. So the client's next plans were not followed. | A planned source is used if it has answered since. One that sent wrong bytes stays shunned. |
+| The slowest hop was blamed, which was often one behind the real one. | The first slow hop is blamed, and one to a member that is avoided already comes last. |
+| With four members avoided, the upload entered at the farthest. | Once chunks are prompt, an end that keeps up relays again. If that is slow, it stops again. |
+
+We made the test try all 21 pairs. These are the pairs whose sixth upload took over three times a healthy one:
+
+| changes | pairs | their sixth upload |
+|---|---|---|
+| the second and third, our first guess | 6 | 10 to 13 s |
+| the first and third | 7 | 3 to 10 s |
+| the first three | 4 | 3.0 s |
+| all four | 0 | |
+
+At first a member always asked twice. That also mended the silent entry member, but a healthy chain was then followed to its end. On links of 30 Mbit/s its last member gave up waiting, and got the bytes twice, which a test of pushes caught.
+
+On five other seeds, which place the sites differently, 98 of the 105 pairs pass. The sixth uploads of the other seven take 2.4 to 4.7 s, and were not traced. One of them is the test's first pair.
+
+The cost is a round trip where a peer is slow and a planned source really lacks a chunk, and one more slow sample of 3 s if the wrong end is let relay again.
+
+The tests are `any_two_slow_relays_of_a_chain_are_gone_round` and `a_member_that_is_quick_to_receive_and_slow_to_send_relays_again_only_once`.
+The planted bugs are `planned-source-is-asked-once`, `late-source-overrules-the-plan` and `cleared-relay-is-never-avoided-again`.

@@ -33,6 +33,9 @@ const SILENCE: Duration = Duration::from_secs(2);
 const DROPPED: Duration = Duration::from_secs(10);
 /// How long a member that was silent or lied is asked last.
 const SHUNNED_FOR: Duration = Duration::from_secs(20);
+/// A member counts as slow if it takes this long to acknowledge a request, and for this long afterwards.
+const SLOW_ECHO: Duration = Duration::from_secs(1);
+const SLOW_FOR: Duration = Duration::from_secs(120);
 
 pub struct Fetcher {
     wants: BTreeMap<ChunkId, Want>,
@@ -74,6 +77,8 @@ struct Want {
     failures: usize,
     /// Whether the client said that the first source is receiving the chunk, so that it is worth waiting for.
     relayed: bool,
+    /// Whether that source has been asked a second time.
+    is_asked_again: bool,
     /// Whether the first source's push may be on its way.
     may_be_pushed: bool,
     /// The members that we have promised to send the chunk to as soon as it arrives.
@@ -105,6 +110,17 @@ struct Source {
     /// A delivery lifts the source's ban, since the source may only have been delayed. That can happen again only
     /// from this time on.
     forgivable_from: Instant,
+    /// Why the source was last shunned.
+    fault: Option<Fault>,
+    slow_until: Instant,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Fault {
+    Lied,
+    Silent,
+    /// It seemed silent, and has answered since. It may have been waiting for its own source.
+    Late,
 }
 
 impl Want {
@@ -115,6 +131,7 @@ impl Want {
             sources,
             failures,
             relayed,
+            is_asked_again: false,
             may_be_pushed: false,
             promised,
             scheduled_at,
@@ -144,6 +161,14 @@ impl Source {
             booked_parts,
             heard,
             forgivable_from,
+            fault: None,
+            slow_until: Instant::default(),
+        }
+    }
+
+    fn on_answer(&mut self) {
+        if self.fault == Some(Fault::Silent) {
+            self.fault = Some(Fault::Late);
         }
     }
 
@@ -223,7 +248,10 @@ impl Fetcher {
             return false;
         }
         let mut sources = self.enlist(&sources);
-        let is_shunned = |server: &ServerId| self.shunned.contains(at, *server);
+        // It is the client who goes round members that are late, and it can find them only if its plans are followed.
+        let excused =
+            Some(sources[0]).filter(|planned| relayed && self.sources[planned].fault == Some(Fault::Late));
+        let is_shunned = |server: &ServerId| Some(*server) != excused && self.shunned.contains(at, *server);
         // Wait only for the source that the client planned. Waiting for another could form a cycle of members that
         // wait for each other.
         let relayed = relayed && !is_shunned(&sources[0]);
@@ -312,12 +340,16 @@ impl Fetcher {
     pub fn on_coming(&mut self, now: Instant, from: ServerId, chunk: ChunkId) {
         let Some(source) = self.sources.get_mut(&from) else { return };
         let Some((asked, parts)) = source.asked.get(&chunk) else { return };
+        if now.since(*asked) >= SLOW_ECHO {
+            source.slow_until = now + SLOW_FOR;
+        }
         source.window.on_echo(now, now.since(*asked), *parts);
     }
 
     /// Records that a source delivered a chunk, and adjusts the source's window.
     pub fn delivered(&mut self, now: Instant, from: ServerId, chunk: ChunkId) {
         let Some(source) = self.sources.get_mut(&from) else { return };
+        source.on_answer();
         if source.forgivable_from <= now && self.shunned.contains(now, from) {
             self.shunned.lift(from);
             source.forgivable_from = now + SHUNNED_FOR;
@@ -346,7 +378,23 @@ impl Fetcher {
         if let Some(want) = self.wants.get_mut(&chunk).filter(|want| !want.deniers.contains(&from)) {
             want.deniers.push(from);
         }
-        if self.sources.get_mut(&from).is_some_and(|source| source.close(chunk)) {
+        let Some(source) = self.sources.get_mut(&from) else { return };
+        source.on_answer();
+        if !source.close(chunk) {
+            return;
+        }
+        let want = self.wants.get_mut(&chunk).expect("what was asked for is wanted");
+        // Our request may have overtaken the client's offer to that source, which then did not know that the chunk is coming.
+        // Another member may have it already, but is not worth asking if it may be slow.
+        let is_any_slow = want.sources[1..].iter().any(|other| now < self.sources[other].slow_until);
+        if is_any_slow
+            && want.relayed
+            && want.failures == 0
+            && !std::mem::replace(&mut want.is_asked_again, true)
+        {
+            want.deniers.retain(|denier| *denier != from);
+            self.source(from).queued[0].push_front(chunk);
+        } else {
             self.try_next(now, chunk, out);
         }
     }
@@ -356,6 +404,7 @@ impl Fetcher {
         self.shunned.ban(now, server, SHUNNED_FOR);
         let Some(source) = self.sources.get_mut(&server) else { return };
         source.window.close();
+        source.fault = Some(Fault::Lied);
         (source.asked_by_age, source.asked_parts, self.run) = Default::default();
         let queued = std::mem::take(&mut source.queued).into_iter().flatten();
         let owed = std::mem::take(&mut source.asked).into_keys().chain(queued);
@@ -369,6 +418,7 @@ impl Fetcher {
             let ring = source.asked.keys().next().map(|chunk| self.wants[chunk].ring);
             out.extend(ring.map(|ring| Action::Notice(Notice::Rare(ring, RareEvent::ChunkOverdue))));
             self.shun(now, server, out);
+            self.source(server).fault = Some(Fault::Silent);
         }
     }
 

@@ -453,16 +453,18 @@ fn relays_that_are_slow_but_never_silent_are_gone_round() {
     assert_eq!(sim.check(), Ok(()));
 }
 
-// Known issue K45.
 #[test]
-#[should_panic(expected = "the upload is still slow")]
 fn any_two_slow_relays_of_a_chain_are_gone_round() {
-    let mut sim = cluster(Shape::tolerating(2));
-    sim.send_by_the_chain(USER);
-    let healthy = save(&mut sim, &noise(0, MANY_CHUNKS));
-    sim.attack(&[ServerId(2), ServerId(3)], Attack::SlowRelay { delay: Duration::from_millis(1500) });
-    let times = [1, 2, 3, 4, 5, 6].map(|seed| save(&mut sim, &noise(seed, MANY_CHUNKS)));
-    assert!(times[5] < 3 * healthy, "the upload is still slow: {healthy:?}, then {times:?}");
+    let pairs = (0..7).flat_map(|second| (0..second).map(move |first| [first, second].map(ServerId)));
+    let still_slow = Vec::from_iter(pairs.filter_map(|slow| {
+        let mut sim = cluster(Shape::tolerating(2));
+        sim.send_by_the_chain(USER);
+        let healthy = save(&mut sim, &noise(0, MANY_CHUNKS));
+        sim.attack(&slow, Attack::SlowRelay { delay: Duration::from_millis(1500) });
+        let times = [1, 2, 3, 4, 5, 6].map(|seed| save(&mut sim, &noise(seed, MANY_CHUNKS)));
+        (times[5] >= 3 * healthy).then(|| format!("{slow:?}: {healthy:?}, then {times:?}"))
+    }));
+    assert!(still_slow.is_empty(), "the upload is still slow: {still_slow:#?}");
 }
 
 #[test]

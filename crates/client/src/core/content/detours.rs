@@ -7,6 +7,8 @@
 //!   times, since one slow hop may hide another.
 //! - If f detours have not doubled the rate, the links themselves are slow. The upload returns to the cheapest
 //!   plan, and tries detours again only if its rate halves.
+//! - Once chunks are prompt, an end that keeps up while the other does not relays again, since it may be the nearest
+//!   member. If chunks are then slow, it stops again.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -30,12 +32,16 @@ pub(super) struct ChunkTiming {
     pub began: Instant,
     pub bytes: u64,
     pub slowest: Hop,
+    /// The members of that quorum.
+    pub holders: Vec<ServerId>,
 }
 
 /// The detours that a client takes in one ring. Rates are in bytes a second.
 #[derive(Default)]
 pub(crate) struct Detours {
     avoided: Vec<Hop>,
+    /// The ends of those hops that relay again. `None` until that has been tried.
+    cleared: Option<Vec<ServerId>>,
     /// The rate before the first detour.
     direct: u64,
     /// The rate that was accepted when the last experiment ended.
@@ -57,7 +63,9 @@ struct Sample {
 
 impl Detours {
     pub fn avoids(&self, now: Instant, server: ServerId) -> bool {
-        now < self.judged + MEMORY && self.avoided.iter().flatten().any(|end| *end == server)
+        now < self.judged + MEMORY
+            && self.avoided.iter().flatten().any(|end| *end == server)
+            && !self.cleared.iter().flatten().any(|end| *end == server)
     }
 
     pub(super) fn note(&mut self, now: Instant, faults: usize, timing: ChunkTiming) {
@@ -68,17 +76,27 @@ impl Detours {
         if timing.began < self.judged {
             return;
         }
-        self.sample.add(now, timing);
-        if self.sample.busy >= SAMPLE_TIME
-            && let Some((hop, rate)) = std::mem::take(&mut self.sample).bottleneck()
-            && self.usual.is_none_or(|usual| rate < usual / 2)
-        {
-            self.judge(hop, rate, faults);
-            self.judged = now;
+        self.sample.add(now, &timing);
+        if self.cleared.is_none() && self.sample.slow.is_empty() {
+            let keeps_up = |end: &ServerId| timing.holders.contains(end);
+            let explained = self.avoided.iter().filter(|hop| !hop.iter().all(keeps_up));
+            self.cleared = Some(explained.flatten().copied().filter(keeps_up).collect());
         }
+        if self.sample.busy < SAMPLE_TIME {
+            return;
+        }
+        match (std::mem::take(&mut self.sample).bottleneck(), &mut self.cleared) {
+            (Some(_), Some(cleared)) if !cleared.is_empty() => cleared.clear(),
+            (Some((hop, rate)), _) if self.usual.is_none_or(|usual| rate < usual / 2) => {
+                self.judge(hop, rate, faults)
+            }
+            _ => return,
+        }
+        self.judged = now;
     }
 
     fn judge(&mut self, hop: Hop, rate: u64, faults: usize) {
+        self.cleared = None;
         if self.avoided.is_empty() {
             self.direct = rate;
         }
@@ -94,12 +112,13 @@ impl Detours {
 }
 
 impl Sample {
-    fn add(&mut self, now: Instant, ChunkTiming { began, bytes, slowest }: ChunkTiming) {
+    fn add(&mut self, now: Instant, timing: &ChunkTiming) {
+        let ChunkTiming { began, bytes, .. } = *timing;
         self.busy += now.since(began.max(self.busy_until));
         self.busy_until = now;
         self.bytes += bytes;
         if now.since(began) >= PROMPT {
-            *self.slow.entry(slowest).or_default() += bytes;
+            *self.slow.entry(timing.slowest.clone()).or_default() += bytes;
         }
     }
 
@@ -125,8 +144,12 @@ mod tests {
         let mut seconds = 0;
         for second in (from_s..from_s + 60).step_by(2) {
             let (began, hops) = (Instant(Duration::from_secs(second)), detours.avoided.len());
-            let timing =
-                ChunkTiming { began, bytes: 2_000_000 * rates[hops], slowest: vec![ServerId(hops as u32)] };
+            let timing = ChunkTiming {
+                began,
+                bytes: 2_000_000 * rates[hops],
+                slowest: vec![ServerId(hops as u32)],
+                holders: Vec::new(),
+            };
             detours.note(began + Duration::from_secs(2), FAULTS, timing);
             seconds += if hops > 0 { 2 } else { 0 };
         }
@@ -137,6 +160,23 @@ mod tests {
     fn detours_are_kept_only_if_they_gain() {
         assert_eq!(upload(&mut Detours::default(), 0, [1, 1, 20]).0, 2);
         assert_eq!(upload(&mut Detours::default(), 0, [20, 25, 10]), (0, 8));
+    }
+
+    #[test]
+    fn a_member_that_is_quick_to_receive_and_slow_to_send_relays_again_only_once() {
+        let (mut detours, liar, mut now) = (Detours::default(), ServerId(0), Instant::default());
+        let mut slow_chunks = 0;
+        for _ in 0..60 {
+            let (began, relays) = (now, !detours.avoids(now, liar));
+            slow_chunks += usize::from(relays);
+            now = now + if relays { SAMPLE_TIME } else { PROMPT / 2 };
+            detours.note(
+                now,
+                1,
+                ChunkTiming { began, bytes: 1 << 20, slowest: vec![liar, ServerId(1)], holders: vec![liar] },
+            );
+        }
+        assert_eq!(slow_chunks, 2);
     }
 
     #[test]

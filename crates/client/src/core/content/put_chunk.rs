@@ -106,7 +106,7 @@ impl PutChunk {
         if committee.servers().filter(|server| self.holders.contains_key(server)).count()
             >= committee.quorum()
         {
-            self.note_timing(ctx, from);
+            self.note_timing(ctx);
             ctx.cluster_view.ring(committee.ring).push_window.on_stored(ctx.now.instant, ctx.tag);
             return Some(Ok(Done::ChunkStored(match self.quorum_call.rounds {
                 1 if self.was_sent => Stored::Sent,
@@ -148,16 +148,18 @@ impl PutChunk {
 
     /// Reports the chunk's timing to [`Detours`](super::detours::Detours). A chunk that needed a second round is
     /// left out, since its relays have already been blamed.
-    fn note_timing(&self, ctx: &mut Ctx, last: ServerId) {
+    fn note_timing(&self, ctx: &mut Ctx) {
         let QuorumCall { committee, relay_plan, rounds, .. } = &self.quorum_call;
         if *rounds != 1 {
             return;
         }
         let now = ctx.now.instant;
         let reached = |server| self.holders.get(&server).unwrap_or(&now).since(self.began);
-        let (bytes, slowest) = (self.chunk.bytes.len() as u64, relay_plan.slowest_hop(last, reached));
         let detours = ctx.cluster_view.detours.entry(committee.ring).or_default();
-        detours.note(now, committee.faults(), ChunkTiming { began: self.began, bytes, slowest });
+        let slowest = relay_plan.slow_hop(committee.faults(), reached, |server| detours.avoids(now, server));
+        let bytes = self.chunk.bytes.len() as u64;
+        let holders = self.holders.keys().copied().collect();
+        detours.note(now, committee.faults(), ChunkTiming { began: self.began, bytes, slowest, holders });
     }
 
     /// Whether too many members are down or behind for this round to reach a quorum.

@@ -68,14 +68,22 @@ impl RelayPlan {
         self.relays.iter().find(|relay| relay.to == server).map(|relay| relay.from)
     }
 
-    /// The slowest hop on the path to `last`. `reached` gives the time that the chunk took to reach each member.
-    pub fn slowest_hop(&self, last: ServerId, reached: impl Fn(ServerId) -> Duration) -> Hop {
-        let hops =
-            std::iter::successors(Some(last), |to| self.source_of(*to)).map(|to| match self.source_of(to) {
-                Some(from) => (reached(to).saturating_sub(reached(from)), vec![from, to]),
-                None => (reached(to), vec![to]),
-            });
-        hops.max().expect("there is a hop to every member").1
+    /// The hop to blame for a slow chunk. `reached` gives the time that the chunk took to reach each member.
+    ///
+    /// It is the first slow one, since the members behind it turn to other sources, and may wait for f slow ones in turn.
+    /// A hop to a member that is `avoided` already comes last, since that member may be what slows it.
+    pub fn slow_hop(
+        &self,
+        faults: usize,
+        reached: impl Fn(ServerId) -> Duration,
+        avoided: impl Fn(ServerId) -> bool,
+    ) -> Hop {
+        let took = |to| reached(to).saturating_sub(self.source_of(to).map_or(Duration::ZERO, &reached));
+        let members = || [self.entry].into_iter().chain(self.relays.iter().map(|relay| relay.to));
+        let longest = members().map(took).max().unwrap_or_default();
+        let slow = members().filter(|to| took(*to) >= longest / (faults as u32 + 1));
+        let to = slow.min_by_key(|to| avoided(*to)).unwrap_or(self.entry);
+        self.source_of(to).into_iter().chain([to]).collect()
     }
 
     /// The members that may have caused a delay: both ends of each hop from a `prompt` member to a late member. The
