@@ -12,11 +12,11 @@ A name that did not exist was taken for a pattern, as fsspec's rule is.
 
 ## Fix
 
-`rm` and `mv` take brackets for a pattern only beside a `*` or `?`. In every call, a leading folder that exists is taken as it is. `fs.get_mapper` reads and deletes by exact names.
+`rm` and `mv` take a name for a pattern only if it has a `*`. In every call, a leading folder that exists is taken as it is. `fs.get_mapper` reads and deletes by exact names.
 
 ## Cost
 
-`fs.rm("f[12]")` raises `NotFound`, and says to use `glob`. A missing name with `*` or `?` is still a pattern.
+`fs.rm("f[12]")` raises `NotFound`, and says to use `glob`. [FP7](FP7.md) has what is left.
 
 ## Tests
 

@@ -12,7 +12,7 @@ A model found it, testing the Python package.
 
 ## Fix
 
-`mode_of_finished_cache_file` knows both.
+`finished_cache_files` knows both.
 The second case is open, as CL26a: `finally: await to_thread(file.close)`. The closing thread has no exception, and nothing leads from it to the task that has. `with` is safe there.
 
 ## Cost

@@ -15,7 +15,8 @@ That fix distrusted every destructor and every handler, even one in which the fi
 - A destructor that was already running at the open does not count.
 - A cached file is saved if the program's own `with` ended without an exception.
 - A dropped file that is then written anew no longer fails the program.
-- In a transaction, the transaction decides.
+
+Its fourth case, a file that a transaction's program never closes, is no bug: saving it was [FP1](FP1.md). The transaction now fails before it has saved any file.
 
 ## Cost
 
@@ -23,4 +24,4 @@ None.
 
 ## Tests
 
-`test_the_exit_code_says_whether_the_file_was_saved`, in `python/tests/test_closing.py`, cases `destructor`, `handler`, `second-try` and `transaction`.
+`test_the_exit_code_says_whether_the_file_was_saved`, in `python/tests/test_closing.py`, cases `destructor`, `handler`, and `second-try`.

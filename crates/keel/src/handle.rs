@@ -107,6 +107,11 @@ impl Keel {
         let projects = self.0.remembering(self.0.user.projects(self.0.recency)).await?;
         Ok(projects.into_iter().map(|project| project.name).collect())
     }
+
+    /// Whether a file that begins with these bytes holds one of Keel's secret keys. Give the first 100, or all.
+    pub async fn is_secret(&self, start: &[u8]) -> bool {
+        self.0.user.is_secret(start).await
+    }
 }
 
 /// The profile, at another site. That site may have joined since the profile was made.

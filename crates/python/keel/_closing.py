@@ -4,6 +4,7 @@ import dis
 import sys
 import traceback
 from types import FrameType
+from typing import Any
 
 from . import _unsaved
 from ._errors import Local
@@ -40,29 +41,36 @@ def destructors_running() -> set[tuple[int, int]]:
     return {(id(frame), id(frame.f_code)) for frame in running}
 
 
-def mode_of_finished_cache_file() -> str:
-    """fsspec's caches upload a file when it is closed, for whatever reason. This raises if it is not finished.
+def finished_cache_files() -> list[Any]:
+    """The files that one of fsspec's caches is uploading, if that is the caller's caller.
 
-    It gives "" if the caller's caller is no cache.
+    It uploads a file when that is closed, for whatever reason. This raises if they are not finished.
     """
-    frames = _stack()
-    commits = [it for it in frames[:4] if it.f_code.co_name in ("commit", "commit_many") and _is_in(it, "fsspec.")]
-    if not commits:
-        return ""
-    mode: str = vars(commits[0].f_locals["self"]).get("mode", "w")
+    frames, files = _stack(), list[Any]()
+    for frame in frames[1:4]:
+        if _is_in(frame, "fsspec.implementations.cached") and not files:
+            match frame.f_code.co_name:
+                case "commit":
+                    files = [frame.f_locals["self"]]
+                case "commit_many":
+                    files = list(frame.f_locals["open_files"])
+                case "complete":
+                    return list(frame.f_locals["self"].files)
+    if not files:
+        return []
     # The program's own `with` has ended well, even if that is within a handler or a destructor.
     for inner, outer in zip(frames, frames[1:], strict=False):
         if not _is_in(outer, "keel.", "fsspec.", "contextlib") and outer.f_code.co_name not in ("close", "__exit__"):
             is_with = inner.f_code.co_name == "__exit__" and "__exit__" not in outer.f_code.co_names
             if is_with and _instruction(outer) != "WITH_EXCEPT_START":
-                return mode
+                return files
             break
     if failure := failure_since([]):
         raise failure
     if destructors_running():
         _unsaved.count(1)
         raise Local("a cached file was not saved, since it was never closed")
-    return mode
+    return files
 
 
 def _stack() -> list[FrameType]:

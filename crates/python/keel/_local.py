@@ -3,13 +3,17 @@
 import glob
 import math
 import os
+import re
 import warnings
 from collections.abc import Iterator
+from pathlib import Path
 
 from fsspec.implementations.local import LocalFileSystem
 
+from ._awaiting import finish
 from ._errors import Invalid
 from ._process import native
+from ._project import Keel
 from ._tree import Info
 
 
@@ -41,7 +45,18 @@ def _with_all_below(path: str, levels: float) -> Iterator[str]:
 
 
 def _is_left_out(path: str) -> bool:
-    if native.get().is_secret(path):
+    is_keels_own = re.fullmatch(r"\.keel-(kept-.*|.*\.part)", os.path.basename(path))
+    return bool(is_keels_own) or _warn_if(native.get().is_secret(path), path)
+
+
+async def is_a_key(path: str, keel: Keel) -> bool:
+    """A bare key under another name looks like any hash, so only the cluster can tell."""
+    if not os.path.isfile(path) or not 64 <= os.path.getsize(path) <= 100:
+        return False
+    return _warn_if(await finish(keel._native.get().is_secret(Path(path).read_bytes())), path)
+
+
+def _warn_if(is_secret: bool, path: str) -> bool:
+    if is_secret:
         warnings.warn(f"{path!r} was left out, since it holds a secret key of Keel's", RuntimeWarning, stacklevel=2)
-        return True
-    return os.path.basename(path).startswith(".keel-kept-")
+    return is_secret

@@ -6,6 +6,7 @@ from typing import Any
 
 from fsspec import FSMap
 
+from ._awaiting import wait_for
 from ._errors import NotFound
 
 
@@ -23,6 +24,9 @@ class Mapper(FSMap):  # type: ignore[misc]
             self.fs.rm_file(self._key_to_str(key))
         except self.missing_exceptions as error:
             raise KeyError(key) from error
+
+    def delitems(self, keys: Iterable[object]) -> None:
+        wait_for(self.fs._together, (self.fs._rm_file(self._key_to_str(key)) for key in keys))
 
     def getitems(self, keys: Iterable[object], on_error: str = "raise") -> Any:
         found = super().getitems(keys, "return" if on_error == "omit" else on_error)

@@ -18,32 +18,36 @@ _dropped: PerProcess[set[str]] = PerProcess(set)
 
 def count(change: int) -> None:
     native.get().count_unsaved(change)
+    if parents := _parents_reports.get():
+        with contextlib.suppress(OSError), open(parents, "ab") as reports:
+            reports.write(b"+" if change > 0 else b"-")
 
 
 def note_dropped(address: str) -> None:
     if address not in _dropped.get():
         _dropped.get().add(address)
-        _report(1)
+        count(1)
 
 
 def note_replaced(address: str) -> None:
     if address in _dropped.get():
         _dropped.get().discard(address)
-        _report(-1)
+        count(-1)
 
 
-def _report(change: int) -> None:
-    count(change)
-    if multiprocessing.parent_process() is None:
-        return
-    # The one that a fork inherited, or else the parent's.
-    for process in ["self", getattr(multiprocessing.parent_process(), "pid", "self")]:
-        for file in Path(f"/proc/{process}/fd").glob("*"):
-            with contextlib.suppress(OSError):
-                if _REPORTS in os.readlink(file) and (process != "self" or _importer != os.getpid()):
-                    with open(file, "ab") as reports:
-                        reports.write(b"+" if change > 0 else b"-")
-                    return
+def _find_parents_reports() -> str:
+    """It is "" if this is no worker, or the parent has none."""
+    if (parent := multiprocessing.parent_process()) is None:
+        return ""
+    processes = [it for it in (parent.pid, _importer) if it != os.getpid()]
+    for file in (file for process in processes for file in Path(f"/proc/{process}/fd").glob("*")):
+        with contextlib.suppress(OSError):
+            if _REPORTS in os.readlink(file):
+                return str(file)
+    return ""
+
+
+_parents_reports = PerProcess(_find_parents_reports)
 
 
 @atexit.register

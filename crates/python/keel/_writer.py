@@ -9,7 +9,8 @@ import re
 import shutil
 import threading
 import warnings
-from collections.abc import Mapping
+import weakref
+from collections.abc import Iterable, Mapping
 from typing import TYPE_CHECKING, NoReturn
 
 from . import _native, _unsaved
@@ -50,6 +51,7 @@ class Writer(io.BufferedIOBase):
         self._process, self._lock = os.getpid(), threading.RLock()
         self._earlier_failures, self._is_abandoned = failures_being_handled(), False
         self._earlier_destructors, self._is_append, self._is_counted = (destructors_running(), False, True)
+        self._once_closed: list[Writer] = []
         self._address = f"{project.name}/{path}"
         _unsaved.count(1)
 
@@ -94,20 +96,22 @@ class Writer(io.BufferedIOBase):
         # After a fork, the lock may be held by a thread that is gone.
         with self._lock if self._process == os.getpid() else contextlib.nullcontext():
             self._opened, self._held, self._earlier_failures = None, bytearray(), []
+            self._once_closed.clear()
             self._stop_counting()
             super().close()
 
     def close(self) -> None:
         if self.closed:
             return
-        if self.autocommit and (self._is_abandoned or destructors_running() - self._earlier_destructors):
+        if self._is_abandoned or destructors_running() - self._earlier_destructors:
             self._drop()
         elif failure := failure_since(self._earlier_failures):
             self._give_up("it was closed because of an exception; `commit` saves in spite of one")
             raise failure
         elif self.autocommit:
             self.commit()
-        self._stop_counting()
+        else:
+            self._once_closed.append(self)
         super().close()
 
     def __exit__(self, kind: object, cause: BaseException | None, *_: object) -> None:
@@ -115,7 +119,7 @@ class Writer(io.BufferedIOBase):
         self.close() if cause is None else give_up(self, cause)
 
     def __del__(self) -> None:
-        if self._opened is not None and self._process == os.getpid() and not self.closed:
+        if self._opened is not None and self._process == os.getpid():
             self._drop()
         self._stop_counting()
 
@@ -160,6 +164,28 @@ class Writer(io.BufferedIOBase):
                 f"{self.path!r} is closed" if self.closed else f"not saved: a write to {self.path!r} failed"
             )
         return opened
+
+
+class Deferred:
+    """A file of a transaction. It does not keep an open file alive, since one that the program drops may be a part."""
+
+    def __init__(self, file: Writer | Compressed, writer: Writer, others: Iterable[Deferred]) -> None:
+        self._file, self._writer, self._closed = weakref.ref(file), weakref.ref(writer), writer._once_closed
+        self._path, self._others, self._is_checked = writer.path, others, False
+
+    def commit(self) -> None:
+        for file in [] if self._is_checked else [self, *self._others]:
+            if (writer := file._writer()) is None or writer._opened is None and writer.saved is None:
+                for each in [self, *self._others]:
+                    each.discard()
+                raise ValueError(f"the transaction saved nothing, since {file._path!r} failed or was never closed")
+            file._is_checked = True
+        if (outermost := self._file() or self._writer()) is not None:
+            outermost.commit()
+
+    def discard(self) -> None:
+        if (outermost := self._file() or self._writer()) is not None:
+            outermost.discard()
 
 
 def give_up(file: Writer | Compressed, cause: BaseException) -> None:

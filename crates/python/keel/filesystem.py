@@ -8,7 +8,7 @@ import os
 import re
 from collections.abc import AsyncIterator, Callable, Coroutine, Iterable, Iterator, Mapping
 from datetime import datetime
-from functools import partialmethod
+from functools import partial, partialmethod
 from glob import escape, has_magic
 from pathlib import PurePosixPath
 from typing import IO, Any, TypeVar, cast
@@ -20,9 +20,9 @@ from fsspec.core import get_compression
 from fsspec.implementations.local import make_path_posix
 from fsspec.utils import other_paths
 
-from . import _local, _native, _transfers
+from . import _local, _native, _transfers, _unsaved
 from ._awaiting import finish, together, wait_for
-from ._closing import mode_of_finished_cache_file
+from ._closing import finished_cache_files
 from ._errors import Conflict, CrossesRings, Invalid, NoLongerKept, NotFound, ReadOnly
 from ._layers import Compressed, Text
 from ._mapper import Mapper
@@ -30,7 +30,7 @@ from ._project import Keel
 from ._reader import Reader
 from ._tree import Info, depth_of, matches_and_below, walk
 from ._values import Entry, entry_of
-from ._writer import PIECE_BYTES, Writer, labels_of
+from ._writer import PIECE_BYTES, Deferred, Writer, labels_of
 
 T = TypeVar("T")
 
@@ -215,8 +215,11 @@ class KeelFileSystem(AsyncFileSystem):  # type: ignore[misc]
         lpath = make_path_posix(lpath)
         is_folder = isinstance(lpath, str) and os.path.isdir(lpath)
         pairs = await self._pair(rpath, lpath, is_folder, recursive, maxdepth)
-        for info, to in pairs if isinstance(lpath, str) else []:
-            _transfers.require_inside(lpath, to, info["name"])
+        named = set() if isinstance(lpath, str) else {path.rstrip("/") for path in lpath}
+        for info, to in pairs:
+            if to.rstrip("/") not in named:
+                above = (to[: slash.start()] for slash in re.finditer("/", to))
+                _transfers.require_inside(next(filter(named.__contains__, above), lpath), to, info["name"])
         for folder in [to for info, to in pairs if info["type"] == "directory"]:
             os.makedirs(folder, exist_ok=True)
         pairs = [(info, to) for info, to in pairs if info["type"] != "directory"]
@@ -232,10 +235,10 @@ class KeelFileSystem(AsyncFileSystem):  # type: ignore[misc]
         maxdepth: int | None = None,
         **kwargs: Any,
     ) -> None:
-        paths = [os.path.abspath(make_path_posix(path)) for path in (lpath if _is_several(lpath) else [lpath])]
+        paths = [str(PurePosixPath(make_path_posix(path))) for path in (lpath if _is_several(lpath) else [lpath])]
         if _is_several(rpath):
             pairs = [
-                (info, os.fspath(to) + name.removeprefix(path))
+                (info, os.fspath(to).rstrip("/") + name.removeprefix(path))
                 for path, to in zip(paths, rpath, strict=True)
                 for name, info in (
                     _local.expand(path, recursive, maxdepth) if os.path.isdir(path) else {path: _named(path)}
@@ -252,6 +255,8 @@ class KeelFileSystem(AsyncFileSystem):  # type: ignore[misc]
             )
             pairs = _with_targets(found, rpath, keeps_name, _is_several(lpath))
         files = [(info, to) for info, to in pairs if not os.path.isdir(info["name"])]
+        named = set(paths)
+        files = [it for it in files if it[0]["name"] in named or not await _local.is_a_key(it[0]["name"], self.keel)]
         await self._transfer(self._put_file, files, callback, batch_size, kwargs)
 
     async def _transfer(
@@ -296,14 +301,21 @@ class KeelFileSystem(AsyncFileSystem):  # type: ignore[misc]
         for start in range(0, len(view), PIECE_BYTES):
             await finish(writer.write(view[start : start + PIECE_BYTES]))
         await finish(writer.commit(labels, None))
+        _unsaved.note_replaced(self._strip_protocol(path))
 
     def put(self, *args: Any, **kwargs: Any) -> Any:
         """fsspec's caches call this for a file that was written to them."""
-        mode = mode_of_finished_cache_file()
-        if mode.startswith(("a", "x")):
-            local, path = (name[0] if _is_several(name) else name for name in args)
-            kwargs |= self._condition_of_cached(local, path, mode)
-        return wait_for(self._put, *args, **kwargs)
+        cached = finished_cache_files()
+        if not any(file.mode.startswith(("a", "x")) for file in cached):
+            return wait_for(self._put, *args, **kwargs)
+        # Several opens of one file in a transaction share its local copy. The first says what that began with.
+        for file in {file.fn: file for file in reversed(cached)}.values():
+            has_condition = file.mode.startswith(("a", "x"))
+            condition = self._condition_of_cached(file.fn, file.path, file.mode) if has_condition else {}
+            self.put_file(file.fn, file.path, **kwargs | condition)
+            # `open_files` uploads a file twice, and the first time it may lack its last bytes.
+            file.mode = file.mode.replace("x", "a")
+        return None
 
     def _condition_of_cached(self, local: str, path: str, mode: str) -> dict[str, object]:
         """A cache appends to its own copy, however old that is."""
@@ -322,6 +334,7 @@ class KeelFileSystem(AsyncFileSystem):  # type: ignore[misc]
         self, lpath: str, rpath: str, mode: str = "overwrite", callback: Callback = DEFAULT_CALLBACK, **kwargs: Any
     ) -> None:
         await _transfers.upload(lpath, *await self._create(rpath, mode, **kwargs), callback)
+        _unsaved.note_replaced(self._strip_protocol(rpath))
 
     async def _copy(
         self,
@@ -338,7 +351,7 @@ class KeelFileSystem(AsyncFileSystem):  # type: ignore[misc]
                 await self._as_listed(self._cp_file, info, to, **kwargs)
 
         pairs = await self._pair_in_keel(path1, path2, recursive, maxdepth)
-        if recursive and not _is_several(path1):
+        if recursive and _is_several(path1) == _is_several(path2):
             await self._copy_folders(pairs, kwargs.get("in_the_clear", False))
         await self._together((copy(info, to) for info, to in pairs if info["type"] != "directory"), batch_size)
 
@@ -385,11 +398,16 @@ class KeelFileSystem(AsyncFileSystem):  # type: ignore[misc]
         paths = [path for pair in plan for path in set(map(self._split, pair))]
         if len(paths) != len(set(paths)):
             raise Invalid("two of these moves name the same path, so nothing was moved")
-        if recursive and not _is_several(path1):
+        if recursive and _is_several(path1) == _is_several(path2):
             wait_for(self._copy_folders, pairs, in_the_clear)
         wait_for(self._together, (self._mv_file(*pair, in_the_clear) for pair in plan))
-        if is_folder and maxdepth is None and all(self._split(it["name"]) != self._split(to) for it, to in pairs):
-            wait_for(self._remove_below, path1, lambda entry: entry.kind == "folder")
+        if recursive and maxdepth is None and _is_several(path1) == _is_several(path2):
+            moved = {self._split(info["name"]) for info, _ in pairs} - {self._split(to) for _, to in pairs}
+            folders = {info["name"] for info, _ in pairs if info["type"] == "directory"}
+            for top in (it for it in folders if it.rpartition("/")[0] not in folders):
+                name = self._split(top)[0]
+                picks = partial(_is_among_folders, {path for project, path in moved if project == name})
+                wait_for(self._remove_below, top, picks)
 
     async def _rm_file(self, path: str, if_version: int | None = None, **others: object) -> None:
         _refuse_ours(others)
@@ -400,6 +418,8 @@ class KeelFileSystem(AsyncFileSystem):  # type: ignore[misc]
         async def remove(path: str) -> None:
             if not recursive or not await self._isdir(path):
                 try:
+                    if path.endswith("/"):
+                        raise NotFound(f"there is no folder {path!r}")
                     await self._rm_file(path, **kwargs)
                 except NotFound:
                     if await self._isdir(path):
@@ -447,9 +467,9 @@ class KeelFileSystem(AsyncFileSystem):  # type: ignore[misc]
         autocommit = kwargs.pop("autocommit", not self._intrans)
         file: Any = self._open(path, mode, autocommit, **kwargs)
         if isinstance(file, Writer):
-            file = Compressed(compr[compression], file) if compression else file
+            writer, file = file, Compressed(compr[compression], file) if compression else file
             if not autocommit:
-                self.transaction.files.append(file)
+                self.transaction.files.append(Deferred(file, writer, self.transaction.files))
         elif compression:
             file = compr[compression](file, mode="r")
         return cast(IO[Any], file)
@@ -502,9 +522,9 @@ class KeelFileSystem(AsyncFileSystem):  # type: ignore[misc]
         return has_magic(name) and (has_magic(name.partition("/")[0]) or not await self._exists(name))
 
     async def _require_no_guess(self, path: Any) -> None:
-        """Names often have brackets, and tools clear a name before they use it. So brackets alone delete nothing."""
+        """Names have brackets and question marks, and tools clear a name before use. So only `*` makes a pattern."""
         for name in map(self._strip_protocol, path if _is_several(path) else [path]):
-            if "[" in name and not re.search(r"[*?]", name) and await self._is_pattern(name):
+            if "*" not in name and await self._is_pattern(name):
                 raise NotFound(f"there is no {name!r}; to delete or move what it matches, pass the result of `glob`")
 
     async def _escape_folders(self, pattern: str) -> str:
@@ -691,6 +711,10 @@ def _with_targets(found: dict[str, Info], to: Any, keeps_name: bool, flattens: b
     if len(set(files)) < len(files):
         raise Invalid("two of these files would get the same name, so nothing was changed")
     return pairs
+
+
+def _is_among_folders(paths: set[str], entry: Entry) -> bool:
+    return entry.kind == "folder" and entry.path.rstrip("/") in paths
 
 
 def _is_several(path: object) -> bool:

@@ -52,6 +52,11 @@ impl Keel {
         Project(Owned::new(Arc::new(Named { keel: self.0.clone(), name, project: OnceCell::new() })))
     }
 
+    fn is_secret(&self, start: Vec<u8>) -> Call {
+        let keel = self.0.clone();
+        Call::new(async move { Ok(keel.is_secret(&start).await) })
+    }
+
     fn projects(&self) -> Call {
         let keel = self.0.clone();
         Call::new(async move { keel.projects().await })

@@ -31,6 +31,14 @@ FAILING = {
     ),
     "dropped-cache": CAUGHT.format("fsspec.filesystem('simplecache', fs=fs).open(URL, 'w')", "part"),
     "open-files": "with fsspec.open_files(['simplecache::' + URL], 'wb') as [file]: file.write(b'part'), 1 / 0",
+    "dropped-in-transaction": "with fs.transaction: fs.open(URL, 'w').write('part')",
+    "open-in-transaction": "with fs.transaction: fs.open(URL, 'wb').write(b'part')",
+    "endless-transaction": "fs.start_transaction(); fs.open(URL, 'wb').close()",
+    "open-in-worker": """
+import multiprocessing
+def work(_): globals()["log"] = fs.open(URL, "w")
+with multiprocessing.get_context("fork").Pool(1) as pool: pool.map(work, [0])
+""",
     "open-at-exit": "import logging; logging.basicConfig(stream=fs.open(URL, 'w')); logging.error('new')",
     **{f"{method}-worker": IN_A_WORKER.format(method) for method in ["fork", "spawn", "forkserver"]},
 }
@@ -39,7 +47,7 @@ SOUND = {
     "destructor": "class Log:\n  def __del__(self):\n    with fs.open(URL, 'w') as file: file.write('new')\nLog()",
     "handler": "try: 1 / 0\nexcept Exception:\n  with fsspec.open('simplecache::' + URL, 'w') as f: f.write('new')",
     "second-try": "fs.open(URL, 'wb')\nwith fs.open(URL, 'w') as file: file.write('new')",
-    "transaction": "with fs.transaction: fs.open(URL, 'w').write('new')",
+    "second-try-by-pipe": "fs.open(URL, 'wb')\nfs.pipe(URL, b'new')",
     "fork-in-transaction": """
 import multiprocessing
 def work(text):
@@ -83,4 +91,8 @@ def test_an_append_through_a_cache_drops_nobodys_line(fs, name):
     append(cache, b"2"), append(fs, b"3")
     with pytest.raises(keel.Conflict):
         append(cache, b"4")
+    with pytest.raises(keel.Conflict), cache.transaction:
+        append(cache, b"5")
+    with pytest.raises(keel.Conflict), fsspec.open_files([f"simplecache::keel://{path}"], "ab") as [file]:
+        file.write(b"6")
     assert fs.cat(path) == b"0123"

@@ -18,6 +18,10 @@ def test_brackets_in_a_name_reach_no_neighbour(fs, name):
         fs.rm(f"{name}/run[1-3]", recursive=True)
     with pytest.raises(keel.NotFound):
         fs.mv(f"{name}/run[1-3]/k", f"{name}/out")
+    with pytest.raises(keel.NotFound):
+        fs.rm(f"{name}/run?", recursive=True)
+    with pytest.raises(keel.NotFound):
+        fs.get_mapper(f"{name}/run1").delitems(["*"])
     for mapper in [fs.get_mapper(f"{name}/run[1]"), fsspec.get_mapper(f"keel://{name}/set[1]")]:
         assert mapper.get("k") is None
     fs.rm(f"{name}/set[1]/*")
@@ -42,19 +46,21 @@ def test_put_of_a_folder_leaves_out_the_users_key(fs, name, tmp_path):
     for file in ["user.key", "founding.keel"]:
         shutil.copy(f"{os.environ['KEEL_HOME']}/{file}", tmp_path / "profile")
     run("keel", "back-up-key", tmp_path / "backup")
-    (tmp_path / "data").write_text("x")
+    shutil.copy(tmp_path / "profile/user.key", tmp_path / "copy")
+    (tmp_path / "data").write_text("0" * 64)
     with pytest.warns(RuntimeWarning, match="secret key"):
         fs.put(f"{tmp_path}/", name, recursive=True)
     assert fs.find(name) == [f"{name}/data"]
 
 
+@pytest.mark.parametrize("form", [str, str.split])
 @pytest.mark.parametrize("verb", ["mv", "copy"])
-def test_a_folder_keeps_its_permissions_and_its_empty_folders(fs, name, tmp_path, verb):
+def test_a_folder_keeps_its_permissions_and_its_empty_folders(fs, name, tmp_path, verb, form):
     (tmp_path / "study/empty").mkdir(parents=True)
     (tmp_path / "study/own").mkdir(mode=0o700)
     (tmp_path / "study/own/a").write_text("x")
     run("keel", "sync", tmp_path / "study", f"keel://{name}/study")
-    getattr(fs, verb)(f"{name}/study", f"{name}/new", recursive=True)
+    getattr(fs, verb)(form(f"{name}/study"), form(f"{name}/new"), recursive=True)
     run("keel", "sync", f"keel://{name}/new", tmp_path / "back")
     assert (tmp_path / "back/empty").is_dir() and (tmp_path / "back/own").stat().st_mode & 0o777 == 0o700
     assert fs.exists(f"{name}/study") == (verb == "copy")
@@ -63,6 +69,8 @@ def test_a_folder_keeps_its_permissions_and_its_empty_folders(fs, name, tmp_path
 def test_a_final_slash_names_the_folder_and_not_the_file(fs, name):
     fs.pipe({f"{name}/x": b"", f"{name}/x/a": b""})
     fs.rm(f"{name}/x/", recursive=True)
+    with pytest.raises(keel.NotFound):
+        fs.rm(f"{name}/x/", recursive=True)
     assert fs.find(name) == [f"{name}/x"]
 
 
@@ -110,3 +118,14 @@ def test_put_fails_for_a_folder_that_it_cannot_list(fs, name, tmp_path, monkeypa
     (monkeypatch.setattr(os, "listdir", deny(os.listdir)), monkeypatch.setattr(os, "scandir", deny(os.scandir)))
     with pytest.raises(OSError, match="none/such"):
         fs.put(str(tmp_path), name, recursive=True)
+
+
+def test_local_links_lead_no_put_or_get_astray(fs, name, tmp_path):
+    (tmp_path / "runs/7").mkdir(parents=True), (tmp_path / "work").mkdir()
+    (tmp_path / "work/latest").symlink_to("../runs/7")
+    (tmp_path / "runs/f").write_text("meant"), (tmp_path / "work/f").write_text("other")
+    fs.put(f"{tmp_path}/work/latest/../f", f"{name}/d/latest/f")
+    fs.put([f"{tmp_path}/runs"], [f"{name}/d/"], recursive=True)
+    assert list(fs.cat(name, recursive=True).values()) == [b"meant"] * 2
+    with pytest.raises(keel.Error, match="nothing was fetched"):
+        fs.get([f"{name}/d"], [f"{tmp_path}/work"], recursive=True)
