@@ -11,9 +11,9 @@ use std::time::Instant;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use keel_machine::Snapshot;
-use keel_proof::map::{NodeSource, each_hash};
+use keel_proof::map::NodeSource;
 use keel_proof::state::State;
-use keel_proof::{Certificate, Directory, Epoch, Header};
+use keel_proof::{Certificate, Directory, Epoch, Hash, Header};
 use keel_proof::{EpochChange, RingId, Role, Verifier};
 
 use crate::checkpoint_file::{CheckpointFile, Stored};
@@ -35,17 +35,19 @@ impl Checkpoint {
         Self { epoch_changes, certificate: snapshot.certificate.clone().into_inner() }
     }
 
-    /// Returns the snapshots of those checkpoints that verify, and whose root node is present.
+    /// Returns the snapshots of those checkpoints that verify, unless their root node `is_lost`.
     pub fn verify_all(
         checkpoints: BTreeMap<RingId, Self>,
         directory: &Directory,
         verifier: &Verifier,
         nodes: impl Fn(RingId) -> Arc<dyn NodeSource>,
+        is_lost: impl Fn(RingId, &Hash) -> bool,
     ) -> Vec<Snapshot> {
         let mut directory = directory.clone();
         let mut snapshots = Vec::new();
         for (ring, checkpoint) in checkpoints {
-            let Some(snapshot) = checkpoint.verify(ring, &directory, verifier, nodes(ring)) else {
+            let snapshot = checkpoint.verify(ring, &directory, verifier, nodes(ring));
+            let Some(snapshot) = snapshot.filter(|it| !is_lost(ring, &it.certificate.header.root)) else {
                 tracing::warn!("the checkpoint of ring {ring} is damaged or unreadable, and is not used");
                 continue;
             };
@@ -69,7 +71,6 @@ impl Checkpoint {
         let epoch_chain = directory.trace(verifier, ring, &self.epoch_changes).ok()?;
         let committee = epoch_chain.committee_at(self.certificate.header.epoch)?;
         let certificate = verifier.certificate(committee, self.certificate).ok()?;
-        nodes.node(&certificate.header.root).ok()?;
         Some(Snapshot { epoch_chain, state: State::stored(certificate.header.root, nodes), certificate })
     }
 }
@@ -113,18 +114,23 @@ impl Checkpointer {
             InheritedNodes::open(index.clone(), Arc::clone(&nodes), stored.ancestors.clone(), shared.role);
         let began = Instant::now();
         for (ring, checkpoint) in &stored.checkpoints {
-            let (root, source) = (checkpoint.certificate.header.root, nodes.source(*ring));
-            nodes.archive(*ring).read(&root)?;
-            // Only the next start would look for the nodes without a place, so find out now whether any is needed.
-            if nodes.is_partly_read(*ring) && shared.role == Role::Primary {
-                _ = each_hash(&*source, root, |hash| drop(source.node(hash)));
-            }
+            nodes.archive(*ring).read(&checkpoint.certificate.header.root)?;
         }
-        let snapshots = Checkpoint::verify_all(stored.checkpoints.clone(), directory, verifier, |ring| {
-            nodes.source(ring)
-        });
-        // ⚠ A primary that went on would seem to have no state, and a recovery would then replace the one that it has.
-        if shared.role == Role::Primary {
+        // ⚠ A primary keeps a state that it cannot read now, as a damaged one. If it seemed to have none, a recovery
+        // would replace it.
+        let is_primary = shared.role == Role::Primary;
+        let is_lost = |ring, root: &Hash| {
+            let asked = Instant::now();
+            nodes.source(ring).node(root).is_err() && (!is_primary || nodes.check_reads_since(asked).is_ok())
+        };
+        let source = |ring| nodes.source(ring);
+        let snapshots =
+            Checkpoint::verify_all(stored.checkpoints.clone(), directory, verifier, source, is_lost);
+        // Only the catalog's map can then say how the ring was founded.
+        let is_unknown = |ring: &RingId| {
+            !directory.rings.contains_key(&ring.founded()) && snapshots.iter().all(|it| it.ring() != *ring)
+        };
+        if is_primary && stored.checkpoints.keys().any(is_unknown) {
             nodes.check_reads_since(began)?;
         }
         let latest =

@@ -94,7 +94,7 @@ pub struct Store {
     /// Each part's queue of writes.
     queues: Vec<(Part, Arc<Queue<Job>>)>,
     queue_bytes: u64,
-    /// Dropping these senders stops the compactor, and the sweep of the cache.
+    /// Dropping these senders stops the threads that have no queue.
     running: Vec<mpsc::Sender<()>>,
     threads: Vec<thread::JoinHandle<()>>,
     _lock: Lock,
@@ -301,6 +301,12 @@ impl Store {
                 Ok(())
             })?;
         }
+        let (reading, stopped) = mpsc::channel();
+        self.running.push(reading);
+        self.spawn("store-reread".into(), move |shared| {
+            shared.nodes.read_again(&stopped);
+            Ok(())
+        })?;
         let (compacting, stopped) = mpsc::channel();
         self.running.push(compacting);
         // The first step comes before any discard. A large chunk counts as waste until its hole is punched, and a step

@@ -149,10 +149,9 @@ impl SimulatedDisk {
         verifier: &Verifier,
     ) -> (Log<MemoryFiles>, Vec<Write>, Recovered) {
         let stored = self.contents.lock().checkpoints.clone();
-        // A store that cannot read this much does not start.
-        let hides_nodes = std::mem::take(&mut self.contents.lock().hides_nodes);
-        let snapshots = Checkpoint::verify_all(stored, directory, verifier, |ring| self.nodes(ring));
-        self.hide_nodes(hides_nodes);
+        let hides_nodes = self.contents.lock().hides_nodes;
+        let is_lost = |ring, root: &Hash| !hides_nodes && self.nodes(ring).node(root).is_err();
+        let snapshots = Checkpoint::verify_all(stored, directory, verifier, |ring| self.nodes(ring), is_lost);
         self.contents.lock().pins = Pins::default();
         let height = |snapshot: &Snapshot| {
             (snapshot.ring(), (snapshot.certificate.header.epoch, snapshot.certificate.header.height))

@@ -49,8 +49,8 @@ pub struct Archive {
     /// The closed segments.
     segments: Mutex<BTreeMap<u32, Segment>>,
     writer: Mutex<Option<Writer>>,
-    /// A segment that the start could not read whole, so that some of its nodes have no place.
-    pub partly_read: Option<PathBuf>,
+    /// The segments that have not been read whole yet, so that a needed node may have no place.
+    partly_read: Mutex<BTreeSet<u32>>,
     /// The copies that the scrub could not read. They are read past the page cache, so they count only if the device has them.
     unreadable: Mutex<BTreeSet<Place>>,
 }
@@ -85,8 +85,8 @@ impl Files {
 impl Archive {
     /// The folder is made by the first write.
     pub fn empty(folder: PathBuf, files: Arc<Files>) -> Self {
-        let (places, segments, writer, unreadable) = Default::default();
-        Self { folder, files, places, segments, writer, partly_read: None, unreadable }
+        let (places, segments, writer, partly_read, unreadable) = Default::default();
+        Self { folder, files, places, segments, writer, partly_read, unreadable }
     }
 
     /// Keeps about `places_bytes` of places in memory, at most.
@@ -97,7 +97,7 @@ impl Archive {
         {
             let table = archive.table(number)?;
             if table.is_partial {
-                archive.partly_read = Some(archive.path(number));
+                archive.partly_read.get_mut().insert(number);
             }
             archive.places.add(&table.labels, number);
             if archive.places.unspilled_bytes() > places_bytes {
@@ -107,6 +107,30 @@ impl Archive {
             archive.files.last_number.fetch_max(number, Ordering::Relaxed);
         }
         Ok(archive)
+    }
+
+    /// Gives places to more nodes of the segments that were read in part. Returns whether any such segment is left.
+    pub fn read_again(&self) -> bool {
+        let numbers = self.partly_read.lock().clone();
+        for number in numbers {
+            let Ok(mut table) = self.table(number) else { continue };
+            table.labels.retain(|label| !self.places_of(label.tag).contains(&(*label, number)));
+            let mut partly_read = self.partly_read.lock();
+            if partly_read.contains(&number) {
+                table.newest = table.newest.max(self.segments.lock().get(&number).map_or(0, |it| it.newest));
+                self.list(number, &table);
+                self.places.add(&table.labels, number);
+            }
+            if !table.is_partial {
+                partly_read.remove(&number);
+            }
+        }
+        !self.partly_read.lock().is_empty()
+    }
+
+    /// Call this once no node without a place is needed. ⚠ None may get one in a segment that is about to be deleted.
+    pub fn stop_reading_again(&self) {
+        self.partly_read.lock().clear();
     }
 
     /// Returns whether it could. A full disk must not keep a server from starting, so a failure only costs memory.
@@ -121,7 +145,7 @@ impl Archive {
         let mut unread = None;
         let node = self.read_among(hash, |_| true, &mut unread)?;
         if node.is_none()
-            && let Some(path) = unread.or_else(|| self.partly_read.clone())
+            && let Some(path) = unread.or_else(|| self.partly_read.lock().last().map(|it| self.path(*it)))
         {
             *self.files.last_unread.lock() = Some((Instant::now(), path));
         }
@@ -294,6 +318,7 @@ impl Archive {
     }
 
     pub fn delete_all(&self) -> io::Result<()> {
+        self.stop_reading_again();
         let mut writer = self.writer.lock();
         self.places.clear();
         let closed = std::mem::take(&mut *self.segments.lock()).into_keys();

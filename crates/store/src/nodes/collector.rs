@@ -174,6 +174,7 @@ impl Progress {
         let serial = source.node(&root)?.serial();
         map::each_hash(&source, root, |hash| live.push(Tag::of(hash)))?;
         live.sort_unstable();
+        archive.stop_reading_again();
         let mut segments = archive.weigh(&live);
         segments.retain(|(_, segment, _)| !segment.is_retired && segment.newest <= serial);
         // Every restart leaves a short segment behind. Count those as sparse, so that they are merged too.

@@ -11,6 +11,7 @@ use std::collections::{BTreeMap, HashMap, HashSet};
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::mpsc::{Receiver, RecvTimeoutError};
 use std::time::{Duration, Instant};
 use std::{fs, io, thread};
 
@@ -43,6 +44,10 @@ const WAITING_ONE_IN: u64 = 3;
 
 /// The nodes' places may take this much more, as a part of the memory for nodes. The rest of them are on disk.
 const PLACES_ONE_IN: u64 = 6;
+
+/// The pause before a segment is read again: this many times as long as the last try, since a bad sector takes seconds.
+const PAUSE_PER_READ: u32 = 10;
+const LEAST_PAUSE: Duration = Duration::from_secs(1);
 
 /// A node's key. If two rings have a node in common, each stores its own copy.
 type Name = (RingId, Hash);
@@ -201,10 +206,17 @@ impl Nodes {
         self.files.check_reads_since(began)
     }
 
-    /// Whether the start could not list all the nodes of this ring, or of one that it may inherit from.
-    pub fn is_partly_read(&self, ring: RingId) -> bool {
-        let archives = self.archives.read();
-        archives.iter().any(|(of, archive)| of.founded() == ring.founded() && archive.partly_read.is_some())
+    /// Reads again what the start could not, until nothing is left of that or the sender of `stopped` is dropped.
+    pub fn read_again(&self, stopped: &Receiver<()>) {
+        let mut archives = Vec::from_iter(self.archives.read().values().cloned());
+        loop {
+            let began = Instant::now();
+            archives.retain(|archive| archive.read_again());
+            let pause = (began.elapsed() * PAUSE_PER_READ).max(LEAST_PAUSE);
+            if archives.is_empty() || stopped.recv_timeout(pause) != Err(RecvTimeoutError::Timeout) {
+                return;
+            }
+        }
     }
 
     pub fn own(&self, ring: RingId, hash: &Hash) -> Option<Arc<Node>> {

@@ -18,6 +18,7 @@ use libc::{EIO, EMFILE, ENOSPC};
 use crate::fixture::{RING, Running, Server, chunk, saved};
 use crate::kills::copy_into;
 use crate::nodes::size_of_state;
+use crate::reclaim::wait_until;
 
 /// The rounds that the folder has had before the fault, and after the victim's run.
 const BEFORE: u64 = 3;
@@ -50,6 +51,13 @@ fn be_the_victim(folder: &str) -> Option<Running> {
     let state = running.recovered.snapshots.first().map(|snapshot| snapshot.state.clone());
     if state.is_none() {
         println!("\nstateless");
+    }
+    let reads_heal = env::var("FAULT_ONLY_READS").unwrap() == "1"
+        && env::var("FAULT_COUNT").unwrap() != u32::MAX.to_string();
+    if let Some(state) = state.as_ref().filter(|_| reads_heal) {
+        println!("\nwaiting");
+        wait_until(|| size_of_state(&running, state.root()).is_some());
+        println!("\nwhole");
     }
     if let Some(mut state) = state.filter(|state| size_of_state(&running, state.root()).is_some()) {
         let confirmed = (BEFORE + 1..=AFTER).take_while(|round| save(&server, &running, &mut state, *round));
@@ -125,6 +133,11 @@ fn fail_in_turn(errno: i32, count: u32, only_reads: bool) {
             let output = victim.env("FAULT_ONLY_READS", u8::from(only_reads).to_string()).output().unwrap();
             let said = String::from_utf8(output.stdout).unwrap();
             assert!(!said.contains("\nstateless\n"), "after call {first} it runs without its state");
+            assert_eq!(
+                said.contains("\nwaiting\n"),
+                said.contains("\nwhole\n"),
+                "call {first} needs a restart"
+            );
             let confirmed =
                 said.lines().filter_map(|line| line.strip_prefix("confirmed ")?.parse().ok()).max();
             check(

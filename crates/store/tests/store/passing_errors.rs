@@ -32,16 +32,18 @@ pub fn fail_reads(file: &Path) -> impl Fn() + use<> {
 }
 
 #[test]
-fn a_primary_does_not_start_without_a_state_that_it_cannot_read() {
+fn a_primary_starts_with_a_state_that_it_cannot_read_and_keeps_it() {
     let server = used_primary();
     drop(server.start());
     let segment = server.path("nodes/0000000000/0000000001");
     let mend = fail_reads(&segment);
-    assert!(matches!(server.try_start(), Err(Error::Unreadable { path, .. }) if path == segment));
+    let running = server.start();
+    let root = running.recovered.snapshots[0].state.root();
+    assert!(size_of_state(&running, root).is_none());
+    drop(running);
     mend();
-    assert_eq!(server.start().recovered.snapshots.len(), 1);
+    assert!(size_of_state(&server.start(), root).is_some());
 
-    // The error says to do this, if it lasts.
     fs::remove_file(segment).unwrap();
     assert!(server.start().recovered.snapshots.is_empty());
 }
