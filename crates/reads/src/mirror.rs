@@ -97,7 +97,7 @@ struct Following {
     storing: Option<Ticket>,
     /// How many updates that checkpoint has.
     storing_updates: usize,
-    /// The root that we last checkpointed.
+    /// The root that we last checkpointed. The first checkpoint is never skipped, since the cache may be from before a restart.
     stored: Hash,
 }
 
@@ -572,7 +572,7 @@ impl Mirror {
                 updates: 0,
                 storing: None,
                 storing_updates: 0,
-                stored: self.chain.as_ref().map_or(Hash::default(), |chain| chain.header().root),
+                stored: Hash::default(),
             });
         } else if !wanted && self.following.take().is_some() {
             (self.current, self.transfer) = (false, None);

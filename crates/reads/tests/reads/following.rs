@@ -308,6 +308,19 @@ fn a_restarted_secondary_catches_up_before_it_answers_unless_it_is_cut_off() {
     assert_eq!(world.served(server), Some(stored));
 }
 
+/// The store sweeps its cache only by a checkpoint of this life.
+#[test]
+fn a_restarted_secondary_takes_a_checkpoint_though_its_ring_is_idle() {
+    let mut world = World::new(1);
+    let server = world.ranked(MEMBERLESS)[0];
+    world.run_busy(ms(1000));
+    world.run(ms(25_000));
+    world.restart(server);
+    world.disks[&server].checkpoints.lock().unwrap().remove(&RING).unwrap();
+    world.run(ms(25_000));
+    assert!(world.disks[&server].checkpoints.lock().unwrap().contains_key(&RING));
+}
+
 #[test]
 fn a_restarted_member_answers_nothing_until_its_ring_is_in_touch() {
     let mut world = World::new(1);
