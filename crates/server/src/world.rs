@@ -6,7 +6,7 @@ use std::time::Duration;
 use keel_machine::admission::Admission;
 use keel_machine::{Action, Event, Input, Notice, Part, Peer, RareEvent};
 use keel_net::{Frame, Network};
-use keel_proof::{Block, Invalid, RingId, ServerId};
+use keel_proof::{Block, Directory, Invalid, RingId, ServerId};
 use keel_store::Store;
 use keel_wire::consensus::ToConsensus;
 use keel_wire::{Lane, Message};
@@ -61,9 +61,7 @@ impl World {
             Action::Broadcast(to, message) => self.send(to.into_iter().map(Peer::Server), &message),
             Action::Tell(to, event) => {
                 if let (Part::Consensus, Event::Directory(directory)) = (to, &event) {
-                    if let Err(error) = self.folder.keep(&directory.directory_file()) {
-                        tracing::error!("{error}; after a restart, this server may not know its peers");
-                    }
+                    self.keep(Arc::clone(directory));
                     self.network.set_directory(Arc::clone(directory));
                     self.balancing.set_directory(Arc::clone(directory));
                 }
@@ -106,6 +104,18 @@ impl World {
         if is_limited {
             self.admission.lock().charge(self.clock.instant(), (peer, account), cost);
         }
+    }
+
+    /// No machine waits for this, since the disk may hang. ⚠ It precedes any vote in a new ring, which a start could
+    /// not replay without it.
+    fn keep(&self, directory: Arc<Directory>) {
+        let part = if self.parts.get(Part::Consensus).is_some() { Part::Consensus } else { Part::Reads };
+        let folder = self.folder.clone();
+        self.store.write_beside(part, move || {
+            if let Err(error) = folder.keep(&directory.directory_file()) {
+                tracing::error!("{error}; after a restart, this server may not know its peers");
+            }
+        });
     }
 
     fn send(&self, peers: impl IntoIterator<Item = Peer>, message: &Message) {

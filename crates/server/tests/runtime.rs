@@ -4,10 +4,10 @@
 use std::collections::BTreeMap;
 use std::fs;
 use std::path::{Path, PathBuf};
-use std::sync::{Mutex, mpsc};
+use std::sync::{Arc, Mutex, mpsc};
 use std::time::{Duration, SystemTime};
 
-use keel_machine::{Action, Input, Instant, Machine, Notice, Now, Part, RareEvent, Ticket, Write};
+use keel_machine::{Action, Event, Input, Instant, Machine, Notice, Now, Part, RareEvent, Ticket, Write};
 use keel_net::random_key;
 use keel_proof::{Administrators, Hash, Layout, RingId, Role, SecretKey, ServerId, Site, SiteId, Time};
 use keel_server::{Config, Error, Folder, Hooks, Server};
@@ -224,4 +224,47 @@ fn a_server_does_not_start_without_the_votes_of_a_ring_that_its_directory_lacks(
         let refusal = Server::start(&folder, Hooks::default()).err().expect("the server started");
         assert!(matches!(refusal, Error::UnknownRing(RingId(99))), "{refusal}");
     }
+}
+
+/// As the reads part, it tells of a directory. As the consensus part, it then votes, and panics once that is synced.
+struct Messenger(Option<Event>, mpsc::Sender<Input>);
+
+impl Machine for Messenger {
+    fn handle(&mut self, _: Now, input: Input, out: &mut Vec<Action>) {
+        let is_synced = matches!(input, Input::Synced(_));
+        if is_synced || matches!(input, Input::Event(Event::Directory(_))) {
+            self.1.send(input).unwrap();
+            assert!(!is_synced, "the messenger is done");
+            out.extend([Action::Write(Write::Record(vec![1].into())), Action::Sync(Ticket(7))]);
+        }
+    }
+
+    fn poll(&mut self, _: Now, out: &mut Vec<Action>) {
+        out.extend(self.0.take().map(|event| Action::Tell(Part::Consensus, event)));
+    }
+
+    fn deadline(&self) -> Option<Instant> {
+        None
+    }
+}
+
+#[test]
+fn a_new_directory_is_stored_before_the_next_vote_and_no_machine_waits_for_that() {
+    let _alone = ONE_AT_A_TIME.lock();
+    let temporary = tempfile::tempdir().unwrap();
+    let (folder, (report, inputs)) = (Folder::new(temporary.path()), mpsc::channel());
+    found(&folder, Role::Primary);
+    // Whoever opens this for writing hangs until it is read.
+    let draft = temporary.path().join("founding.draft");
+    assert!(std::process::Command::new("mkfifo").arg(&draft).status().unwrap().success());
+    let wrap: keel_server::Wrap = Box::new(move |part, context, _, _| {
+        let news = (part == Part::Reads).then(|| Event::Directory(Arc::clone(&context.directory)));
+        Box::new(Messenger(news, report.clone()))
+    });
+    let server = Server::start(&folder, Hooks { wrap: Some(wrap), ..Hooks::default() }).unwrap();
+    assert!(matches!(inputs.recv_timeout(Duration::from_secs(60)), Ok(Input::Event(_))));
+    assert!(inputs.recv_timeout(SYNC * 25).is_err());
+    assert!(!fs::read(&draft).unwrap().is_empty());
+    assert!(matches!(server.wait(), Error::Panicked(_)));
+    assert!(matches!(inputs.try_recv(), Ok(Input::Synced(_))));
 }

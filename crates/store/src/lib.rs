@@ -226,6 +226,11 @@ impl Store {
         queue.push(Job::Write(write), weight, false);
     }
 
+    /// Has a file that is not the store's written on this part's writing thread, before the part's later writes.
+    pub fn write_beside(&self, part: Part, write: impl FnOnce() + Send + 'static) {
+        self.queue(part).push(Job::Beside(Box::new(write)), 0, true);
+    }
+
     pub fn sync(&self, part: Part, ticket: Ticket) {
         self.queue(part).push(Job::Sync(ticket), 0, true);
     }

@@ -34,6 +34,8 @@ pub enum Job {
     /// A sync for the WAL writer, which is answered on this channel.
     Confirm(Sender<()>),
     Checkpoint(Ticket, Vec<Snapshot>),
+    /// See [`crate::Store::write_beside`].
+    Beside(Box<dyn FnOnce() + Send>),
 }
 
 pub struct PackWriter {
@@ -93,6 +95,7 @@ impl PackWriter {
                 match job {
                     Job::Write(write) => self.write(write)?,
                     Job::Free(place) => freed.push(place),
+                    Job::Beside(write) => write(),
                     Job::Index => self.must_index = true,
                     Job::Sync(ticket) => self.ticket = Some(ticket),
                     Job::Confirm(confirm) => self.confirms.push(confirm),

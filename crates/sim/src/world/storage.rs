@@ -193,7 +193,9 @@ impl Storage {
             Job::Write(write) => commit.writes.push(write),
             Job::Sync(ticket) => commit.ticket = Some(ticket),
             Job::Checkpoint(ticket, snapshots) => commit.checkpoints.push((ticket, snapshots)),
-            Job::Free(_) | Job::Index | Job::Confirm(_) => unreachable!("only the real store makes these"),
+            Job::Free(_) | Job::Index | Job::Confirm(_) | Job::Beside(_) => {
+                unreachable!("only the real store makes these")
+            }
         }
     }
 

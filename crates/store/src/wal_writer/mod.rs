@@ -109,6 +109,7 @@ impl<F: Files> WalWriter<F> {
     fn plan_job(&mut self, job: Job) {
         match job {
             Job::Write(write) => self.write(write),
+            Job::Beside(write) => write(),
             Job::Sync(ticket) => self.ticket = Some(ticket),
             Job::Checkpoint(..) => {
                 self.plan.extend([Stage::Begin, Stage::Flush, Stage::Ask(Step::Pass(job))])
