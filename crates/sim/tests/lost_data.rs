@@ -360,6 +360,20 @@ fn a_ring_that_needs_a_members_vote_does_not_wait_for_its_content() {
 }
 
 #[test]
+fn a_ring_with_a_full_member_does_not_wait_for_anothers_content() {
+    let mut sim = with_a_slow_copy();
+    sim.fill_disk(ServerId(3));
+    let began = sim.now();
+    save(&mut sim, "later", 77, 200_000);
+    assert!(sim.now() - began < secs(15) && !sim.holds_all(HOLDER));
+    sim.resize_disk(ServerId(3), 1);
+    save(&mut sim, "small", 78, 64);
+    assert!(sim.now() - began < secs(30) && !sim.holds_all(HOLDER));
+    sim.run_for(secs(300));
+    assert!(sim.holds_all(HOLDER));
+}
+
+#[test]
 fn a_member_that_is_cut_off_during_its_copy_answers_plain_reads() {
     let mut sim = with_a_slow_copy();
     sim.isolate(&[Node::Server(HOLDER), Node::User(2)]);

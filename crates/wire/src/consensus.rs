@@ -209,6 +209,8 @@ pub struct Progress {
     pub delay_ms: u16,
     /// The member has synced the content of every version that was saved before this epoch (rule M3).
     pub has_content_before: Option<Epoch>,
+    /// Whether the member takes no more content, though it may vote (rule R6).
+    pub is_nearly_full: bool,
 }
 
 /// Clock readings with which two servers time their round trip by their heartbeats. Each clock counts microseconds

@@ -101,6 +101,10 @@ impl Peers {
         self.is_alive(now, server) && now.since(self.heard[&server].mark.1) <= STUCK
     }
 
+    pub fn says_nearly_full(&self, server: ServerId) -> bool {
+        self.heard.get(&server).is_some_and(|heard| heard.latest.is_nearly_full)
+    }
+
     pub fn says_busy(&self, server: ServerId) -> bool {
         self.heard.get(&server).is_some_and(|heard| heard.latest.busy)
     }

@@ -263,7 +263,9 @@ impl Replica {
             || is_fenced && is_alone && self.catch_up.goal.is_some()
         {
             let has_stopped = ctx.now.time.since(self.certified_time()) > STOPPED_AFTER;
-            let is_needed = has_stopped && !is_fenced && self.holds_the_rings_key(ctx);
+            // A full member keeps the ring certifying, but takes no content.
+            let lacks_space = self.others().any(|server| self.pacemaker.peers().says_nearly_full(server));
+            let is_needed = (has_stopped || lacks_space) && !is_fenced && self.holds_the_rings_key(ctx);
             self.catch_up.ask_for_copy(ctx, &self.epoch_chain, is_fenced, is_needed);
         } else if self.catch_up.goal.is_none() {
             self.catch_up.copying = None;

@@ -153,6 +153,7 @@ impl Replica {
                 .try_into()
                 .unwrap_or(u16::MAX),
             has_content_before: self.membership.inventory.and_then(|found| found.has_content_before()),
+            is_nearly_full: ctx.context.disk.nearly_full(),
         }
     }
 

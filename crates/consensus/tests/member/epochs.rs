@@ -70,6 +70,7 @@ fn m2_m3_a_leaver_keeps_its_data_and_key_until_the_next_epoch_has_a_header_and_a
         busy: false,
         delay_ms: 0,
         has_content_before: Some(epoch),
+        is_nearly_full: false,
     };
     [0, 2, 3].into_iter().for_each(|member| stage.heartbeat(member, has_content));
     stage.answer(&[0], SyncInfo { epoch_changes, certificate: Some(certificate), ..stage.sync_info() });
@@ -167,6 +168,7 @@ fn a_view_change_that_ends_its_epoch_does_not_count_in_the_next() {
             busy: false,
             delay_ms: 0,
             has_content_before: None,
+            is_nearly_full: false,
         },
     );
     stage.run_for(MOMENT);

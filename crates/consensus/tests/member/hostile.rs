@@ -89,6 +89,7 @@ fn a_secondary_cannot_draw_a_members_inquiries() {
         busy: false,
         delay_ms: 0,
         has_content_before: None,
+        is_nearly_full: false,
     };
     stage.heartbeat(SECONDARY, boast);
     stage.run_for(MOMENT);

@@ -190,6 +190,7 @@ impl Stage {
                 busy: self.all_say_busy,
                 delay_ms: 0,
                 has_content_before: None,
+                is_nearly_full: false,
             };
             for other in self.others() {
                 let delay_ms = if self.say_delayed.contains(&other) { 1000 } else { 0 };

@@ -80,6 +80,7 @@ fn a_stray_is_taken_in_only_under_a_leader_that_is_fit() {
             busy: false,
             delay_ms: 0,
             has_content_before: None,
+            is_nearly_full: false,
         };
         stage.heartbeat(1, progress(&tip, 1, true));
         lead(&mut stage, &mut tip, Duration::from_millis(1200));
@@ -477,6 +478,7 @@ fn a_member_complains_of_a_silent_leader_if_a_quorum_is_heard_only_in_turns() {
             busy: false,
             delay_ms: 0,
             has_content_before: None,
+            is_nearly_full: false,
         };
         for member in heard.repeat(8) {
             stage.run_alone(Duration::from_millis(500));

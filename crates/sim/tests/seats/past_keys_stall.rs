@@ -61,6 +61,7 @@ fn after_a_forged_past(forges: bool) -> Sim {
         busy: false,
         delay_ms: 0,
         has_content_before: None,
+        is_nearly_full: false,
     };
     let sync_info = SyncInfo {
         nonce: Hash::default(),

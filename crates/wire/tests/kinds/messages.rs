@@ -38,6 +38,7 @@ fn to_ring(pins: &mut Pins) {
         busy: false,
         delay_ms: 9,
         has_content_before: Some(Epoch(1)),
+        is_nearly_full: true,
     };
     let instruction = Instruction {
         ring: RING,

@@ -321,6 +321,7 @@ impl Messages {
             busy: true,
             delay_ms: 0,
             has_content_before: None,
+            is_nearly_full: false,
         };
         let rings = self.directory.rings.keys().cycle().take(length).map(progress).collect();
         Message::Consensus(ToConsensus::Heartbeat(rings, Echo::default()))

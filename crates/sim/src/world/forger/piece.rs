@@ -213,7 +213,7 @@ structures! {
     NewView { view, changes, base }
     Outcomes { certificate, nodes, proofs }
     FullBlock { block, contents }
-    Progress { ring, epoch, view, certified, fit, busy, delay_ms, has_content_before }
+    Progress { ring, epoch, view, certified, fit, busy, delay_ms, has_content_before, is_nearly_full }
     Push { blocks, tip, more }
     Read { tag, delegation, ring, epoch, floor, not_before, nonce, query, span, patience_ms, held }
     Relay { from, to }
