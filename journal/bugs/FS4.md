@@ -24,7 +24,7 @@ The same mistake was in the list of the nodes' places: a merge of its runs left 
 
 ## Cost
 
-A lasting bad sector under a root, or in a needed segment without a table, stops the start, and the operator moves that file away. A secondary starts as before.
+A lasting bad sector under a root, or in a needed segment without a table, stops the start, and the operator moves that file away. A secondary starts as before. That cost was a bug, and [FS10](FS10.md) has replaced the refusal.
 
 ## Tests
 

@@ -60,15 +60,19 @@ impl Dropped {
         let (ours, theirs) = (ours.into(), Branch::from(theirs));
         let differ = |height| {
             let terms = term_at(ours, Height(height)).zip(term_at(theirs, Height(height)));
-            terms.is_some_and(|(ours, theirs)| ours != theirs)
+            terms.map(|(ours, theirs)| ours != theirs)
         };
+        let is_unread =
+            |height| [ours, theirs].iter().any(|it| it.state.term_at(it.header, Height(height)).is_err());
         let (mut shared, mut parted) = (0, ours.header.height.min(theirs.header.height).0);
-        if !differ(parted) {
+        if !differ(parted)? {
             return None;
         }
         while shared + 1 < parted {
             let middle = shared.midpoint(parted);
-            *(if differ(middle) { &mut parted } else { &mut shared }) = middle;
+            // ⚠ A state that cannot be read now may be read by the time of the copy, which must then leave nothing out.
+            *(if differ(middle).unwrap_or_else(|| is_unread(middle)) { &mut parted } else { &mut shared }) =
+                middle;
         }
         Some(Self::new(ours, theirs.header.epoch, (Height(shared), Time(u64::MAX))))
     }
@@ -144,9 +148,10 @@ impl Dropped {
     }
 }
 
-/// `None` if the state is damaged, or does not list that height.
+/// `None` if the state does not list that height, or is damaged and its header does not tell.
 fn term_at(branch: Branch, height: Height) -> Option<Term> {
-    branch.state.term_at(branch.header, height).ok()?
+    let own = (height == branch.header.height).then_some(branch.header.term);
+    branch.state.term_at(branch.header, height).unwrap_or(own)
 }
 
 impl fmt::Debug for Dropped {

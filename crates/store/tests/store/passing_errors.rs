@@ -4,9 +4,9 @@ use std::fs;
 use std::path::Path;
 use std::time::Duration;
 
-use keel_machine::{Part, Write};
-use keel_proof::Role;
+use keel_machine::{Branch, Dropped, Part, Write};
 use keel_proof::state::State;
+use keel_proof::{Header, Role, Term};
 use keel_store::{Completion, Error};
 
 use crate::fixture::{RING, Server, chunk, saved};
@@ -46,6 +46,25 @@ fn a_primary_starts_with_a_state_that_it_cannot_read_and_keeps_it() {
 
     fs::remove_file(segment).unwrap();
     assert!(server.start().recovered.snapshots.is_empty());
+}
+
+#[test]
+fn a_forked_state_is_set_aside_though_it_cannot_be_read_when_the_fork_shows() {
+    let server = Server::new(Role::Primary);
+    let running = server.start();
+    let nodes = || running.store.disk().nodes(RING);
+    let [ours, theirs] =
+        [5, 9].map(|height| server.certify(height, &saved(&State::empty(nodes()), [height])));
+    let state = State::stored(ours.state.root(), nodes());
+    let dropped = |term| {
+        let header = Header { term, ..ours.certificate.header.clone() };
+        let branch = Branch { epoch_chain: &ours.epoch_chain, header: &header, state: &state };
+        Dropped::beside(branch, &theirs).map(|it| it.digest())
+    };
+    let while_unreadable = [Term(0), Term(1)].map(dropped);
+    running.checkpoint(ours.clone());
+    assert!(matches!(while_unreadable, [None, Some(_)]));
+    assert_eq!(while_unreadable, [Term(0), Term(1)].map(dropped));
 }
 
 #[test]
