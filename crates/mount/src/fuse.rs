@@ -6,7 +6,7 @@
 //! nothing could tell the kernel before that program's next call.
 
 use std::ffi::OsStr;
-use std::io;
+use std::io::{self, BufRead};
 use std::os::unix::ffi::OsStrExt;
 use std::path::Path;
 use std::sync::Arc;
@@ -21,7 +21,7 @@ use tokio_util::sync::CancellationToken;
 
 use crate::lock_table::Lock;
 use crate::tree::{Inode, wall_time};
-use crate::volume::{Description, Listed, NAME_BYTES, New, Stat, Volume};
+use crate::volume::{Description, Listed, NAME_BYTES, New, Process, Stat, Volume};
 use crate::{Error, Message};
 
 /// The size of the reads and writes that programs should make. Python takes it as the size of each file's buffer.
@@ -32,7 +32,8 @@ const UNLIMITED_BYTES: u64 = 1 << 50;
 /// An inode's bytes change only through this kernel, so its cached pages stay right.
 const OPENED: FopenFlags = FopenFlags::FOPEN_KEEP_CACHE;
 
-const SYNC_AFTER_CONFLICT: &str = "fsync fails, since a change has met a conflict; see `keel pending`";
+const SYNC_AFTER_CONFLICT: &str =
+    "fsync fails, since a change has met a conflict; see `keel pending`, and then add `--dismiss`";
 
 pub struct Fuse(pub Arc<Shared>);
 
@@ -136,6 +137,23 @@ impl Shared {
     /// An open file's handle is its own, and its lowest bit says whether it writes.
     fn new_handle(&self, writes: bool) -> FileHandle {
         FileHandle(self.next_handle.fetch_add(1, Ordering::Relaxed) << 1 | u64::from(writes))
+    }
+
+    /// The kernel names only the thread, and none that is outside the mount's namespace. A mount that only reads need
+    /// not know.
+    fn process_of(&self, request: &Request) -> Option<Process> {
+        let path = self.volume.is_writable().then(|| format!("/proc/{}/status", request.pid()))?;
+        let mut lines =
+            io::BufReader::new(std::fs::File::open(path).ok()?).split(b'\n').map_while(Result::ok);
+        Process::from_raw(
+            lines.find_map(|line| str::from_utf8(line.strip_prefix(b"Tgid:")?).ok()?.trim().parse().ok())?,
+        )
+    }
+
+    fn note_user(&self, inode: Inode, process: Option<Process>, flags: OpenFlags) {
+        let reads = flags.acc_mode() != OpenAccMode::O_WRONLY;
+        let overwrites = flags.acc_mode() != OpenAccMode::O_RDONLY && flags.0 & libc::O_APPEND == 0;
+        process.into_iter().for_each(|process| self.volume.note_user(inode, process, reads, overwrites));
     }
 
     fn names_lifetime(&self) -> Duration {
@@ -272,7 +290,7 @@ impl Filesystem for Fuse {
 
     fn create(
         &self,
-        _: &Request,
+        request: &Request,
         parent: INodeNo,
         name: &OsStr,
         mode: Mode,
@@ -284,10 +302,12 @@ impl Filesystem for Fuse {
         reply: ReplyCreate,
     ) {
         let name = or_reply!(reply, text(name));
+        let process = self.0.process_of(request);
         self.run(|shared| async move {
             let new = New::File { mode: bits(mode), is_exclusive: flags.0 & libc::O_EXCL != 0 };
             let (stat, lifetime) =
                 (or_reply!(reply, shared.make(parent, &name, new).await), shared.names_lifetime());
+            shared.note_user(stat.inode, process, flags);
             let (kept, attributes) = (shared.attributes_lifetime(&stat), shared.attributes(stat));
             reply.created_with_ttls(
                 &kept,
@@ -318,7 +338,7 @@ impl Filesystem for Fuse {
 
     fn rename(
         &self,
-        _: &Request,
+        request: &Request,
         parent: INodeNo,
         name: &OsStr,
         new_parent: INodeNo,
@@ -330,6 +350,10 @@ impl Filesystem for Fuse {
         let (name, new_name) = (or_reply!(reply, text(name)), or_reply!(reply, text(new_name)));
         if !RenameFlags::RENAME_NOREPLACE.contains(flags) {
             return reply.error(Errno::EINVAL);
+        } else if flags.is_empty()
+            && let Some(process) = self.0.process_of(request)
+        {
+            self.0.volume.note_replacer(new_parent.0, &new_name, process);
         }
         self.run(|shared| async move {
             let rename = shared.volume.rename((parent.0, &name), (new_parent.0, &new_name), flags.is_empty());
@@ -338,9 +362,10 @@ impl Filesystem for Fuse {
         });
     }
 
-    fn open(&self, _: &Request, inode: INodeNo, flags: OpenFlags, _: bool, reply: ReplyOpen) {
+    fn open(&self, request: &Request, inode: INodeNo, flags: OpenFlags, _: bool, reply: ReplyOpen) {
         let writes = flags.acc_mode() != OpenAccMode::O_RDONLY;
         or_reply!(reply, self.0, inode, self.0.volume.open(inode.0, writes));
+        self.0.note_user(inode.0, self.0.process_of(request), flags);
         reply.opened(self.0.new_handle(writes), OPENED);
     }
 

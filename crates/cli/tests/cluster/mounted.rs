@@ -292,3 +292,13 @@ fn a_folders_sync_fails_after_a_conflict_until_that_is_dismissed_even_after_a_ki
         keel mount -b keel://demo m; exits 1 Stale sync m; keel pending --dismiss | grep conflict; sync m
         exits 4 conflict keel unmount m"#);
 }
+
+#[test]
+fn a_process_that_read_an_earlier_version_leaves_a_copy_whoever_has_read_the_later() {
+    run(r#"
+        keel mount -b keel://demo m; echo 0 > m/count
+        for turn in 1 2; do sync m; echo 5 | keel cp - keel://demo/count; n=$(cat m/count); echo $((n + 1)) > m/count; done
+        read -r line < m/hello.txt || true; echo theirs | keel cp - keel://demo/hello.txt; grep -r theirs m
+        echo mine > m/hello.txt; sync m; test "$(cat m/*conflict*)" = theirs
+        exits 4 conflict keel unmount m"#);
+}

@@ -70,15 +70,13 @@ impl Failures {
         });
     }
 
-    /// Whoever removes a conflict's copy has dealt with the conflict.
-    pub fn follow_removal(&mut self, path: &str) {
-        self.end(|failure| failure.copy.as_deref() == Some(path));
-    }
-
-    /// So has whoever gives it another name in its folder. A move to another folder may be of all the files there.
+    /// A conflict is over once its copy has the name that it lost. Any other rename, or a removal, may be a job's step
+    /// on all the files of a pattern.
     pub fn follow_rename(&mut self, from: &str, to: &str) {
-        if folder_of(from) == folder_of(to) {
-            self.follow_removal(from);
+        let lost =
+            from.rsplit_once(".conflict-").and_then(|(stem, rest)| Some([stem, rest.get(8..)?].concat()));
+        if lost.as_deref() == Some(to) {
+            self.end(|failure| failure.copy.as_deref() == Some(from));
         }
         self.start_afresh(to);
         let moved = |path: &String| is_within(path, from).then(|| format!("{to}{}", &path[from.len()..]));

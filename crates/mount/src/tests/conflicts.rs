@@ -1,7 +1,7 @@
 //! Each way in which two sites' changes can meet.
 
 use super::*;
-use crate::volume::Description;
+use crate::volume::{Description, Process};
 use crate::{Error, Undismissed};
 
 /// Two mounts of a file `f` that holds "0", which the first has open.
@@ -174,10 +174,14 @@ fn a_conflict_fails_its_folders_fsync_through_later_saves_and_kills_until_its_co
             here.restart().await;
         }
         let copy = here.names("").await.unwrap().pop().unwrap();
-        if fastrand::bool() { here.remove(&copy, false).await } else { here.rename(&copy, "f", true).await }
-            .unwrap();
+        // A job's step on all the files of a pattern takes the copy in.
+        let name = fastrand::choice([None, Some("g"), Some("f")]).unwrap();
+        match name {
+            Some(name) => here.rename(&copy, name, true).await.unwrap(),
+            None => here.remove(&copy, false).await.unwrap(),
+        }
         for _ in 0..2 {
-            assert_eq!(here.volume.sync(ROOT).await, Ok(()));
+            assert_eq!(here.volume.sync(ROOT).await.err(), (name != Some("f")).then_some(Error::Conflict));
             here.restart().await;
         }
     });
@@ -230,5 +234,138 @@ fn of_two_sites_that_make_a_file_and_a_folder_of_one_name_one_is_told() {
             is_told
         };
         assert_ne!(tokio::join!(sync(&here), sync(&there)), (false, false));
+    });
+}
+
+#[test]
+fn a_site_is_told_of_a_hidden_folder_however_it_has_made_its_path() {
+    with_seeds(40, async |store| {
+        let (here, there) = (Site::new(&store).await, Site::new(&store).await);
+        let out = here.mkdir("out").await.unwrap();
+        here.mkdir("folder").await.unwrap();
+        here.save("draft", "H").await;
+        here.settle().await;
+        there.remove("out", true).await.unwrap();
+        there.save("out", "T").await;
+        there.volume.drain().await.unwrap();
+        let made = match fastrand::choice([None, Some("draft"), Some("folder")]).unwrap() {
+            Some(name) => here.volume.rename((ROOT, name), (out, "r"), true).await,
+            None => here
+                .volume
+                .make(out, "r", New::File { mode: 0o644, is_exclusive: fastrand::bool() })
+                .await
+                .map(drop),
+        };
+        assert_eq!((made, here.volume.sync(ROOT).await), (Ok(()), Err(Error::Conflict)));
+        assert!(matches!(here.notices.lock()[..], [Notice::Hidden { .. }]));
+    });
+}
+
+#[test]
+fn a_file_that_is_renamed_onto_a_colleagues_new_folder_does_not_hide_it_silently() {
+    with_seeds(60, async |store| {
+        let (here, there) = (Site::new(&store).await, Site::new(&store).await);
+        here.save("draft", "H").await;
+        here.names("").await.unwrap();
+        let make = async {
+            pass(fastrand::u64(..1000)).await;
+            there.volume.sync(there.mkdir("out").await?).await
+        };
+        let rename = async {
+            pass(fastrand::u64(..500)).await;
+            here.rename("draft", "out", true).await?;
+            here.volume.sync(ROOT).await
+        };
+        assert_ne!(tokio::join!(make, rename), (Ok(()), Ok(())));
+    });
+}
+
+/// Two processes that are alive.
+fn editor_and_other() -> (Process, Process) {
+    (rustix::process::getpid(), Process::INIT)
+}
+
+async fn overwrite(site: &Site, path: &str, process: Process, text: &str) {
+    let inode = site.find(path).await.unwrap();
+    site.volume.note_user(inode, process, false, true);
+    if fastrand::bool() {
+        site.save("draft", text).await;
+        site.rename("draft", path, true).await.unwrap();
+    } else {
+        site.volume.describe(inode, Description { size: Some(0), ..Default::default() }).unwrap();
+        site.save(path, text).await;
+    }
+    site.volume.sync(ROOT).await.unwrap();
+}
+
+/// Returns the file's new inode at the first site.
+async fn colleague_saves(here: &Site, there: &Site, path: &str) -> Inode {
+    here.settle().await;
+    there.save(path, "T").await;
+    pass(10_000).await;
+    here.find(path).await.unwrap();
+    pass(10_000).await;
+    here.find(path).await.unwrap()
+}
+
+#[test]
+fn neither_a_mere_open_nor_another_programs_read_lets_an_editor_replace_a_version() {
+    with_seeds(40, async |store| {
+        let ((here, there, inode), (editor, other)) = (two_sites(&store).await, editor_and_other());
+        here.volume.close(inode, true);
+        here.volume.note_user(inode, editor, true, false);
+        here.read("f").await.unwrap();
+        let inode = colleague_saves(&here, &there, "f").await;
+        let (opener, reads) = (fastrand::choice([editor, other]).unwrap(), fastrand::bool());
+        here.volume.open(inode, false).unwrap();
+        here.volume.note_user(inode, opener, true, false);
+        if reads {
+            here.volume.read(inode, 0, 9).await.unwrap();
+        }
+        for text in ["first", "H"] {
+            overwrite(&here, "f", editor, text).await;
+        }
+        assert_eq!(listing(&store), if opener == editor && reads { "f=H" } else { "f=H f.conflict=0T" });
+    });
+}
+
+#[test]
+fn a_later_version_is_kept_from_whoever_wrote_a_file_or_read_it_before_its_first_save() {
+    with_seeds(40, async |store| {
+        let (here, there, (editor, other)) =
+            (Site::new(&store).await, Site::new(&store).await, editor_and_other());
+        let (maker, reads) = (fastrand::choice([editor, other]).unwrap(), fastrand::bool());
+        here.mkdir("new").await.unwrap();
+        here.volume.note_user(here.append("new/f", "0").await, maker, false, true);
+        if reads {
+            here.read("new/f").await.unwrap();
+        }
+        here.rename("new", "d", true).await.unwrap();
+        colleague_saves(&here, &there, "d/f").await;
+        for text in ["first", "H"] {
+            overwrite(&here, "d/f", editor, text).await;
+        }
+        assert_eq!(
+            listing(&store),
+            if maker == editor || reads { "d/= d/f=H d/f.conflict=0T" } else { "d/= d/f=H" }
+        );
+    });
+}
+
+#[test]
+fn a_refused_copy_of_an_unread_version_fails_fsync_and_no_rename() {
+    with_seeds(10, async |store| {
+        let (mut here, there, inode) = two_sites(&store).await;
+        here.volume.close(inode, true);
+        here.read("f").await.unwrap();
+        let inode = colleague_saves(&here, &there, "f").await;
+        store.lock().most_bytes = Some(1);
+        here.volume.describe(inode, Description { size: Some(0), ..Default::default() }).unwrap();
+        for name in ["a", "b"] {
+            here.save("other", "x").await;
+            here.rename("other", name, true).await.unwrap();
+            assert_eq!(here.volume.sync(ROOT).await.unwrap_err().errno(), Errno::DQUOT);
+            here.restart().await;
+        }
     });
 }

@@ -32,7 +32,7 @@ impl Volume {
         let State { tree, last_read, .. } = &mut *self.state.lock();
         let node = tree.node_mut(inode)?;
         if !writes {
-            last_read.note(node);
+            last_read.note_open(node);
         } else if matches!(node.standing, Standing::Displaced | Standing::Superseded) {
             return Err(Errno::STALE.into());
         }

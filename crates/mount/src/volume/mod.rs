@@ -13,6 +13,7 @@ mod locks;
 mod lookup;
 mod moves;
 mod names;
+mod namesakes;
 mod outcome;
 mod prefetch;
 mod recovery;
@@ -21,6 +22,7 @@ mod sending;
 mod sync;
 mod unread;
 
+use std::collections::BTreeSet;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
@@ -35,6 +37,7 @@ use parking_lot::Mutex;
 use rustix::io::Errno;
 use tokio::sync::{Notify, RwLock};
 use tokio_util::task::AbortOnDropHandle;
+pub use unread::Process;
 
 use crate::freshness::Freshness;
 use crate::journal::{Change, Failures, Log, Move, Notice, Spool};
@@ -101,6 +104,8 @@ struct State {
     prefetch: prefetch::Prefetch,
     failures: Failures,
     last_read: unread::LastRead,
+    /// The versions of files that a notice has said to hide a folder.
+    hiding: BTreeSet<(String, VersionNumber)>,
     /// The moves that were cut short.
     moves: Vec<Arc<Move>>,
     locked: locks::Locked,
@@ -147,6 +152,7 @@ impl Volume {
             failures: Failures::open(journal)?,
             moves: Vec::from_iter(Move::all(journal)?.into_iter().map(Arc::new)),
             last_read: Default::default(),
+            hiding: Default::default(),
             locked,
             awaited_locks: Vec::new(),
             leases,
@@ -210,6 +216,10 @@ impl Volume {
 
     pub fn is_fixed(&self) -> bool {
         self.settings.recency == Recency::Fixed
+    }
+
+    pub fn is_writable(&self) -> bool {
+        self.settings.holder.is_some()
     }
 
     pub fn has_writers(&self) -> bool {

@@ -99,7 +99,8 @@ impl Volume {
                 };
                 match self.remote.save(save).await {
                     Err(Error::Conflict) => {}
-                    result => return result,
+                    Ok(saved) => return self.report_namesakes(&path).await.map(|()| saved),
+                    error => return error,
                 }
             }
             Err(Errno::EXIST.into())
@@ -149,7 +150,7 @@ impl Volume {
         events.push((token, if may_be_in_keel { Event::Removed } else { Event::Ended }));
         state.pending.record(events, now)?;
         state.pending.drop_hold(&change.path);
-        state.failures.follow_removal(&change.path);
+        state.last_read.follow_removal(&change.path);
         if may_be_in_keel {
             let entry = state.pending.entry(token);
             entry.inode = None;
@@ -206,6 +207,7 @@ impl State {
             (node.opens, node.writers) = (1, 1);
         }
         self.failures.start_afresh(&node.path);
+        self.last_read.follow_creation(&node);
         let inode = self.tree.add(parent, node)?;
         self.touch(parent)?;
         self.hand_out(inode)

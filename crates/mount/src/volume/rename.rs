@@ -209,6 +209,7 @@ impl Volume {
             let node = state.tree.node_mut(inode)?;
             let path = rename.path_for(&node.path)?;
             state.pending.move_hold(&node.path, &path);
+            state.last_read.follow_rename(&node.path, &path, None);
             node.path = path;
         }
         state.pending.extend_holds(&rename.new_path, now);
@@ -280,9 +281,11 @@ impl Volume {
         let began = self.remote.now();
         self.freshness.reach(self.fresh_need()?).await?;
         while self.waits_for_a_lock(vec![rename.old_path.clone()], began).await? {}
-        if !rename.may_replace {
-            // Keel itself lets a file have a folder's name.
-            self.remote.find(&rename.new_path).await?.map_or(Ok(()), |_| Err(Errno::EXIST))?;
+        // Keel itself lets a file have a folder's name.
+        match self.remote.find(&rename.new_path).await? {
+            Some(_) if !rename.may_replace => return Err(Errno::EXIST.into()),
+            Some(item) if item.path != rename.new_path => return Err(Errno::ISDIR.into()),
+            _ => {}
         }
         for _ in 0..RACES {
             let (latest, is_live) = self.remote.latest(&rename.new_path).await?;
@@ -299,6 +302,9 @@ impl Volume {
                     (latest, _) if latest != stored.number => return Err(Errno::STALE.into()),
                     _ => {}
                 },
+                Ok(moved) if !is_live => {
+                    return self.report_namesakes(&rename.new_path).await.map(|()| moved);
+                }
                 result => return result,
             }
         }
@@ -342,6 +348,8 @@ impl Volume {
         let moved = self.move_in_parts(Move { from, to, files, replaces }).await;
         if moved == Err(Error::Conflict) && self.remote.latest(&rename.old_path).await?.1 {
             self.room_for_folder(rename).await?;
+        } else if moved.is_ok() {
+            self.report_namesakes(&rename.new_path).await?;
         }
         moved.map_err(|error| match error {
             Error::Conflict => Error::Refused(
@@ -404,9 +412,7 @@ impl Volume {
         }
         for (inode, path, stored) in nodes {
             let node = state.tree.node_mut(inode)?;
-            if let Some(stored) = stored {
-                state.last_read.follow_rename(&node.path, &path, stored.content);
-            }
+            state.last_read.follow_rename(&node.path, &path, stored.map(|stored| stored.content));
             (node.path, node.stored) = (path, stored);
         }
         self.move_name(state, rename)

@@ -11,7 +11,7 @@ use tokio_util::sync::CancellationToken;
 use tokio_util::task::AbortOnDropHandle;
 
 use super::{State, Volume};
-use crate::journal::{Attempt, Change, Contents, Event, Notice, Token};
+use crate::journal::{Attempt, Change, Contents, Event, Token};
 use crate::pending::{Pending, Waiter};
 use crate::remote::{Label, Save, Stored, Uploaded};
 use crate::{Error, Result};
@@ -219,10 +219,7 @@ impl Volume {
             let uploaded = OptionFuture::from(upload).await.and_then(|ended| ended.ok()?.ok());
             let outcome = self.attempt(&job, uploaded).await?;
             if matches!(outcome, Outcome::Saved { .. }) && job.change.replaces.is_none() {
-                // The save has applied, so no error here may pass for its refusal.
-                self.report_namesake(&job.change.path)
-                    .await
-                    .map_err(|why| Error::Unavailable(why.to_string()))?;
+                self.report_namesakes(&job.change.path).await?;
             }
             Ok(outcome)
         };
@@ -288,22 +285,6 @@ impl Volume {
             },
             result => result,
         }
-    }
-
-    /// Keel lets a file and a folder have one name, and a mount then shows only the file. Of two sites that make such a
-    /// pair, the later finds the other's here, once it has saved its own.
-    async fn report_namesake(&self, path: &str) -> Result<()> {
-        let name = path.trim_end_matches('/');
-        let other = if name == path { format!("{name}/") } else { name.into() };
-        let is_removed = |path| self.state.lock().pending.removals().has(path);
-        if !is_removed(other.as_str())
-            && self.remote.find(&other).await?.is_some_and(|item| item.path == other)
-            && !is_removed(path)
-        {
-            self.state.lock().failures.add(path, None, &Error::Conflict);
-            (self.settings.tell)(Notice::Hidden { path: name.into() });
-        }
-        Ok(())
     }
 
     /// Finds whether a save that was in doubt has applied, and otherwise the path's latest version.

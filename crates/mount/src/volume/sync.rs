@@ -5,7 +5,7 @@ use std::io;
 use keel::Kind;
 
 use super::{State, Volume};
-use crate::journal::Token;
+use crate::journal::{Change, Token};
 use crate::tree::{Inode, ROOT, Standing};
 use crate::{Error, Result};
 
@@ -67,11 +67,19 @@ pub async fn blocking(work: impl FnOnce() -> io::Result<()> + Send + 'static) ->
 }
 
 impl State {
-    /// The saves that no program is writing. A conflict's copy is left out: if Keel refuses it, it cannot be removed.
+    /// The saves that no program is writing. A conflict's copy is left out, whichever side it keeps: no program has
+    /// written to its name, and Keel may refuse it for good.
     pub(super) fn closed_changes(&self) -> impl Iterator<Item = (&str, Token)> {
         let has_no_writer = |inode| self.tree.node(inode).is_ok_and(|node| node.writers == 0);
+        let keeps_theirs = |it: &Change| {
+            it.replaces.is_none()
+                && it.contents.unchanged().is_some()
+                && it.contents.source().is_some_and(|source| source.path != it.path)
+        };
         self.pending.saves().below("").filter(move |(_, token)| {
-            self.pending.get(*token).is_some_and(|it| !it.is_displaced && it.inode.is_none_or(has_no_writer))
+            self.pending.get(*token).is_some_and(|it| {
+                !it.is_displaced && !keeps_theirs(&it.change) && it.inode.is_none_or(has_no_writer)
+            })
         })
     }
 

@@ -62,8 +62,8 @@ pub fn run(args: &Args, options: &Options) -> Result<()> {
             failures.dismiss()?;
         } else if !failures.is_empty() && journal.is_in_use()? {
             note!(
-                "In {folder}, `fsync` fails in the folders above a change that lost its name or was dropped. Remove or \
-                 rename each conflict's copy, or run `keel pending --dismiss`."
+                "In {folder}, `fsync` fails in the folders above a change that lost its name or was dropped. Once you \
+                 have dealt with each, run `keel pending --dismiss`."
             );
         }
         if !unsaved.is_empty() && !journal.is_in_use()? {
