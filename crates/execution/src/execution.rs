@@ -287,6 +287,7 @@ impl Execution {
             Op::Remove(proof) => self.remove(id, request, proof, Progress::Committed)?,
             Op::Close(proof) => self.remove(id, request, proof, Progress::Closed)?,
             Op::Settle(settlement) => self.settle(id, request, settlement)?,
+            Op::KeepName(project, ring) => self.keep_name(request, *project, *ring)?,
             Op::CancelRemoval(proof) => self.cancel_removal(id, request, proof)?,
             Op::Erase(number) => {
                 if self.erase(request, *number)?.is_none() {

@@ -9,12 +9,14 @@
 //! - The catalog also decides between restoring a closed project and erasing it. Either begins a new attempt, so
 //!   only one of them happens (rule W18).
 
+use std::collections::BTreeSet;
+
 use keel_proof::catalog::{Record, Restoration, removal_key};
 use keel_proof::removal::{Closure, FreezeProof, History, Progress, Removal, Settlement};
 use keel_proof::state::Note;
 use keel_proof::{
-    Certificate, Found, Height, Key, Ledger, ProjectId, Proof, Query, Refusal, Request, RequestId, Right,
-    Ruleset,
+    Certificate, Found, Hash, Height, Key, Ledger, ProjectId, Proof, Query, Refusal, Request, RequestId,
+    Right, RingId, Ruleset, ServerId,
 };
 
 use crate::execution::{Execution, Step, require};
@@ -211,6 +213,31 @@ impl Execution {
     fn was_last_at(&self, name: &Key, project: ProjectId) -> Step<bool> {
         let last = self.state.replaced_version(name)?.and_then(|it| Record::from_metadata(&it.metadata));
         Ok(matches!(last, Some(Record::Project(last)) if last.id == project))
+    }
+
+    /// Rule N8, for a name that no removal has kept: earlier rules freed it, or a recovery. An enrolled user could as well
+    /// take the name for good. A ring speaks only for its own projects, by f+1 of its members.
+    pub(crate) fn keep_name(&mut self, request: &Request, project: ProjectId, ring: Option<RingId>) -> Step {
+        let Request { key: name, author, .. } = request;
+        require(name.project == ProjectId::CATALOG, Refusal::Invalid)?;
+        let keeper = self.state.note::<ProjectId>(Note::kept_name(&name.path))?;
+        require(keeper.is_none() && self.record(name)?.is_none(), Refusal::Overtaken)?;
+        if let Some(ring) = ring {
+            let committee = self.announcement_of(ring)?.ok_or(Refusal::Denied)?.committee;
+            let member = committee.members.iter().find(|it| it.identity == *author).ok_or(Refusal::Denied)?;
+            require(committee.range.meets(project), Refusal::Denied)?;
+            require(self.was_last_at(name, project)?, Refusal::Overtaken)?;
+            let note = || Note::NameVouchers(Hash::of("keel/name-vouchers/1", &(&name.path, ring)));
+            let mut vouchers: BTreeSet<ServerId> = self.state.note(note())?.unwrap_or_default();
+            vouchers.retain(|server| committee.member(*server).is_ok());
+            vouchers.insert(member.server);
+            if vouchers.len() <= committee.faults() {
+                return Ok(self.state.set_note(note(), &vouchers)?);
+            }
+        } else {
+            require(self.is_enrolled(author)?, Refusal::Denied)?;
+        }
+        Ok(self.state.set_note(Note::kept_name(&name.path), &project)?)
     }
 
     /// Rule N8: refuses to give this project a free name under which another has had snapshots.

@@ -5,6 +5,7 @@
 //! way, and while no project has split and the catalog has no news, it sends nothing. It also passes each ring to the
 //! administrators whom the catalog has published, and announces each of its epochs.
 
+mod kept_names;
 mod recount;
 
 use std::collections::BTreeMap;
@@ -154,6 +155,7 @@ impl Propagation {
                     set.spawn(Arc::clone(&self).complete_register(ring));
                     set.spawn(Arc::clone(&self).tend_epochs(ring));
                     set.spawn(Arc::clone(&self).tell_of_losses(ring));
+                    set.spawn(Arc::clone(&self).keep_names(ring));
                 }
             }
             sleep(PERIOD).await;

@@ -86,6 +86,9 @@ fn w23_a_readers_certificates_show_nothing_of_other_files() {
          keel snapshot create keel://demo paper
          keel certificate export keel://demo@paper/open open; keel certificate export keel://demo@paper/patient other",
     );
+    // Each file has the other request's id, which must confirm no guess.
+    let nonce = |file| Citation::from_text(&owner.read(file).unwrap()).unwrap().request.unwrap().nonce;
+    assert_ne!(nonce("open"), nonce("other"));
     owner.run(&format!("share demo {}", reader.profile.key().public()));
     let other = Citation::from_text(&owner.read("other").unwrap()).unwrap().id;
     let hashes = [Hash::of_bytes(b"first dose\n"), Hash::of_bytes(b"second dose\n"), other];

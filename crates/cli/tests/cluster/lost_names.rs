@@ -503,3 +503,25 @@ fn n9_the_address_of_a_snapshot_that_every_ring_has_lost_means_no_other_files() 
     fails(&mut scene.keel("ada", "snapshot create reef second"), 4, "never used twice");
     assert_eq!(scene.run("ada", "cat keel://reef@kept/a"), "precious");
 }
+
+#[test]
+fn n9_the_address_of_a_snapshot_whose_project_is_lost_means_no_other_files() {
+    for is_claim_lost in [true, false] {
+        let mut scene = Scene::new();
+        scene.lose(if is_claim_lost { &SPARES } else { &[] }, |scene| {
+            scene.run("una", "project create reef");
+            scene.run("una", "snapshot create reef paper");
+            if !is_claim_lost {
+                scene.await_spares();
+            }
+        });
+        assert_eq!(scene.says("una", "accept-loss", 0).contains("reef is lost"), is_claim_lost);
+        if is_claim_lost {
+            fails(&mut scene.keel("ada", "project create reef"), 4, "had snapshots");
+        } else {
+            scene.run("una", "project create reef");
+            scene.run("una", "share reef ada --right owner");
+            fails(&mut scene.keel("ada", "snapshot create reef paper"), 4, "never used twice");
+        }
+    }
+}

@@ -52,3 +52,14 @@ fn h7_the_members_announce_a_fall_of_their_time_and_a_restore_allows_for_it() {
     succeeds(&mut cluster.keel(&["restore", "keel://demo/hello.txt", "--at", &moment]));
     assert_eq!(succeeds(&mut cluster.keel(&["cat", "keel://demo/hello.txt"])), "second");
 }
+
+#[test]
+fn w23_a_reader_exports_a_certificate_whatever_her_clock_says() {
+    let cluster = Cluster::start();
+    Shell::new(&cluster).script(
+        "for offset in -10m +10m; do
+           faketime -f $offset keel certificate export keel://demo/hello.txt proof$offset
+           keel certificate check proof$offset
+         done",
+    );
+}

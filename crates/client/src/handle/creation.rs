@@ -122,6 +122,7 @@ impl User {
             return Err(Error::NameTaken(project.name));
         }
         self.bind(&project)?;
+        Box::pin(self.retire_known_snapshots(&name, project.id)).await?;
         if is_private {
             Box::pin(self.found_keyring(&project)).await?;
         }

@@ -3,9 +3,9 @@
 use std::time::Duration;
 
 use keel_proof::catalog::{Fact, announcement_key, project_key, ring_key};
-use keel_proof::limits::CLOCK_TOLERANCE;
+use keel_proof::limits::{CLOCK_TOLERANCE, REQUEST_LIFETIME};
 use keel_proof::{Answer, Attested, Blob, Epoch, EpochChain, Founding, Invalid, Key, Op, Outcome, Request};
-use keel_proof::{Ruleset, SaveProof, Time, VersionNumber};
+use keel_proof::{Header, Ruleset, SaveProof, Time, VersionNumber};
 use tokio::time::{Instant, sleep};
 
 use super::propagation::PAUSE;
@@ -69,17 +69,11 @@ impl User {
         key: &Key,
         attested: Attested,
     ) -> Result<(Request, Certified<Outcome>), Error> {
-        // A ring that has just been upgraded is about to raise its rules.
-        let until = Instant::now() + self.patience.unwrap_or(UPDATE_PATIENCE);
-        while self.ledger_at(key, Recency::NEVER_BACKWARD).await?.certificate.header.ruleset < Ruleset::THIRD
-            && Instant::now() < until
-        {
-            sleep(PAUSE).await;
-        }
-        // ⚠ This request is published. The next nonce would give away those of the client's saves, and their ids would
-        // then confirm guesses at their bytes.
-        let op = Op::Attest(attested.into());
-        let update = self.session.prepare(keel_net::now(), 0, key.clone(), op, Blob::default())?;
+        // ⚠ An id confirms guesses at its request once the nonce is known, and this request is published. So its nonce
+        // must say nothing of any other's, as the client's counter would.
+        let nonce = u64::from_le_bytes(*keel_net::entropy().0.first_chunk().expect("a hash has eight bytes"));
+        let (time, op) = (self.time_to_attest(key).await?, Op::Attest(attested.into()));
+        let update = self.session.prepare(time, nonce, key.clone(), op, Blob::default())?;
         let outcome = match self.submit_once(&update).await {
             Err(Error::Unknown { report, .. }) => Err(Error::Unavailable(report)),
             outcome => outcome,
@@ -88,6 +82,22 @@ impl User {
             outcome.saved()?;
         }
         Ok((update.request().clone(), outcome))
+    }
+
+    /// The ring's time, since a reader needs no right clock. A ring that has just started may be about to raise its rules,
+    /// and its header may be from before it stopped.
+    async fn time_to_attest(&self, key: &Key) -> Result<Time, Error> {
+        let (until, mut first) = (Instant::now() + self.patience.unwrap_or(UPDATE_PATIENCE), None);
+        loop {
+            let ledger = self.ledger_at(key, Recency::Fresh).await?;
+            let Header { time, ruleset, .. } = ledger.certificate.header;
+            let is_present =
+                *first.get_or_insert(time) != time || keel_net::now().since(time) < REQUEST_LIFETIME / 8;
+            if is_present && ruleset >= Ruleset::THIRD || Instant::now() >= until {
+                return Ok(time);
+            }
+            sleep(PAUSE).await;
+        }
     }
 
     /// Rule W22: the record of this name, under a header of the catalog that is no older than `time`. A time from wrong

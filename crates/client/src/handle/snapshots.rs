@@ -1,12 +1,13 @@
 //! Taking, listing and removing a project's snapshots.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
+use keel_proof::catalog::project_key;
 use keel_proof::limits::PAGE_ITEMS;
 use keel_proof::snapshot::{Snapshot, SnapshotId, TakeSnapshot, Timing, check_name};
 use keel_proof::{Era, Found, Key, Op, ProjectId, Query, Refusal, RequestId, RingId};
 
-use super::{Client, User};
+use super::{Client, Pick, User};
 use crate::{Certified, Error, Recency};
 
 /// So many of the longest names fit in any request.
@@ -94,27 +95,52 @@ impl User {
         Ok(id)
     }
 
-    /// Rule N9: tells each recovered ring which snapshots this user has known in the projects that she owns. Nobody can
-    /// then take another under the name of one that is lost.
-    pub async fn retire_lost_snapshots(&self) -> Result<(), Error> {
-        let (known, mut by_project) = (self.known_snapshots(), BTreeMap::<_, Vec<String>>::new());
-        for (project, name) in known.keys().filter_map(|address| address.split_once('@')) {
-            if let Some(project) = self.means(project) {
-                by_project.entry(Key::new(project, "")).or_default().push(name.into());
+    /// Rule N9: tells each recovered ring which snapshots this user has known, so that nobody can take another at the address
+    /// of one that is lost. Returns the names of the projects that are lost too, which the catalog now keeps.
+    pub async fn retire_lost_snapshots(&self) -> Result<Vec<String>, Error> {
+        let (known, mut kept) = (self.known_snapshots(), Vec::new());
+        for name in BTreeSet::from_iter(known.keys().filter_map(|address| Some(address.split_once('@')?.0))) {
+            let project = self.means(name);
+            if !name.starts_with('~') && self.keep_lost_name(name, project).await? {
+                kept.push(name.into());
+            }
+            if let Some(project) = project {
+                self.retire_known_snapshots(name, project).await?;
             }
         }
-        for (first, names) in by_project {
+        Ok(kept)
+    }
+
+    /// Returns whether the name was free. If the user has forgotten its project, it is kept for none.
+    async fn keep_lost_name(&self, name: &str, project: Option<ProjectId>) -> Result<bool, Error> {
+        let key = project_key(name);
+        let record = self.stat(&key, Pick::Latest, Recency::Fresh).await?;
+        if record.certificate.header.era == Era(0) || record.as_ref().is_some_and(|it| it.content.is_some()) {
+            return Ok(false);
+        }
+        let op = Op::KeepName(project.unwrap_or(ProjectId::CATALOG), None);
+        match self.submit_once(&self.prepare(key, op)?).await?.saved() {
+            Err(Error::Refused(Refusal::Denied | Refusal::Overtaken)) => Ok(false),
+            outcome => outcome.map(|_| true),
+        }
+    }
+
+    /// Tells the project's ring, if it has been recovered, which snapshots this user has known under the project's name.
+    pub(super) async fn retire_known_snapshots(&self, name: &str, project: ProjectId) -> Result<(), Error> {
+        let (known, first) = (self.known_snapshots(), Key::new(project, ""));
+        let names = Vec::from_iter(
+            known.keys().filter_map(|it| it.strip_prefix(name)?.strip_prefix('@')).map(String::from),
+        );
+        for names in names.chunks(NAMES_AT_ONCE) {
             match self.ledger_at(&first, Recency::NEVER_BACKWARD).await {
                 Ok(ledger) if ledger.certificate.header.era > Era(0) => {}
-                Ok(_) | Err(Error::Denied | Error::NoRing) => continue,
+                Ok(_) | Err(Error::Denied | Error::NoRing) => break,
                 Err(error) => return Err(error),
             }
-            for names in names.chunks(NAMES_AT_ONCE) {
-                let update = self.prepare(first.clone(), Op::RetireSnapshotNames(names.into()))?;
-                match self.submit_once(&update).await?.saved() {
-                    Ok(_) | Err(Error::Refused(Refusal::Denied | Refusal::NoProject)) => {}
-                    Err(error) => return Err(error),
-                }
+            let update = self.prepare(first.clone(), Op::RetireSnapshotNames(names.into()))?;
+            match self.submit_once(&update).await?.saved() {
+                Ok(_) | Err(Error::Refused(Refusal::Denied | Refusal::NoProject)) => {}
+                Err(error) => return Err(error),
             }
         }
         Ok(())

@@ -300,3 +300,25 @@ fn a_removal_under_the_first_rules_replays() {
     assert_eq!([catalog.run(OWNER, name(), Op::Remove(proof)), ring.follow(&catalog)], [DONE; 2]);
     assert_eq!(ring.touch(), NO_PROJECT);
 }
+
+#[test]
+fn n8_a_ring_has_the_catalog_keep_a_name_that_earlier_rules_freed() {
+    for members in [1, 2] {
+        let mut ring = Ring::with_project_under(Ruleset::NEWEST);
+        let mut catalog = Ring::catalog_under(Ruleset::NEWEST);
+        ring.leave_a_deleted_file();
+        let keep = |project| Op::KeepName(project, Some(project.born_in()));
+        assert_eq!(catalog.run(IDENTITY, name(), keep(project().id)), OVERTAKEN);
+        assert_eq!([ring.keep(), catalog.close(&ring), ring.follow(&catalog)], [DONE; 3]);
+
+        let other = Project::new(project().id.born_in(), "survey", project().home, 1, public(OWNER), 77);
+        assert_eq!(catalog.run(IDENTITY, name(), keep(other.id)), OVERTAKEN);
+        assert_eq!(catalog.run(OWNER, name(), keep(project().id)), DENIED);
+        assert_eq!(catalog.run(IDENTITY, name(), Op::KeepName(project().id, None)), DENIED);
+        for member in (0..members).chain([0]).rev() {
+            catalog.run(IDENTITY + member, name(), keep(project().id));
+        }
+        let created = catalog.run(OWNER, name(), create(&Record::Project(other)));
+        assert_eq!(created, if members == 2 { Outcome::Refused(Refusal::ProjectNameKept) } else { saved(3) });
+    }
+}

@@ -25,8 +25,8 @@ use crate::removal::{FreezeProof, History, Settlement};
 use crate::room::{GiveCredit, HoldRoom, ShowAccount};
 use crate::snapshot::{self, Cite, SnapshotId, TakeSnapshot};
 use crate::{
-    Answer, Attested, Committee, EpochChange, ProvenOrder, RingId, Setting, Signature, Time, Verified,
-    Verifier, VersionNumber,
+    Answer, Attested, Committee, EpochChange, ProjectId, ProvenOrder, RingId, Setting, Signature, Time,
+    Verified, Verifier, VersionNumber,
 };
 use crate::{
     Blob, ClusterId, Epoch, Hash, Invalid, Key, Metadata, Move, OfferedKey, Order, PublicKey, Receipt,
@@ -194,6 +194,9 @@ pub enum Op {
     /// A member says, under its identity key, that a recovery under earlier rules may have lost the saves between these times
     /// (rule N5).
     VouchForLoss(Time, Time),
+    /// Tells the catalog that this project has had a snapshot under the free name at the request's key (rule N8). The author
+    /// is an enrolled user, or else a member of this ring.
+    KeepName(ProjectId, Option<RingId>),
 }
 
 /// What must be true of a file for a save or a delete to apply. Otherwise the outcome is a conflict.
@@ -371,6 +374,7 @@ impl Op {
             Self::ConfirmSnapshot { .. }
             | Self::Attest(_)
             | Self::RetireSnapshotNames(_)
+            | Self::KeepName(..)
             | Self::VouchForLoss(..) => Ruleset::THIRD..=Ruleset::NEWEST,
             _ => Ruleset::FIRST..=Ruleset::NEWEST,
         }

@@ -23,14 +23,34 @@ impl Changes {
 impl State {
     /// The projects in this range that have a name which the register lacks, as all do that the first rules founded.
     pub fn unregistered_projects(&self, range: &KeyRange) -> Lookup<Vec<ProjectId>> {
-        let (map, changes, mut projects) = (&mut self.0.reader(), self.change(), Vec::new());
+        let changes = self.change();
+        self.projects_where(range, |project, owners| {
+            Ok(owners > 0 && changes.registered(project)?.lacks_claim())
+        })
+    }
+
+    /// The register's entries for the projects in this range that have had a snapshot, and are or were closed.
+    pub fn closed_with_snapshots(&self, range: &KeyRange) -> Lookup<Vec<RegisteredProject>> {
+        let changes = self.change();
+        let projects = self.projects_where(range, |project, _| {
+            Ok(changes.closure(project)?.is_some() && changes.has_removed_any_snapshot(project)?)
+        })?;
+        projects.into_iter().map(|project| changes.registered(project)).collect()
+    }
+
+    /// `is_wanted` is given each project of the range, with its count of owners.
+    fn projects_where(
+        &self,
+        range: &KeyRange,
+        is_wanted: impl Fn(ProjectId, u64) -> Lookup<bool>,
+    ) -> Lookup<Vec<ProjectId>> {
+        let (map, mut projects) = (&mut self.0.reader(), Vec::new());
         let (first, mut cursor) = (encode(&Note::Owners(ProjectId(0))), map.section(RING)?);
         let mut item = cursor.seek(map, &first)?;
         while let Some(note) = item
             && let Some(Ok(project)) = note.key().strip_prefix(&first[..1]).map(borsh::from_slice)
         {
-            if range.meets(project) && note.decode::<u64>()? > 0 && changes.registered(project)?.lacks_claim()
-            {
+            if range.meets(project) && is_wanted(project, note.decode()?)? {
                 projects.push(project);
             }
             item = cursor.next(map)?;

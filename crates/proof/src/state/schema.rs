@@ -172,6 +172,8 @@ pub enum Note {
     LossVouchers,
     /// The long steps of the ring's time that were no leaps, each with the steady time at its end (rule H5).
     Gaps,
+    /// In the catalog: the members who have asked it to keep a name, by the hash of the name and their ring.
+    NameVouchers(Hash),
 }
 
 impl Note {
@@ -297,6 +299,7 @@ mod tests {
             KeptName(Hash([9; 32])),
             LossVouchers,
             Gaps,
+            NameVouchers(Hash([9; 32])),
         ] {
             let pinned = match note {
                 Catalog => vec![0],
@@ -322,6 +325,7 @@ mod tests {
                 KeptName(_) => [&[20][..], &[9; 32]].concat(),
                 LossVouchers => vec![21],
                 Gaps => vec![22],
+                NameVouchers(_) => [&[23][..], &[9; 32]].concat(),
             };
             assert_eq!(crate::encode(&note), pinned);
         }

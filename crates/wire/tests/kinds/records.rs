@@ -126,6 +126,7 @@ fn requests(pins: &mut Pins) {
         })),
         Op::RetireSnapshotNames(vec!["name".into()]),
         Op::VouchForLoss(TIME, TIME),
+        Op::KeepName(ProjectId(9), Some(RING)),
     ]);
     pins.variants([
         News::Revoked(USER),

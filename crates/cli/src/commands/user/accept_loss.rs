@@ -27,7 +27,13 @@ pub async fn run(user_ctx: &UserCtx) -> Result<()> {
     let (restored, retired) = tokio::join!(user.restore_lost_keys(), user.retire_lost_snapshots());
     restored
         .context("a private project may be back under a key that a removed member has, so run this again")?;
-    retired.context("the names of lost snapshots may still be free, so run this again")
+    for name in retired.context("the names of lost snapshots may still be free, so run this again")? {
+        eprintln!(
+            "the project {} is lost; it had snapshots, so no other project gets its name",
+            printable(&name)
+        );
+    }
+    Ok(())
 }
 
 fn line(user_ctx: &UserCtx, floor: &Floor) -> Line {
