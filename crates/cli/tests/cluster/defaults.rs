@@ -69,6 +69,11 @@ fn s3_deletes_no_project_that_it_did_not_create() {
     let lines = ["PUT /reef/a", "DELETE /reef", "DELETE /reef/a", "DELETE /reef", "PUT /reef/a"];
     assert_eq!(lines.map(|line| gateway.status(line, &[], "")), [200, 409, 204, 409, 200]);
     assert_eq!(["PUT /kelp", "DELETE /kelp"].map(|line| gateway.status(line, &[], "")), [200, 204]);
+
+    let lines = ["PUT /kelp", "PUT /kelp/a", "DELETE /kelp/a", "DELETE /kelp"];
+    assert_eq!(lines.map(|line| gateway.status(line, &[], "")), [200, 200, 204, 204]);
+    shell.run("project restore kelp");
+    assert_eq!(gateway.status("DELETE /kelp", &[], ""), 204);
 }
 
 #[test]

@@ -182,7 +182,10 @@ fn no_command_says_that_it_took_a_right_from_someone_who_never_had_it() {
     run(&format!("keel admin group lab --manager {me} --invitations 1 --yes; keel group invite lab ada"));
     run("keel admin invite ada --yes; vera login ada.invite");
     shell.fails("group remove lab ada", 3, "if you mean ada@lab");
-    run("ada login ada@lab.invite; keel share demo ada@lab");
+    run("ada login ada@lab.invite; keel share demo @lab");
+    shell.fails("unshare demo ada", 3, "if you mean ada@lab");
+    run("keel share demo ada@lab");
+    shell.fails("unshare demo ada@lab --added-keys remove", 2, "only a private project");
     for line in ["group remove lab ada", "unshare demo ada"] {
         shell.fails(line, 3, "if you mean ada@lab");
         assert!(shell.run(&format!("{line}@lab")).contains("no longer"));

@@ -87,6 +87,17 @@ impl Session {
         }))
     }
 
+    /// The same user, with a copy of her floors, of which it gives up any that is lost. Her own stay as they are.
+    pub(crate) fn past_losses(&self) -> Self {
+        Self(Arc::new(Shared {
+            key: self.0.key.clone(),
+            is_forgetful: true,
+            floors: Mutex::new((self.floors(), 0)),
+            has_signed: AtomicBool::new(false),
+            ..*self.0
+        }))
+    }
+
     pub(crate) fn is_forgetful(&self) -> bool {
         self.0.is_forgetful
     }

@@ -7,7 +7,7 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use keel_proof::catalog::{Project, Record, Restoration, project_key, removal_key};
+use keel_proof::catalog::{Project, Record, Restoration, project_key, removal_key, token_of_claim};
 use keel_proof::limits::PAGE_ITEMS;
 use keel_proof::removal::{History, Settlement, Standing};
 use keel_proof::{Found, Key, KeyRange, Ledger, Op, ProjectId, PublicKey, Query, Refusal, Right, Time};
@@ -88,6 +88,24 @@ impl User {
             before = versions.last().map(|oldest| oldest.number).filter(|number| number.count() > 1);
             if before.is_none() {
                 return Ok(records);
+            }
+        }
+    }
+
+    /// Whether the claim that created this project had a call's token. The record of a restoration has none.
+    pub async fn was_created_by_a_call(&self, project: &Project) -> Result<bool, Error> {
+        let (record, mut before) = (project_key(project.first_name()), None);
+        loop {
+            let versions = self.history(&record, before, PAGE_ITEMS, Recency::Fresh).await?.value;
+            let mut claims = versions.iter().map(|it| &it.metadata).filter(|it| token_of_claim(it).is_some());
+            if claims.any(
+                |it| matches!(Record::from_metadata(it), Some(Record::Project(it)) if it.id == project.id),
+            ) {
+                return Ok(true);
+            }
+            before = versions.last().map(|oldest| oldest.number).filter(|number| number.count() > 1);
+            if before.is_none() {
+                return Ok(false);
             }
         }
     }

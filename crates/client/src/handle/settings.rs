@@ -78,6 +78,10 @@ impl User {
         if project.is_private() {
             return Box::pin(self.change_holders(project, &[(user, None)], Role::Owner, added_keys)).await;
         }
+        if added_keys == Some(AddedKeys::Remove) {
+            let why = "nothing was changed: only a private project records who brought a key in; unshare each key by itself";
+            return Err(Error::Invalid(Invalid::Malformed(why)));
+        }
         self.share(project, vec![(user, None)]).await
     }
 

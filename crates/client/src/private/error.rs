@@ -67,6 +67,12 @@ pub enum PrivacyError {
     )]
     AddedKeys(Vec<keel_proof::PublicKey>),
     #[error(
+        "a recovery has undone the removal of these keys from the private project {0}, and you are no longer an owner: {keys}. \
+         Have an owner run `keel unshare` for each, or make you an owner again",
+        keys = Vec::from_iter(.1.iter().map(ToString::to_string)).join(", ")
+    )]
+    RemovalLost(String, Vec<keel_proof::PublicKey>),
+    #[error(
         "{0} is a private project that was restored under a new name; ask an owner for its fingerprint, and run \
          `keel project accept {0} FINGERPRINT`, or give `--unchecked` if nobody has it"
     )]

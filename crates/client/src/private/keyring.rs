@@ -203,7 +203,7 @@ impl Keyring {
         }
     }
 
-    fn is_owner(&self, user: &PublicKey) -> bool {
+    pub fn is_owner(&self, user: &PublicKey) -> bool {
         self.holders.get(user).is_some_and(|holder| holder.role != Role::Member)
     }
 
@@ -272,10 +272,8 @@ impl Keyring {
     /// person. That is not so of `remover`, or of whoever she brought in.
     pub fn brought_in_by(&self, leaver: PublicKey, remover: PublicKey) -> BTreeSet<PublicKey> {
         // The whole log is read, since a key in between may have been removed.
-        let entries =
-            self.log.iter().filter_map(|(_, bytes)| borsh::from_slice::<(Entry, Signature)>(bytes).ok());
         let (mut holders, mut brought) = (BTreeSet::new(), BTreeSet::new());
-        for (Entry { author, new_key, holders: named, .. }, _) in entries {
+        for Entry { author, new_key, holders: named, .. } in self.decoded_entries() {
             if author == leaver || brought.contains(&author) {
                 brought.extend(named.keys().filter(|user| !holders.contains(*user) && **user != remover));
             }
@@ -286,6 +284,34 @@ impl Keyring {
             brought.retain(|user| holders.contains(user));
         }
         brought
+    }
+
+    /// The holders of `other` whose removal it lacks: this keyring has removed them since the two parted, and `other` never
+    /// has. With them come the keys that they have brought in, unless this keyring has those too.
+    pub fn removals_missing_from(&self, other: &Self, remover: PublicKey) -> BTreeSet<PublicKey> {
+        let shared =
+            self.entries.iter().zip(&other.entries).take_while(|(ours, theirs)| ours == theirs).count();
+        let mut missing = &self.removed_after(shared) - &other.removed_after(shared);
+        missing.extend(missing.clone().into_iter().flat_map(|user| other.brought_in_by(user, remover)));
+        missing.retain(|user| other.holders.contains_key(user) && !self.holders.contains_key(user));
+        missing
+    }
+
+    /// Whoever was removed by an entry that follows the first `count`.
+    fn removed_after(&self, count: usize) -> BTreeSet<PublicKey> {
+        let (mut holders, mut removed) = (BTreeSet::new(), BTreeSet::new());
+        for (index, Entry { new_key, holders: named, .. }) in self.decoded_entries().enumerate() {
+            if new_key.is_some() {
+                let before = std::mem::take(&mut holders).into_iter();
+                removed.extend(before.filter(|user| index >= count && !named.contains_key(user)));
+            }
+            holders.extend(named.into_keys());
+        }
+        removed
+    }
+
+    fn decoded_entries(&self) -> impl Iterator<Item = Entry> {
+        self.log.iter().filter_map(|(_, bytes)| Some(borsh::from_slice::<(Entry, Signature)>(bytes).ok()?.0))
     }
 
     /// Makes the entry for these changes. If any of them is a removal, the random `secret` becomes the project's

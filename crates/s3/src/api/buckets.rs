@@ -215,7 +215,8 @@ pub async fn delete_bucket(
         {
             fail!(BucketNotEmpty, "delete every version and delete marker first");
         }
-        if !bucket.is_made_by_s3().await? {
+        let project = account.user.client().project(bucket.name).await?;
+        if !account.user.was_created_by_a_call(&project).await? {
             fail!(
                 BucketNotEmpty,
                 "S3 deletes only buckets that S3 created; run `keel project rm {}`",

@@ -23,7 +23,7 @@ impl Bucket<'_> {
         Ok(versioning == Versioning::Never && !is_made_by_s3)
     }
 
-    pub async fn is_made_by_s3(&self) -> Result<bool> {
+    async fn is_made_by_s3(&self) -> Result<bool> {
         let is_ours = |claim: &Version| matches!(Record::from_metadata(&claim.metadata), Some(Record::Project(it)) if it.id == self.project);
         // A claim does not change, so any copy will do that has it. Then the catalog's ring need not be up.
         let name = project_key(self.name);

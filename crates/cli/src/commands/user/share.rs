@@ -1,7 +1,7 @@
 //! `keel share`, `keel unshare` and `keel project members`
 
 use anyhow::Result;
-use keel_client::{Access, AddedKeys, Certified, Error, Identity, Recency, tidy_name};
+use keel_client::{Access, AddedKeys, Certified, Error, Identity, IdentityKind, Recency, tidy_name};
 use keel_proof::catalog::Project;
 use keel_proof::{Outcome, PublicKey, Refusal, Right};
 use serde_json::json;
@@ -86,9 +86,13 @@ pub async fn unshare(user_ctx: &UserCtx, Unshare { target, added_keys }: &Unshar
     let had_right = access.contains(&key);
     let effect = if had_right { "may no longer use" } else { "had no right to take away in" };
     let mut line = report(user_ctx, target, &project, (key, None), outcome, effect).await?;
-    if !had_right {
-        let (people, prefix) =
-            (user_ctx.user.identities(access).await, format!("{}@", tidy_name(&target.user)));
+    if !had_right && !target.user.contains('@') && target.user.parse::<PublicKey>().is_err() {
+        let (user, prefix) = (&user_ctx.user, format!("{}@", tidy_name(&target.user)));
+        let mut people = user.identities(access).await;
+        for group in people.clone().into_values().filter(|it| matches!(it.kind, IdentityKind::Group { .. })) {
+            let members = user.memberships(Some(group.key), Recency::Fresh).await?.into_iter();
+            people.extend(user.identities(members.filter(|it| it.is_member).map(|it| it.user)).await);
+        }
         if let Some(meant) = people.values().filter_map(Identity::name).find(|it| it.starts_with(&prefix)) {
             let (typed, meant) = (printable(&target.user), printable(&meant));
             let why =

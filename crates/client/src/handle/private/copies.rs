@@ -39,15 +39,20 @@ impl User {
     pub(super) async fn await_copy(&self, key: &Key) -> Result<(), Error> {
         let (cached, generations) = (self.cached(key.project), self.known_keyring(key.project).generations());
         if !cached.copies.lock().reach(generations, key) {
-            let range = Box::pin(self.await_ring_of(key)).await?;
+            let range = match Box::pin(self.await_ring_of(key, Recency::NEVER_BACKWARD)).await {
+                Err(Error::Rewound { .. }) => {
+                    Box::pin(self.past_losses().await_ring_of(key, Recency::Fresh)).await
+                }
+                range => range,
+            }?;
             cached.copies.lock().note(generations, &range);
         }
         Ok(())
     }
 
     /// Waits until this file's ring has applied every change that the user has seen in the first. Returns its range.
-    async fn await_ring_of(&self, key: &Key) -> Result<KeyRange, Error> {
-        let first = self.watermarks(&Key::new(key.project, ""), Recency::NEVER_BACKWARD).await?;
+    async fn await_ring_of(&self, key: &Key, of_the_first: Recency) -> Result<KeyRange, Error> {
+        let first = self.watermarks(&Key::new(key.project, ""), of_the_first).await?;
         let has_all = |reached: &Watermarks| reached.project.number >= first.project.number;
         let mut reached = self.watermarks(key, Recency::NEVER_BACKWARD).await?;
         if !has_all(&reached) {

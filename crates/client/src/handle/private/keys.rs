@@ -97,7 +97,7 @@ impl User {
         }
         let (era, compared) = *cached.eras.lock();
         if era > compared {
-            Box::pin(self.require_no_lost_key(project)).await?;
+            Box::pin(self.past_losses().require_no_lost_key(project)).await?;
             cached.eras.lock().1 = era;
         }
         let keys = self.known_keys(project)?;
@@ -269,7 +269,12 @@ impl User {
             return Ok(());
         }
         let patient = self.with_patience(self.patience.unwrap_or(UPDATE_PATIENCE));
-        patient.read_keyring(project, Recency::Fresh).await.map(drop)
+        match patient.read_keyring(project, Recency::Fresh).await {
+            Err(Error::Rewound { .. }) => {
+                patient.past_losses().read_keyring(project, Recency::Fresh).await.map(drop)
+            }
+            read => read.map(drop),
+        }
     }
 
     pub(super) fn cached(&self, project: ProjectId) -> Arc<Cached> {

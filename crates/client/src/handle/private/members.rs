@@ -34,6 +34,9 @@ pub enum AddedKeys {
     Keep,
 }
 
+/// A keyring, and the outcome of the restored entry that has made a wanted change, if one has.
+type Restored = (Log, Option<Certified<Outcome>>);
+
 impl User {
     pub async fn key_holders(&self, project: ProjectId) -> Result<KeyHolders, Error> {
         let keyring = self.read_keyring(project, Recency::Fresh).await?.keyring;
@@ -136,7 +139,7 @@ impl User {
             if role(self.key()) == Some(Role::Owner) {
                 return self.await_rings(project).await.map(|()| true);
             }
-            log = self.keyring_to_change(project).await?;
+            (log, _) = self.keyring_to_change(project, &[]).await?;
             let changes = BTreeMap::from([(self.key(), Some(Role::Owner))]);
             let entry = log.keyring.change(former, log.length, &changes, keel_net::entropy())?;
             let outcome = self.append(log, entry, Vec::new()).await?;
@@ -182,7 +185,10 @@ impl User {
     ) -> Result<Certified<Outcome>, Error> {
         let asked = BTreeMap::from_iter(grants.iter().copied());
         for _ in 0..ATTEMPTS {
-            let log = self.keyring_to_change(project).await?;
+            let (log, repeated) = self.keyring_to_change(project, grants).await?;
+            if let Some(decided) = repeated {
+                return self.await_decision(project, &decided).await.map(|()| decided);
+            }
             let role = |user, right| match (right, log.keyring.holders().get(user)) {
                 (Right::Own, Some(Holder { role: Role::Recovery, .. })) => Role::Recovery,
                 (Right::Own, _) => owners_role,
@@ -221,32 +227,75 @@ impl User {
     /// Puts back the changes of key that this user has seen in the projects that she owns, and that a recovery has dropped.
     /// Until then, a member who never saw one saves under a key that a removed member has.
     pub async fn restore_lost_keys(&self) -> Result<(), Error> {
+        let mut all = Ok(());
         for project in self.trust().pinned_projects() {
-            let known = self.known_keyring(project);
-            let is_owner = known.holders().get(&self.key()).is_some_and(|it| it.role != Role::Member);
-            if !is_owner || self.require_accepted(project).is_err() {
-                continue;
-            }
-            match self.read_whole_keyring(project).await {
-                Ok(shown) if known.extends(&shown) && known.has_newer_key_than(&shown) => {}
-                Err(error) if error.class() == Class::Unavailable => return Err(error),
-                _ => continue,
-            }
-            self.restore_keyring(project).await?;
-            outlast_leases(keel_net::now()).await;
+            all = all.and(self.restore_lost_keys_of(project).await);
         }
-        Ok(())
+        all
     }
 
-    /// The keyring, once it has again whatever entries a recovery took from it.
-    async fn keyring_to_change(&self, project: ProjectId) -> Result<Log, Error> {
+    async fn restore_lost_keys_of(&self, project: ProjectId) -> Result<(), Error> {
+        let known = self.known_keyring(project);
+        if !known.is_owner(&self.key()) || self.require_accepted(project).is_err() {
+            return Ok(());
+        }
+        let empty = Keyring::empty(self.client.directory().cluster, project);
+        let shown = match self.read_keyring_from(empty, Recency::Fresh).await {
+            Ok(shown) if !shown.keyring.has_each_key_of(&known) => shown,
+            Err(error) if error.class() == Class::Unavailable => return Err(error),
+            _ => return Ok(()),
+        };
+        let returned = Vec::from_iter(known.removals_missing_from(&shown.keyring, self.key()));
+        let restored = if known.extends(&shown.keyring) {
+            self.restore_keyring(project, &[]).await.map(drop)
+        } else {
+            self.remove_on_another_branch(shown, &returned).await
+        };
+        match restored {
+            Err(
+                Error::Refused(Refusal::Denied)
+                | Error::Privacy(PrivacyError::NotOwner | PrivacyError::NoKey),
+            ) => {
+                let name = self.client.name_of(project).unwrap_or_else(|| project.to_string());
+                if returned.is_empty() {
+                    Ok(())
+                } else {
+                    Err(PrivacyError::RemovalLost(name, returned).into())
+                }
+            }
+            restored => {
+                restored?;
+                outlast_leases(keel_net::now()).await;
+                Ok(())
+            }
+        }
+    }
+
+    /// Removes these holders from a keyring in which other entries have taken the place of the lost ones. ⚠ The user does
+    /// not move to that branch, since whoever she had removed may have made it.
+    async fn remove_on_another_branch(&self, log: Log, users: &[PublicKey]) -> Result<(), Error> {
+        if users.is_empty() {
+            return Ok(());
+        }
+        let (project, position) = (log.keyring.project(), log.length);
+        let (changes, grants) = users.iter().map(|user| ((*user, None), (*user, None))).unzip();
+        let entry = log.keyring.change(self.session.secret(), position, &changes, keel_net::entropy())?;
+        let decided = self.decide(project, Op::AppendToKeyring { position, entry, grants }).await?;
+        decided.saved()?;
+        self.await_decision(project, &decided).await
+    }
+
+    /// The keyring, once it has again whatever entries a recovery took from it. See [`Self::restore_keyring`].
+    async fn keyring_to_change(&self, project: ProjectId, wanted: &[Grant]) -> Result<Restored, Error> {
         match self.read_keyring(project, Recency::Fresh).await {
-            Err(Error::Privacy(PrivacyError::KeyringRolledBack)) => self.restore_keyring(project).await,
+            Err(Error::Privacy(PrivacyError::KeyringRolledBack)) => {
+                self.restore_keyring(project, wanted).await
+            }
             // ⚠ A recovery may have lost entries that this user never saw, and a new one would take their place.
             Ok(log) if log.era > Era(0) && self.has_lost_entries(&log).await? => {
-                self.restore_keyring(project).await
+                self.restore_keyring(project, wanted).await
             }
-            log => log,
+            log => Ok((log?, None)),
         }
     }
 
@@ -259,14 +308,28 @@ impl User {
     /// Appends again the entries that the first ring has lost, and that this user has seen or another ring has. Whoever
     /// an entry removes loses their right with it, since the keyring no longer names them afterwards. Other changes of
     /// rights are not restored.
-    async fn restore_keyring(&self, project: ProjectId) -> Result<Log, Error> {
+    ///
+    /// If `wanted` repeats a lost `share`, its right goes with that entry. A new entry would take the place of any later one
+    /// that only someone else has seen.
+    async fn restore_keyring(&self, project: ProjectId, wanted: &[Grant]) -> Result<Restored, Error> {
         self.require_accepted(project)?;
         self.read_copies(project, Recency::Fresh, |_| false).await?;
         let (known, shown) = (self.known_keyring(project), self.read_whole_keyring(project).await?);
-        let mut restored = (*shown).clone();
+        let suits = |keyring: &Keyring| {
+            wanted.iter().all(|(user, right)| {
+                keyring.holders().contains_key(user)
+                    && right.is_some_and(|it| (it == Right::Own) == keyring.is_owner(user))
+            })
+        };
+        let (mut restored, mut repeated) = ((*shown).clone(), None);
         for (position, entry) in known.entries_missing_from(&shown).into_iter().flatten() {
+            // She needs her own right for the entries that follow.
+            let is_wanted = suits(&known) && !suits(&restored) && wanted.iter().all(|it| it.0 != self.key());
             let grants = restored.apply_and_list_removed(&self.verifier(), *position, entry).into_iter();
-            let grants = grants.filter(|user| *user != self.key()).map(|user| (user, None)).collect();
+            let mut grants =
+                Vec::from_iter(grants.filter(|user| *user != self.key()).map(|user| (user, None)));
+            let is_repeated = is_wanted && suits(&restored);
+            grants.extend(wanted.iter().filter(|_| is_repeated));
             let op = Op::AppendToKeyring { position: *position, entry: entry.clone(), grants };
             let outcome = self.decide(project, op).await?;
             // Another owner has appended an entry, which may be a fork. Our entries must not follow it.
@@ -274,8 +337,9 @@ impl User {
                 break;
             }
             outcome.saved()?;
+            repeated = is_repeated.then_some(outcome).or(repeated);
         }
-        self.read_keyring(project, Recency::Fresh).await
+        Ok((self.read_keyring(project, Recency::Fresh).await?, repeated))
     }
 
     /// The keyring that the ring has, whatever this user was shown before. Nothing is remembered.
