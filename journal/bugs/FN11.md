@@ -14,10 +14,12 @@ Only a private project records who added a key, and the option was dropped for a
 
 The library refuses it there, and changes nothing.
 
+The same model saw that `share` could not demote an owner whose recovery key had brought in a key, since it has no such option. Only a removal now asks about added keys.
+
 ## Cost
 
 None.
 
 ## Tests
 
-`no_command_says_that_it_took_a_right_from_someone_who_never_had_it` in `cli/tests/cluster/groups.rs`.
+`no_command_says_that_it_took_a_right_from_someone_who_never_had_it` in `cli/tests/cluster/groups.rs`, and `an_owner_is_demoted_though_her_recovery_key_has_brought_someone_in` in `client/tests/core/private_projects.rs`.

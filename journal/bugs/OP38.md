@@ -16,6 +16,8 @@ A recovery key is an owner of its own. Only `unshare` follows who made it.
 
 That check is the client's. The rings still give the recovery key itself an owner's right until that `unshare`, so she can use its secret as a profile's key. A ring cannot simply end that right at the revocation: after a lost key, the same recovery key must still work. It would have to know which keys are recovery keys, and let them do nothing but add a user whom the catalog proves to be enrolled. That has not been built.
 
+Two cheaper ways were weighed later. Writers could refuse a key that such a recovery key holds, but as an owner she could add a plain key and remove that one. A revocation could take the user's recovery keys along, but no ring knows those that 00a1d654 made, and `project recover` would fail after the revocation of a lost key.
+
 ## Cost
 
 Two reads of the catalog in `project recover`.

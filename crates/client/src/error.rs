@@ -299,6 +299,7 @@ impl PrivacyError {
             | Self::Renamed(_)
             | Self::WouldExpose
             | Self::MakerRevoked
+            | Self::RestorerNotEnrolled
             | Self::RemovalLost(..)
             | Self::NotOwner => Class::Denied,
             Self::Undecryptable

@@ -240,6 +240,10 @@ fn a_removed_project_outlives_its_owners_key() {
          export KEEL_HOME=$PWD/vera; keel project restore survey; keel cat --version 1 keel://survey/z",
     );
     assert!(said.ends_with("late"), "{said}");
-    heir.run(&format!("project recover {}", administrator.path("trial.recovery").display()));
-    assert_eq!(heir.run("cat --version 1 keel://trial/z"), "late");
+    heir.fails(&format!("project recover {}", administrator.path("trial.recovery").display()), 6, "enrolled");
+    administrator.fails("ls keel://trial", 3, "keel project restore");
+    let said = administrator.script(
+        "export KEEL_HOME=$PWD/vera; keel project recover trial.recovery; keel cat --version 1 keel://trial/z",
+    );
+    assert!(said.ends_with("late"), "{said}");
 }

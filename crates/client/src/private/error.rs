@@ -57,6 +57,10 @@ pub enum PrivacyError {
     )]
     MakerRevoked,
     #[error(
+        "the project has been removed, and only an enrolled user may bring it back; ask for an invitation"
+    )]
+    RestorerNotEnrolled,
+    #[error(
         "you would know the new key, so you cannot remove yourself from a private project; ask another owner"
     )]
     SelfRemoval,

@@ -93,6 +93,10 @@ impl User {
             // An S3 tool may have removed it, and a closed project takes no new owner from a member.
             let closed = Box::pin(rescuer.closed_projects(name)).await?;
             if let Some(closed) = closed.iter().find(|it| it.project.id == project) {
+                // A closed project does not show who made the key, and that user may have been revoked.
+                if !matches!(self.identify(self.key()).await?, IdentityKind::User { revoked: false, .. }) {
+                    return Err(PrivacyError::RestorerNotEnrolled.into());
+                }
                 Box::pin(rescuer.restore_project(closed, name)).await?;
             }
         } else if rescuer.right(project, Recency::Fresh).await?.is_none() {
@@ -196,7 +200,9 @@ impl User {
             };
             let changes = asked.iter().map(|(user, right)| (*user, right.map(|right| role(user, right))));
             let mut changes = log.keyring.with_consequences(changes.collect());
-            let leavers = changes.iter().filter(|(_, role)| role.is_none());
+            // An owner who only loses that right is no leaver, though her recovery keys go.
+            let is_removal = asked.values().any(Option::is_none);
+            let leavers = changes.iter().filter(|(_, role)| is_removal && role.is_none());
             let added = leavers.flat_map(|(leaver, _)| log.keyring.brought_in_by(*leaver, self.key()));
             let added = BTreeSet::from_iter(added.filter(|user| !changes.contains_key(user)));
             if added_keys == Some(AddedKeys::Remove) {
