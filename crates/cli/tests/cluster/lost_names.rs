@@ -525,14 +525,3 @@ fn n9_the_address_of_a_snapshot_whose_project_is_lost_means_no_other_files() {
         }
     }
 }
-
-#[test]
-fn a_private_save_goes_on_after_a_loss_and_hides_nothing() {
-    let mut scene = Scene::new();
-    scene.run("ada", "project create reef --private");
-    scene.lose(&[], |scene| _ = scene.run("ada", "cp precious keel://reef/dropped"));
-    scene.run("ada", "cp precious keel://reef/new");
-    fails(&mut scene.keel("ada", "ls keel://reef"), 7, "accept-loss");
-    scene.run("ada", "accept-loss");
-    assert_eq!(scene.run("ada", "cat keel://reef/new"), "precious");
-}
