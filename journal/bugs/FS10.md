@@ -14,6 +14,8 @@ FS4's fix refused the start, since a member that seems to have no state lets a r
 
 An unreadable root is now like any other unreadable node. The primary starts with that checkpoint, finds it damaged, and copies it from a peer. If nobody has it, it reads its own again and replays its log ([FS5](FS5.md)). No state is dropped until it has been read and set aside ([CO6a](CO6a.md)).
 
+A segment that the start has listed, and then cannot find, counts as unreadable too. The tester saw a ring stay stopped after a passing `ENOENT`.
+
 A thread reads again each segment that the start could read only in part, with pauses of ten times the last try. It gives up once the collector has walked a whole map without the rest.
 
 The start is still refused if a ring is known neither from `founding.keel` nor from the catalog's map, which cannot be read.

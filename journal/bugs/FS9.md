@@ -14,6 +14,8 @@ A sweep needs a checkpoint of this life. A follower took one only if its root ha
 
 A follower always takes its first checkpoint.
 
+The tester also read that a sweep covered only what had reached the cache when its checkpoint was asked for, and not what was still queued. The writing thread now marks that place. PC1's test had shown this race, and had wrongly been mended by taking checkpoints until the bytes went. It takes one again.
+
 ## What else was considered
 
 **Sweeping by the checkpoint that the start found.** The cache may have chunks of later versions, which that would erase.

@@ -237,10 +237,6 @@ impl Store {
 
     pub fn checkpoint(&self, part: Part, ticket: Ticket, snapshots: Vec<Snapshot>) {
         snapshots.iter().for_each(|snapshot| self.shared.nodes.keep(snapshot.ring()));
-        self.shared
-            .cache_sweep
-            .iter()
-            .for_each(|sweep| sweep.note(&snapshots, Some(self.shared.cache.end())));
         self.queue(part).push(Job::Checkpoint(ticket, snapshots), 0, true);
     }
 

@@ -100,6 +100,10 @@ impl PackWriter {
                     Job::Sync(ticket) => self.ticket = Some(ticket),
                     Job::Confirm(confirm) => self.confirms.push(confirm),
                     Job::Checkpoint(ticket, snapshots) => {
+                        // ⚠ The sweep must cover all that was cached before, since no later checkpoint may come.
+                        self.write_cached();
+                        let Shared { cache, cache_sweep, .. } = &*self.shared;
+                        cache_sweep.iter().for_each(|sweep| sweep.note(&snapshots, Some(cache.end())));
                         self.checkpoints.push(Chore::Checkpoint(self.part, ticket, snapshots));
                     }
                 }
@@ -120,11 +124,15 @@ impl PackWriter {
             if !freed.is_empty() {
                 self.shared.kept.free(&freed)?;
             }
-            if !self.cached.is_empty() {
-                self.shared.cache.admit(&std::mem::take(&mut self.cached));
-            }
+            self.write_cached();
         }
         self.commit()
+    }
+
+    fn write_cached(&mut self) {
+        if !self.cached.is_empty() {
+            self.shared.cache.admit(&std::mem::take(&mut self.cached));
+        }
     }
 
     fn leave_a_full_disk(&mut self) -> io::Result<()> {

@@ -345,7 +345,10 @@ impl Archive {
             };
             match read.map(|bytes| label.decode(bytes)) {
                 Ok(Some(node)) if node.hash() == *hash => return Ok(Some(node)),
-                Err(error) if device::has_failed(&error) => *unread = Some(self.path(number)),
+                // A listed segment that cannot be found may come back too.
+                Err(error) if device::has_failed(&error) || error.kind() == io::ErrorKind::NotFound => {
+                    *unread = Some(self.path(number))
+                }
                 Err(error) if !device::is_unreadable(&error) && error.kind() != io::ErrorKind::WouldBlock => {
                     return Err(error);
                 }

@@ -101,16 +101,18 @@ fn what_a_download_caches_after_its_version_was_erased_is_erased_too() {
     let mut changes = state.change();
     changes.set_note(Note::Released, &2000u64).unwrap();
     let state = changes.finish().unwrap();
-    for nth in 1..3 {
-        let id = ChunkId { project: ProjectId::CATALOG, hash: chunk(nth, 1000).0.hash };
-        running.cache((id, chunk(nth, 1000).1));
-        let end = &chunk(nth, 1000).1[968..];
-        let holds = |file| fs::read(file).unwrap().windows(32).any(|window| window == end);
-        let is_on_disk = || files_in(&server.path("cache")).into_iter().any(holds);
-        wait_until(is_on_disk);
-        wait_until(|| {
-            running.checkpoint(server.certify(nth, &state));
-            !is_on_disk()
-        });
+    for round in 1..3 {
+        let chunks = Vec::from_iter((round * 100..round * 100 + 50).map(|nth| chunk(nth, 1000)));
+        for (id, bytes) in chunks.clone() {
+            let id = ChunkId { project: ProjectId::CATALOG, hash: id.hash };
+            running.store.write(Part::Reads, Write::Cache(id, bytes));
+        }
+        // An idle follower takes only this one, and those writes may still be queued.
+        running.checkpoint(server.certify(round, &state));
+        let size = |file| fs::metadata(file).unwrap().len();
+        wait_until(|| files_in(&server.path("cache")).into_iter().map(size).sum::<u64>() >= round * 50_000);
+        let is_an_end = |window: &[u8]| chunks.iter().any(|(_, bytes)| window == &bytes[968..]);
+        let holds = |file| fs::read(file).unwrap().windows(32).any(is_an_end);
+        wait_until(|| !files_in(&server.path("cache")).into_iter().any(holds));
     }
 }

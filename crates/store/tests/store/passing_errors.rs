@@ -49,6 +49,18 @@ fn a_primary_starts_with_a_state_that_it_cannot_read_and_keeps_it() {
 }
 
 #[test]
+fn a_state_whose_file_cannot_be_found_at_the_start_is_read_once_that_is_back() {
+    let server = used_primary();
+    drop(server.start());
+    let (segment, away) = (server.path("nodes/0000000000/0000000001"), server.path("away"));
+    fs::rename(&segment, &away).unwrap();
+    std::os::unix::fs::symlink("nowhere", &segment).unwrap();
+    let running = server.start();
+    fs::rename(&away, &segment).unwrap();
+    assert!(size_of_state(&running, running.recovered.snapshots[0].state.root()).is_some());
+}
+
+#[test]
 fn a_forked_state_is_set_aside_though_it_cannot_be_read_when_the_fork_shows() {
     let server = Server::new(Role::Primary);
     let running = server.start();
