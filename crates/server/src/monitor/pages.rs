@@ -78,7 +78,9 @@ impl Findings {
             Some(self.votes(seat).into())
         });
         gauge("ring_out_of_space", "1 if this member takes no save, since its disk is full", &|seat| {
-            Some((seat.handicap == Some(Handicap::DiskExhausted)).into())
+            // The alert counts the zeros towards a quorum, which one that is only joining is no part of.
+            let is_full = seat.handicap == Some(Handicap::DiskExhausted);
+            (is_full || seat.activity == Activity::Voting).then_some(is_full.into())
         });
         gauge("ring_quorum", "How many members a save needs", &|seat| Some(seat.quorum.into()));
         gauge("ring_epoch", "Changes of the ring's members or keys", &|seat| Some(seat.epoch.0));
@@ -186,6 +188,22 @@ mod tests {
             (RingId::CATALOG, Activity::Retired),
         ];
         assert_eq!(cases.map(troubles), [0, 1, 1]);
+    }
+
+    #[test]
+    fn only_a_member_that_may_vote_says_that_it_has_space() {
+        let has_space = |activity| {
+            let (seat, mut page, mut text) =
+                (SeatReport { activity, ..blank() }, Registry::default(), String::new());
+            Findings { me: ServerId(1), seats: Some(vec![seat]), holdings: Some(blank()) }
+                .of_seats(&mut page);
+            prometheus_text::encode(&mut text, &page).unwrap();
+            text.contains("ring_out_of_space{ring=\"0\"} 0")
+        };
+        assert_eq!(
+            [Activity::Voting, Activity::Copying, Activity::AwaitingEpoch].map(has_space),
+            [true, false, false]
+        );
     }
 
     #[test]
