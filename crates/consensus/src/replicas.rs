@@ -67,8 +67,11 @@ impl Replicas {
         logs.sort_by_key(|(epoch_chain, ..)| {
             epoch_chain.as_ref().map(|epoch_chain| epoch_chain.ancestors().len())
         });
-        for epoch_chain in logs.iter().filter_map(|(epoch_chain, ..)| epoch_chain.clone()) {
-            replicas.all.entry(epoch_chain.ring()).or_insert_with(|| Replica::new(ctx, epoch_chain, None));
+        for (epoch_chain, ring, log) in &mut logs {
+            let Some(epoch_chain) = epoch_chain else { continue };
+            let replica =
+                replicas.all.entry(*ring).or_insert_with(|| Replica::new(ctx, epoch_chain.clone(), None));
+            replica.recover_dropped_ring(ctx, epoch_chain, log);
         }
         replicas.touched.extend(replicas.all.keys());
         for (_, ring, log) in logs {
@@ -214,7 +217,9 @@ impl Replicas {
                         self.touched.insert(replica.ring());
                         self.all.insert(replica.ring(), replica);
                     }
-                    ChildStart::EpochChain { .. } => {}
+                    ChildStart::EpochChain { epoch_chain, .. } => {
+                        self.visit(epoch_chain.ring(), |replica| replica.begin_again(ctx, &epoch_chain))
+                    }
                     ChildStart::Blocks(ring, blocks) => {
                         self.visit(ring, |replica| replica.inherit_blocks(blocks))
                     }

@@ -37,6 +37,18 @@ impl Snapshot {
         if header.handover.is_some() { header.epoch.next() } else { header.epoch }
     }
 
+    /// Whether some of this state's nodes may be stored only under the ring's ancestors, given the ring's last checkpoint.
+    ///
+    /// ⚠ That checkpoint may be of an earlier child ring with the same id, whose split a recovery has dropped (rule S7).
+    pub fn may_inherit_nodes(&self, stored: Option<(Epoch, Height)>) -> bool {
+        let header = &self.certificate.header;
+        self.ring() != self.ring().founded()
+            && stored.is_none_or(|(epoch, height)| {
+                self.epoch_chain.has_lost(epoch, height)
+                    || header.ring != self.ring() && (epoch, height) < (header.epoch, header.height)
+            })
+    }
+
     /// If `header` is a split, returns the first snapshot of the new child ring. `state` is the state at `header`.
     pub fn of_child_ring(
         context: &Context,

@@ -174,7 +174,7 @@ impl Checkpointer {
             if previous > Some((header.epoch, header.height)) && !goes_back {
                 continue;
             }
-            if previous.is_none() {
+            if snapshot.may_inherit_nodes(previous) {
                 self.inherited_nodes.begin(&snapshot.epoch_chain, &mut batch);
             }
             self.abandoned.remove(&ring);

@@ -45,7 +45,7 @@ impl InheritedNodes {
         Self { index, nodes, open, role }
     }
 
-    /// Records which ancestors a ring inherits nodes from, in the batch that stores the ring's first checkpoint.
+    /// Records which ancestors a ring inherits nodes from, in the batch that stores its first checkpoint since a split.
     pub fn begin(&mut self, epoch_chain: &EpochChain, batch: &mut Batch) {
         let (ring, ancestors) = (epoch_chain.ring(), epoch_chain.ancestors());
         if !ancestors.is_empty() {

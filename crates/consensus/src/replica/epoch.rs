@@ -49,6 +49,11 @@ impl Replica {
             self.announce_child_rings(old);
             self.pass_on_uncertified_splits(ctx);
         }
+        if let Some(split) = new.iter().rfind(|it| it.ring() != Ok(self.ring())) {
+            // Rule S7.
+            self.set_dropped_state_aside(ctx, split.last_header().epoch);
+            self.log_and_pin(ctx);
+        }
         self.redirect_moved_requests(ctx);
         // Every certificate that we know is of an epoch that has now ended. One above that end is lost to a recovery,
         // or was forged with the epoch's keys (rule E1).

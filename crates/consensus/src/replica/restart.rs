@@ -16,8 +16,8 @@ use std::time::Duration;
 
 use keel_machine::{Action, Event, Instant, Part, RareEvent};
 use keel_proof::{
-    BatchSignature, Block, Claim, Epoch, Hash, Height, Member, Op, Phase, Position, ProvenOrder, QuorumCert,
-    ServerId, Time, View,
+    BatchSignature, Block, Claim, Epoch, EpochChain, Hash, Height, Member, Op, Phase, Position, ProvenOrder,
+    QuorumCert, ServerId, Time, View,
 };
 use keel_wire::Message;
 use keel_wire::consensus::{SyncInfo, ToMember};
@@ -178,6 +178,19 @@ fn place_of(epoch: Epoch, claim: Claim) -> Place {
 }
 
 impl Replica {
+    /// Rule S7: if the checkpoint is of a dropped child ring, takes that ring's records out of the log and replays them. Then
+    /// follows `logged`, the log's chain up to the latest split. Its epoch changes cannot be followed one at a time.
+    pub fn recover_dropped_ring(&mut self, ctx: &mut Ctx, logged: &EpochChain, log: &mut Vec<ReplicaRecord>) {
+        if !self.is_made_again_by(logged) {
+            return;
+        }
+        let news = logged.since(self.pbft.committee().epoch);
+        let is_new = |it: &ReplicaRecord| matches!(it, ReplicaRecord::EpochChange(it) if news.contains(it));
+        let dropped = log.drain(..log.iter().position(is_new).unwrap_or(0)).collect();
+        self.recover(ctx, dropped);
+        self.begin_again(ctx, logged);
+    }
+
     /// Replays this ring's records on top of its checkpoint.
     pub fn recover(&mut self, ctx: &mut Ctx, log: Vec<ReplicaRecord>) {
         let (mut logged_state, mut prefetched, mut log) = (None, 0, log.into_iter());

@@ -10,6 +10,8 @@
 //!   split.
 //! - S4. ⚠ The halves of a project share its chunks. So a replica pins all the chunks in its range, from when it is
 //!   opened until the chunks part knows its versions, or until a former member may delete its copy.
+//! - S7. ⚠ If a recovery drops a split, the parent's next child ring has the same id, and so the same replica and log. That
+//!   replica sets its state aside, and then begins as a new one does.
 
 use std::sync::Arc;
 
@@ -70,6 +72,18 @@ impl Replica {
         }
         if let Some(EpochChange::Handover { certificate, .. }) = self.epoch_chain.since(Epoch(0)).last() {
             self.on_unverified_quorum_cert(ctx, certificate.0.clone()).expect("an epoch chain is verified");
+        }
+    }
+
+    /// Rule S7: whether this chain, which ends in a split, makes a later child ring with our id.
+    pub fn is_made_again_by(&self, epoch_chain: &EpochChain) -> bool {
+        epoch_chain.committee().epoch > self.pbft.committee().epoch
+    }
+
+    /// Becomes that child ring, if there is one.
+    pub fn begin_again(&mut self, ctx: &mut Ctx, epoch_chain: &EpochChain) {
+        if self.is_made_again_by(epoch_chain) {
+            _ = self.follow(ctx, epoch_chain.since(self.pbft.committee().epoch));
         }
     }
 

@@ -354,11 +354,14 @@ impl EpochChain {
 
     /// Verifies and appends the epoch changes that are new. If one is invalid, the epoch changes before it are kept.
     pub fn extend(&mut self, verifier: &Verifier, epoch_changes: &[EpochChange]) -> Result<(), Invalid> {
+        // The changes before such an order are the ancestor's, and do not follow our committee.
         for (at, epoch_change) in epoch_changes.iter().enumerate() {
             if let Some(ancestor) = self.taken_back_by(verifier, epoch_change) {
                 *self = ancestor.trace(verifier, self.ring(), &epoch_changes[at..])?;
-                break;
+                return Ok(());
             }
+        }
+        for epoch_change in epoch_changes {
             if let Some(next) = verifier.epoch_change(self.committee(), epoch_change)? {
                 Arc::make_mut(&mut self.committees).push(Arc::new(next.into_inner()));
                 Arc::make_mut(&mut self.epoch_changes).push(epoch_change.clone());

@@ -249,7 +249,8 @@ impl SimulatedDisk {
 
     pub fn checkpoint(&self, snapshot: &Snapshot) {
         let (ring, header) = (snapshot.ring(), &snapshot.certificate.header);
-        if ring != ring.founded() && !self.contents.lock().heights.contains_key(&ring) {
+        let stored = self.contents.lock().heights.get(&ring).copied();
+        if snapshot.may_inherit_nodes(stored) {
             self.copy_inherited_nodes(snapshot);
         }
         let contents = &mut *self.contents.lock();

@@ -1,14 +1,15 @@
 //! Rule F6: whatever a server has voted to commit is set aside before it is dropped.
 
 use keel_admin::LastCopies;
+use keel_client::Recency;
 use keel_machine::RareEvent;
-use keel_proof::{Blob, Outcome, ServerId, VersionNumber};
-use keel_sim::{Ask, Node, Sim};
+use keel_proof::{Blob, Condition, Outcome, ServerId, VersionNumber};
+use keel_sim::{Ask, Node, Sim, Told};
 use keel_wire::Message;
 use keel_wire::reads::ToReads;
 
 use crate::recoveries::{is_commit, recover, save_known_only_to_its_user};
-use crate::{JOB, cluster, save, secs, servers};
+use crate::{JOB, RING, cluster, save, secs, servers};
 
 fn bytes_of(sim: &Sim, number: VersionNumber) -> Blob {
     let call = sim.history.calls.iter().rfind(|call| call.outcome() == Some(Outcome::Saved(number)));
@@ -64,6 +65,78 @@ fn the_saves_of_a_child_ring_are_set_aside_if_a_recovery_drops_its_split() {
     sim.run_for(secs(20));
     dropped.iter().for_each(|(number, bytes)| assert_set_aside(&sim, &lost, *number, bytes));
     assert_eq!(sim.set_aside(lost[0], &sim.file("file"), kept), None);
+}
+
+/// Only server 0 survives a split at this path that it has not heard of. Returns the others, and their saves.
+fn drop_a_split(sim: &mut Sim, at: &str, saves: usize) -> (Vec<ServerId>, Vec<(VersionNumber, Blob)>) {
+    let lost = Vec::from_iter(sim.members(RING).into_iter().filter(|it| *it != ServerId(0)));
+    let others = sim.directory.servers.keys().filter(|it| !lost.contains(it));
+    sim.isolate(&Vec::from_iter(others.map(|it| Node::Server(*it))));
+    let mut numbers = vec![save(sim, 1, 100)];
+    crate::leavers::split_at(sim, at);
+    numbers.extend((0..saves).map(|_| save(sim, 1, 100)));
+    sim.run_for(secs(12));
+    lost.iter().for_each(|server| sim.cut_power(*server));
+    sim.reconnect();
+    recover(sim, &lost).unwrap();
+    lost.iter().for_each(|server| sim.start(*server));
+    sim.run_for(secs(20));
+    (lost, numbers.into_iter().map(|number| (number, bytes_of(sim, number))).collect())
+}
+
+fn restart_primaries(sim: &mut Sim) {
+    sim.shape.primaries().into_iter().for_each(|server| sim.kill(server));
+    sim.run_for(secs(1));
+    sim.shape.primaries().into_iter().for_each(|server| sim.start(server));
+    sim.run_for(secs(10));
+}
+
+/// The dropped child ring may be higher than the new split, have other members, and still be in the checkpoint.
+#[test]
+fn a_child_ring_with_the_id_of_a_dropped_one_keeps_its_files_through_a_restart() {
+    for (saves, moves_back, stalls) in
+        [(1, true, false), (1, true, true), (400, true, false), (1, false, false)]
+    {
+        let mut sim = cluster(1, 1..4);
+        let ask = Ask::Save(sim.file("old"), vec![7; 100].into(), Condition::Always);
+        sim.call(2, ask);
+        sim.run_for(secs(2));
+        drop_a_split(&mut sim, "a", saves);
+        if moves_back {
+            let spares = sim.members(RING).into_iter().filter(|it| *it != ServerId(0));
+            spares.for_each(|spare| _ = crate::replace(&mut sim, vec![spare]));
+        }
+        let number = save(&mut sim, 2, 100);
+        sim.run_for(secs(12));
+        for server in sim.shape.primaries().into_iter().filter(|_| stalls) {
+            sim.stall_checkpoints(server, secs(20));
+        }
+        crate::leavers::split_at(&mut sim, "b");
+        sim.run_for(secs(2));
+        restart_primaries(&mut sim);
+        let bytes = bytes_of(&sim, number);
+        for (path, bytes) in [("file", bytes), ("old", vec![7; 100].into())] {
+            let told = sim.call(3, Ask::read(sim.file(path), Recency::Fresh)).told();
+            assert!(
+                matches!(told, Some(Told::Found(_, it)) if *it == bytes),
+                "{saves} {moves_back} {stalls}"
+            );
+        }
+        save(&mut sim, 2, 100);
+    }
+}
+
+#[test]
+fn the_saves_of_two_dropped_child_rings_with_one_id_are_set_aside() {
+    let mut sim = cluster(1, 1..4);
+    sim.run_for(secs(2));
+    for at in ["a", "b"] {
+        let (lost, dropped) = drop_a_split(&mut sim, at, 1);
+        dropped.iter().for_each(|(number, bytes)| assert_set_aside(&sim, &lost, *number, bytes));
+        restart_primaries(&mut sim);
+        let spares = sim.members(RING).into_iter().filter(|it| *it != ServerId(0));
+        spares.for_each(|spare| _ = crate::replace(&mut sim, vec![spare]));
+    }
 }
 
 /// Two signers are put back, and go on with the member that missed the save. No order shows where the histories part.

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use keel_machine::{Part, Snapshot, Write};
 use keel_proof::state::State;
-use keel_proof::{Epoch, EpochChange, Header, Role, Verifier, View};
+use keel_proof::{Epoch, EpochChain, EpochChange, Header, Role, Verifier, View};
 
 use crate::fixture::{RING, Server, certify, key, saved};
 
@@ -55,6 +55,31 @@ fn a_child_ring_keeps_its_state_through_restarts_when_its_parent_moves_on_or_is_
     let [snapshot] = &running.recovered.snapshots[..] else { panic!("one ring is left") };
     assert_eq!((snapshot.ring(), snapshot.state.root()), (ring, root));
     assert!(whole(snapshot.state.clone()));
+}
+
+#[test]
+fn a_child_ring_with_the_id_of_a_dropped_one_inherits_its_nodes_too() {
+    let server = Server::new(Role::Primary);
+    let running = server.start();
+    let split = |mut epoch_chain: EpochChain, state: &State| {
+        running.checkpoint(certify(epoch_chain.clone(), 2, state, None));
+        let successors = epoch_chain.committee().halves(&key(1000), View(0)).unwrap().to_vec();
+        let last = certify(epoch_chain.clone(), 3, state, Some(Header::digest_of_successors(&successors)));
+        let (certificate, order) = (last.certificate.clone().into_inner(), Some(server.order_split()));
+        let handover = EpochChange::Handover { certificate, successors, order };
+        epoch_chain.extend(&Verifier::default(), &[handover]).unwrap();
+        let epoch_chain = epoch_chain.child_rings(Epoch(0)).next().unwrap();
+        let state = state.branch(running.store.disk().nodes(epoch_chain.ring()));
+        running.checkpoint(Snapshot { epoch_chain, state, certificate: last.certificate });
+    };
+    let kept = server.certify(1, &saved(&State::empty(running.store.disk().nodes(RING)), 0..10));
+    split(kept.epoch_chain.clone(), &kept.state);
+    split(server.recover(&kept), &saved(&kept.state, 0..2000));
+    drop((kept, running));
+
+    let running = server.start();
+    let [_, child] = &running.recovered.snapshots[..] else { panic!("a ring has lost its state") };
+    assert!((1000..2000).all(|file| matches!(child.state.latest(&key(file)), Ok(Some(_)))));
 }
 
 #[test]
