@@ -50,29 +50,23 @@ impl Dropped {
         let ours = branch.epoch_chain.since(cut.last_header().epoch).first();
         let last = ours.into_iter().chain([cut]).map(|it| it.last_header()).min_by_key(|it| it.height)?;
         // If the ring had forked below the cut, only the other state could show where.
-        let had_forked = term_at(branch, last.height).is_some_and(|ours| ours != last.term);
+        let had_forked =
+            header.term != last.term && may_differ(term_at(branch, last.height), Ok(Some(last.term)));
         let kept = if had_forked { Default::default() } else { (last.height, last.time) };
         Some(Self::new(branch, cut.ends().ok()?.next(), kept))
     }
 
-    /// `None` unless the two states are on different branches, which members with old disks can make with no recovery.
+    /// `None` unless the two states may be on different branches, which members with old disks can make with no recovery.
     pub fn beside<'a>(ours: impl Into<Branch<'a>>, theirs: &Snapshot) -> Option<Box<Self>> {
         let (ours, theirs) = (ours.into(), Branch::from(theirs));
-        let differ = |height| {
-            let terms = term_at(ours, Height(height)).zip(term_at(theirs, Height(height)));
-            terms.map(|(ours, theirs)| ours != theirs)
-        };
-        let is_unread =
-            |height| [ours, theirs].iter().any(|it| it.state.term_at(it.header, Height(height)).is_err());
+        let differ = |height| may_differ(term_at(ours, Height(height)), term_at(theirs, Height(height)));
         let (mut shared, mut parted) = (0, ours.header.height.min(theirs.header.height).0);
-        if !differ(parted)? {
+        if ours.header.term == theirs.header.term || !differ(parted) {
             return None;
         }
         while shared + 1 < parted {
             let middle = shared.midpoint(parted);
-            // ⚠ A state that cannot be read now may be read by the time of the copy, which must then leave nothing out.
-            *(if differ(middle).unwrap_or_else(|| is_unread(middle)) { &mut parted } else { &mut shared }) =
-                middle;
+            *(if differ(middle) { &mut parted } else { &mut shared }) = middle;
         }
         Some(Self::new(ours, theirs.header.epoch, (Height(shared), Time(u64::MAX))))
     }
@@ -148,10 +142,21 @@ impl Dropped {
     }
 }
 
-/// `None` if the state does not list that height, or is damaged and its header does not tell.
-fn term_at(branch: Branch, height: Height) -> Option<Term> {
-    let own = (height == branch.header.height).then_some(branch.header.term);
-    branch.state.term_at(branch.header, height).unwrap_or(own)
+/// `None` if the state does not list that height.
+type TermAt = Result<Option<Term>, MissingNode>;
+
+/// The header answers for its own height, so a damaged state that is only being repaired is not taken for a fork.
+fn term_at(branch: Branch, height: Height) -> TermAt {
+    if height >= branch.header.height {
+        return Ok(Some(branch.header.term));
+    }
+    branch.state.term_at(branch.header, height)
+}
+
+/// A term that cannot be read rules no fork out.
+fn may_differ(ours: TermAt, theirs: TermAt) -> bool {
+    let (Ok(ours), Ok(theirs)) = (ours, theirs) else { return true };
+    ours.zip(theirs).is_some_and(|(ours, theirs)| ours != theirs)
 }
 
 impl fmt::Debug for Dropped {

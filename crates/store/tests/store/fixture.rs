@@ -108,8 +108,17 @@ impl Server {
 }
 
 pub fn certify(epoch_chain: EpochChain, height: u64, state: &State, handover: Option<Hash>) -> Snapshot {
+    certify_as(epoch_chain, height, state, |header| header.handover = handover)
+}
+
+pub fn certify_as(
+    epoch_chain: EpochChain,
+    height: u64,
+    state: &State,
+    amend: impl FnOnce(&mut Header),
+) -> Snapshot {
     let committee = epoch_chain.committee();
-    let header = Header {
+    let mut header = Header {
         cluster: committee.cluster,
         ring: committee.ring,
         range: committee.range.clone(),
@@ -119,12 +128,13 @@ pub fn certify(epoch_chain: EpochChain, height: u64, state: &State, handover: Op
         time: Time(0),
         batch: Hash::default(),
         root: state.root(),
-        handover,
+        handover: None,
         updates: 0,
         era: committee.era,
         ruleset: keel_proof::Ruleset::NEWEST,
         term: Default::default(),
     };
+    amend(&mut header);
     let statement = committee.statement(Claim::Vote(Phase::Commit, header.vote_target(View(0))));
     let votes = (0..3).map(ServerId).map(|id| (id, BatchSignature::alone(&voting(id), &statement))).collect();
     let quorum = QuorumCert { phase: Phase::Commit, view: View(0), header, votes };

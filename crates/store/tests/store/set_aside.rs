@@ -2,12 +2,12 @@
 
 use std::fs;
 
-use keel_machine::{Dropped, Part, Write};
+use keel_machine::{Dropped, Part, Snapshot, Write};
 use keel_proof::content::{ChunkId, split};
-use keel_proof::state::State;
-use keel_proof::{Blob, Height, Role, Time, Version};
+use keel_proof::state::{Mark, State};
+use keel_proof::{Blob, Hash, Height, Role, Term, Time, Version, View};
 
-use crate::fixture::{RING, Server, chunk, key, saved};
+use crate::fixture::{RING, Server, certify_as, chunk, key, saved};
 
 #[test]
 fn the_dropped_versions_are_copied_out_once_with_the_bytes_that_the_disk_has() {
@@ -118,4 +118,24 @@ fn a_state_that_cannot_be_read_now_does_not_pass_for_damaged() {
     running.store.write(Part::Consensus, Write::SetAside(dropped));
     running.store.checkpoint(Part::Consensus, keel_machine::Ticket(1), Vec::new());
     assert!(matches!(running.completions.recv(), Ok(keel_store::Completion::Failed(_))));
+}
+
+#[test]
+fn a_list_of_terms_that_cannot_be_read_hides_no_fork_and_makes_none_of_a_repair() {
+    let server = Server::new(Role::Primary);
+    let running = server.start();
+    let nodes = || running.store.disk().nodes(RING);
+    let at = |height, term, state: &State| {
+        let chain = server.directory.epoch_chain(RING).unwrap();
+        certify_as(chain, height, state, |header| header.term = Term(term))
+    };
+    // Their history has term 1 up to height 5, and then term 3.
+    let mut changes = State::empty(nodes()).change();
+    changes.begin_term(Mark { term: Term(1), height: Height(5) }, View(1)).unwrap();
+    let (sound, unreadable) = (changes.finish().unwrap(), State::stored(Hash::of_bytes(b"gone"), nodes()));
+    let forks = |ours: Snapshot, theirs| Dropped::beside(&ours, &at(9, 3, theirs)).is_some();
+    assert!(forks(at(7, 2, &unreadable), &sound));
+    assert!(forks(at(7, 2, &sound), &unreadable));
+    assert!(!forks(at(4, 1, &unreadable), &sound));
+    assert!(!forks(at(7, 3, &unreadable), &unreadable));
 }
