@@ -61,7 +61,10 @@ fn main() {
 }
 
 fn run() -> ExitCode {
-    let Cli { command, options } = Cli::parse();
+    let Cli { mut command, options } = Cli::parse();
+    if let Command::Operator(commands::admin::Command::Admin { signing, .. }) = &mut command {
+        signing.gather_keys(Cli::command());
+    }
     let result = match command {
         Command::User(command) => commands::user::run(&command, &options),
         Command::Mounts(command) => commands::mount::run(&command, &options),

@@ -202,6 +202,16 @@ fn a_recovery_that_is_run_again_has_its_order_signed_anew_only_if_it_was_used() 
     assert!(succeeded, "{said}");
 }
 
+#[test]
+fn keys_sign_whether_they_stand_before_the_job_or_after_it() {
+    let cluster = Installation::running();
+    // A key that was dropped would not be looked for.
+    let mut order = cluster.admin(&["--key", "absent.key", "invite", "--key", "bo/user.key", "una"]);
+    fails(&mut order, 1, "absent.key");
+    let keys = ["ann", "di"].map(|person| cluster.key_of(person));
+    succeeds(&mut cluster.order(&["rotate", "--key", "di/user.key", "--threshold", "2", &keys[0], &keys[1]]));
+}
+
 /// The catalog's only survivor has missed the change of administrators.
 #[test]
 fn the_catalog_is_recovered_by_administrators_whose_appointment_it_has_lost() {

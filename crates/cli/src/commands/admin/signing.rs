@@ -1,6 +1,7 @@
 //! The options of commands that sign orders: which keys sign, and whether to ask first.
 
 use std::io::{self, Write};
+use std::iter::successors;
 use std::path::PathBuf;
 
 use anyhow::{Result, bail};
@@ -17,6 +18,23 @@ pub struct Signing {
 }
 
 impl Signing {
+    /// Takes the keys from before and after each subcommand. Of a global option, clap keeps only the last level's values.
+    pub fn gather_keys(&mut self, keel: clap::Command) {
+        fn at_each_level(command: clap::Command, key: &clap::Arg) -> clap::Command {
+            command.mut_subcommands(|it| at_each_level(it.arg(key), key))
+        }
+        let keel = keel.mut_subcommand("admin", |admin| {
+            let admin = admin.mut_arg("keys", |it| it.global(false));
+            let key =
+                admin.get_arguments().find(|it| it.get_id() == "keys").expect("it was just changed").clone();
+            at_each_level(admin, &key)
+        });
+        let matches = keel.get_matches();
+        let levels = successors(matches.subcommand(), |(_, level)| level.subcommand());
+        self.keys =
+            levels.flat_map(|(_, level)| level.get_many::<PathBuf>("keys")).flatten().cloned().collect();
+    }
+
     pub fn confirm(&self, question: &str) -> Result<()> {
         confirm(self.yes, question)
     }
