@@ -39,6 +39,8 @@ pub struct Dropped {
     kept: (Height, Time),
     /// If set, only the files count that this later state has replaced.
     replaced_in: Option<State>,
+    /// Whether the dropped saves are those that the state lacks. Only their chunks can be kept.
+    pub is_unlisted: bool,
 }
 
 impl Dropped {
@@ -88,6 +90,12 @@ impl Dropped {
         Box::new(Self { replaced_in, range: header.range.clone(), ..*Self::whole(ours, header.epoch.next()) })
     }
 
+    /// For a header whose state we have lost. `ours` is the earlier state that we still have, which may be empty.
+    pub fn unlisted(ours: Branch, lost: &Header, by: Epoch) -> Box<Self> {
+        let nothing = Self::above(Branch { header: lost, ..ours }, lost, by);
+        Box::new(Self { is_unlisted: true, ..*nothing })
+    }
+
     fn new(branch: Branch, by: Epoch, kept: (Height, Time)) -> Box<Self> {
         let Header { term, range, .. } = branch.header.clone();
         Box::new(Self {
@@ -98,6 +106,7 @@ impl Dropped {
             state: branch.state.clone(),
             kept,
             replaced_in: None,
+            is_unlisted: false,
         })
     }
 
@@ -114,12 +123,17 @@ impl Dropped {
 
     /// The versions that the other history may lack. An error ends them.
     pub fn versions(&self) -> impl Iterator<Item = Result<(Key, Version), MissingNode>> {
+        self.all_versions().filter(|it| it.as_ref().map_or(true, |(key, it)| self.is_dropped(key, it)))
+    }
+
+    /// The state's versions, whether or not they are dropped. An error ends them.
+    pub fn all_versions(&self) -> impl Iterator<Item = Result<(Key, Version), MissingNode>> {
         let mut next = Some(Bookmark::default());
         let pieces = std::iter::from_fn(move || {
             Some(match self.state.versions(&self.range, &next.take()?, STEP) {
                 Ok((versions, rest)) => {
                     next = rest;
-                    Vec::from_iter(versions.into_iter().filter(|(key, it)| self.is_dropped(key, it)).map(Ok))
+                    Vec::from_iter(versions.into_iter().map(Ok))
                 }
                 Err(missing) => vec![Err(missing)],
             })

@@ -4,7 +4,7 @@
 //! set-aside/ring-R-before-epoch-E-T/versions.tsv   one line for each version, with the name of its content
 //! set-aside/ring-R-before-epoch-E-T/labels.tsv     one line for each label of those versions
 //! set-aside/ring-R-before-epoch-E-T/HASH           a version's content
-//! set-aside/ring-R-before-epoch-E-T/HASH.chunk     one chunk of a content that is private, or could not be joined
+//! set-aside/ring-R-before-epoch-E-T/HASH.chunk     one chunk of a content that is private, could not be joined, or has lost its name
 //! set-aside/ring-R-before-epoch-E-T/HASH.private   a private version, from which a member can decrypt those chunks
 //! copied-out/DIGEST                                 an empty file for each dropped state that needs no further copy
 //! ```
@@ -12,6 +12,7 @@
 use std::collections::HashSet;
 use std::fs::{self, File};
 use std::io::{self, BufRead, BufReader, BufWriter, Write};
+use std::iter::successors;
 use std::path::Path;
 use std::time::Instant;
 
@@ -29,6 +30,9 @@ const COPIED_OUT: &str = "copied-out";
 
 const LIST: &str = "versions.tsv";
 const LABELS: &str = "labels.tsv";
+
+/// How many chunks are listed at once.
+const PAGE: usize = 1024;
 
 /// The pins of a copy are not its ring's, which the other parts release as they please, nor those of another copy.
 pub fn pins_of(dropped: &Dropped) -> (RingId, Time) {
@@ -96,6 +100,11 @@ fn copy_out(shared: &Shared, dropped: &Dropped) -> io::Result<bool> {
             has_news = true;
         }
     }
+    if dropped.is_unlisted || !is_whole && nth == 1 {
+        let (copied, left_out) = copy_unlisted(shared, &draft, dropped)?;
+        writeln!(list, "{copied} chunks of unknown versions, and no room for {left_out} more")?;
+        has_news |= copied + left_out > 0;
+    }
     let (list, labels) = (list.into_inner()?, labels.into_inner()?);
     if !has_news {
         // An earlier run may have left content here.
@@ -110,6 +119,42 @@ fn copy_out(shared: &Shared, dropped: &Dropped) -> io::Result<bool> {
     fs::rename(&draft, &done)?;
     shared.device.sync_folder(&all)?;
     shared.device.sync_folder(&shared.folder).map(|()| is_whole)
+}
+
+/// Copies the range's chunks that no readable version has, since any may be of a dropped save. They may be a whole ring's, so
+/// they get half of the room. Returns how many it copied, and how many it left out.
+fn copy_unlisted(shared: &Shared, folder: &Path, dropped: &Dropped) -> io::Result<(u64, u64)> {
+    let (mut listed, mut visited) = (HashSet::new(), Visited::default());
+    for (key, version) in dropped.all_versions().flatten() {
+        let Some(content) = version.content else { continue };
+        let mut chunks = DistinctWalk::new(key.project, content).map_err(io::Error::other)?;
+        while let Some((id, size)) = chunks.need(&mut visited) {
+            listed.insert(id);
+            if size.is_none() && read(shared, &id)?.is_none_or(|index| chunks.open(&index).is_err()) {
+                chunks.skip();
+            }
+        }
+    }
+    let (spared, mut copied, mut left_out) = (room(folder) / 2, 0, 0);
+    let first = ChunkId { project: dropped.range.start.project, hash: Hash::default() };
+    let pages = successors(Some(shared.kept_after(Some(first), PAGE)), |page| {
+        page.last().map(|(last, _)| shared.kept_after(Some(*last), PAGE))
+    });
+    let in_range = pages.flatten().take_while(|(id, _)| dropped.range.meets(id.project));
+    for (id, kept) in in_range.filter(|(id, _)| !listed.contains(id)) {
+        if kept.size > room(folder).saturating_sub(spared) {
+            left_out += 1;
+        } else if let Some(bytes) = read(shared, &id)? {
+            write_chunk(shared, folder, &id, &bytes)?;
+            copied += 1;
+        }
+    }
+    Ok((copied, left_out))
+}
+
+fn write_chunk(shared: &Shared, folder: &Path, id: &ChunkId, bytes: &[u8]) -> io::Result<()> {
+    let mut file = File::create(folder.join(format!("{}.chunk", id.hash)))?;
+    file.write_all(bytes).and_then(|()| shared.device.sync(&file))
 }
 
 /// A version's line in the list, but for its content.
@@ -162,8 +207,7 @@ fn copy(
     while let Some((id, size)) = chunks.need(&mut visited) {
         let bytes = read(shared, &id)?;
         if let Some(bytes) = &bytes {
-            let mut file = File::create(folder.join(format!("{}.chunk", id.hash)))?;
-            file.write_all(bytes).and_then(|()| shared.device.sync(&file))?;
+            write_chunk(shared, folder, &id, bytes)?;
             found += 1;
         }
         if size.is_none() && bytes.is_none_or(|index| chunks.open(&index).is_err()) {

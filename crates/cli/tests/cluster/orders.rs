@@ -55,7 +55,7 @@ impl Installation {
         self.keel("cy", &["admin", "sign", "forged.keel", "--yes"])
     }
 
-    fn add(&mut self, names: &[&str]) {
+    pub fn add(&mut self, names: &[&str]) {
         names.iter().for_each(|name| self.prepare(name, &[]));
         succeeds(&mut self.order(&["add", "cluster.toml"]));
         names.iter().for_each(|name| self.install(name));

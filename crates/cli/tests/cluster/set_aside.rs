@@ -51,6 +51,30 @@ fn the_servers_of_a_dropped_split_set_both_halves_aside_and_are_removed_without_
 }
 
 #[test]
+fn a_server_that_has_lost_its_state_sets_aside_the_chunks_of_dropped_saves() {
+    let mut cluster = Installation::running();
+    succeeds(&mut cluster.order(&["invite", "una"]));
+    succeeds(&mut cluster.keel("una", &["login", "una.invite"]));
+    succeeds(&mut cluster.keel("una", &["project", "create", "p"]));
+    cluster.add(&["a-2", "b-2", "c-2"]);
+    cluster.await_all_well();
+    let nodes = LOST.map(|name| cluster.path(name).join("data/nodes"));
+    eventually("the rings have checkpoints", || {
+        nodes.iter().all(|it| fs::read_dir(it).is_ok_and(|rings| rings.count() > 1))
+    });
+
+    cluster.stop("d-1", Signal::KILL);
+    fs::write(cluster.path("f"), "apple").unwrap();
+    succeeds(&mut cluster.keel("una", &["cp", "f", "keel://p/f"]));
+    LOST.iter().for_each(|name| _ = cluster.stop(name, Signal::KILL));
+    nodes.iter().for_each(|it| fs::remove_dir_all(it).unwrap());
+    cluster.start("d-1");
+    succeeds(&mut cluster.order(&["recover", "--lost", &LOST.join(",")]));
+    LOST.iter().for_each(|name| cluster.start(name));
+    eventually("it is set aside", || LOST.iter().all(|server| has_set_aside(&cluster, server, "apple")));
+}
+
+#[test]
 fn the_author_decrypts_a_private_file_that_was_set_aside_with_its_labels() {
     let (mut cluster, spares) = (Installation::running(), ["a-2", "b-2", "c-2"]);
     succeeds(&mut cluster.order(&["invite", "una"]));

@@ -16,8 +16,8 @@ use std::time::Duration;
 
 use keel_machine::{Action, Event, Instant, Part, RareEvent};
 use keel_proof::{
-    BatchSignature, Block, Claim, Epoch, EpochChain, Hash, Height, Member, Op, Phase, Position, ProvenOrder,
-    QuorumCert, ServerId, Time, View,
+    BatchSignature, Block, Claim, Epoch, EpochChain, Hash, Header, Height, Member, Op, Phase, Position,
+    ProvenOrder, QuorumCert, ServerId, Time, View,
 };
 use keel_wire::Message;
 use keel_wire::consensus::{SyncInfo, ToMember};
@@ -205,7 +205,10 @@ impl Replica {
                 ReplicaRecord::Block(block) => self.recover_block(ctx, block),
                 ReplicaRecord::VoteState(vote_state) => logged_state = Some(vote_state),
                 ReplicaRecord::QuorumCert(quorum) => self.recover_quorum_cert(ctx, quorum),
-                ReplicaRecord::EpochChange(epoch_change) => _ = self.follow(ctx, &[epoch_change]),
+                ReplicaRecord::EpochChange(epoch_change) => {
+                    self.note_unheld_lock();
+                    _ = self.follow(ctx, &[epoch_change]);
+                }
                 ReplicaRecord::Evidence(evidence) => _ = self.on_evidence(ctx, *evidence),
                 ReplicaRecord::Joining(proven_order) => self.membership.hold(*proven_order),
                 ReplicaRecord::ReservedVotes(votes) => _ = self.reservations.keep(&votes),
@@ -231,8 +234,18 @@ impl Replica {
             self.restart.high_water =
                 Some(HighWater { vote_state: self.pbft.state(), lock: self.pbft.locked_at() });
         }
-        let unheld = self.pbft.lock().filter(|lock| self.blocks.lacks(lock));
-        self.restart.unheld_lock = unheld.map(|lock| Arc::clone(lock));
+        self.note_unheld_lock();
+    }
+
+    fn note_unheld_lock(&mut self) {
+        if let Some(lock) = self.pbft.lock() {
+            self.restart.unheld_lock = self.blocks.lacks(lock).then(|| Arc::clone(lock));
+        }
+    }
+
+    /// The header of [`Restart::unheld_lock`], in any epoch, until we hold it or a later one is final.
+    pub(super) fn lost_header(&self) -> Option<&Header> {
+        self.restart.unheld_lock.as_ref().filter(|lock| self.blocks.lacks(lock)).map(|lock| &lock.header)
     }
 
     /// [`Restart::unheld_lock`], until we hold that header or a later one, or its epoch ends.

@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use keel_execution::{Executed, LONGEST_GAP};
 use keel_machine::{Action, Branch, Dropped, RareEvent, Write};
-use keel_proof::{EpochChain, Header, QuorumCert};
+use keel_proof::{Epoch, EpochChain, Header, QuorumCert};
 
 use super::Replica;
 use crate::ctx::Ctx;
@@ -41,6 +41,23 @@ impl Replica {
         if epoch_chain.since(self.pbft.committee().epoch).iter().any(|it| it.recovery_order().is_some()) {
             self.set_aside(ctx, |ours| Dropped::of(ours, epoch_chain));
         }
+        let mut later = epoch_chain.committees().iter().filter(|it| it.epoch > self.pbft.committee().epoch);
+        if let Some(&Header { epoch, height, .. }) = self.lost_header()
+            && let Some(lossy) = later.find(|it| it.is_provisional)
+            && epoch_chain.has_lost(epoch, height)
+            && !self.epoch_chain.has_lost(epoch, height)
+        {
+            self.set_unlisted_aside(ctx, lossy.epoch);
+        }
+    }
+
+    /// If the start did not lead to all that we have voted to commit, has the store copy out the chunks that our state lacks.
+    fn set_unlisted_aside(&self, ctx: &mut Ctx, by: Epoch) {
+        let Some(lost) = self.lost_header() else { return };
+        let Executed { header, state, .. } = self.blocks.last();
+        let ours = Branch { epoch_chain: &self.epoch_chain, header, state };
+        ctx.rare(self.ring(), RareEvent::SetStateAside);
+        ctx.out.push(Action::Write(Write::SetAside(Dropped::unlisted(ours, lost, by))));
     }
 
     /// Sets aside the locks that this header drops as it becomes final. A view change drops only what was never saved, but
@@ -77,6 +94,7 @@ impl Replica {
             self.set_aside(ctx, |state| {
                 cut(state).or_else(|| Some(Dropped::whole(state, ours.epoch.next())))
             });
+            self.set_unlisted_aside(ctx, ours.epoch.next());
         }
         is_due
     }

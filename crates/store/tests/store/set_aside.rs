@@ -5,7 +5,7 @@ use std::fs;
 use keel_machine::{Dropped, Part, Snapshot, Write};
 use keel_proof::content::{ChunkId, split};
 use keel_proof::state::{Mark, State};
-use keel_proof::{Blob, Hash, Height, Role, Term, Time, Version, View};
+use keel_proof::{Blob, Epoch, Hash, Height, Key, ProjectId, Role, Term, Time, Version, View};
 
 use crate::fixture::{RING, Server, certify_as, chunk, key, saved};
 
@@ -138,4 +138,35 @@ fn a_list_of_terms_that_cannot_be_read_hides_no_fork_and_makes_none_of_a_repair(
     assert!(forks(at(7, 2, &sound), &unreadable));
     assert!(!forks(at(4, 1, &unreadable), &sound));
     assert!(!forks(at(7, 3, &unreadable), &unreadable));
+}
+
+#[test]
+fn the_chunks_that_no_readable_version_has_are_copied_out_for_a_lost_or_damaged_state() {
+    for is_damaged in [false, true] {
+        let server = Server::new(Role::Primary);
+        let running = server.start();
+        let [listed, unlisted] = [0, 1].map(|it| {
+            let (content, chunks) = split(chunk(it, 1000).1);
+            let id = ChunkId { project: ProjectId::first_in(RING), hash: content.root };
+            running.store.write(Part::Consensus, Write::Chunk(id, chunks[0].bytes.clone()));
+            content
+        });
+        let nodes = running.store.disk().nodes(RING);
+        let first = saved(&State::empty(nodes.clone()), 0..1);
+        let version = Version { content: Some(listed), ..first.latest(&key(0)).unwrap().unwrap() };
+        let mut changes = first.change();
+        changes.add_version(&Key::new(ProjectId::first_in(RING), "kept"), None, &version).unwrap();
+        let kept = server.certify(1, &changes.finish().unwrap());
+        let lost = server.certify(2, &State::stored(Hash::of_bytes(b"gone"), nodes));
+        let dropped = match is_damaged {
+            true => Dropped::of(&lost, &server.recover(&kept)).unwrap(),
+            false => Dropped::unlisted((&kept).into(), &lost.certificate.header, Epoch(101)),
+        };
+        running.store.write(Part::Consensus, Write::SetAside(dropped));
+        running.store.checkpoint(Part::Consensus, keel_machine::Ticket(1), Vec::new());
+        running.completions.recv().unwrap();
+        let folder = fs::read_dir(server.path("set-aside")).unwrap().next().unwrap().unwrap().path();
+        let copied = [listed, unlisted].map(|it| folder.join(format!("{}.chunk", it.root)).exists());
+        assert_eq!(copied, [is_damaged, true]);
+    }
 }
