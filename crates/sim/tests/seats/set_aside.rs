@@ -104,7 +104,7 @@ fn a_child_ring_with_the_id_of_a_dropped_one_keeps_its_files_through_a_restart()
         drop_a_split(&mut sim, "a", saves);
         if moves_back {
             let spares = sim.members(RING).into_iter().filter(|it| *it != ServerId(0));
-            spares.for_each(|spare| _ = crate::replace(&mut sim, vec![spare]));
+            spares.for_each(|spare| crate::replace(&mut sim, vec![spare]));
         }
         let number = save(&mut sim, 2, 100);
         sim.run_for(secs(12));
@@ -135,7 +135,7 @@ fn the_saves_of_two_dropped_child_rings_with_one_id_are_set_aside() {
         dropped.iter().for_each(|(number, bytes)| assert_set_aside(&sim, &lost, *number, bytes));
         restart_primaries(&mut sim);
         let spares = sim.members(RING).into_iter().filter(|it| *it != ServerId(0));
-        spares.for_each(|spare| _ = crate::replace(&mut sim, vec![spare]));
+        spares.for_each(|spare| crate::replace(&mut sim, vec![spare]));
     }
 }
 
