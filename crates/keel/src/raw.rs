@@ -202,12 +202,19 @@ impl Handle {
 
     /// Whether there is a folder at this key as recently as asked, and no file now. A disk cannot hold both.
     pub async fn is_only_a_folder(&self, key: &Key, recency: Recency) -> Result<bool, Error> {
-        let inside = Key::new(key.project, format!("{}/", key.path));
-        if first_in(&self.reader, inside, recency).await?.is_none() {
-            return Ok(false);
+        let look = async |reader: User, user: User| {
+            let inside = Key::new(key.project, format!("{}/", key.path));
+            if first_in(&reader, inside, recency).await?.is_none() {
+                return Ok(false);
+            }
+            let file = user.stat_stored(key, Pick::Latest, Recency::Fresh).await?.value;
+            Ok(file.is_none_or(|file| file.content.is_none()))
+        };
+        match look(self.reader.clone(), self.user.clone()).await {
+            // This only tells a save where to go.
+            Err(Error::Rewound { .. }) => look(self.reader.past_losses(), self.user.past_losses()).await,
+            found => found,
         }
-        let file = self.user.stat_stored(key, Pick::Latest, Recency::Fresh).await?.value;
-        Ok(file.is_none_or(|file| file.content.is_none()))
     }
 
     pub(crate) fn cache(&self) -> &Cache {

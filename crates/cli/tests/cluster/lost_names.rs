@@ -1,6 +1,7 @@
 //! What a project's name means after a recovery that has dropped a removal or a claim (rules W16 and W17).
 
 use std::fs;
+use std::os::unix::fs::PermissionsExt;
 use std::process::Command;
 
 use keel_client::{Profile, Recency, User};
@@ -524,4 +525,24 @@ fn n9_the_address_of_a_snapshot_whose_project_is_lost_means_no_other_files() {
             fails(&mut scene.keel("ada", "snapshot create reef paper"), 4, "never used twice");
         }
     }
+}
+
+#[test]
+fn a_private_save_goes_on_after_a_loss_and_hides_nothing() {
+    let mut scene = Scene::new();
+    scene.run("ada", "project create reef --private");
+    fs::set_permissions(scene.0.path("precious"), fs::Permissions::from_mode(0o600)).unwrap();
+    scene.run("ada", "cp precious keel://reef/old");
+    scene.lose(&[], |scene| _ = scene.run("ada", "cp precious keel://reef/dropped"));
+    scene.run("ada", "cp precious keel://reef/new");
+    succeeds(
+        scene
+            .keel("ada", "cp - keel://reef/old")
+            .stdin(fs::File::open(scene.0.path("cluster.toml")).unwrap()),
+    );
+    fails(&mut scene.keel("ada", "ls keel://reef"), 7, "accept-loss");
+    scene.run("ada", "accept-loss");
+    assert_eq!(scene.run("ada", "cat keel://reef/new"), "precious");
+    scene.run("ada", "cp keel://reef/old fetched");
+    assert_eq!(fs::metadata(scene.0.path("fetched")).unwrap().permissions().mode() & 0o777, 0o600);
 }

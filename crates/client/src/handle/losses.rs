@@ -6,7 +6,7 @@ use crate::{Error, Recency};
 
 impl User {
     /// This user, for the reads that only serve a save. Her saves go on though she has yet to accept a loss.
-    pub(super) fn past_losses(&self) -> Self {
+    pub fn past_losses(&self) -> Self {
         Self { session: self.session.past_losses(), start: None, ..self.clone() }
     }
 

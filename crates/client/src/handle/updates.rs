@@ -41,7 +41,11 @@ impl User {
         {
             return Ok(());
         }
-        let old = match Box::pin(self.stat(key, Pick::Latest, Recency::NEVER_BACKWARD)).await {
+        let mut found = Box::pin(self.stat(key, Pick::Latest, Recency::NEVER_BACKWARD)).await;
+        if matches!(found, Err(Error::Rewound { .. })) {
+            found = Box::pin(self.past_losses().stat(key, Pick::Latest, Recency::NEVER_BACKWARD)).await;
+        }
+        let old = match found {
             Err(error) if error.class() == Class::Unavailable => return Err(error),
             // A version that this user cannot read must not stand in the way of the next.
             found => found.ok().and_then(|found| found.value),
