@@ -18,6 +18,7 @@ use tokio_util::io::StreamReader;
 
 use crate::journal::{Attempt, Contents, Source, Token};
 use crate::remote::{Holder, Item, LEASES, Label, Reader, Remote, Save, Stored, Uploaded, is_of_leases};
+use crate::tree::folders_of;
 use crate::{Error, Result};
 
 const LABEL: &str = "keel.mount";
@@ -32,6 +33,9 @@ const PIECE_BYTES: u64 = 1 << 20;
 const MOST_CHANGES: usize = 4000;
 
 const MARKERS_AT_ONCE: usize = 128;
+
+/// Folders that lie deeper share their leases' folder, whose path is thus short enough.
+const LEASE_DEPTH: usize = 32;
 
 pub struct Cluster {
     pub project: Project,
@@ -160,10 +164,12 @@ impl Remote for Cluster {
         let Some(latest) = self.exact.latest_version(&lease_of(path)).await? else {
             return Ok((VersionNumber(0), None));
         };
-        let label = latest.metadata.get(LABEL).and_then(|label| parse_label(label));
-        // A lease that was copied or restored is nobody's.
-        let label = label.filter(|label| label.replaces.is_some_and(|it| latest.number.follows(it)));
-        Ok((latest.number, latest.content.and(label).map(|it| (Holder(it.token.0), latest.time.into()))))
+        Ok((latest.number, holder_of(&latest)))
+    }
+
+    async fn leases_below(&self, folder: &str) -> Result<Vec<(Holder, Timestamp)>> {
+        let entries = or_none(self.project.walk(&folder_of_lease(folder)).collect().await)?;
+        Ok(Vec::from_iter(entries.into_iter().flatten().filter_map(|entry| holder_of(&entry.version?))))
     }
 
     async fn set_lease(&self, path: &str, replaces: VersionNumber, holder: Option<Holder>) -> Result<()> {
@@ -203,7 +209,20 @@ fn or_none<T>(result: keel::Result<T>) -> keel::Result<Option<T>> {
 }
 
 fn lease_of(path: &str) -> String {
-    format!("{LEASES}/{:016x}", crc_fast::crc64_nvme(path.as_bytes()))
+    format!("{}{:016x}.lock", folder_of_lease(path), crc_fast::crc64_nvme(path.as_bytes()))
+}
+
+/// Leases lie in folders as their files do, so that a rename finds all those below one.
+fn folder_of_lease(path: &str) -> String {
+    let part = |folder: &str| format!("{:016x}/", crc_fast::crc64_nvme(folder.as_bytes()));
+    format!("{LEASES}/{}", String::from_iter(folders_of(path).take(LEASE_DEPTH).map(part)))
+}
+
+fn holder_of(lease: &Version) -> Option<(Holder, Timestamp)> {
+    let label = lease.metadata.get(LABEL).and_then(|label| parse_label(label));
+    // A lease that was copied or restored is nobody's.
+    let label = label.filter(|label| label.replaces.is_some_and(|it| lease.number.follows(it)));
+    lease.content.and(label).map(|it| (Holder(it.token.0), lease.time.into()))
 }
 
 fn label_text(Label { token, attempt, replaces }: Label) -> String {

@@ -112,6 +112,9 @@ pub trait Remote: Send + Sync + 'static {
     /// The latest version of this path's lease. If that is not a delete, also its holder and when it was saved.
     async fn lease(&self, path: &str) -> Result<(VersionNumber, Option<(Holder, Timestamp)>)>;
 
+    /// The holders of the leases at and below this folder, whether or not Keel has their files, and when each was saved.
+    async fn leases_below(&self, folder: &str) -> Result<Vec<(Holder, Timestamp)>>;
+
     /// Saves this path's lease, or removes it if there is no holder.
     async fn set_lease(&self, path: &str, replaces: VersionNumber, holder: Option<Holder>) -> Result<()>;
 

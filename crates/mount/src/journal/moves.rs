@@ -20,6 +20,8 @@ pub struct Move {
     pub files: Vec<MovingFile>,
     /// The latest version at the first file's new path, before the move.
     pub replaces: VersionNumber,
+    /// Names the mount that began it, as its leases do.
+    pub holder: Option<u64>,
 }
 
 #[derive(BorshSerialize, BorshDeserialize)]

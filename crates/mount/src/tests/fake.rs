@@ -305,6 +305,11 @@ impl Remote for Fake {
         self.read(|store, _| store.leases.get(path).copied().unwrap_or((VersionNumber(0), None))).await
     }
 
+    async fn leases_below(&self, folder: &str) -> Result<Vec<(Holder, Timestamp)>> {
+        let held = |(path, (_, held)): (&String, &Lease)| held.filter(|_| path.starts_with(folder));
+        self.read(|store, _| Vec::from_iter(store.leases.iter().filter_map(held))).await
+    }
+
     /// Leases are in a ring of their own, so this shows no newer state of the files.
     async fn set_lease(&self, path: &str, replaces: VersionNumber, holder: Option<Holder>) -> Result<()> {
         self.pause(50..100).await;

@@ -2,6 +2,7 @@
 
 use tokio_util::sync::CancellationToken;
 
+use super::renames::{until_it_has_begun_to_move, whole, with_a_saved_draft};
 use super::*;
 use crate::Error;
 use crate::lock_table::Lock;
@@ -378,5 +379,60 @@ fn of_a_lock_and_another_sites_rename_of_its_folder_just_one_succeeds() {
         };
         let (locked, renamed) = tokio::join!(lock, there.rename("d", "e", true));
         assert_ne!(locked.is_ok(), renamed.is_ok(), "{locked:?} {renamed:?}");
+    });
+}
+
+#[test]
+fn of_a_lock_and_another_sites_rename_of_its_file_just_one_succeeds() {
+    with_seeds(200, async |store| {
+        let [(here, mine), (there, _)] = two_sites(&store, "0").await;
+        let lock = async {
+            pass(fastrand::u64(..1000)).await;
+            here.volume.lock(mine, exclusive(1), None).await
+        };
+        let (locked, renamed) = tokio::join!(lock, there.rename("f", "g", true));
+        assert_ne!(locked.is_ok(), renamed.is_ok(), "{locked:?} {renamed:?}");
+    });
+}
+
+#[test]
+fn another_site_cannot_rename_the_folder_above_a_lock_in_a_new_folder() {
+    with_seeds(20, async |store| {
+        let (here, there) = (Site::new(&store).await, Site::new(&store).await);
+        here.mkdir("d").await.unwrap();
+        here.settle().await;
+        here.mkdir("d/job").await.unwrap();
+        let keep_it_new = async {
+            for number in 0..100 {
+                here.append(&format!("d/job/{number}"), "").await;
+                pass(100).await;
+            }
+        };
+        let rename = async {
+            here.volume.lock(here.open("d/job/lock").await.unwrap(), exclusive(1), None).await.unwrap();
+            assert_eq!(there.rename("d", "e", true).await.map_err(|it| it.errno()), Err(Errno::BUSY));
+        };
+        tokio::join!(keep_it_new, rename);
+    });
+}
+
+#[test]
+fn a_move_that_is_taken_up_after_a_kill_waits_for_a_lock() {
+    with_seeds(10, async |store| {
+        let mut here = with_a_saved_draft(&store).await;
+        tokio::select! { biased; () = until_it_has_begun_to_move(&store) => {}, _ = here.rename("draft", "final", true) => panic!() }
+        here.kill();
+        pass(61_000).await;
+        let there = Site::new(&store).await;
+        let theirs = there.open("draft/e").await.unwrap();
+        there.volume.lock(theirs, exclusive(1), None).await.unwrap();
+        there.save("draft/new", "x").await;
+        here.restart().await;
+        assert_eq!(here.volume.sync(ROOT).await.map_err(|it| it.errno()), Err(Errno::BUSY));
+        assert!(listing(&store).contains("draft/e"));
+        there.volume.close_handle(theirs, 1);
+        pass(60_000).await;
+        assert_eq!(listing(&store), format!("draft/new=x {}", whole("final")));
+        assert!(matches!(here.notices.lock()[..], [Notice::NotMoved { .. }]));
     });
 }

@@ -75,7 +75,7 @@ fn a_kill_leaves_a_new_folder_whole_under_one_of_its_names() {
 }
 
 /// A mount with a saved folder `draft`, which takes three requests to move.
-async fn with_a_saved_draft(store: &Shared<Store>) -> Site {
+pub async fn with_a_saved_draft(store: &Shared<Store>) -> Site {
     let site = Site::new(store).await;
     site.mkdir("draft").await.unwrap();
     for name in ["a", "b", "c", "d", "e"] {
@@ -86,11 +86,11 @@ async fn with_a_saved_draft(store: &Shared<Store>) -> Site {
     site
 }
 
-fn whole(name: &str) -> String {
+pub fn whole(name: &str) -> String {
     format!("{name}/= {name}/a=x {name}/b=x {name}/c=x {name}/d=x {name}/e=x")
 }
 
-async fn until_it_has_begun_to_move(store: &Shared<Store>) {
+pub async fn until_it_has_begun_to_move(store: &Shared<Store>) {
     while !listing(store).contains("final") {
         pass(1).await;
     }

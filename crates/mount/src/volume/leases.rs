@@ -5,7 +5,8 @@
 //! and its next holder begins with a round.
 //!
 //! A folder's rename has the leases of both its names. It takes those and then looks for leases below, while a lock
-//! takes its own and then looks for those above. So one of the two sees the other.
+//! takes its own and then looks for those above. So one of the two sees the other. A file's rename does likewise, with
+//! the [lease for moving](for_moving) its old name.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -59,7 +60,7 @@ impl Volume {
             }
             let catch_up = async {
                 let is_in_use = self.state.lock().leased().any(|(_, it)| it == name);
-                if !is_in_use && self.is_being_moved(name).await? {
+                if !is_in_use && !is_for_moving(name) && self.is_being_moved(name).await? {
                     return Ok(false);
                 }
                 self.freshness.reach(self.fresh_need()?).await?;
@@ -76,19 +77,55 @@ impl Volume {
 
     /// As [`Self::lease`], but it outwaits a rename that is itself waiting for a lock, and will fail.
     pub(super) async fn lease_for_a_lock(&self, name: &str) -> Result<Option<OwnedMutexGuard<Lease>>> {
-        let (lease, began) = (self.lease(name).await?, self.remote.now());
-        if lease.is_some() || !self.is_being_moved(name).await? {
-            return Ok(lease);
+        let patient_until = self.remote.now() + 2 * WAIT_FOR_LOCKS;
+        loop {
+            let lease = self.lease(name).await?;
+            if lease.is_some()
+                || self.remote.now() >= patient_until
+                || self.is_last_saved_elsewhere(name).await?
+            {
+                return Ok(lease);
+            }
+            while self.remote.now() < patient_until && self.is_being_moved(name).await? {
+                tokio::time::sleep(ASK_EVERY).await;
+            }
         }
-        while self.remote.now() < began + 2 * WAIT_FOR_LOCKS && self.is_being_moved(name).await? {
-            tokio::time::sleep(ASK_EVERY).await;
-        }
-        self.lease(name).await
     }
 
-    /// Whether another mount has the lease of a folder above this path.
+    async fn is_last_saved_elsewhere(&self, name: &str) -> Result<bool> {
+        Ok(self.remote.lease(name).await?.1.is_some_and(|(holder, _)| Some(holder) != self.settings.holder))
+    }
+
+    /// Runs the rename of this file under the lease that it needs.
+    pub(super) async fn with_lease_for_moving(
+        &self,
+        path: &str,
+        work: impl Future<Output = Result<()>>,
+    ) -> Result<()> {
+        let name = for_moving(path);
+        loop {
+            match self.lease(&name).await? {
+                Some(lease) => return self.use_up_leases([(&name, lease)], work).await,
+                None => tokio::time::sleep(ASK_EVERY.mul_f32(fastrand::f32())).await,
+            }
+        }
+    }
+
+    /// Takes the leases of both names of a folder, unless another mount has either.
+    pub(super) async fn lease_both<'a>(
+        &self,
+        mut names: [&'a str; 2],
+    ) -> Result<Option<[(&'a str, OwnedMutexGuard<Lease>); 2]>> {
+        names.sort();
+        let Some(first) = self.lease(names[0]).await? else { return Ok(None) };
+        Ok(self.lease(names[1]).await?.map(|second| [(names[0], first), (names[1], second)]))
+    }
+
+    /// Whether another mount may be renaming this file, or a folder above this path.
     async fn is_being_moved(&self, name: &str) -> Result<bool> {
-        let holders = try_join_all(folders_of(folder_of(name)).map(|folder| self.holder_of(folder))).await?;
+        let own = (!name.ends_with('/')).then(|| for_moving(name));
+        let names = folders_of(folder_of(name)).chain(own.as_deref());
+        let holders = try_join_all(names.map(|name| self.holder_of(name))).await?;
         Ok(holders.into_iter().any(|(_, holder)| holder.is_some() && holder != self.settings.holder))
     }
 
@@ -108,22 +145,20 @@ impl Volume {
     }
 
     /// Keeps leases while this work lasts, and then gives them up. After an outage that is left to [`Self::keep_leases`].
-    pub(super) async fn use_up_leases(
+    pub(super) async fn use_up_leases<const N: usize>(
         &self,
-        mut leases: [(&str, OwnedMutexGuard<Lease>); 2],
+        mut leases: [(&str, OwnedMutexGuard<Lease>); N],
         work: impl Future<Output = Result<()>>,
     ) -> Result<()> {
         let ended = Notify::new();
         let renew = async {
             while tokio::time::timeout(RENEW_EVERY, ended.notified()).await.is_err() {
-                let [(name, lease), (other_name, other)] = &mut leases;
-                _ = join(self.save_lease(name, lease), self.save_lease(other_name, other)).await;
+                join_all(leases.each_mut().map(|(name, lease)| self.save_lease(name, lease))).await;
             }
         };
         let (result, ()) = join(work.inspect(|_| ended.notify_one()), renew).await;
         if !matches!(result, Err(Error::Unavailable(_))) {
-            let [(name, lease), (other_name, other)] = &mut leases;
-            _ = join(self.remove_lease(name, lease), self.remove_lease(other_name, other)).await;
+            join_all(leases.each_mut().map(|(name, lease)| self.remove_lease(name, lease))).await;
         }
         result
     }
@@ -131,6 +166,17 @@ impl Volume {
     pub(super) async fn is_leased_elsewhere(&self, name: &str) -> Result<bool> {
         self.freshness.reach(self.need_to_show()?).await?;
         Ok(self.holder_of(name).await?.1.is_some_and(|holder| Some(holder) != self.settings.holder))
+    }
+
+    /// Whether another mount has the lease of this file, or one below this folder. It needs a round just before.
+    pub(super) async fn has_anothers_lease(&self, path: &str) -> Result<bool> {
+        if !path.ends_with('/') {
+            return self.is_leased_elsewhere(path).await;
+        }
+        let (now, leases) = (self.freshness.last_round().seconds, self.remote.leases_below(path).await?);
+        Ok(leases.into_iter().any(|(holder, since)| {
+            Some(holder) != self.settings.holder && now - since.seconds < LAPSES_AFTER_SECONDS
+        }))
     }
 
     /// A lease's latest version, and its holder unless it has lapsed. Only a fresh read counts against the caller.
@@ -189,12 +235,16 @@ impl Volume {
 
     async fn remove_lease(&self, name: &str, lease: &mut Lease) -> Result<()> {
         lease.renewed = None;
-        let (number, held) = self.remote.lease(name).await?;
-        if held.is_some_and(|(holder, _)| Some(holder) == self.settings.holder) {
-            self.remote.set_lease(name, number, None).await?;
-        }
+        self.remove_lease_of(self.settings.holder, name).await?;
         lease.may_be_own = false;
         Ok(())
+    }
+
+    pub(super) async fn remove_lease_of(&self, holder: Option<Holder>, name: &str) -> Result<()> {
+        match self.remote.lease(name).await? {
+            (number, Some((it, _))) if Some(it) == holder => self.remote.set_lease(name, number, None).await,
+            _ => Ok(()),
+        }
     }
 
     /// Has a lease given up, if a killed mount at this folder has left it.
@@ -277,4 +327,14 @@ impl Volume {
         };
         self.flush(tokens).await.or_else(Error::unless_conflict)
     }
+}
+
+/// The name of the lease for renaming this file, which no path has. Files share 256 of them, since each name counts
+/// against the quota for good, and most files that are renamed have a name that is used once.
+fn for_moving(path: &str) -> String {
+    format!("\0{}", crc_fast::crc64_nvme(path.as_bytes()) as u8)
+}
+
+fn is_for_moving(name: &str) -> bool {
+    name.starts_with('\0')
 }

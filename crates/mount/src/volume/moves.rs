@@ -1,17 +1,19 @@
 //! Moving a saved folder, which may take many requests. The first decides. If it has applied, this mount or the next
 //! moves the rest, whatever comes between.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
 use keel::exact::Renaming;
 use keel::{Kind, VersionNumber};
+use rustix::io::Errno;
 
 use super::Volume;
+use super::locks::ASK_EVERY;
 use super::names::RACES;
 use crate::journal::{Contents, Event, Move, MovingFile, Notice, Source};
-use crate::remote::{Save, Stored};
+use crate::remote::{Holder, Save, Stored};
 use crate::tree::is_within;
 use crate::{Error, Result};
 
@@ -83,23 +85,42 @@ impl Volume {
 
     async fn finish_move(&self, plan: &Move) -> Result<()> {
         if self.settle_first_request(plan).await? {
-            let moved = self.move_the_rest(plan, false).await?;
-            // What an earlier mount's programs wrote during the move follows its files.
-            let (pending, mut events) = (&mut self.state.lock().pending, Vec::new());
-            for (path, token) in pending.saves().below(&plan.from) {
-                if let Some((entry, (old, new))) = pending.get(token).zip(moved.get(path))
-                    && (entry.inode.is_none()
-                        && entry.sending.is_none()
-                        && entry.change.replaces == Some(*old))
-                {
-                    events
-                        .push((token, Event::Redirected { path: plan.new_path(path), replaces: Some(*new) }));
+            let names = [plan.from.as_str(), &plan.to];
+            let both = loop {
+                if let Some(both) = self.lease_both(names).await? {
+                    break both;
                 }
-            }
-            pending.record(events, self.remote.now())?;
+                // The mount that began it has ended, since this one has its journal.
+                let ended = plan.holder.map(Holder).filter(|it| Some(*it) != self.settings.holder);
+                for name in names {
+                    self.remove_lease_of(ended, name).await.or_else(Error::unless_conflict)?;
+                }
+                tokio::time::sleep(ASK_EVERY).await;
+            };
+            self.use_up_leases(both, self.resume_move(plan)).await?;
         }
         [&plan.from, &plan.to].into_iter().for_each(|name| self.inherit_lease(name));
         Ok(plan.end(&self.journal)?)
+    }
+
+    async fn resume_move(&self, plan: &Move) -> Result<()> {
+        self.outwait_locks(&plan.from, self.fresh_need()?).await?;
+        let is_locked =
+            self.state.lock().leased().any(|(_, name)| plan.files.iter().any(|file| file.path == name));
+        if is_locked {
+            return Err(Error::Refused(Errno::BUSY, "a program has locked a file that would move".into()));
+        }
+        let moved = self.move_the_rest(plan, false).await?;
+        // What an earlier mount's programs wrote during the move follows its files.
+        let (pending, mut events) = (&mut self.state.lock().pending, Vec::new());
+        for (path, token) in pending.saves().below(&plan.from) {
+            if let Some((entry, (old, new))) = pending.get(token).zip(moved.get(path))
+                && (entry.inode.is_none() && entry.sending.is_none() && entry.change.replaces == Some(*old))
+            {
+                events.push((token, Event::Redirected { path: plan.new_path(path), replaces: Some(*new) }));
+            }
+        }
+        pending.record(events, self.remote.now())
     }
 
     /// Returns whether it has applied. If not, it never will.
@@ -146,7 +167,9 @@ impl Volume {
                 }
             }
             if rest.is_empty() {
-                for path in left {
+                let planned = BTreeSet::from_iter(plan.files.iter().map(|file| &file.path));
+                let is_new = |path: &&String| !still_waits && !path.ends_with('/') && !planned.contains(path);
+                for path in left.into_iter().chain(old.keys().filter(is_new)) {
                     let to = plan.new_path(path);
                     self.state.lock().failures.add(&to, None, &Error::Conflict);
                     (self.settings.tell)(Notice::NotMoved { path: path.clone(), to });

@@ -4,7 +4,6 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use futures_util::future::try_join_all;
-use futures_util::{StreamExt, TryStreamExt, stream};
 use keel::VersionNumber;
 use keel::exact::Renaming;
 use rustix::io::Errno;
@@ -13,8 +12,8 @@ use super::locks::ASK_EVERY;
 use super::moves::{Moved, moving};
 use super::names::{PATH_BYTES, RACES};
 use super::outcome::copy_of;
-use super::recovery::READS_AT_ONCE;
 use super::{Recency, State, Volume};
+use crate::freshness::Need;
 use crate::journal::{Contents, Event, Move, Notice, Source};
 use crate::remote::{Save, Stored};
 use crate::tree::{Inode, Node, Standing, name_of, wall_time};
@@ -75,15 +74,16 @@ impl Volume {
                 if error == Error::Conflict { Errno::BUSY.into() } else { error }
             })?;
         if !is_folder {
-            return self.rename_in_keel(&rename, false).await;
+            let work = async {
+                let _until_it_is_done = frozen;
+                self.rename_in_keel(&rename, false).await
+            };
+            return self.with_lease_for_moving(&rename.old_path, work).await;
         }
         // These keep other sites' locks from the files, and their folders from the new name while that is still empty.
-        let (one, other) = (paths[0].min(paths[1]), paths[0].max(paths[1]));
         let both = loop {
-            if let Some(first) = self.lease(one).await?
-                && let Some(second) = self.lease(other).await?
-            {
-                break [(one, first), (other, second)];
+            if let Some(both) = self.lease_both(paths).await? {
+                break both;
             }
             self.room_for_folder(&rename).await?;
             tokio::time::sleep(ASK_EVERY).await;
@@ -249,21 +249,23 @@ impl Volume {
         Ok(leases.into_iter().collect::<Option<Vec<_>>>().ok_or(Errno::BUSY)?)
     }
 
-    /// Another site's lease would not follow its file. Pauses and returns true if one of these has such a lease, or fails
-    /// with `EBUSY` once that has lasted.
-    async fn waits_for_a_lock(&self, paths: Vec<String>, since: Duration) -> Result<bool> {
-        let checks = stream::iter(paths).map(|path| async move { self.is_leased_elsewhere(&path).await });
-        let checks: Vec<bool> = checks.buffer_unordered(READS_AT_ONCE).try_collect().await?;
-        if !checks.contains(&true) {
-            return Ok(false);
-        } else if self.remote.now() >= since + WAIT_FOR_LOCKS {
-            return Err(Error::Refused(
-                Errno::BUSY,
-                "another mount has locked a file that would move".into(),
-            ));
+    /// Another site's lease would not follow its file. Returns after a round that shows none at or below this path, or
+    /// fails with `EBUSY` once one has lasted. The caller must have the lease that keeps new ones away.
+    pub(super) async fn outwait_locks(&self, path: &str, mut need: Need) -> Result<()> {
+        let began = self.remote.now();
+        loop {
+            self.freshness.reach(need).await?;
+            if !self.has_anothers_lease(path).await? {
+                return Ok(());
+            } else if self.remote.now() >= began + WAIT_FOR_LOCKS {
+                return Err(Error::Refused(
+                    Errno::BUSY,
+                    "another mount has locked a file that would move".into(),
+                ));
+            }
+            tokio::time::sleep(ASK_EVERY).await;
+            need = self.fresh_need()?;
         }
-        tokio::time::sleep(ASK_EVERY).await;
-        self.freshness.reach(self.fresh_need()?).await.map(|()| true)
     }
 
     async fn move_file(&self, rename: &Rename<'_>) -> Result<Moved> {
@@ -278,9 +280,8 @@ impl Volume {
             let shown = target.and_then(|it| Some(state.tree.node(it).ok().filter(is_shown)?.stored?.number));
             (node.stored.filter(|_| node.is_named()).ok_or(Errno::STALE)?, shown)
         };
-        let began = self.remote.now();
-        self.freshness.reach(self.fresh_need()?).await?;
-        while self.waits_for_a_lock(vec![rename.old_path.clone()], began).await? {}
+        let need = Need { as_of: rename.began, ..self.usual_need()? };
+        self.outwait_locks(&rename.old_path, need).await?;
         // Keel itself lets a file have a folder's name.
         match self.remote.find(&rename.new_path).await? {
             Some(_) if !rename.may_replace => return Err(Errno::EXIST.into()),
@@ -330,13 +331,9 @@ impl Volume {
     async fn move_folder(&self, rename: &Rename<'_>) -> Result<Moved> {
         self.freshness.reach(self.fresh_need()?).await?;
         let (marker, _) = self.room_for_folder(rename).await?;
-        let began = self.remote.now();
-        let files = loop {
-            let files = self.remote.walk(&rename.old_path).await?;
-            if !self.waits_for_a_lock(files.iter().map(|(path, _)| path.clone()).collect(), began).await? {
-                break Vec::from_iter(files.into_iter().map(|(path, it)| moving(path, it)));
-            }
-        };
+        self.outwait_locks(&rename.old_path, self.usual_need()?).await?;
+        let files = self.remote.walk(&rename.old_path).await?;
+        let files = Vec::from_iter(files.into_iter().map(|(path, it)| moving(path, it)));
         files.iter().try_for_each(|file| rename.path_for(&file.path).map(drop))?;
         let first = rename.path_for(&files.first().ok_or(Errno::NOENT)?.path)?;
         let replaces = match self.remote.latest(&first).await? {
@@ -345,7 +342,8 @@ impl Volume {
             _ => return Err(Errno::NOTEMPTY.into()),
         };
         let (from, to) = (rename.old_path.clone(), rename.new_path.clone());
-        let moved = self.move_in_parts(Move { from, to, files, replaces }).await;
+        let holder = self.settings.holder.map(|holder| holder.0);
+        let moved = self.move_in_parts(Move { from, to, files, replaces, holder }).await;
         if moved == Err(Error::Conflict) && self.remote.latest(&rename.old_path).await?.1 {
             self.room_for_folder(rename).await?;
         } else if moved.is_ok() {
