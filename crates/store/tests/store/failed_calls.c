@@ -1,5 +1,6 @@
 // Preloaded into a process, it has COUNT of its calls on files under FOLDER fail with ERRNO, from the FIRST on.
-// With ONLY_READS, only reads are counted and fail. It prints "fault" at the first.
+// With ONLY_READS, only reads are counted and fail. It prints "fault" before any of them returns, since
+// another thread may end the process at once.
 #define _GNU_SOURCE
 #include <dlfcn.h>
 #include <errno.h>
@@ -11,11 +12,12 @@ long readlink(const char *, char *, size_t);
 int snprintf(char *, size_t, const char *, ...), dprintf(int, const char *, ...);
 
 static int fails(const char *path, int is_read) {
-    static atomic_long calls;
+    static atomic_long calls, has_told;
     if (!path || !strstr(path, getenv("FAULT_FOLDER")) || (!is_read && atoi(getenv("FAULT_ONLY_READS")))) return 0;
     long nth = calls++ - atol(getenv("FAULT_FIRST"));
     if (nth < 0 || nth >= atol(getenv("FAULT_COUNT"))) return 0;
-    if (nth == 0) dprintf(1, "\nfault\n");
+    if (!has_told) dprintf(1, "\nfault\n");
+    has_told = 1;
     errno = atoi(getenv("FAULT_ERRNO"));
     return 1;
 }

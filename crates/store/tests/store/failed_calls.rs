@@ -46,7 +46,7 @@ fn save(server: &Server, running: &Running, state: &mut State, round: u64) -> bo
 fn be_the_victim(folder: &str) -> Option<Running> {
     let mut server = Server::new(Role::Primary);
     server.config.node_grace = Duration::ZERO;
-    let running = server.try_start_in(folder.as_ref()).ok()?;
+    let running = server.try_start_in(folder.as_ref()).inspect_err(|error| eprintln!("{error}")).ok()?;
     (1..=BEFORE).flat_map(content).for_each(|(id, _)| drop(running.store.disk().chunk(&id)));
     let state = running.recovered.snapshots.first().map(|snapshot| snapshot.state.clone());
     if state.is_none() {
@@ -148,7 +148,8 @@ fn fail_in_turn(errno: i32, count: u32, only_reads: bool) {
             if !said.contains("\nfault\n") {
                 assert!(
                     first > 20 && confirmed == Some(AFTER),
-                    "{}",
+                    "call {first}, with no fault, ended with {}: {said}{}",
+                    output.status,
                     String::from_utf8_lossy(&output.stderr)
                 );
                 break;
