@@ -14,7 +14,7 @@ A private save reads the keyring, and the lost floor failed that read.
 
 Those reads are made again with a copy of her floors, which gives up the lost ones. Her own stay, so her reads still report the loss. A keyring that lacks an entry which she has seen is still refused.
 
-The test showed that `cp`'s new look for a folder at its destination failed in the same way, in any project. The look for the replaced file's permissions passed over the error, and so dropped them. Both now read past the loss too.
+The test showed that `cp`'s new look for a folder at its destination failed in the same way, in any project. The look for the replaced file's permissions passed over the error, and so dropped them. The script then showed that the confirmation of a project's name failed whenever the ring answered before the catalog. All three now read past the loss too.
 
 ## Cost
 

@@ -533,7 +533,16 @@ fn a_private_save_goes_on_after_a_loss_and_hides_nothing() {
     scene.run("ada", "project create reef --private");
     fs::set_permissions(scene.0.path("precious"), fs::Permissions::from_mode(0o600)).unwrap();
     scene.run("ada", "cp precious keel://reef/old");
-    scene.lose(&[], |scene| _ = scene.run("ada", "cp precious keel://reef/dropped"));
+    scene.run("ada", "project create plain");
+    scene.lose(&SPARES, |scene| {
+        // The catalog then cannot confirm a name in the ring's place.
+        for line in
+            ["project create lost", "cp precious keel://reef/dropped", "cp precious keel://plain/dropped"]
+        {
+            scene.run("ada", line);
+        }
+    });
+    scene.run("ada", "cp precious keel://plain/new");
     scene.run("ada", "cp precious keel://reef/new");
     succeeds(
         scene

@@ -261,8 +261,16 @@ impl User {
     /// confirm it. The key's own ring is asked, since a save needs no other. These answers rest on no clock.
     async fn confirm_fresh(&self, key: &Key, name: &str) -> Result<(), Error> {
         let by_catalog = async || self.client.look_up_project(name, Recency::Fresh).await.map(drop);
+        let by_ring = async {
+            match self.ring_confirms(key, name, Recency::Fresh).await {
+                Err(Error::Rewound { .. }) => {
+                    self.past_losses().ring_confirms(key, name, Recency::Fresh).await
+                }
+                is_confirmed => is_confirmed,
+            }
+        };
         tokio::select! {
-            is_confirmed = self.ring_confirms(key, name, Recency::Fresh) => {
+            is_confirmed = by_ring => {
                 if is_confirmed? { Ok(()) } else { by_catalog().await }
             }
             Ok(()) = by_catalog() => Ok(()),
