@@ -5,7 +5,7 @@ pub mod exact;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use keel_client::{Attributes, Error as Cause, Kind, Pick, Recency, Ticket, WHOLE, is_plain_path};
+use keel_client::{Attributes, Error as Cause, Kind, Lister, Pick, Recency, Ticket, WHOLE, is_plain_path};
 use keel_proof::limits::{PAGE_ITEMS, PATH_BYTES};
 use keel_proof::{Condition, Document, Key, Move, Version, VersionNumber, catalog};
 
@@ -45,13 +45,34 @@ impl Project {
             {
                 return Ok(entry);
             }
-            match first_in(user, Key::new(self.record.id, &prefix), recency).await? {
+            let first = first_in(user, Key::new(self.record.id, &prefix), recency).await;
+            if let Err(Cause::NotKept(unknown)) = &first
+                && !unknown.is_empty()
+                && self.is_listed(&prefix).await?
+            {
+                return Ok(Entry::folder(prefix));
+            }
+            match first? {
                 Some(marker) if marker.path == prefix => Ok(marker),
                 None if !path.is_empty() => Err(self.no_file(path)),
                 _ => Ok(Entry::folder(prefix)),
             }
         };
         self.keel.remembering(find).await
+    }
+
+    /// Whether a folder is the top, or in the listing of its parent. Any file that is known to have been in it shows that.
+    async fn is_listed(&self, folder: &str) -> std::result::Result<bool, Cause> {
+        let Some(name) = folder.strip_suffix('/') else { return Ok(true) };
+        let parent = Key::new(self.record.id, name.trim_end_matches(|it| it != '/'));
+        let mut lister = Lister::new(&self.keel.reader, parent, folder, self.keel.recency);
+        lister.delimiter = Some("/");
+        while let Some(items) = Box::pin(lister.next_of(1)).await? {
+            if let Some(first) = items.into_iter().find_map(Entry::of_listed) {
+                return Ok(first.path == folder);
+            }
+        }
+        Ok(false)
     }
 
     /// What is directly in this folder. The project's top has the empty path.

@@ -302,3 +302,33 @@ fn a_process_that_read_an_earlier_version_leaves_a_copy_whoever_has_read_the_lat
         echo mine > m/hello.txt; sync m; test "$(cat m/*conflict*)" = theirs
         exits 4 conflict keel unmount m"#);
 }
+
+#[test]
+fn a_saved_folder_whose_move_does_not_fit_in_the_quota_keeps_its_name() {
+    run(r#"
+        mkdir draft; head -c 6000000 /dev/urandom | split -b 10000 - draft/; keel cp -r draft keel://demo/draft
+        keel project set demo --quota 10MB; keel mount -b keel://demo m
+        exits 1 quota mv m/draft m/final; sync m; test ! -e m/final; diff -r draft m/draft
+        keel project set demo --keep-versions 0 --yes; mv m/draft m/final; diff -r draft m/final; keel unmount m"#);
+}
+
+#[test]
+fn a_mount_of_an_earlier_time_reads_below_folders_whose_markers_have_expired() {
+    run(r#"
+        keel project create vault --private
+        for project in demo vault; do
+          keel project set $project --keep-versions 0 --yes; keel mount -b keel://$project m
+          mkdir -p m/0/e; echo old > m/0/e/f; sync m; sleep 2; then=$(date -u +%FT%TZ); sleep 2
+          touch m/0 m/0/e; keel unmount m
+          keel mount -b --at $then keel://$project m; test $(cat m/0/e/f) = old; keel unmount m
+        done"#);
+}
+
+#[test]
+fn copying_pending_files_out_names_each_change_that_has_no_bytes() {
+    run(r#"
+        keel cp keel://demo/hello.txt keel://demo/f; start keel://demo m; keel project set demo --quota 1B --yes
+        chmod 751 m/f; exits 1 quota sync m/f; kill -9 $pid; wait $pid || true
+        keel pending --copy-to out 2>&1 | grep 'f: not copied: the mode 751'
+        keel project set demo --quota 10MB; keel unmount m"#);
+}

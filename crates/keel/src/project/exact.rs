@@ -36,6 +36,8 @@ pub struct Round {
     pub used_bytes: u64,
     /// The project's quota.
     pub quota: Option<u64>,
+    /// Whether the project keeps no old versions, so that a move frees as much as it takes.
+    pub drops_old_versions: bool,
     /// The time by the clock of the folder's last ring, in seconds since 1970.
     pub seconds: i64,
 }
@@ -150,6 +152,7 @@ impl Exact {
                 round.used_bytes = round.used_bytes.saturating_add(ledger.bytes());
                 round.seconds = crate::Timestamp::from(header.time).seconds;
                 round.quota = ledger.limit();
+                round.drops_old_versions = ledger.settings.keep_versions == Some(0);
                 let end = &header.range.end;
                 next = (end.project == id && end.path.starts_with(folder)).then(|| end.path.clone());
                 rings.insert(path);

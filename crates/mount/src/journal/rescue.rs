@@ -11,7 +11,7 @@ use std::path::{Component, Path, PathBuf};
 use keel::{Attributes, Kind};
 use rustix::fs::{AtFlags, CWD, Timespec, Timestamps, utimensat};
 
-use super::{Change, Contents, Journal, Log, Spool};
+use super::{Change, Contents, Journal, Log, Move, Notice, Spool};
 
 /// A pending file, folder or link that has been copied out.
 pub struct Rescued {
@@ -23,15 +23,24 @@ pub struct Rescued {
 
 impl Journal {
     /// Copies the pending files, folders and links of stopped mounts below a folder, with their modes and times, and
-    /// overwrites nothing. Returns what it took from each journal, and the paths whose last writes a power cut took.
+    /// overwrites nothing. Returns what it took from each journal, and a sentence on each change that the copy lacks.
     pub fn copy_to(journals: &[Self], folder: &Path) -> io::Result<Vec<(Vec<Rescued>, Vec<String>)>> {
         let (mut changes, mut results, mut made) = (Vec::new(), Vec::new(), Vec::new());
         for (index, journal) in journals.iter().enumerate() {
             let recovered = Log::recover(&journal.folder, &Spool::open(&journal.folder)?)?;
-            changes.extend(recovered.changes.into_iter().map(|(token, change)| (index, token, change)));
-            results.push((Vec::new(), recovered.cut_short));
+            let cut_short = recovered.cut_short.into_iter().map(|path| Notice::CutShort { path }.to_string());
+            let moves = Move::all(&journal.folder)?.into_iter();
+            let moves = moves
+                .map(|Move { from, to, .. }| format!("{from}: not copied: the rest of its move to {to}"));
+            let mut left_out = Vec::from_iter(cut_short.chain(moves));
+            for (token, change) in recovered.changes {
+                match without_bytes(&change) {
+                    Some(what) => left_out.push(format!("{}: not copied: {what}", change.path)),
+                    None => changes.push((index, token, change)),
+                }
+            }
+            results.push((Vec::new(), left_out));
         }
-        changes.retain(|(.., change)| !change.is_removal && change.contents.unchanged().is_none());
         changes.sort_by_key(|(.., change)| (change.attributes.kind == Kind::Link, change.path.clone()));
         for (index, token, Change { path, attributes, contents, .. }) in changes {
             let parts =
@@ -53,6 +62,18 @@ impl Journal {
         made.into_iter().try_for_each(|(copy, attributes)| describe(&copy, attributes))?;
         Ok(results)
     }
+}
+
+/// What a change does, if the journal has nothing to make a file of.
+fn without_bytes(Change { path, attributes, contents, is_removal, .. }: &Change) -> Option<String> {
+    if *is_removal {
+        return Some("its removal".into());
+    }
+    let (mode, seconds) =
+        (attributes.mode.unwrap_or_default(), attributes.modified.map_or(0, |it| it.seconds));
+    let source = &contents.unchanged()?.path;
+    let bytes = if source == path { String::new() } else { format!("the bytes that {source} had, with ") };
+    Some(format!("{bytes}the mode {mode:o} and the time @{seconds}"))
 }
 
 /// Returns the ranges that the journal does not have.

@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use keel::exact::Renaming;
+use keel::exact::{Renaming, Round};
 use keel::{Kind, VersionNumber};
 use rustix::io::Errno;
 
@@ -18,6 +18,8 @@ use crate::tree::is_within;
 use crate::{Error, Result};
 
 const RETRY: Duration = Duration::from_secs(10);
+/// About what a new name, its version and a mount's labels count against the quota, apart from the path in both.
+const RECORD_BYTES: usize = 512;
 
 /// For each path that Keel has moved, the version that it had, and the one that it has under its new name.
 pub type Moved = BTreeMap<String, (VersionNumber, VersionNumber)>;
@@ -36,6 +38,15 @@ impl Volume {
         let mut first = Vec::from_iter(plan.files.iter().map(|file| renaming(&plan, file)));
         first[0].replaces = Some(plan.replaces);
         let rest = first.split_off(self.remote.moved_together(&first)?);
+        // Keel would refuse a later request only after the first had applied.
+        if !rest.is_empty() {
+            let usage = self.usage();
+            let cost = |file: &Renaming| {
+                (RECORD_BYTES + 2 * file.to.len()) as u64
+                    + if usage.drops_old_versions { 0 } else { file.content.size }
+            };
+            require_room(usage, first.iter().chain(&rest).map(cost).sum())?;
+        }
         let (recorded, journal) = (plan.clone(), self.journal.clone());
         super::sync::blocking(move || recorded.record(&journal)).await?;
         let all = match self.move_all(first).await {
@@ -180,6 +191,13 @@ impl Volume {
         }
         Err(Error::Unavailable("others keep changing the files of a folder that is being renamed".into()))
     }
+}
+
+pub fn require_room(usage: Round, bytes: u64) -> Result<()> {
+    if usage.quota.is_some_and(|quota| bytes > quota.saturating_sub(usage.used_bytes)) {
+        return Err(Error::Refused(Errno::DQUOT, "the folder does not fit in the project's quota".into()));
+    }
+    Ok(())
 }
 
 pub fn moving(path: String, Stored { number, content, attributes, .. }: Stored) -> MovingFile {

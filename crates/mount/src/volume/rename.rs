@@ -9,7 +9,7 @@ use keel::exact::Renaming;
 use rustix::io::Errno;
 
 use super::locks::ASK_EVERY;
-use super::moves::{Moved, moving};
+use super::moves::{Moved, moving, require_room};
 use super::names::{PATH_BYTES, RACES};
 use super::outcome::copy_of;
 use super::{Recency, State, Volume};
@@ -119,13 +119,7 @@ impl Volume {
                 Vec::from_iter(state.pending.saves().below(&rename.old_path).filter_map(|(path, token)| {
                     Some((path == rename.old_path, state.pending.get(token)?.change.contents.size(), token))
                 }));
-            let size: u64 = changes.iter().map(|(_, size, _)| size).sum();
-            if usage.quota.is_some_and(|quota| size > quota.saturating_sub(usage.used_bytes)) {
-                return Err(Error::Refused(
-                    Errno::DQUOT,
-                    "the folder does not fit in the project's quota".into(),
-                ));
-            }
+            require_room(usage, changes.iter().map(|(_, size, _)| size).sum())?;
             rename.target(&state, true)?;
             self.redirect(&mut state, rename, None, is_live.then_some(marker))?;
             let Some((.., first)) = changes.into_iter().min() else { return Ok(()) };

@@ -5,7 +5,7 @@ use std::os::unix::fs::DirBuilderExt;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result};
-use keel_mount::{Journal, Notice, Rescued, Unsaved};
+use keel_mount::{Journal, Rescued, Unsaved};
 use serde_json::json;
 
 use super::Journals;
@@ -98,7 +98,7 @@ fn copy_to(folder: &Path, journals: Vec<Journal>, options: &Options) -> Result<(
         .with_context(|| format!("cannot make {}", folder.display()))?;
     let copies =
         Journal::copy_to(&stopped, folder).with_context(|| format!("cannot copy to {}", folder.display()))?;
-    for (journal, (rescued, cut_short)) in stopped.into_iter().zip(copies) {
+    for (journal, (rescued, left_out)) in stopped.into_iter().zip(copies) {
         let lines = rescued.into_iter().map(|Rescued { path, copy, missing }| {
             let (address, copy) =
                 (Address { project: journal.about.project.clone(), path }, copy.to_string_lossy());
@@ -113,7 +113,7 @@ fn copy_to(folder: &Path, journals: Vec<Journal>, options: &Options) -> Result<(
             }
         });
         show::print(lines, options.json)?;
-        cut_short.into_iter().for_each(|path| note!("keel: {}", Notice::CutShort { path }));
+        left_out.into_iter().for_each(|what| note!("keel: {}", printable(&what)));
         note!("These are still pending. To give them up, remove {}.", journal.folder.display());
     }
     Ok(())
