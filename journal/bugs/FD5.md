@@ -12,7 +12,7 @@ A bare key looks like any hash, so it was known only by its name.
 
 ## Fix
 
-Such text is taken as a seed, and its public key is compared with the user's own, the administrators', the servers' and the enrolled users'. To refuse every bare hash would stop folders with checksums. A key of another cluster is still known only by its name, and so is a colleague's while the catalog does not answer.
+Such text is taken as a seed, and its public key is compared with the user's own, the administrators', the servers' and the enrolled users'. To refuse every bare hash would stop folders with checksums. A key of another cluster is still known only by its name. The lookup caused [FC14](FC14.md), and left [FC16](FC16.md).
 
 ## Cost
 

@@ -109,8 +109,9 @@ impl Keel {
     }
 
     /// Whether a file that begins with these bytes holds one of Keel's secret keys. Give the first 100, or all.
-    pub async fn is_secret(&self, start: &[u8]) -> bool {
-        self.0.user.is_secret(start).await
+    /// A bare key looks like any hash, so for such bytes it fails if the catalog does not answer.
+    pub async fn is_secret(&self, start: &[u8]) -> Result<bool> {
+        Ok(self.0.user.is_secret(start).await?)
     }
 }
 

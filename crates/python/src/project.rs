@@ -54,7 +54,7 @@ impl Keel {
 
     fn is_secret(&self, start: Vec<u8>) -> Call {
         let keel = self.0.clone();
-        Call::new(async move { Ok(keel.is_secret(&start).await) })
+        Call::new(async move { keel.is_secret(&start).await })
     }
 
     fn projects(&self) -> Call {

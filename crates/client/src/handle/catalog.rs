@@ -333,7 +333,7 @@ impl Client {
     }
 
     /// An anonymous user, for reading the catalog. It gives up a floor that a recovery has dropped.
-    fn visitor(&self) -> User {
+    pub(super) fn visitor(&self) -> User {
         User {
             start: None,
             mode: None,

@@ -99,6 +99,7 @@ struct Shared {
     refuted: Mutex<BTreeMap<String, keel_proof::catalog::Project>>,
     /// Where [rosters](roster) are kept, if the client has a profile.
     roster_folder: OnceLock<PathBuf>,
+    enrolled: roster::LastReading,
     confirmation: Confirmation,
     searches: newest::Searches,
     windows: Windows,
@@ -163,6 +164,7 @@ impl Client {
             names: Mutex::default(),
             refuted: Mutex::default(),
             roster_folder: OnceLock::new(),
+            enrolled: Default::default(),
             confirmation: Confirmation::default(),
             searches: Default::default(),
             windows: Windows::default(),

@@ -4,12 +4,15 @@
 //! and each use brings it up to date by a fresh round of the [feed](super::feed). That proves as much as a fresh listing.
 //! A roster's file is only a cache: one that is missing, damaged or old costs time, and never a wrong answer.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use keel_proof::catalog::Record;
-use keel_proof::{Document, Era, Key, ProjectId, RingId, Ruleset};
+use keel_proof::catalog::{Record, USERS};
+use keel_proof::{Document, Era, Key, ProjectId, PublicKey, RingId, Ruleset};
+use tokio::sync::Mutex;
 use tokio::task::spawn_blocking;
+use tokio::time::Instant;
 
 use super::User;
 use super::feed::{Changed, Feed};
@@ -45,7 +48,44 @@ impl Roster {
     }
 }
 
+/// The last reading of the users' keys. The calls that were waiting when it began share it.
+#[derive(Default)]
+pub(super) struct LastReading(Mutex<Option<Reading>>);
+
+enum Reading {
+    Done { began: Instant, keys: Arc<BTreeSet<PublicKey>> },
+    Failed { ended: Instant },
+}
+
 impl User {
+    /// The keys of all who were enrolled before this call, even if they have been revoked.
+    pub(crate) async fn enrolled_keys(&self) -> Result<Arc<BTreeSet<PublicKey>>, Error> {
+        let visitor = User { patience: self.patience, ..self.client.visitor() };
+        let read = async {
+            let key = |record| if let Record::User(user) = record { Some(user.key) } else { None };
+            let records = visitor.roster(USERS, Recency::Fresh).await?;
+            Ok(Arc::new(BTreeSet::from_iter(records.into_iter().filter_map(key))))
+        };
+        let asked = Instant::now();
+        let mut last = self.client.0.enrolled.0.lock().await;
+        match &*last {
+            Some(Reading::Done { began, keys }) if asked < *began => Ok(Arc::clone(keys)),
+            // In an outage the calls must not each wait in turn.
+            Some(Reading::Failed { ended }) if asked < *ended => {
+                drop(last);
+                read.await
+            }
+            _ => {
+                let (began, keys) = (Instant::now(), read.await);
+                *last = Some(match &keys {
+                    Ok(keys) => Reading::Done { began, keys: Arc::clone(keys) },
+                    Err(_) => Reading::Failed { ended: Instant::now() },
+                });
+                keys
+            }
+        }
+    }
+
     /// The catalog's records in this folder, by path. Invitations that have ended may be left out.
     pub(super) async fn roster(&self, folder: &str, recency: Recency) -> Result<Vec<Record>, Error> {
         let catalog = self.client.committee(RingId::CATALOG);

@@ -3,7 +3,7 @@
 use keel_proof::{Hash, SecretKey};
 
 use super::{Profile, parse};
-use crate::User;
+use crate::{Error, User};
 
 const FIRST_WORDS: [&str; 3] = ["keel key-backup ", "keel recovery-key ", "keel invite "];
 
@@ -17,12 +17,14 @@ impl Profile {
 impl User {
     /// Whether a file holds one of Keel's keys, given its first 100 bytes or more. A bare key looks like any hash. It is
     /// known by its public half, if that is a user's, an administrator's or a server's.
-    pub async fn is_secret(&self, start: &[u8]) -> bool {
-        let Some(Hash(seed)) = parse(start) else { return Profile::begins_like_a_key(start) };
+    ///
+    /// ⚠ That half is a digest of the file, by which a server could test a guess at it. So it is compared only here.
+    pub async fn is_secret(&self, start: &[u8]) -> Result<bool, Error> {
+        let Some(Hash(seed)) = parse(start) else { return Ok(Profile::begins_like_a_key(start)) };
         let (key, directory) = (SecretKey::from_seed(seed).public(), self.client().directory());
-        key == self.key()
+        Ok(key == self.key()
             || directory.administrators.keys.contains(&key)
             || directory.servers.values().any(|server| server.identity == key)
-            || Box::pin(self.identities([key])).await.values().any(|identity| identity.name().is_some())
+            || Box::pin(self.enrolled_keys()).await?.contains(&key))
     }
 }

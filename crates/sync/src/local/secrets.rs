@@ -7,7 +7,7 @@ use std::io::Read;
 use std::os::fd::OwnedFd;
 use std::path::Path;
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use keel_client::{Kind, Profile, User};
 use keel_proof::Hash;
 
@@ -43,8 +43,10 @@ impl LocalPath {
             Ok(if is_named_like_a_bare_key(&name) { String::new() } else { start_of(&folder, &name) })
         });
         let start = start.await?;
+        let unknown =
+            || format!("{self} may hold a secret key, and the catalog's list of users cannot be read");
         ensure!(
-            !user.is_secret(start.as_bytes()).await,
+            !user.is_secret(start.as_bytes()).await.with_context(unknown)?,
             "{self} holds a secret key of Keel's; exclude it, or save it by a copy that names it"
         );
         Ok(())

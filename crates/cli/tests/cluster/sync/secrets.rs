@@ -1,6 +1,10 @@
 //! No folder takes a profile or one of Keel's keys along.
 
-use crate::harness::Cluster;
+use std::time::Duration;
+
+use keel_proof::{Hash, SecretKey};
+
+use crate::harness::{Cluster, pid_in};
 use crate::projects::Shell;
 
 /// A home folder, with the profile in its usual place, and keys where the manual's examples put them.
@@ -86,4 +90,55 @@ fn a_bare_key_is_not_uploaded_under_another_name_and_a_hash_is() {
     );
     shell.fails("sync k keel://demo/k", 1, "holds a secret key");
     assert_eq!(shell.run("ls -r keel://demo/k"), "k/hash\n");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn no_key_passes_for_a_hash_while_the_catalog_is_silent() {
+    let cluster = Cluster::start();
+    let shell = Shell::new(&cluster);
+    let user = shell.profile.connect().unwrap();
+    assert!(!user.is_secret(&[b'a'; 64]).await.unwrap());
+    shell.script("keel admin invite bob --yes; KEEL_HOME=bob keel login bob.invite");
+    let key = shell.read("bob/user.key").unwrap();
+    assert!(user.is_secret(&key).await.unwrap());
+    cluster.kill_all();
+    let user = user.with_patience(Duration::from_secs(1));
+    let (first, second) = tokio::join!(user.is_secret(&key), user.is_secret(&key));
+    assert!(first.is_err() && second.is_err());
+}
+
+/// Prints those of its arguments that are in the memory of the processes on its standard input.
+const SEARCH_MEMORY: &str = r#"import contextlib, sys
+found = set()
+for pid in sys.stdin.read().split():
+    with open(f"/proc/{pid}/mem", "rb", 0) as memory:
+        for span, rights, *_ in map(str.split, open(f"/proc/{pid}/maps").readlines()):
+            start, end = (int(it, 16) for it in span.split("-"))
+            for at in range(start, min(end, start + (256 << 20)), 16 << 20) if rights == "rw-p" else []:
+                with contextlib.suppress(OSError):
+                    memory.seek(at)
+                    data = memory.read(min(16 << 20, end - at))
+                    found |= {text for text in sys.argv[1:] if text.encode() in data}
+print(*found)
+"#;
+
+#[test]
+fn no_server_is_sent_a_digest_of_a_private_file_that_looks_like_a_key() {
+    let cluster = Cluster::start();
+    let shell = Shell::new(&cluster);
+    let hashes = [0u8, 1, 2, 3].map(|nth| Hash::of("patient", &nth));
+    hashes.iter().enumerate().for_each(|(nth, hash)| shell.write(&format!("ids/{nth}"), hash.to_string()));
+    shell.script("keel project create trial --private; keel sync ids keel://trial/ids");
+    let pid = |name| pid_in(&cluster.server(name)).as_raw_nonzero().to_string();
+    let directory = shell.profile.directory();
+    let pids = Vec::from_iter(directory.servers.values().map(|server| pid(&server.name))).join(" ");
+    // An allocator overwrites the start of what is freed.
+    let digests =
+        hashes.map(|hash| SecretKey::from_seed(hash.0).public().to_string().split_off(16)).join(" ");
+    let known = shell.profile.key().public();
+    shell.write("search.py", SEARCH_MEMORY);
+    assert_eq!(
+        shell.script(&format!("echo {pids} | python3 search.py {known} {digests}")),
+        format!("{known}\n")
+    );
 }
