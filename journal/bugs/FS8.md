@@ -26,3 +26,4 @@ One more byte for each ring in a heartbeat (messages 7). An idle primary now mea
 ## Tests
 
 The simulator's `a_ring_with_a_full_member_does_not_wait_for_anothers_content`.
+Its first form passed without the fix: leaders were deposed until the ring had certified nothing for 3 s, and a save took 13.7 s against 1.5 s. So it now demands the vote before any save.

@@ -363,12 +363,14 @@ fn a_ring_that_needs_a_members_vote_does_not_wait_for_its_content() {
 fn a_ring_with_a_full_member_does_not_wait_for_anothers_content() {
     let mut sim = with_a_slow_copy();
     sim.fill_disk(ServerId(3));
+    sim.run_for(secs(5));
+    let activity = survey(&mut sim).rings[&RingId(1)].seats[&HOLDER].activity;
+    assert_eq!(activity, keel_wire::admin::Activity::Voting);
     let began = sim.now();
-    save(&mut sim, "later", 77, 200_000);
-    assert!(sim.now() - began < secs(15) && !sim.holds_all(HOLDER));
-    sim.resize_disk(ServerId(3), 1);
+    save(&mut sim, "large", 77, 200_000);
+    sim.resize_disk(ServerId(3), 0);
     save(&mut sim, "small", 78, 64);
-    assert!(sim.now() - began < secs(30) && !sim.holds_all(HOLDER));
+    assert!(sim.now() - began < secs(5) && !sim.holds_all(HOLDER));
     sim.run_for(secs(300));
     assert!(sim.holds_all(HOLDER));
 }
