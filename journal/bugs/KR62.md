@@ -28,3 +28,6 @@ The cure that costs no safety is a default timeout of about 15 s for reads. That
 ## Tests
 
 These are expected to fail: `a_ring_that_cannot_resume_fails_no_fresh_read_in_another_ring` in `sim/tests/seats/restores.rs`, and the two tests whose names begin with `rings_whose_roll_call_has_ended` in `sim/tests/storms.rs`.
+
+So is `a_ring_that_waits_for_the_operator_fails_no_listing_in_another_ring` there. Its seed, 870212, first showed the bug, and later passed with no fix. [FS8](FS8.md)'s new byte in a heartbeat brought it back: with that byte left out, the seed passes.
+The read now begins at 49.60 s, as the servers start, and its ring votes from 59.92 s.
