@@ -27,6 +27,11 @@ fn has_room_for(directory: &Directory, nominees: &Administrators) -> bool {
 }
 
 impl Operator<Remote> {
+    /// Whether orders have room for a change to as many administrators as there are.
+    pub fn has_room_to_rotate(&self) -> bool {
+        has_room_for(&self.directory, &self.directory.administrators)
+    }
+
     /// Publishes the nomination of these administrators, unless the catalog has it. The order that
     /// [publishes](Self::publish) their own record then confirms them.
     pub async fn nominate(&self, authority: &dyn Authority, nominees: &Administrators) -> Result<(), Error> {

@@ -247,14 +247,16 @@ impl Survey {
     fn is_drained(&self, server: ServerId) -> bool {
         let departure = |ring: &RingSurvey| {
             let change = ring.epoch_chain.since(ring.epoch_chain.last_epoch_with(server)?).first()?;
-            Some(
-                change
-                    .recovery_order()
-                    .map_or((change.last_header().time, true), |it| (it.order.planned, false)),
-            )
+            Some(match change {
+                EpochChange::Recovery(it) => (it.order.planned, false),
+                // Balancing empties a server only because it is silent, or has too much to do.
+                EpochChange::Handover { certificate, order, .. } => {
+                    (certificate.header.time, order.as_ref().is_none_or(|it| it.decision.is_none()))
+                }
+            })
         };
         self.seats_of(server) == 0
-            && self.rings.values().filter_map(departure).max().is_some_and(|(_, has_moved)| has_moved)
+            && self.rings.values().filter_map(departure).max().is_some_and(|(_, was_ordered)| was_ordered)
     }
 
     /// The members that are not in `lost` and report nothing of this ring, but show the key that its committee names.

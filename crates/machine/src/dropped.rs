@@ -83,8 +83,8 @@ impl Dropped {
         Self::new(ours, by, (ancestor.height, ancestor.time))
     }
 
-    /// The last version that we have of each file, if a later state has newer ones. Nobody may have their bytes, and
-    /// ours has expired or will, since the rules of expiry cannot see that.
+    /// The last version that we have of each file, unless a later state still has it under that name. Nobody may have the bytes of what took its
+    /// place, under any name, and ours has expired or will, since the rules of expiry cannot see that.
     pub fn replaced(ours: Branch, later: &Snapshot) -> Box<Self> {
         let (header, replaced_in) = (&later.certificate.header, Some(later.state.clone()));
         Box::new(Self { replaced_in, range: header.range.clone(), ..*Self::whole(ours, header.epoch.next()) })
@@ -149,9 +149,8 @@ impl Dropped {
     }
 
     fn is_replaced(&self, key: &Key, version: &Version, later: &State) -> Result<bool, MissingNode> {
-        let is_newer = |it: Version| it.content.is_some() && it.content != version.content;
         Ok(version.content.is_some()
-            && later.latest(key)?.is_some_and(is_newer)
+            && later.latest(key)?.and_then(|it| it.content) != version.content
             && self.state.latest(key)?.is_some_and(|it| it.number == version.number))
     }
 }

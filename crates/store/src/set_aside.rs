@@ -88,12 +88,16 @@ fn copy_out(shared: &Shared, dropped: &Dropped) -> io::Result<bool> {
                 .content
                 .map(|content| copy(shared, &draft, key.project, content, spared))
                 .transpose()?;
-            writeln!(list, "{line}\t{}", content.as_deref().unwrap_or("deleted"))?;
+            // Versions with the same content may have other labels.
+            let sealed = (content.is_some() && key.project.is_private())
+                .then(|| format!("{}.private", Hash::of_bytes(line.as_bytes())));
+            let with = sealed.as_ref().map(|name| format!("{name}, with ")).unwrap_or_default();
+            writeln!(list, "{line}\t{with}{}", content.as_deref().unwrap_or("deleted"))?;
             for (name, value) in version.metadata.iter() {
                 writeln!(labels, "{line}\t{}\t{}", name.escape_debug(), value.escape_ascii())?;
             }
-            if let Some(content) = version.content.filter(|_| key.project.is_private()) {
-                let mut file = File::create(draft.join(format!("{}.private", content.root)))?;
+            if let Some(name) = sealed {
+                let mut file = File::create(draft.join(name))?;
                 file.write_all(SealedVersion { key, version }.to_text().as_bytes())?;
                 shared.device.sync(&file)?;
             }

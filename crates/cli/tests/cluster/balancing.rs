@@ -40,6 +40,12 @@ fn a_signed_policy_replaces_a_dead_primary_once_it_is_resumed() {
 
     eventually("every ring has replaced it", || !status().contains("under way"));
     eventually("the ring is shown that the catalog's epoch has ended", ring_refuses_the_old_catalog);
+    let operator = runtime.block_on(async { keel_admin::Operator::remote(user.clone()) });
+    assert_eq!(
+        runtime.block_on(operator.survey()).all_drained(operator.directory()),
+        [],
+        "nobody has drained it"
+    );
     succeeds(&mut keel("admin replace bergen-primary --yes"));
     assert!(succeeds(&mut keel("admin balance show")).contains("give no seat to bergen-primary"));
 }

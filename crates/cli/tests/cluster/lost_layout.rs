@@ -378,9 +378,16 @@ fn a_restore_keeps_the_backups_version_with_its_labels_and_what_only_a_cache_has
         succeeds(&mut cluster.keel("ada", &["cp", "f", "keel://p/f", "--metadata", "sample=REEF-42"]));
         spread(cluster);
     };
+    let draft = |cluster: &Installation, text: &str| {
+        fs::write(cluster.path("draft"), text).unwrap();
+        succeeds(&mut cluster.keel("ada", &["cp", "draft", "keel://p/draft"]));
+    };
+    draft(&cluster, "first draft");
     save(&cluster, "thesis");
     let (mut cluster, later) =
         (backed_up(cluster), String::from_iter((0..500_000).map(|it| format!("{it} "))));
+    draft(&cluster, &later);
+    succeeds(&mut cluster.keel("ada", &["mv", "keel://p/draft", "keel://p/final"]));
     save(&cluster, &later);
     // A read may go to a member, so this waits until the secondary has the file by itself.
     eventually("the secondary has cached it", || {
@@ -400,11 +407,26 @@ fn a_restore_keeps_the_backups_version_with_its_labels_and_what_only_a_cache_has
     assert!(succeeds(&mut cluster.keel("ada", &["cat", "keel://p/f"])) == later);
     // It has not expired yet, and will.
     eventually("it is set aside", || OLD.iter().any(|server| has_set_aside(&cluster, server, "thesis")));
+    eventually("so is a renamed file", || {
+        OLD.iter().any(|server| has_set_aside(&cluster, server, "first draft"))
+    });
     eventually("so are its labels", || {
         let folders = OLD.iter().filter_map(|it| fs::read_dir(cluster.path(it).join("data/set-aside")).ok());
         let mut lists =
             folders.flatten().flatten().map(|it| fs::read_to_string(it.path().join("labels.tsv")));
         lists.any(|list| list.is_ok_and(|it| it.contains("sample\tREEF-42")))
+    });
+
+    // A secondary alone cannot list the losses, which is not to say that there are none.
+    cluster.start("a-s");
+    eventually("the secondary shows the project", || {
+        succeeds(&mut cluster.keel("ada", &["project", "show", "p"]));
+        OLD.iter().for_each(|name| cluster.signal(name, Signal::STOP));
+        let arguments = ["project", "show", "p", "--json", "--max-stale", "1h", "--timeout", "3s"];
+        let shown = cluster.keel("ada", &arguments).output().unwrap();
+        OLD.iter().for_each(|name| cluster.signal(name, Signal::CONT));
+        assert!(!String::from_utf8_lossy(&shown.stdout).contains(r#""losses":[]"#), "{shown:?}");
+        shown.status.success()
     });
 }
 
@@ -432,6 +454,20 @@ fn a_restore_brings_back_no_dismissed_manager_and_no_used_invitation_and_tells_e
     succeeds(&mut cluster.order(&["group", "lab", "--manager", "li"]));
     assert!(!succeeds(&mut cluster.order(&["recover"])).contains("It is to:"));
     succeeds(&mut cluster.keel("eve-again", &["login", "eve.invite"]));
+}
+
+#[test]
+fn a_lost_order_for_a_group_undoes_no_later_one_from_another_profile() {
+    let cluster = Installation::running();
+    succeeds(&mut cluster.order(&["group", "lab", "--invitations", "1"]));
+    let mut cluster = backed_up(cluster);
+    succeeds(&mut cluster.order(&["group", "lab", "--invitations", "3"]));
+    restore_and_recover(&mut cluster, &[]);
+    succeeds(&mut cluster.keel("bo", &["accept-loss"]));
+    let later = "admin --yes --key ann/user.key group lab --manager una --invitations 50";
+    succeeds(&mut cluster.keel("bo", &Vec::from_iter(later.split(' '))));
+    let said = succeeds(&mut cluster.order(&["recover"]));
+    assert!(!said.contains("It is to:"), "{said}");
 }
 
 #[test]

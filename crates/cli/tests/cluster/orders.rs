@@ -733,6 +733,16 @@ fn a_change_of_administrators_that_leaves_no_room_for_orders_is_refused_whole() 
     assert!(String::from_utf8_lossy(&refusal.stderr).contains("nothing was changed"), "{refusal:?}");
     succeeds(&mut order(&["announce"]));
     succeeds(&mut order(&["replace", "b-1"]));
+    // A key that cannot be rotated out can still lose its rights in projects.
+    assert!(succeeds(&mut order(&["revoke", &keys[19]])).contains("still count towards orders"));
+}
+
+#[test]
+fn a_revoked_key_is_not_appointed() {
+    let cluster = Installation::running();
+    let keys = ["ann", "bo", "eve"].map(|person| cluster.key_of(person));
+    succeeds(&mut cluster.order(&["revoke", &keys[2]]));
+    fails(cluster.order(&["rotate", "--threshold", "2"]).args(&keys), 2, "is revoked");
 }
 
 #[test]

@@ -93,6 +93,9 @@ fn the_author_decrypts_a_private_file_that_was_set_aside_with_its_labels() {
     for text in &texts {
         fs::write(cluster.path("f"), text).unwrap();
         succeeds(&mut cluster.keel("una", &["cp", "f", "keel://p/f", "--metadata", "sample=REEF-42"]));
+        for copy in ["keel://p/e", "keel://p/g"] {
+            succeeds(&mut cluster.keel("una", &["cp", "f", copy, "--metadata", "sample=other"]));
+        }
     }
     LOST.iter().for_each(|name| _ = cluster.stop(name, Signal::KILL));
     cluster.start("d-1");

@@ -8,11 +8,13 @@ use keel_admin::{Amendment, Operator};
 use keel_client::{Pick, Recency};
 use keel_proof::catalog::{Record, User};
 use keel_proof::group::Group;
-use keel_proof::{Command, ProjectId, RingId};
+use keel_proof::{Command, Key, ProjectId, RingId, VersionNumber};
 
 use super::admin_ctx::AdminCtx;
 use super::words;
 use crate::commands::user::show::printable;
+
+const PAGE: u32 = 100;
 
 pub async fn repeat(admin_ctx: &AdminCtx) -> Result<()> {
     let client = admin_ctx.user_ctx.user.client();
@@ -41,9 +43,11 @@ pub async fn repeat(admin_ctx: &AdminCtx) -> Result<()> {
         let is_latest = found.is_none_or(|it| it.number <= replaces);
         let new = match (&old, given) {
             // A manager makes new versions of a group's record too, so its number does not clear her.
-            (Some(Record::Group(now)), Record::Group(given)) => (is_latest
-                || losses.iter().any(|it| it.contains(&planned)))
-            .then(|| Record::Group(within(now, &given))),
+            (Some(Record::Group(_)), Record::Group(given))
+                if is_latest || losses.iter().any(|it| it.contains(&planned)) =>
+            {
+                repeated(&given, &records_since(&user, &key, replaces).await?).map(Record::Group)
+            }
             (_, Record::Group(_)) => None,
             (Some(old), _) if protects(old) => None,
             (_, given) => (is_latest || matches!(given, Record::User(_))).then_some(given),
@@ -79,11 +83,37 @@ fn protects(record: &Record) -> bool {
     matches!(record, Record::User(User { revoked: true, .. }) | Record::PrivateByDefault(true))
 }
 
-/// The group without the powers that an order has taken away. It gives none, since a later order may be lost too.
-fn within(now: &Group, given: &Group) -> Group {
-    Group {
-        managers: &now.managers & &given.managers,
-        invitations: now.invitations.min(given.invitations),
-        ..now.clone()
+/// A group's records, from the latest back to the one that stood at this version.
+async fn records_since(user: &keel_client::User, key: &Key, version: VersionNumber) -> Result<Vec<Group>> {
+    let (mut groups, mut before) = (Vec::new(), None);
+    loop {
+        let page = user.history(key, before, PAGE, Recency::Fresh).await?.value;
+        let Some(last) = page.last() else { return Ok(groups) };
+        before = Some(last.number);
+        for it in page {
+            if let Some(Record::Group(group)) = Record::from_metadata(&it.metadata) {
+                groups.push(group);
+            }
+            if it.number <= version {
+                return Ok(groups);
+            } else if it.number.count() == 1 {
+                // A later order has made the group.
+                return Ok(Vec::new());
+            }
+        }
     }
+}
+
+/// The group without the powers that a lost order took away, unless they have been given since. It gives none, since a later
+/// order may be lost too.
+fn repeated(given: &Group, since: &[Group]) -> Option<Group> {
+    let mut group = since.first()?.clone();
+    let was_appointed = |key| since.iter().any(|it| !it.managers.contains(&key));
+    group.managers.retain(|key| given.managers.contains(key) || was_appointed(*key));
+    let was_only_spent =
+        |it: &[Group]| matches!(it[1].invitations.checked_sub(it[0].invitations), Some(0 | 1));
+    if since.windows(2).all(was_only_spent) {
+        group.invitations = group.invitations.min(given.invitations);
+    }
+    Some(group)
 }

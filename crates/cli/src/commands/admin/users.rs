@@ -118,9 +118,14 @@ pub async fn revoke(admin_ctx: &AdminCtx, args: &Revoke) -> Result<()> {
         users.push(User { key, name: String::new(), revoked: false });
     }
     if users.iter().any(|user| admin_ctx.directory().administrators.keys.contains(&user.key)) {
-        return usage(
-            "that is an administrator's key, and could still give orders, so it was not revoked. First run `keel admin \
-             rotate` without it",
+        if admin_ctx.operator.has_room_to_rotate() {
+            return usage(
+                "that is an administrator's key, and could still give orders, so it was not revoked. First run `keel admin \
+                 rotate` without it",
+            );
+        }
+        say!(
+            "That key will still count towards orders, since they have no room for another change of administrators."
         );
     }
     let active = users.iter().filter(|user| !user.revoked);
@@ -225,6 +230,10 @@ async fn spread(admin_ctx: &AdminCtx, users: &[User]) -> Result<()> {
 pub async fn rotate(admin_ctx: &AdminCtx, args: &Rotate) -> Result<()> {
     let successors =
         cluster_spec::administrators(args.administrators.iter().copied().collect(), args.threshold)?;
+    let users = everyone(admin_ctx).await?;
+    if let Some(User { key, .. }) = users.iter().find(|it| it.revoked && successors.keys.contains(&it.key)) {
+        return usage(format!("the key {key} is revoked, so nothing was changed; run this again without it"));
+    }
     let record = Record::Administrators(successors.clone());
     say!("{}", words::record(admin_ctx.directory(), &record));
     admin_ctx.confirm("Go ahead?")?;

@@ -50,13 +50,23 @@ pub async fn show(user_ctx: &UserCtx, name: &str) -> Result<()> {
 }
 
 /// A client knows a ring's epochs only from the last that was announced, so the servers are asked for the earlier ones.
-async fn losses_of(user_ctx: &UserCtx, project: ProjectId, parts: &[Certified<Ledger>]) -> Vec<Range<Time>> {
+/// `None` if no primary shows them.
+async fn losses_of(
+    user_ctx: &UserCtx,
+    project: ProjectId,
+    parts: &[Certified<Ledger>],
+) -> Option<Vec<Range<Time>>> {
     let era_of =
         |part: &Certified<Ledger>| user_ctx.user.client().committee(part.certificate.header.ring).era;
     if parts.iter().all(|part| era_of(part) == Era(0)) {
-        return Vec::new();
+        return Some(Vec::new());
     }
-    Operator::remote(user_ctx.user.clone()).survey().await.losses(project)
+    let survey = Operator::remote(user_ctx.user.clone()).survey().await;
+    let surveyed = |ring| survey.rings.get(ring).map_or(Era(0), |it| it.epoch_chain.committee().era);
+    parts
+        .iter()
+        .all(|part| surveyed(&part.certificate.header.ring) >= era_of(part))
+        .then(|| survey.losses(project))
 }
 
 async fn report(user_ctx: &UserCtx, name: &str, project: ProjectId, recency: Recency) -> Result<()> {
@@ -70,8 +80,11 @@ async fn report(user_ctx: &UserCtx, name: &str, project: ProjectId, recency: Rec
         (row, json!({ "owner": owner.to_string(), "name": who.name(), "time": show::date(*time) }))
     };
     let (mut rows, objects): (Vec<_>, Vec<_>) = takeovers.iter().map(describe).unzip();
-    let mut losses = Vec::new();
-    for period in losses_of(user_ctx, project, &parts).await {
+    let (periods, mut losses) = (losses_of(user_ctx, project, &parts).await, Vec::new());
+    if periods.is_none() {
+        rows.push(("loss", "not known: its ring has been recovered, and no primary says how".into()));
+    }
+    for period in periods.iter().flatten() {
         let (since, time) = (show::date(period.start), show::date(period.end));
         let text = format!(
             "a recovery at {time} may have lost saves since {since}, and the bytes of earlier ones, which `keel verify -r` lists"
@@ -79,7 +92,7 @@ async fn report(user_ctx: &UserCtx, name: &str, project: ProjectId, recency: Rec
         rows.push(("loss", text));
         losses.push(json!({ "since": since, "time": time }));
     }
-    line.json["losses"] = losses.into();
+    line.json["losses"] = periods.map(|_| losses).into();
     line.text = format!("{}\n{}", line.text, show::table(&rows)).trim_end().to_owned();
     line.json["takeovers"] = objects.into();
     line.json["private"] = project.is_private().into();
