@@ -125,3 +125,11 @@ fn a_save_from_a_machine_whose_clock_is_wrong_names_the_clock() {
         assert!(!output.status.success() && said.contains("this machine's clock"), "{offset}: {said}");
     }
 }
+
+#[test]
+fn a_download_needs_a_writable_profile_no_more_than_cat_does() {
+    Shell::new(&Cluster::start()).script(
+        r#"keel cp keel://demo/hello.txt first; unshare -rm sh -ec 'mount --bind -o ro "$KEEL_HOME" "$KEEL_HOME"
+           keel cp keel://demo/hello.txt second || ! keel cat keel://demo/hello.txt'"#,
+    );
+}

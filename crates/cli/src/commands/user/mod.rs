@@ -90,8 +90,15 @@ pub enum Command {
 impl Command {
     fn may_update(&self) -> bool {
         use Command::*;
-        matches!(self, Cp(_) | Sync(_) | Publish(_) | Mv(_) | Rm(_) | Restore(_))
-            || matches!(self, Snapshot(_) | Project(_) | Share(_) | Unshare(_) | Group(_))
+        match self {
+            Cp(args) => args.saves(),
+            Snapshot(snapshot::Command::Ls { .. }) => false,
+            Project(
+                project::Command::Ls | project::Command::Show { .. } | project::Command::Members { .. },
+            ) => false,
+            Sync(_) | Publish(_) | Mv(_) | Rm(_) | Restore(_) => true,
+            _ => matches!(self, Snapshot(_) | Project(_) | Share(_) | Unshare(_) | Group(_)),
+        }
     }
 }
 

@@ -4,7 +4,7 @@ use anyhow::{Context, Result};
 use futures_util::stream::FuturesOrdered;
 use futures_util::{StreamExt, TryStreamExt, stream};
 use keel_client::{Certified, Error, Pick, Recency};
-use keel_proof::{Condition, Key, Move, Outcome, VersionNumber};
+use keel_proof::{Condition, Hash, Key, Move, Outcome, VersionNumber};
 use keel_sync::Entry;
 
 use super::address::Address;
@@ -67,8 +67,10 @@ struct Item {
 }
 
 pub async fn run(user_ctx: &UserCtx, args: &Args) -> Result<()> {
-    user_ctx.key(&args.destination).await?;
-    user_ctx.key(&args.source).await?;
+    let ends = (user_ctx.key(&args.destination).await?, user_ctx.key(&args.source).await?);
+    // This file exists from when a folder's move with `--if-absent` begins to copy, until it has ended well.
+    let mark = user_ctx.profile.folder().join(format!("moving-{}", Hash::of("move 1", &ends)));
+    let is_resumed = mark.exists();
     // A project's root has no marker, so the marker of a folder that moves there is only deleted.
     let (mut markers, pairs): (Vec<_>, Vec<_>) =
         pairs(user_ctx, args).await?.into_iter().partition(|(_, to)| to.path.is_empty());
@@ -78,7 +80,8 @@ pub async fn run(user_ctx: &UserCtx, args: &Args) -> Result<()> {
             file.address
         ));
     }
-    let lookups = stream::iter(pairs).map(|(file, to)| look_at_destination(user_ctx, file, to, args));
+    let lookups =
+        stream::iter(pairs).map(|(file, to)| look_at_destination(user_ctx, file, to, args, is_resumed));
     let mut items: Vec<_> = lookups.buffered(LOOKUPS_AT_ONCE).try_collect().await?;
     markers.extend(items.extract_if(.., |item| item.gives_way).map(|item| (item.file, item.to)));
     args.consent.to_save(user_ctx, [&args.source], &args.destination).await?;
@@ -108,10 +111,39 @@ pub async fn run(user_ctx: &UserCtx, args: &Args) -> Result<()> {
         batch.summarize("moved");
         return batch.finish();
     }
-    let sizes = copies.iter().map(|item| item.file.content.size).collect();
-    batch.run(sizes, copies.into_iter().map(|item| copy_and_delete(user_ctx, item))).await;
-    for (marker, _) in markers {
-        batch.add(rm::delete(user_ctx, &marker.address, Condition::Version(marker.number)).await);
+    if args.if_absent && args.recursive && !copies.is_empty() {
+        std::fs::write(&mark, "").with_context(|| format!("cannot write {}", mark.display()))?;
+    }
+    // A folder's marker is copied first and deleted last, so that no file is ever without its folder's permissions.
+    let (folders, files): (Vec<_>, Vec<_>) =
+        copies.into_iter().partition(|item| item.file.attributes().kind == Kind::Folder);
+    let made = stream::iter(&folders).map(|item| copy(user_ctx, item)).buffered(LOOKUPS_AT_ONCE);
+    let mut copied = Vec::new();
+    for (item, line) in folders.iter().zip(made.collect::<Vec<_>>().await) {
+        match line {
+            Ok(line) => copied.push((item, line)),
+            failed => batch.add(failed),
+        }
+    }
+    if batch.has_errors() {
+        batch.add_undone(files.len());
+    } else {
+        let sizes = files.iter().map(|item| item.file.content.size).collect();
+        let moves =
+            files.iter().map(async |item| delete_copied(user_ctx, item, copy(user_ctx, item).await?).await);
+        batch.run(sizes, moves).await;
+    }
+    if batch.has_errors() {
+        batch.add_undone(copied.len());
+    } else {
+        let sizes = vec![0; copied.len()];
+        batch.run(sizes, copied.into_iter().map(|(item, line)| delete_copied(user_ctx, item, line))).await;
+        for (marker, _) in markers {
+            batch.add(rm::delete(user_ctx, &marker.address, Condition::Version(marker.number)).await);
+        }
+    }
+    if !batch.has_errors() {
+        _ = std::fs::remove_file(mark);
     }
     batch.summarize("moved");
     batch.finish()
@@ -147,7 +179,13 @@ async fn pairs(
     }
 }
 
-async fn look_at_destination(user_ctx: &UserCtx, file: Stored, to: Address, args: &Args) -> Result<Item> {
+async fn look_at_destination(
+    user_ctx: &UserCtx,
+    file: Stored,
+    to: Address,
+    args: &Args,
+    is_resumed: bool,
+) -> Result<Item> {
     if to.path.len() > keel_proof::limits::PATH_BYTES {
         return usage(format!(
             "the new path of {} would have over 1024 bytes, so nothing was moved",
@@ -176,7 +214,7 @@ async fn look_at_destination(user_ctx: &UserCtx, file: Stored, to: Address, args
     let [new, found] = &entries;
     let has_its_bytes = async || matches!(new.shared_content(found, &user_ctx.user).await, Ok(Some(_)));
     // A folder's move that was cut short has left such a copy.
-    let may_be_its_copy = args.recursive
+    let may_be_its_copy = is_resumed
         && !user_ctx.share_a_ring(&file.key, &old.key)
         && new.lack_in(found).or(found.lack_in(new)).is_none();
     if args.if_absent && !(may_be_its_copy && has_its_bytes().await) {
@@ -257,16 +295,23 @@ fn moved(user_ctx: &UserCtx, item: &Item, outcome: &Certified<Outcome>, atomic: 
     })
 }
 
-async fn copy_and_delete(user_ctx: &UserCtx, Item { file, to, replaces, .. }: Item) -> Result<Line> {
-    let (from, key, number) = (file.address.clone(), file.key.clone(), file.number);
-    let copied = save(user_ctx, &Source::Keel(file), &to, Condition::Version(replaces)).await;
-    let mut line = copied.map_err(|error| match is_unavailable(&error) {
+async fn copy(user_ctx: &UserCtx, Item { file, to, replaces, .. }: &Item) -> Result<Line> {
+    let from = &file.address;
+    let copied = save(user_ctx, &Source::Keel(file.clone()), to, Condition::Version(*replaces)).await;
+    copied.map_err(|error| match is_unavailable(&error) {
         true => without_ticket(error)
             .context(format!("{from} was not moved, though its copy may reach {to}; run the command again")),
         false => error.context(to.to_string()),
-    })?;
-    let deleted =
-        user_ctx.user.delete(&key, Condition::Version(number)).await.and_then(|outcome| outcome.saved());
+    })
+}
+
+async fn delete_copied(user_ctx: &UserCtx, Item { file, to, .. }: &Item, mut line: Line) -> Result<Line> {
+    let from = &file.address;
+    let deleted = user_ctx
+        .user
+        .delete(&file.key, Condition::Version(file.number))
+        .await
+        .and_then(|outcome| outcome.saved());
     deleted.with_context(|| format!("{from} was copied to {to}, but its delete is not confirmed"))?;
     line.json["from"] = from.url().into();
     line.json["atomic"] = false.into();

@@ -83,10 +83,17 @@ fn a_move_of_a_folder_takes_its_own_copies_for_no_conflict() {
     let cluster = Cluster::start();
     let shell = Shell::new(&cluster);
     shell.script(
-        "keel project create far; mkdir d; echo 1 > d/a; echo 2 > d/b; touch -r d/a d/b; keel cp -r d keel://demo/d
-         keel cp keel://demo/d/a keel://far/cut/a; keel cp keel://demo/d/b keel://far/other/a",
+        "keel project create far; keel project set far --quota 100kB
+         mkdir -p d/own; chmod 700 d/own; echo 1 > d/own/a; seq 99999 > d/own/b; keel cp -r d keel://demo/d
+         keel cp keel://demo/d/own/a keel://far/other/own/a",
     );
     shell.fails("mv -r --if-absent keel://demo/d keel://far/other", 4, "nothing was moved");
+    // The quota stops the move, and the restore gives a file both names, as a kill can.
+    shell.script(
+        "if keel mv -r --if-absent keel://demo/d keel://far/cut; then false; fi
+         keel cat keel://far/cut/own/a; keel restore keel://demo/d/own/a; keel project set far --quota unlimited
+         keel cp -r keel://demo/d left; test $(stat -c %a left/own) = 700",
+    );
     shell.script(
         "keel mv -r --if-absent keel://demo/d keel://far/cut; keel verify -r keel://far/cut --local d",
     );

@@ -63,6 +63,12 @@ pub struct Args {
     consent: Consent,
 }
 
+impl Args {
+    pub fn saves(&self) -> bool {
+        matches!(self.destination, Place::Keel(_))
+    }
+}
+
 pub async fn run(user_ctx: &UserCtx, args: &Args) -> Result<()> {
     args.check()?;
     let mut args = args.clone();
