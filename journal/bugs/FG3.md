@@ -1,6 +1,6 @@
 # FG3: a request that a proxy sent again applied twice
 
-**State:** narrowed
+**State:** fixed. [XC2b](XC2b.md) has the second half of the fix.
 
 ## How it showed
 

@@ -38,6 +38,16 @@ Older ids begin with B, G, I, J or K, which mean nothing. Commit messages name s
 - [K75](K75.md): slow reads of a map that is larger than memory get honest leaders replaced
 - [KM7d](KM7d.md): one writer can keep a project at its bound on unsaved uploads
 - [KE10a](KE10a.md): a listing could show half of a move whose old version is not kept, or to an S3 tool
+- [CL2a](CL2a.md): until whoever saw a lost change speaks, others act as if it never was
+- [FC12](FC12.md): an upload makes another program's `open` fail
+- [FM9](FM9.md): one file that the quota refuses stops renames in the whole mount
+- [K70](K70.md): a save waits for over 16 s under power cuts on starved processors
+- [KR62](KR62.md): a fresh read times out while rule R2 holds its ring for another
+- [KR86](KR86.md): deleted names fill a quota
+- [KR98](KR98.md): a site that crashes just after a save cannot serve that user without a quorum
+- [OP19a](OP19a.md): a quorum that a recovery gave up confirms saves when it comes back
+- [OP22b](OP22b.md): a restore undoes a revocation if every record of it is restored too
+- [TR9a](TR9a.md): an update that is held up applies after its project is restored under another name
 
 ## Narrowed
 
@@ -67,14 +77,21 @@ Older ids begin with B, G, I, J or K, which mean nothing. Commit messages name s
 - [K89](K89.md): the audit left out many commands and faults
 - [KM2](KM2.md): `sync` lost what a program wrote to a file that it had open
 - [KM7](KM7.md): saves that a quota refused filled the disks
-- [CL17](CL17.md): taking a snapshot again, after the first ring had lost it, destroyed the healthy rings' parts
+- [CL9](CL9.md): a mapper and a cache took an outage for a missing file
+- [CL22](CL22.md): a worker's unclosed file was dropped, and the program exited with 0
+- [CL26](CL26.md): a failed `open_files` through a cache saved a part
+- [FD1](FD1.md): a failed program saved a part, if a destructor in C closed its file
 - [FG3](FG3.md): a request that a proxy sent again applied twice
-- [FM2](FM2.md): SQLite used up the error that `sync FOLDER` should have given
 - [FM8](FM8.md): a reader's `flock` failed in a read-only mount, and without a quorum
-- [FM10](FM10.md): two sites held one file's lock after a rename of its folder
-- [FN3](FN3.md): in a job, s3fs ignores the gateway that the job names, and silently reads other bytes
+- [FP4](FP4.md): an append through a cache still dropped lines
+- [FP5](FP5.md): files still vanished with exit code 0
+- [FP7](FP7.md): a missing name still deleted or read its neighbours
+- [OP8b](OP8b.md): a server that an earlier release had added got a second id, and its ring never came back
+- [OP12a](OP12a.md): a server that had lost its state deleted the bytes of dropped saves
 - [OP28](OP28.md): a recovery from a secondary's state dropped the backups' version of a file
-- [XC2](XC2.md): the gateway said 200 to writes of forked pyarrow workers, and dropped them
+- [OP34](OP34.md): `recover` said that no data was left while removed servers ran from whole backups
+- [OP38](OP38.md): a revoked user came back as an owner, with her recovery key
+- [OP41](OP41.md): the `drain` that `recover` advised could never succeed
 
 ## Fixed
 
@@ -314,26 +331,58 @@ Older ids begin with B, G, I, J or K, which mean nothing. Commit messages name s
 - [KQ15](KQ15.md): a follower that knew of a later epoch than its parent's push accused that parent
 - [CI1](CI1.md): the model of S3 sometimes found answers that no order explains
 - [CL1](CL1.md): after a `reset`, `keel watch` printed a cursor that was past the files that followed it
+- [CL2](CL2.md): after a recovery, a snapshot's address gave other files
 - [CL3](CL3.md): a read at a time whose saves a recovery had dropped gave other files
+- [CL3a](CL3a.md): a read at a time that an earlier release's recovery had dropped gave other files
 - [CL4](CL4.md): after a recovery, `sync` undid a dropped `chmod`
 - [CL5](CL5.md): any later version hid a dropped save from `sync`
 - [CL6](CL6.md): a job under `keel run` sent its files to another store
 - [CL7](CL7.md): `fs.rm` of a pattern ignored `maxdepth`
 - [CL8](CL8.md): with a leading slash, `fs.mv` saved under wrong names
 - [CL12](CL12.md): a change of key that the first ring lost made another ring's files undecryptable
+- [CL12a](CL12a.md): after a recovery had dropped an `unshare`, members saved under the old key
+- [CL13](CL13.md): in a job, mode `x` raised `Conflict` for a deleted file
+- [CL17](CL17.md): taking a snapshot again, after the first ring had lost it, destroyed the healthy rings' parts
 - [CL18](CL18.md): an open zarr array in a removed snapshot read as zeros
+- [CL19](CL19.md): with the profile's disk full, `du` said "no such folder" without recording it
+- [CL20](CL20.md): writing `run[1-3].zarr` deleted `run1.zarr`
+- [CL21](CL21.md): a file that was still open at exit was lost, with exit code 0
+- [CL23](CL23.md): `fs.put` of a folder uploaded the user's key
+- [CL24](CL24.md): `fs.put` of a name with brackets saved another file, or none
+- [CL25](CL25.md): each append put a byte order mark into the middle of a CSV
+- [CL27](CL27.md): `fs.put` left out a folder that it could not list
+- [CL28](CL28.md): `fs.copy` and `fs.get` of a list left files out
+- [CL29](CL29.md): under `keel run`, s3cmd sent a private file to another store
+- [CL31](CL31.md): in a transaction, a forked worker's files were never saved
+- [CL32](CL32.md): an append through a cache dropped another's append
+- [CL33](CL33.md): an append kept s3cmd's MD5 of the old bytes
 - [CM1](CM1.md): `verify --local` vouched for a folder that held last copies
 - [CM2](CM2.md): `rm -r` emptied a project that keeps no old versions, unasked
 - [CM3](CM3.md): `restore --delete` erased files for good, unasked
+- [CM4](CM4.md): a sync from Keel changed other files' permissions through a hard link
+- [CM5](CM5.md): a sync within Keel saved a new version with the old labels
 - [CM6](CM6.md): a zone's name was taken as UTC
 - [CM7](CM7.md): a sync of the home folder uploaded the user's key
+- [CM8](CM8.md): with the profile's disk full, commands reported only a failure, though they had applied
+- [CM9](CM9.md): after a kill, the next sync undid a colleague's delete and restore
 - [CM10](CM10.md): a watch saved a mix of two states of a mapped file in a tmpfs
+- [CM11](CM11.md): a watch deleted a moved file long before it saved the new name
 - [CM12](CM12.md): `keel outcome` said that a publication took effect which never did
+- [CM13](CM13.md): one pipe made `sync` exit with 1, also when real files were refused
 - [CM14](CM14.md): a sync unlinked a file whose version was about to expire
+- [CM15](CM15.md): in an outage, `cp -r` dropped sent saves with no word
+- [CM16](CM16.md): after a private project's key changed, `sync` reported a conflict that was none
+- [CM17](CM17.md): with `--keep-versions`, a `restore --at` that was killed could never be completed
 - [CM18](CM18.md): `keel outcome` said "never" for a mistyped project
+- [CM19](CM19.md): a killed `mv -r --if-absent` to another project could not be finished
+- [CO1](CO1.md): a ring that had its quorum back saved nothing until one member had fetched all content
+- [CO2](CO2.md): after its link flapped, a site that was cut off could read nothing
+- [CO3](CO3.md): a reader whose right or version ended during a download was told that the bytes were lost
 - [CO5](CO5.md): in a crowded profile, a read went back past the user's own save
 - [CO6](CO6.md): a passing error in reading the map stopped a ring, and its last confirmed saves were then lost
+- [CO6a](CO6a.md): a read error in the map ended a copy to `set-aside` early
 - [CO7](CO7.md): `recover` denied a loss beside a survivor that had lost its state
+- [CO7a](CO7a.md): a member's testimony hid that it had lost its state
 - [CO9](CO9.md): a stray file in the index made a primary drop all its rings' states
 - [CO10](CO10.md): a hung content disk passed for well
 - [CO11](CO11.md): a torn write of the index, at a power cut, emptied the cluster
@@ -341,6 +390,9 @@ Older ids begin with B, G, I, J or K, which mean nothing. Commit messages name s
 - [CO13](CO13.md): a passing read error dropped sound chunks for good
 - [CO14](CO14.md): a read error during a split lost the upper half
 - [CO15](CO15.md): a secondary whose disk hung grew without bound
+- [CO16](CO16.md): whoever had seen a dropped save could not save in a private project
+- [CO17](CO17.md): a child ring with the id of a dropped one lost its files, and stopped a server from starting
+- [CO18](CO18.md): a node that could not be read hid a fork
 - [FC1](FC1.md): `get`, `cat` and `copy` called a live file missing
 - [FC2](FC2.md): programs that used to save exited with 0, and saved nothing
 - [FC3](FC3.md): with zstd, `discard` saved the file
@@ -351,39 +403,109 @@ Older ids begin with B, G, I, J or K, which mean nothing. Commit messages name s
 - [FC8](FC8.md): compressed UTF-16 lost its byte order mark
 - [FC9](FC9.md): `publish` and `sync --delete` deleted a key that they had left out
 - [FC10](FC10.md): a key with another ending was still uploaded
+- [FC11](FC11.md): in an overlay on a tmpfs, a sync missed a write through a mapping
 - [FC13](FC13.md): a command with slow listings never started beside other jobs
+- [FC14](FC14.md): an upload let servers confirm guesses at a private file
+- [FC16](FC16.md): a colleague's key was uploaded if the catalog was slow
+- [FC17](FC17.md): two jobs both won `mv -r --if-absent`
+- [FC23](FC23.md): a move that failed took the mode from its source folder
+- [FC26](FC26.md): downloads failed with a read-only profile
 - [FD2](FD2.md): a `with` block that `sys.exit(0)` ended saved nothing, and said nothing
+- [FD3](FD3.md): sound Python programs failed
+- [FD4](FD4.md): `sync --delete` and `publish` deleted a saved key that was renamed
+- [FD5](FD5.md): a copy of `user.key` under another name was uploaded
+- [FE1](FE1.md): a lock dropped a new file's `chmod`
+- [FE2](FE2.md): after one lock in a new folder, a kill split its rename
+- [FE3](FE3.md): two sites both renamed a folder to one name, if the quota delayed the first
+- [FE4](FE4.md): SQLite in WAL mode used up its own program's error
 - [FE5](FE5.md): a recovery ring by ring never repeated the lost revocations
 - [FG1](FG1.md): a program that tidies up old versions deleted the live files
 - [FG2](FG2.md): after one broken connection, a forked worker's write was still dropped
+- [FG7](FG7.md): a write with a shared id, the same bytes and other labels was dropped
+- [FG8](FG8.md): S3 could not delete its own bucket once that had been restored
+- [FK1](FK1.md): a new owner's lost `unshare` was not put back
+- [FK2](FK2.md): a revoked user's refused `project recover` undid a removal
 - [FM1](FM1.md): SQLite in WAL mode lost commits when two sites wrote
+- [FM2](FM2.md): another program used up the error that `sync FOLDER` should have given
 - [FM3](FM3.md): what was written under a lock went to a conflict copy
 - [FM4](FM4.md): a lock's next holder missed saves in a folder that both had made
 - [FM5](FM5.md): a kill during the rename of a new folder published a part of it
 - [FM6](FM6.md): renaming a new folder needed twice its size in quota
 - [FM7](FM7.md): two processes in one mount waited for each other for good
+- [FM10](FM10.md): two sites held one file's lock after a rename of its folder
+- [FM10a](FM10a.md): a lock and another site's rename of that file both succeeded
 - [FM11](FM11.md): `(flock 9; ...) 9> lock` made `sync` fail
+- [FM12](FM12.md): `gzip *.csv` dismissed a conflict
+- [FM13](FM13.md): `rsync`, or another program's read, let an unread version be replaced
+- [FM14](FM14.md): a read of a file that was still pending did not count
+- [FM15](FM15.md): a file still hid a colleague's folder with no notice
+- [FM16](FM16.md): a resumed move took a locked file along
+- [FM17](FM17.md): another site could rename the folder above a lock in a new folder
+- [FM18](FM18.md): a quota split a saved folder's rename
+- [FM19](FM19.md): a refused copy of an unread version made other renames fail
+- [FM20](FM20.md): an expired marker stopped a mount of an earlier time
 - [FN1](FN1.md): a lost snapshot's name is taken again after `snapshot rm`, and its address gives other bytes
 - [FN2](FN2.md): most certificates that an earlier release exported after a save no longer prove their address
+- [FN3](FN3.md): in a job, s3fs ignored the gateway that a step named
 - [FN4](FN4.md): `project create` calls one's own restored project another's
 - [FN5](FN5.md): while a ring's rights differ, each `snapshot create` leaves an unreadable snapshot, and uses up its name
+- [FN6](FN6.md): after a recovery that lost nothing, `sync` stopped following files with a short history
 - [FN7](FN7.md): a delete in an outage exits with 5, and names no request
+- [FN8](FN8.md): a citation confirmed guesses at another folder's name and bytes
+- [FN9](FN9.md): `accept-loss` left the addresses of a lost project's snapshots free
+- [FN10](FN10.md): a project that was closed before the upgrade gave up its snapshots' addresses
+- [FN11](FN11.md): `unshare --added-keys remove` was ignored in a plain project
+- [FN12](FN12.md): an export failed on a machine whose clock was two minutes off
+- [FP1](FP1.md): a transaction saved half of a file whose writer had failed
+- [FP2](FP2.md): `fs.get` of two lists left its folder through a link
+- [FP3](FP3.md): `fs.put("link/../f")` saved another file
+- [FP6](FP6.md): `fs.rm("x/")` still deleted the file `x`
+- [FP8](FP8.md): `fs.mv` and `fs.copy` of lists dropped folders' modes
+- [FP9](FP9.md): a dropped file that `pipe` wrote anew still failed the program
+- [FP10](FP10.md): `fs.put` still uploaded a copy of the user's key
+- [FP11](FP11.md): `fs.put` of a folder to `target/` in a list failed
 - [FR1](FR1.md): after a restore, `add` removed the servers that had every seat
 - [FR2](FR2.md): a recovery from backups filled the disks of all the primaries
 - [FR3](FR3.md): `recover` carried out a revocation that had been refused
 - [FR4](FR4.md): one ring that was down kept the lost revocations from all the others
+- [FR5](FR5.md): an old count vouched for the content of a later save
+- [FR6](FR6.md): after a second restore, `recover` stopped half way
+- [FR7](FR7.md): after a restore, a file that had been edited and renamed lost its only bytes
+- [FR8](FR8.md): `recover` undid a later order for a group
+- [FR9](FR9.md): `project show` said that there were no losses when no primary answered
+- [FR10](FR10.md): a server that had only been down counted as drained
+- [FR11](FR11.md): `rotate` appointed a revoked key
+- [FR12](FR12.md): private versions with the same bytes overwrote each other when they were set aside
+- [FR14](FR14.md): at the limit of rotations, an administrator's key could never be revoked
+- [FS1](FS1.md): `ok-to-stop` and `/health` counted a member that `status` said had lost its content
+- [FS2](FS2.md): a full content disk stopped the server, if its other disk was just inside its reserve
+- [FS3](FS3.md): a member that lacked most of a ring's files counted as whole
+- [FS4](FS4.md): two failed reads at a start stopped a ring, and `recover` then dropped its sound state
+- [FS5](FS5.md): after passing read errors in the map, rings stayed stopped until a restart
+- [FS7](FS7.md): a primary whose disk hung stopped answering reads once the layout changed
+- [FS8](FS8.md): beside a full member, a ring saved nothing until a returning member had all content
+- [FS9](FS9.md): after a secondary's restart, an erased version stayed in its cache
+- [FS10](FS10.md): one unreadable file of one ring's map kept a primary out of all its rings
 - [GW1](GW1.md): an S3 copy put a private project's file in a plain project
 - [GW2](GW2.md): a large file could not be copied back from a snapshot through S3
 - [GW3](GW3.md): `rclone copy --s3-version-at` delivered bytes that were saved after that time
 - [GW4](GW4.md): in an outage a bulk delete got 200
 - [GW5](GW5.md): a public gateway told strangers a path outside the public folder
 - [GW6](GW6.md): a folder of mode 700 came back as 755 after an S3 tool replaced its only file
+- [GW6a](GW6a.md): a restored file's folder came back without its permissions
 - [GW7](GW7.md): deleting a key that never existed removed an empty folder and its parents
 - [GW8](GW8.md): a folder's page on the web site showed half of a publication
+- [GW9](GW9.md): the site's Restore gave a file a folder's name
 - [GW10](GW10.md): a key that equalled a `NextMarker` was listed twice in a snapshot
+- [JA1](JA1.md): a primary whose disk hung stopped answering reads too
+- [JA2](JA2.md): `ok-to-stop` counted a member that had just been cut off
+- [JA8](JA8.md): a watch deleted a moved file that it could not save
+- [K111](K111.md): a ring waited for the operator, and `keel status` did not say so
 - [K115](K115.md): `keel mount` exited with 1 in an outage
 - [K116-collector](K116-collector.md): the tests of the map's collector raced with its thread
+- [K116-deadlock](K116-deadlock.md): a store whose pack had failed could never be closed
 - [K116-full-disk](K116-full-disk.md): a server with a full disk sometimes said that the disk had failed
+- [K116-injector](K116-injector.md): a test of failed reads took a fault for none
 - [K116-memory](K116-memory.md): a slow disk took a small secondary past its memory
 - [K116-mount](K116-mount.md): after SIGTERM, a mount waited for good for a file that was closed
 - [MT1](MT1.md): a mount took a restored version for its own lost save, and saved a mixture
@@ -394,6 +516,7 @@ Older ids begin with B, G, I, J or K, which mean nothing. Commit messages name s
 - [MT6](MT6.md): an S3 key with an empty part made `ls` of a running mount fail
 - [MT7](MT7.md): with several writers, a small journal's disk gave `ENOSPC` though saving freed it
 - [MT8](MT8.md): a mount missed its own synced writes to a file that a colleague had removed
+- [MT9](MT9.md): one mount's new file hid another's new folder, with no notice
 - [MT10](MT10.md): after `keel pending`, `keel unmount` refused a killed mount
 - [MT11](MT11.md): after a kill, a new mount said that a synced file did not exist
 - [MT12](MT12.md): removing files that a quota had refused filled the quota
@@ -401,9 +524,14 @@ Older ids begin with B, G, I, J or K, which mean nothing. Commit messages name s
 - [MT14](MT14.md): a `SELECT` through a second mount undid SQLite's commits
 - [MT15](MT15.md): after a power cut, a mount saved files whose removal or rename had been synced
 - [MT16](MT16.md): `sync FOLDER` succeeded though a change in it had been dropped
+- [MT17](MT17.md): each line appended to a large log counted the whole log against the quota
+- [MT18](MT18.md): a user who lost her right was told that a sound file's bytes were lost
 - [MT19](MT19.md): in an outage, unmounting gave up on an append
 - [MT20](MT20.md): a rename that failed removed the empty folder that was its target
+- [MT21](MT21.md): `keel pending --copy-to` left out links, empty folders and modes
+- [MT21a](MT21a.md): `keel pending --copy-to` left out a pending `chmod` with no word
 - [MT22](MT22.md): a mount saved Git's branch before its objects
+- [OP1](OP1.md): a server whose address was changed as the manual said never came back
 - [OP2](OP2.md): `ok-to-stop` counted a member whose disk was full
 - [OP3](OP3.md): `keel status` said "saving" of a ring whose disks were full
 - [OP4](OP4.md): content folders hid a nearly full disk
@@ -411,11 +539,14 @@ Older ids begin with B, G, I, J or K, which mean nothing. Commit messages name s
 - [OP6](OP6.md): `split --at` cut at a removed project of that name
 - [OP7](OP7.md): swapping content disks in turn lost a file, though all was said to be well
 - [OP8](OP8.md): after a restore, `add` founded a living ring anew
+- [OP8a](OP8a.md): `status` said "all is well" while a server had a ring that the catalog had lost
+- [OP8c](OP8c.md): a catalog that was put back with no recovery gave out a lost ring's number
 - [OP9](OP9.md): a restore brought a removed server back
 - [OP10](OP10.md): a new ring that was passed over could not be recovered
 - [OP11](OP11.md): an upgrade on a full disk deleted every ring's checkpoint
 - [OP12](OP12.md): servers that came back after a recovery deleted their last saves
 - [OP13](OP13.md): the upper half of a dropped split was never set aside
+- [OP14](OP14.md): a server that was drained while the policy had lapsed got seats from balancing
 - [OP15](OP15.md): `add` wrote no files for a server with a removed one's name
 - [OP17](OP17.md): a recovery turned `private-by-default` off
 - [OP18](OP18.md): wiping servers in turn, as `ok-to-stop` and `/health` allowed, lost files
@@ -423,42 +554,100 @@ Older ids begin with B, G, I, J or K, which mean nothing. Commit messages name s
 - [OP20](OP20.md): `remove` said to wipe the only copies of dropped saves
 - [OP21](OP21.md): after the upgrade, a dropped number replaced or erased another user's version
 - [OP22](OP22.md): a restore gave a revoked key its rights back
+- [OP22a](OP22a.md): a restore brought back a dismissed manager, and a used invitation
+- [OP23](OP23.md): saves were set aside without their labels, and private ones could not be opened
+- [OP24](OP24.md): a file's last copy in a secondary was called lost, and then evicted
+- [OP25](OP25.md): `admin group --dismiss` with a mistyped group said "Done"
 - [OP26](OP26.md): a content folder under `data/cache` was deleted at a start
 - [OP27](OP27.md): restored primaries refused newer secondaries, and used version numbers again
+- [OP28a](OP28a.md): after a restore, a file's only version with bytes expired
 - [OP29](OP29.md): `recover` denied a loss while its survivors were still fetching content
+- [OP32](OP32.md): `admin revoke` locked a private project for good, though no key was lost
+- [OP33](OP33.md): a project that an S3 tool had removed was lost with its owner's key
+- [OP35](OP35.md): a revoked administrator's key still gave orders
+- [OP36](OP36.md): balancing gave seats to the new server of a site that `--except` named
+- [OP37](OP37.md): no alert paged for a ring with one member down and one full
+- [OP40](OP40.md): a restore revived an invitation that `revoke` had withdrawn
+- [OP42](OP42.md): `keel admin --key A rotate --key B` signed without key A
 - [PB1](PB1.md): a folder's time did not move with a colleague's new file
 - [PB2](PB2.md): an S3 delete of one file removed the folder that a mount had made
+- [PB3](PB3.md): `sync --delete` took a missing bind mount for deleted files
+- [PC1](PC1.md): a version that was erased during a download stayed in a secondary's cache
 - [PC2](PC2.md): an S3 copy in parts made another user's link one's own
+- [PC3](PC3.md): `sync --delete` took other files of the same size and date for moved ones
 - [PC6](PC6.md): `CreateBucket` succeeded, and dropped the tags that it was given
+- [PC7](PC7.md): a jump of the clocks by under 7 minutes expired old versions early
 - [PC12](PC12.md): a mount's journal of a later format was called damaged
+- [PC13](PC13.md): just after a split, `project rm` said that an empty project still had files
+- [PC14](PC14.md): after many changes of administrators, `rotate` failed half way and no server could be replaced
 - [PY1](PY1.md): closing a compressed file hid a failed save
 - [PY2](PY2.md): a writer whose program failed saved part of its file
+- [PY3](PY3.md): after Ctrl-C, `fs.rm` went on in the background
 - [PY4](PY4.md): a writer was saved after another thread had discarded it
 - [PY5](PY5.md): `fs.mv` of a name with brackets moved another file
+- [PY6](PY6.md): `fs.rm("x/")` deleted the file `x`
 - [PY7](PY7.md): `fs.get` wrote outside its folder
 - [RV1](RV1.md): `fs.get` wrote through a local link
+- [RV2](RV2.md): `publish` and `diff` passed over permissions that Keel lacked
 - [RV3](RV3.md): `cp -r` erased files for good, unasked
+- [RV4](RV4.md): `mv -r` changed an existing folder's mode from 700 to 755
+- [RV5](RV5.md): `fs.mv` dropped folders' modes, and deleted empty folders
 - [RV6](RV6.md): `keel://` ignored a condition that it does not implement
 - [RV7](RV7.md): one `fs.glob` showed half of a publication
+- [RV8](RV8.md): `fs.put` left out a link to a folder
+- [RV10](RV10.md): a save from a pipe turned a file of mode 600 into one that downloads as 644
 - [SN1](SN1.md): `publish` could not remove a file from a private project
 - [SN2](SN2.md): a version that S3 had once undeleted could be neither erased nor expired
 - [SN3](SN3.md): five commands took a version that a snapshot kept for gone
+- [SN4](SN4.md): a snapshot's address came to mean another project's files
+- [SN5](SN5.md): `keel verify` of a snapshot vouched for files that had been erased
+- [SN6](SN6.md): with no quorum, a profile that had not used a project could not read its snapshot
 - [SN7](SN7.md): after a power cut, a whole snapshot lacked an earlier save and had a later one
 - [SN8](SN8.md): after an S3 rollback, `restore` brought back the wrong version, and the limit dropped the right one
+- [SN9](SN9.md): under a limit on versions, a `restore --at --delete` that was cut short could never be completed
 - [SN10](SN10.md): erasing a version let the one before it outlive the limit on age
 - [SN10a](SN10a.md): a sweep dropped a restored version at once, if its own batch replaced the restoration
 - [TR1](TR1.md): after a recovery and a rotation, only the retired administrators' invitations worked
 - [TR2](TR2.md): `project restore` brought back a stranger's project, and bound the name to it
 - [TR3](TR3.md): with `project restore --as`, a name changed hands unnoticed
 - [TR4](TR4.md): an edited certificate proved a version that the named project never had
+- [TR5](TR5.md): a certificate gave away other files' labels and hashes
 - [TR6](TR6.md): while the catalog was down, a name read and deleted another project's files
+- [TR7](TR7.md): a backup of the only owner's key could not open a private project under its new name
+- [TR8](TR8.md): `group remove` said "no longer in", and the member kept her rights
 - [TR9](TR9.md): a running watch deleted files in a project that had been restored under another name
 - [WB1](WB1.md): after one unrelated upload, the web site replaced a colleague's newer save
+- [WB2](WB2.md): the web site could not show a snapshot without a quorum
 - [WB3](WB3.md): Delete on a stale page deleted a file of another project of that name
+- [WB4](WB4.md): ten small wrong answers of the web site
+- [WN1](WN1.md): an editor's save replaced a version that the mount had never opened
+- [WN1a](WN1a.md): an editor that had only written a file replaced a colleague's later version
+- [WN2](WN2.md): the next sync made the deletes that a watch had held back
+- [WN3](WN3.md): a watch emptied a folder unasked, if its files went a few at a time
+- [WN4](WN4.md): S3 and the web site created private projects with no recovery key
+- [WN5](WN5.md): a removed owner still read a private project with another key of hers
+- [WN6](WN6.md): a listing at a time showed a subfolder that was made later
+- [WN7](WN7.md): in a short outage, `cp` saved a file under a folder's name
+- [WN8](WN8.md): `verify --local` passed a file of mode 600 that would come back as 644
+- [WN9](WN9.md): `rclone rmdirs` removed a project that `keel` created
+- [WN10](WN10.md): `rebalance` gave a drained server seats again
+- [WN11](WN11.md): an S3 tool's sync skipped a file whose bytes were lost
+- [WN12](WN12.md): only users who had seen a dropped save were told of the loss
+- [WN13](WN13.md): `keel s3 --public` decrypted a private project for anyone, and only warned
+- [WN14](WN14.md): a gateway served in the clear beyond loopback, and only warned
 - [XC1](XC1.md): a sync during one long write saved half of it, for good
+- [XC1a](XC1a.md): a sync during another user's direct write saved half of it, for good
+- [XC2](XC2.md): the gateway said 200 to writes of forked pyarrow workers, and dropped them
+- [XC2a](XC2a.md): a forked worker's write got 200 and was dropped, if its first attempt was lost
+- [XC2b](XC2b.md): a proxy's copy of pyarrow's first attempt applied twice
+- [XC3](XC3.md): under `nohup`, a watch and a mount ended when the terminal was lost
+- [XC5](XC5.md): a stranger's silent connections made a primary exit, if its limit was 1,024 open files
 - [XC6](XC6.md): a resumed download trusted pages that were never written
 - [XC8](XC8.md): a mount saved zeros in place of bytes that its journal's disk had dropped
+- [XC9](XC9.md): on Btrfs, `sync --delete` deleted a file that was never absent
+- [XC10](XC10.md): `sync --delete` took another XFS disk for the same one
 - [XC11](XC11.md): a project's writer could overwrite a reader's files through `fs.get`
+- [XC12](XC12.md): a watch whose output went to `tee` skipped its last scan
 - [XC13](XC13.md): in an overlay on a tmpfs, no sync saved a write through a mapping
 
 ## No bug
