@@ -4,7 +4,9 @@ use std::fmt;
 
 use keel_proof::map::MissingNode;
 use keel_proof::state::{Bookmark, State};
-use keel_proof::{Epoch, EpochChain, Hash, Header, Height, Key, KeyRange, RingId, Term, Time, Version};
+use keel_proof::{
+    Blob, Epoch, EpochChain, Hash, Header, Height, Key, KeyRange, ProjectId, RingId, Term, Time, Version,
+};
 
 use crate::Snapshot;
 
@@ -139,6 +141,10 @@ impl Dropped {
             })
         });
         pieces.flatten()
+    }
+
+    pub fn keyring_entry(&self, project: ProjectId, position: u64) -> Result<Option<Blob>, MissingNode> {
+        self.state.change().keyring_entry(project, position)
     }
 
     fn is_dropped(&self, key: &Key, version: &Version) -> bool {

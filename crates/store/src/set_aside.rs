@@ -6,6 +6,7 @@
 //! set-aside/ring-R-before-epoch-E-T/HASH           a version's content
 //! set-aside/ring-R-before-epoch-E-T/HASH.chunk     one chunk of a content that is private, could not be joined, or has lost its name
 //! set-aside/ring-R-before-epoch-E-T/HASH.private   a private version, from which a member can decrypt those chunks
+//! set-aside/ring-R-before-epoch-E-T/PROJECT.keys   a private project's keys, wrapped for its members
 //! copied-out/DIGEST                                 an empty file for each dropped state that needs no further copy
 //! ```
 
@@ -18,7 +19,7 @@ use std::time::Instant;
 
 use keel_machine::{Disk, Dropped};
 use keel_proof::content::{ChunkId, Content, DistinctWalk, Need, Visited, Walk};
-use keel_proof::{Blob, Document, Hash, Key, ProjectId, RingId, SealedVersion, Time, Version};
+use keel_proof::{Blob, Document, Hash, Key, ProjectId, RingId, SealedKeys, SealedVersion, Time, Version};
 
 use crate::device;
 use crate::shared::Shared;
@@ -75,6 +76,7 @@ fn copy_out(shared: &Shared, dropped: &Dropped) -> io::Result<bool> {
     // Every restored member copies its expired versions at once, and a ring cannot do without them all.
     let spared = dropped.has_expired().then(|| room(&draft) / 2);
     let began = Instant::now();
+    let mut private = HashSet::new();
     for version in dropped.versions() {
         let Ok((key, version)) = version else {
             shared.nodes.check_reads_since(began)?;
@@ -98,6 +100,7 @@ fn copy_out(shared: &Shared, dropped: &Dropped) -> io::Result<bool> {
             }
             if let Some(name) = sealed {
                 let mut file = File::create(draft.join(name))?;
+                private.insert(key.project);
                 file.write_all(SealedVersion { key, version }.to_text().as_bytes())?;
                 shared.device.sync(&file)?;
             }
@@ -108,6 +111,9 @@ fn copy_out(shared: &Shared, dropped: &Dropped) -> io::Result<bool> {
         let (copied, left_out) = copy_unlisted(shared, &draft, dropped)?;
         writeln!(list, "{copied} chunks of unknown versions, and no room for {left_out} more")?;
         has_news |= copied + left_out > 0;
+    }
+    for project in private {
+        is_whole &= copy_keys(shared, &draft, dropped, project)?;
     }
     let (list, labels) = (list.into_inner()?, labels.into_inner()?);
     if !has_news {
@@ -159,6 +165,19 @@ fn copy_unlisted(shared: &Shared, folder: &Path, dropped: &Dropped) -> io::Resul
 fn write_chunk(shared: &Shared, folder: &Path, id: &ChunkId, bytes: &[u8]) -> io::Result<()> {
     let mut file = File::create(folder.join(format!("{}.chunk", id.hash)))?;
     file.write_all(bytes).and_then(|()| shared.device.sync(&file))
+}
+
+/// Returns false if the state is damaged.
+fn copy_keys(shared: &Shared, folder: &Path, dropped: &Dropped, project: ProjectId) -> io::Result<bool> {
+    let (start, mut keys) = (Instant::now(), SealedKeys(Vec::new()));
+    let mut entries = (0..).map_while(|position| dropped.keyring_entry(project, position).transpose());
+    let has_all = entries.try_for_each(|entry| entry.map(|it| keys.0.push(it))).is_ok();
+    if !has_all {
+        shared.nodes.check_reads_since(start)?;
+    }
+    let mut file = File::create(folder.join(SealedKeys::file_name(project)))?;
+    file.write_all(keys.to_text().as_bytes())?;
+    shared.device.sync(&file).map(|()| has_all)
 }
 
 /// A version's line in the list, but for its content.

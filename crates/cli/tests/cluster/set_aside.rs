@@ -118,3 +118,40 @@ fn the_author_decrypts_a_private_file_that_was_set_aside_with_its_labels() {
         texts.iter().all(|text| found.iter().any(|it| it == text.as_bytes()))
     });
 }
+
+#[test]
+fn a_dropped_private_project_opens_with_its_authors_key_alone_and_can_be_created_again() {
+    let (mut cluster, spares) = (Installation::running(), ["a-2", "b-2", "c-2"]);
+    succeeds(&mut cluster.order(&["invite", "una"]));
+    succeeds(&mut cluster.keel("una", &["login", "una.invite"]));
+    succeeds(&mut cluster.keel("una", &["back-up-key", "una.key"]));
+    spares.iter().for_each(|name| cluster.prepare(name, &[]));
+    succeeds(&mut cluster.order(&["add", "cluster.toml"]));
+    spares.iter().for_each(|name| cluster.install(name));
+    cluster.await_all_well();
+
+    cluster.stop("d-1", Signal::KILL);
+    fs::write(cluster.path("f"), "thesis").unwrap();
+    succeeds(&mut cluster.keel("una", &["project", "create", "p", "--private"]));
+    succeeds(&mut cluster.keel("una", &["cp", "f", "keel://p/f"]));
+    LOST.iter().for_each(|name| _ = cluster.stop(name, Signal::KILL));
+    cluster.start("d-1");
+    succeeds(&mut cluster.order(&["recover", "--lost", &LOST.join(",")]));
+    succeeds(&mut cluster.keel("laptop", &["login", "--backup", "una.key"]));
+    succeeds(&mut cluster.keel("una", &["accept-loss"]));
+    LOST.iter().for_each(|name| cluster.start(name));
+
+    let entries = |folder| fs::read_dir(folder).into_iter().flatten().flatten().map(|entry| entry.path());
+    eventually("a new profile decrypts it", || {
+        let files =
+            LOST.iter().flat_map(|it| entries(cluster.path(it).join("data/set-aside"))).flat_map(entries);
+        let mut sealed = files.filter(|file| file.extension().is_some_and(|it| it == "private"));
+        sealed.any(|file| {
+            cluster.keel("laptop", &["project", "decrypt"]).arg(file).output().unwrap().stdout == b"thesis"
+        })
+    });
+
+    succeeds(&mut cluster.keel("una", &["project", "create", "p", "--private"]));
+    succeeds(&mut cluster.keel("una", &["cp", "f", "keel://p/f"]));
+    assert_eq!(succeeds(&mut cluster.keel("laptop", &["cat", "keel://p/f"])), "thesis");
+}

@@ -6,7 +6,9 @@ use std::io;
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::content::Content;
-use crate::{Blob, Document, Era, Height, Key, PublicKey, RequestId, Time, VersionNumber, extension};
+use crate::{
+    Blob, Document, Era, Height, Key, ProjectId, PublicKey, RequestId, Time, VersionNumber, extension,
+};
 
 /// The user's own labels, which servers never interpret outside the catalog.
 pub type Metadata = BTreeMap<String, Blob>;
@@ -52,6 +54,21 @@ pub struct SealedVersion {
 
 impl Document for SealedVersion {
     const KIND: &'static str = "sealed-version";
+    const FORMAT: u32 = 1;
+}
+
+/// The entries of a private project's keyring, which are set aside with its versions, since a recovery may drop them too.
+#[derive(BorshSerialize, BorshDeserialize)]
+pub struct SealedKeys(pub Vec<Blob>);
+
+impl SealedKeys {
+    pub fn file_name(project: ProjectId) -> String {
+        format!("{project}.keys")
+    }
+}
+
+impl Document for SealedKeys {
+    const KIND: &'static str = "sealed-keys";
     const FORMAT: u32 = 1;
 }
 

@@ -9,7 +9,11 @@ use crate::{Blob, Found, ProjectId};
 
 impl Changes {
     pub fn has_keyring_entry(&self, project: ProjectId, position: u64) -> Result<bool, MissingNode> {
-        Ok(self.map.get::<Blob>(&section(project, Part::Keyring), &position.to_be_bytes())?.is_some())
+        Ok(self.keyring_entry(project, position)?.is_some())
+    }
+
+    pub fn keyring_entry(&self, project: ProjectId, position: u64) -> Result<Option<Blob>, MissingNode> {
+        self.map.get(&section(project, Part::Keyring), &position.to_be_bytes())
     }
 
     pub fn set_keyring_entry(

@@ -165,7 +165,7 @@ impl User {
     /// Gives a new private project its first key, unless it has one.
     pub(in crate::handle) async fn found_keyring(&self, project: &Project) -> Result<(), Error> {
         for _ in 0..ATTEMPTS {
-            let log = self.read_keyring(project.id, Recency::Fresh).await?;
+            let (log, _) = self.keyring_to_change(project.id, &[]).await?;
             if log.keyring.founder().is_some() {
                 return Ok(self.require_accepted(project.id)?);
             }

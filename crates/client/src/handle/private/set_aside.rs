@@ -1,12 +1,31 @@
 //! Decrypting a private version that a server has set aside (rule F6).
 
+use std::sync::Arc;
+
 use keel_proof::content::{Need, Piece, Walk};
-use keel_proof::{Hash, Invalid, SealedVersion, Version};
+use keel_proof::{Hash, Invalid, SealedKeys, SealedVersion, Version};
 
 use super::stored_piece;
+use crate::private::envelope;
+use crate::private::keyring::Keyring;
 use crate::{Error, User};
 
 impl User {
+    /// This user with the keys that were set aside, unless those do not open the version for her, as when she joined later.
+    /// ⚠ Her profile must not remember them, since the project may have gone on with others.
+    pub fn with_keys_set_aside(&self, sealed: &SealedVersion, keys: &SealedKeys) -> Option<Self> {
+        let (project, verifier) = (sealed.key.project, self.verifier());
+        let mut keyring = Keyring::empty(self.client.directory().cluster, project);
+        for (position, entry) in (0..).zip(&keys.0) {
+            keyring.apply(&verifier, position, entry);
+        }
+        let apart = Self { private: Arc::default(), ..self.clone() };
+        apart.learn_keyring(&keyring.into(), None);
+        let opened = apart.known_keys(project).ok()?;
+        envelope::open_version(Ok(&opened), &sealed.key.path, &mut sealed.version.clone()).ok()?;
+        Some(apart)
+    }
+
     /// Passes the version's plain text to `write`, and returns the version as readers see it. `read` gives a chunk by
     /// its hash.
     pub async fn decrypt_set_aside<E: From<Error>>(
