@@ -23,5 +23,5 @@ if grep -q 'no member that has any of its data is left' said.txt; then
   echo "BUG: recover says that no data is left, while four members run with whole backups"; exit 1
 fi
 una accept-loss
-[ "$(una cat keel://p/f)" = results ] || unsure "the file cannot be read, for another reason"
+[ "$(una cat keel://p/f)" = results ] || { echo "BUG: the backups are whole, and the file cannot be read"; exit 1; }
 echo "RIGHT: the backups are recovered"
