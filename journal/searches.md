@@ -37,7 +37,41 @@ So a fix that passes its test and its script is far from done. Three kinds of mi
 
 The fixes of those finds were tried in turn, for a quarter of an hour each. That gave FD1 to FD7 in the commands and Python, and FE1 to FE5 in the mount and recoveries. Nobody tried the fixes of the FN finds, FD2 or FE5.
 
-One lead is left from it. After FR1's fix, the `drain` that the command advises had not ended in 100 s, and a new server refused an old one as unlisted. That was seen once.
+## On d63c7fc9
+
+| part | ids | finds | of them, losses or wrong answers |
+|---|---|---|---|
+| the core, with a checked record | CO16, CO17 | 2 | 1 |
+| that search's leads, on 76c0db86 | CO19 to CO23 | 5 | 0 |
+| clients and connectors | CL20 to CL34 | 15 | 10 |
+| the operator's tools | OP32 to OP41 | 10 | 2 |
+
+The records had 168,610 operations, 58 faults and 15 recoveries that lost saves. CO17 is the first find that came from a record. Thirteen of the clients' finds were in Python.
+
+These leads were ruled out: a primary that exits beside silent connections, and a paused leader that slows large saves. One lossy run's 1,138 flags were its checker's, on logs that a crashed server could not give.
+
+## On the fixes that followed
+
+| fixes | ids | finds | of them, caused by a fix |
+|---|---|---|---|
+| names, snapshots and gateways | FN8 to FN12, FG7, FG8 | 7 | 4 |
+| Python and keys | FP1 to FP11, FK1, FK2 | 13 | 6 |
+| the mount | FM12 to FM20 | 9 | 4 |
+| the store, and who counts as healthy | FS6 to FS10 | 5 | 1 |
+| recoveries and seats | FR7 to FR14 | 8 | 4 |
+| commands and sync | FC14 to FC27 | 14 | 5 |
+
+Most of the others were a second way into the same bug: a list in place of a name, a rename in place of a save, a project from before the upgrade.
+Two rules of Python cannot be kept whole from inside the package. It cannot always tell why a file is closed (FD1a, CL26a), nor see what fsspec's caches and mappers do without it (FP5, CL9).
+
+These leads are left, all from reading:
+
+- Since FR7, a restore may set aside a version that was erased after the backups.
+- A fork by old disks, together with a read error, may set too little aside (`Dropped::of`).
+- Without a lease, a sync trusts a stamp after an hour, so a direct write that stalls for longer gets through (XC1a).
+- `drain SITE` before the first policy excepts only that site's present servers. This was seen once.
+- `verify --local` ignores the top folder's mode, and an S3 put drops a file's.
+- A compressed append through pandas still repeats the byte order mark.
 
 ## What the fixes cost
 
@@ -54,4 +88,19 @@ Medians of three runs each, in turn, on 32 otherwise idle cores. The mount's are
 | the peak, with its data on a disk: a save's median excess | 73 ms (62 to 91) | 86 ms (66 to 98) |
 | and a plain read's median | 12.2 ms | 11.6 ms |
 
-The mount pays because the kernel keeps no names (MT3). Nobody has traced the slower fetch. The demo has no distances, so it hides the round trip that a write of pyarrow now adds.
+The mount pays because the kernel keeps no names (MT3). The slower fetch is probably no cost: in the runs below, both commits were fast only in the machine's first run. The demo has no distances, so it hides the round trip that a write of pyarrow now adds.
+
+The same method, for the next fixes. Only the renames, and `tar` in one large folder, are clearly slower.
+
+| | d63c7fc9 | a65d1148 |
+|---|---|---|
+| a mount: eight processes read 6,000 files | 1.68 s | 1.67 s |
+| `diff -r` of them | 6.22 s | 7.08 s |
+| `tar x`, `tar d` and `rm -r` of 3,000 | 2.98, 2.71 and 3.58 s | 3.15, 2.86 and 3.90 s |
+| `tar x` and `tar d` of 3,000 in one folder | 2.78 and 3.00 s | 3.23 and 3.41 s |
+| `mv` of their folder | 1.23 s | 1.63 s |
+| `keel cp -r` saves 10,000 files of 4 KiB in the demo | 1.52 s | 1.48 s |
+| 200 saves from a pipe in the demo | 4.48 s | 4.64 s |
+| the peak: saves a second, and the primaries' cores | 4,647 and 9.2 | 4,645 and 9.5 |
+
+A file's rename in a mount has since gained two updates (FM10a), which nobody has measured.

@@ -81,7 +81,6 @@ Older ids begin with B, G, I, J or K, which mean nothing. Commit messages name s
 - [CL22](CL22.md): a worker's unclosed file was dropped, and the program exited with 0
 - [CL26](CL26.md): a failed `open_files` through a cache saved a part
 - [FD1](FD1.md): a failed program saved a part, if a destructor in C closed its file
-- [FG3](FG3.md): a request that a proxy sent again applied twice
 - [FM8](FM8.md): a reader's `flock` failed in a read-only mount, and without a quorum
 - [FP4](FP4.md): an append through a cache still dropped lines
 - [FP5](FP5.md): files still vanished with exit code 0
@@ -421,6 +420,7 @@ Older ids begin with B, G, I, J or K, which mean nothing. Commit messages name s
 - [FE5](FE5.md): a recovery ring by ring never repeated the lost revocations
 - [FG1](FG1.md): a program that tidies up old versions deleted the live files
 - [FG2](FG2.md): after one broken connection, a forked worker's write was still dropped
+- [FG3](FG3.md): a request that a proxy sent again applied twice
 - [FG7](FG7.md): a write with a shared id, the same bytes and other labels was dropped
 - [FG8](FG8.md): S3 could not delete its own bucket once that had been restored
 - [FK1](FK1.md): a new owner's lost `unshare` was not put back
@@ -476,12 +476,14 @@ Older ids begin with B, G, I, J or K, which mean nothing. Commit messages name s
 - [FR10](FR10.md): a server that had only been down counted as drained
 - [FR11](FR11.md): `rotate` appointed a revoked key
 - [FR12](FR12.md): private versions with the same bytes overwrote each other when they were set aside
+- [FR13](FR13.md): a dropped private project's saves opened only in the profile that made them
 - [FR14](FR14.md): at the limit of rotations, an administrator's key could never be revoked
 - [FS1](FS1.md): `ok-to-stop` and `/health` counted a member that `status` said had lost its content
 - [FS2](FS2.md): a full content disk stopped the server, if its other disk was just inside its reserve
 - [FS3](FS3.md): a member that lacked most of a ring's files counted as whole
 - [FS4](FS4.md): two failed reads at a start stopped a ring, and `recover` then dropped its sound state
 - [FS5](FS5.md): after passing read errors in the map, rings stayed stopped until a restart
+- [FS6](FS6.md): `ok-to-stop` missed one cut link
 - [FS7](FS7.md): a primary whose disk hung stopped answering reads once the layout changed
 - [FS8](FS8.md): beside a full member, a ring saved nothing until a returning member had all content
 - [FS9](FS9.md): after a secondary's restart, an erased version stayed in its cache
