@@ -68,6 +68,8 @@ pub struct ClusterView {
 /// What the client knows of one ring.
 pub(crate) struct Ring {
     pub epoch_chain: EpochChain,
+    /// The chain from the ring's founding, once [`super::past_eras`] needs it. No answer is verified by it.
+    pub(super) traced: Option<EpochChain>,
     /// Set if this ring came from a handover that the catalog has since contradicted. No key is routed to it.
     pub(super) disowned: bool,
     /// The view of the newest certificate seen in this epoch.
@@ -179,6 +181,7 @@ impl ClusterView {
             return Ok(());
         }
         let ring = self.rings.get_mut(&id).expect("the ring is known");
+        ring.trace(&self.verifier, epoch_changes);
         let before = ring.committee().epoch;
         let result = ring.epoch_chain.extend(&self.verifier, epoch_changes);
         if ring.committee().epoch > before {
@@ -375,6 +378,7 @@ impl Ring {
     fn new(epoch_chain: EpochChain) -> Self {
         Self {
             epoch_chain,
+            traced: None,
             disowned: false,
             view: View(0),
             save_time: Duration::ZERO,

@@ -12,6 +12,7 @@ mod floors;
 mod lateness;
 mod operation;
 mod owed;
+mod past_eras;
 mod read;
 mod reroute;
 mod save;

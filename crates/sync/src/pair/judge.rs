@@ -127,11 +127,17 @@ impl Judge<'_> {
         let Some(number) = last.and_then(|last| last.destination.version) else {
             return self.protect(loses_any, Conflict::Unseen);
         };
-        if number >= old.number {
+        self.protect_labels_since(number, old, loses_any).await
+    }
+
+    /// Refuses if the labels are not those of the version that the last sync `left`. Once that has expired, refuses if
+    /// the change `loses_any`.
+    async fn protect_labels_since(&self, left: VersionNumber, old: &Stored, loses_any: bool) -> Result<()> {
+        if left >= old.number {
             return Ok(());
         }
-        let left = old.earlier(self.user, number).await?;
-        self.protect(left.map_or(loses_any, |left| left.labels() != found), Conflict::Changed)
+        let left = old.earlier(self.user, left).await?;
+        self.protect(left.map_or(loses_any, |left| left.labels() != old.labels()), Conflict::Changed)
     }
 
     /// Whether a watched file begins with all of a version in Keel that is longer than the recorded one. That is a save
@@ -154,6 +160,11 @@ impl Judge<'_> {
         let left = self.content_if_as_left(name, stray, last).await?;
         let has_other_mode = last.is_some_and(|last| has_other_mode(stray, &last.destination));
         self.protect(left.is_none() || has_other_mode, Conflict::Changed)?;
+        if let Some((file, number)) =
+            stray.stored().zip(self.source.and(last).and_then(|last| last.destination.version))
+        {
+            self.protect_labels_since(number, file, !file.labels().is_empty()).await?;
+        }
         // ⚠ A delete is a version, and the latest never expires. So a file with no such version was never deleted.
         if let Some((folder, last)) =
             self.source.zip(last).filter(|_| !self.options.force && !stray.is_folder())
@@ -250,7 +261,7 @@ impl Judge<'_> {
     /// saves, only a version of the recorded era shows that the ring kept the recorded one.
     async fn goes_on_from(&self, key: &Key, mut number: VersionNumber, recorded: &State) -> Result<bool> {
         let Some(recorded) = recorded.version else { return Ok(true) };
-        if self.user.client().has_kept_all_of(key, recorded.era())? {
+        if self.user.has_kept_all_of(key, recorded.era()).await? {
             return Ok(recorded <= number);
         }
         let is_open =

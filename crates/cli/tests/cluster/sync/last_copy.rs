@@ -291,6 +291,15 @@ fn verify_vouches_for_no_folder_that_has_a_last_copy() {
 
 #[test]
 fn a_recovery_that_lost_nothing_casts_no_doubt() {
+    sync_after_a_recovery_that_lost_nothing(|_| {});
+}
+
+#[test]
+fn a_recovery_from_before_the_clients_epoch_chain_casts_no_doubt() {
+    sync_after_a_recovery_that_lost_nothing(|cluster| _ = una(cluster, "status").output().unwrap());
+}
+
+fn sync_after_a_recovery_that_lost_nothing(before_the_sync: impl Fn(&Installation)) {
     let mut cluster = with_spares();
     fs::write(cluster.path("first"), "1").and_then(|()| fs::write(cluster.path("second"), "2")).unwrap();
     let run = |cluster: &Installation, lines: &[&str]| {
@@ -307,6 +316,7 @@ fn a_recovery_that_lost_nothing_casts_no_doubt() {
         &cluster,
         &["cp second keel://p/edited", "rm --erase-version 1 keel://p/edited", "rm keel://p/removed"],
     );
+    before_the_sync(&cluster);
     run(&cluster, &["sync --delete keel://p copy"]);
     assert_eq!(fs::read(cluster.path("copy/edited")).unwrap(), b"2");
     assert!(!cluster.path("copy/removed").exists());

@@ -56,6 +56,20 @@ fn a_sync_within_keel_carries_labels_over_and_spares_the_destinations() {
 }
 
 #[test]
+fn a_sync_within_keel_deletes_no_file_that_was_relabelled() {
+    let cluster = Cluster::start();
+    let shell = Shell::new(&cluster);
+    let sync = "sync --delete keel://demo/from keel://demo/to";
+    shell.script(&format!(
+        "echo x | tee stays same > other; keel cp --metadata sample=1 stays same other keel://demo/from/; keel {sync}
+         keel cp --metadata sample=2 same other keel://demo/to/; keel cp --metadata sample=1 same keel://demo/to/
+         keel rm keel://demo/from/same keel://demo/from/other"
+    ));
+    shell.fails(sync, 4, CHANGED);
+    assert_eq!(shell.run("ls -r keel://demo/to"), "to/other\nto/stays\n");
+}
+
+#[test]
 fn a_move_adds_no_permission_to_what_is_there() {
     let cluster = Cluster::start();
     let shell = Shell::new(&cluster);

@@ -313,7 +313,7 @@ impl Question for Read {
             tag: ctx.tag,
             delegation: self.session.delegation(),
             ring: self.ring,
-            epoch: ctx.cluster_view.committee(self.ring).epoch,
+            epoch: ctx.cluster_view.rings[&self.ring].epoch_to_name(),
             floor: reads::Floor { marks, ..self.least() },
             not_before: self.not_before,
             nonce: self.nonce.or(doubt),

@@ -4,28 +4,35 @@ use keel_proof::content::Content;
 use keel_proof::{Era, Key, Refusal, VersionNumber};
 
 use crate::private::encoder::Roots;
-use crate::{Client, Error, User, WHOLE};
+use crate::{Client, Error, Pick, Recency, User, WHOLE};
 
 impl Client {
     /// The era of the ring that holds this key, as of the last read there.
     pub fn era_at(&self, key: &Key) -> Result<Era, Error> {
         Ok(self.committee(self.ring_of(key)?).era)
     }
-
-    /// Whether this key's ring is known to have kept every save of this era. A recovery that may lose one begins with a
-    /// provisional epoch (rule W16).
-    pub fn has_kept_all_of(&self, key: &Key, era: Era) -> Result<bool, Error> {
-        let ring = self.ring_of(key)?;
-        Ok(self.driver().cluster_view(|cluster_view| {
-            cluster_view.epoch_chains().filter(|chain| chain.ring() == ring).any(|chain| {
-                chain.committees().iter().any(|it| it.era == era)
-                    && !chain.committees().iter().any(|it| it.era > era && it.is_provisional)
-            })
-        }))
-    }
 }
 
+/// How many answers may fail to bring a ring's earlier epochs.
+const FRUITLESS_READS: u32 = 3;
+
 impl User {
+    /// Whether this key's ring is known to have kept every save of this era.
+    pub async fn has_kept_all_of(&self, key: &Key, era: Era) -> Result<bool, Error> {
+        let (mut furthest, mut fruitless) = (None, 0);
+        while fruitless < FRUITLESS_READS {
+            let ring = self.client().ring_of(key)?;
+            match self.client().driver().cluster_view(|cluster_view| cluster_view.has_kept_all_of(ring, era))
+            {
+                Ok(has_kept) => return Ok(has_kept),
+                Err(reached) if Some(reached) > furthest => furthest = Some(reached),
+                Err(_) => fruitless += 1,
+            }
+            Box::pin(self.stat_stored(key, Pick::Latest, Recency::NEVER_BACKWARD)).await?;
+        }
+        Ok(false)
+    }
+
     /// Whether the ring has this version's bytes now. A writer has a quorum sign receipts for them. Members sign
     /// none for a reader, who fetches the bytes.
     pub async fn has_bytes(&self, key: &Key, number: VersionNumber, content: Content) -> Result<bool, Error> {
