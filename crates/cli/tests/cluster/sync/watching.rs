@@ -431,3 +431,64 @@ fn a_watch_whose_reader_has_left_makes_its_last_scan() {
         (Some(141), "1\n2\n".into())
     );
 }
+
+#[test]
+fn files_that_were_moved_or_replaced_do_not_add_up_as_deletes() {
+    let cluster = Cluster::start();
+    let shell = Shell::new(&cluster);
+    shell.script("mkdir -p a/1; for n in $(seq 20); do echo $n > a/1/$n; done");
+    let _up = watch(&shell, "up", "--every 3 --delete a keel://demo/d");
+    for change in [
+        "mkdir 2; mv 1/* 2",
+        "rm 2/1",
+        "cp -r 2 3",
+        "rm 2/*",
+        "rm 3/2",
+        "mkdir 4; for n in $(seq 10 20); do gzip < 3/$n > 4/$n; done; rm 3/??",
+        "rm 3/3",
+    ] {
+        shell.script(&format!("cd a; {change}"));
+        eventually(&format!("`{change}` has arrived"), || {
+            assert!(!text(&shell, "up").contains("held back"), "{change}: {}", text(&shell, "up"));
+            shell.script("keel diff a keel://demo/d || echo not yet").is_empty()
+        });
+    }
+}
+
+#[test]
+fn a_file_that_is_moved_twice_keeps_its_old_name_while_it_waits() {
+    let cluster = Cluster::start();
+    let shell = Shell::new(&cluster);
+    shell.write("a/first", "1");
+    let _up = watch(&shell, "up", "--every 1h --delete a keel://demo/d");
+    shell.script("mkdir second; ln a/first second/run");
+    let open = File::options().append(true).open(shell.path("second/run")).unwrap();
+    for (turn, change) in
+        ["touch second/run; mv second a; rm a/first", "touch a/second/run; mv a/second a/third"]
+            .iter()
+            .enumerate()
+    {
+        shell.script(&format!("{change}; sleep {}", 2 + 8 * turn));
+        pass_a_round(&shell, &turn.to_string());
+    }
+    assert!(["d/first", "d/second/run", "d/third/run"].iter().any(|name| in_keel(&shell, name).is_some()));
+    drop(open);
+    eventually("the old name has gone", || in_keel(&shell, "d/first").is_none());
+    assert!(in_keel(&shell, "d/third/run").is_some());
+}
+
+#[test]
+fn no_name_is_both_a_file_and_a_folder_while_deletes_wait() {
+    let cluster = Cluster::start();
+    let shell = Shell::new(&cluster);
+    shell.script("mkdir -p a/folder; cd a; touch 1 2 3 file folder/part; keel sync . keel://demo/d");
+    let _up = watch(&shell, "up", "--every 1h --delete a keel://demo/d");
+    let log = File::create(shell.path("a/log")).unwrap();
+    shell.script("cd a; rm -r file folder; mkdir file; echo 1 > file/part; echo 2 > folder");
+    ["first", "second"].iter().for_each(|name| pass_a_round(&shell, name));
+    eventually("the new folder has come", || in_keel(&shell, "d/file/part").is_some());
+    assert_eq!([in_keel(&shell, "d/file"), in_keel(&shell, "d/folder")], [None, None]);
+    drop(log);
+    eventually("the new file has come", || in_keel(&shell, "d/folder").is_some());
+    assert_eq!(in_keel(&shell, "d/folder/part"), None);
+}

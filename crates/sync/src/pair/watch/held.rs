@@ -1,11 +1,13 @@
 //! A round sees a part of the folder at one moment. It must not delete what a sync of the whole would have kept.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::iter::repeat_n;
 use std::time::Instant;
 
 use super::schedule::{Event, Names, Schedule};
 use crate::UntrustedLink;
 use crate::growing::Changed;
+use crate::listing::folders_above;
 use crate::pair::apply::is_conflict;
 use crate::pair::doubt::undone;
 use crate::pair::record::{Agreed, Record};
@@ -19,11 +21,15 @@ pub struct Held {
     failed: BTreeSet<String>,
     /// The names that could not be planned, or that changed while they were read.
     unsent: BTreeSet<String>,
-    /// The deletes that wait, each with when it was first planned. A later change cannot be its new name.
+    /// The deletes that wait, each with when it was first planned. A later change cannot be its new name, since a
+    /// name that is moved on keeps the time of its oldest change.
     postponed: BTreeMap<String, Instant>,
-    /// What those have waited for.
+    /// What those have waited for, and the copies that they are in the way of.
     awaited: BTreeSet<String>,
-    /// How many of those were made up for by new files before they were done.
+    /// How many new files have made up for no delete.
+    surplus: usize,
+    /// How many of those came while as many files had changes waiting, which may be deletes. The others make up only
+    /// for a file whose bytes stay under another name.
     made_up: usize,
 }
 
@@ -62,9 +68,11 @@ impl Held {
         let waiting = || schedule.waiting().filter(|(name, _, event)| may_arrive(name, *event));
         let (oldest, now) = (waiting().map(|(_, since, _)| since).min(), Instant::now());
         let mut later = BTreeMap::new();
+        let replaced = replaced_by_folders(plan);
         for name in deletes(plan) {
             let planned = self.postponed.remove(name).unwrap_or(now);
-            if !self.failed.is_empty() || oldest.is_some_and(|since| since <= planned) {
+            let may_have_moved = oldest.is_some_and(|since| since <= planned) && !replaced.contains(name);
+            if !self.failed.is_empty() || may_have_moved {
                 later.insert(name.to_owned(), planned);
             }
         }
@@ -75,6 +83,11 @@ impl Held {
         } else if later.values().any(|planned| *planned == now) {
             self.awaited.extend(waiting().map(|(name, ..)| name.clone()));
         }
+        let staying = plan.obstacles.iter().filter(|obstacle| later.contains_key(&obstacle.name));
+        let staying = staying.flat_map(|obstacle| folders_above(&obstacle.name).chain([&*obstacle.name]));
+        let folders = BTreeSet::from_iter(staying.filter_map(|name| name.strip_suffix('/')));
+        let blocked = plan.updates.extract_if(.., |update| folders.contains(&*update.name));
+        self.awaited.extend(blocked.map(|update| update.name));
         if !self.failed.is_empty() {
             plan.hold_deletes();
         }
@@ -89,15 +102,21 @@ impl Held {
     }
 
     /// Notes what became of a round's changes, given the errors that they met.
-    pub fn note(&mut self, planned: Planned, record: &mut Record, errors: &[anyhow::Error]) {
+    pub fn note(
+        &mut self,
+        planned: Planned,
+        record: &mut Record,
+        schedule: &Schedule,
+        errors: &[anyhow::Error],
+    ) {
         let is_harmless = |error: &anyhow::Error| is_conflict(error) || error.is::<UntrustedLink>();
         let (changed, others): (Vec<_>, Vec<_>) =
             errors.iter().filter(|error| !is_harmless(error)).partition(|error| error.is::<Changed>());
-        let (mut deleted, mut added) = (record.holds.shrunk(), self.made_up);
+        let (mut gone, mut added) = (Vec::new(), 0);
         for (change, name, before) in planned.0 {
             let (after, files) = (record.get(&name), usize::from(!name.ends_with('/')));
             match change {
-                Change::Delete if before != after => deleted += files,
+                Change::Delete if before != after => gone.extend(repeat_n(before, files)),
                 _ if before != after => {
                     added += if before.is_none() { files } else { 0 };
                     self.awaited.remove(&name);
@@ -108,8 +127,13 @@ impl Held {
                 _ => {}
             }
         }
-        record.holds.set_shrunk(deleted.saturating_sub(added));
-        self.made_up = added.saturating_sub(deleted).min(self.postponed.len());
+        let (deleted, credit) = (record.holds.shrunk() + gone.len(), self.made_up + added);
+        let moved = if deleted > credit { count_kept(&gone, record) } else { 0 };
+        let covered = deleted.min(credit + moved).min(self.surplus + added);
+        record.holds.set_shrunk(deleted - covered);
+        self.surplus = self.surplus + added - covered;
+        self.made_up =
+            if credit > covered { count_waiting(schedule, record).min(credit - covered) } else { 0 };
     }
 }
 
@@ -121,4 +145,28 @@ impl Planned {
 
 fn deletes(plan: &Plan) -> impl Iterator<Item = &str> {
     plan.changes().filter(|(change, _)| *change == Change::Delete).map(|(_, name)| name)
+}
+
+/// A file that has become a folder is replaced at once, as one that has new bytes is.
+fn replaced_by_folders(plan: &Plan) -> BTreeSet<&str> {
+    plan.updates.iter().filter_map(|update| update.name.strip_suffix('/')).collect()
+}
+
+/// How many of these deleted files had bytes that another file still has.
+fn count_kept(gone: &[Option<Agreed>], record: &Record) -> usize {
+    let mut roots = BTreeMap::<_, usize>::new();
+    for content in gone.iter().flatten().map(|it| it.source.content).filter(|it| it.size > 0) {
+        *roots.entry(content.root).or_default() += 1;
+    }
+    if roots.is_empty() {
+        return 0;
+    }
+    record.names().filter_map(|name| roots.remove(&record.get(name)?.source.content.root)).sum()
+}
+
+/// How many of the recorded files have changed, and wait for their turn.
+fn count_waiting(schedule: &Schedule, record: &Record) -> usize {
+    let mut scope = Scope::default();
+    schedule.waiting().for_each(|(name, ..)| scope.add(name));
+    record.names_in(&scope).filter(|name| !name.is_empty() && !name.ends_with('/')).count()
 }

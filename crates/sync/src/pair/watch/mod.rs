@@ -144,6 +144,7 @@ impl<'a> Watch<'a> {
         if !is_planned {
             self.changes.try_again(names, scope.is_whole().then_some(oldest));
         }
+        self.changes.schedule.end_round();
         Round { is_scan: scope.is_whole() && is_planned, lag: oldest.elapsed(), ..round }
     }
 
@@ -186,7 +187,7 @@ impl<'a> Watch<'a> {
             never = keep_following(destination) => never,
         };
         let errors = &round.report.errors[..round.report.errors.len() - errors_of_plan];
-        held.note(before, pair.record.get_mut(), errors);
+        held.note(before, pair.record.get_mut(), &changes.schedule, errors);
         if !errors.is_empty() {
             changes.try_again(planned, None);
         }
@@ -230,9 +231,10 @@ impl Changes {
     fn read_notices(&mut self) -> Result<()> {
         let (View::Local(Some(notices)), now) = (&mut self.source, Instant::now()) else { return Ok(()) };
         // A notice's name may be a file's or a folder's.
-        let note = |name: String, event| {
+        let note = |name: String, event, moved_from: Option<&str>| {
             if !(self.excludes.cover(&name) && self.excludes.cover(&format!("{name}/"))) {
-                self.schedule.note(name, event, now);
+                let since = moved_from.and_then(|old| self.schedule.oldest_at(old));
+                self.schedule.note(name, event, since.unwrap_or(now));
             }
         };
         if !notices.read(note)? {
@@ -255,7 +257,8 @@ impl Changes {
         {
             let is_known = self.schedule.is_hurried || due.contains_key(name) || self.schedule.has(name);
             if !is_known && !file.is_settled && !file.path.is_closed() {
-                self.schedule.note(name.clone(), Event::Written, Instant::now());
+                let since = self.schedule.oldest_at(name).unwrap_or_else(Instant::now);
+                self.schedule.note(name.clone(), Event::Written, since);
             }
             unready.extend(self.schedule.has(name).then(|| name.clone()));
         }

@@ -19,6 +19,8 @@ pub struct Notices {
     queue: OwnedFd,
     /// The names of each watched folder. One that links lead to can have several.
     folders: HashMap<i32, BTreeSet<String>>,
+    /// The name that was last moved away, with the number that the notice of its new name has too.
+    last_moved: Option<(u32, String)>,
     /// Whether the kernel has refused to watch one more folder.
     pub is_at_limit: bool,
 }
@@ -27,7 +29,7 @@ impl Notices {
     pub fn new() -> Result<Self> {
         let queue = inotify::init(CreateFlags::CLOEXEC | CreateFlags::NONBLOCK)
             .context("cannot watch a folder; see `sysctl fs.inotify.max_user_instances`")?;
-        Ok(Self { queue, folders: HashMap::new(), is_at_limit: false })
+        Ok(Self { queue, folders: HashMap::new(), last_moved: None, is_at_limit: false })
     }
 
     /// ⚠ Call this before the folder is listed, so that each change is in the listing or gets a notice.
@@ -42,8 +44,8 @@ impl Notices {
         }
     }
 
-    /// Passes on the notices that have come. Returns false if the kernel has dropped some.
-    pub fn read(&mut self, mut note: impl FnMut(String, Event)) -> io::Result<bool> {
+    /// Passes on the notices that have come, with a moved name's old one. Returns false if the kernel has dropped some.
+    pub fn read(&mut self, mut note: impl FnMut(String, Event, Option<&str>)) -> io::Result<bool> {
         let (mut buffer, mut is_complete) = ([MaybeUninit::uninit(); BUFFER_BYTES], true);
         let mut reader = inotify::Reader::new(&self.queue, &mut buffer);
         loop {
@@ -66,7 +68,12 @@ impl Notices {
                 if flags.contains(ReadFlags::MOVED_FROM | ReadFlags::ISDIR) {
                     forget_below(&self.queue, &mut self.folders, &format!("{folder}{part}/"));
                 }
-                note(folder + part + slash(flags), event(flags));
+                let name = folder + part + slash(flags);
+                let old = self.last_moved.as_ref().filter(|(cookie, _)| *cookie == notice.cookie());
+                note(name.clone(), event(flags), old.map(|(_, name)| name.as_str()));
+                if flags.contains(ReadFlags::MOVED_FROM) {
+                    self.last_moved = Some((notice.cookie(), name));
+                }
             }
         }
     }

@@ -3,6 +3,8 @@
 use std::collections::{BTreeMap, HashMap};
 use std::time::{Duration, Instant};
 
+use crate::listing::folders_above;
+
 /// Removals wait until none has come for this long, so that an `rm -r` is judged as a whole.
 const REMOVALS_END: Duration = Duration::from_secs(1);
 const REMOVALS_WAIT_AT_MOST: Duration = Duration::from_secs(30);
@@ -34,6 +36,8 @@ pub type Names = BTreeMap<String, Instant>;
 pub struct Schedule {
     every: Duration,
     waiting: BTreeMap<String, (Instant, Event)>,
+    /// The names that the present round has taken, which may yet fail.
+    taken: BTreeMap<String, (Instant, Event)>,
     /// The files that have just been saved, and until when each is not saved again.
     resting: HashMap<String, Instant>,
     last_removal: Option<Instant>,
@@ -46,6 +50,7 @@ impl Schedule {
         Self {
             every,
             waiting: BTreeMap::new(),
+            taken: BTreeMap::new(),
             resting: HashMap::new(),
             last_removal: None,
             is_hurried: false,
@@ -88,9 +93,25 @@ impl Schedule {
 
     pub fn take_due(&mut self, now: Instant) -> Names {
         let due = Names::from_iter(self.due(now).map(|(name, since)| (name.clone(), since)));
-        self.waiting.retain(|name, _| !due.contains_key(name));
+        self.taken = self.waiting.extract_if(.., |name, _| due.contains_key(name)).collect();
         self.resting.retain(|_, until| *until > now);
         due
+    }
+
+    pub fn end_round(&mut self) {
+        self.taken.clear();
+    }
+
+    /// The time of the oldest change that is not synced yet to this name, to a folder above it, or to anything in it.
+    pub fn oldest_at(&self, name: &str) -> Option<Instant> {
+        let oldest = |names: &BTreeMap<String, (Instant, Event)>| {
+            let above =
+                folders_above(name).chain([name]).filter_map(|it| names.get(it.trim_end_matches('/')));
+            // "0" is the character after the slash.
+            let below = names.range(format!("{name}/")..format!("{name}0")).map(|(_, change)| change);
+            above.chain(below).map(|(since, _)| *since).min()
+        };
+        [&self.waiting, &self.taken].into_iter().filter_map(oldest).min()
     }
 
     pub fn len(&self) -> usize {
