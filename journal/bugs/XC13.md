@@ -20,4 +20,4 @@ None of its own.
 
 ## Tests
 
-`folders::mounts::a_stamp_is_not_trusted_if_a_program_had_the_file_open`.
+`folders::mounts::a_stamp_is_not_trusted_if_a_program_had_the_file_open` and `a_stamp_is_not_trusted_in_an_overlay`. Since [XC1a](XC1a.md) no overlay is trusted, so the first now runs on ext4, and edits the disk below the files.

@@ -1,8 +1,9 @@
 //! What is mounted at each folder of a listing. The record keeps that for each file, so a missing mount deletes nothing.
 
 use std::collections::BTreeMap;
-use std::io;
 use std::os::fd::OwnedFd;
+use std::os::unix::fs::{FileTypeExt, MetadataExt};
+use std::{fs, io};
 
 use anyhow::Result;
 use keel_proof::Hash;
@@ -13,8 +14,13 @@ use super::walk::IN_MEMORY;
 use crate::LocalPath;
 use crate::listing::folders_above;
 
-/// The `statfs` type of XFS, which makes its `f_fsid` from the device's number.
 const XFS: u32 = 0x5846_5342;
+const FUSE: u32 = 0x6573_5546;
+
+/// The `statfs` types whose `f_fsid` is 0 or the device's number. The last are FAT, exFAT, ntfs3, F2FS, UDF, ISO 9660
+/// and HFS+.
+const WITHOUT_ID: [u32; 9] =
+    [XFS, FUSE, 0x4d44, 0x2011_bab0, 0x7366_746e, 0xf2f5_2010, 0x1501_3346, 0x9660, 0x482b];
 
 /// The answer to Linux's `FS_IOC_GETFSUUID`: a length, and then the bytes.
 type Uuid = [u8; 17];
@@ -40,7 +46,7 @@ pub(super) struct Disk {
 struct Place {
     disk: Disk,
     inode: u64,
-    /// The inode of the nearest folder at or above it that is bound there from elsewhere on the same disk.
+    /// The inode of the nearest folder at or above it that is bound there from elsewhere.
     bound: Option<u64>,
 }
 
@@ -62,7 +68,7 @@ impl Disks {
         let (disk, bound) = match above.filter(|disk| disk.device == stat.st_dev) {
             Some(disk) if is_mounted(folder) => (disk, Some(stat.st_ino)),
             Some(disk) => (disk, self.places(name).last().and_then(|place| place.bound)),
-            None => (Disk::of(folder, stat.st_dev)?, None),
+            None => (Disk::of(folder, stat.st_dev)?, is_bound(folder).then_some(stat.st_ino)),
         };
         self.0.insert(name.into(), Place { disk, inode: stat.st_ino, bound });
         Ok(disk)
@@ -91,7 +97,8 @@ impl Disk {
         let kind = rustix::fs::fstatfs(folder).map_err(io::Error::from)?.f_type as u32;
         // Some kinds have no id, and are told apart from other kinds only.
         let id_without_uuid = rustix::fs::fstatvfs(folder).map_err(io::Error::from)?.f_fsid ^ u64::from(kind);
-        let id = (kind == XFS).then(|| uuid_of(folder)).flatten().unwrap_or(id_without_uuid);
+        let name = || uuid_of(folder).or_else(|| uuid_of_device(folder)).or_else(|| source_of(folder));
+        let id = WITHOUT_ID.contains(&kind).then(name).flatten().unwrap_or(id_without_uuid);
         Ok(Self { device, id, id_without_uuid, is_in_memory: IN_MEMORY.contains(&kind) })
     }
 }
@@ -106,5 +113,36 @@ fn is_mounted(folder: &OwnedFd) -> bool {
 fn uuid_of(folder: &OwnedFd) -> Option<u64> {
     // SAFETY: the request only fills in a `Uuid`, and its number holds that size.
     let uuid = unsafe { ioctl(folder, Getter::<GET_UUID, Uuid>::new()) }.ok()?;
-    Hash::of_bytes(&uuid).0.first_chunk().copied().map(u64::from_le_bytes)
+    id_of(&uuid)
+}
+
+/// What udev has read from the disk.
+fn uuid_of_device(folder: &OwnedFd) -> Option<u64> {
+    let device = rustix::fs::fstat(folder).ok()?.st_dev;
+    let mut links = fs::read_dir("/dev/disk/by-uuid").ok()?.flatten();
+    let is_it = |it: fs::Metadata| it.file_type().is_block_device() && it.rdev() == device;
+    id_of(links.find(|link| link.path().metadata().is_ok_and(is_it))?.file_name().as_encoded_bytes())
+}
+
+/// What is mounted, such as an image or a server's folder. A device's name says nothing of the disk.
+fn source_of(folder: &OwnedFd) -> Option<u64> {
+    let mount = mount_of(folder)?;
+    let source = mount.split_once(" - ")?.1.split(' ').nth(1)?;
+    id_of(source.as_bytes()).filter(|_| !source.starts_with("/dev/"))
+}
+
+/// Whether this is the top of a mount that shows only a part of its file system.
+fn is_bound(folder: &OwnedFd) -> bool {
+    is_mounted(folder) && mount_of(folder).is_some_and(|mount| mount.split(' ').nth(3) != Some("/"))
+}
+
+/// The line of `mountinfo` for the mount that this folder is in.
+fn mount_of(folder: &OwnedFd) -> Option<String> {
+    let id = rustix::fs::statx(folder, "", AtFlags::EMPTY_PATH, StatxFlags::MNT_ID).ok()?.stx_mnt_id;
+    let (mounts, start) = (fs::read("/proc/self/mountinfo").ok()?, format!("{id} "));
+    String::from_utf8_lossy(&mounts).lines().find(|line| line.starts_with(&start)).map(Into::into)
+}
+
+fn id_of(name: &[u8]) -> Option<u64> {
+    Hash::of_bytes(name).0.first_chunk().copied().map(u64::from_le_bytes)
 }

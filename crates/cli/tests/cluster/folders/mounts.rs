@@ -105,24 +105,14 @@ END
 
 #[test]
 fn a_stamp_is_not_trusted_if_a_program_had_the_file_open() {
-    // In an overlay on a tmpfs, a second write through a mapping moves no time.
+    // An edit of the disk's image moves no time, like the end of a long write. The closed file shows that.
     with_own_mounts(
-        r#"mkdir memory top; mount -t tmpfs memory memory; mkdir memory/lower memory/upper memory/work
-         mount -t overlay -o lowerdir=memory/lower,upperdir=memory/upper,workdir=memory/work top top
-         printf draft | tee top/uploaded > top/compared; touch -d 2020-01-01 top/compared; keel cp top/compared keel://demo/d/
-         python3 - <<'END'
-import mmap, os, subprocess, time
-files = [open(f"top/{name}", "r+b") for name in ("uploaded", "compared")]
-maps = [mmap.mmap(file.fileno(), 5) for file in files]
-for mapped in maps:
-    mapped[:] = b"draft"
-subprocess.run("touch -d 2020-01-01 top/compared".split(), check=True)
-time.sleep(3.2)
-subprocess.run("keel sync top keel://demo/d".split(), check=True)
-for mapped in maps:
-    mapped[:] = b"final"
-END
-         keel sync top keel://demo/d; test $(keel cat keel://demo/d/uploaded keel://demo/d/compared) = finalfinal"#,
+        "mkdir top; truncate -s 32M image; mkfs.ext4 -q image; device=$(losetup --find --show image); trap 'losetup -d $device' EXIT
+         mount $device top; printf draft | tee top/uploaded top/closed > top/compared; keel cp top/compared keel://demo/d/
+         sleep 3.2; keel sync top keel://demo/d 3<> top/uploaded 4<> top/compared; umount top
+         LC_ALL=C sed s/draft/final/g $device > edited; dd if=edited of=$device bs=1M conv=fsync; mount $device top
+         keel sync top keel://demo/d
+         test $(keel cat keel://demo/d/uploaded keel://demo/d/compared keel://demo/d/closed) = finalfinaldraft",
     );
 }
 
@@ -216,5 +206,31 @@ fn another_xfs_disk_on_the_same_device_deletes_nothing() {
          mkfs.xfs -q $device; mount $device lab/usb; touch lab/usb/x lab/usb/y; keel sync lab keel://demo/lab
          umount lab/usb; mount $device lab/usb; rm lab/usb/y; keel sync --delete lab keel://demo/lab
          umount lab/usb; mkfs.xfs -qf $device; mount $device lab/usb; exits 4 'failed to mount' keel sync --delete lab keel://demo/lab",
+    );
+}
+
+#[test]
+fn a_missing_bind_mount_at_the_top_deletes_nothing() {
+    with_own_mounts(
+        "mkdir data store; touch store/x store/y; mount --bind store data
+         keel sync data keel://demo/data; umount data; exits 4 'failed to mount' keel sync --delete data keel://demo/data
+         mount --bind store data; rm store/y; keel sync --delete data keel://demo/data; keel cat keel://demo/data/x",
+    );
+}
+
+#[test]
+fn another_ntfs_disk_deletes_nothing() {
+    // An image is known by its name, and a device by the link that udev would make.
+    with_own_mounts(
+        "mkdir -p lab/usb dev; touch lab/1 lab/2; truncate -s 32M one two; mkntfs -qFf one; mkntfs -qFf two
+         ntfs-3g one lab/usb; trap 'umount lab/usb' EXIT; touch lab/usb/x lab/usb/y lab/usb/z; keel sync lab keel://demo/lab
+         plug() { umount lab/usb; for try in $(seq 300); do ntfs-3g $1 lab/usb && return; sleep 0.2; done; false; }
+         plug two; exits 4 'failed to mount' keel sync --delete lab keel://demo/lab
+         plug one; rm lab/usb/z; keel sync --delete lab keel://demo/lab
+         truncate -s 32M three; device=$(losetup --find --show three); trap 'losetup -d $device; umount lab/usb' EXIT
+         mount -t tmpfs dev dev; mkdir -p dev/disk/by-uuid; cp -a $device /dev/fuse /dev/null /dev/urandom dev; mount --bind dev /dev
+         ln -s $device dev/disk/by-uuid/AAAA; mkntfs -qFf $device; plug $device; touch lab/usb/x; keel sync lab keel://demo/other
+         rm lab/usb/x; mv dev/disk/by-uuid/AAAA dev/disk/by-uuid/BBBB; exits 4 'failed to mount' keel sync --delete lab keel://demo/other
+         mv dev/disk/by-uuid/BBBB dev/disk/by-uuid/AAAA; keel sync --delete lab keel://demo/other",
     );
 }
