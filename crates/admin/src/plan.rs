@@ -50,7 +50,7 @@ impl<T: Transport> Operator<T> {
     /// A server that has been drained is the last choice, since it may be about to be removed.
     pub fn plan_replacement(&self, survey: &Survey, leavers: &[ServerId]) -> Result<Vec<Move>, Error> {
         let mut planner = Planner::new(&self.directory, survey, leavers);
-        planner.spared.extend(survey.drained());
+        planner.spared.extend(survey.drained(&self.directory));
         for (&ring, surveyed) in &survey.rings {
             for leaver in
                 surveyed.committee().members.iter().filter(|member| leavers.contains(&member.server))

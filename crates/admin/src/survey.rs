@@ -234,17 +234,18 @@ impl Survey {
         self.rings.values().filter(|ring| ring.committee().member(server).is_ok()).count()
     }
 
-    /// The primaries that answered, have no seat, and lost their last one in a move, and not in a recovery.
-    pub fn drained(&self) -> Vec<ServerId> {
-        self.voting.keys().copied().filter(|server| self.is_drained(*server)).collect()
+    /// The primaries that answered and have lost their last seat, if the administrators ordered that or their policy excepts them.
+    pub fn drained(&self, directory: &Directory) -> Vec<ServerId> {
+        self.all_drained(directory).into_iter().filter(|server| self.voting.contains_key(server)).collect()
     }
 
     /// As [`Self::drained`], with those that are silent.
     pub fn all_drained(&self, directory: &Directory) -> Vec<ServerId> {
-        directory.primaries().map(|server| server.id).filter(|server| self.is_drained(*server)).collect()
+        let is_excepted = |server| directory.policy.as_ref().is_some_and(|policy| policy.excepts(server));
+        directory.primaries().filter(|it| self.is_drained(it.id, is_excepted(*it))).map(|it| it.id).collect()
     }
 
-    fn is_drained(&self, server: ServerId) -> bool {
+    fn is_drained(&self, server: ServerId, is_excepted: bool) -> bool {
         let departure = |ring: &RingSurvey| {
             let change = ring.epoch_chain.since(ring.epoch_chain.last_epoch_with(server)?).first()?;
             Some(match change {
@@ -256,7 +257,12 @@ impl Survey {
             })
         };
         self.seats_of(server) == 0
-            && self.rings.values().filter_map(departure).max().is_some_and(|(_, was_ordered)| was_ordered)
+            && self
+                .rings
+                .values()
+                .filter_map(departure)
+                .max()
+                .is_some_and(|(_, was_ordered)| was_ordered || is_excepted)
     }
 
     /// The members that are not in `lost` and report nothing of this ring, but show the key that its committee names.

@@ -49,3 +49,31 @@ fn a_signed_policy_replaces_a_dead_primary_once_it_is_resumed() {
     succeeds(&mut keel("admin replace bergen-primary --yes"));
     assert!(succeeds(&mut keel("admin balance show")).contains("give no seat to bergen-primary"));
 }
+
+#[test]
+fn a_server_that_is_drained_after_balancing_has_emptied_it_stays_empty() {
+    let mut cluster = crate::site_by_site::Installation::running();
+    cluster.add(&["b-2"]);
+    succeeds(&mut cluster.order(&[
+        "balance",
+        "set",
+        "--period",
+        "1s",
+        "--replace-after",
+        "5s",
+        "--rest",
+        "2s",
+    ]));
+    cluster.stop("b-1", rustix::process::Signal::KILL);
+    eventually("balancing has emptied it", || {
+        let status = cluster.keel("ann", &["status", "--json"]).output().unwrap().stdout;
+        let status: serde_json::Value = serde_json::from_slice(&status).unwrap_or_default();
+        let has_left = |ring: &serde_json::Value| !ring["members"].to_string().contains("b-1");
+        status["rings"].as_array().is_some_and(|rings| rings.iter().all(has_left))
+    });
+    succeeds(&mut cluster.order(&["drain", "b-1"]));
+    cluster.start("b-1");
+    cluster.await_all_well();
+    let said = succeeds(&mut cluster.order(&["rebalance"]));
+    assert!(said.contains("b-1 was drained, and stays empty"), "{said}");
+}

@@ -58,7 +58,7 @@ async fn replace_by_plan(
     excepted: &[ServerId],
 ) -> Result<()> {
     admin_ctx.operator.measure_room(&mut survey).await;
-    let (drained, mut stuck) = (survey.drained(), 0);
+    let (drained, mut stuck) = (survey.drained(admin_ctx.directory()), 0);
     // A ring that cannot move does not stop the other rings from moving.
     let moves = loop {
         match admin_ctx.operator.plan_replacement(&survey, leavers) {
@@ -130,7 +130,7 @@ pub async fn rebalance(admin_ctx: &AdminCtx, args: &Rebalance) -> Result<()> {
     let (barred, mut survey) =
         (admin_ctx.servers(&args.except)?, admin_ctx.operator.survey_and_watch().await);
     admin_ctx.operator.measure_room(&mut survey).await;
-    let (included, mut spared) = (admin_ctx.servers(&args.include)?, survey.drained());
+    let (included, mut spared) = (admin_ctx.servers(&args.include)?, survey.drained(admin_ctx.directory()));
     spared.retain(|server| !included.contains(server) && !barred.contains(server));
     let moves = admin_ctx.operator.plan_rebalance(&survey, &barred, &spared);
     let needed = joiners_among(admin_ctx, &spared, &moves);
