@@ -64,12 +64,15 @@ These leads were ruled out: a primary that exits beside silent connections, and 
 Most of the others were a second way into the same bug: a list in place of a name, a rename in place of a save, a project from before the upgrade.
 Two rules of Python cannot be kept whole from inside the package. It cannot always tell why a file is closed (FD1a, CL26a), nor see what fsspec's caches and mappers do without it (FP5, CL9).
 
+Most fixes of those finds were tried in turn, for 20 minutes. That gave FT1 to FT7 and FU1 to FU4, of which fixes had caused eight. Nobody tried the fixes of those, or of FC15, FC17 to FC27, FG7, FR10b, FR13 and the stalls.
+
 These leads are left, all from reading:
 
-- Since FR7, a restore may set aside a version that was erased after the backups.
+- A server that has lost its state copies out unrelated chunks too, which may crowd out dropped saves (OP12a).
 - A fork by old disks, together with a read error, may set too little aside (`Dropped::of`).
 - Without a lease, a sync trusts a stamp after an hour, so a direct write that stalls for longer gets through (XC1a).
-- `drain SITE` before the first policy excepts only that site's present servers. This was seen once.
+- A watch misses a second move by `ln` and `rm` (FC18). Without udev, two NTFS disks on one device look alike (FC22).
+- At the limit of rotations, a revoked administrator's key still counts towards orders (FR14).
 - `verify --local` ignores the top folder's mode, and an S3 put drops a file's.
 - A compressed append through pandas still repeats the byte order mark.
 

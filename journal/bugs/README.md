@@ -85,6 +85,7 @@ Older ids begin with B, G, I, J or K, which mean nothing. Commit messages name s
 - [FP4](FP4.md): an append through a cache still dropped lines
 - [FP5](FP5.md): files still vanished with exit code 0
 - [FP7](FP7.md): a missing name still deleted or read its neighbours
+- [FS8](FS8.md): beside a full member, a ring saved nothing until a returning member had all content
 - [OP8b](OP8b.md): a server that an earlier release had added got a second id, and its ring never came back
 - [OP12a](OP12a.md): a server that had lost its state deleted the bytes of dropped saves
 - [OP28](OP28.md): a recovery from a secondary's state dropped the backups' version of a file
@@ -405,10 +406,16 @@ Older ids begin with B, G, I, J or K, which mean nothing. Commit messages name s
 - [FC11](FC11.md): in an overlay on a tmpfs, a sync missed a write through a mapping
 - [FC13](FC13.md): a command with slow listings never started beside other jobs
 - [FC14](FC14.md): an upload let servers confirm guesses at a private file
+- [FC15](FC15.md): after files were moved, a watch held back one delete for good
 - [FC16](FC16.md): a colleague's key was uploaded if the catalog was slow
 - [FC17](FC17.md): two jobs both won `mv -r --if-absent`
+- [FC18](FC18.md): a watch deleted a file that was moved twice and could not be saved
+- [FC19](FC19.md): a watch left a file and a folder of one name
+- [FC22](FC22.md): `sync --delete` took another NTFS disk for the same one
 - [FC23](FC23.md): a move that failed took the mode from its source folder
+- [FC24](FC24.md): `sync --delete` within Keel deleted a relabelled file
 - [FC26](FC26.md): downloads failed with a read-only profile
+- [FC27](FC27.md): a recovery that lost nothing cast doubt once the profile had read the catalog
 - [FD2](FD2.md): a `with` block that `sys.exit(0)` ended saved nothing, and said nothing
 - [FD3](FD3.md): sound Python programs failed
 - [FD4](FD4.md): `sync --delete` and `publish` deleted a saved key that was renamed
@@ -474,6 +481,7 @@ Older ids begin with B, G, I, J or K, which mean nothing. Commit messages name s
 - [FR8](FR8.md): `recover` undid a later order for a group
 - [FR9](FR9.md): `project show` said that there were no losses when no primary answered
 - [FR10](FR10.md): a server that had only been down counted as drained
+- [FR10b](FR10b.md): `rebalance` filled a server that was drained after balancing had emptied it
 - [FR11](FR11.md): `rotate` appointed a revoked key
 - [FR12](FR12.md): private versions with the same bytes overwrote each other when they were set aside
 - [FR13](FR13.md): a dropped private project's saves opened only in the profile that made them
@@ -485,9 +493,13 @@ Older ids begin with B, G, I, J or K, which mean nothing. Commit messages name s
 - [FS5](FS5.md): after passing read errors in the map, rings stayed stopped until a restart
 - [FS6](FS6.md): `ok-to-stop` missed one cut link
 - [FS7](FS7.md): a primary whose disk hung stopped answering reads once the layout changed
-- [FS8](FS8.md): beside a full member, a ring saved nothing until a returning member had all content
 - [FS9](FS9.md): after a secondary's restart, an erased version stayed in its cache
 - [FS10](FS10.md): one unreadable file of one ring's map kept a primary out of all its rings
+- [FT1](FT1.md): `fs.put(".", folder)` saved one folder deeper
+- [FT2](FT2.md): a file that was committed in a transaction made it discard the others
+- [FT3](FT3.md): a sound worker failed its parent
+- [FT4](FT4.md): `put` and `copy` of lists saved a file under a folder's name
+- [FU2](FU2.md): after a restore, a renamed folder crowded out an edited file's only bytes
 - [GW1](GW1.md): an S3 copy put a private project's file in a plain project
 - [GW2](GW2.md): a large file could not be copied back from a snapshot through S3
 - [GW3](GW3.md): `rclone copy --s3-version-at` delivered bytes that were saved after that time

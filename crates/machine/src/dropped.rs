@@ -125,7 +125,21 @@ impl Dropped {
 
     /// The versions that the other history may lack. An error ends them.
     pub fn versions(&self) -> impl Iterator<Item = Result<(Key, Version), MissingNode>> {
-        self.all_versions().filter(|it| it.as_ref().map_or(true, |(key, it)| self.is_dropped(key, it)))
+        let turns = if self.has_expired() { 0..3 } else { 0..1 };
+        turns.flat_map(move |turn| {
+            let is_due =
+                move |key: &Key, it: &Version| self.is_dropped(key, it) && self.turn_of(key, it) == turn;
+            self.all_versions().filter(move |it| it.as_ref().map_or(true, |(key, it)| is_due(key, it)))
+        })
+    }
+
+    /// There may be no room for all replaced versions. So a file that was saved again comes first, then one that was
+    /// also moved or deleted after that, and last one that was only moved or deleted.
+    fn turn_of(&self, key: &Key, version: &Version) -> u8 {
+        match self.replaced_in.as_ref().and_then(|later| later.latest(key).ok()?) {
+            Some(latest) if latest.content.is_none() => 1 + u8::from(latest.number.follows(version.number)),
+            _ => 0,
+        }
     }
 
     /// The state's versions, whether or not they are dropped. An error ends them.

@@ -52,7 +52,21 @@ _parents_reports = PerProcess(_find_parents_reports)
 
 @atexit.register
 def _count_those_of_workers() -> None:
+    # Python is about to wait for them too, and they may still close their files.
+    for worker in multiprocessing.active_children():
+        while _has_unsaved_workers() and not worker.daemon and worker.is_alive() and _is_plain(worker):
+            worker.join(0.1)
+    if _has_unsaved_workers():
+        count(1)
+
+
+def _is_plain(worker: multiprocessing.process.BaseProcess) -> bool:
+    """A manager's process ends only when a later handler tells it to."""
+    return "Manager" not in worker.name
+
+
+def _has_unsaved_workers() -> bool:
     with contextlib.suppress(OSError):
         reports = os.pread(_reports, os.fstat(_reports).st_size, 0)
-        if reports.count(b"+") > reports.count(b"-") and _REPORTS in os.readlink(f"/proc/self/fd/{_reports}"):
-            count(1)
+        return reports.count(b"+") > reports.count(b"-") and _REPORTS in os.readlink(f"/proc/self/fd/{_reports}")
+    return False

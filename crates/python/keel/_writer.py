@@ -96,7 +96,7 @@ class Writer(io.BufferedIOBase):
         # After a fork, the lock may be held by a thread that is gone.
         with self._lock if self._process == os.getpid() else contextlib.nullcontext():
             self._opened, self._held, self._earlier_failures = None, bytearray(), []
-            self._once_closed.clear()
+            self._once_closed[:] = [self] if self.saved and not self.autocommit else []
             self._stop_counting()
             super().close()
 

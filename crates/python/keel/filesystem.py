@@ -237,6 +237,7 @@ class KeelFileSystem(AsyncFileSystem):  # type: ignore[misc]
     ) -> None:
         paths = [str(PurePosixPath(make_path_posix(path))) for path in (lpath if _is_several(lpath) else [lpath])]
         if _is_several(rpath):
+            rpath = _named_targets(paths, rpath, list(map(os.path.isdir, paths)))
             pairs = [
                 (info, os.fspath(to).rstrip("/") + name.removeprefix(path))
                 for path, to in zip(paths, rpath, strict=True)
@@ -250,8 +251,9 @@ class KeelFileSystem(AsyncFileSystem):  # type: ignore[misc]
             if not recursive or maxdepth is not None and not _is_several(lpath):
                 found = {name: info for name, info in found.items() if info["type"] != "directory"}
             is_folder = rpath.endswith("/") or await self._isdir(rpath)
+            means_contents = not _is_several(lpath) and os.path.basename(lpath) in ("", ".", "..")
             keeps_name = not _is_several(lpath) and (
-                is_folder and not os.fspath(lpath).endswith("/") if os.path.lexists(paths[0]) else len(found) == 1
+                is_folder and not means_contents if os.path.lexists(paths[0]) else len(found) == 1
             )
             pairs = _with_targets(found, rpath, keeps_name, _is_several(lpath))
         files = [(info, to) for info, to in pairs if not os.path.isdir(info["name"])]
@@ -575,6 +577,9 @@ class KeelFileSystem(AsyncFileSystem):  # type: ignore[misc]
     ) -> list[tuple[Info, str]]:
         """Each file and folder of a copy, with where it goes by fsspec's rules. `is_folder` is about `to`."""
         if _is_several(source) and _is_several(to):
+            slashed = [old for old, new in zip(source, to, strict=True) if os.fspath(new).endswith("/")]
+            folders = dict(zip(slashed, await self._together(map(self._isdir, slashed)), strict=True))
+            to = _named_targets(source, to, [folders.get(old, False) for old in source])
             if not recursive:
                 return list(zip(map(_named, source), to, strict=True))
             pairs = (
@@ -711,6 +716,14 @@ def _with_targets(found: dict[str, Info], to: Any, keeps_name: bool, flattens: b
     if len(set(files)) < len(files):
         raise Invalid("two of these files would get the same name, so nothing was changed")
     return pairs
+
+
+def _named_targets(sources: Any, targets: Any, are_folders: list[bool]) -> list[str]:
+    """In two lists, a file goes into a target that ends in a slash."""
+    return [
+        to + os.path.basename(source) if to.endswith("/") and not is_folder else to
+        for source, to, is_folder in zip(sources, map(os.fspath, targets), are_folders, strict=True)
+    ]
 
 
 def _is_among_folders(paths: set[str], entry: Entry) -> bool:

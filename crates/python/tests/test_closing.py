@@ -54,6 +54,21 @@ def work(text):
     with fs.open(URL, "w") as file: file.write(text)
 with fs.transaction, multiprocessing.get_context("fork").Pool(1) as pool: pool.map(work, ["new"])
 """,
+    "commit-in-transaction": """
+with fs.transaction:
+    fs.open(URL + ".log", "wb").commit()
+    fs.write_text(URL, "new")
+""",
+    "unjoined-worker": """
+import multiprocessing, atexit, keel._unsaved
+def work():
+    with fs.open(URL, "w") as file: began.set(), exiting.wait(), file.write("new")
+context = multiprocessing.get_context("fork")
+began, exiting = context.Event(), context.Event()
+context.Process(target=work).start(), began.wait()
+# As if keel had been imported after multiprocessing's own handler was registered.
+atexit.register(keel._unsaved._count_those_of_workers), atexit.register(exiting.set)
+""",
     "closed-at-exit": "import atexit; file = fs.open(URL, 'w'); file.write('new'); atexit.register(file.close)",
 }
 

@@ -129,3 +129,13 @@ def test_local_links_lead_no_put_or_get_astray(fs, name, tmp_path):
     assert list(fs.cat(name, recursive=True).values()) == [b"meant"] * 2
     with pytest.raises(keel.Error, match="nothing was fetched"):
         fs.get([f"{name}/d"], [f"{tmp_path}/work"], recursive=True)
+
+
+def test_a_dot_means_a_folders_contents_and_a_final_slash_a_place_for_a_file(fs, name, tmp_path, monkeypatch):
+    monkeypatch.chdir(tmp_path)
+    (tmp_path / "a").write_text("a"), (tmp_path / "b").write_text("b")
+    for _ in range(2):
+        fs.put(".", f"{name}/1", recursive=True)
+    fs.put(["a", "b"], [f"{name}/2/"] * 2)
+    fs.copy([f"{name}/1/a", f"{name}/1/b"], [f"{name}/3/"] * 2)
+    assert fs.find(name) == [f"{name}/{folder}/{file}" for folder in "123" for file in "ab"]

@@ -407,6 +407,15 @@ fn a_restore_keeps_the_backups_version_with_its_labels_and_what_only_a_cache_has
     assert!(succeeds(&mut cluster.keel("ada", &["cat", "keel://p/f"])) == later);
     // It has not expired yet, and will.
     eventually("it is set aside", || OLD.iter().any(|server| has_set_aside(&cluster, server, "thesis")));
+    eventually("the file that was saved again has had the room first", || {
+        let order = "cut -f 2 */data/set-aside/*/versions.tsv | grep -x -A 1 f | grep -qx draft";
+        std::process::Command::new("sh")
+            .args(["-c", order])
+            .current_dir(cluster.path(""))
+            .status()
+            .unwrap()
+            .success()
+    });
     eventually("so is a renamed file", || {
         OLD.iter().any(|server| has_set_aside(&cluster, server, "first draft"))
     });
