@@ -516,6 +516,7 @@ Older ids begin with B, G, I, J or K, which mean nothing. Commit messages name s
 - [JA8](JA8.md): a watch deleted a moved file that it could not save
 - [K111](K111.md): a ring waited for the operator, and `keel status` did not say so
 - [K115](K115.md): `keel mount` exited with 1 in an outage
+- [K116-cache](K116-cache.md): a test of the cache's memory raced with its writer
 - [K116-collector](K116-collector.md): the tests of the map's collector raced with its thread
 - [K116-deadlock](K116-deadlock.md): a store whose pack had failed could never be closed
 - [K116-full-disk](K116-full-disk.md): a server with a full disk sometimes said that the disk had failed

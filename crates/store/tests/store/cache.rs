@@ -88,7 +88,8 @@ fn the_cache_lists_no_more_chunks_than_its_memory_allows() {
     (0..20_000)
         .map(|nth| chunk(nth, 50))
         .for_each(|(id, bytes)| running.store.write(Part::Reads, Write::Cache(id, bytes)));
-    running.sync(Part::Reads);
+    // The first is answered before the cache has taken the chunks in.
+    (0..2).for_each(|_| running.sync(Part::Reads));
     let has = |nth| running.store.disk().chunk(&chunk(nth, 50).0).is_some();
     assert!(running.store.memory().cache_entries <= 1 << 19 && (16_000..20_000).all(has));
 }
