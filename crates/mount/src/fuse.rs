@@ -6,7 +6,7 @@
 //! nothing could tell the kernel before that program's next call.
 
 use std::ffi::OsStr;
-use std::io::{self, BufRead};
+use std::io;
 use std::os::unix::ffi::OsStrExt;
 use std::path::Path;
 use std::sync::Arc;
@@ -20,17 +20,15 @@ use parking_lot::Mutex;
 use tokio_util::sync::CancellationToken;
 
 use crate::lock_table::Lock;
+use crate::process::{self, Process};
 use crate::tree::{Inode, wall_time};
-use crate::volume::{Description, Listed, NAME_BYTES, New, Process, Stat, Volume};
+use crate::volume::{Description, Listed, NAME_BYTES, New, Stat, Volume};
 use crate::{Error, Message};
 
 /// The size of the reads and writes that programs should make. Python takes it as the size of each file's buffer.
 const TRANSFER_BYTES: u32 = 128 * 1024;
 /// What `df` shows for a project without a quota.
 const UNLIMITED_BYTES: u64 = 1 << 50;
-
-/// An inode's bytes change only through this kernel, so its cached pages stay right.
-const OPENED: FopenFlags = FopenFlags::FOPEN_KEEP_CACHE;
 
 const SYNC_AFTER_CONFLICT: &str =
     "fsync fails, since a change has met a conflict; see `keel pending`, and then add `--dismiss`";
@@ -139,21 +137,19 @@ impl Shared {
         FileHandle(self.next_handle.fetch_add(1, Ordering::Relaxed) << 1 | u64::from(writes))
     }
 
-    /// The kernel names only the thread, and none that is outside the mount's namespace. A mount that only reads need
-    /// not know.
-    fn process_of(&self, request: &Request) -> Option<Process> {
-        let path = self.volume.is_writable().then(|| format!("/proc/{}/status", request.pid()))?;
-        let mut lines =
-            io::BufReader::new(std::fs::File::open(path).ok()?).split(b'\n').map_while(Result::ok);
-        Process::from_raw(
-            lines.find_map(|line| str::from_utf8(line.strip_prefix(b"Tgid:")?).ok()?.trim().parse().ok())?,
-        )
+    /// The calling process, and its ancestors if they matter to this file.
+    fn caller(&self, thread: u32, inode: Inode) -> Vec<Process> {
+        let process = process::of_thread(thread);
+        let ancestors = process.filter(|_| self.volume.is_contested(inode)).map(process::ancestors);
+        Vec::from_iter(process.into_iter().chain(ancestors.into_iter().flatten()))
     }
 
-    fn note_user(&self, inode: Inode, process: Option<Process>, flags: OpenFlags) {
-        let reads = flags.acc_mode() != OpenAccMode::O_WRONLY;
-        let overwrites = flags.acc_mode() != OpenAccMode::O_RDONLY && flags.0 & libc::O_APPEND == 0;
-        process.into_iter().for_each(|process| self.volume.note_user(inode, process, reads, overwrites));
+    fn note_open(&self, thread: u32, inode: Inode, flags: OpenFlags) -> FopenFlags {
+        let [reads, writes] = [OpenAccMode::O_WRONLY, OpenAccMode::O_RDONLY].map(|it| flags.acc_mode() != it);
+        let drops_pages =
+            self.volume.is_writable() && self.volume.note_user(inode, &self.caller(thread, inode), reads, writes);
+        // An inode's bytes change only through this kernel, so its cached pages stay right.
+        if drops_pages { FopenFlags::empty() } else { FopenFlags::FOPEN_KEEP_CACHE }
     }
 
     fn names_lifetime(&self) -> Duration {
@@ -211,10 +207,10 @@ impl Filesystem for Fuse {
     /// Keel keeps no owner, so a change of owner does nothing.
     fn setattr(
         &self,
-        _: &Request,
+        request: &Request,
         inode: INodeNo,
         set: SetAttr,
-        _: Option<FileHandle>,
+        file: Option<FileHandle>,
         _: bool,
         reply: ReplyAttr,
     ) {
@@ -222,6 +218,9 @@ impl Filesystem for Fuse {
             TimeOrNow::SpecificTime(time) => Some(timestamp(time)),
             TimeOrNow::Now => Some(wall_time()),
         });
+        if set.size.is_some() && file.is_none() {
+            self.0.volume.note_user(inode.0, &self.0.caller(request.pid(), inode.0), false, true);
+        }
         let description = Description { size: set.size, mode: set.mode.map(bits), modified, accessed };
         let stat = or_reply!(reply, self.0, inode, self.0.volume.describe(inode.0, description));
         reply.attr(&self.0.attributes_lifetime(&stat), &self.0.attributes(stat));
@@ -302,12 +301,12 @@ impl Filesystem for Fuse {
         reply: ReplyCreate,
     ) {
         let name = or_reply!(reply, text(name));
-        let process = self.0.process_of(request);
+        let thread = request.pid();
         self.run(|shared| async move {
             let new = New::File { mode: bits(mode), is_exclusive: flags.0 & libc::O_EXCL != 0 };
             let (stat, lifetime) =
                 (or_reply!(reply, shared.make(parent, &name, new).await), shared.names_lifetime());
-            shared.note_user(stat.inode, process, flags);
+            let opened = shared.note_open(thread, stat.inode, flags);
             let (kept, attributes) = (shared.attributes_lifetime(&stat), shared.attributes(stat));
             reply.created_with_ttls(
                 &kept,
@@ -315,7 +314,7 @@ impl Filesystem for Fuse {
                 &attributes,
                 Generation(0),
                 shared.new_handle(true),
-                OPENED,
+                opened,
             );
         });
     }
@@ -351,9 +350,10 @@ impl Filesystem for Fuse {
         if !RenameFlags::RENAME_NOREPLACE.contains(flags) {
             return reply.error(Errno::EINVAL);
         } else if flags.is_empty()
-            && let Some(process) = self.0.process_of(request)
+            && let Some(source) = self.0.volume.file_at((parent.0, &name))
+            && let Some(target) = self.0.volume.file_at((new_parent.0, &new_name))
         {
-            self.0.volume.note_replacer(new_parent.0, &new_name, process);
+            self.0.volume.note_replacer(source, target, &self.0.caller(request.pid(), target));
         }
         self.run(|shared| async move {
             let rename = shared.volume.rename((parent.0, &name), (new_parent.0, &new_name), flags.is_empty());
@@ -365,8 +365,7 @@ impl Filesystem for Fuse {
     fn open(&self, request: &Request, inode: INodeNo, flags: OpenFlags, _: bool, reply: ReplyOpen) {
         let writes = flags.acc_mode() != OpenAccMode::O_RDONLY;
         or_reply!(reply, self.0, inode, self.0.volume.open(inode.0, writes));
-        self.0.note_user(inode.0, self.0.process_of(request), flags);
-        reply.opened(self.0.new_handle(writes), OPENED);
+        reply.opened(self.0.new_handle(writes), self.0.note_open(request.pid(), inode.0, flags));
     }
 
     fn read(

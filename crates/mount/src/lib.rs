@@ -7,6 +7,7 @@
 //! | `tree`, `freshness` | the names and versions that have been read, and how recent they are proved to be |
 //! | `pending` | the changes that Keel does not have yet, and when each is sent |
 //! | `journal` | those changes on the local disk |
+//! | `basis`, `process` | which version each program has had of a file |
 //! | `lock_table` | the locks that programs hold on a file |
 //! | `remote`, `cluster` | what the volume needs of Keel, and how the library gives it |
 //!
@@ -16,6 +17,7 @@
 //! 2. Every update names the version that it replaces, so repeating one is harmless.
 //! 3. Another's save makes a new inode, so no open file and no cached page ever changes under a program.
 
+mod basis;
 mod cluster;
 mod error;
 mod freshness;
@@ -24,6 +26,7 @@ mod journal;
 mod lock_table;
 mod mount;
 mod pending;
+mod process;
 mod remote;
 #[cfg(test)]
 mod tests;

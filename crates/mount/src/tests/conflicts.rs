@@ -1,7 +1,7 @@
 //! Each way in which two sites' changes can meet.
 
 use super::*;
-use crate::volume::{Description, Process};
+use crate::volume::Description;
 use crate::{Error, Undismissed};
 
 /// Two mounts of a file `f` that holds "0", which the first has open.
@@ -281,13 +281,13 @@ fn a_file_that_is_renamed_onto_a_colleagues_new_folder_does_not_hide_it_silently
 }
 
 /// Two processes that are alive.
-fn editor_and_other() -> (Process, Process) {
+pub fn editor_and_other() -> (Process, Process) {
     (rustix::process::getpid(), Process::INIT)
 }
 
-async fn overwrite(site: &Site, path: &str, process: Process, text: &str) {
+pub async fn overwrite(site: &Site, path: &str, process: Process, text: &str) {
     let inode = site.find(path).await.unwrap();
-    site.volume.note_user(inode, process, false, true);
+    site.volume.note_user(inode, &[process], false, true);
     if fastrand::bool() {
         site.save("draft", text).await;
         site.rename("draft", path, true).await.unwrap();
@@ -299,7 +299,7 @@ async fn overwrite(site: &Site, path: &str, process: Process, text: &str) {
 }
 
 /// Returns the file's new inode at the first site.
-async fn colleague_saves(here: &Site, there: &Site, path: &str) -> Inode {
+pub async fn colleague_saves(here: &Site, there: &Site, path: &str) -> Inode {
     here.settle().await;
     there.save(path, "T").await;
     pass(10_000).await;
@@ -313,12 +313,12 @@ fn neither_a_mere_open_nor_another_programs_read_lets_an_editor_replace_a_versio
     with_seeds(40, async |store| {
         let ((here, there, inode), (editor, other)) = (two_sites(&store).await, editor_and_other());
         here.volume.close(inode, true);
-        here.volume.note_user(inode, editor, true, false);
+        here.volume.note_user(inode, &[editor], true, false);
         here.read("f").await.unwrap();
         let inode = colleague_saves(&here, &there, "f").await;
         let (opener, reads) = (fastrand::choice([editor, other]).unwrap(), fastrand::bool());
         here.volume.open(inode, false).unwrap();
-        here.volume.note_user(inode, opener, true, false);
+        here.volume.note_user(inode, &[opener], true, false);
         if reads {
             here.volume.read(inode, 0, 9).await.unwrap();
         }
@@ -336,7 +336,8 @@ fn a_later_version_is_kept_from_whoever_wrote_a_file_or_read_it_before_its_first
             (Site::new(&store).await, Site::new(&store).await, editor_and_other());
         let (maker, reads) = (fastrand::choice([editor, other]).unwrap(), fastrand::bool());
         here.mkdir("new").await.unwrap();
-        here.volume.note_user(here.append("new/f", "0").await, maker, false, true);
+        here.volume.note_user(here.append("new/f", "").await, &[maker], false, true);
+        here.append("new/f", "0").await;
         if reads {
             here.read("new/f").await.unwrap();
         }

@@ -6,6 +6,7 @@ mod journal;
 mod links;
 mod locks;
 mod model;
+mod overwrites;
 mod renames;
 mod sharing;
 mod states;
@@ -19,6 +20,7 @@ use rustix::io::Errno;
 use tempfile::TempDir;
 
 use self::fake::{Fake, Store};
+use crate::process::Process;
 use crate::remote::Holder;
 use crate::tree::{Inode, ROOT};
 use crate::volume::{New, Recency, Settings, Tasks, Volume};
@@ -152,8 +154,13 @@ impl Site {
     }
 
     async fn read(&self, path: &str) -> Result<Vec<u8>> {
+        self.read_as(path, &[]).await
+    }
+
+    async fn read_as(&self, path: &str, caller: &[Process]) -> Result<Vec<u8>> {
         let inode = self.find(path).await?;
         self.volume.open(inode, false)?;
+        self.volume.note_user(inode, caller, true, false);
         let bytes = self.volume.read(inode, 0, u64::MAX).await;
         self.volume.close(inode, false);
         Ok(bytes?.into())

@@ -12,6 +12,7 @@ use super::early::EARLY_BYTES;
 use super::sending::SETTLE;
 use super::{Stat, State, Volume};
 use crate::Result;
+use crate::basis::Known;
 use crate::journal::{Attempt, Contents, Event, Plan, Source, Token};
 use crate::remote::Reader;
 use crate::tree::{Inode, Standing, wall_time};
@@ -29,11 +30,9 @@ impl Volume {
     /// A writer fails with `ESTALE` if the name has passed to another inode since the kernel looked it up, a moment ago.
     /// The kernel then looks again.
     pub fn open(&self, inode: Inode, writes: bool) -> Result<()> {
-        let State { tree, last_read, .. } = &mut *self.state.lock();
-        let node = tree.node_mut(inode)?;
-        if !writes {
-            last_read.note_open(node);
-        } else if matches!(node.standing, Standing::Displaced | Standing::Superseded) {
+        let mut state = self.state.lock();
+        let node = state.tree.node_mut(inode)?;
+        if writes && matches!(node.standing, Standing::Displaced | Standing::Superseded) {
             return Err(Errno::STALE.into());
         }
         node.is_news_until = Duration::ZERO;
@@ -42,11 +41,14 @@ impl Volume {
     }
 
     pub fn close(&self, inode: Inode, writes: bool) {
-        let State { tree, pending, .. } = &mut *self.state.lock();
+        let State { tree, pending, bases, .. } = &mut *self.state.lock();
         let Ok(node) = tree.node_mut(inode) else { return };
         (node.opens, node.writers) = (node.opens - 1, node.writers - u32::from(writes));
         if node.opens == 0 {
             node.reader = None;
+            if self.is_writable() {
+                bases.of(node).into_iter().for_each(Known::note_last_close);
+            }
         }
         if let Some(token) = node.token.filter(|_| writes && node.writers == 0) {
             self.schedule(pending, token, self.remote.now() + SETTLE);
@@ -65,8 +67,9 @@ impl Volume {
             // It fails only if the file's folder is gone.
             _ = self.prefetch_after(&mut state, inode);
         }
-        let State { tree, last_read, .. } = &mut *state;
-        last_read.note(tree.node(inode)?);
+        if self.is_writable() {
+            state.known(inode).into_iter().for_each(Known::note_read);
+        }
         let node = state.tree.node(inode)?;
         let saved =
             Contents::of(node.stored.map(|it| Source { path: node.path.clone(), content: it.content }));

@@ -41,6 +41,7 @@ pub struct LockedFile {
     /// Whether it keeps the lease of its name. It does so until its last lock is gone, even if that is shared: SQLite
     /// shows by such a lock that its log is in use.
     pub is_leased: bool,
+    pub leased_at: Duration,
     /// Whether that lease has lapsed, so that another site may have had the lock too.
     pub is_lost: bool,
     last_close: Option<Duration>,
@@ -162,7 +163,9 @@ impl Volume {
         }
         let file = state.locked.entry(inode).or_default();
         file.table.add(lock);
-        file.is_leased |= lease.is_some();
+        if lease.is_some() {
+ (file.is_leased, file.leased_at) = (true, self.remote.now());
+}
         if !lock.is_exclusive {
             self.unlocked.notify_waiters();
         }

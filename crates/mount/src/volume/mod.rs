@@ -37,8 +37,8 @@ use parking_lot::Mutex;
 use rustix::io::Errno;
 use tokio::sync::{Notify, RwLock};
 use tokio_util::task::AbortOnDropHandle;
-pub use unread::Process;
 
+use crate::basis::Bases;
 use crate::freshness::Freshness;
 use crate::journal::{Change, Failures, Log, Move, Notice, Spool};
 use crate::lock_table::Lock;
@@ -103,7 +103,7 @@ struct State {
     load: u64,
     prefetch: prefetch::Prefetch,
     failures: Failures,
-    last_read: unread::LastRead,
+    bases: Bases,
     /// The versions of files that a notice has said to hide a folder.
     hiding: BTreeSet<(String, VersionNumber)>,
     /// The moves that were cut short.
@@ -151,7 +151,7 @@ impl Volume {
             prefetch,
             failures: Failures::open(journal)?,
             moves: Vec::from_iter(Move::all(journal)?.into_iter().map(Arc::new)),
-            last_read: Default::default(),
+            bases: Default::default(),
             hiding: Default::default(),
             locked,
             awaited_locks: Vec::new(),

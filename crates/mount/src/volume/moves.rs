@@ -121,6 +121,7 @@ impl Volume {
         if is_locked {
             return Err(Error::Refused(Errno::BUSY, "a program has locked a file that would move".into()));
         }
+        self.state.lock().bases.follow_part_of_rename(&plan.from, &plan.to);
         let moved = self.move_the_rest(plan, false).await?;
         // What an earlier mount's programs wrote during the move follows its files.
         let (pending, mut events) = (&mut self.state.lock().pending, Vec::new());

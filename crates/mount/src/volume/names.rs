@@ -150,7 +150,7 @@ impl Volume {
         events.push((token, if may_be_in_keel { Event::Removed } else { Event::Ended }));
         state.pending.record(events, now)?;
         state.pending.drop_hold(&change.path);
-        state.last_read.follow_removal(&change.path);
+        state.bases.follow_removal(&change.path);
         if may_be_in_keel {
             let entry = state.pending.entry(token);
             entry.inode = None;
@@ -207,7 +207,7 @@ impl State {
             (node.opens, node.writers) = (1, 1);
         }
         self.failures.start_afresh(&node.path);
-        self.last_read.follow_creation(&node);
+        self.bases.follow_creation(&node);
         let inode = self.tree.add(parent, node)?;
         self.touch(parent)?;
         self.hand_out(inode)

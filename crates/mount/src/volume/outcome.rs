@@ -39,9 +39,7 @@ impl Volume {
                 if let Some(inode) = inode {
                     let node = state.tree.node_mut(inode)?;
                     node.has_new_mode &= !is_done || node.lost_path.is_some();
-                    if node.is_named() && !state.last_read.is_behind(node) {
-                        state.last_read.follow_save(&path, content);
-                    }
+                    state.bases.follow_save(node, content);
                     let is_own = has_new_bytes || node.stored.is_some_and(|stored| stored.is_own);
                     node.stored = Some(Stored {
                         number,

@@ -23,7 +23,7 @@ use crate::{Error, Result};
 pub const WAIT_FOR_LOCKS: Duration = Duration::from_secs(5);
 
 /// A folder, and a name in it.
-type Name<'a> = (Inode, &'a str);
+pub type Name<'a> = (Inode, &'a str);
 
 #[derive(Clone)]
 struct Rename<'a> {
@@ -145,6 +145,10 @@ impl Volume {
         let stamp = self.freshness.for_update();
         let moved = if is_folder { self.move_folder(rename).await } else { self.move_file(rename).await };
         let mut state = self.state.lock();
+        let is_cut_short = state.moves.iter().any(|plan| plan.to == rename.new_path);
+        if moved.as_ref().is_err_and(|error| is_cut_short || matches!(error, Error::Unavailable(_))) {
+            state.bases.follow_part_of_rename(&rename.old_path, &rename.new_path);
+        }
         let result = moved.and_then(|moved| self.follow(&mut state, rename, &moved));
         // A file may have hidden a folder of its name, and a folder may have got new files.
         state.tree.note_update(&rename.old_path, None);
@@ -199,11 +203,11 @@ impl Volume {
             Some(target) => self.remove_with(state, target, events)?,
             None => state.pending.record(events, now)?,
         }
+        rename.move_bases(state, now);
         for inode in inodes {
             let node = state.tree.node_mut(inode)?;
             let path = rename.path_for(&node.path)?;
             state.pending.move_hold(&node.path, &path);
-            state.last_read.follow_rename(&node.path, &path, None);
             node.path = path;
         }
         state.pending.extend_holds(&rename.new_path, now);
@@ -264,12 +268,12 @@ impl Volume {
 
     async fn move_file(&self, rename: &Rename<'_>) -> Result<Moved> {
         let (stored, mut may_go) = {
-            let state = self.state.lock();
-            let node = state.tree.node(rename.inode)?;
+            let mut state = self.state.lock();
             let target = state.child_of_kind(rename.to.0, rename.to.1, false).ok();
+            let target = target.filter(|target| !state.is_behind(*target));
+            let node = state.tree.node(rename.inode)?;
             let is_shown = |target: &&Node| {
-                (self.settings.recency == Recency::Fresh || rename.began >= target.is_news_until)
-                    && !state.last_read.is_behind(target)
+                self.settings.recency == Recency::Fresh || rename.began >= target.is_news_until
             };
             let shown = target.and_then(|it| Some(state.tree.node(it).ok().filter(is_shown)?.stored?.number));
             (node.stored.filter(|_| node.is_named()).ok_or(Errno::STALE)?, shown)
@@ -369,6 +373,7 @@ impl Volume {
 
     /// Makes the tree, and the changes that began meanwhile, follow what Keel has moved.
     fn follow(&self, state: &mut State, rename: &Rename, moved: &Moved) -> Result<()> {
+        rename.move_bases(state, self.remote.now());
         let (mut nodes, mut outdated, mut events) = (Vec::new(), Vec::new(), Vec::new());
         for inode in state.tree.subtree(rename.inode) {
             let node = state.tree.node(inode)?;
@@ -404,7 +409,6 @@ impl Volume {
         }
         for (inode, path, stored) in nodes {
             let node = state.tree.node_mut(inode)?;
-            state.last_read.follow_rename(&node.path, &path, stored.map(|stored| stored.content));
             (node.path, node.stored) = (path, stored);
         }
         self.move_name(state, rename)
@@ -429,6 +433,12 @@ impl Rename<'_> {
             Some(_) => state.child_of_kind(self.to.0, self.to.1, is_folder).map(Some),
             None => Ok(None),
         }
+    }
+
+    fn move_bases(&self, state: &mut State, now: Duration) {
+        // Even a file that no program has opened takes the place of its target.
+        state.known(self.inode);
+        state.bases.follow_rename(&self.old_path, &self.new_path, now);
     }
 
     /// The new path of the renamed node, or of something below it.

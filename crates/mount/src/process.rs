@@ -1,0 +1,32 @@
+//! The processes that call the mount.
+
+use std::fs::File;
+use std::io::{BufRead, BufReader};
+
+use rustix::io::Errno;
+use rustix::process::{Pid, test_kill_process};
+
+/// A process's id, which all its threads share.
+pub type Process = Pid;
+
+/// The kernel names only the calling thread, and gives 0 for one that is outside the mount's namespace.
+pub fn of_thread(thread: u32) -> Option<Process> {
+    status(thread, b"Tgid:")
+}
+
+/// Its parent comes first.
+pub fn ancestors(process: Process) -> impl Iterator<Item = Process> {
+    let parent = |it: &Process| status(it.as_raw_pid() as u32, b"PPid:");
+    std::iter::successors(parent(&process), parent).take(32)
+}
+
+/// It takes a thread's id too.
+pub fn has_ended(process: Process) -> bool {
+    test_kill_process(process) == Err(Errno::SRCH)
+}
+
+fn status(thread: u32, field: &[u8]) -> Option<Process> {
+    let file = File::open(format!("/proc/{thread}/status")).ok()?;
+    let mut lines = BufReader::new(file).split(b'\n').map_while(Result::ok);
+    Process::from_raw(lines.find_map(|line| str::from_utf8(line.strip_prefix(field)?).ok()?.trim().parse().ok())?)
+}
