@@ -24,7 +24,7 @@ The tests of 1 to 5 ran on the fake cluster, and failed before their fixes. 6 an
 
 ## What stays open
 
-- A link is judged when it is read, and the kernel follows it a moment later. A colleague who swaps a folder on its way for a link at that moment can still lead it to one of the user's own links. That is KR51, whose test makes the kernel's calls by hand.
+- A link is judged when it is read, and the kernel follows it a moment later. A colleague who swaps a folder on its way for a link at that moment can still lead it to one of the user's own links. That was [KR51](bugs/KR51.md), which is now fixed.
 - An editor that has closed a file saves over a colleague's later version. No file system can tell that from a meant overwrite, so the manual now says it.
 - The log's parser has no fuzz target. Its input is the account's own, and each frame has a checksum.
 

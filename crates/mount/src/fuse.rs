@@ -184,10 +184,11 @@ impl Filesystem for Fuse {
         Ok(())
     }
 
-    fn lookup(&self, _: &Request, parent: INodeNo, name: &OsStr, reply: ReplyEntry) {
-        let name = or_reply!(reply, text(name));
+    fn lookup(&self, request: &Request, parent: INodeNo, name: &OsStr, reply: ReplyEntry) {
+        let (name, thread) = (or_reply!(reply, text(name)), request.pid());
         self.run(|shared| async move {
             let found = or_reply!(reply, shared, parent, shared.volume.lookup(parent.0, &name).await);
+            shared.volume.note_lookup(thread, parent.0, &name, found.map(|stat| stat.inode));
             let absent = if name.len() > NAME_BYTES { Errno::ENAMETOOLONG } else { Errno::ENOENT };
             shared.reply_entry(reply, found.ok_or(absent));
         });
@@ -226,9 +227,10 @@ impl Filesystem for Fuse {
         reply.attr(&self.0.attributes_lifetime(&stat), &self.0.attributes(stat));
     }
 
-    fn readlink(&self, _: &Request, inode: INodeNo, reply: ReplyData) {
+    fn readlink(&self, request: &Request, inode: INodeNo, reply: ReplyData) {
+        let thread = request.pid();
         self.run(|shared| async move {
-            let target = or_reply!(reply, shared, inode, shared.volume.read_link(inode.0).await);
+            let target = or_reply!(reply, shared, inode, shared.volume.read_link(thread, inode.0).await);
             reply.data(&target);
         });
     }

@@ -23,16 +23,14 @@ fn anothers_link_does_not_lead_out_through_ones_own() {
         }
         there.settle().await;
         for (path, target, is_allowed) in links.into_iter().chain([("own", "/home/me", true)]) {
-            let read = here.volume.read_link(here.find(path).await.unwrap()).await;
+            let read = here.volume.read_link(0, here.find(path).await.unwrap()).await;
             let expected = if is_allowed { Ok(target.into()) } else { Err(Errno::ACCESS) };
             assert_eq!(read.map_err(|error| error.errno()), expected, "{path}");
         }
     });
 }
 
-// Known issue KR51.
 #[test]
-#[should_panic(expected = "the kernel was led out")]
 fn anothers_link_does_not_lead_out_if_its_way_changes_while_it_is_followed() {
     with_seeds(1, async |store| {
         let (here, there) = (Site::new(&store).await, Site::new(&store).await);
@@ -41,9 +39,27 @@ fn anothers_link_does_not_lead_out_if_its_way_changes_while_it_is_followed() {
         for (path, target) in [("theirs", "d/own"), ("d", ".")] {
             there.make(path, New::Link { target: target.as_bytes() }).await.unwrap();
             there.settle().await;
-            followed.push(here.volume.read_link(here.find(path).await.unwrap()).await);
+            followed.push(here.volume.read_link(0, here.find(path).await.unwrap()).await);
         }
-        followed.push(here.volume.read_link(here.find("own").await.unwrap()).await);
+        followed.push(here.volume.read_link(0, here.find("own").await.unwrap()).await);
         assert!(followed.iter().any(Result::is_err), "the kernel was led out");
+        assert_eq!(here.volume.read_link(1, here.find("own").await.unwrap()).await.unwrap(), "/home/me");
+    });
+}
+
+/// As `ls -l` reads them.
+#[test]
+fn ones_own_link_is_read_just_after_anothers_that_has_its_name_in_its_target() {
+    with_seeds(1, async |store| {
+        let (here, there) = (Site::new(&store).await, Site::new(&store).await);
+        here.make("own", New::Link { target: b"/home/me" }).await.unwrap();
+        there.mkdir("d").await.unwrap();
+        for (path, target) in [("theirs", "d/own"), ("d/theirs", "own")] {
+            there.make(path, New::Link { target: target.as_bytes() }).await.unwrap();
+            there.settle().await;
+            for path in [path, "own"] {
+                here.volume.read_link(0, here.find(path).await.unwrap()).await.unwrap();
+            }
+        }
     });
 }

@@ -108,7 +108,9 @@ impl Site {
     async fn find(&self, path: &str) -> Result<Inode> {
         let mut inode = ROOT;
         for name in path.split_terminator('/') {
-            inode = self.volume.lookup(inode, name).await?.ok_or(Errno::NOENT)?.inode;
+            let found = self.volume.lookup(inode, name).await?.map(|stat| stat.inode);
+            self.volume.note_lookup(0, inode, name, found);
+            inode = found.ok_or(Errno::NOENT)?;
         }
         Ok(inode)
     }

@@ -127,10 +127,10 @@ fn anothers_link_is_followed_only_if_it_stays_inside() {
         {
             let own = there.make("d/link", New::Link { target: target.as_bytes() }).await.unwrap();
             there.settle().await;
-            assert_eq!(there.volume.read_link(own).await.unwrap(), target);
+            assert_eq!(there.volume.read_link(0, own).await.unwrap(), target);
             let here = Site::new(&store).await;
             assert_eq!(
-                here.volume.read_link(here.find("d/link").await.unwrap()).await.is_ok(),
+                here.volume.read_link(0, here.find("d/link").await.unwrap()).await.is_ok(),
                 is_safe,
                 "{target}"
             );

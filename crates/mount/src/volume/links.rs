@@ -1,43 +1,92 @@
 //! Reading links. As in a download, another user's link may not lead out of the folder.
+//!
+//! The kernel follows a target one name at a time, and those may change meanwhile. So each link that it meets on that
+//! [walk](Walk) is judged too, even the user's own.
 
+use std::collections::HashMap;
 use std::path::{Component, Path};
 
 use bytes::Bytes;
 use keel::Kind;
 use rustix::io::Errno;
 
-use super::Volume;
-use crate::tree::{Inode, ROOT};
+use super::{State, Volume};
+use crate::process::{Process, has_ended};
+use crate::tree::{Inode, ROOT, is_a_name};
 use crate::{Error, Result};
 
 /// The longest target of a link that Linux allows.
 const LINK_BYTES: u64 = 4095;
 /// Linux follows no more links than this in one path.
 const MOST_LINKS: usize = 40;
+/// No node has this inode.
+const NOWHERE: Inode = 0;
+
+/// By thread.
+pub type Walks = HashMap<u32, Walk>;
+
+/// How far a thread has followed another's link. Any lookup off that way ends it, since it may only have read the link.
+pub struct Walk {
+    /// The names to come, with the next at the end.
+    rest: Vec<String>,
+    /// The last lookup, which the kernel may repeat.
+    last: Option<(Inode, String)>,
+    at: Inode,
+}
 
 impl Volume {
-    pub async fn read_link(&self, inode: Inode) -> Result<Bytes> {
-        let target = self.read(inode, 0, LINK_BYTES + 1).await?;
-        let (is_trusted, depth, parent) = {
-            let state = self.state.lock();
-            let node = state.tree.node(inode)?;
-            let is_trusted = self.settings.trusts_links || node.stored.is_none_or(|stored| stored.is_own);
-            (is_trusted, node.path[self.settings.top.len()..].matches('/').count(), node.parent)
-        };
-        let text = String::from_utf8_lossy(&target);
-        if target.len() as u64 > LINK_BYTES || target.contains(&0) {
-            Err(Error::Refused(Errno::IO, "it is marked as a link, but does not hold a path".into()))
-        } else if !is_trusted && (!stays_inside(&text, depth) || self.leads_out(parent, &text).await?) {
-            let why = "it is another user's link, and leads out of the mount; --trust-links allows that";
-            Err(Error::Refused(Errno::ACCESS, why.into()))
-        } else {
-            Ok(target)
+    pub fn note_lookup(&self, thread: u32, parent: Inode, name: &str, found: Option<Inode>) {
+        let State { tree, walks, .. } = &mut *self.state.lock();
+        let Some(mut walk) = walks.remove(&thread) else { return };
+        let step = Some((parent, name.to_owned()));
+        if walk.last != step {
+            while let Some(dots) = walk.rest.pop_if(|next| !is_a_name(next)) {
+                if dots == ".." {
+                    walk.at = tree.node(walk.at).map_or(ROOT, |node| node.parent);
+                }
+            }
+            walk.last = walk.rest.pop().map(|next| (walk.at, next));
+        }
+        if walk.last == step {
+            walks.insert(thread, Walk { at: found.unwrap_or(NOWHERE), ..walk });
         }
     }
 
-    /// Follows a target from this folder as the kernel would, which is also through the user's own links.
-    async fn leads_out(&self, mut folder: Inode, target: &str) -> Result<bool> {
-        let (mut names, mut links) = (Vec::from_iter(target.rsplit('/').map(str::to_owned)), 0);
+    pub async fn read_link(&self, thread: u32, inode: Inode) -> Result<Bytes> {
+        let target = self.read(inode, 0, LINK_BYTES + 1).await?;
+        let (is_trusted, depth, parent, rest) = {
+            let state = self.state.lock();
+            let node = state.tree.node(inode)?;
+            let is_trusted = self.settings.trusts_links || node.stored.is_none_or(|stored| stored.is_own);
+            let rest = state.walks.get(&thread).filter(|walk| walk.at == inode).map(|walk| walk.rest.clone());
+            (is_trusted, node.path[self.settings.top.len()..].matches('/').count(), node.parent, rest)
+        };
+        if target.len() as u64 > LINK_BYTES || target.contains(&0) {
+            return Err(Error::Refused(Errno::IO, "it is marked as a link, but does not hold a path".into()));
+        } else if is_trusted && rest.is_none() {
+            return Ok(target);
+        }
+        let (text, mut rest) = (String::from_utf8_lossy(&target), rest.unwrap_or_default());
+        rest.extend(text.rsplit('/').map(str::to_owned));
+        let may_stay = if is_trusted { !text.starts_with('/') } else { stays_inside(&text, depth) };
+        if !may_stay || self.leads_out(parent, rest.clone()).await? {
+            let why = "another user's link leads out of the mount here; --trust-links allows that";
+            return Err(Error::Refused(Errno::ACCESS, why.into()));
+        }
+        // In a mount that never changes, the kernel keeps names, and the first judgement holds.
+        if !self.is_fixed() {
+            let walks = &mut self.state.lock().walks;
+            if walks.len().is_power_of_two() {
+                walks.retain(|thread, _| !Process::from_raw(*thread as i32).is_some_and(has_ended));
+            }
+            walks.insert(thread, Walk { rest, last: None, at: parent });
+        }
+        Ok(target)
+    }
+
+    /// Follows names from this folder as the kernel would, which is also through the user's own links.
+    async fn leads_out(&self, mut folder: Inode, mut names: Vec<String>) -> Result<bool> {
+        let mut links = 0;
         while let Some(name) = names.pop().filter(|_| links <= MOST_LINKS) {
             match name.as_str() {
                 "" | "." => {}

@@ -104,6 +104,7 @@ struct State {
     prefetch: prefetch::Prefetch,
     failures: Failures,
     bases: Bases,
+    walks: links::Walks,
     /// The versions of files that a notice has said to hide a folder.
     hiding: BTreeSet<(String, VersionNumber)>,
     /// The moves that were cut short.
@@ -152,6 +153,7 @@ impl Volume {
             failures: Failures::open(journal)?,
             moves: Vec::from_iter(Move::all(journal)?.into_iter().map(Arc::new)),
             bases: Default::default(),
+            walks: Default::default(),
             hiding: Default::default(),
             locked,
             awaited_locks: Vec::new(),
