@@ -1,6 +1,6 @@
 //! A mount from its start to its end.
 
-use std::fs::{self, File};
+use std::fs;
 use std::io;
 use std::os::unix::ffi::OsStrExt;
 use std::path::{Path, PathBuf};
@@ -16,7 +16,7 @@ use tokio::task::JoinHandle;
 use crate::Result;
 use crate::cluster::Cluster;
 use crate::fuse::{Fuse, Shared};
-use crate::journal::{About, Journal, Notice};
+use crate::journal::{About, Hold, Journal, Notice};
 use crate::remote::Holder;
 use crate::volume::{Recency, Settings, Tasks, Volume};
 
@@ -50,7 +50,7 @@ pub struct Mount {
     volume: Arc<Volume>,
     _tasks: Tasks,
     journal: Journal,
-    _lock: File,
+    _lock: Hold,
     is_read_only: bool,
     tell: Arc<dyn Fn(Message) + Send + Sync>,
 }

@@ -350,3 +350,16 @@ fn an_overwrite_leaves_a_copy_unless_its_own_author_has_read_the_colleagues_vers
         after_two_reads 1 'echo mine 1<> f'
         cd ..; exits 4 conflict keel unmount m"#);
 }
+
+#[test]
+fn a_journal_on_a_disk_without_locks_has_one_mount_at_a_time_and_outlives_a_kill() {
+    run(r#"
+        echo '#include <errno.h>
+        int flock(int file, int how) { errno = ENOLCK; return -1; }' | cc -shared -fPIC -xc - -o lockless.so
+        export LD_PRELOAD=$PWD/lockless.so KEEL_JOURNALS=$PWD/journals
+        keel project set demo --quota 1B; start keel://demo m; echo kept > m/f; test -e journals/*/lockless
+        keel mount -b keel://demo other; test ! -e other/f; keel unmount other
+        exits 2 'no stopped mount' keel pending --copy-to out; kill -9 $pid; wait $pid || true
+        keel project set demo --quota unlimited; keel unmount m
+        test $(keel cat keel://demo/f) = kept; test "$(ls journals)" = messages"#);
+}

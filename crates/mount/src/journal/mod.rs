@@ -8,6 +8,7 @@
 //! | `notices` | what the user has yet to be told |
 //! | `moving-*` | the renames of folders that are under way |
 //! | `failed-*` | the changes for which `fsync` fails |
+//! | `lockless`, `owner-*` | what stands for that lock on a disk that has none |
 //! | `unmounted` | empty. It tells the running mount to end. |
 
 mod change;
@@ -15,6 +16,7 @@ mod contents;
 mod failures;
 mod log;
 mod moves;
+mod owners;
 mod rescue;
 mod spool;
 
@@ -54,6 +56,12 @@ pub struct About {
     /// The machine's name. Several may share a profile.
     pub(crate) machine: Vec<u8>,
     pub(crate) mounted_at: Vec<u8>,
+}
+
+/// A journal is its holder's until this is dropped.
+pub(crate) struct Hold {
+    about: File,
+    _claim: Option<owners::Claim>,
 }
 
 /// A change that Keel does not have yet.
@@ -117,8 +125,8 @@ impl Journal {
     }
 
     /// Takes over a journal of the same folder of Keel that has no mount, and has changes, or failures of a mount at
-    /// this local folder. Otherwise makes a new one. It is the caller's until the returned file is closed.
-    pub(crate) fn claim(place: &Path, about: About) -> io::Result<(Self, File)> {
+    /// this local folder. Otherwise makes a new one.
+    pub(crate) fn claim(place: &Path, about: About) -> io::Result<(Self, Hold)> {
         let mut journals = Self::all(place)?;
         journals
             .retain(|journal| (journal.about.identity, &journal.about.top) == (about.identity, &about.top));
@@ -139,12 +147,10 @@ impl Journal {
                 format!("the disk of {} gives your files another owner; use --journals", place.display());
             return Err(io::Error::other(why));
         }
-        let lock = File::create_new(folder.join(ABOUT))?;
-        if let Err(why) = lock.lock() {
-            drop(lock);
-            fs::remove_dir_all(&folder)?;
-            let why = format!("the disk of {} gives no lock ({why}); use --journals", place.display());
-            return Err(io::Error::other(why));
+        let mut lock = Hold { about: File::create_new(folder.join(ABOUT))?, _claim: None };
+        if lock.about.lock().is_err() {
+            owners::mark(&folder)?;
+            lock._claim = Some(owners::claim(&folder)?.ok_or(io::ErrorKind::NotFound)?);
         }
         Self { folder, about }.describe(lock)
     }
@@ -174,7 +180,11 @@ impl Journal {
 
     /// Whether a process is working on this journal.
     pub fn is_in_use(&self) -> io::Result<bool> {
-        Ok(self.try_lock()?.is_none() && fs::exists(self.folder.join(ABOUT))?)
+        let is_taken = match owners::is_marked(&self.folder)? {
+            true => owners::free_link(&self.folder)?.is_none(),
+            false => self.try_lock()?.is_none(),
+        };
+        Ok(is_taken && fs::exists(self.folder.join(ABOUT))?)
     }
 
     /// Whether this is of a mount at this folder, which is not running on another machine.
@@ -225,21 +235,26 @@ impl Journal {
             Some(lock) if self.unsaved()?.is_empty() => {
                 // Nobody takes over a journal without changes, and NFS cannot remove a file that is open.
                 drop(lock);
-                or_none(fs::remove_dir_all(&self.folder)).map(drop)
+                or_none(fs::remove_file(self.folder.join(ABOUT)))?;
+                match or_none(fs::remove_dir_all(&self.folder)) {
+                    // Another process has just claimed it, and finds nothing to save.
+                    Err(error) if error.kind() == io::ErrorKind::DirectoryNotEmpty => Ok(()),
+                    result => result.map(drop),
+                }
             }
             _ => Ok(()),
         }
     }
 
-    fn describe(self, lock: File) -> io::Result<(Self, File)> {
+    fn describe(self, lock: Hold) -> io::Result<(Self, Hold)> {
         or_none(fs::remove_file(self.folder.join(UNMOUNTED)))?;
-        lock.write_all_at(&borsh::to_vec(&self.about)?, 0)?;
-        lock.sync_data()?;
+        lock.about.write_all_at(&borsh::to_vec(&self.about)?, 0)?;
+        lock.about.sync_data()?;
         Ok((self, lock))
     }
 
     /// A command that only looks at the journal holds its lock for a moment.
-    fn lock_soon(&self) -> io::Result<Option<File>> {
+    fn lock_soon(&self) -> io::Result<Option<Hold>> {
         for _ in 0..3 {
             if let Some(lock) = self.try_lock()? {
                 return Ok(Some(lock));
@@ -249,11 +264,16 @@ impl Journal {
         Ok(None)
     }
 
-    fn try_lock(&self) -> io::Result<Option<File>> {
+    fn try_lock(&self) -> io::Result<Option<Hold>> {
+        // In this order, since `about` is the first to be removed.
+        let is_lockless = owners::is_marked(&self.folder)?;
         let opened = File::options().read(true).write(true).open(self.folder.join(ABOUT));
-        let Some(file) = or_none(opened)? else { return Ok(None) };
-        match file.try_lock() {
-            Ok(()) => Ok(Some(file)),
+        let Some(about) = or_none(opened)? else { return Ok(None) };
+        if is_lockless {
+            return Ok(owners::claim(&self.folder)?.map(|claim| Hold { about, _claim: Some(claim) }));
+        }
+        match about.try_lock() {
+            Ok(()) => Ok(Some(Hold { about, _claim: None })),
             Err(TryLockError::WouldBlock) => Ok(None),
             Err(TryLockError::Error(error)) => Err(error),
         }
