@@ -16,7 +16,12 @@ Since the fix of MT14, an exclusive lock and a lock on an empty file need a leas
 
 A mount of a snapshot or of a past time keeps its locks to itself, since nothing there can change.
 
-In a live mount that is read-only or cut off, the lock still fails. Giving it would keep no other site out, and its holder would not know.
+A mount with `--read-only` now takes the lease for an exclusive lock, if its user may write.
+
+Two cases still fail, and no fix is possible while a lock either holds across sites or fails:
+
+- **Without a quorum.** The mount cannot tell servers that are down from a cut link. Beyond that link, a quorum gives the same lock to a writer, and no message can tell it of this holder. A shared lock on an empty file must keep that writer out, since it guards other files, which the holder may also write.
+- **An exclusive lock of a user who may only read.** Other sites learn of a lock only by an update. To let a reader make that one would let her stop every writer's locks and renames.
 
 ## Cost
 
@@ -24,4 +29,4 @@ Two mounts of one snapshot do not exclude each other.
 
 ## Tests
 
-`a_lock_in_a_snapshot_needs_no_lease` in `mount/src/tests/locks.rs`, with a planted bug.
+`a_lock_in_a_snapshot_needs_no_lease` in `mount/src/tests/locks.rs`, and `a_read_only_mounts_exclusive_lock_keeps_other_sites_out_or_fails` in `cli/tests/cluster/mounted.rs`, each with a planted bug. `audit/bugs/FM8.sh` shows the case without a quorum.

@@ -51,7 +51,6 @@ pub struct Mount {
     _tasks: Tasks,
     journal: Journal,
     _lock: Hold,
-    is_read_only: bool,
     tell: Arc<dyn Fn(Message) + Send + Sync>,
 }
 
@@ -87,7 +86,8 @@ impl Mount {
             },
             trusts_links: options.trusts_links,
             holder: Some(Holder(journal.name_of_mount(&options.journals)?))
-                .filter(|_| may_write && !only_reads),
+                .filter(|_| may_write),
+ is_writable: may_write && !only_reads,
             tell: Box::new(move |notice| {
                 // If the disk is full, it is at least said.
                 _ = notices.add_notice(&notice);
@@ -96,11 +96,11 @@ impl Mount {
         };
         let cluster = Arc::new(Cluster { project, exact, top: options.top });
         let (volume, _tasks) = Volume::start(cluster, &journal.folder, settings).await?;
-        Ok(Self { volume, _tasks, journal, _lock, is_read_only: only_reads || !may_write, tell })
+        Ok(Self { volume, _tasks, journal, _lock, tell })
     }
 
     pub fn is_read_only(&self) -> bool {
-        self.is_read_only
+        !self.volume.is_writable()
     }
 
     pub fn journal(&self) -> &Journal {
@@ -118,7 +118,7 @@ impl Mount {
             MountOption::NoAtime,
             MountOption::NoDev,
             MountOption::NoSuid,
-            if self.is_read_only { MountOption::RO } else { MountOption::RW },
+            if self.is_read_only() { MountOption::RO } else { MountOption::RW },
         ];
         let shared = Shared {
             volume: self.volume.clone(),

@@ -261,7 +261,7 @@ fn a_lock_is_waited_for_at_any_site_and_a_signal_ends_the_wait() {
           for how in -n '-w 0.3'; do code=0; flock -E 9 $how $at/lock true || code=$?; test $code = 9; done
           flock $at/lock sh -c "echo $at >> $at/log" 3<&- &
         done
-        echo first > a/log; exec 3<&-; wait; flock -s ro/hello.txt true; exits 71 'No locks' flock ro/hello.txt true
+        echo first > a/log; exec 3<&-; wait; flock -s ro/hello.txt true
         for at in a b ro; do keel unmount $at; done; test "$(keel cat keel://demo/log | sort | xargs)" = 'a b first'"#);
 }
 
@@ -362,4 +362,18 @@ fn a_journal_on_a_disk_without_locks_has_one_mount_at_a_time_and_outlives_a_kill
         exits 2 'no stopped mount' keel pending --copy-to out; kill -9 $pid; wait $pid || true
         keel project set demo --quota unlimited; keel unmount m
         test $(keel cat keel://demo/f) = kept; test "$(ls journals)" = messages"#);
+}
+
+#[test]
+fn a_read_only_mounts_exclusive_lock_keeps_other_sites_out_or_fails() {
+    let cluster = Cluster::start();
+    let (user, reader) = (Shell::new(&cluster), Shell::stranger(&cluster));
+    user.run(&format!("share demo {} --right read", reader.profile.key().public()));
+    run_in(
+        &user,
+        "keel mount -b --read-only keel://demo ro; keel mount -b keel://demo m
+         exits 9 '' flock ro/hello.txt flock -n -E 9 m/hello.txt true; flock m/hello.txt true
+         exits 1 Read-only touch ro/hello.txt; keel unmount ro; keel unmount m",
+    );
+    run_in(&reader, "keel mount -b keel://demo ro; exits 71 'No locks' flock ro/hello.txt true; keel unmount ro");
 }

@@ -203,7 +203,7 @@ impl Volume {
     /// Takes or renews a lease. Returns false if it is another's.
     async fn save_lease(&self, name: &str, lease: &mut Lease) -> Result<bool> {
         let read_only =
-            || Error::Refused(Errno::NOLCK, "a read-only mount cannot keep other sites out".into());
+            || Error::Refused(Errno::NOLCK, "only a user who may write can keep other sites out".into());
         let own = self.settings.holder.ok_or_else(read_only)?;
         let patient_until = self.remote.now() + RENEW_EVERY;
         for left in (0..RACES).rev() {

@@ -64,7 +64,8 @@ pub struct Settings {
     pub top: String,
     pub recency: Recency,
     pub trusts_links: bool,
-    /// `None` if the mount only reads.
+    pub is_writable: bool,
+    /// `None` if the user may not write, and so can save no lease.
     pub holder: Option<Holder>,
     pub tell: Box<dyn Fn(Notice) + Send + Sync>,
 }
@@ -221,7 +222,7 @@ impl Volume {
     }
 
     pub fn is_writable(&self) -> bool {
-        self.settings.holder.is_some()
+        self.settings.is_writable
     }
 
     pub fn has_writers(&self) -> bool {
