@@ -21,6 +21,8 @@ The authors are the processes that have the file open for writing or rename onto
 
 Letting a lock void every earlier read was weighed. A program that reads once, and locks only to save, would then replace a colleague's work. Process groups and sessions were weighed as authors: all of a script shares one, `grep` included.
 
+A first try knew a process only by its id. FT7's own script then failed: its shell writes a file, and runs `cat` by `exec`, which looked like Git reading back its message. So that exception needs the same program too.
+
 ## What no rule can do
 
 Some pairs of uses make the same calls. Then the copy is kept if the mount knows of an older version that a program here may still hold, since a needless copy loses nothing. If the writer or its child has read the colleague's version, and the writer no older one, it is believed.

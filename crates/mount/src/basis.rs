@@ -50,6 +50,9 @@ struct User {
     /// What it gains if the file, which is open, is then read.
     on_read: Option<Basis>,
     has_opened: bool,
+    program: u64,
+    /// The program that it ran at its last overwrite, and the time of that.
+    wrote_as: Option<u64>,
     last_overwrite: Option<Duration>,
     /// Whether it has read bytes that were written here, and has not written the file itself. That is yet to count for
     /// [`Known::others`]. A file that only its writers read, as Git and its editor do a commit's message, never does.
@@ -82,7 +85,8 @@ impl Bases {
     /// Follows the rename of a file, or of a folder with all that was ever below it.
     pub fn follow_rename(&mut self, from: &str, to: &str, now: Duration) {
         for path in self.within(from) {
-            let (Some(mut moved), new) = (self.0.remove(&path), format!("{to}{}", &path[from.len()..])) else {
+            let (Some(mut moved), new) = (self.0.remove(&path), format!("{to}{}", &path[from.len()..]))
+            else {
                 continue;
             };
             if let Some(mut replaced) = self.0.remove(&new) {
@@ -135,8 +139,14 @@ impl Known {
 
     /// Whether the next overwrite would replace bytes of another's that it is not based on.
     pub fn is_behind(&self) -> bool {
-        let own = self.users.iter().filter(|it| self.authors().contains(&it.process)).filter_map(|it| it.basis);
+        let own =
+            self.users.iter().filter(|it| self.authors().contains(&it.process)).filter_map(|it| it.basis);
         is_old(own.max().or(self.others)) && !self.is_empty()
+    }
+
+    /// A shell runs its last command in its own process.
+    pub fn note_program(&mut self, process: Process, program: u64) {
+        self.user(Some(process)).program = program;
     }
 
     /// Returns whether that counts only once the file is read. `rsync` opens what it replaces, and reads none of it.
@@ -160,7 +170,7 @@ impl Known {
             let Some(gained) = user.on_read.take() else { continue };
             user.basis = user.basis.max(Some(gained));
             if self.is_written_here {
-                user.has_copied |= gained == Basis::Read && user.last_overwrite.is_none();
+                user.has_copied |= gained == Basis::Read && user.wrote_as != Some(user.program);
             } else {
                 self.others = read_by_any(self.others);
             }
@@ -196,7 +206,7 @@ impl Known {
             let user = self.user(author);
             let has_read = matches!(user.basis, Some(Basis::Read | Basis::OldRead));
             user.basis = Some(if has_read { Basis::Read } else { Basis::Write });
-            (user.last_overwrite, user.has_copied) = (Some(now), false);
+            (user.wrote_as, user.last_overwrite, user.has_copied) = (Some(user.program), Some(now), false);
         }
         self.count_copies();
         (self.others, self.is_written_here) = (self.others.and(Some(Basis::Write)), true);

@@ -139,15 +139,16 @@ impl Shared {
 
     /// The calling process, and its ancestors if they matter to this file.
     fn caller(&self, thread: u32, inode: Inode) -> Vec<Process> {
-        let process = process::of_thread(thread);
-        let ancestors = process.filter(|_| self.volume.is_contested(inode)).map(process::ancestors);
-        Vec::from_iter(process.into_iter().chain(ancestors.into_iter().flatten()))
+        let Some((process, program)) = process::of_thread(thread) else { return Vec::new() };
+        let ancestors =
+            self.volume.note_program(inode, process, program).then(|| process::ancestors(process));
+        Vec::from_iter([process].into_iter().chain(ancestors.into_iter().flatten()))
     }
 
     fn note_open(&self, thread: u32, inode: Inode, flags: OpenFlags) -> FopenFlags {
         let [reads, writes] = [OpenAccMode::O_WRONLY, OpenAccMode::O_RDONLY].map(|it| flags.acc_mode() != it);
-        let drops_pages =
-            self.volume.is_writable() && self.volume.note_user(inode, &self.caller(thread, inode), reads, writes);
+        let drops_pages = self.volume.is_writable()
+            && self.volume.note_user(inode, &self.caller(thread, inode), reads, writes);
         // An inode's bytes change only through this kernel, so its cached pages stay right.
         if drops_pages { FopenFlags::empty() } else { FopenFlags::FOPEN_KEEP_CACHE }
     }

@@ -85,9 +85,8 @@ impl Mount {
                 _ => Recency::WithinASecond,
             },
             trusts_links: options.trusts_links,
-            holder: Some(Holder(journal.name_of_mount(&options.journals)?))
-                .filter(|_| may_write),
- is_writable: may_write && !only_reads,
+            holder: Some(Holder(journal.name_of_mount(&options.journals)?)).filter(|_| may_write),
+            is_writable: may_write && !only_reads,
             tell: Box::new(move |notice| {
                 // If the disk is full, it is at least said.
                 _ = notices.add_notice(&notice);

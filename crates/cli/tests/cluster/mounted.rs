@@ -348,6 +348,7 @@ fn an_overwrite_leaves_a_copy_unless_its_own_author_has_read_the_colleagues_vers
         after_two_reads 1 'cp ../mine f'
         after_two_reads 1 'cp ../mine t; mv t f'
         after_two_reads 1 'echo mine 1<> f'
+        bash -c 'echo 1 > g; exec cat g'; sync g; echo 2 | keel cp - keel://demo/g; cp ../mine g; grep 2 g.conflict*
         cd ..; exits 4 conflict keel unmount m"#);
 }
 
@@ -372,8 +373,11 @@ fn a_read_only_mounts_exclusive_lock_keeps_other_sites_out_or_fails() {
     run_in(
         &user,
         "keel mount -b --read-only keel://demo ro; keel mount -b keel://demo m
-         exits 9 '' flock ro/hello.txt flock -n -E 9 m/hello.txt true; flock m/hello.txt true
+         exits 9 failed flock ro/hello.txt flock --verbose -n -E 9 m/hello.txt true; flock m/hello.txt true
          exits 1 Read-only touch ro/hello.txt; keel unmount ro; keel unmount m",
     );
-    run_in(&reader, "keel mount -b keel://demo ro; exits 71 'No locks' flock ro/hello.txt true; keel unmount ro");
+    run_in(
+        &reader,
+        "keel mount -b keel://demo ro; exits 71 'No locks' flock ro/hello.txt true; keel unmount ro",
+    );
 }

@@ -49,7 +49,9 @@ pub fn free_link(journal: &Path) -> io::Result<Option<PathBuf>> {
 
 /// Nothing tells that of a process on another machine, or in another container since this one's start.
 fn has_surely_ended(owner: &str) -> io::Result<bool> {
-    let [machine, boot, processes, id, start] = Vec::from_iter(owner.split(' '))[..] else { return Ok(false) };
+    let [machine, boot, processes, id, start] = Vec::from_iter(owner.split(' '))[..] else {
+        return Ok(false);
+    };
     let here = whereabouts()?;
     Ok(machine == here[0]
         && (boot != here[1] || (processes == here[2] && running(id)? != Some(format!("{id} {start}")))))
@@ -70,7 +72,9 @@ fn running(id: &str) -> io::Result<Option<String>> {
         stat => stat?.unwrap_or_default(),
     };
     let stat = String::from_utf8_lossy(&stat);
-    let Some(((id, _), (_, rest))) = stat.split_once(' ').zip(stat.rsplit_once(") ")) else { return Ok(None) };
+    let Some(((id, _), (_, rest))) = stat.split_once(' ').zip(stat.rsplit_once(") ")) else {
+        return Ok(None);
+    };
     let [state, threads, start] = [0, 17, 19].map(|index| rest.split(' ').nth(index).unwrap_or_default());
     Ok(((state, threads) != ("Z", "1")).then(|| format!("{id} {start}")))
 }
@@ -89,7 +93,9 @@ mod tests {
     #[test]
     fn a_journal_is_taken_over_only_from_a_process_that_has_surely_ended() {
         // Which of the machine, its start, its `/proc`, the id and the process's start are another's.
-        for (others, is_free) in [(&[][..], false), (&[4], true), (&[1], true), (&[0, 1, 4], false), (&[2, 4], false)] {
+        for (others, is_free) in
+            [(&[][..], false), (&[4], true), (&[1], true), (&[0, 1, 4], false), (&[2, 4], false)]
+        {
             let journal = tempfile::tempdir().unwrap();
             let first = claim(journal.path()).unwrap().unwrap();
             let (link, own) = (first.0.clone(), fs::read_link(&first.0).unwrap());

@@ -74,7 +74,8 @@ impl Site {
         let (fake, told) = (Arc::new(Fake::new(store)), notices.clone());
         let tell = Box::new(move |notice| told.lock().push(notice));
         let holder = Some(Holder(crc_fast::crc64_nvme(journal.path().as_os_str().as_encoded_bytes())));
-        let settings = Settings { top: String::new(), recency, trusts_links: false, is_writable: true, holder, tell };
+        let settings =
+            Settings { top: String::new(), recency, trusts_links: false, is_writable: true, holder, tell };
         let (volume, tasks) = Volume::start(fake.clone(), journal.path(), settings).await.unwrap();
         Self { volume, tasks, fake, journal, notices }
     }

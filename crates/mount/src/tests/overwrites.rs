@@ -17,14 +17,14 @@ fn copies(store: &Shared<Store>) -> usize {
 fn an_unread_version_is_kept_after_its_folders_rename_even_if_that_was_cut_short() {
     with_seeds(40, async |store| {
         let (here, there) = (Site::new(&store).await, Site::new(&store).await);
-        here.mkdir("draft").await.unwrap();
-        here.save("draft/f", "0").await;
-        here.read_as("draft/f", &[passing()]).await.unwrap();
+        here.mkdir("first").await.unwrap();
+        here.save("first/f", "0").await;
+        here.read_as("first/f", &[passing()]).await.unwrap();
         here.settle().await;
-        there.save("draft/f", "T").await;
+        there.save("first/f", "T").await;
         store.lock().most_moves = Some(1);
         store.lock().loses_answers = fastrand::bool();
-        _ = here.rename("draft", "final", true).await;
+        _ = here.rename("first", "final", true).await;
         store.lock().loses_answers = false;
         here.settle().await;
         let path = format!("{}/f", here.names("").await.unwrap()[0]);
@@ -67,10 +67,12 @@ fn a_writer_leaves_no_copy_only_if_it_has_itself_taken_a_lock_since_and_never_re
     with_seeds(60, async |store| {
         let (here, there) = (Site::new(&store).await, Site::new(&store).await);
         let (writer, other) = editor_and_other();
-        let (holder, is_anew, reads) = (fastrand::choice([writer, other]).unwrap(), fastrand::bool(), fastrand::bool());
+        let (holder, is_anew, reads) =
+            (fastrand::choice([writer, other]).unwrap(), fastrand::bool(), fastrand::bool());
         let file = here.open("lock").await.unwrap();
         here.volume.note_user(file, &[holder], false, true);
-        let lock = Lock { owner: 1, handle: 1, pid: 1, is_flock: true, is_exclusive: true, first: 0, last: 9 };
+        let lock =
+            Lock { owner: 1, handle: 1, pid: 1, is_flock: true, is_exclusive: true, first: 0, last: 9 };
         here.volume.lock(file, lock, None).await.unwrap();
         here.save("f", "0").await;
         if reads {

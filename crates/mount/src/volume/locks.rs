@@ -130,8 +130,7 @@ impl Volume {
         let (name, needs_lease) = {
             let state = self.state.lock();
             let is_empty = state.stat(inode)?.size == 0;
-            let needs_lease =
-                lock.is_exclusive || ((is_empty || guards_a_log) && self.is_writable());
+            let needs_lease = lock.is_exclusive || ((is_empty || guards_a_log) && self.is_writable());
             let file = state.locked.get(&inode);
             let has_lock = file.is_some_and(|it| it.table.locks().iter().any(|it| it.handle == lock.handle));
             let is_local =
@@ -164,8 +163,8 @@ impl Volume {
         let file = state.locked.entry(inode).or_default();
         file.table.add(lock);
         if lease.is_some() {
- (file.is_leased, file.leased_at) = (true, self.remote.now());
-}
+            (file.is_leased, file.leased_at) = (true, self.remote.now());
+        }
         if !lock.is_exclusive {
             self.unlocked.notify_waiters();
         }

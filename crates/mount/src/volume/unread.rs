@@ -11,9 +11,12 @@ use crate::process::Process;
 use crate::tree::Inode;
 
 impl Volume {
-    /// Whether a caller's ancestors matter to this file.
-    pub fn is_contested(&self, inode: Inode) -> bool {
-        self.state.lock().known(inode).is_some_and(|known| known.is_contested())
+    /// Notes which program a process runs as it opens this file. Returns whether its ancestors matter there.
+    pub fn note_program(&self, inode: Inode, process: Process, program: u64) -> bool {
+        let mut state = self.state.lock();
+        let Some(known) = state.known(inode) else { return false };
+        known.note_program(process, program);
+        known.is_contested()
     }
 
     pub fn file_at(&self, (parent, name): Name<'_>) -> Option<Inode> {
