@@ -1,6 +1,6 @@
 # FS8: beside a full member, a ring saved nothing until a returning member had all content
 
-**State:** narrowed. A second model ran its script, and the ring still stalled: that is the known issue FU4.
+**State:** fixed. A second model ran its script, and the ring still stalled, for another cause: see [FU4](FU4.md).
 
 ## How it showed
 

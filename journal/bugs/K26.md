@@ -38,3 +38,8 @@ The member does not vote meanwhile.
 ## Tests
 
 In `sim/tests/seats/full_disks.rs`: `a_member_whose_link_is_faster_than_its_ring_catches_up`, which is expected to fail. Its member's disk grows to twice the live data, which it does not assert.
+
+## After the refill's window was narrowed
+
+With [FU4](FU4.md)'s fix the member voted within the test's time on five seeds of six, the test's own among them. That is no cure: it voted only between copies, and its disk grew to between 72 and 95 MB, for 6 MB of files.
+So the test now also demands that it goes on voting.

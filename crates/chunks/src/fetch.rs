@@ -3,7 +3,7 @@
 //! - A chunk is requested from one member at a time. The next member is asked if that one lacks the chunk, sends
 //!   wrong bytes or is silent.
 //! - Each member is asked for at most a [`Window`] of chunks at once. A refill gets the room that is left in it, within
-//!   the rate that the operator has set.
+//!   its share, and the rate that the operator has set.
 //! - Once every member has failed twice, the chunk is given up. Callers see that it is neither wanted nor stored.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
@@ -99,10 +99,14 @@ struct Source {
     window: Window,
     /// The chunks that wait for room in the window. Those that only a refill wants are in the second queue.
     queued: [VecDeque<ChunkId>; 2],
-    /// The outstanding requests, with the time at which each was sent and its parts of the window.
-    asked: BTreeMap<ChunkId, (Instant, usize)>,
+    /// The outstanding requests.
+    asked: BTreeMap<ChunkId, Asked>,
     asked_by_age: BTreeSet<(Instant, ChunkId)>,
+    /// Their parts of the window, and how many of those are for refills.
     asked_parts: usize,
+    refill_parts: usize,
+    /// When the source last acknowledged a request.
+    echoed: Instant,
     /// The parts that a refill has queued since the window was last filled, or all of them if some chunk found no room.
     booked_parts: usize,
     /// When the source last delivered a chunk, or when it was first asked after being idle.
@@ -113,6 +117,13 @@ struct Source {
     /// Why the source was last shunned.
     fault: Option<Fault>,
     slow_until: Instant,
+}
+
+#[derive(Clone, Copy)]
+struct Asked {
+    at: Instant,
+    parts: usize,
+    is_refill: bool,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -158,6 +169,8 @@ impl Source {
             asked,
             asked_by_age,
             asked_parts,
+            refill_parts: 0,
+            echoed: Instant::default(),
             booked_parts,
             heard,
             forgivable_from,
@@ -172,25 +185,29 @@ impl Source {
         }
     }
 
+    /// The room for more of a refill's requests.
     fn spare_parts(&self) -> usize {
-        self.window
-            .parts()
-            .saturating_sub(self.asked_parts + self.booked_parts + self.queued[0].len() * PARTS)
+        let in_window = self.window.parts().saturating_sub(self.asked_parts + self.queued[0].len() * PARTS);
+        let in_share = self.window.refill_parts().saturating_sub(self.refill_parts);
+        in_window.min(in_share).saturating_sub(self.booked_parts)
     }
 
-    /// Ends the request for a chunk. Returns whether there was one.
-    fn close(&mut self, chunk: ChunkId) -> bool {
-        let Some((at, parts)) = self.asked.remove(&chunk) else { return false };
-        self.asked_parts -= parts;
-        self.asked_by_age.remove(&(at, chunk))
-    }
-
-    fn silent_at(&self) -> Instant {
-        self.heard + SILENCE + self.round_trip * 2
+    /// Ends the request for a chunk, and returns it if there was one.
+    fn close(&mut self, chunk: ChunkId) -> Option<Asked> {
+        let asked = self.asked.remove(&chunk)?;
+        self.asked_parts -= asked.parts;
+        self.refill_parts -= if asked.is_refill { asked.parts } else { 0 };
+        self.asked_by_age.remove(&(asked.at, chunk));
+        Some(asked)
     }
 
     fn deadline(&self) -> Option<Instant> {
-        self.asked_by_age.first().map(|(oldest, _)| self.silent_at().min(*oldest + DROPPED))
+        let &(oldest, _) = self.asked_by_age.first()?;
+        // ⚠ Our own link may be the slow one. To ask another member would then put each chunk on it twice.
+        let is_on_its_way =
+            self.refill_parts == self.asked_parts && self.echoed >= oldest && self.window.may_be_slow();
+        let silent_at = self.heard + if is_on_its_way { DROPPED } else { SILENCE + self.round_trip * 2 };
+        Some(silent_at.min(oldest + DROPPED))
     }
 }
 
@@ -339,11 +356,12 @@ impl Fetcher {
     /// Handles a source's acknowledgement of a request, which measures the round trip.
     pub fn on_coming(&mut self, now: Instant, from: ServerId, chunk: ChunkId) {
         let Some(source) = self.sources.get_mut(&from) else { return };
-        let Some((asked, parts)) = source.asked.get(&chunk) else { return };
-        if now.since(*asked) >= SLOW_ECHO {
+        let Some(&Asked { at, parts, .. }) = source.asked.get(&chunk) else { return };
+        if now.since(at) >= SLOW_ECHO {
             source.slow_until = now + SLOW_FOR;
         }
-        source.window.on_echo(now, now.since(*asked), *parts);
+        source.echoed = now;
+        source.window.on_echo(now, now.since(at), parts);
     }
 
     /// Records that a source delivered a chunk, and adjusts the source's window.
@@ -354,8 +372,11 @@ impl Fetcher {
             self.shunned.lift(from);
             source.forgivable_from = now + SHUNNED_FOR;
         }
-        let Some((asked, parts)) = source.asked.get(&chunk) else { return };
-        source.window.on_chunk(now.since(*asked), *parts, source.asked_parts);
+        let Some(&Asked { at, parts, is_refill }) = source.asked.get(&chunk) else { return };
+        source.window.on_chunk(now.since(at), parts, source.asked_parts);
+        if is_refill {
+            source.window.on_refilled(now.since(at), parts, source.refill_parts);
+        }
         source.heard = now;
     }
 
@@ -364,7 +385,7 @@ impl Fetcher {
         let Some(want) = self.end(chunk, |want| Fetched::From(want.source(), bytes.clone())) else { return };
         if let Some(at) = want.scheduled_at {
             self.scheduled.remove(&(at, chunk));
-        } else if !self.source(want.source()).close(chunk) {
+        } else if self.source(want.source()).close(chunk).is_none() {
             self.source(want.source())
                 .queued
                 .iter_mut()
@@ -380,8 +401,9 @@ impl Fetcher {
         }
         let Some(source) = self.sources.get_mut(&from) else { return };
         source.on_answer();
-        if !source.close(chunk) {
-            return;
+        let Some(asked) = source.close(chunk) else { return };
+        if asked.is_refill {
+            source.window.on_refill_denied(asked.parts);
         }
         let want = self.wants.get_mut(&chunk).expect("what was asked for is wanted");
         // Our request may have overtaken the client's offer to that source, which then did not know that the chunk is coming.
@@ -405,7 +427,7 @@ impl Fetcher {
         let Some(source) = self.sources.get_mut(&server) else { return };
         source.window.close();
         source.fault = Some(Fault::Lied);
-        (source.asked_by_age, source.asked_parts, self.run) = Default::default();
+        (source.asked_by_age, source.asked_parts, source.refill_parts, self.run) = Default::default();
         let queued = std::mem::take(&mut source.queued).into_iter().flatten();
         let owed = std::mem::take(&mut source.asked).into_keys().chain(queued);
         owed.for_each(|chunk| self.try_next(now, chunk, out));
@@ -440,8 +462,13 @@ impl Fetcher {
             }
             source.booked_parts = 0;
             for queue in &mut source.queued {
-                let fits = |parts, chunk: &ChunkId| parts + self.wants[chunk].parts <= source.window.parts();
-                while let Some(chunk) = queue.pop_front_if(|chunk| fits(source.asked_parts, chunk)) {
+                let fits = |all, refills, want: &Want| {
+                    all + want.parts <= source.window.parts()
+                        && (want.for_others || refills + want.parts <= source.window.refill_parts())
+                };
+                while let Some(chunk) = queue
+                    .pop_front_if(|chunk| fits(source.asked_parts, source.refill_parts, &self.wants[chunk]))
+                {
                     let want = &self.wants[&chunk];
                     let wait = want.relayed && want.failures == 0;
                     let request = match want.for_others {
@@ -450,7 +477,10 @@ impl Fetcher {
                         false => Transfer::Refill,
                     };
                     out.push(transfer(*server, want.ring, chunk, request));
-                    source.asked.insert(chunk, (now, want.parts));
+                    source
+                        .asked
+                        .insert(chunk, Asked { at: now, parts: want.parts, is_refill: !want.for_others });
+                    source.refill_parts += if want.for_others { 0 } else { want.parts };
                     source.asked_by_age.insert((now, chunk));
                     source.asked_parts += want.parts;
                 }

@@ -4,6 +4,9 @@
 //! they are on. So the source acknowledges each request at once, with an *echo* on the connection for small
 //! messages. The window narrows when the echoes are late, as in LEDBAT. A member that delays its echoes slows only
 //! the chunks that it sends itself.
+//!
+//! An upload comes no faster than its client sends it. A refill wants everything at once, and from every member, so its
+//! share of the window begins at one chunk, and falls back to that on a slow link.
 
 use std::time::Duration;
 
@@ -37,6 +40,7 @@ const PERIOD: Duration = Duration::from_secs(60);
 
 pub struct Window {
     parts: usize,
+    refill_parts: usize,
     /// Below this width the window doubles in each round trip. Above it, the window grows by an eighth.
     slow_start_until: usize,
     late_echoes: u32,
@@ -49,6 +53,7 @@ impl Default for Window {
     fn default() -> Self {
         Self {
             parts: FIRST * PARTS,
+            refill_parts: PARTS,
             slow_start_until: WIDEST * PARTS,
             late_echoes: 0,
             quickest: [Duration::MAX; 2],
@@ -64,6 +69,30 @@ pub fn parts_of(size: u64) -> usize {
 impl Window {
     pub fn parts(&self) -> usize {
         self.parts
+    }
+
+    /// How much of the window the refills may take.
+    pub fn refill_parts(&self) -> usize {
+        self.refill_parts.min(self.parts)
+    }
+
+    /// Whether the refills have yet to show that the path carries the narrowest window in time.
+    pub fn may_be_slow(&self) -> bool {
+        self.refill_parts < NARROWEST * PARTS
+    }
+
+    /// Adjusts the refills' share for a delivered chunk. It doubles in a round trip, so only if that would still be prompt.
+    pub fn on_refilled(&mut self, took: Duration, parts: usize, under_way: usize) {
+        if took >= PROMPT {
+            self.refill_parts = (self.refill_parts() - parts).max(PARTS);
+        } else if took < PROMPT / 2 && 2 * under_way > self.refill_parts() {
+            self.refill_parts = self.refill_parts() + parts;
+        }
+    }
+
+    /// A denial puts nothing on the path, so a search for chunks that are gone need not go one by one.
+    pub fn on_refill_denied(&mut self, parts: usize) {
+        self.refill_parts = self.refill_parts.max((self.refill_parts + parts).min(NARROWEST * PARTS - 1));
     }
 
     pub fn on_echo(&mut self, now: Instant, took: Duration, parts: usize) {
@@ -91,6 +120,7 @@ impl Window {
 
     pub fn close(&mut self) {
         self.resize(0);
+        self.refill_parts = PARTS;
     }
 
     fn resize(&mut self, parts: usize) {

@@ -8,8 +8,8 @@ use std::time::Duration;
 
 use keel_chunks::Periods;
 use keel_machine::RareEvent;
-use keel_proof::{Condition, Hash, Op, Outcome, RingId, ServerId, Setting};
-use keel_sim::{Ask, Damage, Detail, Node, Shape, Sim};
+use keel_proof::{Condition, Hash, Op, Outcome, RingId, ServerId, Setting, SiteId};
+use keel_sim::{Ask, Capacity, Damage, Detail, Node, Shape, Sim, SiteLink};
 use keel_wire::Message;
 use keel_wire::admin::Doubt;
 use keel_wire::chunks::{Response, ToChunks};
@@ -373,6 +373,39 @@ fn a_ring_with_a_full_member_does_not_wait_for_anothers_content() {
     assert!(sim.now() - began < secs(5) && !sim.holds_all(HOLDER));
     sim.run_for(secs(300));
     assert!(sim.holds_all(HOLDER));
+}
+
+/// The member needs 80 s for the content, and a chunk from each source takes longer than a source of nodes is given.
+#[test]
+fn content_neither_floods_a_slow_link_nor_keeps_a_needed_member_from_voting() {
+    for (seed, fills_after) in [(1, 0), (2, 0), (3, 0), (1, 10), (2, 10), (3, 10)] {
+        let links = Some(Capacity::default());
+        let mut sim =
+            Sim::new(seed, Shape { links, secondaries: Vec::new(), ..Shape::tolerating(1) }, Detail::Faults);
+        save(&mut sim, "old", 99, 64);
+        sim.run_for(secs(12));
+        sim.kill(HOLDER);
+        let bytes = sim.rng.bytes(100 << 20).into();
+        assert!(sim.call(1, Ask::Save(sim.file("large"), bytes, Condition::Always)).outcome().is_some());
+        save_files(&mut sim, [64; 80]);
+        sim.run_for(secs(60));
+        sim.degrade(SiteId(2), Some(SiteLink { mbit_s: Some(10), loss_percent: 0.0 }));
+        let sent = Rc::new(Cell::new(0));
+        let count = Rc::clone(&sent);
+        sim.lose(move |_, to, message| {
+            count.update(|it| it + if to == Node::Server(HOLDER) { message.save_content_bytes() } else { 0 });
+            false
+        });
+        sim.start(HOLDER);
+        sim.run_for(secs(fills_after));
+        sim.resize_disk(ServerId(3), 0);
+        let began = sim.now();
+        save(&mut sim, "small", 78, 64);
+        assert!(sim.now() - began < secs(15), "a save took {:?}, with seed {seed}", sim.now() - began);
+        sim.run_for(secs(130));
+        assert!(sent.get() < 120 << 20, "{} MiB were sent for 100", sent.get() >> 20);
+        assert!(sim.holds_all(HOLDER));
+    }
 }
 
 #[test]

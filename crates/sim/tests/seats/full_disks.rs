@@ -511,6 +511,12 @@ fn a_member_whose_link_is_faster_than_its_ring_catches_up() {
     let started = sim.now();
     (0..200).for_each(|round| save_many(&mut sim, round));
     assert!(sim.has_voted_since(SMALL, started), "the member has not caught up");
+    // A few votes between two copies are not enough.
+    for _ in 0..10 {
+        let since = sim.now();
+        (0..20).for_each(|round| save_many(&mut sim, round));
+        assert!(sim.has_voted_since(SMALL, since), "the member has not caught up for good");
+    }
 }
 
 #[test]
