@@ -27,6 +27,19 @@ impl<'a> From<&'a Snapshot> for Branch<'a> {
     }
 }
 
+impl Branch<'_> {
+    /// Whether this header may be neither an ancestor of the state nor a descendant.
+    pub fn may_lack(self, header: &Header) -> bool {
+        if self.header.term == header.term {
+            false
+        } else if self.header.height < header.height {
+            self.header.time > header.time
+        } else {
+            may_differ(term_at(self, header.height), Ok(Some(header.term)))
+        }
+    }
+}
+
 /// A state that its ring does not go on from.
 #[derive(Clone)]
 pub struct Dropped {

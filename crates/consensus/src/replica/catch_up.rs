@@ -10,7 +10,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use keel_machine::flow::RateLimit;
-use keel_machine::{Action, Dropped, Event, Instant, Part, Peer, RareEvent, Snapshot};
+use keel_machine::{Action, Branch, Dropped, Event, Instant, Part, Peer, RareEvent, Snapshot};
 use keel_proof::{
     Certificate, Epoch, EpochChain, EpochChange, Hash, Header, Height, Invalid, Phase, ProvenOrder, ServerId,
     Time, Verified,
@@ -562,6 +562,8 @@ impl Replica {
             Dropped::beside(ours, snapshot)
                 .or_else(|| may_lack_bytes.then(|| Dropped::replaced(ours, snapshot)))
         });
+        let lost = self.set_aside_what_is_lost_to(ctx, Branch { epoch_chain: &extended, ..snapshot.into() });
+        self.membership.settled.extend(lost);
         // The candidates were built on the old state. Some may be prepared, so they are kept and executed again
         // (rule H4).
         let candidates = self.blocks.take_candidates();

@@ -80,7 +80,7 @@ pub(super) struct Membership {
     /// How many checks of the ring's content in a row have ended with something missing.
     failed_searches: u32,
     /// Our headers that the ring is proved to have gone on from, or whose saves we have set aside (rule M2).
-    settled: BTreeSet<Hash>,
+    pub settled: BTreeSet<Hash>,
     /// Whether we have left the ring, and deleted its data.
     left: bool,
     /// Whether the server is about to stop.
@@ -242,7 +242,9 @@ impl Replica {
 
     /// The highest of our headers that may have saves which the history of `certified` lacks.
     fn header_in_doubt(&self, certified: &Header) -> Option<&Header> {
-        let mut ours = self.voted_states().into_iter().map(|it| it.header);
+        // What a recovery has dropped of a lost state was judged when we followed it.
+        let lost = self.lost_header().filter(|it| !self.epoch_chain.has_lost(it.epoch, it.height));
+        let mut ours = lost.into_iter().chain(self.voted_states().into_iter().map(|it| it.header));
         ours.find(|it| !self.membership.settled.contains(&it.hash()) && !self.plainly_leads_to(it, certified))
     }
 
@@ -282,7 +284,9 @@ impl Replica {
         let Some(holds) = holds.filter(|_| !is_stale && self.may_depart(ctx, certified)) else {
             return Ok(());
         };
-        if !holds {
+        if !holds && self.lost_header() == Some(&ours) {
+            self.set_unlisted_aside(ctx, certified.epoch);
+        } else if !holds {
             let (last, by) = (&self.blocks.last().header, certified.epoch);
             let dropped = |it: Branch| {
                 if ours == *last { Dropped::whole(it, by) } else { Dropped::above(it, last, by) }

@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use keel_execution::{Executed, LONGEST_GAP};
 use keel_machine::{Action, Branch, Dropped, RareEvent, Write};
-use keel_proof::{Epoch, EpochChain, Header, QuorumCert};
+use keel_proof::{Epoch, EpochChain, Hash, Header, QuorumCert};
 
 use super::Replica;
 use crate::ctx::Ctx;
@@ -52,7 +52,7 @@ impl Replica {
     }
 
     /// If the start did not lead to all that we have voted to commit, has the store copy out the chunks that our state lacks.
-    fn set_unlisted_aside(&self, ctx: &mut Ctx, by: Epoch) {
+    pub(super) fn set_unlisted_aside(&self, ctx: &mut Ctx, by: Epoch) {
         let Some(lost) = self.lost_header() else { return };
         let Executed { header, state, .. } = self.blocks.last();
         let ours = Branch { epoch_chain: &self.epoch_chain, header, state };
@@ -60,9 +60,35 @@ impl Replica {
         ctx.out.push(Action::Write(Write::SetAside(Dropped::unlisted(ours, lost, by))));
     }
 
+    /// Call it before this state becomes final. If the start did not lead to all that we have voted to commit, and members with old
+    /// disks may have gone on without that, has the store copy out the chunks that the state lacks. Returns the lost header's hash then.
+    pub(super) fn set_aside_what_is_lost_to(&self, ctx: &mut Ctx, theirs: Branch) -> Option<Hash> {
+        let lost = self.lost_header().filter(|it| !self.membership.settled.contains(&it.hash()))?;
+        let is_after_a_gap = theirs.header.time.since(self.blocks.last().header.time) > LONGEST_GAP;
+        // What a recovery has dropped was judged when we followed it.
+        let is_due =
+            is_after_a_gap && !theirs.epoch_chain.has_lost(lost.epoch, lost.height) && theirs.may_lack(lost);
+        is_due.then(|| {
+            ctx.rare(self.ring(), RareEvent::SetStateAside);
+            ctx.out.push(Action::Write(Write::SetAside(Dropped::unlisted(
+                theirs,
+                lost,
+                theirs.header.epoch,
+            ))));
+            lost.hash()
+        })
+    }
+
     /// Sets aside the locks that this header drops as it becomes final. A view change drops only what was never saved, but
     /// members with old disks may drop more. They go on only after a gap (rule T3), which leaves out most view changes.
-    pub(super) fn set_aside_what_is_passed_by(&self, ctx: &mut Ctx, certified: &Header) {
+    pub(super) fn set_aside_what_is_passed_by(&mut self, ctx: &mut Ctx, certified: &Header) {
+        if self.lost_header().is_some()
+            && let Some(Executed { header, state, .. }) = self.blocks.executed(&certified.hash())
+        {
+            let lost =
+                self.set_aside_what_is_lost_to(ctx, Branch { epoch_chain: &self.epoch_chain, header, state });
+            self.membership.settled.extend(lost);
+        }
         if self.held_locks().all(|lock| lock.header.term == certified.term) {
             return;
         }

@@ -49,6 +49,8 @@ pub struct SimulatedDisk {
 struct Contents {
     chunks: BTreeMap<ChunkId, Chunk>,
     pins: Pins,
+    /// The chunks that have been set aside without their versions.
+    unlisted: Vec<Hash>,
     cache: VecDeque<(ChunkId, Blob)>,
     nodes: BTreeMap<(RingId, Hash), Arc<Node>>,
     /// The nodes written since the last sync, in order. A crash keeps a random prefix of them.
@@ -223,7 +225,18 @@ impl SimulatedDisk {
             let bytes = id.and_then(|id| self.chunk(&id));
             self.contents.lock().set_aside.entry((key, version.number)).or_insert(bytes);
         }
+        if dropped.is_unlisted {
+            let listed =
+                Vec::from_iter(dropped.all_versions().flatten().filter_map(|(_, it)| Some(it.content?.root)));
+            let Contents { chunks, unlisted, .. } = &mut *self.contents.lock();
+            let in_range = chunks.keys().filter(|id| dropped.range.meets(id.project));
+            unlisted.extend(in_range.map(|id| id.hash).filter(|hash| !listed.contains(hash)));
+        }
         self.swap_reader(reader);
+    }
+
+    pub fn set_aside_chunks(&self) -> Vec<Hash> {
+        self.contents.lock().unlisted.clone()
     }
 
     pub fn set_aside_version(&self, key: &Key, number: VersionNumber) -> Option<Blob> {

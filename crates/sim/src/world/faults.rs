@@ -269,6 +269,11 @@ impl Sim {
         self.hosts[server.0 as usize].disk.set_aside_version(key, number)
     }
 
+    /// The chunks that the server has set aside without their versions. Only a small version's count as listed.
+    pub fn set_aside_chunks(&self, server: ServerId) -> Vec<keel_proof::Hash> {
+        self.hosts[server.0 as usize].disk.set_aside_chunks()
+    }
+
     /// Stops excusing the server for lost content: from now on the checkers treat its disk as sound.
     pub fn trust_disk_again(&mut self, server: ServerId) {
         self.trace_fault(format_args!("s{server} is whole again"));

@@ -3,8 +3,8 @@
 use keel_admin::LastCopies;
 use keel_client::Recency;
 use keel_machine::RareEvent;
-use keel_proof::{Blob, Condition, Outcome, ServerId, VersionNumber};
-use keel_sim::{Ask, Node, Sim, Told};
+use keel_proof::{Blob, Condition, Hash, Outcome, ServerId, VersionNumber};
+use keel_sim::{Ask, Damage, Node, Sim, Told};
 use keel_wire::Message;
 use keel_wire::reads::ToReads;
 
@@ -139,36 +139,77 @@ fn the_saves_of_two_dropped_child_rings_with_one_id_are_set_aside() {
     }
 }
 
-/// Two signers are put back, and go on with the member that missed the save. No order shows where the histories part.
+/// Two signers are put back, and go on for so many seconds with the member that missed the save. No order shows where the
+/// histories part. Server 0, the third signer, is still off.
+fn with_a_save_that_old_disks_have_dropped(
+    age: u64,
+    away: u64,
+    is_replaced: bool,
+) -> (Sim, VersionNumber, Blob) {
+    let mut sim = cluster(1, [0]);
+    sim.run_for(secs(age));
+    let is_followed = |to, it: &Message| {
+        matches!((to, it), (Node::Server(ServerId(4..)), Message::Reads(ToReads::Mirror { .. })))
+    };
+    sim.lose(move |_, to, message| is_followed(to, message));
+    sim.run_for(secs(1));
+    sim.kill(ServerId(3));
+    sim.run_for(secs(1));
+    let backups = [1, 2].map(|id| sim.back_up(ServerId(id)));
+    sim.lose(move |_, to, message| is_followed(to, message) || is_commit(message));
+    let number = save(&mut sim, 3, 100);
+    let bytes = bytes_of(&sim, number);
+    sim.cut_power(ServerId(0));
+    backups.iter().for_each(|backup| sim.roll_back(backup));
+    sim.run_for(secs(1));
+    sim.reconnect();
+    servers(1..4).into_iter().for_each(|server| sim.start(server));
+    sim.run_for(secs(away));
+    assert_eq!(save(&mut sim, 2, 100), number);
+    if is_replaced {
+        crate::replace(&mut sim, servers([0]));
+    }
+    (sim, number, bytes)
+}
+
 #[test]
 fn a_signer_sets_aside_a_save_that_was_not_final_when_restored_members_went_on_without_it() {
     for (away, is_replaced) in [(20, true), (10, false), (100, false)] {
+        let (mut sim, number, bytes) = with_a_save_that_old_disks_have_dropped(3, away, is_replaced);
+        sim.start(ServerId(0));
+        sim.run_for(secs(30));
+        assert_eq!(sim.rare.contains_key(&RareEvent::LeftRing), is_replaced);
+        assert_set_aside(&sim, &[ServerId(0)], number, &bytes);
+    }
+}
+
+#[test]
+fn a_signer_without_its_state_sets_aside_the_chunks_that_restored_members_went_on_without() {
+    for (away, is_replaced) in [(20, true), (10, false), (100, false)] {
+        let (mut sim, _, bytes) = with_a_save_that_old_disks_have_dropped(30, away, is_replaced);
+        sim.damage(ServerId(0), Damage::Index);
+        sim.start(ServerId(0));
+        sim.run_for(secs(30));
+        assert_eq!(sim.rare.contains_key(&RareEvent::LeftRing), is_replaced);
+        assert_eq!(sim.set_aside_chunks(ServerId(0)), [Hash::of_bytes(&bytes)], "after {away} s");
+    }
+}
+
+#[test]
+fn a_server_without_its_state_sets_nothing_aside_if_its_ring_has_dropped_nothing() {
+    for is_replaced in [false, true] {
         let mut sim = cluster(1, [0]);
-        sim.run_for(secs(3));
-        let is_followed = |to, it: &Message| {
-            matches!((to, it), (Node::Server(ServerId(4..)), Message::Reads(ToReads::Mirror { .. })))
-        };
-        sim.lose(move |_, to, message| is_followed(to, message));
-        sim.run_for(secs(1));
-        sim.kill(ServerId(3));
-        sim.run_for(secs(1));
-        let backups = [1, 2].map(|id| sim.back_up(ServerId(id)));
-        sim.lose(move |_, to, message| is_followed(to, message) || is_commit(message));
-        let number = save(&mut sim, 3, 100);
-        let bytes = bytes_of(&sim, number);
+        sim.run_for(secs(30));
+        save(&mut sim, 3, 100);
         sim.cut_power(ServerId(0));
-        backups.iter().for_each(|backup| sim.roll_back(backup));
-        sim.run_for(secs(1));
-        sim.reconnect();
-        servers(1..4).into_iter().for_each(|server| sim.start(server));
-        sim.run_for(secs(away));
-        assert_eq!(save(&mut sim, 2, 100), number);
+        sim.damage(ServerId(0), Damage::Index);
+        sim.run_for(secs(20));
         if is_replaced {
             crate::replace(&mut sim, servers([0]));
         }
         sim.start(ServerId(0));
         sim.run_for(secs(30));
         assert_eq!(sim.rare.contains_key(&RareEvent::LeftRing), is_replaced);
-        assert_set_aside(&sim, &[ServerId(0)], number, &bytes);
+        assert_eq!(sim.rare.get(&RareEvent::SetStateAside), None);
     }
 }
