@@ -428,11 +428,19 @@ fn full_members_decline_content_and_keep_voting() {
 }
 
 #[test]
+fn small_content_is_saved_while_all_disks_are_down_to_their_reserve() {
+    let mut sim = cluster(Shape::tolerating(1));
+    sim.shape.primaries().into_iter().for_each(|server| sim.fill_disk(server));
+    save(&mut sim, &noise(0, 4096));
+    assert_eq!((sim.leader(RingId(1)), sim.check()), (HOME, Ok(())));
+}
+
+#[test]
 fn small_content_goes_past_a_full_leader_and_is_declined_once_all_are_full() {
     let mut sim = cluster(Shape::tolerating(1));
-    sim.fill_disk(HOME);
+    sim.resize_disk(HOME, 0);
     save(&mut sim, &noise(0, 4096));
-    sim.shape.primaries().into_iter().for_each(|server| sim.fill_disk(server));
+    sim.shape.primaries().into_iter().for_each(|server| sim.resize_disk(server, 0));
     let call = begin_save(&mut sim, &noise(1, 4096));
     let ended = &sim.wait(call).ended;
     assert!(

@@ -244,18 +244,12 @@ impl Replica {
         let account = self.account_of(ctx, &update.entry);
         let needs_guarantee =
             self.check_room(ctx, &account, weight(&update.entry), source)? == Class::Guaranteed;
-        // If our disk is nearly full, refuse content from clients, but accept it when another member relays it. So
-        // if every disk is full, no member times the leader on a request that the leader must refuse. An exhausted
-        // disk takes no save at all, since we store what is in the pool whenever we come to lead, and even an empty file
-        // adds its name and metadata to the state (rule X3).
-        let leads = self.pbft.leader() == self.me;
-        let may_refuse = leads || matches!(source, Source::Client { .. });
-        let is_save = update.entry.signed.request.adds_a_name();
-        if may_refuse && !update.content.is_empty() && ctx.context.disk.nearly_full()
-            || is_save && ctx.context.disk.is_exhausted()
-        {
+        // An exhausted disk takes no save at all, since we store what is in the pool whenever we come to lead, and even an
+        // empty file adds its name and metadata to the state (rule X3).
+        if update.entry.signed.request.adds_a_name() && ctx.context.disk.is_exhausted() {
             return Err(Declined::Full);
         }
+        let leads = self.pbft.leader() == self.me;
         self.pool.insert(ctx.instant(), request, update, account);
         self.pool.set_patience(&request, source.until());
         match source {
