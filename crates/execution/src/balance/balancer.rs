@@ -20,6 +20,11 @@ const REPORT_SLACK: Duration = Duration::from_secs(10);
 /// Rates are averaged over about this many periods, so that a burst or a lull moves nothing.
 const AVERAGED_PERIODS: u32 = 6;
 
+/// A rate is a *surge* if it is over this many times the average, plus a quarter of the policy's limit. It is left out of
+/// the average until it has lasted for [`SURGE_PERIODS`]. Even the shortest may be in the measurements of two periods.
+const SURGE_FACTOR: u64 = 3;
+const SURGE_PERIODS: u32 = 3;
+
 /// The most times that a wait is doubled.
 const DOUBLINGS: u8 = 20;
 
@@ -45,7 +50,7 @@ pub struct Balancer {
     pub(super) open: BTreeMap<RingId, Decision>,
 }
 
-#[derive(Clone, Debug, Default, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Debug, Default)]
 pub(super) struct RingHistory {
     /// A moving average of the agreed rates, in thousandths of an update a second.
     rate: u64,
@@ -61,6 +66,25 @@ pub(super) struct RingHistory {
     pub moves_singly: bool,
     /// How many of the ring's moves have expired. Each one gives later moves more time to copy the ring.
     pub expired_moves: u8,
+    /// Since when each measurement has been a surge. It is set only from [`Ruleset::THIRD`] on.
+    surging_since: Option<Time>,
+}
+
+impl BorshSerialize for RingHistory {
+    fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
+        (self.rate, self.bytes, self.measured, self.splits, &self.resting).serialize(writer)?;
+        extension::write(&self.moves_singly.then_some(()), self.surging_since, writer)?;
+        self.expired_moves.serialize(writer)
+    }
+}
+
+impl BorshDeserialize for RingHistory {
+    fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
+        let (rate, bytes, measured, splits, resting) = BorshDeserialize::deserialize_reader(reader)?;
+        let (singly, surging_since) = extension::read::<(), _>(reader)?;
+        let (moves_singly, expired_moves) = (singly.is_some(), u8::deserialize_reader(reader)?);
+        Ok(Self { rate, bytes, measured, splits, resting, moves_singly, expired_moves, surging_since })
+    }
 }
 
 /// How far a ring's average rate can be believed.
@@ -132,10 +156,17 @@ impl RingHistory {
     }
 
     /// Adds a measurement, which covers the time that has `elapsed`, to the moving average.
-    fn take_in(&mut self, measured: Load, elapsed: Duration, Situation { catalog, policy, .. }: Situation) {
-        let limits = &policy.limits;
+    fn take_in(&mut self, measured: Load, elapsed: Duration, situation: Situation) {
+        let Situation { catalog, policy: Policy { limits, .. }, now, .. } = situation;
         let (span, new) =
             ((limits.period() * AVERAGED_PERIODS).as_micros(), u64::from(measured.updates_per_s) * 1000);
+        let is_surge = catalog.ruleset >= Ruleset::THIRD
+            && new > SURGE_FACTOR * self.rate + u64::from(limits.ring_updates_per_s) * 1000 / 4;
+        (self.bytes, self.surging_since) =
+            (measured.bytes, is_surge.then(|| self.surging_since.unwrap_or(now)));
+        if self.surging_since.is_some_and(|since| now.since(since) < limits.period() * SURGE_PERIODS) {
+            return;
+        }
         let blend = |old: u64, new: u64| {
             let part = elapsed.as_micros().min(span);
             ((u128::from(old) * (span - part) + u128::from(new) * part) / span) as u64
@@ -148,7 +179,7 @@ impl RingHistory {
         // A half's first measurement replaces the guess, unless a surge explains the difference.
         let is_wrong = !at_all && new.abs_diff(self.rate) >= 3 * swing;
         self.rate = if is_wrong { new } else { blend(self.rate, new) };
-        (self.bytes, self.measured.at_all) = (measured.bytes, true);
+        self.measured.at_all = true;
     }
 }
 
@@ -195,7 +226,7 @@ impl Balancer {
             (server.silent_since, server.is_dead, server.failures.until) = (None, false, Time(0));
         }
         for ring in self.rings.values_mut() {
-            (ring.resting, ring.splits.until) = Default::default();
+            (ring.resting, ring.splits.until, ring.surging_since) = Default::default();
         }
     }
 

@@ -115,7 +115,11 @@ impl Model {
     }
 
     fn run(&mut self, minutes: u32) {
-        for _ in 0..minutes * 60 / LIMITS.period_s {
+        self.run_periods(minutes * 60 / LIMITS.period_s);
+    }
+
+    fn run_periods(&mut self, periods: u32) {
+        for _ in 0..periods {
             self.now = self.now + LIMITS.period();
             self.carry_out();
             let catalog = self.committees[&RingId::CATALOG].clone();
@@ -352,6 +356,21 @@ fn an_overload_that_comes_in_surges_is_still_spread() {
         let most = model.directory.servers.keys().map(|server| model.updates_at(*server)).max().unwrap();
         println!("seed {seed}: {most} updates a second, after {} decisions", model.decided.len());
         assert!(most <= 3500 * 3 / 2 && model.decided.len() <= 52);
+    }
+}
+
+#[test]
+fn short_surges_split_no_ring_and_move_no_seat() {
+    for (usual, periods) in [(0, 1), (0, 3), (500, 1), (500, 3)] {
+        let mut model = Model::new(2, 0);
+        model.rates = model.directory.rings.keys().skip(1).map(|ring| (*ring, usual)).collect();
+        for _ in 0..4 {
+            model.rates.insert(model.ring_at(3), usual);
+            model.run(8);
+            model.rates.insert(model.ring_at(3), 30_000);
+            model.run_periods(periods);
+        }
+        assert_eq!(model.decided, [], "{periods} periods above {usual}");
     }
 }
 
