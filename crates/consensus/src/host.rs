@@ -222,6 +222,9 @@ impl Consensus {
             (Peer::Client(link), ToConsensus::GetLayout { tag, known, nth }) => {
                 ctx.reply(link, tag, report::layout(&ctx.context.directory, known, nth))
             }
+            (Peer::Client(_), ToConsensus::Seen(certificate)) => {
+                self.replicas.visit(certificate.header.ring, |replica| replica.on_seen(ctx, certificate));
+            }
             (Peer::Client(link), ToConsensus::AdminOrder(tag, instruction)) => {
                 let reply = apply_order(ctx, &mut self.replicas, *instruction, &self.doubts);
                 ctx.reply(link, tag, reply);

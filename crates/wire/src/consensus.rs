@@ -42,6 +42,8 @@ pub enum ToConsensus {
     Followed { ring: RingId, nonce: Hash, tip: Option<Tip>, reservation: Option<Box<ProvenOrder>> },
     /// From an operator: show the `nth` newest layout that you keep, unless your directory's ids have this digest (rule W21).
     GetLayout { tag: Tag, known: Hash, nth: u8 },
+    /// From a reader whose floor you are behind: that floor's certificate (rule R4).
+    Seen(Certificate),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -274,6 +276,7 @@ impl ToConsensus {
             | Self::GetStatus(_)
             | Self::GetMoreStatus(..)
             | Self::GetLayout { .. }
+            | Self::Seen(_)
             | Self::Followed { .. }
             | Self::AdminOrder(..) => Lane::Batches,
             Self::Member { message: ToMember::Propose { .. } | ToMember::Forward { .. }, .. } => {

@@ -1,10 +1,11 @@
 //! What a user has seen, and whether a header goes on from it (rules T4 and T5).
 
 use std::collections::BTreeMap;
+use std::io;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use keel_proof::state::{MOST_MARKS, Mark, Past};
-use keel_proof::{Epoch, Era, Header, KeyRange, RingId, Term, Time};
+use keel_proof::{Certificate, Epoch, Era, Header, KeyRange, RingId, Term, Time};
 
 /// A header that a user has seen. Her reads of these keys take only a header that descends from it.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -27,6 +28,26 @@ pub struct Floors {
     floors: BTreeMap<RingId, Vec<Floor>>,
     /// The floors whose loss the user has accepted, so that no merge brings them back.
     accepted: Vec<Floor>,
+    certificates: Certificates,
+}
+
+/// The certificates of the latest floors, one for each ring, for a member that has only their blocks (rule R4).
+#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize)]
+struct Certificates(BTreeMap<RingId, Certificate>);
+
+/// Every answer rewrites the floors, so only this many rings' certificates are kept.
+const MOST_CERTIFICATES: usize = 8;
+
+impl BorshDeserialize for Certificates {
+    /// The floors of format 6 end here.
+    fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
+        let mut rest = Vec::new();
+        if reader.read_to_end(&mut rest)? == 0 {
+            Ok(Self::default())
+        } else {
+            borsh::from_slice(&rest).map(Self)
+        }
+    }
 }
 
 /// What one header shows about one floor.
@@ -140,6 +161,23 @@ impl Floors {
         self.raise(floor)
     }
 
+    /// Keeps a floor's certificate, if it is the highest of its ring, and among the latest.
+    pub(crate) fn keep(&mut self, certificate: &Certificate) {
+        let (kept, rank) = (&mut self.certificates.0, |it: &Certificate| (it.header.era, it.header.height));
+        if kept.get(&certificate.header.ring).is_none_or(|old| rank(old) < rank(certificate)) {
+            kept.insert(certificate.header.ring, certificate.clone());
+        }
+        if kept.len() > MOST_CERTIFICATES
+            && let Some((_, oldest)) = kept.values().map(|it| (it.header.time, it.header.ring)).min()
+        {
+            kept.remove(&oldest);
+        }
+    }
+
+    pub(crate) fn certificate(&self, ring: RingId) -> Option<&Certificate> {
+        self.certificates.0.get(&ring)
+    }
+
     /// Adds a floor, as far as no other covers it. Returns whether anything changed.
     pub fn raise(&mut self, mut new: Floor) -> bool {
         let floors = self.floors.entry(new.family()).or_default();
@@ -170,6 +208,7 @@ impl Floors {
 
     /// Returns whether anything changed.
     pub fn merge(&mut self, other: Self) -> bool {
+        other.certificates.0.values().for_each(|certificate| self.keep(certificate));
         let accepted =
             other.accepted.into_iter().fold(false, |changed, lost| self.accept_loss(lost) | changed);
         other.floors.into_values().flatten().fold(accepted, |changed, floor| self.raise(floor) | changed)

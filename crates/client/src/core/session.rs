@@ -9,9 +9,11 @@ use keel_proof::content::Content;
 use keel_proof::limits::REQUEST_LIFETIME;
 use keel_proof::state::{Mark, Past};
 use keel_proof::{
-    Blob, ClusterId, Delegation, Entry, Header, Invalid, Key, KeyRange, Op, PublicKey, Receipt,
+    Blob, Certificate, ClusterId, Delegation, Entry, Invalid, Key, KeyRange, Op, PublicKey, Receipt,
 };
-use keel_proof::{Condition, Era, Request, RequestKey, SecretKey, SignedRequest, Time, VersionNumber};
+use keel_proof::{
+    Condition, Era, Request, RequestKey, RingId, SecretKey, SignedRequest, Time, VersionNumber,
+};
 use keel_wire::consensus::Update;
 use parking_lot::Mutex;
 
@@ -220,8 +222,19 @@ impl Session {
     }
 
     /// Raises the floors to a header that the client has verified.
-    pub(crate) fn saw(&self, header: &Header, past: &Past) {
-        self.change_floors(|floors| floors.saw(header, past));
+    pub(crate) fn saw(&self, certificate: &Certificate, past: &Past) {
+        self.change_floors(|floors| {
+            let is_raised = floors.saw(&certificate.header, past);
+            if is_raised {
+                floors.keep(certificate);
+            }
+            is_raised
+        });
+    }
+
+    /// The certificate of the highest floor in this ring, if it has been kept.
+    pub(crate) fn certificate(&self, ring: RingId) -> Option<Certificate> {
+        self.0.floors.lock().0.certificate(ring).cloned()
     }
 
     fn change_floors(&self, change: impl FnOnce(&mut Floors) -> bool) {

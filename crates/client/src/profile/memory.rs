@@ -17,7 +17,7 @@ use crate::private::trust::Trust;
 use crate::{Error, User};
 
 /// The format of a profile's floors and memory.
-pub const FORMAT: u32 = 6;
+pub const FORMAT: u32 = 7;
 
 /// Something of which any two copies can be merged.
 pub(super) trait Part: Document + Clone + Default + PartialEq {
@@ -79,6 +79,7 @@ impl<'a, T: Part> Stored<'a, T> {
 impl Document for Floors {
     const KIND: &'static str = "floors";
     const FORMAT: u32 = FORMAT;
+    const OLDEST_FORMAT: u32 = 6;
 }
 
 impl Part for Floors {
@@ -96,6 +97,7 @@ impl Part for Trust {
 impl Document for Memory {
     const KIND: &'static str = "memory";
     const FORMAT: u32 = FORMAT;
+    const OLDEST_FORMAT: u32 = 6;
 }
 
 impl Part for Memory {

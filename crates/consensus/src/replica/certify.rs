@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use keel_machine::{Action, Event, Part, RareEvent};
-use keel_proof::{Block, Certificate, EpochChange, Header, Invalid, QuorumCert, Time, Verified};
+use keel_proof::{Block, Certificate, EpochChange, Header, Invalid, Phase, QuorumCert, Time, Verified};
 
 use super::Replica;
 use crate::ctx::Ctx;
@@ -45,6 +45,17 @@ impl Replica {
         let quorum = ctx.context.verifier.quorum(committee, quorum)?;
         self.on_quorum_cert(ctx, &quorum);
         Ok(())
+    }
+
+    /// Rule R4: takes a reader's certificate, but only for a candidate, so that no client can make us fetch or wait.
+    pub fn on_seen(&mut self, ctx: &mut Ctx, certificate: Certificate) {
+        let header = &certificate.header;
+        if certificate.phase == Phase::Commit
+            && header.height > self.blocks.height()
+            && self.blocks.holds(&header.hash())
+        {
+            _ = self.on_unverified_quorum_cert(ctx, certificate.0);
+        }
     }
 
     /// Enters the newest epoch that these epoch changes prove, and applies the certificate of the handover that

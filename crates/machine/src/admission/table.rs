@@ -124,7 +124,7 @@ fn to_consensus(message: &ToConsensus) -> Row {
         | ToConsensus::Await { .. }
         | ToConsensus::GetStatus(_)
         | ToConsensus::GetMoreStatus(..) => from(Client, SMALL),
-        ToConsensus::GetLayout { .. } => from(Client, SMALL).causes(AN_OPERATION),
+        ToConsensus::GetLayout { .. } | ToConsensus::Seen(_) => from(Client, SMALL).causes(AN_OPERATION),
         ToConsensus::AdminOrder(..) => from(Client, LARGE).causes(A_PAGE),
         ToConsensus::Attest { .. } => from(Server, SMALL).asks(Attestation).causes(A_BATCH_SIGNATURE),
         ToConsensus::Followed { .. } => from(Secondary, LARGE).answers(SyncInfo),

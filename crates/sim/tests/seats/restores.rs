@@ -443,3 +443,21 @@ fn status_says_why_a_ring_waits_though_only_f_members_do() {
         assert_eq!((why_it_waits(&mut sim), sim.check()), (String::new(), Ok(())));
     }
 }
+
+/// Rule R4. The member has synced the save's block, and not its certificate.
+#[test]
+fn a_member_that_loses_power_just_after_a_save_serves_it_to_its_user_without_a_quorum() {
+    for seed in 0..6 {
+        for recency in [Recency::Newest, Recency::Within(secs(3600))] {
+            let mut sim =
+                Sim::new(seed, Shape { secondaries: Vec::new(), ..Shape::tolerating(1) }, Detail::Nothing);
+            sim.run_for(secs(3));
+            save(&mut sim, 0, 100);
+            (0..4).for_each(|id| sim.cut_power(ServerId(id)));
+            start(&mut sim, [0]);
+            sim.run_for(secs(7));
+            let answer = read(&mut sim, 0, recency).map(|(server, bytes)| (server, bytes.len()));
+            assert!(matches!(answer, Ok((ServerId(0), 100))), "{recency:?}, with seed {seed}: {answer:?}");
+        }
+    }
+}

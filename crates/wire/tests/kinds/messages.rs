@@ -74,6 +74,7 @@ fn to_ring(pins: &mut Pins) {
             reservation: Some(proven_order()),
         },
         ToConsensus::GetLayout { tag: TAG, known: HASH, nth: 1 },
+        ToConsensus::Seen(certificate()),
     ]);
     pins.variants([Cursor::EpochChange(EPOCH, RING), Cursor::Seat(RING)]);
     pins.variants([

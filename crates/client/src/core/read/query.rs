@@ -11,9 +11,10 @@ use keel_proof::content::{Piece, Slice};
 use keel_proof::limits::{LEAP, OUTCOME_RETENTION};
 use keel_proof::map::Node;
 use keel_proof::state::{MOST_MARKS, Past};
-use keel_proof::{Answer, Blob, Epoch, Found, Freshness, Hash, Header, Invalid, Key, PublicKey, Query};
+use keel_proof::{Answer, Blob, Certificate, Epoch, Found, Freshness, Hash, Invalid, Key, PublicKey, Query};
 use keel_proof::{Era, Height, Proof, RingId, ServerId, Time, Version};
 use keel_wire::Message;
+use keel_wire::consensus::ToConsensus;
 use keel_wire::reads::{self, Span, ToReads};
 use keel_wire::reply::{Declined, Reply};
 
@@ -59,6 +60,8 @@ pub(crate) struct Read {
     cached: CachedParts,
     /// Whether the read is fresh, or its floor is [unpushed](super::unpushed).
     is_for_member: bool,
+    /// The members that have been shown the floor's certificate.
+    shown: Vec<ServerId>,
 }
 
 impl Read {
@@ -126,6 +129,7 @@ impl Read {
             nonce,
             cached,
             is_for_member,
+            shown: Vec::new(),
         })
     }
 
@@ -203,12 +207,12 @@ impl Read {
         slice: Option<Slice>,
     ) -> Result<Result<Done, Error>, ServerError> {
         let (found, provenance) = answer.split();
-        let kept = self.check_floors(ctx, &provenance.certificate.header, &past, is_fresh)?;
+        let kept = self.check_floors(ctx, &provenance.certificate, &past, is_fresh)?;
         if let Err(loss) = kept {
             return Ok(Err(loss));
         }
         let bytes = self.bytes(ctx, &found, slice)?;
-        self.session.saw(&provenance.certificate.header, &past);
+        self.session.saw(&provenance.certificate, &past);
         Ok(match self.query {
             Query::Outcome(request) => recalled(Ticket::new(&self.key, request), &found, provenance),
             _ => Ok(Done::Read(provenance.with(Reading { found, bytes }))),
@@ -219,10 +223,11 @@ impl Read {
     fn check_floors(
         &mut self,
         ctx: &mut Ctx,
-        header: &Header,
+        certificate: &Certificate,
         past: &Past,
         is_fresh: bool,
     ) -> Result<Result<(), Error>, ServerError> {
+        let header = &certificate.header;
         if self.stand_in > Some((header.era, header.height)) {
             return Err(ServerError::Declined(Declined::Behind(None)));
         }
@@ -240,7 +245,7 @@ impl Read {
         }
         if !lost.is_empty() && !self.session.is_forgetful() {
             // The lost floor stood for the earlier ones too. Once it is given up, this one does.
-            self.session.saw(header, past);
+            self.session.saw(certificate, past);
             return Ok(Err(Error::Rewound { ring: self.ring, lost }));
         }
         self.session.accept_loss(&lost);
@@ -263,10 +268,21 @@ impl Read {
         self.floors.drain(..).for_each(|floor| _ = floors.raise(floor));
         lost.into_iter().for_each(|floor| _ = floors.accept_loss(floor));
         floors.saw(header, past);
-        self.session.saw(header, past);
+        self.session.saw(certificate, past);
         self.floors = floors.iter().cloned().collect();
         self.stand_in = Some((header.era, header.height));
         Err(ServerError::Declined(Declined::Behind(None)))
+    }
+
+    /// Rule R4: a member that is behind may hold the floor's block, and have no quorum from which to get its certificate.
+    fn show_certificate(&mut self, ctx: &mut Ctx, to: ServerId) {
+        if ctx.cluster_view.committee(self.ring).member(to).is_ok()
+            && !self.shown.contains(&to)
+            && let Some(certificate) = self.session.certificate(self.ring)
+        {
+            self.shown.push(to);
+            ctx.send(to, Message::Consensus(ToConsensus::Seen(certificate)));
+        }
     }
 
     /// Makes the next request a fresh one.
@@ -330,6 +346,11 @@ impl Question for Read {
         from: ServerId,
         reply: Reply,
     ) -> Result<Result<Done, Error>, ServerError> {
+        if let Reply::Declined(Declined::Behind(Some(stamp))) = reply
+            && self.highest.as_ref().is_some_and(|floor| stamp <= floor.time)
+        {
+            self.show_certificate(ctx, from);
+        }
         match reply {
             Reply::Answer { answer, freshness, slice } => {
                 let answer = self.verify(ctx, from, &self.query, answer, freshness, &[])?;
@@ -355,9 +376,9 @@ impl Question for Read {
                 if denial.value != Found::Right(None) {
                     return Err(Invalid::Malformed("it denies a right that its proof shows").into());
                 }
-                let header = &denial.certificate.header;
-                let kept = self.check_floors(ctx, header, &past, is_fresh)?;
-                Ok(kept.map(|()| self.session.saw(header, &past)).and(Err(Error::Denied)))
+                let certificate = &denial.certificate;
+                let kept = self.check_floors(ctx, certificate, &past, is_fresh)?;
+                Ok(kept.map(|()| self.session.saw(certificate, &past)).and(Err(Error::Denied)))
             }
             // A header that is later than the floor, and yet lower, suggests that the ring has been put back.
             Reply::Declined(behind @ Declined::Behind(Some(stamp)))

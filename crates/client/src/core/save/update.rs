@@ -334,7 +334,7 @@ impl Update {
         ring.probes.on_reached(outcome.server, self.began);
         ring.unpushed.note(now, &outcome.certificate.header);
         // A floor that is lost stays beside the new one, so the user's next read still reports it.
-        self.session.saw(&outcome.certificate.header, &past);
+        self.session.saw(&outcome.certificate, &past);
         Some(Ok(Done::Updated(outcome)))
     }
 

@@ -123,6 +123,7 @@ kinds! {
         GetStatus(tag),
         GetMoreStatus(tag, cursor),
         GetLayout { tag, known, nth },
+        Seen(certificate),
         AdminOrder(tag, instruction),
         Followed { ring, nonce, tip, reservation },
     }
