@@ -39,6 +39,8 @@ pub struct Store {
     pub most_bytes: Option<usize>,
     /// How many files one request moves. If this is set, a move too may lose its answer.
     pub most_moves: Option<usize>,
+    /// The first path of a second ring.
+    pub split_at: Option<&'static str>,
     pub reads: usize,
     pub updates: usize,
 }
@@ -329,10 +331,15 @@ impl Remote for Fake {
     }
 
     fn moved_together(&self, files: &[Renaming]) -> Result<usize> {
+        let ring = |path: &str| self.store.lock().split_at.is_some_and(|first| path >= first);
+        if files.iter().any(|file| ring(&file.from) != ring(&file.to)) {
+            return Err(rustix::io::Errno::XDEV.into());
+        }
         Ok(files.len().min(self.store.lock().most_moves.unwrap_or(usize::MAX)))
     }
 
     async fn rename(&self, files: &[Renaming]) -> Result<Vec<VersionNumber>> {
+        self.moved_together(files)?;
         let (mut update, mut numbers) = (Update::new(), Vec::new());
         for Renaming { from, version, to, replaces, .. } in files.iter().cloned() {
             let replaces = match (replaces, self.latest(&to).await?) {

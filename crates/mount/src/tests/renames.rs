@@ -182,3 +182,22 @@ fn a_request_that_applies_long_after_its_rename_has_failed_splits_no_folder() {
         assert_eq!(*site.notices.lock(), []);
     });
 }
+
+/// As `mv` does.
+#[test]
+fn what_is_copied_across_rings_is_saved_before_its_source_is_removed() {
+    with_seeds(20, async |store| {
+        let (site, is_refused) = (with_a_saved_draft(&store).await, fastrand::bool());
+        store.lock().split_at = Some("e");
+        let (from, to, copy) =
+            fastrand::choice([("draft", "final", "final/a"), ("draft/a", "f", "f")]).unwrap();
+        assert_eq!(site.rename(from, to, true).await, Err(Errno::XDEV.into()));
+        store.lock().most_bytes = is_refused.then_some(0);
+        site.mkdir("final").await.unwrap();
+        site.append(copy, "x").await;
+        assert_eq!(site.remove("draft/a", false).await.is_err(), is_refused);
+        assert_eq!(store.lock().live().contains_key(copy), !is_refused);
+        pass(10_000).await;
+        assert_eq!(store.lock().live().contains_key("draft/a"), is_refused);
+    });
+}

@@ -22,7 +22,7 @@ mod sending;
 mod sync;
 mod unread;
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
@@ -110,6 +110,8 @@ struct State {
     hiding: BTreeSet<(String, VersionNumber)>,
     /// The moves that were cut short.
     moves: Vec<Arc<Move>>,
+    /// The old and the new path of each rename that has failed with `EXDEV`. Its program may copy, and then remove.
+    crossings: BTreeMap<String, String>,
     locked: locks::Locked,
     awaited_locks: Vec<(Inode, Lock)>,
     leases: leases::Leases,
@@ -155,6 +157,7 @@ impl Volume {
             moves: Vec::from_iter(Move::all(journal)?.into_iter().map(Arc::new)),
             bases: Default::default(),
             walks: Default::default(),
+            crossings: Default::default(),
             hiding: Default::default(),
             locked,
             awaited_locks: Vec::new(),

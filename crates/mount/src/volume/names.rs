@@ -7,7 +7,7 @@ use super::sending::SETTLE;
 use super::{Stat, State, Volume};
 use crate::journal::{Change, Contents, Event, Token};
 use crate::remote::{Save, Stored, is_of_leases};
-use crate::tree::{Inode, Node, Standing, name_of, wall_time};
+use crate::tree::{Inode, Node, Standing, folders_of, is_within, name_of, wall_time};
 use crate::{Error, Result};
 
 pub const NAME_BYTES: usize = 255;
@@ -121,10 +121,30 @@ impl Volume {
         if is_folder {
             self.know_all(inode, self.usual_need()?).await?;
         }
+        self.save_copy_across_rings(inode).await?;
         let mut state = self.state.lock();
-        let inode = state.child_of_kind(parent, name, is_folder)?;
+        if state.child_of_kind(parent, name, is_folder)? != inode {
+            // A second try, as after `ESTALE`, would remove what another has just saved.
+            return Err(Errno::BUSY.into());
+        }
         self.remove_with(&mut state, inode, Vec::new())?;
         self.note_departure(&mut state, parent)
+    }
+
+    /// `mv` syncs nothing before it removes what it has copied, and only the journal would then have the bytes.
+    async fn save_copy_across_rings(&self, inode: Inode) -> Result<()> {
+        let copies = {
+            let state = self.state.lock();
+            let (path, mut copies) = (&state.tree.node(inode)?.path, Vec::new());
+            for from in folders_of(path).chain([path.as_str()]) {
+                if let Some(to) = state.crossings.get(from) {
+                    let saves = state.pending.saves().below(to).filter(|(path, _)| is_within(path, to));
+                    copies.extend(saves.map(|(_, token)| token));
+                }
+            }
+            copies
+        };
+        self.flush(copies).await.or_else(Error::unless_conflict)
     }
 
     /// Removes a named node, and records these other events in the same step.
@@ -151,6 +171,7 @@ impl Volume {
         state.pending.record(events, now)?;
         state.pending.drop_hold(&change.path);
         state.bases.follow_removal(&change.path);
+        state.crossings.remove(&change.path);
         if may_be_in_keel {
             let entry = state.pending.entry(token);
             entry.inode = None;

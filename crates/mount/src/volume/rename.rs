@@ -145,6 +145,9 @@ impl Volume {
         let stamp = self.freshness.for_update();
         let moved = if is_folder { self.move_folder(rename).await } else { self.move_file(rename).await };
         let mut state = self.state.lock();
+        if moved == Err(Errno::XDEV.into()) {
+            state.crossings.insert(rename.old_path.clone(), rename.new_path.clone());
+        }
         let is_cut_short = state.moves.iter().any(|plan| plan.to == rename.new_path);
         if moved.as_ref().is_err_and(|error| is_cut_short || matches!(error, Error::Unavailable(_))) {
             state.bases.follow_part_of_rename(&rename.old_path, &rename.new_path);
