@@ -181,6 +181,11 @@ impl Remote for Cluster {
         self.save(Save { path, replaces, attributes, contents, uploaded: None, label }).await.map(drop)
     }
 
+    async fn copy(&self, file: &Renaming, replaces: VersionNumber, label: Label) -> Result<()> {
+        let labels = [(LABEL.into(), label_text(label).into_bytes().into())].into();
+        Ok(self.exact.commit(&file.to, self.exact.copy(file).await?, replaces, labels).await.map(drop)?)
+    }
+
     fn moved_together(&self, files: &[Renaming]) -> Result<usize> {
         if !files.iter().all(|file| self.exact.share_a_ring(&file.from, &file.to)) {
             return Err(Errno::XDEV.into());

@@ -118,6 +118,9 @@ pub trait Remote: Send + Sync + 'static {
     /// Saves this path's lease, or removes it if there is no holder.
     async fn set_lease(&self, path: &str, replaces: VersionNumber, holder: Option<Holder>) -> Result<()>;
 
+    /// Saves a file at its new path, in any ring, with its labels and this one. The old path stays.
+    async fn copy(&self, file: &Renaming, replaces: VersionNumber, label: Label) -> Result<()>;
+
     /// How many of these files, from the first on, move all together or not at all. It fails with `EXDEV` if any file
     /// would change rings.
     fn moved_together(&self, files: &[Renaming]) -> Result<usize>;

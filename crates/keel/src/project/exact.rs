@@ -240,6 +240,20 @@ impl Exact {
         Ok(Upload { staged, labels })
     }
 
+    /// Prepares a file to be saved at its new path with all its labels, in any ring.
+    pub async fn copy(&self, file: &Renaming) -> Result<Upload> {
+        let (user, from, to) =
+            (&self.project.keel.user, self.project.key(&file.from)?, self.project.key(&file.to)?);
+        let version = self.latest_version(&file.from).await?;
+        let (latest, live) =
+            version.as_ref().map_or((VersionNumber(0), false), |it| (it.number, it.content.is_some()));
+        let version =
+            version.filter(|it| it.number == file.version).ok_or(Cause::Conflict { latest, live })?;
+        let (origin, mut labels) = (origin_of(&version), version.metadata);
+        user.label_copy(origin, file.content.size, &mut labels);
+        Ok(Upload { staged: user.stage_copy(&from, file.content, &to).await?, labels })
+    }
+
     /// Joins ranges of the content of `from` with new bytes, and uploads only those.
     pub async fn splice(
         &self,

@@ -330,6 +330,13 @@ impl Remote for Fake {
         if is_lost { Err(Error::Unavailable("no answer".into())) } else { Ok(()) }
     }
 
+    async fn copy(&self, file: &Renaming, replaces: VersionNumber, label: Label) -> Result<()> {
+        let (content, attributes) =
+            self.store.lock().files[&file.from][file.version.0 as usize - 1].saved.unwrap();
+        self.update(vec![(file.to.clone(), replaces, Next::Save(content, attributes, Some(label)))], true)
+            .await
+    }
+
     fn moved_together(&self, files: &[Renaming]) -> Result<usize> {
         let ring = |path: &str| self.store.lock().split_at.is_some_and(|first| path >= first);
         if files.iter().any(|file| ring(&file.from) != ring(&file.to)) {

@@ -201,3 +201,20 @@ fn what_is_copied_across_rings_is_saved_before_its_source_is_removed() {
         assert_eq!(store.lock().live().contains_key("draft/a"), is_refused);
     });
 }
+
+#[test]
+fn a_folders_move_ends_though_the_project_is_split_between_its_names_meanwhile() {
+    with_seeds(100, async |store| {
+        let mut site = with_a_saved_draft(&store).await;
+        let split = async {
+            until_it_has_begun_to_move(&store).await;
+            store.lock().split_at = Some("e");
+            pass(fastrand::u64(..3000)).await;
+        };
+        tokio::select! { biased; () = split => {}, result = site.rename("draft", "final", true) => result.unwrap() }
+        site.restart().await;
+        site.settle().await;
+        assert_eq!(listing(&store), whole("final"));
+        assert_eq!(*site.notices.lock(), []);
+    });
+}

@@ -5,6 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures_util::{StreamExt, TryStreamExt, stream};
 use keel::exact::{Renaming, Round};
 use keel::{Kind, VersionNumber};
 use rustix::io::Errno;
@@ -12,12 +13,13 @@ use rustix::io::Errno;
 use super::Volume;
 use super::locks::ASK_EVERY;
 use super::names::RACES;
-use crate::journal::{Contents, Event, Move, MovingFile, Notice, Source};
-use crate::remote::{Holder, Save, Stored};
+use crate::journal::{Attempt, Contents, Event, Move, MovingFile, Notice, Source, Token};
+use crate::remote::{Holder, Label, Save, Stored};
 use crate::tree::is_within;
 use crate::{Error, Result};
 
 const RETRY: Duration = Duration::from_secs(10);
+const COPIES_AT_ONCE: usize = 32;
 /// About what a new name, its version and a mount's labels count against the quota, apart from the path in both.
 const RECORD_BYTES: usize = 512;
 
@@ -52,7 +54,7 @@ impl Volume {
         let all = match self.move_all(first).await {
             Ok(first) => match self.move_all(rest).await {
                 Ok(rest) => Ok(Moved::from_iter(first.into_iter().chain(rest))),
-                Err(Error::Conflict) => self.move_the_rest(&plan, true).await,
+                Err(Error::Conflict | Error::Posix(Errno::XDEV)) => self.move_the_rest(&plan, true).await,
                 error => error,
             },
             Err(error) if error == Error::Conflict || error.is_denial() => {
@@ -166,7 +168,15 @@ impl Volume {
             let new = BTreeMap::from_iter(self.remote.walk(&plan.to).await?);
             let (mut rest, mut moved, mut left) = (Vec::new(), Moved::new(), Vec::new());
             for file in &plan.files {
-                match (old.get(&file.path), new.get(&plan.new_path(&file.path))) {
+                let both = (old.get(&file.path), new.get(&plan.new_path(&file.path)));
+                if let (Some(it), Some(_)) = both
+                    && let copied = renaming(plan, &moving(file.path.clone(), *it))
+                    && self.is_copied(&copied).await?
+                {
+                    rest.push(copied);
+                    continue;
+                }
+                match both {
                     (Some(it), None) if still_waits || it.number == file.version => {
                         rest.push(renaming(plan, &moving(file.path.clone(), *it)))
                     }
@@ -188,9 +198,35 @@ impl Volume {
                 }
                 return Ok(moved);
             }
-            self.move_all(rest).await.map(drop).or_else(Error::unless_conflict)?;
+            match self.move_all(rest.clone()).await {
+                Err(Error::Posix(Errno::XDEV)) => {
+                    let moves = stream::iter(rest).map(|file| self.move_across_rings(file));
+                    moves.buffer_unordered(COPIES_AT_ONCE).try_collect::<()>().await?
+                }
+                result => result.map(drop).or_else(Error::unless_conflict)?,
+            }
         }
         Err(Error::Unavailable("others keep changing the files of a folder that is being renamed".into()))
+    }
+
+    /// For a project that was split between the two names after the move began.
+    async fn move_across_rings(&self, file: Renaming) -> Result<()> {
+        let steps = async {
+            if !self.is_copied(&file).await? {
+                let (replaces, false) = self.remote.latest(&file.to).await? else {
+                    return Err(Error::Conflict);
+                };
+                let attempt = Attempt { revision: 0, run: self.run };
+                let label = Label { token: token_of_copy(&file), attempt, replaces: Some(replaces) };
+                self.remote.copy(&file, replaces, label).await?;
+            }
+            self.remote.remove(&file.from, file.version).await
+        };
+        steps.await.or_else(Error::unless_conflict)
+    }
+
+    async fn is_copied(&self, file: &Renaming) -> Result<bool> {
+        Ok(self.last_own_save(&file.to, token_of_copy(file)).await?.is_some())
     }
 }
 
@@ -214,4 +250,8 @@ fn renaming(plan: &Move, &MovingFile { ref path, version, content, attributes }:
         to: plan.new_path(path),
         replaces: None,
     }
+}
+
+fn token_of_copy(file: &Renaming) -> Token {
+    Token(crc_fast::crc64_nvme(format!("{} {}", file.version, file.from).as_bytes()))
 }
