@@ -160,6 +160,10 @@ impl Remote for Cluster {
         Ok(self.project.remove(path, Condition::Version(version)).await.map(drop)?)
     }
 
+    async fn round_of_leases(&self) -> Result<()> {
+        Ok(Exact::new(self.project.clone()).round(&format!("{LEASES}/")).await.map(drop)?)
+    }
+
     async fn lease(&self, path: &str) -> Result<(VersionNumber, Option<(Holder, Timestamp)>)> {
         let Some(latest) = self.exact.latest_version(&lease_of(path)).await? else {
             return Ok((VersionNumber(0), None));

@@ -1,6 +1,6 @@
 //! What a volume needs of Keel. Paths are those of the project, and a folder's ends in a slash.
 //!
-//! Only [`Remote::round`] and updates cross the wide area. Every other read is answered nearby, and is at least as new as
+//! Only rounds and updates cross the wide area. Every other read is answered nearby, and is at least as new as
 //! any answer that came before it began.
 
 use std::any::Any;
@@ -108,6 +108,9 @@ pub trait Remote: Send + Sync + 'static {
     async fn save(&self, save: Save<'_>) -> Result<(VersionNumber, Content)>;
 
     async fn remove(&self, path: &str, version: VersionNumber) -> Result<()>;
+
+    /// As [`Self::round`], for the leases.
+    async fn round_of_leases(&self) -> Result<()>;
 
     /// The latest version of this path's lease. If that is not a delete, also its holder and when it was saved.
     async fn lease(&self, path: &str) -> Result<(VersionNumber, Option<(Holder, Timestamp)>)>;

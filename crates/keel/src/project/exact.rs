@@ -38,6 +38,8 @@ pub struct Round {
     pub quota: Option<u64>,
     /// Whether the project keeps no old versions, so that a move frees as much as it takes.
     pub drops_old_versions: bool,
+    /// Whether the project has more than one ring.
+    pub is_split: bool,
     /// The time by the clock of the folder's last ring, in seconds since 1970.
     pub seconds: i64,
 }
@@ -154,6 +156,7 @@ impl Exact {
                 round.quota = ledger.limit();
                 round.drops_old_versions = ledger.settings.keep_versions == Some(0);
                 let end = &header.range.end;
+                round.is_split |= end.project == id || header.range.start > Key::new(id, "");
                 next = (end.project == id && end.path.starts_with(folder)).then(|| end.path.clone());
                 rings.insert(path);
             }

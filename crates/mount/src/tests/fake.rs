@@ -56,6 +56,8 @@ pub struct Version {
 pub struct Fake {
     pub store: Arc<Mutex<Store>>,
     pub is_killed: AtomicBool,
+    /// What the nearest server shows of the leases until their next round, if it lags.
+    pub old_leases: Mutex<Option<BTreeMap<String, Lease>>>,
     floor: AtomicU64,
     cursor: AtomicU64,
     began: Instant,
@@ -142,6 +144,7 @@ impl Fake {
         Self {
             store,
             is_killed: false.into(),
+            old_leases: Mutex::default(),
             floor: height.into(),
             cursor: height.into(),
             began: Instant::now(),
@@ -206,6 +209,7 @@ impl Remote for Fake {
         self.floor.fetch_max(height, Relaxed);
         round.mark[..8].copy_from_slice(&height.to_le_bytes());
         round.seconds = self.store.lock().seconds();
+        round.is_split = self.store.lock().split_at.is_some();
         Ok(round)
     }
 
@@ -303,8 +307,16 @@ impl Remote for Fake {
         self.update(vec![(path.into(), version, Next::Delete)], true).await
     }
 
+    async fn round_of_leases(&self) -> Result<()> {
+        self.pause(50..300).await;
+        *self.old_leases.lock() = None;
+        Ok(())
+    }
+
     async fn lease(&self, path: &str) -> Result<Lease> {
-        self.read(|store, _| store.leases.get(path).copied().unwrap_or((VersionNumber(0), None))).await
+        let read =
+            self.read(|store, _| self.old_leases.lock().as_ref().unwrap_or(&store.leases).get(path).copied());
+        Ok(read.await?.unwrap_or((VersionNumber(0), None)))
     }
 
     async fn leases_below(&self, folder: &str) -> Result<Vec<(Holder, Timestamp)>> {

@@ -436,3 +436,14 @@ fn a_move_that_is_taken_up_after_a_kill_waits_for_a_lock() {
         assert!(matches!(here.notices.lock()[..], [Notice::NotMoved { .. }]));
     });
 }
+
+#[test]
+fn a_shared_lock_sees_a_lease_in_another_ring_though_the_nearest_server_lags() {
+    with_seeds(5, async |store| {
+        store.lock().split_at = Some("e");
+        let [(here, mine), (there, theirs)] = two_sites(&store, "0").await;
+        *there.fake.old_leases.lock() = Some(store.lock().leases.clone());
+        here.volume.lock(mine, exclusive(1), None).await.unwrap();
+        assert_eq!(there.volume.lock(theirs, shared(1), None).await, BUSY);
+    });
+}

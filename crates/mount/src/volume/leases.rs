@@ -22,6 +22,7 @@ use super::Volume;
 use super::locks::ASK_EVERY;
 use super::names::RACES;
 use super::rename::WAIT_FOR_LOCKS;
+use crate::freshness::Need;
 use crate::remote::Holder;
 use crate::tree::{folder_of, folders_of};
 use crate::{Error, Result};
@@ -163,8 +164,15 @@ impl Volume {
         result
     }
 
+    /// Makes later reads of leases meet this need, and be no older than any file that has been read. In one ring, the
+    /// files' own round does both.
+    async fn reach_leases(&self, need: Need) -> Result<()> {
+        self.freshness.reach(need).await?;
+        if self.usage().is_split { self.remote.round_of_leases().await } else { Ok(()) }
+    }
+
     pub(super) async fn is_leased_elsewhere(&self, name: &str) -> Result<bool> {
-        self.freshness.reach(self.need_to_show()?).await?;
+        self.reach_leases(self.need_to_show()?).await?;
         Ok(self.holder_of(name).await?.1.is_some_and(|holder| Some(holder) != self.settings.holder))
     }
 
@@ -173,6 +181,7 @@ impl Volume {
         if !path.ends_with('/') {
             return self.is_leased_elsewhere(path).await;
         }
+        self.reach_leases(self.usual_need()?).await?;
         let (now, leases) = (self.freshness.last_round().seconds, self.remote.leases_below(path).await?);
         Ok(leases.into_iter().any(|(holder, since)| {
             Some(holder) != self.settings.holder && now - since.seconds < LAPSES_AFTER_SECONDS
@@ -193,7 +202,7 @@ impl Volume {
         };
         match read().await {
             Ok((_, Some(holder))) if Some(holder) != self.settings.holder => {
-                self.freshness.reach(self.fresh_need()?).await?;
+                self.reach_leases(self.fresh_need()?).await?;
                 read().await
             }
             result => result,
