@@ -71,6 +71,9 @@ pub enum Event {
 }
 
 impl Change {
+    /// The revision of a marker that no program asked for. It only keeps an emptied folder.
+    pub const UNASKED: u64 = 0;
+
     pub fn new(path: String, attributes: Attributes, stored: Option<(VersionNumber, Content)>) -> Self {
         let contents = Contents::of(stored.map(|(_, content)| Source { path: path.clone(), content }));
         let (replaces, in_doubt) = (stored.map(|(number, _)| number), Vec::new());

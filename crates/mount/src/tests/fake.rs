@@ -37,6 +37,8 @@ pub struct Store {
     pub failure_to_list: Option<Error>,
     /// A save of more bytes than this is refused.
     pub most_bytes: Option<usize>,
+    /// Whether every save is refused.
+    pub is_full: bool,
     /// How many files one request moves. If this is set, a move too may lose its answer.
     pub most_moves: Option<usize>,
     /// The first path of a second ring.
@@ -291,7 +293,8 @@ impl Remote for Fake {
         let source = save.contents.source().map(|source| self.open(source));
         let bytes = save.contents.plan(0..u64::MAX).read(source.as_ref()).await?;
         let bytes = save.uploaded.map_or(bytes, |uploaded| *uploaded.downcast().unwrap());
-        if self.store.lock().most_bytes.is_some_and(|most| bytes.len() > most) {
+        let is_full = self.store.lock().is_full;
+        if is_full || self.store.lock().most_bytes.is_some_and(|most| bytes.len() > most) {
             return Err(Error::Refused(rustix::io::Errno::DQUOT, "full".into()));
         }
         let content = Content::of_chunk(&bytes);

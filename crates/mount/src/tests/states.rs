@@ -176,3 +176,19 @@ fn a_file_is_found_by_its_name_though_its_folder_cannot_be_listed() {
         site.names("").await.unwrap_err();
     });
 }
+
+#[test]
+fn removing_a_folders_last_file_needs_no_room() {
+    with_seeds(20, async |store| {
+        Site::new(&store).await.save("f", "x").await;
+        store.lock().copy("f", 1, "d/f");
+        let (mut site, is_full) = (Site::new(&store).await, fastrand::bool());
+        store.lock().is_full = is_full;
+        site.remove("d/f", false).await.unwrap();
+        if fastrand::bool() {
+            site.restart().await;
+        }
+        site.volume.sync(ROOT).await.unwrap();
+        assert_eq!(listing(&store), if is_full { "f=x" } else { "d/= f=x" });
+    });
+}

@@ -187,9 +187,15 @@ impl Volume {
         state.touch(inode)?;
         let is_empty = state.tree.folder(inode)?.1.children().next_back().is_none();
         let node = state.tree.node(inode)?;
-        if is_empty && node.stored.is_none() && node.token.is_none() {
+        if is_empty && node.stored.is_none() && node.token.is_none() && !node.path.is_empty() {
+            let (token, now) = (Token(fastrand::u64(..)), self.remote.now());
+            let marker = Change { revision: Change::UNASKED, ..node.new_change() };
             // The name is gone whether or not this can be recorded.
-            _ = self.alter(state, inode, Vec::new());
+            if state.pending.record(vec![(token, Event::Begun(marker))], now).is_ok() {
+                state.pending.entry(token).inode = Some(inode);
+                state.tree.node_mut(inode)?.token = Some(token);
+                self.schedule(&mut state.pending, token, now + SETTLE);
+            }
         }
         Ok(())
     }

@@ -8,7 +8,7 @@ use super::names::{NAME_BYTES, PATH_BYTES};
 use super::sending::Outcome;
 use super::{State, Volume};
 use crate::freshness::Stamp;
-use crate::journal::{Event, Notice, Token};
+use crate::journal::{Change, Event, Notice, Token};
 use crate::pending::Entry;
 use crate::remote::Stored;
 use crate::tree::{Node, Standing, folder_of, name_of};
@@ -146,8 +146,10 @@ impl Volume {
         let (is_news, is_refused) =
             (entry.change.trouble.as_ref() != Some(&why), !matches!(error, Error::Unavailable(_)));
         // A removal holds nobody's bytes, so it need not wait for a right that may never come.
-        if entry.change.is_removal
-            && error.errno() == rustix::io::Errno::ACCESS
+        let is_moot = entry.change.is_removal && error.errno() == rustix::io::Errno::ACCESS;
+        // Removing a file needs no room, even if its folder must then go with it.
+        let is_unasked = entry.change.revision == Change::UNASKED && error.is_denial();
+        if (is_moot || is_unasked)
             && let was_saved = entry.change.replaces.is_some()
             && if was_saved { self.give_up(state, token, &error) } else { self.end(state, token, &Ok(())) }
                 .is_ok()
