@@ -86,6 +86,8 @@ pub struct Folder {
     pub files_read: u64,
     /// Whether a read of one name has added or taken it since the last listing, so that the names are of two states.
     pub is_mixed: bool,
+    /// Whether it has had a path whose next part is not [a name](is_a_name).
+    pub may_hide_paths: bool,
     /// The feed's stamp when a program last listed it.
     pub shown: Option<Stamp>,
     /// A listing excludes every other read of the folder, so none is newer than it.
@@ -300,8 +302,12 @@ impl Tree {
     pub fn note_news(&mut self, path: &str, before: Stamp) {
         let (now, top) = (self.tick(), self.nodes[&ROOT].path.len());
         let mut parent = Some(ROOT);
-        for name in path[top..].split_terminator('/').take_while(|name| is_a_name(name)) {
+        for name in path[top..].split_terminator('/') {
             let Some(Ok(folder)) = parent.map(|parent| self.folder_mut(parent)) else { break };
+            if !is_a_name(name) {
+                folder.may_hide_paths = true;
+                break;
+            }
             let is_new = !folder.slots.contains_key(name);
             (folder.last_news, folder.new_names) = (now, folder.new_names + usize::from(is_new));
             let slot = if is_new && folder.new_names > MOST_NEW_NAMES {

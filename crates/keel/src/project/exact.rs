@@ -38,6 +38,8 @@ pub struct Round {
     pub quota: Option<u64>,
     /// Whether the project keeps no old versions, so that a move frees as much as it takes.
     pub drops_old_versions: bool,
+    /// Whether it keeps none for more than a day.
+    pub forgets_soon: bool,
     /// Whether the project has more than one ring.
     pub is_split: bool,
     /// The time by the clock of the folder's last ring, in seconds since 1970.
@@ -155,6 +157,8 @@ impl Exact {
                 round.seconds = crate::Timestamp::from(header.time).seconds;
                 round.quota = ledger.limit();
                 round.drops_old_versions = ledger.settings.keep_versions == Some(0);
+                round.forgets_soon =
+                    round.drops_old_versions || matches!(ledger.settings.keep_seconds, Some(..=86_400));
                 let end = &header.range.end;
                 round.is_split |= end.project == id || header.range.start > Key::new(id, "");
                 next = (end.project == id && end.path.starts_with(folder)).then(|| end.path.clone());

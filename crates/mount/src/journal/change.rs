@@ -102,6 +102,10 @@ impl Change {
                 (self.is_removal, self.contents) = (true, Contents::default());
             }
             Event::Redirected { path, replaces } => {
+                // Keel has moved the source too, and need not keep it at its old path.
+                if path != self.path && replaces.is_some() {
+                    self.contents.move_source(&path);
+                }
                 (self.path, self.replaces) = (path, replaces);
                 self.in_doubt.clear();
             }

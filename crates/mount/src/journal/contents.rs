@@ -69,6 +69,10 @@ impl Contents {
         self.source.as_ref()
     }
 
+    pub fn move_source(&mut self, path: &str) {
+        self.source.iter_mut().for_each(|source| source.path = path.into());
+    }
+
     /// The source, if no byte has been written or cut off.
     pub fn unchanged(&self) -> Option<&Source> {
         self.source().filter(|source| self.extents.is_empty() && source.content.size == self.size)

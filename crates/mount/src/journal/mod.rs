@@ -95,6 +95,10 @@ pub enum Notice {
     NotMoved { path: String, to: String },
     #[error("{path}: a file and a folder were both made with this name; rename the file to see the folder")]
     Hidden { path: String },
+    #[error(
+        "{path}: saved, perhaps for the second time: someone may have moved or removed it while the mount was stopped"
+    )]
+    MaybeSavedAgain { path: String },
 }
 
 impl About {

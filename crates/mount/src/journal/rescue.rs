@@ -60,6 +60,8 @@ impl Journal {
         }
         // A folder's mode may allow no new names, and each would move its time.
         made.into_iter().try_for_each(|(copy, attributes)| describe(&copy, attributes))?;
+        // The user may remove the journals next.
+        rustix::fs::syncfs(File::open(folder)?)?;
         Ok(results)
     }
 }

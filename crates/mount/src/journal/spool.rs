@@ -162,7 +162,9 @@ impl Spool {
     fn begin_segment(&mut self) -> io::Result<(u64, u64, u64)> {
         let disk = rustix::fs::statvfs(&self.folder)?;
         if disk.f_bavail.saturating_mul(disk.f_frsize) < SEGMENT_BYTES + RESERVE_BYTES {
-            return Err(io::ErrorKind::StorageFull.into());
+            let why =
+                format!("its disk needs {} MiB free; see --journals", (SEGMENT_BYTES + RESERVE_BYTES) >> 20);
+            return Err(io::Error::new(io::ErrorKind::StorageFull, why));
         }
         // The log may still name a deleted segment, so no name is used twice.
         let segment = fastrand::u64(..);

@@ -370,3 +370,20 @@ fn a_refused_copy_of_an_unread_version_fails_fsync_and_no_rename() {
         }
     });
 }
+
+#[test]
+fn a_killed_mount_says_that_it_may_save_a_file_again_whose_version_is_gone() {
+    with_seeds(10, async |store| {
+        let mut here = Site::new(&store).await;
+        here.append("item", "x").await;
+        while listing(&store).is_empty() {
+            pass(1).await;
+        }
+        here.kill();
+        Site::new(&store).await.rename("item", "done", true).await.unwrap();
+        store.lock().collected.insert("item".into());
+        here.restart().await;
+        here.settle().await;
+        assert_eq!(*here.notices.lock(), [Notice::MaybeSavedAgain { path: "item".into() }]);
+    });
+}

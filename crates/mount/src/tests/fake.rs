@@ -43,6 +43,8 @@ pub struct Store {
     pub most_moves: Option<usize>,
     /// The first path of a second ring.
     pub split_at: Option<&'static str>,
+    /// The paths whose old versions are gone, with their labels and their bytes.
+    pub collected: BTreeSet<String>,
     pub reads: usize,
     pub updates: usize,
 }
@@ -212,6 +214,7 @@ impl Remote for Fake {
         round.mark[..8].copy_from_slice(&height.to_le_bytes());
         round.seconds = self.store.lock().seconds();
         round.is_split = self.store.lock().split_at.is_some();
+        round.forgets_soon = !self.store.lock().collected.is_empty();
         Ok(round)
     }
 
@@ -275,13 +278,15 @@ impl Remote for Fake {
             let labelled = |index: usize| {
                 history[index].label.filter(|label| label.token == token).zip(stored(&history[..=index]))
             };
-            Vec::from_iter((0..history.len()).rev().filter_map(labelled))
+            Vec::from_iter(
+                (0..history.len()).rev().filter(|_| !store.collected.contains(path)).filter_map(labelled),
+            )
         })
         .await
     }
 
     fn open(&self, source: &Source) -> Arc<dyn Reader> {
-        Arc::new(self.store.lock().chunks[&source.content].clone())
+        Arc::new((self.store.clone(), source.clone()))
     }
 
     async fn upload(&self, _: &str, pieces: BoxStream<'static, Result<Bytes>>) -> Result<Uploaded> {
@@ -380,8 +385,12 @@ impl Remote for Fake {
 }
 
 #[async_trait]
-impl Reader for Bytes {
+impl Reader for (Arc<Mutex<Store>>, Source) {
     async fn read(&self, range: Range<u64>) -> Result<Bytes> {
-        Ok(self.slice(range.start as usize..range.end as usize))
+        let (store, source) = (self.0.lock(), &self.1);
+        if store.collected.contains(&source.path) {
+            return Err(Error::Refused(rustix::io::Errno::IO, "no longer kept".into()));
+        }
+        Ok(store.chunks[&source.content].slice(range.start as usize..range.end as usize))
     }
 }

@@ -218,3 +218,22 @@ fn a_folders_move_ends_though_the_project_is_split_between_its_names_meanwhile()
         assert_eq!(*site.notices.lock(), []);
     });
 }
+
+/// After a split, the old path's ring drops the bytes with the old version.
+#[test]
+fn a_file_that_is_open_during_its_rename_needs_nothing_of_its_old_path() {
+    with_seeds(20, async |store| {
+        let (site, more) = (Site::new(&store).await, fastrand::choice(["", "y"]).unwrap());
+        site.save("draft", "x").await;
+        let file = site.open("draft").await.unwrap();
+        site.volume.read(file, 0, 9).await.unwrap();
+        let write = async {
+            until_it_has_begun_to_move(&store).await;
+            site.add(file, more);
+        };
+        tokio::join!(site.rename("draft", "final", true), write).0.unwrap();
+        store.lock().collected.insert("draft".into());
+        assert_eq!(site.volume.read(file, 0, 9).await.unwrap(), format!("x{more}"));
+        site.volume.sync(file).await.unwrap();
+    });
+}

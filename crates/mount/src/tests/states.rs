@@ -192,3 +192,39 @@ fn removing_a_folders_last_file_needs_no_room() {
         assert_eq!(listing(&store), if is_full { "f=x" } else { "d/= f=x" });
     });
 }
+
+#[test]
+fn a_folder_shows_its_earlier_mode_once_a_recovery_has_dropped_the_later() {
+    with_seeds(10, async |store| {
+        let site = Site::new(&store).await;
+        let folder = site.mkdir("d").await.unwrap();
+        site.settle().await;
+        site.volume
+            .describe(folder, crate::volume::Description { mode: Some(0o700), ..Default::default() })
+            .unwrap();
+        site.settle().await;
+        store.lock().files.get_mut("d/").unwrap().pop();
+        // The feed loses track, as it does at a recovery.
+        (0..9).for_each(|name| store.lock().copy("d/", 1, &format!("{name}/")));
+        pass(2000).await;
+        assert_eq!(site.volume.stat(site.find("d").await.unwrap()).unwrap().attributes.mode, Some(0o755));
+        site.remove("d", true).await.unwrap();
+        site.volume.sync(ROOT).await.unwrap();
+    });
+}
+
+#[test]
+fn a_folder_with_a_path_that_no_disk_can_hold_is_not_empty() {
+    with_seeds(20, async |store| {
+        let mut site = Site::new(&store).await;
+        site.save("f", "x").await;
+        site.volume.sync(site.mkdir("d").await.unwrap()).await.unwrap();
+        site.names("d").await.unwrap();
+        store.lock().copy("f", 1, fastrand::choice(["d//g", "d/../g"]).unwrap());
+        pass(1000).await;
+        if fastrand::bool() {
+            site.restart().await;
+        }
+        assert_eq!(site.remove("d", true).await.map_err(|error| error.errno()), Err(Errno::NOTEMPTY));
+    });
+}

@@ -14,7 +14,7 @@ use super::names::PATH_BYTES;
 use super::{Recency, Stat, State, Volume, WINDOW};
 use crate::freshness::{Need, Stamp};
 use crate::remote::Item;
-use crate::tree::{Folder, Inode, Node, Slot, Standing, is_a_name};
+use crate::tree::{Folder, Inode, Node, Slot, Standing, is_a_name, name_of};
 use crate::{Error, Result};
 
 /// About what a listing takes for each name. A lookup lists the whole folder once single lookups there have taken as long
@@ -281,6 +281,7 @@ impl State {
         if folder.others.changed > reading.tick || path != reading.folder {
             return Ok(false);
         }
+        let hides_paths = items.iter().any(|item| !is_a_name(name_of(&item.path)));
         let mut found = BTreeMap::from_iter(folder.slots.keys().map(|name| (name.clone(), None)));
         for item in items.into_iter().filter(|item| !self.pending.removals().has(&item.path)) {
             let name = &item.path[path.len()..];
@@ -296,6 +297,7 @@ impl State {
         folder.slots.retain(|_, slot| slot.inode.is_some() || slot.stamp != stamp);
         (folder.others, folder.new_names) = (Slot { stamp, changed, ..Slot::default() }, 0);
         folder.is_mixed = false;
+        folder.may_hide_paths |= hides_paths;
         Ok(true)
     }
 
@@ -308,11 +310,14 @@ impl State {
         }
         let (is_overtaken, is_local) = (slot.changed > reading.tick, self.is_decided_here(parent, name)?);
         let number = |stored: Option<crate::remote::Stored>| stored.map(|stored| stored.number);
+        let mut has_new_marker = false;
         let agrees = match (slot.inode.map(|inode| self.tree.node_mut(inode)).transpose()?, &item) {
             (Some(node), Some(item)) if node.folder.is_some() && node.path == item.path => {
-                let is_newer =
-                    number(item.stored) > number(node.stored) || (item.stored.is_none() && !is_overtaken);
-                if node.token.is_none() && is_newer && number(item.stored) != number(node.stored) {
+                // A recovery may take a marker back to an earlier version.
+                let is_newer = !is_overtaken || number(item.stored) > number(node.stored);
+                has_new_marker =
+                    node.token.is_none() && is_newer && number(item.stored) != number(node.stored);
+                if has_new_marker {
                     node.take_marker(item.stored);
                 }
                 true
@@ -320,6 +325,9 @@ impl State {
             (Some(node), Some(item)) => node.path == item.path && number(node.stored) == number(item.stored),
             (node, item) => node.is_none() && item.is_none(),
         };
+        if has_new_marker {
+            self.tree.folder_mut(parent)?.slot_mut(name).changed = self.tree.tick();
+        }
         // A slot that an update has left without a stamp may be older than what that update saw.
         let is_in_doubt = slot.stamp.is_none() && item.as_ref().is_none_or(|item| !item.path.ends_with('/'));
         if (is_overtaken && (!agrees || is_in_doubt)) || (is_local && !agrees) {

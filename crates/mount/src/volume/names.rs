@@ -7,7 +7,7 @@ use super::sending::SETTLE;
 use super::{Stat, State, Volume};
 use crate::journal::{Change, Contents, Event, Token};
 use crate::remote::{Save, Stored, is_of_leases};
-use crate::tree::{Inode, Node, Standing, folders_of, is_within, name_of, wall_time};
+use crate::tree::{Inode, Node, Standing, folders_of, is_a_name, is_within, name_of, wall_time};
 use crate::{Error, Result};
 
 pub const NAME_BYTES: usize = 255;
@@ -119,7 +119,11 @@ impl Volume {
         // The caller has looked the name up, and means the version that it found.
         let inode = self.state.lock().child_of_kind(parent, name, is_folder)?;
         if is_folder {
-            self.know_all(inode, self.usual_need()?).await?;
+            let names = self.know_all(inode, self.usual_need()?).await?;
+            if names.is_empty() && self.has_hidden_paths(inode).await? {
+                let why = "a folder here has paths that no disk can hold; `keel rm -r` removes them";
+                return Err(Error::Refused(Errno::NOTEMPTY, why.into()));
+            }
         }
         self.save_copy_across_rings(inode).await?;
         let mut state = self.state.lock();
@@ -129,6 +133,15 @@ impl Volume {
         }
         self.remove_with(&mut state, inode, Vec::new())?;
         self.note_departure(&mut state, parent)
+    }
+
+    async fn has_hidden_paths(&self, folder: Inode) -> Result<bool> {
+        if !self.state.lock().tree.folder(folder)?.1.may_hide_paths {
+            return Ok(false);
+        }
+        let path = self.path(folder)?;
+        let mut items = self.remote.list(&path, usize::MAX).await?.into_iter().flatten();
+        Ok(items.any(|item| !is_a_name(name_of(&item.path))))
     }
 
     /// `mv` syncs nothing before it removes what it has copied, and only the journal would then have the bytes.

@@ -1,11 +1,12 @@
 //! Taking up the changes that an earlier mount left.
 
 use futures_util::{StreamExt, TryStreamExt, stream};
+use keel::VersionNumber;
 
 use super::sending::Outcome;
 use super::{State, Volume};
 use crate::Result;
-use crate::journal::{Attempt, Change, Token};
+use crate::journal::{Attempt, Change, Notice, Token};
 use crate::remote::{Label, Stored};
 use crate::tree::{Inode, Node, ROOT, name_of, wall_time};
 
@@ -38,10 +39,11 @@ impl Volume {
     /// Learns of a save of this change that the log does not have. After a power cut it may be newer than all that the
     /// log has, and the change is then done.
     async fn catch_up(&self, token: Token) -> Result<()> {
-        let (path, replaces, in_doubt) = {
+        let (path, replaces, in_doubt, is_new_file) = {
             let mut state = self.state.lock();
             let change = &state.pending.entry(token).change;
-            (change.path.clone(), change.replaces, change.in_doubt.clone())
+            let is_new_file = change.replaces.is_none() && !change.is_removal && !change.path.ends_with('/');
+            (change.path.clone(), change.replaces, change.in_doubt.clone(), is_new_file)
         };
         let is_ours = |attempt| in_doubt.contains(&attempt) || !in_doubt.contains(&Attempt::FORGOTTEN);
         match self.last_own_save(&path, token).await? {
@@ -50,6 +52,13 @@ impl Volume {
             {
                 let saved = Outcome::Saved { revision: attempt.revision, number, content };
                 self.conclude(&mut self.state.lock(), token, saved, None)
+            }
+            // The save's label would have gone with its version, so nothing tells whose file was deleted.
+            None if is_new_file && !in_doubt.is_empty() && self.usage().forgets_soon => {
+                if let (VersionNumber(1..), false) = self.remote.latest(&path).await? {
+                    (self.settings.tell)(Notice::MaybeSavedAgain { path });
+                }
+                Ok(())
             }
             _ => Ok(()),
         }

@@ -412,7 +412,7 @@ impl Volume {
         }
         for (inode, path, stored) in nodes {
             let node = state.tree.node_mut(inode)?;
-            (node.path, node.stored) = (path, stored);
+            (node.path, node.stored, node.reader) = (path, stored, None);
         }
         self.move_name(state, rename)
     }
