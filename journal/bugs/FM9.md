@@ -1,6 +1,6 @@
 # FM9: one file that the quota refuses stops renames in the whole mount
 
-**State:** open
+**State:** no bug
 
 **Found by:** a model, testing the mount's fixes.
 
@@ -15,6 +15,8 @@ Since the fix of [MT22](MT22.md), no rename is saved ahead of a file that was cl
 ## Fix
 
 None. The calls are the same as those of `simulate > data; mv state/running state/done`, where the rename must fail. Limiting the rule to one process, or to one folder, would let that script announce data that Keel lacks. Holding the rename back with the file would let two sites both win it.
+
+Exempting a rename whose own process wrote its source, as `sed -i` does, was weighed too. `simulate > data; sed -i s/running/done/ notes/state` makes just the calls of this report, from the same processes, and Git writes its branch in that way. So no mount can let this rename through and keep MT22's rule. The manual gives the rule, the error is true, and nothing is lost. On a local disk, a file that has filled the quota fails `sed -i` too.
 
 ## Cost
 
