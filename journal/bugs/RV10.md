@@ -16,7 +16,7 @@ A version's labels replace all earlier ones, and a stream has no mode.
 
 ## Cost
 
-One read from the nearest server for each such save, unless it is on condition that the file is absent. A colleague's `chmod` that this server has not got yet is missed.
+One read from the nearest server for each such save, unless it is on condition that the file is absent. That missed a colleague's latest `chmod`, until [FC20](FC20.md).
 
 ## Tests
 

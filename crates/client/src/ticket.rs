@@ -18,13 +18,22 @@ pub struct Ticket {
 
 impl Ticket {
     pub fn new(file: &Key, request: RequestKey) -> Self {
-        let digest = Hash::of("keel/ticket/1", &(file, request)).0;
+        Self::in_domain("keel/ticket/1", file, request)
+    }
+
+    /// The ticket of a request whose condition is the client's own, and not the user's.
+    pub(crate) fn of_first_try(file: &Key, request: RequestKey) -> Self {
+        Self::in_domain("keel/first-try-ticket/1", file, request)
+    }
+
+    fn in_domain(domain: &'static str, file: &Key, request: RequestKey) -> Self {
+        let digest = Hash::of(domain, &(file, request)).0;
         Self { request, file_digest: u64::from_be_bytes(std::array::from_fn(|index| digest[index])) }
     }
 
     /// Whether the ticket is for this file. It is also false if any part of the ticket was mistyped.
     pub fn is_for(&self, file: &Key) -> bool {
-        *self == Self::new(file, self.request)
+        [Self::new(file, self.request), Self::of_first_try(file, self.request)].contains(self)
     }
 }
 
@@ -33,6 +42,14 @@ impl Error {
     /// given its ticket.
     pub fn without_ticket(self) -> Self {
         if let Self::Unknown { report, .. } = self { Self::Unavailable(report) } else { self }
+    }
+
+    /// See [`Ticket::of_first_try`].
+    pub(crate) fn of_first_try(mut self, file: &Key) -> Self {
+        if let Self::Unknown { request, .. } = &mut self {
+            *request = Ticket::of_first_try(file, request.request);
+        }
+        self
     }
 }
 

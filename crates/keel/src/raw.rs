@@ -3,6 +3,7 @@
 //! They show certificates, and speak S3's calls, so they work with the client's types and errors. Those may change with
 //! any release.
 
+mod clashes;
 mod creation;
 mod moves;
 mod restores;
@@ -198,23 +199,6 @@ impl Handle {
         let mut md5 = Md5::default();
         let staged = self.user.stage(key, md5.watch(source)).await?;
         Ok((staged, Metadata::from_iter(md5.into_label().await)))
-    }
-
-    /// Whether there is a folder at this key as recently as asked, and no file now. A disk cannot hold both.
-    pub async fn is_only_a_folder(&self, key: &Key, recency: Recency) -> Result<bool, Error> {
-        let look = async |reader: User, user: User| {
-            let inside = Key::new(key.project, format!("{}/", key.path));
-            if first_in(&reader, inside, recency).await?.is_none() {
-                return Ok(false);
-            }
-            let file = user.stat_stored(key, Pick::Latest, Recency::Fresh).await?.value;
-            Ok(file.is_none_or(|file| file.content.is_none()))
-        };
-        match look(self.reader.clone(), self.user.clone()).await {
-            // This only tells a save where to go.
-            Err(Error::Rewound { .. }) => look(self.reader.past_losses(), self.user.past_losses()).await,
-            found => found,
-        }
     }
 
     pub(crate) fn cache(&self) -> &Cache {

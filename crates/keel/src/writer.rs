@@ -3,7 +3,7 @@
 use std::io;
 
 use bytes::Bytes;
-use keel_client::{Attributes, Certified, Error as Cause, Md5, SignedUpdate, Staged, origin_of};
+use keel_client::{Attributes, Certified, Error as Cause, Md5, Staged, origin_of};
 use keel_proof::content::CHUNK_BYTES;
 use keel_proof::{Certificate, Condition, Key, Metadata, Outcome, VersionNumber};
 use tokio::io::{AsyncWriteExt, DuplexStream};
@@ -95,9 +95,7 @@ impl Writer {
                 _ = pipe.shutdown().await;
                 let (staged, labels) = finish(staging).await?;
                 self.metadata.extend(labels);
-                self.keel.user.keep_mode(&self.key, self.condition, &mut self.metadata).await?;
-                let (user, Self { key, condition, metadata, .. }) = (&self.keel.user, &self);
-                self.submit(user.prepare_staged(key, staged, *condition, metadata.clone())).await
+                self.submit(async { Ok(staged) }).await
             }
         }
     }
@@ -110,27 +108,30 @@ impl Writer {
         let mut md5 = Md5::default();
         md5.update(&bytes);
         self.metadata.extend(md5.into_label().await);
-        self.keel.user.keep_mode(&self.key, self.condition, &mut self.metadata).await?;
-        self.submit(self.keel.user.prepare_save(&self.key, bytes, self.condition, self.metadata.clone()))
-            .await
+        self.submit(self.keel.user.stage_bytes(&self.key, bytes)).await
     }
 
     /// The copy keeps its source's labels, and so its MD5. A link keeps the record of who chose its target.
-    pub(crate) async fn commit_copy(self, reader: &Reader) -> Result<Saved> {
+    pub(crate) async fn commit_copy(mut self, reader: &Reader) -> Result<Saved> {
         let source = &reader.source;
         let (user, version) = (&self.keel.user, reader.entry().version.as_ref());
-        let mut metadata = version.map(|version| version.metadata.clone()).unwrap_or_default();
-        user.label_copy(version.and_then(origin_of), source.content.size, &mut metadata);
+        self.metadata = version.map(|version| version.metadata.clone()).unwrap_or_default();
+        user.label_copy(version.and_then(origin_of), source.content.size, &mut self.metadata);
         let staged = user.stage_copy(&source.key, source.content, &self.key).await?;
-        self.submit(user.prepare_staged(&self.key, staged, self.condition, metadata)).await
+        self.submit(async { Ok(staged) }).await
     }
 
-    async fn submit(
-        &self,
-        prepare: impl Future<Output = std::result::Result<SignedUpdate, Cause>>,
-    ) -> Result<Saved> {
+    async fn submit(&self, stage: impl Future<Output = std::result::Result<Staged, Cause>>) -> Result<Saved> {
         self.keel.reader.begin_fresh_round(self.key.project);
-        self.keel.updating(async { Saved::of(self.keel.user.submit(&prepare.await?).await?) }).await
+        let (user, key) = (&self.keel.user, &self.key);
+        let update = async {
+            let staged = &stage.await?;
+            let save = |condition, labels| async move {
+                user.submit(&user.prepare_staged(key, staged.clone(), condition, labels).await?).await
+            };
+            Saved::of(user.keeping_mode(key, self.condition, self.metadata.clone(), save).await?)
+        };
+        self.keel.updating(update).await
     }
 
     fn start_staging(&self) -> (DuplexStream, Staging) {

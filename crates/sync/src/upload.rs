@@ -3,9 +3,10 @@
 use std::fs;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
+use std::sync::atomic::{AtomicBool, Ordering};
 
 use anyhow::{Context, Result, ensure};
-use keel_client::{Attributes, Kind, Md5, SignedUpdate, Staged, Timestamp, User};
+use keel_client::{Attributes, Error, Kind, Md5, SignedUpdate, Staged, Timestamp, User};
 use keel_proof::{Condition, Key, Metadata, Outcome, VersionNumber};
 use tokio::io::AsyncRead;
 
@@ -103,14 +104,14 @@ pub async fn upload(
     upload_noting(user, source, to, condition, labels, |_| Ok(())).await
 }
 
-/// As [`upload`], and calls `note` before the request is sent.
+/// As [`upload`], and calls `note` before each request is sent.
 pub(crate) async fn upload_noting(
     user: &User,
     source: &Source,
     to: &Remote,
     condition: Condition,
     labels: &Metadata,
-    note: impl FnOnce(&SignedUpdate) -> Result<()>,
+    note: impl Fn(&SignedUpdate) -> Result<(), Error>,
 ) -> Result<Copied> {
     let (key, mut md5) = (to.key(), Md5::default());
     let (staged, state) = source.stage(user, &key, &mut md5).await?;
@@ -128,12 +129,20 @@ pub(crate) async fn upload_noting(
     if state.attributes.kind == Kind::File {
         metadata.extend(labels.clone());
     }
-    if !matches!(source, Source::Keel(_)) {
-        user.keep_mode(&key, condition, &mut metadata).await.context("not saved")?;
-    }
-    let update = user.prepare_staged(&key, staged, condition, metadata).await?;
-    note(&update)?;
-    let outcome = user.submit(&update).await?;
+    // Any other error is of a read of the permissions.
+    let (has_save_failed, key, staged, note) = (&AtomicBool::new(false), &key, &staged, &note);
+    let save = |condition, labels| async move {
+        let submit = async {
+            let update = user.prepare_staged(key, staged.clone(), condition, labels).await?;
+            note(&update)?;
+            user.submit(&update).await
+        };
+        submit.await.inspect_err(|_| has_save_failed.store(true, Ordering::Relaxed))
+    };
+    let outcome = match user.keeping_mode(key, condition, metadata, save).await {
+        outcome if has_save_failed.load(Ordering::Relaxed) => outcome?,
+        outcome => outcome.context("not saved")?,
+    };
     // Another writer has created the same folder, which is not a real conflict.
     if is_folder && matches!(outcome.value, Outcome::Conflict { live: true, .. }) {
         return Ok(copied(Done::Exists(to.address.clone()), None));

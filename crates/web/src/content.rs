@@ -102,10 +102,11 @@ pub async fn upload(target: Target, Query(seen): Query<Seen>, body: Body) -> Res
     let (user, key) = (target.user(), &target.key);
     let _share = target.account.budget.for_upload(body.size_hint().upper()).await;
     let bytes = StreamReader::new(body.into_data_stream().map_err(io::Error::other));
-    let (staged, mut labels) = target.account.stage(key, bytes).await?;
-    user.keep_mode(key, seen.condition(), &mut labels).await?;
-    let request = user.prepare_staged(key, staged, seen.condition(), labels).await?;
-    let outcome = user.submit(&request).await?;
+    let (ref staged, labels) = target.account.stage(key, bytes).await?;
+    let save = |condition, labels| async move {
+        user.submit(&user.prepare_staged(key, staged.clone(), condition, labels).await?).await
+    };
+    let outcome = user.keeping_mode(key, seen.condition(), labels, save).await?;
     Ok(pages::receipt(&target, outcome.saved()?, &outcome))
 }
 

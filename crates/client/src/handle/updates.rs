@@ -6,6 +6,7 @@
 use std::sync::atomic::Ordering;
 
 use bytes::Bytes;
+use keel_proof::VersionNumber;
 use keel_proof::{Blob, Condition, Invalid, Key, Metadata, Op, Order, Outcome, ProjectId, Refusal};
 
 use super::room::is_share_full;
@@ -28,22 +29,46 @@ impl User {
         self.submit(&self.prepare_save(key, bytes, condition, Metadata::new()).await?).await
     }
 
-    /// Gives a save that brings no permissions those of the file that it replaces, so that a private file stays private.
-    pub async fn keep_mode(
+    /// Has `save` sign and submit a save. If that brings no permissions, it gets those of the file that it replaces, so that a
+    /// private file stays private.
+    ///
+    /// The nearest server may lag, so the save is first made on condition that it replaces the version which that server
+    /// showed. If it does not, the permissions are read fresh, and `save` is called again.
+    pub async fn keeping_mode<F: Future<Output = Result<Certified<Outcome>, Error>>>(
         &self,
         key: &Key,
         condition: Condition,
-        labels: &mut Metadata,
-    ) -> Result<(), Error> {
+        labels: Metadata,
+        save: impl Fn(Condition, Metadata) -> F,
+    ) -> Result<Certified<Outcome>, Error> {
         if condition == Condition::Absent
-            || Attributes::of_labels("", 1, labels).mode.is_some()
+            || Attributes::of_labels("", 1, &labels).mode.is_some()
             || key.path.ends_with('/')
         {
-            return Ok(());
+            return save(condition, labels).await;
         }
-        let mut found = Box::pin(self.stat(key, Pick::Latest, Recency::NEVER_BACKWARD)).await;
+        let with = |mode: Metadata| Metadata::from_iter(labels.clone().into_iter().chain(mode));
+        let (shown, mode) = Box::pin(self.mode_of(key, Recency::NEVER_BACKWARD)).await?;
+        match shown.map(Condition::Version) {
+            Some(shown) if shown == condition => return save(condition, with(mode)).await,
+            Some(shown) if condition == Condition::Always => {
+                let outcome = save(shown, with(mode)).await.map_err(|error| error.of_first_try(key))?;
+                if !matches!(outcome.value, Outcome::Conflict { .. }) {
+                    return Ok(outcome);
+                }
+            }
+            _ => {}
+        }
+        let (_, mode) = Box::pin(self.before_update().mode_of(key, Recency::Fresh)).await?;
+        save(condition, with(mode)).await
+    }
+
+    /// The number of a file's latest version, if this user can rely on it, and the label with its permissions.
+    async fn mode_of(&self, key: &Key, recency: Recency) -> Result<(Option<VersionNumber>, Metadata), Error> {
+        let mut found = self.stat(key, Pick::Latest, recency).await;
+        let number = found.as_ref().ok().map(|found| found.as_ref().map_or(VersionNumber(0), |it| it.number));
         if matches!(found, Err(Error::Rewound { .. })) {
-            found = Box::pin(self.past_losses().stat(key, Pick::Latest, Recency::NEVER_BACKWARD)).await;
+            found = self.past_losses().stat(key, Pick::Latest, recency).await;
         }
         let old = match found {
             Err(error) if error.class() == Class::Unavailable => return Err(error),
@@ -51,8 +76,12 @@ impl User {
             found => found.ok().and_then(|found| found.value),
         };
         let old = old.map(|old| Attributes::of_version(&key.path, &old)).filter(|old| old.kind == Kind::File);
-        labels.extend(old.into_iter().flat_map(|old| Attributes { modified: None, ..old }.to_labels()));
-        Ok(())
+        Ok((number, old.map(|old| Attributes { modified: None, ..old }.to_labels()).unwrap_or_default()))
+    }
+
+    /// The same user, for the reads that must come before an update. They wait for as long as the update would.
+    pub fn before_update(&self) -> Self {
+        self.with_patience(self.patience.unwrap_or(UPDATE_PATIENCE))
     }
 
     pub async fn delete(&self, key: &Key, condition: Condition) -> Result<Certified<Outcome>, Error> {
@@ -127,9 +156,13 @@ impl User {
                 "that request was not for this file, or is mistyped",
             )));
         }
-        let request = ticket.request;
+        let (request, is_first_try) = (ticket.request, ticket == Ticket::of_first_try(key, ticket.request));
+        let done = self.run(key, Operation::Recall { key: key.clone(), request }, READ_PATIENCE).await;
         let outcome =
-            outcome(self.run(key, Operation::Recall { key: key.clone(), request }, READ_PATIENCE).await?);
+            outcome(done.map_err(|error| if is_first_try { error.of_first_try(key) } else { error })?);
+        if is_first_try && matches!(outcome.value, Outcome::Conflict { .. }) {
+            return Err(Error::Expired);
+        }
         // That refusal says nothing of the project's quota. Its author would have brought room, and tried again.
         if is_share_full(&outcome, key.project) { Err(Error::Expired) } else { Ok(outcome) }
     }

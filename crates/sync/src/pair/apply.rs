@@ -323,9 +323,9 @@ impl Applier<'_> {
         self.pair.record.borrow_mut().note(name, agreed);
     }
 
-    fn note_sent(&self, name: &str, update: &SignedUpdate) -> Result<()> {
+    fn note_sent(&self, name: &str, update: &SignedUpdate) -> Result<(), Error> {
         let noted = self.pair.record.borrow_mut().sent.note(name, update.request_key().id);
-        noted.context("cannot write the sync's record")
+        noted.map_err(Error::io("cannot write the sync's record"))
     }
 
     fn local_path(&self, name: &str, kind: Kind) -> Result<LocalPath> {

@@ -170,9 +170,7 @@ async fn pairs(
         usage(format!("{source} is a folder; use -r"))
     } else if to == *source {
         usage("the source and the destination are the same file")
-    } else if !destination.is_folder()
-        && user_ctx.is_only_a_folder(&user_ctx.key(&to).await?, Recency::Fresh).await?
-    {
+    } else if !destination.is_folder() && user_ctx.is_only_a_folder(&user_ctx.key(&to).await?).await? {
         usage(format!("{to} is a folder; to move the file into it, end the address with /"))
     } else {
         Ok(vec![(user_ctx.find(source, None).await?.0, to)])

@@ -142,3 +142,55 @@ fn a_save_that_brings_no_mode_keeps_the_files() {
     );
     assert_eq!(modes, "600\n644\n644\n");
 }
+
+#[test]
+fn a_copy_within_keel_that_brings_no_mode_keeps_the_files() {
+    let modes = Shell::new(&Cluster::start()).script(
+        "umask 022; mkdir d; echo 1 | tee d/copied > d/synced; chmod 600 d/*
+         (keel cp -r d keel://demo/d; echo 2 | keel cp - keel://demo/from/synced; keel cp keel://demo/from/synced keel://demo/d/copied
+          keel sync --force keel://demo/from keel://demo/d; keel sync keel://demo/from keel://demo/d | grep 'nothing to do'
+          echo 3 | keel cp - keel://demo/from/synced; keel sync keel://demo/from keel://demo/d; keel cp -r keel://demo/d back) > log
+         stat -c %a back/copied back/synced",
+    );
+    assert_eq!(modes, "600\n600\n");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_save_that_brings_no_mode_keeps_one_that_its_read_missed() {
+    let cluster = Cluster::start();
+    let (shell, user) = (&Shell::new(&cluster), &cluster.profile().connect().unwrap());
+    shell.script("echo 1 > token; chmod 666 token; keel cp token keel://demo/d/");
+    let key = &keel_proof::Key::new(user.client().project("demo").await.unwrap().id, "d/token");
+    let is_first = &std::cell::Cell::new(true);
+    let save = |condition, labels| async move {
+        if is_first.take() {
+            shell.script("chmod 600 token; keel cp token keel://demo/d/");
+        }
+        user.submit(&user.prepare_save(key, "2".into(), condition, labels).await?).await
+    };
+    let outcome = user.keeping_mode(key, keel_proof::Condition::Always, Default::default(), save).await;
+    assert_eq!(outcome.unwrap().saved().unwrap().0, 3);
+    assert_eq!(
+        shell.script("keel cp -r keel://demo/d back > log; stat -c %a back/token; cat back/token"),
+        "600\n2"
+    );
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_save_with_no_condition_is_never_said_to_have_met_a_conflict() {
+    use keel_client::Error;
+    let (cluster, always) = (Cluster::start(), keel_proof::Condition::Always);
+    let user = &cluster.profile().connect().unwrap().with_patience(crate::harness::PATIENCE);
+    let key = &keel_proof::Key::new(user.client().project("demo").await.unwrap().id, "token");
+    // Another save comes first, and the answer is lost.
+    let save = |condition, labels| async move {
+        user.save(key, "1".into(), always).await?;
+        let update = user.prepare_save(key, "2".into(), condition, labels).await?;
+        user.submit(&update)
+            .await
+            .and(Err(Error::Unknown { request: update.ticket(), report: Default::default() }))
+    };
+    let saved = user.keeping_mode(key, always, Default::default(), save).await;
+    let Err(Error::Unknown { request, .. }) = saved else { panic!("{saved:?}") };
+    assert!(matches!(user.recall(key, request).await, Err(Error::Expired)));
+}

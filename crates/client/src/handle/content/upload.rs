@@ -84,13 +84,15 @@ impl User {
         condition: Condition,
         metadata: Metadata,
     ) -> Result<SignedUpdate, Error> {
-        let staged = if bytes.len() as u64 <= Encoder::chunk_bytes(key.project) {
-            self.stage_chunk(key, bytes).await?
-        } else {
-            let stage = || Box::pin(self.stage_sized(key, Some(bytes.len() as u64), &bytes[..]));
-            resend_if_lost(stage().await, stage).await?
-        };
-        self.prepare_staged(key, staged, condition, metadata).await
+        self.prepare_staged(key, self.stage_bytes(key, bytes).await?, condition, metadata).await
+    }
+
+    pub async fn stage_bytes(&self, key: &Key, bytes: Bytes) -> Result<Staged, Error> {
+        if bytes.len() as u64 <= Encoder::chunk_bytes(key.project) {
+            return self.stage_chunk(key, bytes).await;
+        }
+        let stage = || Box::pin(self.stage_sized(key, Some(bytes.len() as u64), &bytes[..]));
+        resend_if_lost(stage().await, stage).await
     }
 
     pub async fn prepare_staged(

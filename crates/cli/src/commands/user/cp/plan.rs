@@ -7,7 +7,7 @@ use std::os::unix::ffi::OsStrExt;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, anyhow};
-use keel_client::{Attributes, Class, Error, Kind, Recency, printable};
+use keel_client::{Attributes, Class, Error, Kind, printable};
 use keel_proof::Condition;
 use keel_sync::{Entry, Excludes, Exclusions, Listing, LocalPath, OutwardLink, Remote, Source, Stored};
 
@@ -263,7 +263,7 @@ fn names_a_folder(destination: &Place) -> Result<bool> {
 /// Whether Keel has a folder at this address, and no file. As with the system's `cp`, a file then goes into it.
 async fn is_only_a_folder(user_ctx: &UserCtx, address: &Address) -> Result<bool> {
     let key = user_ctx.key_to_save(address).await?;
-    match user_ctx.is_only_a_folder(&key, Recency::NEVER_BACKWARD).await {
+    match user_ctx.is_only_a_folder(&key).await {
         // The save itself says why this user may not, or that there is no such project.
         Err(error) if matches!(error.class(), Class::Denied | Class::NotFound) => Ok(false),
         found => found.with_context(|| format!("not saved: cannot tell whether {address} is a folder")),
