@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use ignore::Match;
 use ignore::gitignore::{Gitignore, GitignoreBuilder};
 
@@ -95,8 +95,10 @@ impl Exclusions {
 
 /// A line of Git's, as the crate must get it to read it alike. What it cannot read alike is refused.
 fn as_glob(line: &str) -> Result<String> {
-    let line = line.trim_end_matches('\r');
-    let line = if line.ends_with("\\ ") { line } else { line.trim_end() };
+    let line = line.strip_suffix('\r').unwrap_or(line);
+    let bare = line.trim_end_matches(' ');
+    let is_space_escaped = bare != line && (bare.len() - bare.trim_end_matches('\\').len()) % 2 == 1;
+    let line = &line[..bare.len() + usize::from(is_space_escaped)];
     if line.starts_with('#') {
         return Ok(line.into());
     }
@@ -108,10 +110,27 @@ fn as_glob(line: &str) -> Result<String> {
                 ensure!(!glob.ends_with('['), "classes such as [:digit:] are not known; write [0-9]")
             }
             (']', Some(at)) if !matches!(&glob[at..], "[" | "[!" | "[^") => class_begins = None,
+            ('\\', Some(_)) => {
+                bail!("a backslash within brackets is not known; put ] first there, and - last")
+            }
             (_, Some(_)) => {}
+            ('*', None) if letters.as_str().starts_with('*') => {
+                let (before, after) =
+                    (glob.strip_prefix('!').unwrap_or(&glob), letters.as_str().trim_start_matches('*'));
+                let begins_part = before.is_empty() || before.ends_with('/');
+                let ends_part = after.is_empty() || after.starts_with('/');
+                ensure!(
+                    begins_part || !after.starts_with('/') || after == "/",
+                    "a**/b can be read in two ways; write a*/b, or a*/**/b"
+                );
+                glob += if begins_part && ends_part { "**" } else { "*" };
+                letters = after.chars();
+                continue;
+            }
             ('[', None) => class_begins = Some(glob.len()),
             ('\\', None) => {
-                glob.extend(['\\'].into_iter().chain(letters.next()));
+                let escaped = letters.next().context("it ends in a backslash")?;
+                glob.extend(['\\'].into_iter().filter(|_| !escaped.is_whitespace()).chain([escaped]));
                 continue;
             }
             ('{' | '}', None) => {
@@ -123,6 +142,11 @@ fn as_glob(line: &str) -> Result<String> {
         }
         glob.push(letter);
     }
+    // The crate would trim any white space at the end.
+    if let Some(last) = glob.chars().next_back().filter(|last| last.is_whitespace()) {
+        glob.insert(glob.len() - last.len_utf8(), '{');
+        glob.push('}');
+    }
     Ok(glob)
 }
 
@@ -133,7 +157,13 @@ mod tests {
 
     use super::*;
 
-    const FILES: [&str; 17] = [
+    const FILES: [&str; 23] = [
+        "Icon\r",
+        "Icon/logo",
+        "tab\t",
+        "tab",
+        "hard\u{a0}",
+        "end\\",
         "a.tmp",
         "a.csv",
         "keep.log",
@@ -172,6 +202,14 @@ mod tests {
         sets.extend([
             vec!["secret.key "],
             vec!["end\\ "],
+            vec!["end\\  "],
+            vec!["end\\\\ "],
+            vec!["Icon\r\r"],
+            vec!["tab\t"],
+            vec!["hard\u{a0}"],
+            vec!["***/b"],
+            vec!["x/***/b"],
+            vec!["**.log", "bui**"],
             vec!["\u{feff}*.log\r\n# a, {b,c}\r\n\r\n!keep.log\r\n"],
         ]);
         for set in sets {
@@ -185,7 +223,7 @@ mod tests {
 
     #[test]
     fn a_pattern_that_cannot_be_read_as_in_git_is_refused() {
-        for pattern in ["*.{key,pem}", "[[:digit:]]*", "[a", "a\\"] {
+        for pattern in ["*.{key,pem}", "[[:digit:]]*", "[a", "a\\", "run[_\\-z]1", "a[\\]]b", "foo**/baz"] {
             assert!(Excludes::new(&[pattern]).is_err(), "{pattern}");
         }
     }
