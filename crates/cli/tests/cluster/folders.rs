@@ -3,6 +3,7 @@
 mod copies;
 mod links;
 mod mounts;
+mod outages;
 
 use std::os::unix::fs::PermissionsExt;
 use std::os::unix::net::UnixListener;

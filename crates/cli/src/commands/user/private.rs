@@ -241,8 +241,9 @@ pub fn remark(Access { right, role, .. }: &Access) -> &'static str {
 
 /// Adds the keyring to `keel project show`.
 pub async fn describe(user_ctx: &UserCtx, name: &str, project: ProjectId, line: &mut Line) -> Result<()> {
+    let (user, recency) = (&user_ctx.user, user_ctx.recency);
     let (now, rings) =
-        tokio::try_join!(user_ctx.user.key_holders(project), user_ctx.user.members(project, Recency::Fresh))?;
+        tokio::try_join!(user.key_holders_as_of(project, recency), user.members(project, recency))?;
     let fingerprint = now.fingerprint.map(|fingerprint| fingerprint.to_string());
     let mut rows = vec![
         ("private", format!("{} hold its key, listed below", now.holders.len())),

@@ -39,7 +39,11 @@ type Restored = (Log, Option<Certified<Outcome>>);
 
 impl User {
     pub async fn key_holders(&self, project: ProjectId) -> Result<KeyHolders, Error> {
-        let keyring = self.read_keyring(project, Recency::Fresh).await?.keyring;
+        self.key_holders_as_of(project, Recency::Fresh).await
+    }
+
+    pub async fn key_holders_as_of(&self, project: ProjectId, recency: Recency) -> Result<KeyHolders, Error> {
+        let keyring = self.read_keyring(project, recency).await?.keyring;
         let fingerprint = keyring.fingerprint().filter(|_| self.require_accepted(project).is_ok());
         Ok(KeyHolders { holders: keyring.holders().clone(), fingerprint })
     }
