@@ -179,11 +179,20 @@ impl User {
         old: &Version,
         latest: VersionNumber,
     ) -> Result<Certified<Outcome>, Error> {
-        let condition = Condition::Version(latest);
-        let Some(content) = old.content else { return self.delete(key, condition).await };
-        let staged = self.stage_copy(key, content, key).await?;
-        let mut metadata = old.metadata.clone();
-        self.label_copy(crate::origin_of(old), content.size, &mut metadata);
+        let Some(content) = old.content else { return self.delete(key, Condition::Version(latest)).await };
+        self.restore_staged(key, old, latest, self.stage_copy(key, content, key).await?).await
+    }
+
+    /// As [`Self::restore`], with a copy of the content of `old`.
+    pub async fn restore_staged(
+        &self,
+        key: &Key,
+        old: &Version,
+        latest: VersionNumber,
+        staged: crate::Staged,
+    ) -> Result<Certified<Outcome>, Error> {
+        let (condition, mut metadata) = (Condition::Version(latest), old.metadata.clone());
+        self.label_copy(crate::origin_of(old), old.size(), &mut metadata);
         self.submit(&self.prepare_staged(key, staged, condition, metadata).await?).await
     }
 

@@ -83,11 +83,11 @@ pub async fn run(user_ctx: &UserCtx, args: &Args) -> Result<()> {
             noted::add(user_ctx, &user_ctx.key(&args.address).await?, moment, versions).await?;
         }
     }
-    carry_out(user_ctx, &restores, "restored", args.dry_run, &mut batch).await?;
+    carry_out(user_ctx, &restores, "restored", args, &mut batch).await?;
     // Delete only if every restore worked. A file that was moved since that time may be the only copy of a file
     // that did not come back.
     if !batch.has_errors() {
-        carry_out(user_ctx, &deletes, "deleted", args.dry_run, &mut batch).await?;
+        carry_out(user_ctx, &deletes, "deleted", args, &mut batch).await?;
     } else if !deletes.is_empty() && !user_ctx.json {
         note!("keel: nothing is deleted, because not every file can be brought back");
     }
@@ -136,14 +136,14 @@ async fn carry_out(
     user_ctx: &UserCtx,
     steps: &[Step],
     did: &str,
-    dry_run: bool,
+    args: &Args,
     batch: &mut Batch<'_>,
 ) -> Result<()> {
-    if dry_run {
+    if args.dry_run {
         return user_ctx.show(steps.iter().map(Step::describe));
     }
     let sizes = steps.iter().map(|step| step.old.as_ref().map_or(0, Version::size)).collect();
-    batch.run(sizes, steps.iter().map(|step| step.apply(user_ctx))).await;
+    batch.run(sizes, steps.iter().map(|step| step.apply(user_ctx, args.at))).await;
     batch.summarize(did);
     Ok(())
 }
@@ -251,10 +251,19 @@ impl Step {
         Line { text, json: json!({ "url": address.url(), "outcome": outcome, "restored": number }) }
     }
 
-    async fn apply(&self, user_ctx: &UserCtx) -> Result<Line> {
+    async fn apply(&self, user_ctx: &UserCtx, moment: Option<Time>) -> Result<Line> {
         let Self { address, old, latest } = self;
-        let Some(old) = old else { return rm::delete(user_ctx, address, Condition::Version(*latest)).await };
-        let outcome = user_ctx.user.restore(&user_ctx.key(address).await?, old, *latest).await;
+        let Some((old, content)) = old.as_ref().and_then(|old| Some((old, old.content?))) else {
+            return rm::delete(user_ctx, address, Condition::Version(*latest)).await;
+        };
+        let (user, key) = (&user_ctx.user, &user_ctx.key(address).await?);
+        let staged = user.stage_copy(key, content, key).await.with_context(|| address.to_string())?;
+        // The same bytes have another root under a private project's next key.
+        if let Some(moment) = moment.filter(|_| staged.content != content) {
+            let copy = Version { content: Some(staged.content), ..old.clone() };
+            noted::add(user_ctx, key, moment, [(&*key.path, &copy)].into_iter()).await?;
+        }
+        let outcome = user.restore_staged(key, old, *latest, staged).await;
         let line = outcome.and_then(|outcome| {
             show::update(&user_ctx.user.client().directory(), "saved", address, &outcome)
         });

@@ -40,12 +40,13 @@ pub async fn add(
         return Ok(());
     }
     let path = place(user_ctx, key.project, moment);
-    let write = || {
+    let failure = format!("cannot write {}", path.display());
+    let write = move || {
         fs::create_dir_all(path.with_file_name(""))?;
         let mut file = File::options().create(true).append(true).open(&path)?;
         file.write_all(text.as_bytes()).and_then(|()| file.sync_data())
     };
-    write().with_context(|| format!("cannot write {}", path.display()))
+    tokio::task::spawn_blocking(write).await?.context(failure)
 }
 
 fn place(user_ctx: &UserCtx, project: ProjectId, moment: Time) -> PathBuf {
