@@ -38,7 +38,7 @@ def files_in(folder: Path, own: Path) -> Iterator[tuple[Path, bool, bytes]]:
             yield path, True, blake3(os.readlink(bytes(path)))
         elif path.is_dir():
             yield from files_in(path, own)
-        elif not path.samefile(own):
+        elif own.is_symlink() or path.resolve() != own.resolve():
             require(path.is_file(), f"no snapshot can have {path}")
             yield path, False, blake3(path.read_bytes())
 

@@ -33,6 +33,10 @@ pub fn document_in(file: &[u8]) -> Vec<u8> {
     lines[heading..=heading + length].join("\n").into()
 }
 
+pub fn is_only_a_document(file: &[u8]) -> bool {
+    String::from_utf8_lossy(&document_in(file)).split_whitespace().eq(UTF_8.decode(file).0.split_whitespace())
+}
+
 /// Refuses a name for a new document if it holds anything but a document of these kinds, since that may be a last copy.
 pub fn require_replaceable(path: &Path, kinds: &[&str]) -> Result<()> {
     if !fs::metadata(path).is_ok_and(|found| found.is_file() && found.len() > 0) {

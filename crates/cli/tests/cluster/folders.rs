@@ -1,6 +1,7 @@
 //! A folder comes back as it went in, and a download stays in its folder. These need git and Python.
 
 mod copies;
+mod documents;
 mod links;
 mod mounts;
 mod outages;

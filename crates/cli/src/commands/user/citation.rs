@@ -2,8 +2,7 @@
 
 use std::fs;
 use std::os::unix::ffi::OsStrExt;
-use std::os::unix::fs::MetadataExt;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result};
 use keel_client::split_name;
@@ -17,6 +16,7 @@ use super::certificate::{describe_project, with_project};
 use super::exit::{mismatch, usage};
 use super::show::{self, Line};
 use super::user_ctx::UserCtx;
+use crate::commands::files;
 
 pub async fn export(user_ctx: &UserCtx, folder: &Address, file: &Path) -> Result<()> {
     let (reader, key) = user_ctx.reader(folder).await?;
@@ -29,13 +29,13 @@ pub async fn export(user_ctx: &UserCtx, folder: &Address, file: &Path) -> Result
     }])
 }
 
-/// Fails unless the folder has exactly the cited files. The citation's own `file` may lie among them.
+/// Fails unless the folder has exactly the cited files. The citation's own `file` may lie among them, if it holds nothing else.
 pub fn check_folder(citation: &Citation, proven: &ProvenCitation, top: &Path, file: &Path) -> Result<()> {
     let shown = LocalPath::top(top);
     if !top.is_dir() {
         return usage(format!("the certificate is of a folder, and {shown} is none"));
     }
-    let files = files_in(top, &fs::metadata(file)?)?;
+    let files = files_in(top, own_name(top, file)?.as_deref())?;
     let (found, cited) = (files.len() as u64, proven.cited.files);
     if id_of(files) == citation.id {
         return Ok(());
@@ -50,8 +50,16 @@ pub fn check_folder(citation: &Citation, proven: &ProvenCitation, top: &Path, fi
     ))
 }
 
+/// Where the citation lies below `top`. The user has typed that name, so a link there is not followed.
+fn own_name(top: &Path, file: &Path) -> Result<Option<PathBuf>> {
+    if !file.symlink_metadata()?.is_file() || !files::is_only_a_document(&fs::read(file)?) {
+        return Ok(None);
+    }
+    Ok(file.canonicalize()?.strip_prefix(top.canonicalize()?).ok().map(|name| top.join(name)))
+}
+
 /// Every file and link below `top`. Nothing is left out but `own`, since anything else may change what a program reads.
-fn files_in(top: &Path, own: &fs::Metadata) -> Result<Vec<CitedFile>> {
+fn files_in(top: &Path, own: Option<&Path>) -> Result<Vec<CitedFile>> {
     let (mut folders, mut files) = (vec![top.to_owned()], Vec::new());
     while let Some(folder) = folders.pop() {
         for entry in
@@ -62,7 +70,7 @@ fn files_in(top: &Path, own: &fs::Metadata) -> Result<Vec<CitedFile>> {
             let found = path.symlink_metadata().with_context(unreadable)?;
             if found.is_dir() {
                 folders.push(path);
-            } else if (found.dev(), found.ino()) != (own.dev(), own.ino()) {
+            } else if Some(&*path) != own {
                 let is_link = found.is_symlink();
                 let Some(name) = path.strip_prefix(top)?.to_str().filter(|_| is_link || found.is_file())
                 else {
