@@ -1,13 +1,14 @@
 //! Reading and writing the files that people pass to each other, such as invitations, orders and key backups.
 
 use std::fs;
+use std::io::ErrorKind::{InvalidInput, PermissionDenied, Unsupported};
 use std::io::{Read, Write};
+use std::os::unix::fs::PermissionsExt;
 use std::path::Path;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, bail};
 use encoding_rs::UTF_8;
 use keel_proof::Document;
-use tempfile::NamedTempFile;
 
 use super::user::exit::usage;
 
@@ -39,6 +40,7 @@ pub fn is_only_a_document(file: &[u8]) -> bool {
 
 /// Refuses a name for a new document if it holds anything but a document of these kinds, since that may be a last copy.
 pub fn require_replaceable(path: &Path, kinds: &[&str]) -> Result<()> {
+    require_folder_of(path)?;
     if !fs::metadata(path).is_ok_and(|found| found.is_file() && found.len() > 0) {
         return Ok(());
     }
@@ -52,17 +54,41 @@ pub fn require_replaceable(path: &Path, kinds: &[&str]) -> Result<()> {
     usage(format!("{} exists already, and is no {}; choose another name", path.display(), kinds.join(" or ")))
 }
 
-/// Writes a file atomically and durably. Only its owner can read it.
+/// Refuses a new file's name if its folder is missing. That may be a disk which is not plugged in.
+pub fn require_folder_of(path: &Path) -> Result<()> {
+    match path.parent().filter(|folder| *folder != Path::new("") && matches!(folder.try_exists(), Ok(false)))
+    {
+        Some(folder) => bail!("cannot write {}: there is no folder {}", path.display(), folder.display()),
+        None => Ok(()),
+    }
+}
+
+/// Writes a file atomically and durably, in a folder that exists. Only its owner can read it.
 pub fn write(path: &Path, text: &str) -> Result<()> {
-    let steps = || {
-        let path = std::path::absolute(path)?;
-        let folder = path.parent().context("it is no file's name")?;
-        fs::create_dir_all(folder)?;
-        let mut draft = NamedTempFile::new_in(folder)?;
-        draft.write_all(text.as_bytes())?;
-        draft.as_file().sync_all()?;
-        draft.persist(&path)?;
-        anyhow::Ok(fs::File::open(folder)?.sync_all()?)
+    replace(path, text, 0o600).with_context(|| format!("cannot write {}", path.display()))
+}
+
+/// As [`write()`], for a file that holds no secret. A link is followed, and a device or a pipe is written to.
+pub fn write_public(path: &Path, text: &str) -> Result<()> {
+    let steps = || match fs::metadata(path) {
+        Ok(old) if old.is_file() => replace(&path.canonicalize()?, text, old.permissions().mode() & 0o666),
+        Ok(_) => Ok(fs::write(path, text)?),
+        Err(_) => replace(path, text, 0o666),
     };
     steps().with_context(|| format!("cannot write {}", path.display()))
+}
+
+fn replace(path: &Path, text: &str, mode: u32) -> Result<()> {
+    let path = std::path::absolute(path)?;
+    let folder = path.parent().context("it is no file's name")?;
+    let mut draft =
+        tempfile::Builder::new().permissions(fs::Permissions::from_mode(mode)).tempfile_in(folder)?;
+    draft.write_all(text.as_bytes())?;
+    draft.as_file().sync_all()?;
+    draft.persist(&path)?;
+    match fs::File::open(folder).and_then(|folder| folder.sync_all()) {
+        // Some file systems cannot sync a folder, and nobody can sync one that she may not read.
+        Err(error) if matches!(error.kind(), InvalidInput | Unsupported | PermissionDenied) => Ok(()),
+        synced => Ok(synced?),
+    }
 }

@@ -215,6 +215,7 @@ impl Keyring {
         let shortfall = self.shortfall(&orders);
         let mut grounds = if shortfall.is_some() { self.grounds(&orders) } else { Grounds::default() };
         grounds.add_layouts(layouts);
+        fs::create_dir_all(&self.folder).with_context(|| format!("cannot write {}", file.display()))?;
         files::write(&file, &Orders { orders: orders.clone(), grounds }.to_text())?;
         if let Some(short) = shortfall {
             note!(

@@ -76,13 +76,16 @@ pub async fn back_up(BackUp { file }: &BackUp, options: &Options) -> Result<()> 
     if file.symlink_metadata().is_ok() {
         return usage(format!("{} exists already; choose another name", file.display()));
     }
+    files::require_folder_of(file)?;
     let profile = options.profile()?;
     let client = profile.connect()?.client().clone();
     let (directory_file, catalog) = (client.directory().directory_file(), client.catalog_epoch_changes());
     let backup = KeyBackup { directory_file, catalog, site: profile.site(), seed: profile.key().seed() };
     files::write(file, &backup.to_text())?;
+    let [disk, profiles] = [file, profile.folder()].map(|path| rustix::fs::stat(path).map(|it| it.st_dev));
+    let remark = if disk == profiles { ", which is on the same disk as your profile" } else { "" };
     say!(
-        "Wrote your key to {0}. Keep it secret, and off this machine. `keel login --backup {0}` takes it.",
+        "Wrote your key to {0}{remark}. Keep it secret, and off this machine. `keel login --backup {0}` takes it.",
         file.display()
     );
     Ok(())

@@ -72,7 +72,7 @@ pub async fn export(user_ctx: &UserCtx, Export { address, file, version }: &Expo
     };
     let save_proof =
         user_ctx.user.save_proof(split_name(&address.project).0, &stored.key, stored.number).await?;
-    fs::write(file, save_proof.to_text()).with_context(|| format!("cannot write {}", file.display()))?;
+    files::write_public(file, &save_proof.to_text())?;
     let ProvenSave { project, name, .. } = Verifier::default().save_proof(&save_proof)?.into_inner();
     let proven = Address {
         project: if name.is_proven() { address.project.clone() } else { name.of(&project) },

@@ -22,7 +22,7 @@ pub async fn export(user_ctx: &UserCtx, folder: &Address, file: &Path) -> Result
     let (reader, key) = user_ctx.reader(folder).await?;
     let citation =
         reader.citation(split_name(&folder.project).0, &key).await.with_context(|| folder.to_string())?;
-    fs::write(file, citation.to_text()).with_context(|| format!("cannot write {}", file.display()))?;
+    files::write_public(file, &citation.to_text())?;
     user_ctx.show([Line {
         text: format!("wrote {}, which cites {folder}\nid {}", file.display(), citation.id),
         json: json!({ "url": folder.url(), "id": citation.id.to_string(), "local": file.display().to_string() }),

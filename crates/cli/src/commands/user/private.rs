@@ -166,7 +166,7 @@ pub fn require_unused(file: &Path) -> Result<()> {
     if file.symlink_metadata().is_ok() {
         return usage(format!("{} exists already; choose another name", file.display()));
     }
-    Ok(())
+    files::require_folder_of(file)
 }
 
 /// Makes the recovery key if one was asked for, and returns the advice for the project's creator.
