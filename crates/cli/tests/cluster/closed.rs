@@ -247,3 +247,18 @@ fn a_removed_project_outlives_its_owners_key() {
     );
     assert!(said.ends_with("late"), "{said}");
 }
+
+#[test]
+fn a_restore_succeeds_if_an_earlier_one_overtakes_it() {
+    let cluster = Cluster::start();
+    let shell = Shell::new(&cluster);
+    tidied(&shell, "survey", "", &Shell::stranger(&cluster));
+    close(&shell, &["survey"]);
+    tokio::runtime::Runtime::new().unwrap().block_on(async {
+        let user = shell.profile.connect().unwrap().with_patience(crate::harness::PATIENCE);
+        let closed = user.closed_projects("survey").await.unwrap().remove(0);
+        for _ in 0..2 {
+            assert_eq!(user.restore_project(&closed, "survey").await.unwrap().id, closed.project.id);
+        }
+    });
+}

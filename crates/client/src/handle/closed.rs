@@ -143,11 +143,12 @@ impl User {
             Project { name: name.into(), restored, ..old.clone() }
         };
         record(0).check().map_err(Error::Invalid)?;
-        let require_free = async || match self.client.look_up_project(name, Recency::Fresh).await? {
-            Some(_) => Err(Error::NameTaken(name.into())),
-            None => Ok(()),
+        // An earlier call's request may apply at any moment, even if its process was killed.
+        let has_the_name = async || match self.client.look_up_project(name, Recency::Fresh).await? {
+            Some(holder) if holder.id != old.id => Err(Error::NameTaken(name.into())),
+            holder => Ok(holder.is_some()),
         };
-        require_free().await?;
+        has_the_name().await?;
         if self.pinned_project(name).is_some_and(|pinned| pinned != old.id) {
             return Err(PrivacyError::NameChanged(name.into()).into());
         }
@@ -156,7 +157,7 @@ impl User {
             sleep((*removed + NAME_LEASE).since(keel_net::now()).min(NAME_LEASE)).await;
         }
         match self.settle(old.id, |closed_in| Some(record(closed_in))).await {
-            Err(error @ Error::Refused(Refusal::Overtaken)) => return require_free().await.and(Err(error)),
+            Err(Error::Refused(Refusal::Overtaken)) if has_the_name().await? => {}
             settled => settled.map_err(Error::unfinished_if_unknown)?,
         }
         let restored = self.finish_restoration(name).await.map_err(Error::unfinished)?;
