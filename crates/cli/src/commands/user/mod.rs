@@ -6,6 +6,7 @@ mod batch;
 mod cat;
 mod certificate;
 mod citation;
+mod clash;
 mod consent;
 mod cp;
 mod diff;

@@ -13,9 +13,9 @@ use super::consent::{Consent, Script};
 use super::cp::{Source, save};
 use super::exit::{is_unavailable, note, usage, without_ticket};
 use super::folder::Kind;
-use super::rm;
 use super::show::{self, Line};
 use super::user_ctx::{LOOKUPS_AT_ONCE, Stored, UserCtx};
+use super::{clash, rm};
 
 /// How many of a large folder's steps are under way together. No two of them name the same path.
 const STEPS_AT_ONCE: usize = 16;
@@ -84,6 +84,16 @@ pub async fn run(user_ctx: &UserCtx, args: &Args) -> Result<()> {
         stream::iter(pairs).map(|(file, to)| look_at_destination(user_ctx, file, to, args, is_resumed));
     let mut items: Vec<_> = lookups.buffered(LOOKUPS_AT_ONCE).try_collect().await?;
     markers.extend(items.extract_if(.., |item| item.gives_way).map(|item| (item.file, item.to)));
+    for (path, obstacle) in
+        clash::among(user_ctx, &args.destination, items.iter().map(|it| &it.to.path)).await?
+    {
+        // A file may move into a new folder of its own name.
+        if args.recursive || user_ctx.key(&args.destination.with_path(obstacle.clone())).await? != ends.1 {
+            return Err(
+                clash::error(&args.destination.with_path(path), &obstacle).context("nothing was moved")
+            );
+        }
+    }
     args.consent.to_save(user_ctx, [&args.source], &args.destination).await?;
     ask_before_replacing(user_ctx, args, &items).await?;
     let (requests, copies) = divide(user_ctx, items)?;

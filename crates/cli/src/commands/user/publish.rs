@@ -47,6 +47,7 @@ pub async fn run(user_ctx: &UserCtx, args: &Args) -> Result<()> {
     args.consent.to_save(user_ctx, [], &args.destination).await?;
     let (to, excludes) =
         (user_ctx.remote_to_save(&args.destination).await?.join(""), args.picking.excludes()?);
+    super::clash::require_room_for(user_ctx, &to.address).await.context("nothing was published")?;
     let top = LocalPath::anchored(&args.folder)?;
     let mut local = Listing::of_local(&top, &to.address, &excludes, args.picking.follow_links)?;
     if let Some(unstorable) = local.unstorable.pop() {

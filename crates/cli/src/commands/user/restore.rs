@@ -2,7 +2,7 @@
 
 mod noted;
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::UNIX_EPOCH;
 
 use anyhow::{Context, Result};
@@ -15,9 +15,9 @@ use super::address::Address;
 use super::batch::Batch;
 use super::consent::{Consent, Script, irreplaceable_in};
 use super::exit::{note, usage};
-use super::rm;
 use super::show::{self, Line};
 use super::user_ctx::{UserCtx, not_found};
+use super::{clash, rm};
 use crate::commands::typed;
 
 /// Bring back a deleted file, an old version, or a folder as it was. Each is saved as a new version.
@@ -67,10 +67,16 @@ pub async fn run(user_ctx: &UserCtx, args: &Args) -> Result<()> {
     }
     let steps = match (args.recursive, args.at) {
         (false, _) => vec![plan_file(user_ctx, args).await?],
-        (true, None) => plan_deleted(user_ctx, &folder).await?,
+        (true, None) => plan_deleted(user_ctx, &folder, &mut batch).await?,
         (true, Some(moment)) => plan_folder(user_ctx, &folder, moment, args.delete, &mut batch).await?,
     };
-    let (restores, deletes): (Vec<_>, Vec<_>) = steps.into_iter().partition(|step| step.old.is_some());
+    let (mut restores, deletes): (Vec<_>, Vec<_>) = steps.into_iter().partition(|step| step.old.is_some());
+    let mut clashes = clash::among(user_ctx, &folder, restores.iter().map(|step| &step.address.path)).await?;
+    // What is in the way within the folder is then deleted, unless it was there at that time too.
+    if args.delete && !batch.has_errors() {
+        clashes.retain(|_, obstacle| !obstacle.starts_with(&folder.path));
+    }
+    leave_alone(&mut restores, &clashes, &mut batch);
     if args.recursive && args.at.is_some() && !args.dry_run {
         let deletes = if batch.has_errors() { &[] } else { &deletes[..] };
         ask_before_replacing(user_ctx, args.consent, &folder, &restores, deletes).await?;
@@ -92,6 +98,30 @@ pub async fn run(user_ctx: &UserCtx, args: &Args) -> Result<()> {
         note!("keel: nothing is deleted, because not every file can be brought back");
     }
     batch.finish()
+}
+
+fn leave_alone(steps: &mut Vec<Step>, clashes: &BTreeMap<String, String>, batch: &mut Batch) {
+    for Step { address, .. } in steps.extract_if(.., |step| clashes.contains_key(&step.address.path)) {
+        batch.add(Err(clash::error(&address, &clashes[&address.path])));
+    }
+}
+
+/// Of a deleted file and a deleted folder that had one name in turn, only the later comes back. `lives` has when each path
+/// was last saved and deleted. Returns the others, each with what is in its way.
+fn outlived(lives: &BTreeMap<String, (Time, Time)>) -> BTreeMap<String, String> {
+    let mut clashes = BTreeMap::new();
+    for (file, (saved, deleted)) in lives.iter().filter(|(path, _)| !path.ends_with('/')) {
+        // "0" is the character after the slash.
+        let inside = lives.range(format!("{file}/")..format!("{file}0"));
+        if inside.clone().any(|(_, life)| life.0 > *deleted) {
+            clashes.insert(file.clone(), format!("{file}/"));
+        } else {
+            clashes.extend(
+                inside.filter(|(_, life)| life.1 < *saved).map(|(path, _)| (path.clone(), file.clone())),
+            );
+        }
+    }
+    clashes
 }
 
 /// A file that comes back into a deleted folder must not lose the protection of that folder's permissions.
@@ -173,14 +203,17 @@ async fn plan_file(user_ctx: &UserCtx, Args { address, version, at, .. }: &Args)
     Ok(Step { address: address.clone(), old: Some(old), latest: latest.number })
 }
 
-async fn plan_deleted(user_ctx: &UserCtx, folder: &Address) -> Result<Vec<Step>> {
+async fn plan_deleted(user_ctx: &UserCtx, folder: &Address, batch: &mut Batch<'_>) -> Result<Vec<Step>> {
     let (project, mut lister) =
         (user_ctx.key(folder).await?.project, user_ctx.lister_with_deleted(folder).await?);
-    let (mut steps, mut count) = (Vec::new(), 0);
+    let (mut steps, mut lives, mut count) = (Vec::new(), BTreeMap::new(), 0);
     while let Some(items) = lister.next().await? {
         count += items.len();
         let files = user_ctx.user.deleted_among(project, items).await?;
         for file in files.into_iter().filter(|file| file.last_kept.is_some()) {
+            lives.extend(
+                file.last_kept.as_ref().map(|kept| (file.path.clone(), (kept.time, file.delete.time))),
+            );
             steps.push(Step {
                 address: folder.with_path(file.path),
                 old: file.last_kept,
@@ -188,6 +221,7 @@ async fn plan_deleted(user_ctx: &UserCtx, folder: &Address) -> Result<Vec<Step>>
             });
         }
     }
+    leave_alone(&mut steps, &outlived(&lives), batch);
     require_folder(folder, count).map(|()| steps)
 }
 

@@ -164,7 +164,11 @@ async fn sides(user_ctx: &UserCtx, args: &Args) -> Result<(Side, Side)> {
         let in_keel = if let Side::Keel(from) = &from { Some(&from.address) } else { None };
         args.consent.to_save(user_ctx, in_keel, to).await?;
     }
-    Ok((from, Side::Keel(user_ctx.remote_to_save(to).await?)))
+    let to = user_ctx.remote_to_save(to).await?;
+    if user_ctx.recency == keel_client::Recency::Fresh {
+        super::clash::require_room_for(user_ctx, &to.address).await?;
+    }
+    Ok((from, Side::Keel(to)))
 }
 
 fn intentions(plan: &Plan) -> impl Iterator<Item = Line> {

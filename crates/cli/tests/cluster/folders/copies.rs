@@ -244,3 +244,27 @@ fn a_restore_brings_back_the_deleted_folders_above() {
     );
     assert_eq!(modes, "700\n700\n");
 }
+
+#[test]
+fn no_restore_move_or_copy_of_a_folder_gives_a_file_and_a_folder_one_name() {
+    let cluster = Cluster::start();
+    let shell = Shell::new(&cluster);
+    shell.script(
+        "mkdir old; echo 1 | tee old/other > old/results; keel cp old/* keel://demo/w/; keel rm -r keel://demo/w
+         keel cp old/other keel://demo/w/results/run",
+    );
+    for line in ["restore keel://demo/w/results", "restore -r keel://demo/w", "cp -r old keel://demo/w"] {
+        shell.fails(line, 4, "the folder keel://demo/w/results/ is in the way");
+    }
+    for line in ["cp -r old", "sync old", "publish old", "mv keel://demo/w/other", "mv -r keel://demo/w"] {
+        shell.fails(
+            &format!("{line} keel://demo/hello.txt/in"),
+            4,
+            "the file keel://demo/hello.txt is in the way",
+        );
+    }
+    shell.run("rm -r keel://demo/w");
+    shell.fails("restore -r keel://demo/w", 4, "the folder keel://demo/w/results/ is in the way");
+    shell.run("mv keel://demo/hello.txt keel://demo/hello.txt/in");
+    assert_eq!(shell.run("ls -r keel://demo"), "hello.txt/in\nw/other\nw/results/run\n");
+}

@@ -15,8 +15,8 @@ use super::Args;
 use crate::commands::user::address::{Address, Place};
 use crate::commands::user::exit::usage;
 use crate::commands::user::folder::require_slash_on_link;
-use crate::commands::user::pipes;
 use crate::commands::user::user_ctx::UserCtx;
+use crate::commands::user::{clash, pipes};
 
 /// The folders in which the system keeps links to a process's own streams.
 const STREAM_FOLDERS: [&str; 3] = ["/dev", "/dev/fd", "/proc/self/fd"];
@@ -54,6 +54,10 @@ impl Copy {
             Self::Upload(source, ..) => source.size(),
             Self::Download(file, _) | Self::Stream(file, _) => file.content.size,
         }
+    }
+
+    fn in_keel(&self) -> Option<&Address> {
+        if let Self::Upload(_, to, _) = self { Some(&to.address) } else { None }
     }
 
     /// As with the system's `cp`, a file that is replaced keeps its permissions, so a private file stays private. A new
@@ -109,6 +113,9 @@ impl Plan {
                     let to = if to_folder { to.join(&name) } else { to.clone() };
                     plan.copies.push(Copy::Upload(source, to, args.condition()));
                 }
+                if args.recursive {
+                    plan.refuse_clashes(user_ctx, &to.address).await?;
+                }
             }
             Place::Local(top) if to_folder => plan.add_downloads(sources, &LocalPath::anchored(top)?),
             Place::Local(path) => {
@@ -129,6 +136,16 @@ impl Plan {
             plan.copies.iter_mut().for_each(|copy| copy.limit_mode(user_ctx.umask));
         }
         Ok(plan)
+    }
+
+    async fn refuse_clashes(&mut self, user_ctx: &UserCtx, top: &Address) -> Result<()> {
+        let paths = self.copies.iter().filter_map(Copy::in_keel).map(|to| &to.path);
+        let clashes = clash::among(user_ctx, top, paths).await?;
+        self.copies.retain(|copy| copy.in_keel().is_none_or(|to| !clashes.contains_key(&to.path)));
+        self.failures.extend(
+            clashes.into_iter().map(|(path, obstacle)| clash::error(&top.with_path(path), &obstacle)),
+        );
+        Ok(())
     }
 
     /// Adds the saves of the folders' markers. If the top folder already exists, it keeps its attributes.
