@@ -324,12 +324,12 @@ impl LocalEntry {
     }
 }
 
-/// ⚠ Writes a file's dirty pages to its disk. Call it after taking the file's stamp, and before reading its bytes.
+/// ⚠ Writes a file's dirty pages and attributes to its disk. Call it after taking the file's stamp, and before reading its bytes.
 /// A write through a mapping moves the file's times only if the page was clean.
 pub(crate) async fn write_back(path: PathBuf) -> Result<()> {
     on_disk(move || {
         let file = open(&path);
-        match file.and_then(rustix::fs::fdatasync) {
+        match file.and_then(rustix::fs::fsync) {
             // A file system that cannot sync has no pages to write.
             Ok(()) | Err(Errno::INVAL | Errno::ROFS | Errno::NOTSUP | Errno::NOSYS) => Ok(()),
             Err(error) => {

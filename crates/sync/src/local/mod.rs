@@ -18,4 +18,5 @@ pub use links::{LinkRule, OutwardLink, UntrustedLink};
 pub use path::LocalPath;
 pub(crate) use spelling::{fold, respell};
 pub(crate) use walk::Purpose;
+pub use write::sync_folder;
 pub(crate) use writers::may_change_unseen;

@@ -5,6 +5,7 @@ use std::fs::File;
 use std::io;
 use std::os::fd::OwnedFd;
 use std::os::unix::fs::{MetadataExt, fchown};
+use std::path::Path;
 
 use anyhow::{Result, bail, ensure};
 use keel_client::{Attributes, Draft, Kind, Timestamp};
@@ -108,7 +109,7 @@ impl LocalPath {
     /// Sets a folder's attributes. This comes last, since a change in the folder moves the folder's time.
     pub fn finish_folder(&self, attributes: Attributes) -> Result<LocalEntry> {
         let folder = self.open_folder()?.into();
-        apply_to_folder(&folder, attributes)?;
+        apply_to_folder(&folder, attributes).and_then(|()| make_durable(&folder))?;
         self.entry_of(&folder)
     }
 
@@ -117,7 +118,7 @@ impl LocalPath {
         let (folder, name) = self.open_parent()?;
         let file = open_file(&folder, &name)?;
         self.target(&folder, &name).check(expect)?;
-        apply(&file, attributes)?;
+        apply(&file, attributes).and_then(|()| make_durable(&file))?;
         self.entry_of(&file)
     }
 
@@ -152,6 +153,23 @@ impl LocalPath {
     fn entry_of(&self, file: &File) -> Result<LocalEntry> {
         LocalEntry::of_stat(self, &rustix::fs::fstat(file).map_err(io::Error::from)?)
     }
+}
+
+/// ⚠ Syncs a file or a folder, with its attributes. To sync the folder above promises nothing about those.
+fn make_durable(file: &File) -> io::Result<()> {
+    match file.sync_all() {
+        // Some network file systems cannot sync a folder.
+        Err(error) if matches!(error.kind(), io::ErrorKind::InvalidInput | io::ErrorKind::Unsupported) => {
+            Ok(())
+        }
+        synced => synced,
+    }
+}
+
+/// Makes the names in a folder outlast a power cut.
+pub fn sync_folder(path: &Path) -> io::Result<()> {
+    // A folder that has been removed since has nothing left to sync. The dot rules out a pipe.
+    File::open(path.join(".")).map_or(Ok(()), |folder| make_durable(&folder))
 }
 
 pub(super) fn open_file(folder: &OwnedFd, name: &OsStr) -> io::Result<File> {

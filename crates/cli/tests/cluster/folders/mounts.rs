@@ -234,3 +234,15 @@ fn another_ntfs_disk_deletes_nothing() {
          mv dev/disk/by-uuid/BBBB dev/disk/by-uuid/AAAA; keel sync --delete lab keel://demo/other",
     );
 }
+
+#[test]
+fn what_a_download_has_done_outlasts_a_power_cut() {
+    // A copy of the image has only what has reached the device.
+    with_own_mounts(
+        r#"mkdir -p up/private disk; echo 1 > up/private/file; truncate -s 320M image; mkfs.btrfs -q image
+         mount -o loop,commit=300 image disk; mkdir disk/copies; keel sync up keel://demo/d; keel sync keel://demo/d disk/d; sync -f disk
+         chmod 700 up/private; chmod 600 up/private/file; keel sync up keel://demo/d; keel sync keel://demo/d disk/d
+         keel cp keel://demo/hello.txt disk/copies; cp --sparse=always image after; umount disk; cat after > image; mount -o loop image disk
+         test "$(stat -c %a disk/d/private disk/d/private/file | xargs) $(ls -A disk/copies)" = '700 600 hello.txt'"#,
+    );
+}

@@ -18,7 +18,7 @@ use super::Side;
 use crate::listing::split;
 use crate::local::Disks;
 use crate::scope::Scope;
-use crate::{State, on_disk};
+use crate::{State, on_disk, sync_folder};
 
 mod holds;
 mod sent;
@@ -172,13 +172,7 @@ impl Record {
     fn sync_destination(&self) -> io::Result<()> {
         let Some(top) = &self.local_destination else { return Ok(()) };
         let parents = self.unwritten.keys().map(|name| split(name).0);
-        for parent in parents.collect::<BTreeSet<_>>() {
-            // A folder that has been removed since has nothing left to sync. The dot rules out a pipe.
-            if let Ok(folder) = File::open(top.join(parent).join(".")) {
-                folder.sync_all().or_else(ignore_unsupported)?;
-            }
-        }
-        Ok(())
+        parents.collect::<BTreeSet<_>>().into_iter().try_for_each(|parent| sync_folder(&top.join(parent)))
     }
 
     fn write(&mut self) -> io::Result<()> {
@@ -234,14 +228,6 @@ fn append(mut file: File, changes: &Changes) -> io::Result<()> {
 fn decode(mut bytes: &[u8], parse: impl Fn(&[u8]) -> Option<Changes>) -> Option<(Changes, &[u8])> {
     let (checksum, body): (Hash, Vec<u8>) = BorshDeserialize::deserialize(&mut bytes).ok()?;
     Some((parse(&body).filter(|_| Hash::of_bytes(&body) == checksum)?, bytes))
-}
-
-/// Some network file systems cannot sync a folder.
-fn ignore_unsupported(error: io::Error) -> io::Result<()> {
-    match error.kind() {
-        io::ErrorKind::InvalidInput | io::ErrorKind::Unsupported => Ok(()),
-        _ => Err(error),
-    }
 }
 
 /// What identifies one side of a sync. It is the same however the folder is spelt, and differs for a new project

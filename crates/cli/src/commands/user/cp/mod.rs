@@ -3,7 +3,7 @@
 mod labels;
 mod plan;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::path::Path;
 
 use anyhow::{Context, Result, ensure};
@@ -92,6 +92,10 @@ pub async fn run(user_ctx: &UserCtx, args: &Args) -> Result<()> {
         let prepared = path.prepare_folder(*attributes).with_context(|| format!("cannot create {path}"));
         prepared.map_err(|error| batch.add_error(error)).is_ok()
     });
+    let files =
+        copies.iter().filter_map(|copy| if let Copy::Download(_, path) = copy { Some(path) } else { None });
+    let written = files.chain(local_folders.iter().map(|(path, _)| path));
+    let parents = BTreeSet::from_iter(written.filter_map(|path| Some(path.to_path().parent()?.to_owned())));
     // Other authors' links come last, as their rule needs.
     let (last, first): (Vec<_>, Vec<_>) = copies
         .into_iter()
@@ -105,6 +109,11 @@ pub async fn run(user_ctx: &UserCtx, args: &Args) -> Result<()> {
         batch.add(
             finished.map(|_| line(user_ctx, Done::Local(LocalChange::Made, path.clone(), Kind::Folder))),
         );
+    }
+    for folder in parents {
+        let synced =
+            keel_sync::sync_folder(&folder).with_context(|| format!("cannot write {}", folder.display()));
+        synced.unwrap_or_else(|error| batch.add_error(error));
     }
     batch.summarize("copied");
     batch.finish()
