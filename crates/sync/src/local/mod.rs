@@ -4,6 +4,7 @@ mod disks;
 mod expect;
 mod kept;
 mod links;
+mod parts;
 mod path;
 mod secrets;
 mod spelling;

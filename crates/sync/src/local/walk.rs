@@ -1,20 +1,21 @@
 //! Lists a folder on this machine.
 
-use std::collections::{BTreeMap, HashSet};
+use std::collections::HashSet;
 use std::ffi::{OsStr, OsString};
 use std::io;
 use std::os::fd::OwnedFd;
-use std::os::unix::ffi::{OsStrExt, OsStringExt};
+use std::os::unix::ffi::OsStringExt;
 use std::path::PathBuf;
 
 use anyhow::{Context, Result, ensure};
 use keel_client::{Draft, Error, Kind, Profile};
 use keel_proof::limits::PATH_BYTES;
-use rustix::fs::{Access, AtFlags, Dir, DirEntry, FileType, Stat};
+use rustix::fs::{Access, AtFlags, FileType, Stat};
 use rustix::io::Errno;
 
 use super::disks::Disk;
 use super::links::has_inward_form;
+use super::parts::all_parts;
 use super::path::stat_in;
 use super::secrets::is_secret;
 use super::{fold, kept};
@@ -27,8 +28,6 @@ use crate::{Address, Entry, Excludes, Listing, LocalEntry, LocalPath, OutwardLin
 pub(super) const IN_MEMORY: [u32; 4] = [0x0102_1994, 0x8584_58f6, 0x9584_58f6, 0x794c_7630];
 
 const OWNER_READS: u32 = 0o400;
-
-const MOST_READINGS: usize = 3;
 
 /// A folder that is still to be listed.
 struct Folder {
@@ -320,21 +319,6 @@ impl Walk<'_> {
             may_hold_bytes: !why.is::<Special>(),
         });
     }
-}
-
-/// A reading may miss a name that is replaced meanwhile. So a folder that has changed is read again, and any reading counts.
-fn all_parts(folder: &OwnedFd) -> rustix::io::Result<Vec<(OsString, FileType)>> {
-    let part = |item: DirEntry| (OsStr::from_bytes(item.file_name().to_bytes()).into(), item.file_type());
-    let changed = || rustix::fs::fstat(folder).map(|it| (it.st_ctime, it.st_ctime_nsec));
-    let mut parts = BTreeMap::new();
-    for _ in 0..MOST_READINGS {
-        let before = changed()?;
-        parts.append(&mut Dir::read_from(folder)?.map(|item| item.map(part)).collect::<Result<_, _>>()?);
-        if changed()? == before {
-            break;
-        }
-    }
-    Ok(Vec::from_iter(parts))
 }
 
 fn parts_found<'a>(folder: &OwnedFd, parts: impl Iterator<Item = &'a String>) -> Vec<(OsString, FileType)> {

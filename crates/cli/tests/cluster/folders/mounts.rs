@@ -246,3 +246,14 @@ fn what_a_download_has_done_outlasts_a_power_cut() {
          test "$(stat -c %a disk/d/private disk/d/private/file | xargs) $(ls -A disk/copies)" = '700 600 hello.txt'"#,
     );
 }
+
+#[test]
+fn a_name_that_keel_lacks_is_listed_though_it_is_replaced_without_pause() {
+    with_own_mounts(
+        r#"mkdir disk; truncate -s 320M image; mkfs.btrfs -q image; mount -o loop image disk; mkdir disk/d
+         (cd disk/d; seq -f %0200.0f 3000 | xargs touch; touch checkpoint)
+         python3 -c 'import os
+while True: open("disk/next", "w").close(); os.rename("disk/next", "disk/d/checkpoint")' & trap "kill $!" EXIT
+         for turn in $(seq 40); do keel sync --dry-run --exclude '0*' disk/d keel://demo/d | grep checkpoint; done"#,
+    );
+}
