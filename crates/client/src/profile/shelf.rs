@@ -3,6 +3,10 @@
 //! What a profile has seen only grows, and any two copies of it can be merged. So its value is the merge of all the files
 //! of one kind. A writer reads those, adds a file that has all of them and its own news, and only then removes the files
 //! that it has read. No file is ever changed. So a writer that is paused or killed holds nobody up, and undoes nothing.
+//!
+//! A slow reader may find each file gone before it can open it. It then asks the writers for a [`turn`].
+
+mod turn;
 
 use std::collections::BTreeMap;
 use std::fs::{self, DirBuilder, File};
@@ -13,6 +17,8 @@ use std::time::Duration;
 
 use rustix::fs::RawDir;
 use tempfile::NamedTempFile;
+
+use turn::Turn;
 
 /// Room for the names of 16,000 drafts.
 const LISTING_BYTES: usize = 512 * 1024;
@@ -35,7 +41,7 @@ pub(super) struct Shelf {
 
 impl Shelf {
     pub fn read(folder: &Path, kind: &'static str) -> io::Result<Self> {
-        let (mut files, mut missed) = (BTreeMap::new(), Vec::new());
+        let (mut files, mut missed, mut turn) = (BTreeMap::new(), Vec::new(), Turn::in_folder(folder));
         loop {
             let mut gone = Vec::new();
             for path in list(folder, &[kind])? {
@@ -52,6 +58,7 @@ impl Shelf {
                 return Ok(Self { folder: folder.to_owned(), kind, files });
             }
             missed = gone;
+            turn.ask();
         }
     }
 
@@ -63,6 +70,7 @@ impl Shelf {
 
     /// Adds a file in place of those that were read, all of which it must include. `empty` is a file that says nothing.
     pub fn supersede(self, bytes: &[u8], empty: &[u8]) -> io::Result<()> {
+        turn::give_way(&self.folder);
         let mut superseded = Vec::from_iter(self.files.keys().cloned());
         if superseded.is_empty() {
             DirBuilder::new().recursive(true).mode(0o700).create(&self.folder)?;
@@ -91,13 +99,14 @@ impl Shelf {
 /// ⚠ A listing that takes several steps can miss both a file and the one that replaces it meanwhile. Such a listing
 /// counts only if the one before it had the same names, and the folder has not changed in between.
 pub(super) fn list(folder: &Path, kinds: &[&str]) -> io::Result<Vec<PathBuf>> {
-    let mut last = None;
+    let (mut last, mut turn) = (None, Turn::in_folder(folder));
     loop {
         match list_once(folder, kinds) {
             Err(error) if error.kind() == ErrorKind::NotFound => return Ok(Vec::new()),
             Ok(listed) if listed.1.is_none() || Some(&listed) == last.as_ref() => return Ok(listed.0),
             listed => last = Some(listed?),
         }
+        turn.ask();
     }
 }
 
@@ -116,6 +125,8 @@ fn list_once(folder: &Path, kinds: &[&str]) -> io::Result<(Vec<PathBuf>, Option<
         (names, calls) = (names + 1, calls + usize::from(entries.is_buffer_empty()));
     }
     paths.sort();
+    #[cfg(test)]
+    std::thread::sleep(tests::LISTING_TAKES.get());
     if calls == 1 && names <= NAMES_IN_A_PAGE {
         return Ok((paths, None));
     }
@@ -169,6 +180,34 @@ mod tests {
     use std::collections::BTreeSet;
 
     use super::*;
+
+    thread_local! {
+        pub static LISTING_TAKES: std::cell::Cell<Duration> = const { std::cell::Cell::new(Duration::ZERO) };
+    }
+
+    #[test]
+    fn a_reader_whose_listings_are_slow_gets_its_turn() {
+        let (folder, began) = (tempfile::tempdir_in("/dev/shm").unwrap(), std::time::Instant::now());
+        add(read(folder.path()), 1);
+        std::thread::scope(|threads| {
+            let reader = threads.spawn(|| {
+                LISTING_TAKES.set(Duration::from_millis(200));
+                (0..3).for_each(|_| assert_eq!(read(folder.path()).1, [1].into()));
+            });
+            while !reader.is_finished() {
+                assert!(began.elapsed() < Duration::from_secs(60), "the reader hangs");
+                add(read(folder.path()), 1);
+            }
+        });
+    }
+
+    #[test]
+    fn a_reader_that_is_killed_in_its_turn_holds_up_one_write() {
+        let folder = tempfile::tempdir().unwrap();
+        fs::write(folder.path().join(turn::MARK), []).unwrap();
+        add(read(folder.path()), 1);
+        assert!(!folder.path().join(turn::MARK).exists());
+    }
 
     /// The value is a set of bytes.
     fn read(folder: &Path) -> (Shelf, BTreeSet<u8>) {
