@@ -38,6 +38,10 @@ pub enum Conflict {
         "left alone, because it is new at the destination, and no sync has copied it; --force deletes it"
     )]
     Added,
+    #[error(
+        "left alone, because the last sync copied it from another disk than is there now; --yes replaces it"
+    )]
+    OtherDisk,
     #[error("left alone, because it changed during the sync; run the sync again")]
     Raced,
     #[error("left alone, because a program has it open to write; close it there, and sync again")]

@@ -7,7 +7,7 @@ use std::{fs, io};
 
 use anyhow::Result;
 use keel_proof::Hash;
-use rustix::fs::{AtFlags, Stat, StatxAttributes, StatxFlags};
+use rustix::fs::{AtFlags, Mode, OFlags, Stat, StatxAttributes, StatxFlags};
 use rustix::ioctl::{Getter, Opcode, ioctl, opcode};
 
 use super::walk::IN_MEMORY;
@@ -27,7 +27,11 @@ type Uuid = [u8; 17];
 const GET_UUID: Opcode = opcode::read::<Uuid>(0x15, 0);
 
 #[derive(Clone, Default)]
-pub struct Disks(BTreeMap<String, Place>);
+pub struct Disks {
+    folders: BTreeMap<String, Place>,
+    /// The inodes of the folders above the top.
+    above: Vec<u64>,
+}
 
 /// A mounted file system.
 #[derive(Clone, Copy)]
@@ -54,7 +58,8 @@ impl Disks {
     /// For a top that is yet to be made.
     pub fn of_missing(top: &LocalPath) -> Self {
         let disk = top.open_nearest_folder().and_then(|folder| Disk::of(&folder, 0));
-        Self(disk.map(|disk| (String::new(), Place { disk, inode: 0, bound: None })).into_iter().collect())
+        let top = disk.map(|disk| (String::new(), Place { disk, inode: 0, bound: None }));
+        Self { folders: top.into_iter().collect(), above: Vec::new() }
     }
 
     /// Notes a folder, given the disk of the one `above` it.
@@ -68,10 +73,27 @@ impl Disks {
         let (disk, bound) = match above.filter(|disk| disk.device == stat.st_dev) {
             Some(disk) if is_mounted(folder) => (disk, Some(stat.st_ino)),
             Some(disk) => (disk, self.places(name).last().and_then(|place| place.bound)),
+            None if name.is_empty() => (Disk::of(folder, stat.st_dev)?, self.climb_from(folder)),
             None => (Disk::of(folder, stat.st_dev)?, is_bound(folder).then_some(stat.st_ino)),
         };
-        self.0.insert(name.into(), Place { disk, inode: stat.st_ino, bound });
+        self.folders.insert(name.into(), Place { disk, inode: stat.st_ino, bound });
         Ok(disk)
+    }
+
+    /// Notes the folders above the top. Returns the inode at which its mount begins, if that is bound from elsewhere.
+    fn climb_from(&mut self, top: &OwnedFd) -> Option<u64> {
+        let open = |folder: &OwnedFd, name| {
+            rustix::fs::openat(folder, name, OFlags::PATH | OFlags::CLOEXEC, Mode::empty()).ok()
+        };
+        let (mut mount, mut last) = (None, None);
+        for folder in std::iter::successors(open(top, "."), |folder| open(folder, "..")) {
+            let here = rustix::fs::fstat(&folder).ok().map(|it| (it.st_dev, it.st_ino));
+            let Some((_, inode)) = here.filter(|_| here != last) else { break };
+            self.above.push(inode);
+            mount = mount.or_else(|| is_mounted(&folder).then(|| is_bound(&folder).then_some(inode)));
+            last = here;
+        }
+        mount.flatten()
     }
 
     /// The mount that has this name, or would have it. `None` in Keel.
@@ -88,7 +110,7 @@ impl Disks {
     }
 
     fn places(&self, name: &str) -> impl Iterator<Item = Place> {
-        [""].into_iter().chain(folders_above(name)).filter_map(|folder| self.0.get(folder)).copied()
+        [""].into_iter().chain(folders_above(name)).filter_map(|folder| self.folders.get(folder)).copied()
     }
 }
 

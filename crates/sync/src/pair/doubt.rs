@@ -16,9 +16,8 @@ const FEWEST: usize = 3;
 /// `files` counts how many the destination has that a sync has copied.
 pub async fn doubt(plan: &Plan, judge: &Judge<'_>, files: impl Fn() -> usize) -> Option<Doubt> {
     let record = judge.record;
-    let was_elsewhere = |name: &&String| record.disk(name).is_some_and(|disk| !plan.disks.is_at(name, disk));
-    let names = removed_files(plan).map(|removal| &removal.name).filter(|_| judge.source.is_none());
-    let elsewhere = Vec::from_iter(names.filter(was_elsewhere));
+    let names = removed_files(plan).map(|removal| &removal.name);
+    let elsewhere = Vec::from_iter(names.filter(|name| judge.was_elsewhere(name)));
     if let Some(first) = elsewhere.first() {
         return Some(Doubt::OtherDisk { deleted: elsewhere.len(), first: keel_client::printable(first) });
     }

@@ -14,6 +14,7 @@ use tokio::sync::OnceCell;
 
 use super::Options;
 use super::record::{Agreed, Record};
+use crate::local::Disks;
 use crate::stored::keeps_long_enough;
 use crate::{Conflict, Entry, Lack, Remote, State, Stored};
 
@@ -47,6 +48,8 @@ pub struct Judge<'a> {
     pub respects_deletes: bool,
     /// The spellings under which the record may know some names.
     pub respelt: BTreeMap<String, String>,
+    /// Where the source is, if it is local.
+    pub disks: Disks,
     pub is_watched: bool,
     pub keeps_history: OnceCell<bool>,
 }
@@ -93,6 +96,9 @@ impl Judge<'_> {
                 Conflict::Dropped
             );
         }
+        // Two containers may share a profile, and have different folders at one path.
+        let may_be_anothers = !old.is_folder() && !self.options.yes && self.was_elsewhere(name);
+        self.protect(may_be_anothers, Conflict::OtherDisk)?;
         let undoes_chmod = last.is_some_and(|last| has_other_mode(old, &last.destination));
         self.protect(undoes_chmod && source.attributes().mode_differs(old.attributes()), Conflict::Changed)?;
         if let Some((source, old)) = source.stored().zip(old.stored()) {
@@ -112,6 +118,11 @@ impl Judge<'_> {
         self.protect(left.is_none() && !was_dropped, Conflict::Changed)?;
         self.require_history(old).await?;
         Ok(Action::Copy(left))
+    }
+
+    /// Whether the source is local, and the last sync found this name in another mount.
+    pub fn was_elsewhere(&self, name: &str) -> bool {
+        self.source.is_none() && self.record.disk(name).is_some_and(|disk| !self.disks.is_at(name, disk))
     }
 
     /// Refuses to replace a label that someone has set at the destination.

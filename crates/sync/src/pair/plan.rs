@@ -106,6 +106,7 @@ impl Pair<'_> {
             destination: self.destination.remote(),
             respects_deletes: destination.is_some(),
             respelt,
+            disks: source.disks.clone(),
             is_watched: self.is_watched,
             keeps_history: Default::default(),
         };

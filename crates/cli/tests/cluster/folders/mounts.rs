@@ -257,3 +257,17 @@ while True: open("disk/next", "w").close(); os.rename("disk/next", "disk/d/check
          for turn in $(seq 40); do keel sync --dry-run --exclude '0*' disk/d keel://demo/d | grep checkpoint; done"#,
     );
 }
+
+#[test]
+fn a_sync_replaces_nothing_that_came_from_another_folder_at_its_path() {
+    with_own_mounts(
+        "mkdir -p work 1/out 2/out; for job in 1 2; do echo $job > $job/out/summary; done
+         for top in work work/out; do
+           at=keel://demo/$(basename $top); mount --bind 1 work; keel sync $top $at; umount work
+           mount --bind 2 work; exits 4 'another disk' keel sync $top $at; umount work
+           mount --bind 1 work; echo more >> work/out/summary; keel sync $top $at; umount work
+           mount --bind 2 work; keel sync --yes $top $at; umount work
+         done
+         mount --bind 1 1; keel sync 1/out keel://demo/same; umount 1; echo last > 1/out/summary; keel sync 1/out keel://demo/same",
+    );
+}
