@@ -107,6 +107,7 @@ impl Disks {
         let Some(Place { disk, .. }) = self.places(name).last() else { return false };
         [disk.id, disk.id_without_uuid].contains(&recorded)
             || self.places(name).any(|place| disk.id ^ place.inode == recorded)
+            || self.above.iter().any(|inode| disk.id ^ inode == recorded)
     }
 
     fn places(&self, name: &str) -> impl Iterator<Item = Place> {
