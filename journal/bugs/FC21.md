@@ -20,7 +20,7 @@ One more round trip between sites for a `cp` to an address that does not end in 
 
 ## Tests
 
-`folders::copies::a_copy_takes_no_lagging_servers_word_that_its_destination_is_no_folder`. Planted: `cp-asks-a-lagging-server-for-the-folder`.
+`folders::outages::a_copy_takes_no_lagging_servers_word_that_its_destination_is_no_folder`. Planted: `cp-asks-a-lagging-server-for-the-folder`.
 
 ## What else was weighed
 

@@ -63,6 +63,8 @@ pub struct ClusterView {
     pub(super) credit_to_check: Vec<RingId>,
     /// The rings whose leader has changed. The core tells their open updates.
     pub(super) new_leaders: Vec<RingId>,
+    /// The rings whose last read of the newest state was denied with no quorum, each with the stamp of that state.
+    pub(crate) old_denials: BTreeMap<RingId, keel_proof::Time>,
 }
 
 /// What the client knows of one ring.
@@ -112,6 +114,7 @@ impl ClusterView {
             downlink: Transit::default(),
             credit_to_check: Vec::new(),
             new_leaders: Vec::new(),
+            old_denials: BTreeMap::new(),
         };
         cluster_view.amend(directory);
         cluster_view

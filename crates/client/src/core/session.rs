@@ -91,9 +91,14 @@ impl Session {
 
     /// The same user, with a copy of her floors, of which it gives up any that is lost. Her own stay as they are.
     pub(crate) fn past_losses(&self) -> Self {
+        self.apart(true)
+    }
+
+    /// The same user, with a copy of her floors.
+    pub(crate) fn apart(&self, is_forgetful: bool) -> Self {
         Self(Arc::new(Shared {
             key: self.0.key.clone(),
-            is_forgetful: true,
+            is_forgetful,
             floors: Mutex::new((self.floors(), 0)),
             has_signed: AtomicBool::new(false),
             ..*self.0

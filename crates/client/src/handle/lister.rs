@@ -108,6 +108,9 @@ impl<'a> Lister<'a> {
         let is_too_old = |page: &Certified<Page>| {
             moment.is_some_and(|moment| !moment.is_reached_by(&page.certificate.header))
         };
+        if *recency == Recency::Newest {
+            Box::pin(self.user.search_ahead(&self.key_of(from), &self.prefix.path)).await;
+        }
         let mut page = self.user.list_at(&self.prefix, paging, moment, *recency).await?;
         if is_too_old(&page) {
             // The moment may be one that another client has seen, even since this user's start.

@@ -95,7 +95,7 @@ impl User {
         if let Some(project) = meant() {
             let key = Key::new(project.id, "");
             match self.recency_for(&key, recency) {
-                Recency::Fresh | Recency::Newest => _ = self.try_to_confirm(&key, name).await,
+                Recency::Fresh => _ = self.try_to_confirm(&key, name).await,
                 recency => self.glance_at_name(project.id, name, recency).await,
             }
         }
@@ -215,7 +215,9 @@ impl User {
                 }
                 Result::<(), Error>::Ok(())
             };
-            _ = tokio::time::timeout(GLANCE_PATIENCE, Box::pin(glance)).await;
+            // The ring's next read goes by what a search finds.
+            let search = if recency == Recency::Newest { NAME_PATIENCE } else { Duration::ZERO };
+            _ = tokio::time::timeout(GLANCE_PATIENCE + search, Box::pin(glance)).await;
         }
     }
 

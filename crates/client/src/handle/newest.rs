@@ -3,11 +3,13 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use keel_proof::{Key, KeyRange, RingId};
+use futures_util::future::join_all;
+use keel_proof::{Key, KeyRange, Query, RingId};
 use parking_lot::Mutex;
 use tokio::time::Instant;
 
-use super::Client;
+use super::{Client, READ_PATIENCE, User};
+use crate::core::{Done, Operation};
 use crate::{Certified, Recency};
 
 /// A search that finds no quorum takes seconds. For this long after one, reads of that ring go by the floor that it left.
@@ -56,12 +58,43 @@ impl Searches {
 impl Client {
     /// The age of the oldest answer that any read at [`Recency::Newest`] has had, even if a quorum has come back since.
     pub fn greatest_age_of_newest(&self) -> Option<Duration> {
-        *self.0.searches.greatest_age.lock()
+        self.age_of_denials().max(*self.0.searches.greatest_age.lock())
     }
 
     /// The age of the oldest state that reads at [`Recency::Newest`] go by. `None` if the last in each ring was fresh.
     pub fn age_of_newest(&self) -> Option<Duration> {
-        self.0.searches.last.lock().values().map(|it| it.age + it.ended.elapsed()).max()
+        self.age_of_denials()
+            .max(self.0.searches.last.lock().values().map(|it| it.age + it.ended.elapsed()).max())
+    }
+
+    fn age_of_denials(&self) -> Option<Duration> {
+        let stamp =
+            self.driver().cluster_view(|cluster_view| cluster_view.old_denials.values().min().copied());
+        stamp.map(|stamp| keel_net::now().since(stamp))
+    }
+}
+
+impl User {
+    /// For a listing that has found no quorum in a ring before `key`: searches all the rest of its rings together.
+    pub(super) async fn search_ahead(&self, key: &Key, prefix: &str) {
+        let searches = &self.client.0.searches;
+        let is_next = searches.recency_for(key) == Recency::Newest
+            && searches
+                .last
+                .lock()
+                .values()
+                .any(|it| it.range.end.project == key.project && it.range.end <= *key);
+        let rings =
+            std::iter::successors(is_next.then(|| key.clone()), |key| self.client.next_ring(key).ok()?);
+        let rings = rings.take_while(|key| key.path.starts_with(prefix));
+        let search = |key: Key| async move {
+            let read =
+                Operation::Read { query: Query::Ledger(key.clone()), span: None, recency: Recency::Newest };
+            if let Ok(Done::Read(reading)) = self.run(&key, read, READ_PATIENCE).await {
+                searches.note(&reading);
+            }
+        };
+        join_all(rings.filter(|key| searches.recency_for(key) == Recency::Newest).map(search)).await;
     }
 }
 

@@ -634,3 +634,25 @@ fn fresh_reads_that_a_cut_off_site_cannot_answer_do_not_keep_plain_reads_from_it
         assert!(took < Duration::from_millis(200), "{took:?} is more than one hedge");
     }
 }
+
+#[test]
+fn a_read_of_the_newest_state_remembers_only_the_answer_that_it_gives() {
+    let mut ring = Ring::new();
+    let mut stage = Stage::new(&ring, HOME, owner());
+    ring.save("a", b"one");
+    let dropped = ring.fork().save("a", b"two");
+    ring.recover();
+    let kept = ring.certify(START, None);
+    stage.read(&ring, Recency::Newest);
+    stage.pass_time(Duration::from_millis(1500));
+    for ((server, message), (moment, bytes)) in
+        stage.sent().into_iter().zip([(&dropped, b"two"), (&kept, b"one")])
+    {
+        let Message::Reads(ToReads::Read(read)) = message else { panic!("{message:?}") };
+        stage.reply(server, honest(moment, &read, bytes));
+    }
+    stage.pass_time(Duration::from_millis(1500));
+    assert!(matches!(stage.result(), Some(Ok(_))));
+    let floors = stage.session.floors();
+    assert_eq!(Vec::from_iter(floors.iter().map(|floor| floor.era)), [kept.certificate.header.era]);
+}

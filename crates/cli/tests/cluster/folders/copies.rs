@@ -197,18 +197,6 @@ fn a_copy_does_not_guess_in_an_outage_whether_its_destination_is_a_folder() {
 }
 
 #[test]
-fn a_copy_takes_no_lagging_servers_word_that_its_destination_is_no_folder() {
-    let cluster = Cluster::start();
-    let shell = Shell::new(&cluster);
-    shell.script("echo a > a; keel cat keel://demo/hello.txt");
-    let reads_nearby = || shell.run("ls --max-stale 1h --timeout 2min keel://demo");
-    reads_nearby();
-    cluster.kill(&crate::harness::RING[2..]);
-    reads_nearby();
-    shell.fails("cp a keel://demo/sub --timeout 5s", 5, "not saved: cannot tell whether");
-}
-
-#[test]
 fn a_restore_goes_on_after_it_has_pushed_out_the_versions_that_it_brought_back() {
     let cluster = Cluster::start();
     let shell = Shell::new(&cluster);

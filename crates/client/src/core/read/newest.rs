@@ -4,13 +4,14 @@
 use std::time::Duration;
 
 use keel_machine::Instant;
-use keel_proof::{Era, Height, Key, Query, RingId, ServerId};
+use keel_proof::{Era, Header, Height, Key, Query, RingId, ServerId, Time};
 use keel_wire::reads::Span;
 use keel_wire::reply::{Declined, Reply};
 
 use super::hedged_request::{HedgedRequest, Question};
 use super::query::Read;
 use crate::Error;
+use crate::core::floors::Floors;
 use crate::core::operation::{Done, Recency};
 use crate::core::session::Session;
 use crate::core::task::{Ctx, ServerErrors, Step, Task};
@@ -19,6 +20,7 @@ use crate::core::task::{Ctx, ServerErrors, Step, Task};
 const STEP: Duration = Duration::from_millis(1500);
 
 pub(crate) struct Newest {
+    session: Session,
     ring: RingId,
     fresh: HedgedRequest<Read>,
     plain: Read,
@@ -30,18 +32,11 @@ pub(crate) struct Newest {
 }
 
 struct Verdict {
-    header: (Era, Height),
+    header: (Era, Height, Time),
     result: Result<Done, Error>,
-}
-
-impl Verdict {
-    /// The state has aged while we waited for other servers. Only a fresh one has no age.
-    fn deliver(mut self, ctx: &Ctx) -> Result<Done, Error> {
-        if let Ok(Done::Read(reading)) = &mut self.result {
-            reading.age = ctx.now.time.since(reading.certificate.header.time).max(Duration::from_micros(1));
-        }
-        self.result
-    }
+    /// The user's floors, if she is given this result. An answer that she is not given must not raise them, since a
+    /// recovery may have dropped its header.
+    floors: Floors,
 }
 
 impl Newest {
@@ -55,7 +50,8 @@ impl Newest {
         Ok(Self {
             ring: ctx.cluster_view.ring_of(&key)?,
             plain: Read::new(ctx, session.clone(), key.clone(), query.clone(), span, Recency::Newest)?,
-            fresh: Read::hedged_request(ctx, session, key, query, span, Recency::Fresh)?,
+            fresh: Read::hedged_request(ctx, session.clone(), key, query, span, Recency::Fresh)?,
+            session,
             awaited: None,
             step_ends: end_of_step(ctx),
             best: None,
@@ -68,10 +64,22 @@ impl Newest {
     }
 
     /// Ends the read if this was the last server that could have shown more.
-    fn strike_off(&mut self, ctx: &Ctx, server: ServerId) -> Step {
+    fn strike_off(&mut self, ctx: &mut Ctx, server: ServerId) -> Step {
         let awaited = self.awaited.as_mut()?;
         awaited.retain(|it| *it != server);
-        self.best.take_if(|_| awaited.is_empty()).map(|best| best.deliver(ctx))
+        self.best.take_if(|_| awaited.is_empty()).map(|best| self.deliver(ctx, best))
+    }
+
+    fn deliver(&self, ctx: &mut Ctx, best: Verdict) -> Result<Done, Error> {
+        let Verdict { header: (_, _, stamp), mut result, floors } = best;
+        self.session.merge(floors);
+        match &mut result {
+            // The state has aged while we waited for other servers. Only a fresh one has no age.
+            Ok(Done::Read(reading)) => reading.age = ctx.now.time.since(stamp).max(Duration::from_micros(1)),
+            Err(Error::Denied) => _ = ctx.cluster_view.old_denials.insert(self.ring, stamp),
+            _ => {}
+        }
+        result
     }
 }
 
@@ -85,7 +93,7 @@ impl Task for Newest {
             return if self.awaited.is_none() { self.fresh.advance(ctx) } else { None };
         }
         if let Some(best) = self.best.take() {
-            return Some(best.deliver(ctx));
+            return Some(self.deliver(ctx, best));
         }
         let mut servers = self.servers(ctx);
         servers.retain(|server| !ctx.cluster_view.servers.is_down(*server));
@@ -105,21 +113,25 @@ impl Task for Newest {
             _ => (None, false),
         };
         if is_fresh || self.awaited.is_none() {
-            return self.fresh.hear(ctx, from, reply);
+            let result = self.fresh.hear(ctx, from, reply)?;
+            ctx.cluster_view.old_denials.remove(&self.ring);
+            return Some(result);
         }
         // That refusal is of the fresh request, and the server has yet to answer the plain one.
         if reply == Reply::Declined(Declined::NoQuorum) {
             return None;
         }
         // A result comes only from a reply whose certificate is verified.
-        let mut header = claimed.map(|it| (it.header.era, it.header.height)).unwrap_or_default();
+        let rank = |header: &Header| (header.era, header.height, header.time);
+        let mut header = claimed.map(|it| rank(&it.header)).unwrap_or_default();
+        self.plain.session = self.session.apart(self.session.is_forgetful());
         match self.plain.judge(ctx, from, reply) {
             Ok(result) => {
                 if let Ok(Done::Read(reading)) = &result {
-                    header = (reading.certificate.header.era, reading.certificate.header.height);
+                    header = rank(&reading.certificate.header);
                 }
                 if self.best.as_ref().is_none_or(|best| best.header < header) {
-                    self.best = Some(Verdict { header, result });
+                    self.best = Some(Verdict { header, result, floors: self.plain.session.floors() });
                 }
             }
             Err(server_error) => self.server_errors.note(ctx, from, server_error),

@@ -30,7 +30,7 @@ use crate::{Certified, Error, FailureReport, ServerError, Ticket};
 const MOST_DOUBTS: u32 = 4;
 
 pub(crate) struct Read {
-    session: Session,
+    pub(super) session: Session,
     ring: RingId,
     /// The key by which the ring was chosen.
     key: Key,
