@@ -196,7 +196,7 @@ impl Grounds {
         };
         let verifier = &Verifier::default();
         let check = Check { grounds: self, directory, verifier };
-        let (_, ended) = check.ended_by(next)?;
+        let (chain, ended) = check.ended_by(next)?;
         let successor = Reservation::successor_of(last, next);
         let agrees = |it: &Testimony| match &order.command {
             Command::Reserve(ours) => {
@@ -213,8 +213,13 @@ impl Grounds {
                 None => missing.push(member.server),
             }
         }
-        // Any 2f+1 members include an honest signer of every save. Among fewer, the only signers may be liars.
-        if witnesses >= ended.quorum() {
+        if check.precedes(last, &chain, &ended) {
+            // Rule F6. The order drops whatever has been saved since that header, which any member since may have.
+            let since = chain.committees().iter().filter(|it| (last.epoch..ended.epoch).contains(&it.epoch));
+            let leavers = since.flat_map(|it| it.servers()).filter(|it| ended.member(*it).is_err());
+            missing = BTreeSet::from_iter(leavers.chain(missing)).into_iter().collect();
+        } else if witnesses >= ended.quorum() {
+            // Any 2f+1 members include an honest signer of every save. Among fewer, the only signers may be liars.
             missing.clear();
         }
         // Rule F6. The order would drop whatever a later epoch has saved.
@@ -288,16 +293,17 @@ impl Check<'_> {
         if last.handover.is_some() && last.epoch == ended.epoch && next.recovered_from.is_some() {
             return Err(Objection::SkipsAnEpoch);
         }
-        let prepared = self.position_of(last, &ended);
-        // Rule F6: an earlier epoch went on past this one's start.
-        let has_passed_it = chain.has_lost(last.epoch, last.height)
-            && last.height > self.start_of(&chain, &ended).height
+        let prepared = self.position_of(ring, last, &ended);
+        // Rule F6: an earlier epoch went on past this one's start, or no state is left of that start.
+        let has_passed_it =
+            chain.has_lost(last.epoch, last.height) && last.height > self.start_of(&chain, &ended).height;
+        let stands_in = (has_passed_it || next.is_provisional && self.precedes(last, &chain, &ended))
             && chain
                 .committee_at(last.epoch)
-                .is_some_and(|signers| self.position_of(last, signers).is_some());
+                .is_some_and(|signers| self.position_of(ring, last, signers).is_some());
         proven(
             prepared.is_some() && prepared >= position
-                || position.is_none() && (self.start_of(&chain, &ended) == *last || has_passed_it),
+                || position.is_none() && (self.start_of(&chain, &ended) == *last || stands_in),
             || format!("that ring {ring} ever had the header {}", last.hash()),
         )?;
         // An order that completes a handover names no keys of its own. It must name those that the header does.
@@ -324,13 +330,17 @@ impl Check<'_> {
     }
 
     /// The highest position at which this committee is proven to have prepared the header.
-    fn position_of(&self, last: &Header, committee: &Committee) -> Option<Position> {
+    fn position_of(&self, ring: RingId, last: &Header, committee: &Committee) -> Option<Position> {
         let prepares_it = |quorum: &&Arc<QuorumCert>| {
             quorum.header == *last && self.verifier.quorum(committee, Arc::clone(quorum)).is_ok()
         };
-        let quorums =
-            self.grounds.rings.get(&committee.ring).into_iter().flat_map(|grounds| &grounds.quorums);
+        let quorums = self.grounds.rings.get(&ring).into_iter().flat_map(|grounds| &grounds.quorums);
         quorums.filter(prepares_it).map(|quorum| quorum.position()).max()
+    }
+
+    /// Whether the header is from before the one that this committee's epoch builds on.
+    fn precedes(&self, header: &Header, chain: &EpochChain, committee: &Arc<Committee>) -> bool {
+        header.epoch < committee.epoch && header.height < self.start_of(chain, committee).height
     }
 
     /// The header that this committee's epoch builds on.

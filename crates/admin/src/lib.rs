@@ -26,6 +26,7 @@ mod recover;
 mod release;
 mod remote;
 mod rotation;
+mod searches;
 mod split;
 mod survey;
 mod takeover;

@@ -11,13 +11,10 @@ use futures_util::future::join;
 use keel_proof::{Command, Epoch, Op, ProvenOrder, RingId, ServerId, Time};
 use keel_wire::admin::{Activity, Copying, Holdings, Instruction};
 
+use crate::searches::{AllHoldings, Searches};
 use crate::{Authority, Error, Move, Operator, RingSurvey, Survey, Transport};
 
 pub(crate) const POLL: Duration = Duration::from_millis(500);
-
-/// How long a joiner may lack some content before the job fails. A member searches for what it lacks twice a
-/// minute.
-pub(crate) const SEARCH_PATIENCE: Duration = Duration::from_secs(120);
 
 /// A joiner that refuses its proven order is asked again for this long, since it may only be busy or behind.
 const REFUSAL_PATIENCE: Duration = Duration::from_secs(5);
@@ -87,10 +84,9 @@ impl Progress {
     }
 
     /// A joiner counts as making progress when it reports a milestone for the first time: a new stage, or one more
-    /// MiB of a copy. A copy counts only up to twice its expected size, so a liar runs out of milestones.
-    fn milestone(&self) -> (RingId, ServerId, Discriminant<Stage>, u64) {
-        let copied = if let Stage::Copying(copy) = self.stage { copy.bytes } else { 0 };
-        (self.ring, self.server, discriminant(&self.stage), copied.min(self.bytes.saturating_mul(2)) >> 20)
+    /// MiB of a copy.
+    fn milestone(&self, holdings: &AllHoldings) -> (RingId, ServerId, Discriminant<Stage>, Option<u64>) {
+        (self.ring, self.server, discriminant(&self.stage), self.found(holdings))
     }
 }
 
@@ -174,7 +170,8 @@ impl<T: Transport> Operator<T> {
         mut show: impl FnMut(&[Progress]),
     ) -> Result<(), Error> {
         let joiners = Vec::from_iter(BTreeSet::from_iter(goals.iter().flat_map(|goal| goal.joiners.clone())));
-        let (mut announced, mut refused_since, mut lacking_since) = (BTreeMap::new(), BTreeMap::new(), None);
+        let (mut announced, mut refused_since, mut searches) =
+            (BTreeMap::new(), BTreeMap::new(), Searches::default());
         let (mut milestones, mut progressed) = (HashSet::new(), self.transport.now());
         let mut introductions = self.directory.introductions();
         loop {
@@ -186,6 +183,8 @@ impl<T: Transport> Operator<T> {
                     unreached = Some(ring);
                     continue;
                 };
+                // No member may have counted the ring's bytes when the job was planned.
+                let bytes = bytes.max(surveyed.bytes());
                 let has_left =
                     |server| goal.is_superseded(surveyed) && surveyed.committee().member(server).is_err();
                 let progress = goal.joiners.iter().filter(|server| !has_left(**server)).map(|&server| {
@@ -216,12 +215,19 @@ impl<T: Transport> Operator<T> {
                     self.announce_patiently(ring).await?;
                 }
             }
-            if reached && self.all_have_content(&all, &mut lacking_since)? {
+            if reached && all.iter().all(|progress| progress.stage == Stage::Voting) {
                 return Ok(());
             }
-            if all.iter().filter(|progress| milestones.insert(progress.milestone())).count() > 0 {
-                progressed = self.transport.now();
-            } else if self.transport.now().since(progressed) > STALL_PATIENCE {
+            let now = self.transport.now();
+            searches.note(now, &all, &holdings);
+            if all.iter().filter(|progress| milestones.insert(progress.milestone(&holdings))).count() > 0 {
+                progressed = now;
+            }
+            let has_stalled = now.since(progressed) > STALL_PATIENCE;
+            if reached && (has_stalled || searches.have_failed(now, &all)) {
+                self.require_content(&all)?;
+            }
+            if has_stalled {
                 return Err(self.stalled(&all, unreached));
             }
             self.transport.pause(POLL).await;
@@ -309,16 +315,12 @@ impl<T: Transport> Operator<T> {
         if since.is_some_and(|since| now.since(since) < REFUSAL_PATIENCE) { Ok(false) } else { urged }
     }
 
-    /// Whether every joiner votes and has all content. It is an error if one has lacked content for too long.
-    fn all_have_content(&self, all: &[Progress], lacking_since: &mut Option<Time>) -> Result<bool, Error> {
+    fn require_content(&self, all: &[Progress]) -> Result<(), Error> {
         for &Progress { ring, server, stage, .. } in all {
-            if let Stage::Lacking(versions) = stage
-                && self.transport.now().since(*lacking_since.get_or_insert(self.transport.now()))
-                    > SEARCH_PATIENCE
-            {
+            if let Stage::Lacking(versions) = stage {
                 return Err(Error::Lacking { ring, server: self.directory.server_name(server), versions });
             }
         }
-        Ok(all.iter().all(|progress| progress.stage == Stage::Voting))
+        Ok(())
     }
 }

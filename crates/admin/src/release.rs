@@ -3,11 +3,13 @@
 //! The leaver applies the same rule before it deletes anything. An operator who is told that a server can go may wipe
 //! it, or cut it off from the members, so the rule must hold by then too.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use keel_proof::{Epoch, ServerId};
 
-use crate::moves::{POLL, SEARCH_PATIENCE, STALL_PATIENCE};
+use crate::moves::{POLL, STALL_PATIENCE};
+use crate::searches::{SEARCH_PATIENCE, Searches};
 use crate::{Error, Operator, Progress, RingSurvey, Stage, Survey, Transport, words};
 
 /// The slowest rate at which members are expected to read their content back.
@@ -46,6 +48,12 @@ impl RingSurvey {
 }
 
 impl Survey {
+    fn lacking_members(&self, surveyed: &RingSurvey) -> impl Iterator<Item = Progress> {
+        let (ring, bytes) = (surveyed.committee().ring, surveyed.bytes());
+        let progress = move |server| Progress { ring, server, stage: self.stage(ring, server, None), bytes };
+        surveyed.committee().servers().map(progress).filter(|it| matches!(it.stage, Stage::Lacking(_)))
+    }
+
     /// Whether so many members are silent or lack content that the ring cannot do without its leavers.
     fn is_short_of_copies(&self, ring: &RingSurvey) -> bool {
         let committee = ring.committee();
@@ -66,6 +74,7 @@ impl<T: Transport> Operator<T> {
         mut waiting: impl FnMut(),
     ) -> Result<(), Error> {
         let (began, mut bytes, mut short_since) = (self.transport.now(), 0, None);
+        let (mut searches, mut arrived) = (Searches::default(), began);
         loop {
             let survey = self.survey().await;
             let needed =
@@ -77,9 +86,14 @@ impl<T: Transport> Operator<T> {
             };
             let now = self.transport.now();
             bytes = needs.iter().map(|(ring, _)| ring.bytes()).fold(0, u64::saturating_add).max(bytes);
+            let lacking = Vec::from_iter(needs.iter().flat_map(|(ring, _)| survey.lacking_members(ring)));
+            let servers = Vec::from_iter(BTreeSet::from_iter(lacking.iter().map(|it| it.server)));
+            if searches.note(now, &lacking, &self.holdings(&servers).await) {
+                (arrived, short_since) = (now, None);
+            }
             short_since = short_since.or(Some(now)).filter(|_| survey.is_short_of_copies(ring));
-            let patience = at_most.min(STALL_PATIENCE + Duration::from_secs(bytes / BYTES_A_SECOND));
-            if now.since(began) >= patience
+            if now.since(began) >= at_most
+                || now.since(arrived) >= STALL_PATIENCE + Duration::from_secs(bytes / BYTES_A_SECOND)
                 || short_since.is_some_and(|since| now.since(since) > SEARCH_PATIENCE)
             {
                 return Err(self.still_needed(&survey, ring, leaver));

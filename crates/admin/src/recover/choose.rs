@@ -5,11 +5,13 @@ use std::sync::Arc;
 use keel_execution::Rules;
 use keel_proof::map::MemoryNodes;
 use keel_proof::{
-    Committee, Epoch, EpochChange, Era, Header, ProvenOrder, QuorumCert, Reservation, ServerId, Verified,
+    Committee, Epoch, Era, Header, KeyRange, ProvenOrder, QuorumCert, Reservation, ServerId, Verified,
 };
 use keel_wire::admin::Instruction;
 
-use super::shown::{held_by, highest_firm, highest_proven, named_by, names, reservations};
+use super::shown::{
+    handover_of, held_by, highest_firm, highest_proven, lost_predecessor, named_by, names, reservations,
+};
 use super::step::Step;
 use super::{Detour, Proposal, Recovery};
 use crate::{Error, Operator, RingSurvey, Transport};
@@ -33,6 +35,7 @@ impl<T: Transport> Operator<T> {
             settled.is_none_or(|firm| locks.all(|lock| Some(lock.position()) <= firm.position))
         };
         let highest = highest_proven(&[found, &fenced], counts);
+        let (mut earlier, mut next) = (None, plan.next.clone());
         let (highest, now) = match self.fetch_header(plan, fence, &fenced, highest.as_ref()).await {
             Ok(now) => (highest, now),
             // A liar that is named as lost may show a header and withhold its block. If no holder has that header
@@ -40,19 +43,28 @@ impl<T: Transport> Operator<T> {
             Err(Detour::Failed(stuck @ Error::Stuck { .. })) => {
                 let fenced = self.fence(plan, plan.instruction(fence.clone()), |_, _| false).await?;
                 let held = highest_proven(&[found, &fenced], |server| plan.holders().contains(&server));
-                if held.as_ref().map(|it| it.position()) >= highest.map(|it| it.position()) {
+                if highest.is_none() && lost_predecessor(&fenced).is_some() {
+                    if plan.witnesses() > 0 {
+                        return Err(Error::FewerWitnesses(committee.ring).into());
+                    }
+                    let (header, range) = self.before_the_handover(plan).await?;
+                    (earlier, next.range) = (Some(header), range);
+                    (None, fenced)
+                } else if held.as_ref().map(|it| it.position()) >= highest.map(|it| it.position()) {
                     return Err(stuck.into());
+                } else {
+                    let now = self.fetch_header(plan, fence, &fenced, held.as_ref()).await?;
+                    (held, now)
                 }
-                let now = self.fetch_header(plan, fence, &fenced, held.as_ref()).await?;
-                (held, now)
             }
             Err(detour) => return Err(detour),
         };
-        let last = highest.as_ref().map(|it| it.header.clone()).or_else(|| plan.passed_start());
+        let last = highest.as_ref().map(|it| it.header.clone()).or(earlier).or_else(|| plan.passed_start());
         let last = last.unwrap_or_else(|| self.start_of_epoch(found));
         let successors = highest.as_ref().and_then(|it| named_by(&it.header, &now)).unwrap_or_default();
         let may_lose_saves = plan.may_lose_saves(&now)?;
-        let recovered = || self.in_new_era(plan, fence, &now, &last);
+        next.is_provisional |= may_lose_saves;
+        let recovered = || self.in_new_era(next.recovering_from(last.hash()), fence, &now);
         let ours = || Reservation {
             attempt: 0,
             is_firm: false,
@@ -77,10 +89,36 @@ impl<T: Transport> Operator<T> {
         Ok(Proposal { reservation: chosen, seen: highest_firm(&now).cloned() })
     }
 
-    /// Rule T1: the planned committee, as the one that goes on from `last` in an era that no other history has.
-    fn in_new_era(&self, plan: &Recovery, fence: &ProvenOrder, now: &RingSurvey, last: &Header) -> Committee {
-        let is_provisional = plan.next.is_provisional || plan.witnesses_by(now) == 0;
-        let least = Committee { is_provisional, ..plan.next.recovering_from(last.hash()) };
+    /// Rule F6: the highest header of which a state is left, and the keys that the ring then has. It takes back those that
+    /// it has given to child rings since, unless any state of those is left.
+    async fn before_the_handover(&self, plan: &Recovery) -> Result<(Header, KeyRange), Error> {
+        let (mut survey, ring) = (self.survey().await, plan.next.ring);
+        self.ask_followers(&mut survey, &plan.lost).await;
+        let seats = survey.rings.get(&ring).into_iter().flat_map(|it| &it.seats);
+        let held = seats.filter(|(server, _)| !plan.lost.contains(server));
+        let header = (held.filter_map(|(_, seat)| Some(&seat.certificate.as_ref()?.header)))
+            .filter(|it| !plan.found.epoch_chain.has_lost(it.epoch, it.height))
+            .max_by_key(|it| it.height)
+            .ok_or(Error::NoSurvivor(ring))?;
+        let is_gone = |child: &RingSurvey| {
+            let is_accounted_for = |it| plan.lost.contains(&it) || survey.voting.contains_key(&it);
+            let announced = self.directory.newest_committee(child.committee().ring);
+            child.certificate().is_none()
+                && child.followed.is_empty()
+                && announced
+                    .into_iter()
+                    .chain([child.committee()])
+                    .flat_map(Committee::servers)
+                    .all(is_accounted_for)
+        };
+        let is_child =
+            |it: &&RingSurvey| it.committee().ring != ring && header.range.covers(&it.committee().range);
+        let takes_back = header.ring == ring && survey.rings.values().filter(is_child).all(is_gone);
+        Ok((header.clone(), if takes_back { &header.range } else { &plan.next.range }.clone()))
+    }
+
+    /// Rule T1: this committee, in an era that no other history has.
+    fn in_new_era(&self, least: Committee, fence: &ProvenOrder, now: &RingSurvey) -> Committee {
         let in_era = |era| least.in_era(era);
         // A run that repeats the last attempt needs the same orders, whose signatures it may have already.
         let repeated = reservations(now).max_by_key(|taken| taken.rank()).map(|taken| &taken.next);
@@ -105,10 +143,7 @@ impl<T: Transport> Operator<T> {
         highest: Option<&Verified<Arc<QuorumCert>>>,
     ) -> Result<RingSurvey, Detour> {
         // An epoch that has prepared nothing builds on its handover, which perhaps only a leaver holds.
-        let start = match plan.found.epoch_chain.since(Epoch(0)).last() {
-            Some(EpochChange::Handover { certificate, .. }) => Some(certificate.header.height),
-            _ => None,
-        };
+        let start = handover_of(&plan.found).map(|it| it.height);
         if highest.is_none() && start.is_none() {
             return Ok(fenced.clone());
         }

@@ -17,6 +17,7 @@
 //! So the order only completes that handover, and each committee that it names is then recovered in its turn.
 
 mod choose;
+mod content;
 mod deliver;
 mod fence;
 mod layout;
@@ -30,7 +31,7 @@ use futures_util::future::join_all;
 use keel_proof::{Command, EpochChain, Header, ProvenOrder, Refusal, Reservation, RingId};
 
 use crate::moves::Goal;
-use crate::{Authority, Error, Operator, Progress, Stage, Transport};
+use crate::{Authority, Error, Operator, Progress, Transport};
 pub use recovery::{Bytes, Recovery};
 
 /// A ring that saves again.
@@ -88,14 +89,19 @@ impl<T: Transport> Operator<T> {
         authority: &dyn Authority,
         plans: &[Recovery],
         passed_over: &[RingId],
-        mut progress: impl FnMut(&[Progress]),
+        progress: impl FnMut(&[Progress]),
     ) -> Result<Vec<Result<Recovered, Error>>, Error> {
         let (mut due, mut results, mut goals) = (plans.to_vec(), Vec::new(), Vec::new());
         self.hand_out_layout(authority, plans).await?;
         while !due.is_empty() {
             let plans = std::mem::take(&mut due);
-            for (plan, ended) in plans.iter().zip(self.end_epochs(authority, &plans).await?) {
+            let endings = self.end_epochs(authority, &plans).await?;
+            let has_failed = endings.iter().any(|ended| matches!(ended, Err(Detour::Failed(_))));
+            let after = if has_failed { Some(self.survey().await) } else { None };
+            for (plan, ended) in plans.iter().zip(endings) {
                 match ended {
+                    // Its parent has taken its keys back.
+                    Err(_) if after.as_ref().is_some_and(|it| it.has_displaced(plan.found.committee())) => {}
                     Ok((recovered, goal)) => {
                         results.push(Ok(recovered));
                         goals.push(goal);
@@ -124,21 +130,10 @@ impl<T: Transport> Operator<T> {
             }
             self.reconcile(authority, passed_over).await?;
         }
-        let mut latest = Vec::new();
-        let show = |all: &[Progress]| {
-            latest = all.to_vec();
-            progress(all);
-        };
-        match self.drive_to_goals(authority, &goals, show).await {
-            // A follower has versions without their bytes. The rings save, and the operator has agreed to the loss.
-            Err(Error::Lacking { .. }) if plans.iter().any(|plan| plan.witnesses() == 0) => {}
-            driven => driven?,
-        }
+        let may_lose_saves = plans.iter().any(|plan| plan.witnesses() == 0);
+        let lacking = self.await_content(authority, &goals, |_| may_lose_saves, progress).await?;
         for recovered in results.iter_mut().flatten() {
-            let joiners = latest.iter().filter(|it| it.ring == recovered.ring);
-            let lacking =
-                joiners.map(|it| if let Stage::Lacking(versions) = it.stage { versions } else { 0 });
-            recovered.lacking = lacking.max().unwrap_or(0);
+            recovered.lacking = lacking.get(&recovered.ring).copied().unwrap_or(0);
         }
         Ok(results)
     }

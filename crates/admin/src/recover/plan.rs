@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use keel_proof::{Committee, Epoch, EpochChain, Member, RingId, Server, ServerId, View};
 
 use super::Recovery;
-use super::shown::{fenced_members, highest_firm};
+use super::shown::{fenced_members, highest_firm, lost_predecessor};
 use super::step::{PATIENCE, POLL};
 use crate::plan::Planner;
 use crate::{Error, Operator, RingSurvey, Survey, Transport, Watched};
@@ -145,6 +145,10 @@ impl<T: Transport> Operator<T> {
         if let Some(announced) = announced.filter(|_| plan.successors().is_empty()) {
             account_for(announced, 0)?;
             plan.drops_an_epoch = true;
+        }
+        // A leaver may have the only copy of what the epoch builds on.
+        if let Some(earlier) = lost_predecessor(found).filter(|_| plan.witnesses() == 0) {
+            account_for(earlier, 0)?;
         }
         // A later committee may be saving out of our sight: one that a handover names, or an earlier recovery.
         for later in plan.successors() {

@@ -3,7 +3,9 @@
 use keel_proof::{Committee, Header, Height, Member, ProvenOrder, Reservation, RingId, ServerId, Time};
 use keel_wire::admin::{Activity, Instruction};
 
-use super::shown::{fenced_members, has_lost_state, held_by, highest_firm, highest_proven, named_by};
+use super::shown::{
+    fenced_members, has_lost_state, held_by, highest_firm, highest_proven, lost_predecessor, named_by,
+};
 use crate::{Error, RingSurvey};
 
 /// The plan for recovering one ring.
@@ -80,6 +82,9 @@ impl Recovery {
         let has_no_state =
             is_shown && all.followed.is_empty() && all.certificate().is_none() && self.highest().is_none();
         if self.drops_an_epoch || has_no_state && start > Height(0) {
+            return 0;
+        }
+        if is_shown && lost_predecessor(&all).is_some() {
             return 0;
         }
         let is_witness = |server: &ServerId| {

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use keel_proof::{Committee, Header, QuorumCert, Reservation, ServerId, Verified};
+use keel_proof::{Committee, Epoch, EpochChange, Header, QuorumCert, Reservation, ServerId, Verified};
 use keel_wire::admin::Activity;
 
 use crate::RingSurvey;
@@ -37,6 +37,25 @@ pub(super) fn has_lost_state(ring: &RingSurvey, named: &[ServerId], server: Serv
     let followed = ring.followed.iter().map(|(id, certificate)| (id, certificate.position()));
     let sound = held.chain(followed).filter(|(id, _)| lost(id).is_none() && !named.contains(id));
     lost(&server) > sound.map(|(_, position)| position).max()
+}
+
+/// The header that the newest epoch builds on, if a handover began that epoch.
+pub(super) fn handover_of(ring: &RingSurvey) -> Option<&Header> {
+    match ring.epoch_chain.since(Epoch(0)).last()? {
+        EpochChange::Handover { certificate, .. } => Some(&certificate.header),
+        EpochChange::Recovery(_) => None,
+    }
+}
+
+/// The committee that handed over to the newest epoch, if the servers have only heard of that, and none has come so far.
+pub(super) fn lost_predecessor(ring: &RingSurvey) -> Option<&Committee> {
+    let handover = handover_of(ring)?;
+    let lacks_it = |seat: &Seat| {
+        seat.epoch > handover.epoch
+            && seat.certificate.as_ref().is_none_or(|it| it.header.height < handover.height)
+    };
+    let is_lost = ring.seats.values().all(lacks_it) && highest_proven(&[ring], |_| true).is_none();
+    ring.epoch_chain.committee_at(handover.epoch).filter(|_| is_lost).map(|it| &**it)
 }
 
 /// The highest header of the newest epoch that this server holds.

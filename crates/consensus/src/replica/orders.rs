@@ -146,6 +146,11 @@ impl Replica {
             return;
         }
         self.fence(ctx, epoch, &proven_order);
+        // Rule F6. A recovery goes back before the epoch's start only if nobody has a later state.
+        let start = self.epoch_chain.since(Epoch(0)).last().map(|it| it.last_header().height);
+        if start.is_some_and(|start| reservation.last.height < start.min(self.blocks.height())) {
+            return;
+        }
         // Otherwise the keys of retired administrators could shut out every attempt of their successors.
         let Context { verifier, directory, .. } = ctx.context;
         self.reservations

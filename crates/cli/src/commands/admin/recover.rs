@@ -1,5 +1,7 @@
 //! `keel admin recover`
 
+use std::collections::BTreeSet;
+
 use anyhow::{Result, ensure};
 use keel_admin::{Bytes, Recovered, Recovery, Withdrawal};
 use keel_proof::{Directory, RingId, ServerId};
@@ -40,7 +42,8 @@ pub async fn run(admin_ctx: &mut AdminCtx, args: &Args) -> Result<()> {
         }
     }
     let is_refused = |outcome: &Result<()>| outcome.as_ref().is_err_and(|error| !is_unavailable(error));
-    let mut recovered = recover_listed(admin_ctx, args).await;
+    let mut tried = BTreeSet::new();
+    let mut recovered = recover_listed(admin_ctx, args, &mut tried).await;
     if is_refused(&recovered) {
         return recovered;
     }
@@ -52,11 +55,34 @@ pub async fn run(admin_ctx: &mut AdminCtx, args: &Args) -> Result<()> {
     _ = admin_ctx.refresh().await;
     // A server may know of rings that this profile does not.
     match restore_layout(admin_ctx, &[]).await {
-        Ok(true) => recovered = recover_listed(admin_ctx, args).await,
+        Ok(true) => recovered = recover_listed(admin_ctx, args, &mut tried).await,
         Ok(false) => {}
         Err(error) => recovered = first_failure(recovered, Err(error)),
     }
-    first_failure(recovered, super::lost_orders::repeat(admin_ctx).await)
+    first_failure(recovered, super::lost_orders::repeat(admin_ctx).await)?;
+    finish_earlier_runs(admin_ctx, args, &tried).await
+}
+
+/// A run may have been interrupted while its new members copied. This run has waited for the rings in `tried`.
+async fn finish_earlier_runs(admin_ctx: &AdminCtx, args: &Args, tried: &BTreeSet<RingId>) -> Result<()> {
+    let (directory, lost) = (admin_ctx.directory(), admin_ctx.servers(&args.lost)?);
+    let (covers, ticker) = (|ring| args.covers(ring) && !tried.contains(&ring), seats::ticker(directory));
+    for (ring, lacking) in
+        admin_ctx.operator.finish_recoveries(&admin_ctx.keyring, covers, &lost, ticker).await?
+    {
+        say!("{} was recovered earlier.", words::ring(directory, ring));
+        count_lost_bytes(lacking);
+    }
+    Ok(())
+}
+
+fn count_lost_bytes(versions: u64) {
+    if versions > 0 {
+        say!(
+            "  The bytes of {versions} versions reached no new member. Unless a disk is full or a server that has them \
+             comes back, they are lost, and reading one says so."
+        );
+    }
 }
 
 /// Prints the second failure if there are two.
@@ -67,9 +93,9 @@ fn first_failure(first: Result<()>, second: Result<()>) -> Result<()> {
     first.and(second)
 }
 
-async fn recover_listed(admin_ctx: &AdminCtx, args: &Args) -> Result<()> {
+async fn recover_listed(admin_ctx: &AdminCtx, args: &Args, tried: &mut BTreeSet<RingId>) -> Result<()> {
     let lost = admin_ctx.servers(&args.lost)?;
-    let recovered = recover_rings(admin_ctx, args, &lost).await;
+    let recovered = recover_rings(admin_ctx, args, &lost, tried).await;
     // The rings that were recovered must not stay provisional because another was not.
     let reconciled = match &recovered {
         Err(error) if !is_unavailable(error) => return recovered,
@@ -78,7 +104,7 @@ async fn recover_listed(admin_ctx: &AdminCtx, args: &Args) -> Result<()> {
     recovered?;
     if withdraw_moves(admin_ctx, args, &lost).await? == Withdrawal::TooLate {
         say!("A server that you named has taken a seat meanwhile, so its ring needs a recovery too.\n");
-        recover_rings(admin_ctx, args, &lost).await?;
+        recover_rings(admin_ctx, args, &lost, tried).await?;
         return super::reconcile::run(admin_ctx, &args.pass_over, |ring| args.covers(ring)).await;
     }
     reconciled
@@ -102,7 +128,12 @@ async fn withdraw_moves(admin_ctx: &AdminCtx, args: &Args, lost: &[ServerId]) ->
     Ok(operator.withdraw(&admin_ctx.keyring, &planned, lost).await?)
 }
 
-async fn recover_rings(admin_ctx: &AdminCtx, args: &Args, lost: &[ServerId]) -> Result<()> {
+async fn recover_rings(
+    admin_ctx: &AdminCtx,
+    args: &Args,
+    lost: &[ServerId],
+    tried: &mut BTreeSet<RingId>,
+) -> Result<()> {
     let (operator, directory) = (&admin_ctx.operator, admin_ctx.directory());
     let survey = operator.survey().await;
     if let Some(ring) = args.ring.iter().find(|ring| !survey.rings.contains_key(ring)) {
@@ -112,6 +143,7 @@ async fn recover_rings(admin_ctx: &AdminCtx, args: &Args, lost: &[ServerId]) -> 
     }
     let mut planned = operator.plan_recovery(&survey, lost).await;
     planned.retain(|ring, _| args.covers(*ring));
+    tried.extend(planned.keys());
     if planned.is_empty() {
         say!("Every ring asked about is saving, so there is nothing to recover.");
         return seats::announce(admin_ctx).await;
@@ -139,12 +171,7 @@ async fn recover_rings(admin_ctx: &AdminCtx, args: &Args, lost: &[ServerId]) -> 
                             date(last.time)
                         );
                     }
-                    if lacking > 0 {
-                        say!(
-                            "  The bytes of {lacking} versions reached no new member. Unless a disk is full or a server \
-                             that has them comes back, they are lost, and reading one says so."
-                        );
-                    }
+                    count_lost_bytes(lacking);
                 }
                 Err(error) => {
                     failed += 1;

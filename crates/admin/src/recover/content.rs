@@ -1,0 +1,84 @@
+//! The end of a recovery: waiting until the new members have all content. The rings save meanwhile.
+
+use std::collections::BTreeMap;
+
+use keel_proof::{Command, Epoch, RingId, ServerId};
+use keel_wire::admin::Instruction;
+
+use crate::moves::{Goal, Means};
+use crate::{Authority, Error, Operator, Progress, RingSurvey, Stage, Survey, Transport};
+
+impl<T: Transport> Operator<T> {
+    /// Waits for the members that earlier runs have seated in the rings that this one `covers`. Returns how many versions
+    /// have lost their bytes, for each ring that has any.
+    pub async fn finish_recoveries(
+        &self,
+        authority: &dyn Authority,
+        covers: impl Fn(RingId) -> bool,
+        lost: &[ServerId],
+        progress: impl FnMut(&[Progress]),
+    ) -> Result<BTreeMap<RingId, u64>, Error> {
+        let survey = self.survey().await;
+        let rings = survey.rings.values().filter(|ring| covers(ring.committee().ring) && ring.has_quorum());
+        let goals = Vec::from_iter(rings.filter_map(|ring| unfinished(&survey, ring, lost)));
+        if goals.is_empty() {
+            return Ok(BTreeMap::new());
+        }
+        let may_lose_saves =
+            |ring| survey.rings[&ring].epoch_chain.committees().iter().any(|it| it.is_provisional);
+        self.await_content(authority, &goals, may_lose_saves, progress).await
+    }
+
+    pub(super) async fn await_content(
+        &self,
+        authority: &dyn Authority,
+        goals: &[Goal],
+        may_lose_saves: impl Fn(RingId) -> bool,
+        mut progress: impl FnMut(&[Progress]),
+    ) -> Result<BTreeMap<RingId, u64>, Error> {
+        let mut latest = Vec::new();
+        let show = |all: &[Progress]| {
+            latest = all.to_vec();
+            progress(all);
+        };
+        match self.drive_to_goals(authority, goals, show).await {
+            // A follower has versions without their bytes. The rings save, and the operator has agreed to the loss.
+            Err(Error::Lacking { ring, .. }) if may_lose_saves(ring) => {}
+            driven => driven?,
+        }
+        let mut lacking = BTreeMap::new();
+        for Progress { ring, stage, .. } in latest {
+            if let Stage::Lacking(versions) = stage {
+                lacking.entry(ring).and_modify(|most| *most = versions.max(*most)).or_insert(versions);
+            }
+        }
+        Ok(lacking)
+    }
+}
+
+/// The goal of the recovery that gave the ring its present members, unless all its joiners that answer have reached it.
+fn unfinished(survey: &Survey, ring: &RingSurvey, lost: &[ServerId]) -> Option<Goal> {
+    let (present, changes) = (ring.committee(), ring.epoch_chain.since(Epoch(0)));
+    let at = changes.iter().rposition(|change| change.recovery_order().is_some())?;
+    let (order, ended) = (changes[at].recovery_order()?, &ring.epoch_chain.committees()[at]);
+    let Command::Recover { next, .. } = order.command() else { return None };
+    let is_awaited = |server: &ServerId| {
+        !lost.contains(server)
+            && !matches!(survey.stage(present.ring, *server, None), Stage::Silent | Stage::Voting)
+    };
+    let new = next.members.iter().filter(|member| !ended.members.contains(member));
+    let joiners = Vec::from_iter(new.map(|member| member.server).filter(is_awaited));
+    let instruction = Instruction {
+        ring: next.ring,
+        proven_order: order.clone(),
+        epoch_changes: changes[..at].to_vec(),
+        prepared: None,
+    };
+    (present.seating() == next.seating() && !joiners.is_empty()).then(|| Goal {
+        ring: present.ring,
+        members: present.servers().collect(),
+        joiners,
+        bytes: ring.bytes(),
+        means: Means::Recovery(next.epoch, instruction.into()),
+    })
+}
