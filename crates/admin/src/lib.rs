@@ -43,7 +43,7 @@ pub use operator::{Authority, Operator};
 pub use plan::Move;
 pub use publish::{Amendment, Invite};
 pub use reconcile::{Outstanding, Restored};
-pub use recover::{Bytes, Recovered, Recovery};
+pub use recover::{Bytes, Joiners, Recovered, Recovery};
 pub use release::LastCopies;
 pub use remote::Remote;
 pub use split::{Halves, Limits};

@@ -141,10 +141,14 @@ impl<T: Transport> Operator<T> {
         self.submit_repairs(catalog, signed.into_iter().map(|it| it.order).collect()).await
     }
 
+    /// A recovered catalog takes no order until it has its administrators' records again.
+    pub async fn restore_administrators(&self) -> Result<(), Error> {
+        Ok(self.submit_patiently(Op::Appoint(self.directory.rotations.values().cloned().collect())).await?)
+    }
+
     async fn submit_repairs(&self, catalog: &RingSurvey, orders: Vec<Order>) -> Result<(), Error> {
         if catalog.committee().is_provisional {
-            // The catalog takes no order until it has its administrators' records again.
-            self.submit_patiently(Op::Appoint(self.directory.rotations.values().cloned().collect())).await?;
+            self.restore_administrators().await?;
         }
         for order in orders {
             match self.submit_patiently(Op::Order(order.into())).await {

@@ -8,24 +8,30 @@ use keel_wire::admin::Instruction;
 use crate::moves::{Goal, Means};
 use crate::{Authority, Error, Operator, Progress, RingSurvey, Stage, Survey, Transport};
 
+/// The new members that a run has seated.
+#[derive(Default)]
+pub struct Joiners(pub(super) Vec<Goal>);
+
 impl<T: Transport> Operator<T> {
-    /// Waits for the members that earlier runs have seated in the rings that this one `covers`. Returns how many versions
+    /// Waits for these, and for those that earlier runs have seated in the rings that this one `covers`. Returns how many versions
     /// have lost their bytes, for each ring that has any.
     pub async fn finish_recoveries(
         &self,
         authority: &dyn Authority,
+        Joiners(mut goals): Joiners,
         covers: impl Fn(RingId) -> bool,
         lost: &[ServerId],
         progress: impl FnMut(&[Progress]),
     ) -> Result<BTreeMap<RingId, u64>, Error> {
         let survey = self.survey().await;
         let rings = survey.rings.values().filter(|ring| covers(ring.committee().ring) && ring.has_quorum());
-        let goals = Vec::from_iter(rings.filter_map(|ring| unfinished(&survey, ring, lost)));
-        if goals.is_empty() {
-            return Ok(BTreeMap::new());
+        for goal in rings.filter_map(|ring| unfinished(&survey, ring, lost)) {
+            if goals.iter().all(|ours| ours.ring != goal.ring) {
+                goals.push(goal);
+            }
         }
-        let may_lose_saves =
-            |ring| survey.rings[&ring].epoch_chain.committees().iter().any(|it| it.is_provisional);
+        let chains = goals.iter().filter_map(|goal| Some(&survey.rings.get(&goal.ring)?.epoch_chain));
+        let may_lose_saves = chains.flat_map(|chain| chain.committees()).any(|it| it.is_provisional);
         self.await_content(authority, &goals, may_lose_saves, progress).await
     }
 
@@ -33,9 +39,12 @@ impl<T: Transport> Operator<T> {
         &self,
         authority: &dyn Authority,
         goals: &[Goal],
-        may_lose_saves: impl Fn(RingId) -> bool,
+        may_lose_saves: bool,
         mut progress: impl FnMut(&[Progress]),
     ) -> Result<BTreeMap<RingId, u64>, Error> {
+        if goals.is_empty() {
+            return Ok(BTreeMap::new());
+        }
         let mut latest = Vec::new();
         let show = |all: &[Progress]| {
             latest = all.to_vec();
@@ -43,7 +52,7 @@ impl<T: Transport> Operator<T> {
         };
         match self.drive_to_goals(authority, goals, show).await {
             // A follower has versions without their bytes. The rings save, and the operator has agreed to the loss.
-            Err(Error::Lacking { ring, .. }) if may_lose_saves(ring) => {}
+            Err(Error::Lacking { .. }) if may_lose_saves => {}
             driven => driven?,
         }
         let mut lacking = BTreeMap::new();

@@ -32,6 +32,7 @@ use keel_proof::{Command, EpochChain, Header, ProvenOrder, Refusal, Reservation,
 
 use crate::moves::Goal;
 use crate::{Authority, Error, Operator, Progress, Transport};
+pub use content::Joiners;
 pub use recovery::{Bytes, Recovery};
 
 /// A ring that saves again.
@@ -80,16 +81,27 @@ impl<T: Transport> Operator<T> {
         plans: &[Recovery],
         progress: impl FnMut(&[Progress]),
     ) -> Result<Vec<Result<Recovered, Error>>, Error> {
-        self.recover_passing_over(authority, plans, &[], progress).await
+        let mut joiners = Joiners::default();
+        let mut results = self.seat_successors(authority, plans, &mut joiners).await?;
+        // The rings must not wait for all their content before they reopen.
+        if results.iter().flatten().any(|recovered| recovered.is_provisional) {
+            self.reconcile(authority, &[]).await?;
+        }
+        let may_lose_saves = plans.iter().any(|plan| plan.witnesses() == 0);
+        let lacking = self.await_content(authority, &joiners.0, may_lose_saves, progress).await?;
+        for recovered in results.iter_mut().flatten() {
+            recovered.lacking = lacking.get(&recovered.ring).copied().unwrap_or(0);
+        }
+        Ok(results)
     }
 
-    /// As [`Self::recover`], with the rings that a [reconciliation](Self::reconcile) may pass over.
-    pub async fn recover_passing_over(
+    /// The first part of [`Self::recover`], which ends once the rings have quorums. The caller then [reconciles](Self::reconcile)
+    /// them, and [waits](Self::finish_recoveries) for the `joiners`.
+    pub async fn seat_successors(
         &self,
         authority: &dyn Authority,
         plans: &[Recovery],
-        passed_over: &[RingId],
-        progress: impl FnMut(&[Progress]),
+        joiners: &mut Joiners,
     ) -> Result<Vec<Result<Recovered, Error>>, Error> {
         let (mut due, mut results, mut goals) = (plans.to_vec(), Vec::new(), Vec::new());
         self.hand_out_layout(authority, plans).await?;
@@ -119,21 +131,13 @@ impl<T: Transport> Operator<T> {
         if goals.is_empty() {
             return Ok(results);
         }
-        // The rings must not wait for all their content before they reopen.
-        if results.iter().flatten().any(|recovered| recovered.is_provisional) {
-            let quorums =
-                Vec::from_iter(goals.iter().map(|goal| Goal { joiners: Vec::new(), ..goal.clone() }));
-            match self.drive_to_goals(authority, &quorums, |_| {}).await {
-                // The catalog takes no announcement of a ring that it has lost. The reconciliation restores and announces it.
-                Err(Error::Catalog(keel_client::Error::Refused(Refusal::Invalid))) => {}
-                driven => driven?,
-            }
-            self.reconcile(authority, passed_over).await?;
-        }
-        let may_lose_saves = plans.iter().any(|plan| plan.witnesses() == 0);
-        let lacking = self.await_content(authority, &goals, |_| may_lose_saves, progress).await?;
-        for recovered in results.iter_mut().flatten() {
-            recovered.lacking = lacking.get(&recovered.ring).copied().unwrap_or(0);
+        let quorums = Vec::from_iter(goals.iter().map(|goal| Goal { joiners: Vec::new(), ..goal.clone() }));
+        joiners.0.extend(goals);
+        let is_provisional = results.iter().flatten().any(|recovered| recovered.is_provisional);
+        match self.drive_to_goals(authority, &quorums, |_| {}).await {
+            // The catalog takes no announcement of a ring that it has lost. The reconciliation restores and announces it.
+            Err(Error::Catalog(keel_client::Error::Refused(Refusal::Invalid))) if is_provisional => {}
+            driven => driven?,
         }
         Ok(results)
     }

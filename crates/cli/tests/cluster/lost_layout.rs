@@ -265,6 +265,17 @@ fn a_recovery_repeats_the_profiles_revocations_and_its_order_for_private_project
 }
 
 #[test]
+fn no_ring_reopens_before_it_has_the_profiles_lost_revocations() {
+    let mut cluster = backed_up(Installation::running());
+    succeeds(&mut cluster.order(&["revoke", "una"]));
+    restore(&mut cluster);
+    // The catalog stays provisional, since it cannot read the other rings.
+    succeeds(&mut cluster.order(&["recover", "--ring", "0"]));
+    cluster.keel("ann", &["accept-loss", "--timeout", "5"]).output().unwrap();
+    assert!(succeeds(&mut cluster.admin(&["users"])).contains("revoked"));
+}
+
+#[test]
 fn the_backups_version_is_set_aside_if_the_secondarys_state_has_only_versions_without_bytes() {
     let mut cluster = Installation::running();
     cluster.prepare("a-s", &["--secondary"]);

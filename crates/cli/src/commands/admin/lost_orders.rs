@@ -4,7 +4,7 @@
 use std::collections::BTreeMap;
 
 use anyhow::{Result, ensure};
-use keel_admin::{Amendment, Operator};
+use keel_admin::{Amendment, Operator, Remote, Survey};
 use keel_client::{Pick, Recency};
 use keel_proof::catalog::{Record, User};
 use keel_proof::group::Group;
@@ -16,23 +16,57 @@ use crate::commands::user::show::printable;
 
 const PAGE: u32 = 100;
 
+/// The provisional rings reopen only once they have read the catalog's log, so none of them ever serves a revoked key.
+pub async fn repeat_before_reopening(admin_ctx: &AdminCtx) -> Result<()> {
+    let operator = without_floors(admin_ctx);
+    let survey = operator.survey().await;
+    let catalog = &survey.rings[&RingId::CATALOG];
+    if catalog.committee().is_provisional && catalog.has_quorum() {
+        let lost = lost_orders(admin_ctx, operator.user(), &survey).await?;
+        // An operator who declines is asked again at the end.
+        if !lost.is_empty() && is_agreed(admin_ctx, &lost) {
+            operator.restore_administrators().await?;
+            operator.amend(&admin_ctx.keyring, lost).await?;
+        }
+    }
+    Ok(())
+}
+
 pub async fn repeat(admin_ctx: &AdminCtx) -> Result<()> {
-    let client = admin_ctx.user_ctx.user.client();
-    let survey = admin_ctx.operator.survey().await;
-    let losses = survey.losses(ProjectId::CATALOG);
-    let Some(latest) = losses.iter().map(|it| it.start).max() else { return Ok(()) };
-    // Until the catalog has read the rings, they may still have those orders.
-    if survey.rings[&RingId::CATALOG].committee().is_provisional {
+    let operator = without_floors(admin_ctx);
+    let lost = lost_orders(admin_ctx, operator.user(), &admin_ctx.operator.survey().await).await?;
+    if lost.is_empty() {
         return Ok(());
     }
+    ensure!(is_agreed(admin_ctx, &lost), "those orders are not in force; run this command again, and answer y or add --yes");
+    operator.amend(&admin_ctx.keyring, lost).await?;
+    ensure!(
+        operator.user().spread_news().await?.is_empty(),
+        "some rings have yet to learn who is revoked; they will, as `keel status` shows"
+    );
+    Ok(())
+}
+
+/// The profile's own floors may be lost.
+fn without_floors(admin_ctx: &AdminCtx) -> Operator<Remote> {
+    Operator::remote(admin_ctx.user_ctx.user.client().user(admin_ctx.user_ctx.profile.key().clone()))
+}
+
+fn is_agreed(admin_ctx: &AdminCtx, lost: &[Amendment]) -> bool {
+    say!("The catalog has lost orders from this profile, or may have lost the use of invitations. It is to:");
+    lost.iter().for_each(|it| say!("  {}", printable(&words::record(admin_ctx.directory(), &it.new))));
+    admin_ctx.confirm("Go ahead?").is_ok()
+}
+
+async fn lost_orders(admin_ctx: &AdminCtx, user: &keel_client::User, survey: &Survey) -> Result<Vec<Amendment>> {
+    let (losses, mut lost) = (survey.losses(ProjectId::CATALOG), Vec::new());
+    let Some(latest) = losses.iter().map(|it| it.start).max() else { return Ok(lost) };
     let mut last = BTreeMap::new();
     for order in admin_ctx.keyring.given()? {
         if let Command::Publish(records) = order.command {
             last.extend(records.into_iter().map(|(replaces, it)| (it.key(), (order.planned, replaces, it))));
         }
     }
-    // The profile's own floors may be lost.
-    let (user, mut lost) = (client.user(admin_ctx.user_ctx.profile.key().clone()), Vec::new());
     for (key, (planned, replaces, given)) in last {
         if !protects(&given) && !matches!(given, Record::Group(_)) {
             continue;
@@ -46,7 +80,7 @@ pub async fn repeat(admin_ctx: &AdminCtx) -> Result<()> {
             (Some(Record::Group(_)), Record::Group(given))
                 if is_latest || losses.iter().any(|it| it.contains(&planned)) =>
             {
-                repeated(&given, &records_since(&user, &key, replaces).await?).map(Record::Group)
+                repeated(&given, &records_since(user, &key, replaces).await?).map(Record::Group)
             }
             (_, Record::Group(_)) => None,
             (Some(old), _) if protects(old) => None,
@@ -63,20 +97,7 @@ pub async fn repeat(admin_ctx: &AdminCtx) -> Result<()> {
             lost.push(Amendment { old: Some(old), new: Record::Invitation(invitation.ended().into()) });
         }
     }
-    if lost.is_empty() {
-        return Ok(());
-    }
-    say!("The catalog has lost orders from this profile, or may have lost the use of invitations. It is to:");
-    lost.iter().for_each(|it| say!("  {}", printable(&words::record(admin_ctx.directory(), &it.new))));
-    let agreed = admin_ctx.confirm("Go ahead?").is_ok();
-    ensure!(agreed, "those orders are not in force; run this command again, and answer y or add --yes");
-    Operator::remote(user.clone()).amend(&admin_ctx.keyring, lost).await?;
-    let missed = user.spread_news().await?;
-    ensure!(
-        missed.is_empty(),
-        "some rings have yet to learn who is revoked; they will, as `keel status` shows"
-    );
-    Ok(())
+    Ok(lost)
 }
 
 fn protects(record: &Record) -> bool {
@@ -110,10 +131,20 @@ fn repeated(given: &Group, since: &[Group]) -> Option<Group> {
     let mut group = since.first()?.clone();
     let was_appointed = |key| since.iter().any(|it| !it.managers.contains(&key));
     group.managers.retain(|key| given.managers.contains(key) || was_appointed(*key));
-    let was_only_spent =
-        |it: &[Group]| matches!(it[1].invitations.checked_sub(it[0].invitations), Some(0 | 1));
-    if since.windows(2).all(was_only_spent) {
+    if since.windows(2).all(|it| it[0].invitations <= it[1].invitations) {
         group.invitations = group.invitations.min(given.invitations);
     }
     Some(group)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_a_rise_of_the_allowance_overrules_a_lost_order_that_lowered_it() {
+        let group = |invitations| Group { name: "lab".into(), managers: [].into(), invitations };
+        let after = |latest| repeated(&group(0), &[group(latest), group(50)]).unwrap().invitations;
+        assert_eq!([10, 49, 60].map(after), [0, 0, 60]);
+    }
 }

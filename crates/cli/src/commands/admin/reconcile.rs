@@ -10,7 +10,7 @@ use super::words;
 use crate::commands::user::exit::{note, unavailable};
 
 /// The command's keys, which sign what rests on the rings' word only once the operator has seen it.
-pub struct Shown<'a>(pub &'a AdminCtx);
+struct Shown<'a>(&'a AdminCtx);
 
 impl Authority for Shown<'_> {
     fn sign(&self, orders: Vec<Order>) -> Result<Vec<Order>, Error> {
@@ -63,6 +63,7 @@ pub async fn run(admin_ctx: &AdminCtx, pass_over: &[RingId], covers: impl Fn(Rin
     let (directory, user) = (admin_ctx.directory(), &admin_ctx.user_ctx.user);
     // The catalog may have been down when the command began. It lists the rings that have been passed over.
     _ = user.client().refresh_layout().await;
+    super::lost_orders::repeat_before_reopening(admin_ctx).await?;
     let Outstanding { unread, provisional } =
         Operator::remote(user.clone()).reconcile(&Shown(admin_ctx), pass_over).await?;
     let numbers = Vec::from_iter(unread.iter().map(RingId::to_string)).join(",");

@@ -1,9 +1,7 @@
 //! `keel admin recover`
 
-use std::collections::BTreeSet;
-
 use anyhow::{Result, ensure};
-use keel_admin::{Bytes, Recovered, Recovery, Withdrawal};
+use keel_admin::{Bytes, Recovered, Recovery, Withdrawal, Joiners};
 use keel_proof::{Directory, RingId, ServerId};
 
 use super::admin_ctx::AdminCtx;
@@ -42,8 +40,8 @@ pub async fn run(admin_ctx: &mut AdminCtx, args: &Args) -> Result<()> {
         }
     }
     let is_refused = |outcome: &Result<()>| outcome.as_ref().is_err_and(|error| !is_unavailable(error));
-    let mut tried = BTreeSet::new();
-    let mut recovered = recover_listed(admin_ctx, args, &mut tried).await;
+    let mut joiners = Joiners::default();
+    let mut recovered = recover_listed(admin_ctx, args, &mut joiners).await;
     if is_refused(&recovered) {
         return recovered;
     }
@@ -55,34 +53,26 @@ pub async fn run(admin_ctx: &mut AdminCtx, args: &Args) -> Result<()> {
     _ = admin_ctx.refresh().await;
     // A server may know of rings that this profile does not.
     match restore_layout(admin_ctx, &[]).await {
-        Ok(true) => recovered = recover_listed(admin_ctx, args, &mut tried).await,
+        Ok(true) => recovered = recover_listed(admin_ctx, args, &mut joiners).await,
         Ok(false) => {}
         Err(error) => recovered = first_failure(recovered, Err(error)),
     }
-    first_failure(recovered, super::lost_orders::repeat(admin_ctx).await)?;
-    finish_earlier_runs(admin_ctx, args, &tried).await
+    let recovered = first_failure(recovered, super::lost_orders::repeat(admin_ctx).await);
+    first_failure(recovered, await_content(admin_ctx, args, joiners).await)
 }
 
-/// A run may have been interrupted while its new members copied. This run has waited for the rings in `tried`.
-async fn finish_earlier_runs(admin_ctx: &AdminCtx, args: &Args, tried: &BTreeSet<RingId>) -> Result<()> {
-    let (directory, lost) = (admin_ctx.directory(), admin_ctx.servers(&args.lost)?);
-    let (covers, ticker) = (|ring| args.covers(ring) && !tried.contains(&ring), seats::ticker(directory));
-    for (ring, lacking) in
-        admin_ctx.operator.finish_recoveries(&admin_ctx.keyring, covers, &lost, ticker).await?
-    {
-        say!("{} was recovered earlier.", words::ring(directory, ring));
-        count_lost_bytes(lacking);
-    }
-    Ok(())
-}
-
-fn count_lost_bytes(versions: u64) {
-    if versions > 0 {
+/// This may take days, so it comes last.
+async fn await_content(admin_ctx: &AdminCtx, args: &Args, joiners: Joiners) -> Result<()> {
+    let (operator, directory, lost) = (&admin_ctx.operator, admin_ctx.directory(), admin_ctx.servers(&args.lost)?);
+    let (covers, ticker) = (|ring| args.covers(ring), seats::ticker(directory));
+    for (ring, versions) in operator.finish_recoveries(&admin_ctx.keyring, joiners, covers, &lost, ticker).await? {
         say!(
-            "  The bytes of {versions} versions reached no new member. Unless a disk is full or a server that has them \
-             comes back, they are lost, and reading one says so."
+            "{} lacks content.\n  The bytes of {versions} versions reached no new member. Unless a disk is full or a server \
+             that has them comes back, they are lost, and reading one says so.",
+            words::ring(directory, ring)
         );
     }
+    Ok(())
 }
 
 /// Prints the second failure if there are two.
@@ -93,9 +83,9 @@ fn first_failure(first: Result<()>, second: Result<()>) -> Result<()> {
     first.and(second)
 }
 
-async fn recover_listed(admin_ctx: &AdminCtx, args: &Args, tried: &mut BTreeSet<RingId>) -> Result<()> {
+async fn recover_listed(admin_ctx: &AdminCtx, args: &Args, joiners: &mut Joiners) -> Result<()> {
     let lost = admin_ctx.servers(&args.lost)?;
-    let recovered = recover_rings(admin_ctx, args, &lost, tried).await;
+    let recovered = recover_rings(admin_ctx, args, &lost, joiners).await;
     // The rings that were recovered must not stay provisional because another was not.
     let reconciled = match &recovered {
         Err(error) if !is_unavailable(error) => return recovered,
@@ -104,7 +94,7 @@ async fn recover_listed(admin_ctx: &AdminCtx, args: &Args, tried: &mut BTreeSet<
     recovered?;
     if withdraw_moves(admin_ctx, args, &lost).await? == Withdrawal::TooLate {
         say!("A server that you named has taken a seat meanwhile, so its ring needs a recovery too.\n");
-        recover_rings(admin_ctx, args, &lost, tried).await?;
+        recover_rings(admin_ctx, args, &lost, joiners).await?;
         return super::reconcile::run(admin_ctx, &args.pass_over, |ring| args.covers(ring)).await;
     }
     reconciled
@@ -132,7 +122,7 @@ async fn recover_rings(
     admin_ctx: &AdminCtx,
     args: &Args,
     lost: &[ServerId],
-    tried: &mut BTreeSet<RingId>,
+    joiners: &mut Joiners,
 ) -> Result<()> {
     let (operator, directory) = (&admin_ctx.operator, admin_ctx.directory());
     let survey = operator.survey().await;
@@ -143,7 +133,6 @@ async fn recover_rings(
     }
     let mut planned = operator.plan_recovery(&survey, lost).await;
     planned.retain(|ring, _| args.covers(*ring));
-    tried.extend(planned.keys());
     if planned.is_empty() {
         say!("Every ring asked about is saving, so there is nothing to recover.");
         return seats::announce(admin_ctx).await;
@@ -158,10 +147,9 @@ async fn recover_rings(
     let mut failed = stopped - plans.len();
     if !plans.is_empty() {
         admin_ctx.confirm(&format!("Fence and recover {} rings? This cannot be undone.", plans.len()))?;
-        let (authority, ticker) = (super::reconcile::Shown(admin_ctx), seats::ticker(directory));
-        for outcome in operator.recover_passing_over(&authority, &plans, &args.pass_over, ticker).await? {
+        for outcome in operator.seat_successors(&admin_ctx.keyring, &plans, joiners).await? {
             match outcome {
-                Ok(Recovered { ring, last, lacking, is_provisional }) => {
+                Ok(Recovered { ring, last, is_provisional, .. }) => {
                     let does = if is_provisional { "has a quorum" } else { "saves" };
                     say!("{} {does} again, from height {}.", words::ring(directory, ring), last.height);
                     if is_provisional && ring == RingId::CATALOG {
@@ -171,7 +159,6 @@ async fn recover_rings(
                             date(last.time)
                         );
                     }
-                    count_lost_bytes(lacking);
                 }
                 Err(error) => {
                     failed += 1;
