@@ -1,19 +1,27 @@
 # OP41: the `drain` that `recover` advised could never succeed
 
-**State:** partly fixed. A model found it, testing the operator's tools.
+**State:** fixed
 
 ## How it showed
 
-Every member had been replaced and removed since the backups. After the restore, the new servers refused the old ones, and copied nothing.
+A model found it, testing the operator's tools. Every member had been replaced and removed since the backups. After the restore, the new servers refused the old ones, and copied nothing.
 
 ## Cause
 
-A directory never forgets a removal, as in [OP34](OP34.md).
+A directory never forgot a removal, as in [OP34](OP34.md). And a founder that was refused showed no layout (rule R5).
 
 ## Fix
 
-The command and the runbook now give the step that was missing: restart the new servers with a member's `founding.keel`.
+That of OP34. Once the catalog has had a lossy recovery, a founder shows the layout too, and a primary looks at what a removed server shows it.
 
-## What is left
+## Cost
 
-Without that step the drain still stalls, and `keel status` does not say why. A server could forget a removal once a later recovery seats that server. But administrators who never knew of a theft would then let the thief in everywhere, so that was not done.
+As in OP34.
+
+## Tests
+
+`servers_that_knew_of_the_removals_take_their_seats_back_from_the_removed` in `cli/tests/cluster/lost_layout.rs`. Planted: `r5-a-founder-never-shows-the-layout`.
+
+## What else was weighed
+
+The first attempt only added a step to the advice, which was to copy a member's `founding.keel` to each new server.

@@ -48,8 +48,8 @@ pub enum Error {
     #[error("ring {0}: no member that has any of its data is left, so there is nothing to recover from")]
     NoSurvivor(RingId),
     #[error(
-        "ring {ring}: no server in the cluster has any of its data. Its members {removed} were removed, and so were not \
-         asked. If they run from backups, see \"After a restore from backups\" in docs/run/runbook.md"
+        "ring {ring}: no server in the cluster has any of its data. Its members {removed} were removed. If they \
+         have backups, see \"After a restore from backups\" in docs/run/runbook.md"
     )]
     OnlyRemoved { ring: RingId, removed: String },
     #[error(

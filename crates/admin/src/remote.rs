@@ -8,12 +8,13 @@ use futures_util::future::join_all;
 use keel_client::User;
 use keel_client::core::introduction;
 use keel_net::{Dialled, LinkError, LinkEvent};
-use keel_proof::{Delegation, Height, Key, Op, ProjectId, RingId, Server, ServerId, Time};
+use keel_proof::catalog::Record;
+use keel_proof::{Delegation, Height, Key, Op, ProjectId, RingId, Role, Server, ServerId, Time};
 use keel_wire::reply::Reply;
 use keel_wire::{Lane, Message, Tag};
 use tokio::sync::{mpsc, oneshot};
 
-use crate::{Heard, Operator, Question, STOPPED_AFTER, Transport};
+use crate::{Heard, Operator, Question, RingSurvey, STOPPED_AFTER, Transport};
 
 /// How long to wait for an answer: enough for a new connection to the farthest site, and a round trip.
 const PATIENCE: Duration = Duration::from_secs(3);
@@ -67,17 +68,36 @@ impl Operator<Remote> {
 
     /// Asks a server that the directory does not list, at the address in this record.
     pub(crate) async fn ask_unlisted(&self, server: &Server, question: Question) -> Option<Heard> {
-        let (endpoint, began) = (self.user().client().endpoint(), Instant::now());
-        endpoint.look_up(server).await;
-        let (sender, mut events) = mpsc::unbounded_channel();
-        let link = endpoint.link(server, Lane::Batches, move |event| match event {
-            LinkEvent::Message(Message::Reply(_, reply)) => _ = sender.send(Some(reply)),
-            LinkEvent::Down(_) => _ = sender.send(None),
-            _ => {}
-        });
-        link.send(&question.into_message(Tag(1)));
-        let reply = tokio::time::timeout(PATIENCE, events.recv()).await.ok()???;
+        let (began, question) = (Instant::now(), question.into_message(Tag(1)));
+        let asked = self.user().client().ask_unlisted(server, &question);
+        let reply = tokio::time::timeout(PATIENCE, asked).await.ok()??;
         Some(Heard { reply, took: began.elapsed() })
+    }
+
+    /// The removed primaries that answer, and whose removals the catalog has lost or is about to lose. It finds none unless
+    /// some ring has no state on any listed server that answers.
+    pub async fn removed_with_backups(&self, lost: &[ServerId]) -> Vec<ServerId> {
+        let mut removed = Vec::from_iter(self.directory.departed.values());
+        removed.retain(|it| it.role == Role::Primary && !lost.contains(&it.id));
+        if removed.is_empty() {
+            return Vec::new();
+        }
+        let survey = self.survey().await;
+        let is_gone = |ring: &RingSurvey| {
+            let newest = self.directory.newest_committee(ring.committee().ring).unwrap_or(ring.committee());
+            let is_accounted_for = |it| {
+                lost.contains(&it)
+                    || survey.voting.contains_key(&it)
+                    || self.directory.departed.contains_key(&it)
+            };
+            ring.certificate().is_none() && newest.servers().all(is_accounted_for)
+        };
+        let (is_catalog_gone, is_any_gone) =
+            (is_gone(&survey.rings[&RingId::CATALOG]), survey.rings.values().any(is_gone));
+        let is_lost = |it: &Server| self.directory.lost().contains(&Record::Departure(it.clone()).key());
+        removed.retain(|it| is_catalog_gone || is_any_gone && is_lost(it));
+        let answers = join_all(removed.iter().map(|server| self.answers_at(server))).await;
+        removed.iter().zip(answers).filter_map(|(server, answers)| answers.then_some(server.id)).collect()
     }
 
     /// Why a server could not be reached, if that is known.

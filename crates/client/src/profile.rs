@@ -232,7 +232,10 @@ impl Profile {
         if is_converted {
             Earlier::remove(folder).map_err(cannot_record(folder))?;
         }
-        if has_news || directory.introductions() != self.directory.introductions() {
+        if has_news
+            || directory.introductions() != self.directory.introductions()
+            || self.directory.departed.keys().any(|id| !directory.departed.contains_key(id))
+        {
             // Another command may have written a newer one meanwhile.
             let (mut known, copies) = read_directory(folder)?;
             let is_newer = directory.layouts().last().is_some_and(|layout| known.adopt(Arc::clone(layout)));

@@ -17,11 +17,16 @@ pub(crate) const BETWEEN_CALLS: Duration = Duration::from_millis(200);
 /// This bounds what a primary can make us send by refusing us.
 const BETWEEN_SHOWINGS: Duration = Duration::from_secs(1);
 
-/// Our own record, unless the founding document has it.
+/// Our own record, unless every primary lists us. The founding document sees to that, unless the catalog has lost our removal.
 fn added<'a>(directory: &'a Directory, endpoint: &Endpoint) -> Option<&'a Server> {
     let is_me = |server: &&Server| server.identity == endpoint.key();
     let is_founder = directory.founding.servers.iter().any(|server| is_me(&server));
-    directory.servers.values().find(is_me).filter(|_| !is_founder)
+    let catalogs = directory.layouts().last().map_or(&[][..], |layout| layout.catalog().committees());
+    directory
+        .servers
+        .values()
+        .find(is_me)
+        .filter(|_| !is_founder || catalogs.iter().any(|it| it.is_provisional))
 }
 
 /// The primaries that we dial even with nothing to send, so that one which does not list us says so. That falls to the
@@ -42,7 +47,6 @@ impl Showings {
     pub fn answer(&mut self, refusers: BTreeSet<ServerId>, directory: &Directory, endpoint: &Endpoint) {
         self.0.retain(|_, (_, sent)| sent.elapsed() < HANDSHAKE);
         let Some(layout) = directory.layouts().last() else { return };
-        // A founder is refused only once it has been removed.
         if refusers.is_empty() || added(directory, endpoint).is_none() {
             return;
         }

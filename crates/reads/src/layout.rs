@@ -106,7 +106,7 @@ pub fn take_shown(
     caller: PublicKey,
     proof: &LayoutProof,
 ) -> Option<Directory> {
-    if directory.servers.values().chain(directory.departed.values()).any(|it| it.identity == caller) {
+    if directory.servers.values().any(|it| it.identity == caller) {
         return None;
     }
     // The proof must go on from the newest epoch that we know, or the keys of a retired one could give a false layout.
@@ -124,9 +124,9 @@ pub fn take_shown(
     }
     let mut new = Directory::clone(directory);
     new.adopt(Arc::new(layout));
-    // A lost history may list a server that ours has removed, or another one under the same id.
+    // A lost history may list another server under the id of one that ours has, or has removed.
     let clashes = |server: &Server| {
-        directory.departed.contains_key(&server.id)
+        new.departed.contains_key(&server.id)
             || directory.servers.get(&server.id).is_some_and(|ours| ours.identity != server.identity)
     };
     let is_listed = new.servers.values().any(|it| it.identity == caller);

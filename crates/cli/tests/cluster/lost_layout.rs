@@ -321,6 +321,64 @@ fn a_lost_removal_is_not_restored_while_the_server_has_seats() {
     fails(&mut cluster.order(&["remove", "a-1"]), 1, "a-1 still has");
 }
 
+const NEW: [&str; 4] = ["a-2", "b-2", "c-2", "d-2"];
+
+/// Every machine has been replaced and removed since the backups, and the new ones are down.
+fn with_backups_of_removed_servers() -> Installation {
+    let cluster = Installation::running();
+    succeeds(&mut cluster.order(&["invite", "ada"]));
+    succeeds(&mut cluster.keel("ada", &["login", "ada.invite"]));
+    succeeds(&mut cluster.keel("ada", &["project", "create", "p"]));
+    fs::write(cluster.path("f"), "precious").unwrap();
+    succeeds(&mut cluster.keel("ada", &["cp", "f", "keel://p/f"]));
+    let mut cluster = backed_up(cluster);
+    NEW.iter().for_each(|name| cluster.prepare(name, &[]));
+    succeeds(&mut cluster.order(&["add", "cluster.toml"]));
+    NEW.iter().for_each(|name| cluster.install(name));
+    cluster.await_all_well();
+    for verb in ["drain", "remove"] {
+        succeeds(&mut cluster.order(&[&[verb], &OLD[..]].concat()));
+    }
+    cluster.keel("ada", &["status"]).output().unwrap();
+    eventually("all know of the removals", || {
+        NEW.iter().chain(&["ada"]).all(|name| directory_of(&cluster, name).departed.len() == 4)
+    });
+    NEW.iter().for_each(|name| _ = cluster.stop(name, Signal::KILL));
+    cluster
+}
+
+#[test]
+fn profiles_that_knew_of_the_removals_recover_and_read_the_removed_servers_backups() {
+    let mut cluster = with_backups_of_removed_servers();
+    restore(&mut cluster);
+    eventually("they run", || OLD.iter().all(|name| !cluster.get(name, "/metrics").is_empty()));
+    succeeds(&mut cluster.order(&["recover", "--lost", &NEW.join(",")]));
+    succeeds(&mut cluster.keel("ada", &["accept-loss"]));
+    assert_eq!(succeeds(&mut cluster.keel("ada", &["cat", "keel://p/f"])), "precious");
+}
+
+#[test]
+fn servers_that_knew_of_the_removals_take_their_seats_back_from_the_removed() {
+    let mut cluster = with_backups_of_removed_servers();
+    put_back(&cluster, "ann");
+    restore_and_recover(&mut cluster, &[]);
+    for name in NEW {
+        fs::remove_dir_all(cluster.path(name).join("data")).unwrap();
+        cluster.start(name);
+        eventually("it runs", || !cluster.get(name, "/metrics").is_empty());
+    }
+    succeeds(&mut cluster.order(&["add", "cluster.toml"]));
+    eventually("they list the removed", || {
+        NEW.iter().all(|name| directory_of(&cluster, name).servers.len() == 8)
+    });
+    for verb in ["drain", "remove"] {
+        succeeds(&mut cluster.order(&[&[verb], &OLD[..]].concat()));
+    }
+    eventually("they are out again", || {
+        NEW.iter().all(|name| directory_of(&cluster, name).servers.len() == 4)
+    });
+}
+
 #[test]
 fn a_recovery_repeats_only_what_enough_of_the_earlier_administrators_signed() {
     let mut cluster = Installation::running();

@@ -276,7 +276,10 @@ impl Client {
         let brief = || self.visitor().with_patience(LAYOUT_PATIENCE);
         let (layout, recent) = match brief().proven_layout(wanted).await {
             Ok(layout) => (layout, true),
-            Err(_) => (brief().proven_layout(Recency::NEVER_BACKWARD).await?, false),
+            Err(_) => tokio::select! {
+                layout = async { brief().proven_layout(Recency::NEVER_BACKWARD).await } => (layout?, false),
+                Some(layout) = self.layout_of_recalled_servers() => (layout, false),
+            },
         };
         self.learn_with(Records::of_layout(&layout), Some(layout));
         Ok(recent)

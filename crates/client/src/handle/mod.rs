@@ -26,6 +26,7 @@ mod private;
 mod propagation;
 mod publication;
 mod reads;
+mod recall;
 mod removal;
 mod room;
 mod roster;

@@ -13,7 +13,7 @@ use crate::{
     Time,
 };
 use crate::{Epoch, EpochChange, Op, Placement, RingId, Role, Server, ServerId, Site, SiteId, Verifier};
-use crate::{Era, LayoutProof, ProvenLayout, Ruleset};
+use crate::{Era, Height, LayoutProof, ProvenLayout, Ruleset};
 use crate::{ProvenOrder, VersionNumber};
 
 /// The round trip that is assumed between two sites if none is configured.
@@ -42,6 +42,8 @@ pub struct Directory {
     /// The newest layout that was adopted is last. An older one is kept only for records that a recovery of the
     /// catalog has lost, since a server may still hold the ring that such a record founded.
     layouts: Vec<Arc<ProvenLayout>>,
+    /// The removed servers that are [listed again](Self::recall), each with the layout that first gave it a seat again.
+    recalled: BTreeMap<ServerId, Option<(Epoch, Height)>>,
     /// The orders that have [introduced](Self::introduce) servers which the catalog does not list yet.
     introductions: Vec<ProvenOrder>,
     /// Each site's placement, computed when it is first needed.
@@ -100,6 +102,7 @@ impl Directory {
             amendments: BTreeMap::new(),
             lost: BTreeSet::new(),
             layouts: Vec::new(),
+            recalled: BTreeMap::new(),
             introductions: Vec::new(),
         };
         directory.rings.values().try_for_each(|committee| committee.check_shape())?;
@@ -114,8 +117,15 @@ impl Directory {
         if self.layouts.last().is_some_and(|held| held.as_of() >= layout.as_of()) {
             return false;
         }
+        for server in self.seated_again(&layout) {
+            self.recall(server);
+            self.recalled.insert(server, Some(layout.as_of()));
+        }
         let mut proved = BTreeSet::new();
         for record in layout.records() {
+            if let Record::Departure(server) = &record {
+                self.recalled.remove(&server.id);
+            }
             proved.extend((!self.has_removed(&record)).then(|| record.key()));
             self.amend(record);
         }
@@ -123,8 +133,15 @@ impl Directory {
         let is_lost = |record: Record| {
             let key = record.key();
             self.lost.contains(&key) && self.amendments.get(&key) == Some(&record)
+                || self.has_recalled(&record)
         };
-        self.layouts.retain(|held| held.records().any(is_lost));
+        let recalls = |held: &ProvenLayout| self.recalled.values().any(|by| *by == Some(held.as_of()));
+        self.layouts = self
+            .layouts
+            .iter()
+            .filter(|held| held.records().any(is_lost) || recalls(held))
+            .cloned()
+            .collect();
         self.layouts.push(layout);
         true
     }
@@ -138,6 +155,23 @@ impl Directory {
     fn has_removed(&self, record: &Record) -> bool {
         let Record::Server(server) = record else { return false };
         self.departed.get(&server.id).is_some_and(|it| it.identity == server.identity)
+    }
+
+    /// Rule W21: lists a removed server again, until the catalog has its removal. The directory's file has that only if a
+    /// layout proves that a recovery has given the server a seat.
+    pub fn recall(&mut self, id: ServerId) {
+        let Some(removed) = self.departed.remove(&id) else { return };
+        let key = Record::Departure(removed.clone()).key();
+        self.amendments.remove(&key);
+        self.lost.remove(&key);
+        let founded = self.founding.servers.iter().find(|it| (it.id, it.identity) == (id, removed.identity));
+        self.servers.insert(id, founded.cloned().unwrap_or(removed));
+        self.recalled.insert(id, None);
+        self.on_layout_changed();
+    }
+
+    fn has_recalled(&self, record: &Record) -> bool {
+        matches!(record, Record::Departure(server) if self.recalled.contains_key(&server.id))
     }
 
     /// The layouts that [`Self::directory_file`] holds, oldest first.
@@ -154,6 +188,7 @@ impl Directory {
     pub fn amend(&mut self, record: Record) {
         match record.clone() {
             _ if self.has_removed(&record) => return,
+            _ if self.has_recalled(&record) => return,
             Record::Administrators(administrators) => self.administrators = administrators,
             Record::Site(site) => drop(self.sites.insert(site.id, site)),
             Record::Server(server) => drop(self.servers.insert(server.id, server)),

@@ -1,7 +1,8 @@
 //! Rule W21: which records of an earlier layout a catalog gets back, and what proves them.
 
 use crate::catalog::Record;
-use crate::{Directory, Epoch, Hash, Invalid, LayoutProof, ProvenLayout, RingId, Server, Verifier};
+use crate::{Committee, Directory, Epoch, Era, Hash, Invalid, LayoutProof, ProvenLayout};
+use crate::{RingId, Server, ServerId, Time, Verifier};
 
 impl Record {
     /// Whether this record gives out an id or takes one away, which no loss may undo.
@@ -18,7 +19,52 @@ impl Server {
     }
 }
 
+impl ProvenLayout {
+    /// All the catalog's committees, and each other ring's announced one.
+    fn committees(&self) -> Vec<Committee> {
+        let announced = self.records().filter_map(|record| match record {
+            Record::Announcement(it) => Some(it.committee),
+            _ => None,
+        });
+        self.catalog().committees().iter().map(|it| Committee::clone(it)).chain(announced).collect()
+    }
+
+    fn removals(&self) -> impl Iterator<Item = (Server, Time)> {
+        self.versions().iter().filter_map(|version| match Record::from_metadata(&version.metadata)? {
+            Record::Departure(server) => Some((server, version.time)),
+            _ => None,
+        })
+    }
+}
+
 impl Directory {
+    /// The servers whose removals this newer layout has lost, and to which a recovery has given a seat since.
+    ///
+    /// ⚠ A seat alone is not enough. The catalog may have gone back to a committee from before the removal, and anyone can
+    /// announce the next. Only the administrators begin an era.
+    pub(super) fn seated_again(&self, layout: &ProvenLayout) -> Vec<ServerId> {
+        let (mut seated, committees) = (Vec::new(), layout.committees());
+        let kept = Vec::from_iter(layout.removals().map(|(server, _)| server.id));
+        for held in self.layouts() {
+            for (server, time) in held.removals().filter(|(it, _)| !kept.contains(&it.id)) {
+                let (then, known) = (Era(time.since(self.founding.time).as_secs() / 60), held.committees());
+                let seats_it = |it: &Committee| {
+                    it.member(server.id).is_ok_and(|member| member.identity == server.identity)
+                        && it.era >= then
+                        && it.era
+                            > known
+                                .iter()
+                                .filter(|old| old.ring == it.ring)
+                                .fold(Era(0), |era, old| era.max(old.era))
+                };
+                if self.departed.contains_key(&server.id) && committees.iter().any(seats_it) {
+                    seated.push(server.id);
+                }
+            }
+        }
+        seated
+    }
+
     /// Whether this is a lasting record that the directory does not have, and that clashes with none that it has.
     pub fn lacks(&self, record: &Record) -> bool {
         let mut servers = self.servers.values().chain(self.departed.values());

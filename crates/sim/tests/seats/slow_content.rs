@@ -56,12 +56,22 @@ fn a_second_run_waits_for_the_first_runs_content_and_counts_what_is_lost() {
         sim.run_for(JOB);
         let job = sim.operate(async |operator| {
             assert!(operator.plan_recovery(&operator.survey().await, &servers(0..2)).await.is_empty());
-            operator.finish_recoveries(&vec![key("administrator", 0)], Default::default(), |_| true, &servers(0..2), |_| {}).await
+            operator
+                .finish_recoveries(
+                    &vec![key("administrator", 0)],
+                    Default::default(),
+                    |_| true,
+                    &servers(0..2),
+                    |_| {},
+                )
+                .await
         });
         assert!(sim.finish(&job, JOB).is_none());
         allowed.set(arriving);
         match sim.finish(&job, 3 * JOB).expect("the job ends") {
-            Err(Error::Lacking { ring: RING, versions, .. }) => assert_eq!(arriving + versions as usize, FILES),
+            Err(Error::Lacking { ring: RING, versions, .. }) => {
+                assert_eq!(arriving + versions as usize, FILES)
+            }
             ended => assert!(ended.unwrap().is_empty() && arriving == FILES),
         }
     }

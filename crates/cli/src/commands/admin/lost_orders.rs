@@ -38,7 +38,10 @@ pub async fn repeat(admin_ctx: &AdminCtx) -> Result<()> {
     if lost.is_empty() {
         return Ok(());
     }
-    ensure!(is_agreed(admin_ctx, &lost), "those orders are not in force; run this command again, and answer y or add --yes");
+    ensure!(
+        is_agreed(admin_ctx, &lost),
+        "those orders are not in force; run this command again, and answer y or add --yes"
+    );
     operator.amend(&admin_ctx.keyring, lost).await?;
     ensure!(
         operator.user().spread_news().await?.is_empty(),
@@ -58,7 +61,11 @@ fn is_agreed(admin_ctx: &AdminCtx, lost: &[Amendment]) -> bool {
     admin_ctx.confirm("Go ahead?").is_ok()
 }
 
-async fn lost_orders(admin_ctx: &AdminCtx, user: &keel_client::User, survey: &Survey) -> Result<Vec<Amendment>> {
+async fn lost_orders(
+    admin_ctx: &AdminCtx,
+    user: &keel_client::User,
+    survey: &Survey,
+) -> Result<Vec<Amendment>> {
     let (losses, mut lost) = (survey.losses(ProjectId::CATALOG), Vec::new());
     let Some(latest) = losses.iter().map(|it| it.start).max() else { return Ok(lost) };
     let mut last = BTreeMap::new();

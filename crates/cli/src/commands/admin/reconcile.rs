@@ -49,8 +49,7 @@ pub async fn restore_layout(admin_ctx: &mut AdminCtx, unlisted: &[Server]) -> Re
     }
     if !still_needed.is_empty() {
         note!(
-            "keel: the catalog has lost the removal of {}. They stay, since the rings need their seats or their copies. A server \
-             that knew of it refuses them, so restart that with a member's founding.keel. Then run \
+            "keel: the catalog has lost the removal of {}. They stay, since the rings need their seats or their copies. Run \
              `keel admin drain` and `keel admin remove` for them again",
             admin_ctx.directory().server_names(still_needed)
         );

@@ -1,7 +1,7 @@
 //! `keel admin recover`
 
 use anyhow::{Result, ensure};
-use keel_admin::{Bytes, Recovered, Recovery, Withdrawal, Joiners};
+use keel_admin::{Bytes, Joiners, Operator, Recovered, Recovery, Withdrawal};
 use keel_proof::{Directory, RingId, ServerId};
 
 use super::admin_ctx::AdminCtx;
@@ -32,6 +32,7 @@ impl Args {
 }
 
 pub async fn run(admin_ctx: &mut AdminCtx, args: &Args) -> Result<()> {
+    recall_removed_servers(admin_ctx, args).await?;
     // A ring's members take no order for it while the catalog does not list it.
     if !admin_ctx.directory().lost().is_empty() {
         match restore_layout(admin_ctx, &[]).await {
@@ -61,11 +62,34 @@ pub async fn run(admin_ctx: &mut AdminCtx, args: &Args) -> Result<()> {
     first_failure(recovered, await_content(admin_ctx, args, joiners).await)
 }
 
+/// Rule W21.
+async fn recall_removed_servers(admin_ctx: &mut AdminCtx, args: &Args) -> Result<()> {
+    // The names may be of servers that only the restored layout has.
+    let lost = admin_ctx.servers(&args.lost).unwrap_or_default();
+    let removed = admin_ctx.operator.removed_with_backups(&lost).await;
+    if !removed.is_empty() {
+        say!(
+            "Some rings have no data on any server in the cluster. These servers were removed, and answer: {}.",
+            admin_ctx.directory().server_names(removed.iter().copied())
+        );
+        say!(
+            "Those that get a seat are in the cluster again. Name with --lost any whose key may have been stolen."
+        );
+        admin_ctx.confirm("Plan with them?")?;
+        admin_ctx.user_ctx.user.client().recall(&removed);
+        admin_ctx.operator = Operator::remote(admin_ctx.user_ctx.user.clone());
+    }
+    Ok(())
+}
+
 /// This may take days, so it comes last.
 async fn await_content(admin_ctx: &AdminCtx, args: &Args, joiners: Joiners) -> Result<()> {
-    let (operator, directory, lost) = (&admin_ctx.operator, admin_ctx.directory(), admin_ctx.servers(&args.lost)?);
+    let (operator, directory, lost) =
+        (&admin_ctx.operator, admin_ctx.directory(), admin_ctx.servers(&args.lost)?);
     let (covers, ticker) = (|ring| args.covers(ring), seats::ticker(directory));
-    for (ring, versions) in operator.finish_recoveries(&admin_ctx.keyring, joiners, covers, &lost, ticker).await? {
+    for (ring, versions) in
+        operator.finish_recoveries(&admin_ctx.keyring, joiners, covers, &lost, ticker).await?
+    {
         say!(
             "{} lacks content.\n  The bytes of {versions} versions reached no new member. Unless a disk is full or a server \
              that has them comes back, they are lost, and reading one says so.",
