@@ -28,7 +28,7 @@ A ring that the repeated `add` founded names the second id. `keel status` says s
 
 ## What is left
 
-If the operator overwrites that server's `founding.keel` with the one from the repeated `add`, the only proof of its ring is gone. The server then refuses to start, and changes nothing. `add` now says to start such a server with the files that it has.
+An overwritten `founding.keel` was [OP8d](OP8d.md).
 Automatic balancing takes a site's two ids for two sites.
 
 ## Tests

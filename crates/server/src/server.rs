@@ -7,7 +7,7 @@ use std::time::Duration;
 use keel_machine::admission::Admission;
 use keel_machine::{BulkLast, Context, Event, Input, Machine, Now, Part, Recovered};
 use keel_net::{Endpoint, Network, Wan};
-use keel_proof::{Role, Verifier};
+use keel_proof::{Directory, ProvenLayout, RingId, Role, Verifier};
 use keel_store::{Completion, Store};
 use tokio::runtime::{self, Runtime};
 use tokio::signal::unix::{SignalKind, signal};
@@ -79,8 +79,9 @@ impl Server {
         survive_file_size_limit();
 
         let endpoint = Endpoint::server(directory.cluster, &identity, &me);
-        let network =
-            Arc::new(Network::new(endpoint, Arc::clone(&directory), hooks.wan).with_buffers(memory.buffers));
+        let network = Arc::new(
+            Network::new(endpoint, Arc::clone(&directory), hooks.wan.clone()).with_buffers(memory.buffers),
+        );
         network.limit_clients(memory.clients.min(descriptors.clients()), memory.replies);
         let sockets = network.take_sockets().map_err(Error::Thread)?;
 
@@ -93,6 +94,13 @@ impl Server {
         // it counted as damage, the servers of a cluster that were upgraded together would all drop their logs.
         if me.role == Role::Primary && !keel_consensus::can_read_log(&recovered.records) {
             return Err(Error::UnreadableLog(folder.data()));
+        }
+        // The server may have had another id then, so it starts over.
+        if let Some(whole) = with_lost_rings(&directory, &recovered) {
+            folder.keep(&whole.directory_file())?;
+            drop((store, recovered, entered));
+            drop((parts, sockets, network, runtime));
+            return Self::start(folder, hooks);
         }
         // Such a ring's votes would not be replayed, and the next checkpoint would drop them while their key lives on.
         if let Some(ring) = keel_consensus::unknown_ring_in_log(&directory, &recovered) {
@@ -219,6 +227,18 @@ fn parts(role: Role) -> &'static [Part] {
         Role::Primary => &[Part::Consensus, Part::Reads, Part::Chunks],
         Role::Secondary => &[Part::Reads],
     }
+}
+
+/// Rule W21: the directory with what only this server's copy of the catalog still proves, if that has a ring. The server may
+/// have been given the file of a catalog that has lost the ring.
+fn with_lost_rings(directory: &Directory, recovered: &Recovered) -> Option<Directory> {
+    let catalog = recovered.snapshots.iter().find(|it| it.ring() == RingId::CATALOG)?;
+    let ours =
+        ProvenLayout::from_state(catalog.epoch_chain.clone(), &catalog.certificate, &catalog.state).ok()?;
+    let (mut file, layouts) = (directory.directory_file(), directory.layouts());
+    file.layouts.insert(layouts.iter().position(|it| it.as_of() > ours.as_of())?, ours.proof());
+    let whole = file.open().ok()?.directory_file().open().ok()?;
+    (whole.rings.len() > directory.rings.len()).then_some(whole)
 }
 
 fn machine(

@@ -147,6 +147,18 @@ fn status_reports_a_ring_that_a_server_has_and_the_catalog_has_lost() {
 }
 
 #[test]
+fn a_lost_ring_comes_back_though_its_server_was_given_the_recovered_catalogs_file() {
+    let mut cluster = with_a_new_site();
+    cluster.stop("e-1", Signal::KILL);
+    put_back(&cluster, "ann");
+    restore_and_recover(&mut cluster, &[]);
+    fails(&mut cluster.order(&["add", "cluster.toml"]), 5, "start its servers");
+    cluster.install("e-1");
+    cluster.await_status(5, "the catalog has lost it");
+    recovers_the_project(&cluster);
+}
+
+#[test]
 fn a_server_that_was_added_twice_gets_back_the_id_that_an_earlier_release_gave_it() {
     let mut cluster = with_a_new_site_after(|cluster| {
         let file: toml::Table = cluster.file().parse().unwrap();
