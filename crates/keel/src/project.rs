@@ -135,12 +135,12 @@ impl Project {
     }
 
     /// Makes the folder `to`, with the permissions and labels of `source`'s folder `from`, and none of its files. It
-    /// does nothing if `from` has none of its own, or if `to` has some already.
-    pub async fn copy_folder(&self, source: &Self, from: &str, to: &str) -> Result<()> {
-        let Some(marker) = source.stat(&folder_prefix(from)).await?.version else { return Ok(()) };
+    /// does nothing if `from` has none of its own, or if `to` has some already. Returns whether it made one.
+    pub async fn copy_folder(&self, source: &Self, from: &str, to: &str) -> Result<bool> {
+        let Some(marker) = source.stat(&folder_prefix(from)).await?.version else { return Ok(false) };
         let (user, from, to) =
             (&self.keel.user, source.key(&folder_prefix(from))?, self.key_to_save(&folder_prefix(to))?);
-        let Some(content) = marker.content else { return Ok(()) };
+        let Some(content) = marker.content else { return Ok(false) };
         let copy = async {
             let mut labels = marker.metadata.clone();
             user.label_copy(keel_client::origin_of(&marker), content.size, &mut labels);
@@ -148,8 +148,8 @@ impl Project {
             Saved::of(user.submit(&user.prepare_staged(&to, staged, Condition::Absent, labels).await?).await?)
         };
         match self.keel.updating(copy).await {
-            Err(error) if error.kind() == crate::ErrorKind::Conflict => Ok(()),
-            saved => saved.map(drop),
+            Err(error) if error.kind() == crate::ErrorKind::Conflict => Ok(false),
+            saved => saved.map(|_| true),
         }
     }
 

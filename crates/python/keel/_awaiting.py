@@ -9,6 +9,7 @@ from typing import Any, TypeVar, cast
 
 from fsspec.asyn import get_loop, sync
 
+from ._errors import OutcomeUnknown
 from ._native import Call, Completions
 from ._process import PerProcess, native
 
@@ -87,5 +88,6 @@ async def together(calls: Iterable[Coroutine[Any, Any, T]], at_once: int, return
         for _, call in waiting:
             call.close()
     if failures:
-        raise failures[0]
+        # Any other would say that nothing was changed.
+        raise next((it for it in failures if isinstance(it, OutcomeUnknown)), failures[0])
     return [results[place] for place in range(len(results))]

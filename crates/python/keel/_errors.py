@@ -2,7 +2,7 @@
 
 
 class Error(OSError):
-    """Any failure of Keel's. Only after `OutcomeUnknown` or `Local` may a file have been changed."""
+    """Any failure of Keel's. Only after `OutcomeUnknown`, `Incomplete` or `Local` may a file have been changed."""
 
 
 class Invalid(Error, ValueError):
@@ -46,6 +46,12 @@ class OutcomeUnknown(Error):
     """The update was sent, and may yet apply. Give `ticket` to `Project.outcome` before you make it again."""
 
     ticket: str
+
+
+class Incomplete(Error):
+    """A call of several updates failed after it had changed the paths in `changed`. Its `__cause__` says why."""
+
+    changed: list[str]
 
 
 class Unverified(Error):

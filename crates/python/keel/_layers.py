@@ -5,9 +5,12 @@ from __future__ import annotations
 import contextlib
 import io
 from collections.abc import Callable
-from typing import IO, TYPE_CHECKING
+from typing import IO, TYPE_CHECKING, Any
 
-from ._writer import Writer, give_up
+from fsspec.compression import compr
+from fsspec.core import get_compression
+
+from ._writer import Sequential, Writer, give_up
 
 if TYPE_CHECKING:
     from _typeshed import ReadableBuffer
@@ -29,25 +32,19 @@ class _LeftOpen(io.RawIOBase):
         return self._writer.write(data)
 
 
-class Compressed(io.BufferedIOBase):
-    mode = "wb"
-
+class Compressed(Sequential):
     def __init__(self, compress: Callable[..., IO[bytes]], writer: Writer) -> None:
-        self._writer, self._start = writer, writer.tell()
+        self._writer, self._position = writer, writer.tell()
         self._compressor = compress(_LeftOpen(writer), mode="w")
 
-    def seekable(self) -> bool:
-        """Text gets a byte order mark only in a file that says so."""
-        return self._start > 0 or self._compressor.seekable()
-
-    def writable(self) -> bool:
-        return True
-
     def tell(self) -> int:
-        return self._start + self._compressor.tell()
+        return self._position
 
     def write(self, data: ReadableBuffer) -> int:
-        return self._compressor.write(data)
+        self._writer._note_write()
+        self._compressor.write(data)
+        self._position += (count := memoryview(data).nbytes)
+        return count
 
     def commit(self) -> None:
         self._compressor.close()
@@ -63,7 +60,15 @@ class Compressed(io.BufferedIOBase):
     def closed(self) -> bool:
         return self._writer.closed
 
-    def close(self) -> None:
+    @property
+    def close(self) -> Callable[[], None]:
+        self._note_request()
+        return self._close
+
+    def _note_request(self) -> None:
+        self._writer._note_request()
+
+    def _close(self) -> None:
         if not self.closed:
             with contextlib.closing(self._writer):
                 self._compressor.close()
@@ -81,8 +86,43 @@ class Compressed(io.BufferedIOBase):
 class Text(io.TextIOWrapper):
     """It must hold no text back, since its writer may be committed first."""
 
+    buffer: Any
+
+    @property
+    def close(self) -> Callable[[], None]:
+        self.buffer._note_request()
+        return super().close
+
     def __exit__(self, kind: object, cause: BaseException | None, *_: object) -> None:
-        buffer: object = self.buffer
-        if cause is not None and isinstance(buffer, Writer | Compressed):
-            give_up(buffer, cause)
+        if cause is not None:
+            give_up(self.buffer, cause)
         self.close()
+
+
+def layered(
+    fs: Any,
+    begin: Callable[..., Any],
+    defer: Callable[[Writer | Compressed, Writer], object],
+    path: str,
+    mode: str,
+    compression: str | None,
+    options: dict[str, Any],
+) -> Any:
+    """What `fs.open` returns. `begin` opens the bytes, and `defer` makes an entry of the transaction."""
+    names = [] if "b" in mode else ["encoding", "errors", "newline"]
+    text = {name: options.pop(name) for name in names if name in options}
+    compression = get_compression(fs._strip_protocol(path), compression)
+    autocommit = options.pop("autocommit", not fs._intrans)
+    file = begin(path, mode if "b" in mode else mode.replace("t", "") + "b", autocommit, **options)
+    if not isinstance(writer := file, Writer):
+        file = compr[compression](file, mode="r") if compression else file
+        return file if "b" in mode else io.TextIOWrapper(file, **text)
+    try:
+        binary: Any = Compressed(compr[compression], writer) if compression else writer
+        file = binary if "b" in mode else Text(binary, write_through=True, **text)
+    except BaseException:
+        writer.discard()
+        raise
+    if not autocommit:
+        fs.transaction.files.append(defer(binary, writer))
+    return file

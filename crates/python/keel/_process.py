@@ -7,9 +7,9 @@ global is new, and opens again whatever it goes on to use. journal/python.md has
 
 import importlib.machinery
 import importlib.util
+import mmap
 import os
 from collections.abc import Callable
-from pathlib import Path
 from types import ModuleType
 from typing import Generic, TypeVar
 
@@ -45,9 +45,14 @@ class PerProcess(Generic[T]):
         return PerProcess, (self._make,)
 
 
+# By the time of a fork, the package may have been removed or upgraded.
+with open(_native.__file__, "rb") as _file:
+    _library = mmap.mmap(_file.fileno(), 0, access=mmap.ACCESS_READ)
+
+
 def _load_copy() -> ModuleType:
     with open(os.memfd_create("keel"), "wb") as copy:
-        copy.write(Path(_native.__file__).read_bytes())
+        copy.write(_library)
         copy.flush()
         # The loader gives back the library that it has if it knows the path, and an ancestor may have used this number.
         path = f"/proc/self/fd/{'./' * _forks}{copy.fileno()}"

@@ -5,7 +5,10 @@ import contextlib
 import os
 import secrets
 import stat
+import tempfile
+import unicodedata
 from collections.abc import Iterator
+from pathlib import Path
 from typing import IO
 
 from fsspec.callbacks import Callback
@@ -17,8 +20,8 @@ from ._values import entry_of
 from ._writer import PIECE_BYTES
 
 
-async def upload(path: str, writer: _native.Writer, labels: dict[str, bytes], progress: Callback) -> None:
-    """Saves a local file, with its permissions and its time."""
+async def upload(path: str, writer: _native.Writer, labels: dict[str, bytes], progress: Callback) -> _native.Call[int]:
+    """Sends a local file. Returns the call that saves it, with its permissions and its time."""
     with open(path, "rb") as file:
         before = os.fstat(file.fileno())
         progress.set_size(before.st_size)
@@ -29,7 +32,7 @@ async def upload(path: str, writer: _native.Writer, labels: dict[str, bytes], pr
     is_regular = stat.S_ISREG(before.st_mode)
     if is_regular and (before.st_size, before.st_mtime_ns) != (after.st_size, after.st_mtime_ns):
         raise Local(f"{path!r} changed while it was being read, so it was not saved; try again")
-    await finish(writer.commit(labels, (before.st_mode, before.st_mtime_ns) if is_regular else None))
+    return writer.commit(labels, (before.st_mode, before.st_mtime_ns) if is_regular else None)
 
 
 async def download(reader: _native.Reader, to: str | os.PathLike[str] | IO[bytes], progress: Callback) -> None:
@@ -41,6 +44,30 @@ async def download(reader: _native.Reader, to: str | os.PathLike[str] | IO[bytes
             piece = await finish(reader.read_at(offset, PIECE_BYTES))
             await asyncio.to_thread(file.write, piece)
             progress.relative_update(len(piece))
+        # Otherwise a power cut could leave the name with neither the old bytes nor the new.
+        if file is not to and stat.S_ISREG(os.fstat(file.fileno()).st_mode):
+            file.flush()
+            await asyncio.to_thread(os.fsync, file.fileno())
+
+
+def require_room_for(targets: list[tuple[str, bool]]) -> None:
+    """Refuses a download in which two names would be one on the disk. Each comes with whether it is a folder's."""
+    seen = dict[str, tuple[str, bool]]()
+    for path, is_folder in targets:
+        loosely = "/".join(part.rstrip(". ") for part in unicodedata.normalize("NFD", path).casefold().split("/"))
+        other, other_is_folder = seen.setdefault(loosely, (path, is_folder))
+        if other == path and is_folder != other_is_folder:
+            raise Invalid(f"nothing was fetched, since {path!r} would be both a file and a folder")
+        if other != path and not (is_folder and other_is_folder) and _are_one_name(path, other):
+            raise Local(f"nothing was fetched, since this disk takes {path!r} and {other!r} for one name")
+
+
+def _are_one_name(path: str, other: str) -> bool:
+    """Asks the disk, in a folder that it then removes."""
+    common = Path(os.path.commonpath([path, other]))
+    with tempfile.TemporaryDirectory(".part", ".keel-", next(filter(Path.is_dir, [common, *common.parents]))) as trial:
+        Path(trial, os.path.relpath(path, common)).mkdir(parents=True)
+        return Path(trial, os.path.relpath(other, common)).exists()
 
 
 def require_inside(top: str, path: str, source: str) -> None:

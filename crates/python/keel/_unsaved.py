@@ -6,6 +6,8 @@ import multiprocessing
 import os
 from pathlib import Path
 
+from . import _workers
+from ._errors import Local
 from ._process import PerProcess, native
 
 # A worker's exit code reaches nobody, so it writes to this file of its parent's, which is only in memory.
@@ -18,6 +20,7 @@ _dropped: PerProcess[set[str]] = PerProcess(set)
 
 def count(change: int) -> None:
     native.get().count_unsaved(change)
+    _checks.get()
     if parents := _parents_reports.get():
         with contextlib.suppress(OSError), open(parents, "ab") as reports:
             reports.write(b"+" if change > 0 else b"-")
@@ -47,7 +50,26 @@ def _find_parents_reports() -> str:
     return ""
 
 
+def _check_this_worker() -> bool:
+    if is_worker := multiprocessing.parent_process() is not None:
+        _workers.check_exit(lambda: native.get().count_unsaved(0) > 0)
+        if not _parents_reports.get():
+            _workers.check_results(_require_saved)
+    return is_worker
+
+
+def _require_saved() -> None:
+    """The end of a task is the last chance to tell a parent that runs none of this package."""
+    if dropped := sorted(_dropped.get()):
+        for address in dropped:
+            note_replaced(address)
+        raise Local(f"{dropped[0]!r} was not saved, since it was never closed")
+    if native.get().count_unsaved(0) > 0:
+        raise Local("a task has left a file open, and so unsaved; to close it later, `import keel` in the main program")
+
+
 _parents_reports = PerProcess(_find_parents_reports)
+_checks = PerProcess(_check_this_worker)
 
 
 @atexit.register

@@ -7,14 +7,14 @@ import io
 import os
 import re
 import shutil
+import sys
 import threading
 import warnings
-import weakref
-from collections.abc import Iterable, Mapping
+from collections.abc import Callable, Mapping
 from typing import TYPE_CHECKING, NoReturn
 
 from . import _native, _unsaved
-from ._closing import destructors_running, failure_since, failures_being_handled
+from ._closing import Handover, destructors_running, failure_since, failures_being_handled, is_arrow_dropping_a_stream
 from ._values import Saved
 
 if TYPE_CHECKING:
@@ -31,14 +31,31 @@ USERS_LABEL = "x-amz-meta-"
 LASTING_LABEL = re.compile(f"content-type$|{USERS_LABEL}(?!mtime$|md5chksum$|s3cmd-attrs$)")
 
 
-class Writer(io.BufferedIOBase):
+class Sequential(io.BufferedIOBase):
+    """A file that is written from its start to its end.
+
+    A `TextIOWrapper` puts a byte order mark at the start, and only there, if its file says that it can seek. Other
+    tools would go on to seek. So this says so only to a call that has also asked `writable`, as that constructor does.
+    """
+
+    mode = "wb"
+    _asker: tuple[int, int] | None = None
+
+    def writable(self) -> bool:
+        self._asker = _calling_instruction()
+        return True
+
+    def seekable(self) -> bool:
+        asker, self._asker = self._asker, None
+        return asker is not None and asker == _calling_instruction()
+
+
+class Writer(Sequential):
     """A file's next version. Its bytes are uploaded as they come, and nobody sees any of them before it is committed.
 
     Closing it commits it. It is discarded if a write fails, if it is never closed, and if it is closed because of an
     exception, as in a `finally`. `close` then raises that exception again. `commit` saves in any case.
     """
-
-    mode = "wb"
 
     def __init__(self, project: Project, path: str, opened: _native.Writer, labels: dict[str, bytes]) -> None:
         self.project, self.path = project, path
@@ -52,15 +69,9 @@ class Writer(io.BufferedIOBase):
         self._earlier_failures, self._is_abandoned = failures_being_handled(), False
         self._earlier_destructors, self._is_append, self._is_counted = (destructors_running(), False, True)
         self._once_closed: list[Writer] = []
+        self._handover = Handover()
         self._address = f"{project.name}/{path}"
         _unsaved.count(1)
-
-    def seekable(self) -> bool:
-        """It cannot seek. But text puts a byte order mark in the middle of any file that says so."""
-        return self._is_append and self._size > 0
-
-    def writable(self) -> bool:
-        return True
 
     def tell(self) -> int:
         return self._size
@@ -69,11 +80,8 @@ class Writer(io.BufferedIOBase):
         with self._turn():
             opened, view = self._take(), memoryview(data)
             view = view.cast("B") if view.c_contiguous and view.nbytes else memoryview(view.tobytes())
-            for start in range(0, len(view), PIECE_BYTES):
-                self._held += view[start : start + PIECE_BYTES]
-                if len(self._held) >= PIECE_BYTES:
-                    opened.write(self._held).wait()
-                    self._held.clear()
+            self._note_write()
+            self._accept(opened, view)
             self._opened, self._size = opened, self._size + len(view)
             return len(view)
 
@@ -83,7 +91,7 @@ class Writer(io.BufferedIOBase):
             try:
                 if self.saved is None:
                     opened = self._take()
-                    opened.write(self._held).wait()
+                    self._send_rest(opened)
                     self.saved = Saved(self.project, self.path, opened.commit(self._labels, None).wait())
                     if not self._is_append:
                         _unsaved.note_replaced(self._address)
@@ -97,21 +105,53 @@ class Writer(io.BufferedIOBase):
         with self._lock if self._process == os.getpid() else contextlib.nullcontext():
             self._opened, self._held, self._earlier_failures = None, bytearray(), []
             self._once_closed[:] = [self] if self.saved and not self.autocommit else []
+            self._handover.forget_requests()
             self._stop_counting()
             super().close()
 
-    def close(self) -> None:
+    @property
+    def close(self) -> Callable[[], None]:
+        """Saves the file. It is a property so as to see the exception in `finally: await to_thread(file.close)`."""
+        self._note_request()
+        return self._close
+
+    def _note_write(self) -> None:
+        caller = sys._getframe(1).f_back
+        self._handover.note_write(caller.f_code if caller else None)
+
+    def _note_request(self) -> None:
+        if not self.closed:
+            self._handover.note_request(failure_since(self._earlier_failures))
+
+    def _close(self) -> None:
         if self.closed:
             return
-        if self._is_abandoned or destructors_running() - self._earlier_destructors:
-            self._drop()
-        elif failure := failure_since(self._earlier_failures):
+        is_abandoned, self._is_abandoned = self._is_abandoned, False
+        if is_abandoned or destructors_running() - self._earlier_destructors or is_arrow_dropping_a_stream():
+            # A destructor cannot know whether the file is whole. Whoever else holds the file may still close it.
+            return
+        failure = failure_since(self._earlier_failures) or self._handover.known_failure()
+        if failure is None and (failure := self._handover.likely_failure(self._earlier_failures)):
+            # The program may be sound, and never look at what this thread raises.
+            _unsaved.note_dropped(self._address)
+        if failure is not None:
             self._give_up("it was closed because of an exception; `commit` saves in spite of one")
             raise failure
-        elif self.autocommit:
-            self.commit()
-        else:
-            self._once_closed.append(self)
+        self.commit() if self.autocommit else self._set_aside()
+
+    def _accept(self, opened: _native.Writer, view: memoryview) -> None:
+        for start in range(0, len(view), PIECE_BYTES):
+            self._held += view[start : start + PIECE_BYTES]
+            if len(self._held) >= PIECE_BYTES:
+                opened.write(self._held).wait()
+                self._held.clear()
+
+    def _send_rest(self, opened: _native.Writer) -> None:
+        opened.write(self._held).wait()
+
+    def _set_aside(self) -> None:
+        """Closes the file, and keeps it for `commit`."""
+        self._once_closed.append(self)
         super().close()
 
     def __exit__(self, kind: object, cause: BaseException | None, *_: object) -> None:
@@ -149,7 +189,14 @@ class Writer(io.BufferedIOBase):
         """Begins with an older version's bytes, and with those of its labels that do not describe them."""
         labels = old.entry.version.metadata if old.entry.version else {}
         self._labels = {name: value for name, value in labels.items() if LASTING_LABEL.match(name)} | self._labels
-        shutil.copyfileobj(old, self, PIECE_BYTES)
+        self._begin_with(old)
+
+    def _begin_with(self, old: io.BufferedReader) -> None:
+        try:
+            shutil.copyfileobj(old, self, PIECE_BYTES)
+        except BaseException:
+            self.discard()
+            raise
 
     def _turn(self) -> threading.RLock:
         if self._process != os.getpid():
@@ -166,26 +213,9 @@ class Writer(io.BufferedIOBase):
         return opened
 
 
-class Deferred:
-    """A file of a transaction. It does not keep an open file alive, since one that the program drops may be a part."""
-
-    def __init__(self, file: Writer | Compressed, writer: Writer, others: Iterable[Deferred]) -> None:
-        self._file, self._writer, self._closed = weakref.ref(file), weakref.ref(writer), writer._once_closed
-        self._path, self._others, self._is_checked = writer.path, others, False
-
-    def commit(self) -> None:
-        for file in [] if self._is_checked else [self, *self._others]:
-            if (writer := file._writer()) is None or writer._opened is None and writer.saved is None:
-                for each in [self, *self._others]:
-                    each.discard()
-                raise ValueError(f"the transaction saved nothing, since {file._path!r} failed or was never closed")
-            file._is_checked = True
-        if (outermost := self._file() or self._writer()) is not None:
-            outermost.commit()
-
-    def discard(self) -> None:
-        if (outermost := self._file() or self._writer()) is not None:
-            outermost.discard()
+def _calling_instruction() -> tuple[int, int] | None:
+    frame = sys._getframe(1).f_back
+    return None if frame is None else (id(frame), frame.f_lasti)
 
 
 def give_up(file: Writer | Compressed, cause: BaseException) -> None:

@@ -15,22 +15,21 @@ from typing import IO, Any, TypeVar, cast
 
 from fsspec.asyn import AsyncFileSystem, get_loop
 from fsspec.callbacks import DEFAULT_CALLBACK, Callback
-from fsspec.compression import compr
-from fsspec.core import get_compression
 from fsspec.implementations.local import make_path_posix
 from fsspec.utils import other_paths
 
-from . import _local, _native, _transfers, _unsaved
+from . import _caches, _local, _mapper, _native, _transfers, _unsaved
 from ._awaiting import finish, together, wait_for
-from ._closing import finished_cache_files
+from ._changes import as_one_call, note, update
 from ._errors import Conflict, CrossesRings, Invalid, NoLongerKept, NotFound, ReadOnly
-from ._layers import Compressed, Text
+from ._layers import layered
 from ._mapper import Mapper
 from ._project import Keel
 from ._reader import Reader
+from ._transaction import Deferred, Transaction, Uploaded
 from ._tree import Info, depth_of, matches_and_below, walk
 from ._values import Entry, entry_of
-from ._writer import PIECE_BYTES, Deferred, Writer, labels_of
+from ._writer import PIECE_BYTES, Writer, labels_of
 
 T = TypeVar("T")
 
@@ -43,6 +42,9 @@ OPEN_FILES_AT_ONCE = 128
 # a cache and their one fresh round.
 _keels: dict[frozenset[tuple[str, object]], Keel] = {}
 
+_caches.take_over()
+_mapper.take_over()
+
 
 class KeelFileSystem(AsyncFileSystem):  # type: ignore[misc]
     """Its options are those of `keel.Keel`. Each listing is read anew, and no outage is taken for a missing file.
@@ -51,6 +53,7 @@ class KeelFileSystem(AsyncFileSystem):  # type: ignore[misc]
     """
 
     protocol = "keel"
+    transaction_type = Transaction
 
     def __init__(
         self,
@@ -82,10 +85,12 @@ class KeelFileSystem(AsyncFileSystem):  # type: ignore[misc]
     cp_file = partialmethod(_wait_for, "_cp_file")
     get = partialmethod(_wait_for, "_get")
     get_file = partialmethod(_wait_for, "_get_file")
+    mv = partialmethod(_wait_for, "_mv")
     pipe = partialmethod(_wait_for, "_pipe")
     pipe_file = partialmethod(_wait_for, "_pipe_file")
+    put = partialmethod(_wait_for, "_put")
     put_file = partialmethod(_wait_for, "_put_file")
-    rm = partialmethod(_wait_for, "_rm")
+    rm = partialmethod(_wait_for, "_rm_matches")
     rm_file = partialmethod(_wait_for, "_rm_file")
 
     def get_mapper(self, root: str = "", *args: Any, **kwargs: Any) -> Mapper:
@@ -97,20 +102,36 @@ class KeelFileSystem(AsyncFileSystem):  # type: ignore[misc]
         return get_loop()
 
     async def _info(self, path: str, version: int | None = None, **_: object) -> Info:
-        name, inside = self._split(path)
+        name, inside = self._split_exactly(path)
         if not name:
             return _folder("")
         project = self.keel._named(name)
         if version is not None:
             return _info_of(name, entry_of((await finish(project.open(inside, version))).entry()))
-        return _info_of(name, entry_of(await finish(project.stat(inside))))
+        try:
+            return _info_of(name, entry_of(await finish(project.stat(inside))))
+        except NoLongerKept:
+            # A file may have been in a snapshot that has gone. Only the snapshot itself can be called absent.
+            if not inside:
+                await self._require_snapshot(name)
+            raise
+
+    async def _require_snapshot(self, name: str) -> None:
+        try:
+            await finish(self.keel._named(name).is_private())
+        except NoLongerKept as error:
+            raise NotFound(f"there is no snapshot {name!r}") from error
+
+    async def _exists(self, path: str, version: int | None = None, **_: object) -> bool:
+        """fsspec's own would take a missing file of this machine's for an answer."""
+        return await self._type(path, version) is not None
 
     async def _isfile(self, path: str) -> bool:
         return await self._type(path) == "file"
 
     def isfile(self, path: str) -> bool:
         """pyarrow asks before each open, one file at a time, and the way through fsspec's loop takes most of that."""
-        name, inside = self._split(path)
+        name, inside = self._split_exactly(path)
         try:
             return bool(name) and entry_of(self.keel._named(name).stat(inside).wait()).kind == "file"
         except NotFound:
@@ -164,10 +185,22 @@ class KeelFileSystem(AsyncFileSystem):  # type: ignore[misc]
         found = self.find(path, maxdepth, withdirs=True, detail=True)
         yield from walk(found, self._strip_protocol(path), maxdepth, topdown, on_error, detail)
 
+    async def _glob(self, path: str, maxdepth: int | None = None, **kwargs: Any) -> Any:
+        return await super()._glob(path, maxdepth, prefers_folders=path.endswith("/"), **kwargs)
+
     async def _find(
-        self, path: str, maxdepth: int | None = None, withdirs: bool = False, detail: bool = False, **_: object
+        self,
+        path: str,
+        maxdepth: int | None = None,
+        withdirs: bool = False,
+        detail: bool = False,
+        prefers_folders: bool = False,
+        **_: object,
     ) -> dict[str, Info] | list[str]:
-        """Lists each project once, so that all its names are of one moment."""
+        """Lists each project once, so that all its names are of one moment.
+
+        If a file and a folder have one name, it stands for the file, whose details then have `also_a_folder`.
+        """
         if maxdepth is not None and maxdepth < 1:
             raise ValueError("maxdepth must be at least 1")
         top = self._strip_protocol(path)
@@ -175,12 +208,17 @@ class KeelFileSystem(AsyncFileSystem):  # type: ignore[misc]
         if not top and maxdepth != 1:
             listings = await self._together(self._inside(project["name"], maxdepth != 2) for project in infos)
             infos += [info for listing in listings for info in listing or []]
-        found = {info["name"]: info for info in infos}
-        if not found and await self._exists(top):
-            found[top] = await self._info(top)
-        for name in list(found) if withdirs else []:
-            while name != top and (name := name.rpartition("/")[0]) and name not in found:
-                found[name] = _folder(name)
+        if not infos and await self._exists(path):
+            infos = [await self._info(path)]
+        files = {info["name"]: info for info in infos if info["type"] != "directory"}
+        folders = {info["name"] for info in infos if info["type"] == "directory"}
+        for name in [*files, *folders] if withdirs else []:
+            while name != top and (name := name.rpartition("/")[0]) and name not in folders:
+                folders.add(name)
+        found = files | {
+            name: files[name] | {"also_a_folder": True} if name in files and not prefers_folders else _folder(name)
+            for name in folders
+        }
         names = sorted(
             name
             for name, info in found.items()
@@ -220,6 +258,7 @@ class KeelFileSystem(AsyncFileSystem):  # type: ignore[misc]
             if to.rstrip("/") not in named:
                 above = (to[: slash.start()] for slash in re.finditer("/", to))
                 _transfers.require_inside(next(filter(named.__contains__, above), lpath), to, info["name"])
+        _transfers.require_room_for([(to, info["type"] == "directory") for info, to in pairs])
         for folder in [to for info, to in pairs if info["type"] == "directory"]:
             os.makedirs(folder, exist_ok=True)
         pairs = [(info, to) for info, to in pairs if info["type"] != "directory"]
@@ -259,7 +298,8 @@ class KeelFileSystem(AsyncFileSystem):  # type: ignore[misc]
         files = [(info, to) for info, to in pairs if not os.path.isdir(info["name"])]
         named = set(paths)
         files = [it for it in files if it[0]["name"] in named or not await _local.is_a_key(it[0]["name"], self.keel)]
-        await self._transfer(self._put_file, files, callback, batch_size, kwargs)
+        with as_one_call():
+            await self._transfer(self._put_file, files, callback, batch_size, kwargs)
 
     async def _transfer(
         self, one: object, pairs: list[tuple[Info, str]], callback: Callback, batch_size: int | None, options: Any
@@ -273,7 +313,8 @@ class KeelFileSystem(AsyncFileSystem):  # type: ignore[misc]
 
     async def _pipe(self, path: Any, value: Any = None, batch_size: int | None = None, **kwargs: Any) -> None:
         values = path if isinstance(path, Mapping) else {path: value}
-        await self._together((self._pipe_file(*item, **kwargs) for item in values.items()), batch_size)
+        with as_one_call():
+            await self._together((self._pipe_file(*item, **kwargs) for item in values.items()), batch_size)
 
     async def _du(self, path: str, total: bool = True, **kwargs: Any) -> int | dict[str, int]:
         found: Any = await self._find(path, detail=True, **kwargs)
@@ -302,41 +343,28 @@ class KeelFileSystem(AsyncFileSystem):  # type: ignore[misc]
         view = memoryview(value).cast("B")
         for start in range(0, len(view), PIECE_BYTES):
             await finish(writer.write(view[start : start + PIECE_BYTES]))
-        await finish(writer.commit(labels, None))
-        _unsaved.note_replaced(self._strip_protocol(path))
-
-    def put(self, *args: Any, **kwargs: Any) -> Any:
-        """fsspec's caches call this for a file that was written to them."""
-        cached = finished_cache_files()
-        if not any(file.mode.startswith(("a", "x")) for file in cached):
-            return wait_for(self._put, *args, **kwargs)
-        # Several opens of one file in a transaction share its local copy. The first says what that began with.
-        for file in {file.fn: file for file in reversed(cached)}.values():
-            has_condition = file.mode.startswith(("a", "x"))
-            condition = self._condition_of_cached(file.fn, file.path, file.mode) if has_condition else {}
-            self.put_file(file.fn, file.path, **kwargs | condition)
-            # `open_files` uploads a file twice, and the first time it may lack its last bytes.
-            file.mode = file.mode.replace("x", "a")
-        return None
-
-    def _condition_of_cached(self, local: str, path: str, mode: str) -> dict[str, object]:
-        """A cache appends to its own copy, however old that is."""
-        name, inside = self._split(path)
-        with (
-            contextlib.suppress(NotFound),
-            self._fresh_keel.project(name).open(inside) as old,
-            open(local, "rb") as new,
-        ):
-            if "x" in mode or any(piece != new.read(len(piece)) for piece in iter(lambda: old.read(PIECE_BYTES), b"")):
-                raise Conflict(f"{path!r} has been saved since it was cached")
-            return {"if_version": old.version}
-        return {"mode": "create"}
+        await self._commit(path, writer.commit(labels, None))
 
     async def _put_file(
-        self, lpath: str, rpath: str, mode: str = "overwrite", callback: Callback = DEFAULT_CALLBACK, **kwargs: Any
+        self,
+        lpath: str,
+        rpath: str,
+        mode: str = "overwrite",
+        callback: Callback = DEFAULT_CALLBACK,
+        transaction: Transaction | None = None,
+        **kwargs: Any,
     ) -> None:
-        await _transfers.upload(lpath, *await self._create(rpath, mode, **kwargs), callback)
-        _unsaved.note_replaced(self._strip_protocol(rpath))
+        commit = await _transfers.upload(lpath, *await self._create(rpath, mode, **kwargs), callback)
+        await self._commit(rpath, commit, transaction)
+
+    async def _commit(self, path: str, commit: _native.Call[int], transaction: Transaction | None = None) -> None:
+        """Saves a file, or leaves that to the transaction. One that is given is a cache's."""
+        address = self._strip_protocol(path)
+        if transaction or self._intrans:
+            (transaction or self.transaction).files.append(Uploaded(address, commit))
+        else:
+            await update(commit, address)
+            _unsaved.note_replaced(address)
 
     async def _copy(
         self,
@@ -353,9 +381,10 @@ class KeelFileSystem(AsyncFileSystem):  # type: ignore[misc]
                 await self._as_listed(self._cp_file, info, to, **kwargs)
 
         pairs = await self._pair_in_keel(path1, path2, recursive, maxdepth)
-        if recursive and _is_several(path1) == _is_several(path2):
-            await self._copy_folders(pairs, kwargs.get("in_the_clear", False))
-        await self._together((copy(info, to) for info, to in pairs if info["type"] != "directory"), batch_size)
+        with as_one_call():
+            if recursive and _is_several(path1) == _is_several(path2):
+                await self._copy_folders(pairs, kwargs.get("in_the_clear", False))
+            await self._together((copy(info, to) for info, to in pairs if info["type"] != "directory"), batch_size)
 
     async def _cp_file(
         self, path1: str, path2: str, in_the_clear: bool = False, version: int | None = None, **others: object
@@ -365,20 +394,20 @@ class KeelFileSystem(AsyncFileSystem):  # type: ignore[misc]
             await self._save_copy(reader, path2, in_the_clear)
 
     async def _mv_file(self, path1: str, path2: str, in_the_clear: bool = False) -> None:
-        (source, old), (name, new) = self._locate(path1), self._split(path2)
+        (source, old), (name, new) = self._locate(path1), self._split_target(path2)
         if "@" in self._split(path1)[0]:
             raise ReadOnly(f"{path1!r} is in a snapshot or an earlier time, so it can be copied, and not moved")
         if self._split(path1)[0] == name:
             with contextlib.suppress(CrossesRings):
                 if old != new:
-                    await finish(source.rename(old, new, ALWAYS))
+                    await update(source.rename(old, new, ALWAYS), path1, path2)
                 return
         reader = await finish(source.open(old, None))
         await self._save_copy(reader, path2, in_the_clear)
         if copied := entry_of(reader.entry()).version:
-            await finish(source.remove(old, (copied.number, False)))
+            await update(source.remove(old, (copied.number, False)), path1)
 
-    def mv(
+    async def _mv(
         self,
         path1: Any,
         path2: Any,
@@ -389,34 +418,48 @@ class KeelFileSystem(AsyncFileSystem):  # type: ignore[misc]
     ) -> None:
         """Moves each file in one step, unless it goes to another project or ring. A save meanwhile is never lost."""
         _refuse_ours(others)
-        is_folder = not _is_several(path1) and self.isdir(path1)
-        if is_folder and not recursive:
+        if not recursive and not _is_several(path1) and await self._isdir(path1):
             raise IsADirectoryError(f"{path1!r} is a folder; pass recursive=True")
-        if is_folder and f"{self._strip_protocol(path2)}/".startswith(f"{self._strip_protocol(path1)}/"):
-            raise Invalid(f"cannot move {path1!r} into itself")
-        wait_for(self._require_no_guess, path1)
-        pairs = wait_for(self._pair_in_keel, path1, path2, recursive, maxdepth)
+        await self._require_no_guess(path1)
+        pairs = await self._pair_in_keel(path1, path2, recursive, maxdepth)
+        folders = {info["name"] for info, _ in pairs if info["type"] == "directory"}
+        for old, new in _as_given(path1, path2):
+            if f"{self._strip_protocol(new)}/".startswith(f"{self._strip_protocol(old)}/") and await self._isdir(old):
+                raise Invalid(f"cannot move {old!r} into itself")
         plan = [(info["name"], to) for info, to in pairs if info["type"] != "directory"]
         paths = [path for pair in plan for path in set(map(self._split, pair))]
         if len(paths) != len(set(paths)):
             raise Invalid("two of these moves name the same path, so nothing was moved")
-        if recursive and _is_several(path1) == _is_several(path2):
-            wait_for(self._copy_folders, pairs, in_the_clear)
-        wait_for(self._together, (self._mv_file(*pair, in_the_clear) for pair in plan))
-        if recursive and maxdepth is None and _is_several(path1) == _is_several(path2):
-            moved = {self._split(info["name"]) for info, _ in pairs} - {self._split(to) for _, to in pairs}
-            folders = {info["name"] for info, _ in pairs if info["type"] == "directory"}
-            for top in (it for it in folders if it.rpartition("/")[0] not in folders):
-                name = self._split(top)[0]
-                picks = partial(_is_among_folders, {path for project, path in moved if project == name})
-                wait_for(self._remove_below, top, picks)
+        moves_folders = recursive and _is_several(path1) == _is_several(path2)
+        with as_one_call():
+            if moves_folders:
+                await self._copy_folders(pairs, in_the_clear)
+            await self._together(self._mv_file(*pair, in_the_clear) for pair in plan)
+            if moves_folders and maxdepth is None:
+                moved = {self._split(info["name"]) for info, _ in pairs} - {self._split(to) for _, to in pairs}
+                for top in (it for it in folders if it.rpartition("/")[0] not in folders):
+                    name = self._split(top)[0]
+                    picks = partial(_is_among_folders, {path for project, path in moved if project == name})
+                    await self._remove_below(top, picks)
 
     async def _rm_file(self, path: str, if_version: int | None = None, **others: object) -> None:
         _refuse_ours(others)
         project, inside = self._locate(path)
-        await finish(project.remove(inside, (if_version, False)))
+        await update(project.remove(inside, (if_version, False)), path)
+
+    async def _rm_files(self, paths: list[str]) -> None:
+        with as_one_call():
+            await self._together(map(self._rm_file, paths))
 
     async def _rm(self, path: Any, recursive: bool = False, maxdepth: int | None = None, **kwargs: Any) -> None:
+        """Unlike `rm`, it takes no pattern: zarr clears each name with this before it writes there."""
+        for name in path if _is_several(path) else [path]:
+            if "*" in os.fspath(name) and await self._is_pattern(self._strip_protocol(name)):
+                error = Invalid if await self._expand_one(name, False, maxdepth) else NotFound
+                raise error(f"there is no {name!r}; to delete what it matches, pass the result of `_glob`")
+        await self._rm_matches(path, recursive, maxdepth, **kwargs)
+
+    async def _rm_matches(self, path: Any, recursive: bool = False, maxdepth: int | None = None, **kwargs: Any) -> None:
         async def remove(path: str) -> None:
             if not recursive or not await self._isdir(path):
                 try:
@@ -441,10 +484,12 @@ class KeelFileSystem(AsyncFileSystem):  # type: ignore[misc]
             matches = [name for name in found if recursive or found[name]["type"] != "directory"]
             slash = "/" * os.fspath(pattern).endswith("/")
             paths.update(name + slash for name in matches or [self._strip_protocol(pattern)])
+            paths.update(f"{name}/" for name in matches if recursive and found[name].get("also_a_folder"))
         # What is in a folder goes with that folder.
         bare = {path.rstrip("/") for path in paths}
         tops = (path for path in paths if not recursive or bare.isdisjoint(map(str, PurePosixPath(path).parents)))
-        await self._together(map(remove, tops))
+        with as_one_call():
+            await self._together(map(remove, tops))
 
     def rmdir(self, path: str) -> None:
         if self.ls(path):
@@ -461,57 +506,50 @@ class KeelFileSystem(AsyncFileSystem):  # type: ignore[misc]
         **kwargs: Any,
     ) -> IO[Any]:
         """A reader takes `version`. A writer takes `if_version`, `metadata` and `content_type`."""
-        if "b" not in mode:
-            text = {name: kwargs.pop(name) for name in ("encoding", "errors", "newline") if name in kwargs}
-            binary = self.open(path, mode.replace("t", "") + "b", compression=compression, **kwargs)
-            return Text(binary, write_through=True, **text)
-        compression = get_compression(self._strip_protocol(path), compression)
-        autocommit = kwargs.pop("autocommit", not self._intrans)
-        file: Any = self._open(path, mode, autocommit, **kwargs)
-        if isinstance(file, Writer):
-            writer, file = file, Compressed(compr[compression], file) if compression else file
-            if not autocommit:
-                self.transaction.files.append(Deferred(file, writer, self.transaction.files))
-        elif compression:
-            file = compr[compression](file, mode="r")
-        return cast(IO[Any], file)
+        return cast(IO[Any], layered(self, self._open, Deferred, path, mode, compression, kwargs))
 
-    def _open(
+    def _open(self, path: str, mode: str = "rb", autocommit: bool = True, **options: Any) -> Reader | Writer:
+        if mode not in ("rb", "wb", "xb", "ab"):
+            raise ValueError(f"cannot open {path!r} with {mode!r}: a file is read (r), written (w, x) or added to (a)")
+        return self._read(path, **options) if mode == "rb" else self._begin(Writer, path, mode, autocommit, **options)
+
+    def _read(self, path: str, version: int | None = None, **others: object) -> Reader:
+        _refuse_ours(others)
+        name, inside = self._split_exactly(path)
+        reader = self.keel.project(name).open(inside, version=version)
+        _refuse_link(path, reader.entry.kind)
+        return reader
+
+    def _begin(
         self,
+        make: Callable[..., Writer],
         path: str,
-        mode: str = "rb",
-        autocommit: bool = True,
+        mode: str,
+        autocommit: bool,
         version: int | None = None,
         if_version: int | None = None,
         metadata: Mapping[str, str] | None = None,
         content_type: str | None = None,
         **others: object,
-    ) -> Reader | Writer:
+    ) -> Writer:
+        """With the mode `rb`, it begins with the bytes of a file that must exist."""
         _refuse_ours(others | ({"version": version} if mode in ("wb", "xb") else {}))
-        if mode not in ("rb", "wb", "xb", "ab"):
-            raise ValueError(f"cannot open {path!r} with {mode!r}: a file is read (r), written (w, x) or added to (a)")
-        name, inside = self._split(path)
-        project, old = self.keel.project(name), None
+        name, inside = self._split_target(path)
+        project, labels, old = self.keel.project(name), labels_of(metadata, content_type), None
         if mode == "xb" and self.exists(path):
             # That answer may be stale.
             with contextlib.suppress(NotFound):
                 self._fresh_keel.project(name).stat(inside)
                 raise Conflict(f"{path!r} exists")
         if mode == "rb" or mode == "ab" and self.exists(path):
-            old = project.open(inside, version=version)
-            _refuse_link(path, old.entry.kind)
-            if mode == "rb":
-                return old
+            old = self._read(path, version)
             # Of two appends at once, one is a conflict, and neither is lost unseen.
             if_version = old.version if if_version is None else if_version
-        if_absent = mode != "wb" and old is None
-        writer = project.create(
-            inside, if_version=if_version, if_absent=if_absent, metadata=metadata, content_type=content_type
-        )
-        writer.autocommit, writer._is_append = False, mode == "ab"
+        opened = project._native.get().create(inside, (if_version, mode != "wb" and old is None)).wait()
+        writer = make(project, inside, opened, labels)
+        writer.autocommit, writer._is_append = autocommit, mode in ("ab", "rb")
         if old is not None:
             writer._continue(old)
-        writer.autocommit = autocommit
         return writer
 
     @classmethod
@@ -546,15 +584,30 @@ class KeelFileSystem(AsyncFileSystem):  # type: ignore[misc]
             raise NotFound(f"there is no file or folder like {missing or path!r}")
         return {name: info for found in each for name, info in found.items()}
 
+    async def _expand_path(
+        self, path: Any, recursive: bool = False, maxdepth: int | None = None, **_: object
+    ) -> list[str]:
+        return sorted(await self._expand(path, recursive, maxdepth))
+
     async def _expand_one(self, path: Any, recursive: bool, maxdepth: int | None) -> Any:
-        name = self._strip_protocol(path)
+        name, slash = self._strip_protocol(path), "/" * os.fspath(path).endswith("/")
         if not await self._is_pattern(name):
-            return await self._find(name, maxdepth, withdirs=True, detail=True) if recursive else {name: _named(name)}
+            if not recursive:
+                return {name: _named(name + slash)}
+            looks: list[Any] = [
+                self._find(name + slash, maxdepth, withdirs=True, detail=True),
+                self._type(name + slash),
+            ]
+            found, kind = await self._together(looks)
+            if kind not in ("directory", None) and found.get(name, {}).get("type") == "directory":
+                found[name] = await self._info(name) | {"also_a_folder": True}
+            return found
         # With a final slash, only folders match.
-        pattern = await self._escape_folders(name) + "/" * os.fspath(path).endswith("/")
+        pattern = await self._escape_folders(name) + slash
         if not recursive:
             return await self._glob(pattern, maxdepth, detail=True)
-        tree: Any = await self._find(re.split(r"[*?[]", name)[0].rpartition("/")[0], withdirs=True, detail=True)
+        top = re.split(r"[*?[]", name)[0].rpartition("/")[0]
+        tree: Any = await self._find(top, withdirs=True, detail=True, prefers_folders=bool(slash))
         return matches_and_below(tree, pattern, maxdepth or math.inf)
 
     async def _as_listed(
@@ -611,7 +664,8 @@ class KeelFileSystem(AsyncFileSystem):  # type: ignore[misc]
         async def copy(source: str, to: str) -> None:
             target, new = self._locate(to)
             with contextlib.suppress(NotFound):
-                await finish(target.copy_folder(*self._split(source), new, bool(in_the_clear)))
+                if await finish(target.copy_folder(*self._split(source), new, bool(in_the_clear))):
+                    note(to)
 
         folders = [(info["name"], to) for info, to in pairs if info["type"] == "directory" and "/" in info["name"]]
         exist = await self._together(self._isdir(f"{to.rstrip('/')}/") for _, to in folders)
@@ -621,15 +675,26 @@ class KeelFileSystem(AsyncFileSystem):  # type: ignore[misc]
         name, _, inside = self._strip_protocol(path).partition("/")
         return name, inside
 
-    def _locate(self, path: str) -> tuple[_native.Project, str]:
+    def _split_exactly(self, path: str) -> tuple[str, str]:
+        """It keeps a final slash, since `d/` is never the file `d`."""
         name, inside = self._split(path)
+        return name, inside and inside + "/" * os.fspath(path).endswith("/")
+
+    def _split_target(self, path: str) -> tuple[str, str]:
+        name, inside = self._split_exactly(path)
+        if not inside or inside.endswith("/"):
+            raise IsADirectoryError(f"{path!r} names no file; an address looks like keel://project/path")
+        return name, inside
+
+    def _locate(self, path: str) -> tuple[_native.Project, str]:
+        name, inside = self._split_exactly(path)
         if not inside:
             raise IsADirectoryError(f"{path!r} names no file; an address looks like keel://project/path")
         return self.keel._named(name), inside
 
-    async def _type(self, path: str) -> object:
+    async def _type(self, path: str, version: int | None = None) -> object:
         try:
-            return (await self._info(path))["type"]
+            return (await self._info(path, version))["type"]
         except NotFound:
             return None
 
@@ -665,8 +730,8 @@ class KeelFileSystem(AsyncFileSystem):  # type: ignore[misc]
             raise
 
     async def _save_copy(self, reader: _native.Reader, path: str, in_the_clear: bool) -> None:
-        target, new = self._locate(path)
-        await finish(target.copy(reader, new, ALWAYS, bool(in_the_clear)))
+        name, new = self._split_target(path)
+        await update(self.keel._named(name).copy(reader, new, ALWAYS, bool(in_the_clear)), path)
 
     async def _create(
         self,
@@ -680,8 +745,9 @@ class KeelFileSystem(AsyncFileSystem):  # type: ignore[misc]
         _refuse_ours(others)
         if mode not in ("overwrite", "create"):
             raise ValueError(f'mode is "overwrite" or "create", and not {mode!r}')
-        project, inside = self._locate(path)
-        return await finish(project.create(inside, (if_version, mode == "create"))), labels_of(metadata, content_type)
+        name, inside = self._split_target(path)
+        create = self.keel._named(name).create(inside, (if_version, mode == "create"))
+        return await finish(create), labels_of(metadata, content_type)
 
     async def _remove_below(self, path: str, is_picked: Callable[[Entry], bool]) -> None:
         """Deletes the versions that a listing shows, the folder's own marker among them. A later save is a conflict."""
@@ -695,7 +761,9 @@ class KeelFileSystem(AsyncFileSystem):  # type: ignore[misc]
         except NotFound:
             return
         await self._together(
-            finish(project.remove(it.path, (it.version.number, False))) for it in entries if it.version
+            update(project.remove(it.path, (it.version.number, False)), f"{name}/{it.path}")
+            for it in entries
+            if it.version
         )
 
     async def _together(
@@ -715,7 +783,7 @@ def _with_targets(found: dict[str, Info], to: Any, keeps_name: bool, flattens: b
     files = [target for info, target in pairs if info["type"] != "directory"]
     if len(set(files)) < len(files):
         raise Invalid("two of these files would get the same name, so nothing was changed")
-    return pairs
+    return pairs + [(_folder(info["name"]), target) for info, target in pairs if info.get("also_a_folder")]
 
 
 def _named_targets(sources: Any, targets: Any, are_folders: list[bool]) -> list[str]:
@@ -724,6 +792,13 @@ def _named_targets(sources: Any, targets: Any, are_folders: list[bool]) -> list[
         to + os.path.basename(source) if to.endswith("/") and not is_folder else to
         for source, to, is_folder in zip(sources, map(os.fspath, targets), are_folders, strict=True)
     ]
+
+
+def _as_given(source: Any, to: Any) -> Iterable[tuple[str, str]]:
+    """Each source that the caller named, with its target."""
+    if _is_several(to):
+        return zip(source, to, strict=True) if _is_several(source) else []
+    return [(one, to) for one in (source if _is_several(source) else [source])]
 
 
 def _is_among_folders(paths: set[str], entry: Entry) -> bool:

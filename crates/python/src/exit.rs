@@ -9,11 +9,11 @@ use pyo3::prelude::*;
 
 static UNSAVED: AtomicIsize = AtomicIsize::new(0);
 
-/// Changes the count of unsaved files. If any is left in the end, this process exits with 1 where it would have exited
-/// with 0. Python has no way to do that which lets the interpreter finish first, and close the program's other files.
+/// Changes the count of unsaved files, and returns it. If any is left in the end, this process exits with 1 in place
+/// of 0. Python has no way to do that which lets the interpreter finish first, and close the program's other files.
 #[pyfunction]
 #[expect(unsafe_code, reason = "only C's `on_exit` is told the exit code")]
-pub fn count_unsaved(change: isize) {
+pub fn count_unsaved(change: isize) -> isize {
     unsafe extern "C" {
         fn on_exit(handler: extern "C" fn(c_int, *mut c_void), argument: *mut c_void) -> c_int;
     }
@@ -30,8 +30,8 @@ pub fn count_unsaved(change: isize) {
             }
         }
     }
-    UNSAVED.fetch_add(change, Ordering::Relaxed);
     static ONCE: Once = Once::new();
     // SAFETY: Python never unloads this library, and the handler takes its argument for a number.
     ONCE.call_once(|| _ = unsafe { on_exit(fail, std::process::id() as usize as *mut c_void) });
+    UNSAVED.fetch_add(change, Ordering::Relaxed) + change
 }

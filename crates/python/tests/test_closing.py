@@ -4,7 +4,6 @@ import subprocess
 import sys
 
 import fsspec
-import keel
 import pandas
 import pytest
 
@@ -25,7 +24,67 @@ if __name__ == "__main__":
     with multiprocessing.get_context({!r}).Pool(1) as pool: pool.map(work, ["new"])
 """
 
+ONLY_IN_A_WORKER = """
+import concurrent.futures, fsspec, multiprocessing, sys
+def work(text):
+    file = fsspec.filesystem("keel").open({!r}, "w")
+    file.write(text), multiprocessing.SimpleQueue().put("progress")
+    {}
+if __name__ == "__main__":
+    context = multiprocessing.get_context({!r})
+    {}
+    sys.exit(2 * ("keel" in sys.modules))
+"""
+
+STARTERS = {
+    "pool": "with context.Pool(1) as pool: pool.map(work, ['new'])",
+    "executor": "with concurrent.futures.ProcessPoolExecutor(1, context) as pool: pool.submit(work, 'new').result()",
+    "process": "(it := context.Process(target=work, args=['new'])).start(), it.join(), it.exitcode and sys.exit(1)",
+}
+
+IN_A_TASK = """
+import asyncio, contextlib
+async def main():
+    file = {}
+    async def write():
+        try: file.write("new"), {}
+        finally: await asyncio.to_thread({})
+    await write()
+asyncio.run(main())
+"""
+
+IN_A_POOL = """
+import concurrent.futures, threading
+pool, later, file = concurrent.futures.ThreadPoolExecutor(1), threading.Event(), fs.open(URL, "w")
+pool.submit(later.wait), file.write("new")
+"""
+
+ARROWS = """
+import pyarrow, pyarrow.fs as pf
+streams = [pf.PyFileSystem(pf.FSSpecHandler(fs)).open_output_stream(URL[7:], {})]
+streams[0].write(b"new")
+"""
+
+CACHE = "cache = fsspec.filesystem('simplecache', target_protocol='keel')\n"
+
+FORKS_IN_A_TRANSACTION = """
+import multiprocessing
+def work(text):
+    with {0}.open(URL, "w") as file: file.write(text)
+with {0}.transaction, multiprocessing.get_context("fork").Pool(1) as pool: pool.map(work, ["new"])
+"""
+
 FAILING = {
+    "close-in-thread": IN_A_TASK.format("await asyncio.to_thread(fs.open, URL, 'w')", "1 / 0", "file.close"),
+    "lambda-in-thread": IN_A_TASK.format("fs.open(URL, 'w', compression='gzip')", "1 / 0", "lambda: file.close()"),
+    "wrapper-in-thread": IN_A_TASK.format("fsspec.open(URL, 'w', 'gzip').open()", "1 / 0", "file.close"),
+    "close-in-pool": IN_A_POOL + "try: 1 / 0\nexcept Exception: it = pool.submit(file.close)\nlater.set(), it.result()",
+    "lambda-in-pool": IN_A_POOL + "try: 1 / 0\nfinally: later.set(), pool.submit(lambda: file.close()).result()",
+    "cleared-gzip": ARROWS.format("compression='gzip'") + "streams.clear()",
+    "cleared-buffer": ARROWS.format("buffer_size=99") + "streams.clear()",
+    "cache-open-at-exit": CACHE + "import logging; logging.basicConfig(stream=cache.open(URL, 'wb'))",
+    "cache-endless-transaction": CACHE + "cache.start_transaction(); cache.open(URL, 'wb').close()",
+    "pipe-in-endless-transaction": "fs.start_transaction(); fs.pipe(URL, b'part')",
     "dropped-gzip": CAUGHT.format(
         "pf.PyFileSystem(pf.FSSpecHandler(fs)).open_output_stream(URL[7:], compression='gzip')", b"part"
     ),
@@ -48,11 +107,20 @@ SOUND = {
     "handler": "try: 1 / 0\nexcept Exception:\n  with fsspec.open('simplecache::' + URL, 'w') as f: f.write('new')",
     "second-try": "fs.open(URL, 'wb')\nwith fs.open(URL, 'w') as file: file.write('new')",
     "second-try-by-pipe": "fs.open(URL, 'wb')\nfs.pipe(URL, b'new')",
-    "fork-in-transaction": """
-import multiprocessing
-def work(text):
-    with fs.open(URL, "w") as file: file.write(text)
-with fs.transaction, multiprocessing.get_context("fork").Pool(1) as pool: pool.map(work, ["new"])
+    "fork-in-transaction": FORKS_IN_A_TRANSACTION.format("fs"),
+    "fork-in-caches-transaction": CACHE + FORKS_IN_A_TRANSACTION.format("cache"),
+    "sound-close-in-thread": IN_A_TASK.format("fs.open(URL, 'w')", "0", "file.close"),
+    "sound-lambda-in-thread": IN_A_TASK.format("fs.open(URL, 'w')", "(old := KeyError())", "lambda: file.close()"),
+    "later-failure": IN_A_POOL + "it = pool.submit(file.close)\ntry: 1 / 0\nexcept Exception: later.set(), it.result()",
+    "failure-beside-the-author": IN_A_POOL.replace(', file.write("new")', "")
+    + "def write(): file.write('new'), file.close()\n"
+    + "try: 1 / 0\nexcept Exception: later.set(), pool.submit(write).result()",
+    "closed-buffer": ARROWS.format("buffer_size=99") + "streams[0].close()",
+    "dropped-wrapper": """
+import io, pyarrow
+with fs.open(URL, "wb") as file:
+    io.TextIOWrapper(file).write("n")
+    pyarrow.output_stream(file, buffer_size=99).write(b"ew")
 """,
     "commit-in-transaction": """
 with fs.transaction:
@@ -93,21 +161,23 @@ def test_an_append_adds_no_byte_order_mark(fs, name, compression):
     assert fs.open(path, compression=compression).read().decode().replace("1\n", "") == "\ufeff"
 
 
-def test_an_append_through_a_cache_drops_nobodys_line(fs, name):
-    cache, path = fsspec.filesystem("simplecache", fs=fs), f"{name}/log"
+@pytest.mark.parametrize("compression", [None, "gzip", "bz2", "xz", "zip"])
+def test_utf_16_has_its_byte_order_mark(fs, name, compression):
+    path = f"keel://{name}/a"
+    for opener in [fs.open, *[fsspec.open] * (compression is None)]:
+        with opener(path, "w", encoding="utf-16", compression=compression) as file:
+            file.write("te"), file.write("xt")
+        assert fs.open(path, compression=compression).read() == "text".encode("utf-16")
+    with fs.open(path, "wb", compression=compression) as binary:
+        assert binary.writable() and not binary.seekable()
 
-    def append(through, line):
-        with through.open(path, "ab") as file:
-            file.write(line)
 
-    fs.pipe(path, b"0", metadata={"s3cmd-attrs": "md5:0"})
-    append(fs, b"1")
-    assert not any("s3cmd" in label for label in fs.info(path)["metadata"])
-    append(cache, b"2"), append(fs, b"3")
-    with pytest.raises(keel.Conflict):
-        append(cache, b"4")
-    with pytest.raises(keel.Conflict), cache.transaction:
-        append(cache, b"5")
-    with pytest.raises(keel.Conflict), fsspec.open_files([f"simplecache::keel://{path}"], "ab") as [file]:
-        file.write(b"6")
-    assert fs.cat(path) == b"0123"
+@pytest.mark.parametrize("method", ["fork", "spawn"])
+@pytest.mark.parametrize("starter", STARTERS)
+@pytest.mark.parametrize("ending", ["file.close()", "pass", "globals()['log'] = file"])
+def test_a_workers_unsaved_file_fails_a_parent_that_knows_nothing_of_keel(project, tmp_path, method, starter, ending):
+    program = ONLY_IN_A_WORKER.format(f"keel://{project.name}/a", ending, method, STARTERS[starter])
+    (tmp_path / "job.py").write_text(program)
+    ended = subprocess.run([sys.executable, tmp_path / "job.py"], capture_output=True, timeout=300)
+    saved = [entry.path for entry in project.list()]
+    assert (ended.returncode, saved) == ((0, ["a"]) if "close" in ending else (1, [])), ended.stderr

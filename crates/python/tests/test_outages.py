@@ -5,6 +5,7 @@ import os
 import signal
 import subprocess
 import sys
+from functools import partial
 
 import fsspec
 import keel
@@ -38,10 +39,14 @@ def test_an_outage_is_not_taken_for_a_missing_file_and_a_ticket_finds_the_outcom
         for ask in [fs.exists, fs.isfile, fs.isdir, fs.find, lambda path: list(fs.walk(path))]:
             with pytest.raises(keel.Unavailable):
                 ask("demo/hello.txt")
-        mapper = fs.get_mapper("demo")
-        for change in [mapper.clear, lambda: mapper.getitems(["hello.txt"], on_error="omit")]:
+        caches = [fsspec.filesystem(kind, fs=fs) for kind in ["simplecache", "filecache"]]
+        for ask in [ask for cache in caches for ask in [cache.exists, cache.isfile, cache.isdir]]:
             with pytest.raises(keel.Unavailable):
-                change()
+                ask("demo/hello.txt")
+        for mapper in [fs.get_mapper("demo"), fsspec.get_mapper("keel://demo", **fs.storage_options)]:
+            for change in [mapper.clear, partial(mapper.getitems, ["hello.txt"], on_error="omit")]:
+                with pytest.raises(keel.Unavailable):
+                    change()
     hasty = keel.Keel(profile=demo.profile, timeout=5).project("demo")
     patient.write("warm", b"")
     hasty.write("warm", b"")

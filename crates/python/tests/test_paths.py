@@ -5,10 +5,12 @@ import os
 import shutil
 import signal
 import threading
+from functools import partial
 
 import fsspec
 import keel
 import pytest
+import zarr
 from harness import run
 
 
@@ -139,3 +141,67 @@ def test_a_dot_means_a_folders_contents_and_a_final_slash_a_place_for_a_file(fs,
     fs.put(["a", "b"], [f"{name}/2/"] * 2)
     fs.copy([f"{name}/1/a", f"{name}/1/b"], [f"{name}/3/"] * 2)
     assert fs.find(name) == [f"{name}/{folder}/{file}" for folder in "123" for file in "ab"]
+
+
+def test_zarr_clears_no_neighbour_of_a_name_with_a_star(fs, name):
+    zarr.open_group(f"keel://{name}/run1.zarr", mode="w")
+    with pytest.raises(keel.Invalid):
+        zarr.open_group(f"keel://{name}/run*.zarr", mode="w")
+    zarr.open_group(f"keel://{name}/set*.zarr", mode="w")
+    assert fs.ls(name, detail=False) == [f"{name}/run1.zarr", f"{name}/set*.zarr"]
+
+
+def test_a_name_with_a_final_slash_is_never_the_file_without_it(fs, project):
+    project.write("d", b"file")
+    file, slashed = f"{project.name}/d", f"{project.name}/d/"
+    with pytest.raises(keel.NotFound):
+        fs.cat(slashed)
+    for save in [partial(fs.put_file, __file__), partial(fs.cp_file, file), partial(fs.open, mode="wb"), fs.touch]:
+        with pytest.raises(IsADirectoryError):
+            save(f"{project.name}/into/")
+    project.write("d/", b"odd")
+    assert fs.cat(project.name, recursive=True) == {file: b"file", slashed: b"odd"}
+
+
+@pytest.mark.parametrize("form", [str, str.split])
+def test_a_folder_cannot_move_into_itself(fs, name, form):
+    fs.pipe(f"{name}/d/a", b"")
+    with pytest.raises(keel.Invalid, match="into itself"):
+        fs.mv([f"{name}/d"], form(f"{name}/d/s"), recursive=True)
+    assert fs.find(name) == [f"{name}/d/a"]
+
+
+def test_a_file_with_a_folders_name_is_not_left_out(fs, name, tmp_path):
+    (tmp_path / "t/x").mkdir(parents=True), (tmp_path / "t/x/f").write_text("f")
+    run("keel", "cp", "-r", tmp_path / "t", f"keel://{name}/t")
+    fs.pipe(f"{name}/t/x", b"x")
+    assert (fs.find(f"{name}/t"), fs.glob(f"{name}/t/*/")) == ([f"{name}/t/x", f"{name}/t/x/f"], [f"{name}/t/x"])
+    for source in ["t", "t/x", "t/*"]:
+        with pytest.raises(keel.Invalid, match="both a file and a folder"):
+            fs.get(f"{name}/{source}", str(tmp_path / "out"), recursive=True)
+    fs.copy(f"{name}/t/x", f"{name}/copy/x", recursive=True)
+    fs.mv(f"{name}/t", f"{name}/moved", recursive=True)
+    assert list(fs.cat(name, recursive=True).values()) == [b"x", b"f"] * 2
+    fs.rm(f"{name}/copy/*", recursive=True)
+    assert fs.ls(name, detail=False) == [f"{name}/moved"]
+
+
+def test_a_download_never_writes_two_names_to_one_file(fs, name, tmp_path, monkeypatch):
+    fs.pipe({f"{name}/d/Run/a": b"1", f"{name}/d/run/A": b"2"})
+    fs.get(f"{name}/d", str(tmp_path / "exact"), recursive=True)
+    assert sorted(path.name for path in (tmp_path / "exact").rglob("*")) == ["A", "Run", "a", "run"]
+
+    def exists_in_any_case(path):
+        return str(path).lower() in {str(it).lower() for it in tmp_path.rglob("*")}
+
+    with monkeypatch.context() as patch, pytest.raises(keel.Local, match="for one name"):
+        patch.setattr(type(tmp_path), "exists", exists_in_any_case)
+        fs.get(f"{name}/d", str(tmp_path / "loose"), recursive=True)
+
+
+def test_a_download_is_on_the_disk_before_it_replaces_a_file(fs, name, tmp_path, monkeypatch):
+    fs.pipe(f"{name}/a", b"new!"), (tmp_path / "a").write_text("old")
+    synced = []
+    monkeypatch.setattr(os, "fsync", lambda file: synced.append((os.fstat(file).st_size, (tmp_path / "a").read_text())))
+    fs.get(f"{name}/a", str(tmp_path / "a"))
+    assert synced == [(4, "old")]

@@ -5,6 +5,7 @@ import multiprocessing
 import os
 import pickle
 import random
+import shutil
 import subprocess
 import sys
 import threading
@@ -118,3 +119,16 @@ for _ in range(4):
 began.wait()
 """
     run(sys.executable, "-c", program)
+
+
+def test_a_child_works_after_the_package_was_removed(project, tmp_path):
+    project.write("a", b"")
+    shutil.copytree(os.path.dirname(keel.__file__), tmp_path / "keel")
+    program = """
+import keel.filesystem, os, shutil, sys
+fs = keel.filesystem.KeelFileSystem()
+assert keel.__file__.startswith(os.getcwd())
+shutil.rmtree("keel")
+os.wait() if os.fork() else print(fs.exists(sys.argv[1]))
+"""
+    assert run(sys.executable, "-c", program, f"{project.name}/a", cwd=tmp_path) == b"True\n"

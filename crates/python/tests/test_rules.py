@@ -176,6 +176,15 @@ def test_a_snapshot_is_fetched_whole(fs, name, tmp_path):
     assert (tmp_path / "d/a").read_bytes() == b"then"
 
 
+def test_only_a_snapshot_itself_can_be_called_absent(fs, name):
+    fs.pipe(f"{name}/a", b"")
+    assert not fs.exists(f"{name}@v1") and not fs.isdir(f"{name}@v1/")
+    run("keel", "snapshot", "create", f"keel://{name}", "v1")
+    assert fs.exists(f"{name}@v1") and fs.isdir(f"{name}@v1/")
+    with pytest.raises(keel.NoLongerKept):
+        fs.exists(f"{name}@never/a")
+
+
 def test_a_path_means_what_was_named(fs, name):
     fs.pipe({f"{name}/{path}": path.encode() for path in ["s[1]", "s1", "d/1.t", "d/e/2.t"]})
     assert fs.cat(f"{name}/s[1]") == b"s[1]"
@@ -206,6 +215,7 @@ def test_all_that_holds_with_the_oldest_fsspec(tmp_path):
     [needed] = tomllib.loads((tests / "../../../pyproject.toml").read_text())["project"]["dependencies"]
     run(sys.executable, "-m", "pip", "install", "--no-deps", "--target", tmp_path, needed.replace(">=", "=="))
     path = f"{tmp_path}:{os.environ.get('PYTHONPATH', '')}"
+    files = [__file__, tests / "test_caches.py", tests / "test_several_updates.py"]
     # pandas asks for a later one.
     chosen = "not (oldest or a_tool_closes or a_handler)"
-    run(sys.executable, "-m", "pytest", "-n0", __file__, "-k", chosen, env=os.environ | {"PYTHONPATH": path})
+    run(sys.executable, "-m", "pytest", "-n0", *files, "-k", chosen, env=os.environ | {"PYTHONPATH": path})

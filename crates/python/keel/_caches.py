@@ -1,0 +1,157 @@
+"""Leaves only reading to a cache of fsspec's that lies over Keel.
+
+Such a cache takes any error for a missing file. It writes to its own copy, however old, and tells its target nothing
+until it uploads that, for whatever reason it was closed. fsspec gives the target no say in this. But a cache looks up
+all its attributes in one method, and so `take_over` can answer for some. Caches over other stores stay as they are.
+"""
+
+import os
+from collections.abc import Callable
+from functools import partial
+from typing import Any
+
+from fsspec import AbstractFileSystem
+from fsspec.implementations.cached import CachingFileSystem, SimpleCacheFileSystem
+
+from . import _chain
+from ._draft import Draft
+from ._layers import Compressed, layered
+from ._transaction import Deferred, Transaction
+from ._writer import Writer
+
+
+def take_over() -> None:
+    theirs = CachingFileSystem.__getattribute__
+    ours = {name for name in vars(_OverKeel) if not name.startswith("__")}
+
+    def __getattribute__(cache: Any, name: str) -> Any:
+        return getattr(_OverKeel(cache), name) if name in ours and _chain.ends_in_keel(cache) else theirs(cache, name)
+
+    CachingFileSystem.__getattribute__ = __getattribute__
+
+
+class _OverKeel:
+    """The attributes that replace a cache's own."""
+
+    def __init__(self, cache: Any) -> None:
+        self.cache = cache
+
+    @property
+    def transaction(self) -> Transaction:
+        if not isinstance(transaction := self.cache._transaction, Transaction):
+            transaction = self.cache._transaction = Transaction(self.cache)
+        return transaction
+
+    @property
+    def _intrans(self) -> bool:
+        """A fork's child is in no transaction, since nobody would complete its copy."""
+        return bool(object.__getattribute__(self.cache, "_intrans")) and self.transaction.process == os.getpid()
+
+    def exists(self, path: str, **kwargs: Any) -> bool:
+        return _type_of(self.cache, path, **kwargs) is not None
+
+    def isfile(self, path: str) -> bool:
+        return _type_of(self.cache, path) == "file"
+
+    def isdir(self, path: str) -> bool:
+        return _type_of(self.cache, path) == "directory"
+
+    def open(
+        self,
+        path: str,
+        mode: str = "rb",
+        block_size: object = None,
+        cache_options: object = None,
+        compression: str | None = None,
+        **kwargs: Any,
+    ) -> Any:
+        cache = self.cache
+        if _only_reads(mode):
+            return type(cache).open(cache, path, mode, block_size, cache_options, compression, **kwargs)
+        pending = partial(_Pending, cache._strip_protocol(path))
+        return layered(cache, partial(_begin, cache), pending, path, mode, compression, kwargs)
+
+    def open_many(self, files: Any, **kwargs: Any) -> Any:
+        if _only_reads(files.mode):
+            return type(self.cache).open_many(self.cache, files, **kwargs)
+        try:
+            return [file.open() for file in files]
+        except BaseException:
+            for draft in (draft for file in files for draft in file.fobjects[:1]):
+                draft.discard()
+            raise
+
+    def commit_many(self, files: object) -> None:
+        """Each was saved when it was closed."""
+
+    def pipe_file(self, path: str, value: bytes, mode: str = "overwrite", **kwargs: Any) -> None:
+        with self.open(path, "xb" if mode == "create" else "wb", **kwargs) as file:
+            file.write(value)
+
+    write_bytes = pipe_file
+
+    def write_text(self, *args: Any, **kwargs: Any) -> Any:
+        return AbstractFileSystem.write_text(self.cache, *args, **kwargs)
+
+    def put(self, *args: Any, **kwargs: Any) -> None:
+        self.cache.fs.put(*args, transaction=self.transaction if self._intrans else None, **kwargs)
+
+    def put_file(self, *args: Any, **kwargs: Any) -> None:
+        self.cache.fs.put_file(*args, transaction=self.transaction if self._intrans else None, **kwargs)
+
+    def _check_file(self, path: str) -> Any:
+        """Where the cached copy is. A transaction of `simplecache` reads what it has written."""
+        if isinstance(self.cache, SimpleCacheFileSystem) and (pending := _pending(self.cache, path)):
+            return pending.fn
+        return type(self.cache)._check_file(self.cache, path)
+
+
+class _Pending(Deferred):
+    """A file of a cache's transaction, with what the cache's `ls` and `info` ask of one."""
+
+    closed = True
+
+    def __init__(self, path: str, file: Writer | Compressed, draft: Any) -> None:
+        super().__init__(file, draft)
+        self.path, self.fn, self.size = path, draft.name, None
+
+    def tell(self) -> int:
+        return os.path.getsize(self.fn)
+
+
+def _begin(cache: Any, path: str, mode: str, autocommit: bool, **options: Any) -> Writer:
+    if (plain := mode.replace("+", "")) not in ("rb", "wb", "xb", "ab"):
+        raise ValueError(f"cannot open {path!r} with {mode!r}")
+    make: Callable[..., Writer] = partial(
+        Draft, _chain.place_of_copy(cache, path), mode, partial(_chain.forget_copies, cache, path)
+    )
+    pending = _pending(cache, path) if plain in ("rb", "ab") else None
+    if pending and (earlier := pending.writer()) and earlier.closed:
+        draft = make(earlier.project, earlier.path, earlier._take(), earlier._labels)
+        with open(pending.fn, "rb") as written:
+            draft._begin_with(written)
+        draft.autocommit = autocommit
+        cache.transaction.files.remove(pending)
+        earlier.discard()
+    else:
+        fs, address = _chain.layers(cache, path)[-1]
+        draft = fs._begin(make, address, plain, autocommit, **options)
+    if plain == "rb":
+        draft.seek(0)
+    return draft
+
+
+def _pending(cache: Any, path: str) -> _Pending | None:
+    files, path = list(cache.transaction.files) if cache._intrans else [], cache._strip_protocol(path)
+    return next((file for file in reversed(files) if file.path == path and os.path.exists(file.fn)), None)
+
+
+def _type_of(cache: Any, path: str, **options: Any) -> object:
+    try:
+        return cache.info(path, **options)["type"]
+    except FileNotFoundError:
+        return None
+
+
+def _only_reads(mode: str) -> bool:
+    return "r" in mode and "+" not in mode

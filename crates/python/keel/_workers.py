@@ -1,0 +1,42 @@
+"""Makes a worker of `multiprocessing` fail for an unsaved file, as it would for an exception.
+
+A worker runs no exit handler, and its pool ignores its exit code. Python has no hook for the end of a worker or of a
+task, so this wraps the two calls that announce them. It does so only in a worker that has opened a file for writing.
+"""
+
+import os
+import sys
+from collections.abc import Callable
+from multiprocessing.connection import Connection
+from types import FrameType
+from typing import Any, NoReturn
+
+
+def check_exit(has_unsaved: Callable[[], bool]) -> None:
+    end, worker = os._exit, os.getpid()
+
+    def _exit(status: int) -> NoReturn:
+        end(status or int(os.getpid() == worker and has_unsaved()))
+
+    os._exit = _exit
+
+
+def check_results(require_saved: Callable[[], None]) -> None:
+    """If a task's result cannot be sent, every pool sends the reason in its place."""
+    send, worker = Connection.send_bytes, os.getpid()
+
+    def send_bytes(*args: Any, **kwargs: Any) -> None:
+        if os.getpid() == worker and _reports_success(sys._getframe(1)):
+            require_saved()
+        send(*args, **kwargs)
+
+    Connection.send_bytes = send_bytes  # type: ignore[method-assign]
+
+
+def _reports_success(put: FrameType) -> bool:
+    if (sender := put.f_back) is None or sys.exception() is not None:
+        return False
+    if (sender.f_globals.get("__name__"), sender.f_code.co_name) == ("multiprocessing.pool", "worker"):
+        return bool(sender.f_locals["result"][0])
+    # So it is called in `concurrent.futures`, and in joblib.
+    return sender.f_code.co_name == "_sendback_result"

@@ -1,0 +1,101 @@
+"""Keel's rules hold through fsspec's caches and mappers."""
+
+import contextlib
+import os
+import pickle
+import zipfile
+
+import fsspec
+import h5py
+import keel
+import pytest
+from fsspec.implementations.cached import LocalTempFile
+
+
+@pytest.fixture(params=["simplecache", "filecache"])
+def cache(request, fs, tmp_path):
+    yield fsspec.filesystem(request.param, fs=fs, cache_storage=str(tmp_path / "cache"))
+    assert list(tmp_path.glob("cache/.keel-*")) == []
+
+
+def append(fs, path, line, mode="ab"):
+    with fs.open(path, mode) as file:
+        "+" in mode and file.seek(0, os.SEEK_END)
+        file.write(line)
+
+
+def test_an_append_through_a_cache_drops_nobodys_line(fs, cache, name):
+    path = f"{name}/log"
+    fs.pipe(path, b"0", metadata={"s3cmd-attrs": "md5:0"})
+    for mode in ["ab", "r+b", "a+b"]:
+        for around in [contextlib.nullcontext(), cache.transaction]:
+            cache.cat(path), append(fs, path, b"1")
+            with around:
+                append(cache, path, b"2", mode), append(cache, path, b"3", mode)
+    with fsspec.open_files(f"{type(cache).protocol}::keel://{path}", "ab") as [file]:
+        file.write(b"4")
+    assert fs.cat(path) == b"0" + b"123" * 6 + b"4"
+    assert not any("s3cmd" in label for label in fs.info(path)["metadata"])
+
+
+@pytest.mark.parametrize("mode", ["ab", "r+b"])
+def test_a_save_while_a_cached_file_is_open_is_a_conflict(fs, cache, name, mode):
+    fs.pipe(path := f"{name}/log", b"0")
+    for around in [contextlib.nullcontext(), cache.transaction]:
+        with pytest.raises(keel.Conflict), around, cache.open(path, mode) as file:
+            file.write(b"mine"), append(fs, path, b"1")
+    assert cache.cat(path) == b"011"
+
+
+def test_a_cached_file_can_seek_and_has_a_local_name(fs, cache, name, tmp_path):
+    with cache.open(f"{name}/a.h5", "w+b") as file, h5py.File(file, "w") as data:
+        data["n"] = [1, 2]
+    with cache.open(f"{name}/a.h5", "r+b") as file, h5py.File(file, "r+") as data:
+        data["n"][0] = 3
+    assert list(h5py.File(cache.open(f"{name}/a.h5"))["n"]) == [3, 2]
+    with cache.open(f"{name}/a.zip", "wb") as file:
+        with zipfile.ZipFile(tmp_path / "made", "w") as archive:
+            archive.writestr("inner", "text")
+        os.replace(tmp_path / "made", file.name)
+    assert zipfile.ZipFile(fs.open(f"{name}/a.zip")).read("inner") == b"text"
+
+
+def test_a_cache_never_shows_what_was_not_saved(fs, cache, name):
+    fs.pipe(path := f"{name}/a", b"old")
+    with pytest.raises(KeyError), cache.open(path, "wb") as file:
+        file.write(b"part")
+        raise KeyError
+    with pytest.raises(keel.Conflict):
+        cache.pipe_file(path, b"late", if_version=7)
+    with pytest.raises(KeyError), cache.transaction:
+        cache.write_bytes(path, b"1"), cache.write_text(path, "2"), cache.put(__file__, path)
+        raise KeyError
+    assert cache.cat(path) == fs.cat(path) == b"old"
+
+
+def test_a_transaction_of_simplecache_reads_what_it_has_written(fs, name):
+    cache = fsspec.filesystem("simplecache", fs=fsspec.filesystem("dir", path=name, fs=fs))
+    with cache.transaction:
+        cache.pipe("d/a", b"new"), cache.put_file(__file__, "b")
+        assert (cache.cat("d/a"), cache.ls("d", detail=False), cache.isdir("d")) == (b"new", ["d/a"], True)
+        assert fs.ls(name) == []
+    assert fs.find(name) == [f"{name}/b", f"{name}/d/a"]
+
+
+@pytest.mark.parametrize("chain", ["", "simplecache::"])
+def test_no_mapper_takes_a_name_for_a_pattern(fs, name, chain):
+    fs.pipe(f"{name}/run1/k", b"1")
+    for root in ["run[1]", "run*"]:
+        mapper = pickle.loads(pickle.dumps(fsspec.get_mapper(f"{chain}keel://{name}/{root}")))
+        assert (mapper.get("k"), mapper.getitems(["k"], on_error="omit")) == (None, {})
+        with pytest.raises(KeyError):
+            del mapper["k"]
+        mapper.clear()
+        mapper["k"] = b"2"
+        assert (mapper.getitems(["k"]), mapper.pop("k"), mapper.get("k")) == ({"k": b"2"}, b"2", None)
+    assert fs.find(name) == [f"{name}/run1/k"]
+
+
+def test_other_stores_keep_fsspecs_caches_and_mappers(fs):
+    assert isinstance(fsspec.filesystem("simplecache", target_protocol="memory").open("a", "wb"), LocalTempFile)
+    assert type(fsspec.get_mapper("memory://a")) is fsspec.FSMap
