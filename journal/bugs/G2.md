@@ -54,10 +54,9 @@ It costs one more walk of each block that is served. A primary also counts while
 The tests are `no_frame_takes_more_than_a_small_primary_has_for_all_frames`, and `blocks_that_grow_most_when_decoded_come_in_answers_that_a_member_decodes` in `consensus/tests/member/ranges.rs`.
 The simulator fails any run in which an honest server sends a message beyond the limit. The planted bugs are `fetch-cut-only-on-the-wire` and `range-cut-only-on-the-wire`.
 
-## Still open (G2a)
+## What was left
 
-Each primary has two budgets of its own, and one frame may exceed each. So a lying primary can hold up to 24 MiB in each. One allowance for all would let a liar hold up honest proposals, as K32 says of pushes.
-`lying_primaries_together_hold_no_more_than_the_budget_and_one_message` is expected to fail. A client also decodes each reply before it is counted, with the bound of 13 times.
+A lying primary could still hold up to 24 MiB in each of its budgets: see [G2a](G2a.md). A client also decodes each reply before it is counted, with the bound of 13 times.
 
 ## The first script, run again
 

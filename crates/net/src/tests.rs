@@ -399,6 +399,46 @@ async fn an_accounts_connections_wait_in_line_until_their_sender_is_recognised()
     assert_eq!([next().await, next().await, next().await], [1, 2, 3]);
 }
 
+/// Reports each message that it is shown, and whether it took it. It takes none of server 1 while that is throttled.
+struct Throttling(AtomicBool, UnboundedSender<(Peer, bool)>);
+
+impl Inbox for Throttling {
+    fn deliver(&self, arrival: Arrival) -> Option<Deferred> {
+        let is_taken = arrival.from != Peer::Server(ServerId(1)) || !self.0.load(SeqCst);
+        _ = self.1.send((arrival.from, is_taken && *arrival.message == outsized()));
+        (!is_taken).then(|| Deferred { payer: self.payer(&arrival), arrival, wait: None })
+    }
+}
+
+/// A message that fits a frame, and takes more than one once it is decoded.
+fn outsized() -> Message {
+    use keel_wire::reads::{ToMirror, ToReads};
+    let message = ToMirror::Nodes { root: Hash::default(), nodes: vec![Default::default(); 130_000] };
+    Message::Reads(ToReads::Mirror { ring: keel_proof::RingId(1), message })
+}
+
+#[tokio::test]
+async fn a_throttled_primarys_outsized_message_holds_up_no_others_and_is_not_lost() {
+    assert!(outsized().memory_bytes() > keel_wire::FRAME_BYTES);
+    let ((cluster, listener), (sender, mut shown)) = (Cluster::new(), unbounded_channel());
+    let endpoint = Endpoint::server(cluster.directory.cluster, &cluster.keys[0], cluster.server(0));
+    let buffers = crate::Buffers { arriving: 16 << 20, ..Default::default() };
+    let server = Arc::new(Network::new(endpoint, cluster.directory.clone(), None).with_buffers(buffers));
+    let inbox = Arc::new(Throttling(AtomicBool::new(true), sender));
+    server.serve(listener, inbox.clone());
+    let mut wait_for = async |id, is_taken| {
+        let seen = async { while shown.recv().await != Some((Peer::Server(ServerId(id)), is_taken)) {} };
+        tokio::time::timeout(Duration::from_secs(60), seen).await.unwrap();
+    };
+    let senders = [1, 2].map(|id| (id, cluster.network(id, None)));
+    for (id, network) in &senders {
+        network.send(Peer::Server(ServerId(0)), &outsized());
+        wait_for(*id, *id == 2).await;
+    }
+    inbox.0.store(false, SeqCst);
+    wait_for(1, true).await;
+}
+
 #[tokio::test]
 async fn a_panic_over_a_message_ends_only_its_own_connection() {
     let (cluster, listener) = Cluster::new();

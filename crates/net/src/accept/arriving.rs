@@ -9,6 +9,9 @@
 //!
 //! A frame that takes more memory once it is decoded draws that too, and waits for it undecoded. A server stops
 //! decoding a frame that outgrows every honest message, and closes the link.
+//!
+//! A primary's budget may be exceeded by one frame's size. For more, all primaries share one overdraft. A message keeps that
+//! only while it is offered to the inbox, so a liar whose messages must wait holds up nobody else.
 
 use std::collections::HashMap;
 use std::collections::hash_map::Entry;
@@ -17,7 +20,7 @@ use std::sync::Arc;
 
 use keel_machine::admission::Account;
 use keel_proof::content::CHUNK_BYTES;
-use keel_wire::{Lane, Message, PUSH_MEMORY};
+use keel_wire::{FRAME_BYTES, Lane, Message, PUSH_MEMORY};
 use parking_lot::Mutex;
 
 use crate::{Buffers, LinkError, frame};
@@ -60,11 +63,14 @@ enum Budget {
         is_apart: bool,
     },
     Group(Account),
-    /// Primaries and the shared accounts need no such budget, since few primaries may lie, and there are three such
-    /// accounts.
+    /// The shared accounts need no such budget, since there are only three.
     AllUsers,
     AllSecondaries,
+    /// It has only its overdraft.
+    AllPrimaries,
 }
+
+const PRIMARIES_OVERDRAFT: Draft = Draft::Overdraft(Budget::AllPrimaries);
 
 /// What a frame can take from a budget.
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
@@ -159,6 +165,13 @@ impl Reservation {
     fn grow(&mut self, size: Range<usize>, account: Account) -> bool {
         let may_pass = matches!(account, Account::User(_)) && size.end <= PASS_BYTES;
         let budgets = self.arriving.budgets_of(account, self.source, size.end);
+        if matches!(account, Account::Server(_)) && !self.source.is_secondary && size.end > FRAME_BYTES {
+            let (own, most) = budgets[0];
+            return self.take(|used| {
+                let draft = within(used, Draft::Bytes(own), size.len(), most);
+                Some(vec![draft.or_else(|| within(used, PRIMARIES_OVERDRAFT, 1, 1))?])
+            });
+        }
         may_pass && self.holds(Draft::Pass(Budget::AllUsers))
             || self.draw(&budgets, size.len())
             || may_pass && self.pass(&budgets, size.len())
@@ -198,6 +211,17 @@ impl Reservation {
         drafts.iter().for_each(|(draft, amount)| *used.entry(*draft).or_default() += amount);
         self.drafts.extend(drafts);
         true
+    }
+
+    /// Gives up the overdraft of all primaries, and returns whether it was held. The message, of this much memory, must then
+    /// be decoded again.
+    pub fn give_way(&mut self, memory_bytes: usize) -> bool {
+        let was_held = self.drafts.pop_if(|(draft, _)| *draft == PRIMARIES_OVERDRAFT).is_some();
+        if was_held {
+            self.arriving.used.lock().remove(&PRIMARIES_OVERDRAFT);
+            self.decoded_bytes = Some(memory_bytes);
+        }
+        was_held
     }
 
     /// Returns the memory, and is then ready for another frame.
@@ -241,10 +265,10 @@ mod tests {
         Administrators, ClusterId, Command, FoundingSummary, Order, ProvenOrder, VersionNumber,
     };
     use keel_proof::{Blob, Hash, PublicKey, RingId, ServerId, encode};
+    use keel_wire::Tag;
     use keel_wire::admin::Instruction;
     use keel_wire::consensus::ToConsensus;
     use keel_wire::reads::{ToMirror, ToReads};
-    use keel_wire::{FRAME_BYTES, Tag};
 
     use super::*;
 
@@ -400,9 +424,7 @@ mod tests {
         assert!(!is_taken || held <= budget, "one frame holds {} MiB", held / MIB);
     }
 
-    // Known issue G2a.
     #[test]
-    #[should_panic(expected = "two liars hold")]
     fn lying_primaries_together_hold_no_more_than_the_budget_and_one_message() {
         let nodes = vec![(Hash::default(), Blob::default()); 130_000];
         let message = ToMirror::Nodes { root: Hash::default(), nodes };

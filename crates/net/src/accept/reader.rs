@@ -23,6 +23,9 @@ const LARGE_FRAME: Duration = Duration::from_secs(60);
 /// A client that sends nothing for this long is disconnected. A server may be keeping a silent link warm.
 const SILENT_CLIENT: Duration = IDLE.saturating_mul(5);
 
+/// How long a message that was [put back](Reader::put_back) rests, since each try decodes it again.
+const PUT_BACK_FOR: Duration = Duration::from_millis(500);
+
 /// What all the readers of a server share.
 pub(crate) struct Reception {
     pub inbox: Arc<dyn Inbox>,
@@ -40,6 +43,8 @@ pub(crate) struct Reader {
     arriving: Reservation,
     /// The memory of the last message, which is kept until the inbox has taken it.
     delivering: Reservation,
+    /// The bytes of the last message, if it was put back, and when to decode them again.
+    put_back: Option<(Vec<u8>, Instant)>,
     /// A request for a chunk that waits for room for its reply.
     download: Option<Box<Arrival>>,
     /// When the last frame was complete, or the large one that is arriving began.
@@ -69,6 +74,7 @@ impl Reader {
             arriving: Reservation::new(&reception.arriving, source),
             delivering: Reservation::new(&reception.arriving, source),
             reception,
+            put_back: None,
             download: None,
             heard: now,
             is_within_large_frame: false,
@@ -107,7 +113,16 @@ impl Reader {
         is_client.then(|| (self.heard + SILENT_CLIENT, LinkError::Idle))
     }
 
-    /// Call this only once the inbox has taken the last message. `replies` is the connection's outbox.
+    /// Takes back a message that the inbox cannot take yet, if it holds memory that all primaries share. Any other is returned.
+    pub fn put_back(&mut self, now: Instant, arrival: Arrival) -> Option<Arrival> {
+        if !self.delivering.give_way(arrival.memory_bytes) {
+            return Some(arrival);
+        }
+        self.put_back = Some((keel_proof::encode(&*arrival.message), now + PUT_BACK_FOR));
+        None
+    }
+
+    /// Call this only once the last message is taken or put back. `replies` is the connection's outbox.
     pub fn next(&mut self, now: Instant, frames: &mut Deframer, replies: &Outbox) -> Result<Next, LinkError> {
         let next = match self.download.take() {
             Some(download) => Some(Next::Message(*download)),
@@ -133,7 +148,6 @@ impl Reader {
 
     /// `None` if memory is lacking.
     fn next_message(&mut self, now: Instant, frames: &mut Deframer) -> Result<Option<Next>, LinkError> {
-        self.delivering.release();
         let (from, Reception { inbox, meter, client_frame_bytes, .. }) = (self.from, &*self.reception);
         let is_client = matches!(from, Peer::Client(_));
         let limit = if is_client { *client_frame_bytes } else { keel_wire::FRAME_BYTES };
@@ -145,6 +159,16 @@ impl Reader {
             memory_bytes,
             unread_for: Duration::ZERO,
         };
+        if let Some((body, due)) = &self.put_back {
+            if now < *due {
+                return Ok(Some(Next::Wait(*due)));
+            }
+            let next =
+                self.delivering.decode(body, account)?.map(|it| Next::Message(arrival(it, body.len())));
+            self.put_back.take_if(|_| next.is_some());
+            return Ok(next);
+        }
+        self.delivering.release();
         let part = loop {
             if let Some(line) = &mut self.line {
                 if let Some(body) = line.arrived(now) {

@@ -67,6 +67,8 @@ impl Sockets {
                 None => inbox.deliver(arrival),
             };
             if let Some(Deferred { arrival, payer, wait }) = deferred {
+                let reader = slot.connection.reader().expect("a reader brought it");
+                let Some(arrival) = reader.put_back(now, arrival) else { continue };
                 if !self.waiting.has_line((payer, lane)) {
                     let due = next_offer(now, now, wait);
                     self.timers.insert((due, Timer::Line(Box::new((payer, lane)))));
