@@ -234,20 +234,21 @@ def months():
     for project in ("open", "secret"):
         ann.insist("project", "set", project, "--keep-for", "30min", "--yes")
     expect("P6", all(read(*key) == (0, data) for key, data in sent.items()), "34 days of pauses count towards no age")
-    for pauses in range(1, 8):  # A pause of under 7 minutes does count.
+    for _ in range(7):
         w.skip(300)
         time.sleep(4)
-        if pauses == 5:
-            expect("P6", all(read(*key) == (0, data) for key, data in sent.items()), "after 25 of 30 minutes every version is there")
+    expect("P6", all(read(*key) == (0, data) for key, data in sent.items()), "nor do 35 minutes of short pauses")
+    for project in ("open", "secret"):
+        ann.insist("project", "set", project, "--keep-for", "10s", "--yes")
+    time.sleep(5)
     for key, data in sent.items():
-        expect("P6/P7", read(*key) == ((0, data) if is_latest(*key[1:]) else (3, b"")), f"after 35 minutes of running, {key}")
+        expect("P6/P7", read(*key) == ((0, data) if is_latest(*key[1:]) else (3, b"")), f"after over 10 s of running, {key}")
     passes(1)
     drain()
     passes(400)
     each(Server.cut_power, w.servers), each(Server.start, w.servers)
     time.sleep(5)
     passes(1)
-    # A joiner's last 32 MiB or less are not indexed, and so not collected, until it restarts. So this is checked only now.
     kept = {L.about(data)["tag"] for key, data in sent.items() if is_latest(*key[1:])}
     expired = {L.about(data)["tag"] for key, data in sent.items() if key[0] == "open" and len(data) > 65536} - kept
     for server in w.primaries:

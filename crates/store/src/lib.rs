@@ -205,6 +205,9 @@ impl Store {
                     if place.is_worth_a_hole() {
                         queue.push(Job::Free(place), 0, true);
                     }
+                } else if kept.is_unindexed(id) && !kept.is_pinned(id) {
+                    // A quiet server may never index it otherwise. The next reconciliation can then discard it.
+                    self.queues.iter().for_each(|(_, queue)| queue.push(Job::Index, 0, true));
                 }
                 return;
             }

@@ -154,3 +154,40 @@ fn the_newest_chunks_of_an_abandoned_ring_can_be_discarded() {
         running.readable().is_empty()
     });
 }
+
+#[test]
+fn the_newest_chunks_of_a_quiet_server_can_be_discarded() {
+    let server = Server::new(Role::Primary);
+    let running = server.start();
+    for (part, number) in [Part::Consensus, Part::Chunks].into_iter().zip(0..) {
+        let (id, bytes) = nth(number);
+        running.store.write(part, Write::Chunk(id, bytes));
+    }
+    wait_until(|| {
+        (0..2).for_each(|number| running.discard(number));
+        running.readable().is_empty()
+    });
+}
+
+#[test]
+fn chunks_that_were_written_thrice_at_once_give_all_their_space_back() {
+    for (size, count) in [(200_000, 5), (10_000, 100)] {
+        let server = Server::new(Role::Primary);
+        let (running, (go, wait)) = (server.start(), std::sync::mpsc::channel::<()>());
+        let (has_begun, begun) = std::sync::mpsc::channel();
+        running.store.write_beside(Part::Chunks, move || _ = (has_begun.send(()), wait.recv()));
+        begun.recv().unwrap();
+        for (id, bytes) in (0..3 * count).map(|number| chunk(number / 3, size)) {
+            running.store.write(Part::Chunks, Write::Chunk(id, bytes));
+        }
+        running.store.write(Part::Chunks, Write::Abandon(RING));
+        drop((go, running));
+        assert!(size < 200_000 || space(&server) < 1_200_000, "a large chunk was written twice");
+        let running = server.start();
+        (1..count).for_each(|number| {
+            running.store.write(Part::Chunks, Write::Discard(chunk(number, size).0, LATER))
+        });
+        wait_until(|| space(&server) < 300_000);
+        assert!(running.store.disk().chunk(&chunk(0, size).0).is_some());
+    }
+}

@@ -20,6 +20,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 
 use keel_machine::{Lease, Leases};
 use keel_proof::content::ChunkId;
+use keel_proof::limits::INLINE_BYTES;
 use keel_proof::{Blob, Hash, ProjectId};
 use parking_lot::Mutex;
 
@@ -176,6 +177,10 @@ impl Kept {
         Ok(is_unindexed || indexed.is_some_and(|place| self.exists(place)))
     }
 
+    pub fn is_unindexed(&self, id: &ChunkId) -> bool {
+        self.unindexed.lock().contains_key(id)
+    }
+
     fn is_unreadable(&self, id: &ChunkId, place: Place) -> bool {
         self.unreadable.lock().get(id) == Some(&place)
     }
@@ -216,6 +221,10 @@ impl Kept {
         let mut batch = self.index.batch();
         batch.insert(Table::Leases, &key(id), &after);
         batch.commit()
+    }
+
+    pub fn is_pinned(&self, id: &ChunkId) -> bool {
+        self.guard.lock().pins.hold(id)
     }
 
     pub fn with_pins(&self, change: impl FnOnce(&mut Pins)) {
@@ -275,6 +284,8 @@ impl Kept {
         let _indexing = self.indexing.lock();
         let mut batch = self.index.batch();
         chunks.sort_unstable_by_key(|(id, place)| (*id, u32::MAX - place.offset));
+        let copies = chunks.windows(2).filter(|pair| pair[0].0 == pair[1].0).map(|pair| pair[1].1);
+        self.count_loss(&mut batch, pack, copies);
         chunks.dedup_by_key(|(id, _)| *id);
         chunks.iter().for_each(|(id, place)| batch.insert(Table::Chunks, &key(id), place));
         batch.insert(Table::Packs, &pack, &end);
@@ -404,7 +415,10 @@ impl Packer {
 
     /// Appends a chunk to the open pack, unless a good copy exists already.
     pub fn append(&mut self, id: ChunkId, bytes: &[u8]) -> io::Result<()> {
-        if !self.has_sound_copy(&id) {
+        // The rings of a split project fetch the same chunks at the same moment. Small ones are too many to search.
+        let is_just_appended = bytes.len() as u64 > INLINE_BYTES
+            && self.unindexed[self.written_out..].iter().any(|(ours, _)| *ours == id);
+        if !is_just_appended && !self.has_sound_copy(&id) {
             let writer = match &mut self.writer {
                 Some(writer) => writer,
                 none => none.insert(self.kept.create_pack()?),

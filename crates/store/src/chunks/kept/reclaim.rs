@@ -75,7 +75,7 @@ impl Kept {
         if lease.is_some() {
             batch.remove(Table::Leases, &key(id));
         }
-        self.count_loss(&mut batch, place);
+        self.count_loss(&mut batch, place.pack, [place]);
         batch.commit()?;
         self.guard.lock().discarding = None;
         Ok(Some(place))
@@ -115,10 +115,12 @@ impl Kept {
 
     /// A discarded chunk is waste until its hole has been punched. So if a kill comes first, or the file system cannot
     /// punch holes, the compactor frees the space.
-    fn count_loss(&self, batch: &mut Batch, place: Place) {
-        let mut loss: Loss = self.index.get(Table::Losses, &place.pack).unwrap_or_default();
-        loss.waste += place.end() - u64::from(place.offset);
-        batch.insert(Table::Losses, &place.pack, &loss);
+    pub(super) fn count_loss(&self, batch: &mut Batch, pack: u64, places: impl IntoIterator<Item = Place>) {
+        let waste: u64 = places.into_iter().map(|place| place.end() - u64::from(place.offset)).sum();
+        if waste > 0 {
+            let loss: Loss = self.index.get(Table::Losses, &pack).unwrap_or_default();
+            batch.insert(Table::Losses, &pack, &Loss { waste: loss.waste + waste, ..loss });
+        }
     }
 
     fn count_hole(&self, place: Place) -> io::Result<()> {
