@@ -25,9 +25,16 @@ An attestation that answers the read in the first run makes an old state pass fo
 A wait of 6 s [was tried, and forked](../review-of-epochs.md). One of 9.3 s might fit between the present tests, but would only weaken the first promise by stealth.
 The cure that costs no safety is a default timeout of about 15 s for reads. That changes the second promise, and the limit of these tests, so we did not make it. `--timeout 15` has that effect today.
 
+A second look weighed two narrower waits, and built neither:
+
+- **Wait the 10 s only for a server that has answered in some ring,** and 5 s for one that is silent in all. A liar need only answer in one ring to bring the bug back, and a server that is cut off for 9 s could no longer stop a fork.
+- **Release a ring once all its own members have answered.** If all of them were restored, the only witness may be another ring's follower.
+
+Each trades a fork that is prevented today for a read that can be repeated.
+
 ## Tests
 
-These are expected to fail: `a_ring_that_cannot_resume_fails_no_fresh_read_in_another_ring` in `sim/tests/seats/restores.rs`, and the two tests whose names begin with `rings_whose_roll_call_has_ended` in `sim/tests/storms.rs`.
+These two in `sim/tests/seats/restores.rs` are expected to fail: `a_ring_that_cannot_resume_fails_no_fresh_read_in_another_ring` and `a_ring_whose_roll_call_has_ended_votes_in_time_for_a_fresh_read`.
 
-So is `a_ring_that_waits_for_the_operator_fails_no_listing_in_another_ring` there. Its seed, 870212, first showed the bug, and later passed with no fix. [FS8](FS8.md)'s new byte in a heartbeat brought it back: with that byte left out, the seed passes.
-The read now begins at 49.60 s, as the servers start, and its ring votes from 59.92 s.
+The second takes the place of three storms, whose seeds showed the bug only by luck. Seed 870212 once passed with no fix, until [FS8](FS8.md)'s new byte in a heartbeat brought the failure back. It sets up the same state on purpose, after a control in which no other ring waits.
+The three seeds still run, and must break no other promise.

@@ -424,6 +424,29 @@ fn a_ring_that_cannot_resume_fails_no_fresh_read_in_another_ring() {
     assert!(is_answered, "the read failed while another ring waited");
 }
 
+/// After a power cut one member stays off, and the only follower answers in no other ring. So our ring's roll call ends after
+/// [`SILENCE`], and rule R2 holds it for the others.
+// Known issue K110.
+#[test]
+#[should_panic(expected = "the read failed while another ring waited")]
+fn a_ring_whose_roll_call_has_ended_votes_in_time_for_a_fresh_read() {
+    use keel_wire::{Message, consensus::ToConsensus};
+    for others_wait in [false, true] {
+        let mut sim = with_followers_at(&[0]);
+        save(&mut sim, 0, 100);
+        (0..5).for_each(|id| sim.cut_power(ServerId(id)));
+        sim.lose(move |_, _, it| {
+            others_wait
+                && matches!(it, Message::Consensus(ToConsensus::Followed { ring, .. }) if *ring != RING)
+        });
+        start(&mut sim, [0, 1, 2, 4]);
+        let is_answered = read(&mut sim, 0, Recency::Fresh).is_ok();
+        read(&mut sim, 0, Recency::Fresh).unwrap();
+        assert!(is_answered || others_wait, "the read failed though no ring waited");
+        assert!(is_answered, "the read failed while another ring waited");
+    }
+}
+
 /// Two members of seven are down, and two more lose power together. Those two are no more than could be lying, but the
 /// ring has no quorum without them.
 #[test]
