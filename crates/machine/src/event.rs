@@ -44,8 +44,11 @@ impl Snapshot {
         let header = &self.certificate.header;
         self.ring() != self.ring().founded()
             && stored.is_none_or(|(epoch, height)| {
+                let mut later = self.epoch_chain.since(epoch).iter().map(|it| it.last_header());
+                let is_before_split = later.any(|it| it.ring != self.ring() && it.height > height);
                 self.epoch_chain.has_lost(epoch, height)
-                    || header.ring != self.ring() && (epoch, height) < (header.epoch, header.height)
+                    || (header.ring != self.ring() || is_before_split)
+                        && (epoch, height) < (header.epoch, header.height)
             })
     }
 
@@ -189,4 +192,6 @@ pub enum Count {
     Withdrawn { has_content: bool },
     /// Why the member may lack content all the same, if it may.
     Shortfall(Option<keel_wire::admin::Handicap>),
+    /// A state transfer goes on without some content, since nobody has sent it.
+    CopyLacks,
 }

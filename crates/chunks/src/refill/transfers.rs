@@ -9,7 +9,8 @@
 use std::collections::BTreeMap;
 
 use keel_machine::{
-    Action, Event, Instant, Notice, Part, PrefetchClass, RareEvent, RefillOrder, Refilled, Ticket, Write,
+    Action, Count, Event, Instant, Notice, Part, PrefetchClass, RareEvent, RefillOrder, Refilled, Ticket,
+    Write,
 };
 use keel_proof::{EpochChain, RingId};
 
@@ -63,6 +64,7 @@ impl Transfers {
             out.extend(present.into_iter().map(|chunk| Action::Write(Write::Adopt(chunk))));
             if lacking > 0 && !lacks_room {
                 out.push(Action::Notice(Notice::Rare(*ring, RareEvent::NoMemberHasChunk)));
+                out.push(Action::Tell(Part::Consensus, Event::Counted(*ring, Count::CopyLacks)));
             }
             let taken = if transfer.refill.has_room() { transfer.ordered } else { transfer.taken };
             if std::mem::replace(&mut transfer.taken, taken) < taken || bytes > 0 {

@@ -89,6 +89,10 @@ pub(super) struct CatchUp {
     next_inquiry: Instant,
     /// Set while we wait for a state transfer: when to ask the reads part again.
     copying: Option<Instant>,
+    /// Our epoch and height when we last passed our state to the child rings whose splits the transfer skips.
+    pub passed_on: Option<(Epoch, Height)>,
+    /// Whether the state transfer has gone on without some content.
+    pub copy_lacks_content: bool,
     /// Whether a node of our state's map is missing.
     damaged: bool,
     serve_limits: BTreeMap<ServerId, RateLimit<SERVE_BURST_MS>>,
@@ -267,6 +271,7 @@ impl Replica {
             let lacks_space = self.others().any(|server| self.pacemaker.peers().says_nearly_full(server));
             let is_needed = (has_stopped || lacks_space) && !is_fenced && self.holds_the_rings_key(ctx);
             self.catch_up.ask_for_copy(ctx, &self.epoch_chain, is_fenced, is_needed);
+            self.pass_on_skipped_splits(ctx);
         } else if self.catch_up.goal.is_none() {
             self.catch_up.copying = None;
         }
@@ -556,8 +561,14 @@ impl Replica {
             return ctx.rare(self.ring(), RareEvent::SawForkedEpochs);
         }
         self.set_aside_what_is_cut_by(ctx, &extended);
-        // A recovery gives a member with an old disk a follower's state, which comes with few of its bytes.
-        let may_lack_bytes = self.pbft.state().fenced && !self.holds_the_rings_key(ctx);
+        // A recovery may go on from a follower's state, which comes with few of its bytes.
+        let is_fenced = self.pbft.state().fenced;
+        let mut later = extended.committees().iter().filter(|it| it.epoch > self.blocks.last().header.epoch);
+        let lacks_content = std::mem::take(&mut self.catch_up.copy_lacks_content);
+        let may_lack_bytes = match lacks_content {
+            true => is_fenced || later.any(|it| it.is_provisional),
+            false => is_fenced && !self.holds_the_rings_key(ctx),
+        };
         self.set_aside(ctx, |ours| {
             Dropped::beside(ours, snapshot)
                 .or_else(|| may_lack_bytes.then(|| Dropped::replaced(ours, snapshot)))

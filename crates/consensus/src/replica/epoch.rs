@@ -5,7 +5,7 @@ use std::iter::successors;
 use std::sync::Arc;
 
 use keel_machine::{Action, Dropped, Event, Part, RareEvent, Snapshot};
-use keel_proof::{Epoch, EpochChange, Invalid};
+use keel_proof::{Epoch, EpochChain, EpochChange, Header, Invalid};
 
 use super::catch_up::CatchUp;
 use super::{ChildStart, Replica, genesis};
@@ -133,17 +133,34 @@ impl Replica {
     /// Rule F5. A split that the administrators have completed never becomes final by itself. So its child ring
     /// gets our final state, and executes the blocks from there to the split again.
     pub(super) fn pass_on_uncertified_splits(&mut self, ctx: &Ctx) {
-        let last = self.blocks.last();
-        for epoch_chain in self.epoch_chain.child_rings(last.header.epoch) {
+        let Header { epoch, height, .. } = self.blocks.last().header;
+        for epoch_chain in Vec::from_iter(self.epoch_chain.child_rings(epoch)) {
             let Some(split @ EpochChange::Recovery(_)) = epoch_chain.since(Epoch(0)).last() else { continue };
-            let held =
-                |hash| self.blocks.block(&hash).filter(|block| block.header.height > last.header.height);
+            let held = |hash| self.blocks.block(&hash).filter(|block| block.header.height > height);
             let blocks = successors(held(split.last_header().hash()), |block| held(block.header.parent));
             let (ring, blocks) = (epoch_chain.ring(), blocks.cloned().collect());
-            let state = last.state.branch(ctx.context.disk.nodes(ring));
-            let snapshot = self.snapshot().map(|ours| Snapshot { epoch_chain, state, ..ours });
-            self.child_starts.extend(snapshot.map(ChildStart::State));
+            self.pass_final_state_to(ctx, epoch_chain);
             self.child_starts.push(ChildStart::Blocks(ring, blocks));
+        }
+    }
+
+    /// Rule S2. A copy is about to replace our state with one that lacks these child rings' files. Nobody else may have those.
+    pub(super) fn pass_on_skipped_splits(&mut self, ctx: &Ctx) {
+        let Header { epoch, height, .. } = self.blocks.last().header;
+        let reached = (self.pbft.committee().epoch, height);
+        if self.catch_up.passed_on.replace(reached) != Some(reached)
+            && !self.epoch_chain.has_lost(epoch, height)
+        {
+            for epoch_chain in Vec::from_iter(self.epoch_chain.child_rings(epoch)) {
+                self.pass_final_state_to(ctx, epoch_chain);
+            }
+        }
+    }
+
+    fn pass_final_state_to(&mut self, ctx: &Ctx, epoch_chain: EpochChain) {
+        if let Some(ours) = self.snapshot() {
+            let state = ours.state.branch(ctx.context.disk.nodes(epoch_chain.ring()));
+            self.child_starts.push(ChildStart::State(Snapshot { epoch_chain, state, ..ours }));
         }
     }
 }

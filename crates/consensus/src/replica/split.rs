@@ -4,7 +4,7 @@
 //! - S1. A member of a child ring's first epoch opens a replica of it as soon as it learns of the split. So does a
 //!   former member of the parent, which may be keeping content for both halves.
 //! - S2. That replica gets the state at the split when the parent's replica executes the handover. A member that
-//!   skips over the split copies the child ring's state from the others, like any member that is behind.
+//!   skips over the split gives it the earlier state, and it then copies from the others, like any member that is behind.
 //! - S3. The new replica skips rule R1 if the parent's replica had finished R1 before it learnt of the split. We
 //!   can have voted in the child ring only after the split, and the answers to that SYNC would have shown the
 //!   split.
@@ -91,7 +91,9 @@ impl Replica {
     /// was taken.
     pub fn inherit(&mut self, ctx: &mut Ctx, snapshot: &Snapshot) -> bool {
         // A checkpoint from a fork of the epochs would not fit this replica's log at the next start.
-        let is_ours = !self.epoch_chain.conflicts_with(&snapshot.epoch_chain);
+        let header = &snapshot.certificate.header;
+        let is_ours = !self.epoch_chain.conflicts_with(&snapshot.epoch_chain)
+            && !self.epoch_chain.has_lost(header.epoch, header.height);
         let wanted =
             is_ours && self.wants_a_seat() && self.blocks.height() < snapshot.certificate.header.height;
         if wanted {

@@ -213,3 +213,80 @@ fn a_server_without_its_state_sets_nothing_aside_if_its_ring_has_dropped_nothing
         assert_eq!(sim.rare.get(&RareEvent::SetStateAside), None);
     }
 }
+
+/// It takes minutes, since the members search three times for what nobody has.
+fn recover_without_some_content(sim: &mut Sim, lost: Vec<ServerId>) {
+    let job = sim.operate(async move |operator| keel_sim::recover(&operator, &lost).await);
+    sim.finish(&job, secs(300)).unwrap().unwrap();
+}
+
+/// Members are put back to before a split. The recovery goes on from the followers' states, whose later save has no bytes.
+#[test]
+fn a_backups_version_is_set_aside_in_whichever_ring_has_split_off_with_it() {
+    for splits in [&["a"][..], &["a", "b", "z"]] {
+        let mut sim = cluster(1, []);
+        sim.run_for(secs(3));
+        let number = save(&mut sim, 1, 100);
+        let bytes = bytes_of(&sim, number);
+        sim.run_for(secs(3));
+        let backups = [0, 1, 2, 3].map(|id| sim.back_up(ServerId(id)));
+        splits.iter().for_each(|at| _ = crate::leavers::split_at(&mut sim, at));
+        save(&mut sim, 1, 100);
+        sim.run_for(secs(14));
+        backups.iter().for_each(|backup| sim.roll_back(backup));
+        servers(0..4).into_iter().for_each(|server| sim.start(server));
+        sim.run_for(secs(8));
+        recover_without_some_content(&mut sim, Vec::new());
+        sim.run_for(secs(10));
+        assert_set_aside(&sim, &servers(0..4), number, &bytes);
+    }
+}
+
+/// The survivor has its key, and was only off during the last save.
+#[test]
+fn a_lagging_survivor_sets_its_version_aside_only_if_the_later_one_has_no_bytes() {
+    for (lost, has_bytes) in [(servers(1..4), false), (servers(2..4), true)] {
+        let mut sim = cluster(1, 1..4);
+        sim.run_for(secs(3));
+        let number = save(&mut sim, 1, 100);
+        let bytes = bytes_of(&sim, number);
+        sim.run_for(secs(3));
+        sim.kill(ServerId(0));
+        save(&mut sim, 1, crate::LARGE);
+        sim.run_for(secs(100));
+        lost.iter().for_each(|server| sim.kill(*server));
+        sim.start(ServerId(0));
+        recover_without_some_content(&mut sim, lost);
+        sim.run_for(secs(10));
+        assert_eq!(sim.set_aside(ServerId(0), &sim.file("file"), number), (!has_bytes).then_some(bytes));
+    }
+}
+
+/// Rule S2. Nobody else answers for the child ring, and the parent's new state lacks the file.
+#[test]
+fn a_member_that_skips_a_split_keeps_the_child_rings_files_until_it_has_copied_them() {
+    let mut sim = cluster(1, []);
+    sim.call(1, Ask::Save(sim.file("a-name-to-look-for"), vec![7; 100].into(), Condition::Always));
+    sim.run_for(secs(3));
+    sim.kill(ServerId(0));
+    crate::leavers::split_at(&mut sim, "a");
+    sim.run_for(secs(100));
+    let child = sim.rings().into_iter().find(|ring| *ring != ring.founded()).unwrap();
+    sim.lose(move |_, to, message| {
+        to == Node::Server(ServerId(0))
+            && matches!(message, Message::Reads(ToReads::Mirror { ring, .. }) if *ring == child)
+    });
+    for _ in 0..2 {
+        sim.start(ServerId(0));
+        sim.run_for(secs(30));
+        assert!(sim.rare.contains_key(&RareEvent::CaughtUpByCopy));
+        assert!(sim.has_checkpoint(ServerId(0), child), "the child ring has no state");
+        sim.cut_power(ServerId(0));
+    }
+    sim.reconnect();
+    sim.start(ServerId(0));
+    sim.run_for(secs(30));
+    sim.kill(ServerId(1));
+    save(&mut sim, 0, 100);
+    assert_eq!((sim.rare.get(&RareEvent::FoundStateDamaged).copied(), sim.check()), (None, Ok(())));
+}

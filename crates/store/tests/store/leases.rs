@@ -27,7 +27,7 @@ fn leased(chunks: u64) -> Server {
 }
 
 pub fn space(server: &Server) -> u64 {
-    files_in(&server.path("packs")).iter().map(|pack| pack.metadata().unwrap().blocks() * 512).sum()
+    files_in(&server.path("packs")).iter().flat_map(|pack| pack.metadata()).map(|it| it.blocks() * 512).sum()
 }
 
 #[test]
