@@ -230,7 +230,7 @@ fn a_backups_version_is_set_aside_in_whichever_ring_has_split_off_with_it() {
         let bytes = bytes_of(&sim, number);
         sim.run_for(secs(3));
         let backups = [0, 1, 2, 3].map(|id| sim.back_up(ServerId(id)));
-        splits.iter().for_each(|at| _ = crate::leavers::split_at(&mut sim, at));
+        splits.iter().for_each(|at| crate::leavers::split_at(&mut sim, at));
         save(&mut sim, 1, 100);
         sim.run_for(secs(14));
         backups.iter().for_each(|backup| sim.roll_back(backup));
