@@ -9,7 +9,7 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use futures_util::stream::BoxStream;
 use futures_util::{StreamExt, TryStreamExt, stream};
-use keel::exact::{Content, Exact, News, Part, Renaming, Round, Upload};
+use keel::exact::{Content, Exact, LEASES, MOUNT_LABEL as LABEL, News, Part, Renaming, Round, Upload};
 use keel::{Attributes, Condition, Entry, ErrorKind, Kind, Project, Timestamp, Version, VersionNumber};
 use rustix::io::Errno;
 use rustix::time::{ClockId, clock_gettime};
@@ -17,11 +17,9 @@ use tokio::io::AsyncRead;
 use tokio_util::io::StreamReader;
 
 use crate::journal::{Attempt, Contents, Source, Token};
-use crate::remote::{Holder, Item, LEASES, Label, Reader, Remote, Save, Stored, Uploaded, is_of_leases};
+use crate::remote::{Holder, Item, Label, Reader, Remote, Save, Stored, Uploaded, is_of_leases};
 use crate::tree::folders_of;
 use crate::{Error, Result};
-
-const LABEL: &str = "keel.mount";
 
 /// A changed file of up to this size is uploaded whole, which takes fewer round trips. Of a larger one, only the blocks
 /// that were written to are.

@@ -10,7 +10,7 @@ use std::time::Duration;
 use async_trait::async_trait;
 use bytes::Bytes;
 use futures_util::stream::BoxStream;
-use keel::exact::{Content, News, Renaming, Round};
+use keel::exact::{Content, LEASES, News, Renaming, Round};
 use keel::{Attributes, Timestamp, VersionNumber};
 
 use crate::Result;
@@ -49,9 +49,7 @@ pub struct Label {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Holder(pub u64);
 
-/// The folder at the top of a project that holds its leases. No mount shows it.
-pub const LEASES: &str = ".keel-locks";
-
+/// No mount shows such a path.
 pub fn is_of_leases(path: &str) -> bool {
     path.split('/').next() == Some(LEASES)
 }

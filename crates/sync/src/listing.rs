@@ -53,7 +53,7 @@ impl Listing {
     ) -> Self {
         let (mut entries, mut excluded) =
             (BTreeMap::from([(String::new(), Entry::Implied)]), Exclusions::default());
-        for file in files {
+        for file in files.into_iter().filter(|it| !keel_client::is_lease(&it.address.path, &it.metadata)) {
             let name = file.address.name_in(&folder.address).to_owned();
             if excludes.leave_out(&name, &mut excluded) {
                 continue;

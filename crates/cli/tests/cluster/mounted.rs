@@ -381,3 +381,15 @@ fn a_read_only_mounts_exclusive_lock_keeps_other_sites_out_or_fails() {
         "keel mount -b keel://demo ro; exits 71 'No locks' flock ro/hello.txt true; keel unmount ro",
     );
 }
+
+#[test]
+fn a_lock_is_no_part_of_a_citation_or_a_download_and_no_publication_ends_it() {
+    run(r#"
+        mkdir paper; echo 1 > paper/a; keel project create lab; keel project create vault --private
+        for at in keel://lab keel://vault; do
+          keel publish paper $at; start $at m; exec 3< m/a; flock 3; kill -9 $pid; wait $pid || true; exec 3<&-
+          keel snapshot create $at s; keel certificate export $at@s/ cert; keel certificate check cert --local paper
+          keel publish paper $at; keel sync --delete paper $at; keel cp -r $at out; diff -r paper out; rm -r out cert
+          keel ls -r $at | grep keel-locks; keel unmount m
+        done"#);
+}

@@ -81,6 +81,7 @@ impl User {
         let (mut lister, mut files) = (Lister::new(self, folder.clone(), "", Recency::Fresh), Vec::new());
         while let Some(items) = lister.next().await? {
             let hashes = items.into_iter().filter_map(|item| match item {
+                Listed::File { path, version } if crate::is_lease(&path, &version.metadata) => None,
                 Listed::File { path, version } => Some(self.cited_file(folder, path, version)),
                 Listed::Folder { .. } => None,
             });

@@ -8,6 +8,7 @@ use std::ops::Range;
 use futures_util::future::try_join_all;
 use futures_util::{StreamExt, TryStreamExt, stream};
 use keel_client::{Error as Cause, Feed, Kind, Lister, Pick, Recency, Staged, origin_of};
+pub use keel_client::{LEASES, MOUNT_LABEL};
 use keel_proof::content::CHUNK_BYTES;
 pub use keel_proof::content::{CONTENT_BYTES, Content};
 use keel_proof::{Condition, Hash, Key, Metadata, Move, Right, Version, VersionNumber};

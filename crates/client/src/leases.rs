@@ -1,0 +1,14 @@
+//! The empty files by which mounts hold locks across sites. They are no part of a project's data.
+
+use keel_proof::Metadata;
+
+/// The folder at the top of a project that holds them.
+pub const LEASES: &str = ".keel-locks";
+
+/// The label of all that a mount saves.
+pub const MOUNT_LABEL: &str = "keel.mount";
+
+/// Whether a version is a lease. Anything else in that folder is a user's file.
+pub fn is_lease(path: &str, labels: &Metadata) -> bool {
+    path.split('/').next() == Some(LEASES) && path.ends_with(".lock") && labels.contains_key(MOUNT_LABEL)
+}
