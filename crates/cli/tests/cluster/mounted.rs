@@ -393,3 +393,11 @@ fn a_lock_is_no_part_of_a_citation_or_a_download_and_no_publication_ends_it() {
           keel ls -r $at | grep keel-locks; keel unmount m
         done"#);
 }
+
+#[test]
+fn the_copy_of_a_colleagues_version_keeps_its_labels() {
+    run(r#"
+        keel mount -b keel://demo m; cat m/hello.txt; echo theirs | keel cp --label sample=S12 - keel://demo/hello.txt
+        echo mine > m/hello.txt; sync m; keel stat keel://demo/$(ls m | grep conflict) | grep S12
+        exits 4 conflict keel unmount m"#);
+}

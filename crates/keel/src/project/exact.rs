@@ -19,6 +19,8 @@ use crate::{Entry, Error, Project, Reader, Result};
 
 /// How many parts of a file are uploaded at a time, and how many requests of a move are sent at a time.
 const AT_ONCE: usize = 16;
+/// How far back a copy looks for its source, which may have been overwritten meanwhile.
+const RECENT_VERSIONS: u32 = 64;
 
 /// See the [module](self).
 pub struct Exact {
@@ -234,14 +236,17 @@ impl Exact {
         Ok(Upload { staged, labels })
     }
 
-    /// Prepares the content of `from` to be saved at `to`. If it is the latest there, it keeps its labels.
+    /// Prepares the content of `from` to be saved at `to`. It keeps the labels that it has lately had at `from`.
     pub async fn reuse(&self, from: &str, content: Content, to: &str) -> Result<Upload> {
         let (user, from, to) = (&self.project.keel.user, self.project.key(from)?, self.project.key(to)?);
-        let (staged, latest) = tokio::try_join!(
-            user.stage_copy(&from, content, &to),
-            user.stat(&to, Pick::Latest, Recency::NEVER_BACKWARD)
-        )?;
-        let same = latest.value.filter(|version| version.content == Some(content));
+        let recent = async {
+            Ok(match from == to {
+                true => Vec::from_iter(user.stat(&to, Pick::Latest, Recency::NEVER_BACKWARD).await?.value),
+                false => user.history(&from, None, RECENT_VERSIONS, Recency::NEVER_BACKWARD).await?.value,
+            })
+        };
+        let (staged, recent) = tokio::try_join!(user.stage_copy(&from, content, &to), recent)?;
+        let same = recent.into_iter().find(|version| version.content == Some(content));
         let origin = same.as_ref().and_then(origin_of);
         let mut labels = same.map(|version| version.metadata).unwrap_or_default();
         user.label_copy(origin, content.size, &mut labels);
