@@ -2,6 +2,7 @@
 
 use std::io;
 use std::ops::Range;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
@@ -30,6 +31,9 @@ const PIECE_BYTES: u64 = 1 << 20;
 /// Past this many changes in one round, it is quicker to read again the names that are used.
 const MOST_CHANGES: usize = 4000;
 
+/// A fetch takes half a minute to give up, and the kernel repeats it. So after this long it asks whether there is any hope.
+const SLOW_READ: Duration = Duration::from_secs(3);
+
 const MARKERS_AT_ONCE: usize = 128;
 
 /// Folders that lie deeper share their leases' folder, whose path is thus short enough.
@@ -39,6 +43,7 @@ pub struct Cluster {
     pub project: Project,
     pub exact: Exact,
     pub top: String,
+    pub is_recovered: Arc<AtomicBool>,
 }
 
 impl Cluster {
@@ -85,7 +90,10 @@ impl Remote for Cluster {
     }
 
     async fn round(&self) -> Result<Round> {
-        Ok(if self.project.is_read_only() { Round::default() } else { self.exact.round(&self.top).await? })
+        let round =
+            if self.project.is_read_only() { Round::default() } else { self.exact.round(&self.top).await? };
+        self.is_recovered.fetch_or(round.is_recovered, Relaxed);
+        Ok(round)
     }
 
     fn seen(&self) -> Result<u64> {
@@ -137,7 +145,12 @@ impl Remote for Cluster {
     }
 
     fn open(&self, source: &Source) -> Arc<dyn Reader> {
-        Arc::new(self.exact.reader(&source.path, source.content))
+        Arc::new(OpenSource {
+            reader: self.exact.reader(&source.path, source.content),
+            source: source.clone(),
+            project: self.project.clone(),
+            is_recovered: self.is_recovered.clone(),
+        })
     }
 
     async fn upload(&self, path: &str, pieces: BoxStream<'static, Result<Bytes>>) -> Result<Uploaded> {
@@ -201,10 +214,43 @@ impl Remote for Cluster {
     }
 }
 
+struct OpenSource {
+    reader: keel::Reader,
+    source: Source,
+    project: Project,
+    is_recovered: Arc<AtomicBool>,
+}
+
+impl OpenSource {
+    async fn is_dropped(&self) -> bool {
+        let has_it = |version: &Version| version.content == Some(self.source.content);
+        self.is_recovered.load(Relaxed)
+            && or_none(Box::pin(self.project.history(&self.source.path)).await)
+                .is_ok_and(|versions| !versions.iter().flatten().any(has_it))
+    }
+}
+
 #[async_trait]
-impl Reader for keel::Reader {
+impl Reader for OpenSource {
     async fn read(&self, range: Range<u64>) -> Result<Bytes> {
-        Ok(self.read_at(range.start, (range.end - range.start) as usize).await?)
+        let is_hopeless = async {
+            tokio::time::sleep(SLOW_READ).await;
+            self.is_dropped().await
+        };
+        let answer = tokio::select! {
+            biased;
+            answer = self.reader.read_at(range.start, (range.end - range.start) as usize) => Some(answer),
+            true = is_hopeless => None,
+        };
+        let why = "the version that was opened is gone, as after a recovery that dropped it; once you have unmounted, \
+                   `keel pending --copy-to` gives what was written since";
+        match answer {
+            Some(Ok(bytes)) => Ok(bytes),
+            Some(Err(error)) if error.kind() == ErrorKind::Unavailable || !self.is_dropped().await => {
+                Err(error.into())
+            }
+            _ => Err(Error::Refused(Errno::IO, why.into())),
+        }
     }
 }
 

@@ -93,7 +93,7 @@ impl Mount {
                 say(Message::Notice(notice));
             }),
         };
-        let cluster = Arc::new(Cluster { project, exact, top: options.top });
+        let cluster = Arc::new(Cluster { project, exact, top: options.top, is_recovered: Arc::default() });
         let (volume, _tasks) = Volume::start(cluster, &journal.folder, settings).await?;
         Ok(Self { volume, _tasks, journal, _lock, tell })
     }

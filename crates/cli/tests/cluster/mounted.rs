@@ -1,9 +1,13 @@
 //! `keel mount`, with the real kernel. These need root and `/dev/fuse`. The mount's logic has tests in its own crate.
 
+use std::fs;
+use std::process::Command;
+
 use rustix::process::{Signal, kill_process};
 
-use crate::harness::{Cluster, RING, eventually, pid_in};
+use crate::harness::{Cluster, RING, eventually, pid_in, succeeds};
 use crate::projects::Shell;
+use crate::site_by_site::Installation;
 
 /// `exits CODE TEXT COMMAND...` checks how a command fails. `start ADDRESS FOLDER` mounts, and sets `$pid`.
 const PRELUDE: &str = r#"
@@ -397,7 +401,40 @@ fn a_lock_is_no_part_of_a_citation_or_a_download_and_no_publication_ends_it() {
 #[test]
 fn the_copy_of_a_colleagues_version_keeps_its_labels() {
     run(r#"
-        keel mount -b keel://demo m; cat m/hello.txt; echo theirs | keel cp --label sample=S12 - keel://demo/hello.txt
-        echo mine > m/hello.txt; sync m; keel stat keel://demo/$(ls m | grep conflict) | grep S12
+        keel mount -b keel://demo m; cat m/hello.txt; echo theirs | keel cp --metadata sample=S12 - keel://demo/hello.txt
+        echo mine > m/hello.txt; sync m; keel stat --json keel://demo/$(ls m | grep conflict) | grep S12
         exits 4 conflict keel unmount m"#);
+}
+
+#[test]
+fn an_append_to_a_version_that_a_restore_has_dropped_is_refused_with_its_cause() {
+    let mut cluster = Installation::running();
+    succeeds(&mut cluster.order(&["invite", "una"]));
+    succeeds(&mut cluster.keel("una", &["login", "una.invite"]));
+    succeeds(&mut cluster.keel("una", &["project", "create", "p"]));
+    let while_stopped = |cluster: &mut Installation, script| {
+        let servers = ["a-1", "b-1", "c-1", "d-1"];
+        servers.iter().for_each(|name| _ = cluster.stop(name, Signal::KILL));
+        for name in servers {
+            succeeds(Command::new("sh").args(["-ec", script]).arg(cluster.path(name)));
+            cluster.start(name);
+        }
+    };
+    while_stopped(&mut cluster, "cp -a $0 $0.backup");
+    cluster.await_all_well();
+    let script = r#"
+        keel() { "$0" "$@"; }; echo lost | keel cp - keel://p/log; keel mount -b keel://p m; exec 3>> m/log
+        touch opened; soon test -e recovered; keel accept-loss; ls m; echo more >&3; exec 3>&-
+        exits 1 'a recovery that dropped it' keel unmount m; keel pending --copy-to out; grep -r more out"#;
+    let (una, mut mount) = (cluster.keel("una", &[]), Command::new("unshare"));
+    mount.args(["--mount", "--pid", "--fork", "--mount-proc", "bash", "-exc", &format!("{PRELUDE}{script}")]);
+    mount.arg(una.get_program()).current_dir(cluster.path(""));
+    mount.envs(una.get_envs().filter_map(|(name, value)| Some((name, value?))));
+    std::thread::scope(|scope| {
+        scope.spawn(|| succeeds(&mut mount));
+        eventually("the file is open", || cluster.path("opened").exists());
+        while_stopped(&mut cluster, "rm -r $0; mv $0.backup $0; touch $0/data/restored");
+        succeeds(&mut cluster.order(&["recover"]));
+        fs::write(cluster.path("recovered"), "").unwrap();
+    });
 }

@@ -43,6 +43,8 @@ pub struct Round {
     pub drops_old_versions: bool,
     /// Whether it keeps none for more than a day.
     pub forgets_soon: bool,
+    /// Whether any of the folder's rings has been through a recovery.
+    pub is_recovered: bool,
     /// Whether the project has more than one ring.
     pub is_split: bool,
     /// The time by the clock of the folder's last ring, in seconds since 1970.
@@ -162,6 +164,7 @@ impl Exact {
                 round.drops_old_versions = ledger.settings.keep_versions == Some(0);
                 round.forgets_soon =
                     round.drops_old_versions || matches!(ledger.settings.keep_seconds, Some(..=86_400));
+                round.is_recovered |= header.era != Default::default();
                 let end = &header.range.end;
                 round.is_split |= end.project == id || header.range.start > Key::new(id, "");
                 next = (end.project == id && end.path.starts_with(folder)).then(|| end.path.clone());
