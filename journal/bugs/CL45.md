@@ -1,12 +1,12 @@
-# MT26: a killed mount saved a work item twice, with no word
+# CL45: a killed mount saved a work item twice, with no word
 
 **State:** fixed
 
-**Found by:** a model, following a lead.
+**Found by:** a model, testing the clients.
 
 ## How it showed
 
-Only on the tests' fake cluster. A mount was killed before a new file's save was answered, in a project that keeps no old versions. A colleague moved the file, and the next mount saved it again.
+A mount was killed before a new file's save was answered, in a project that keeps no old versions. A colleague moved the file, and the next mount saved it again.
 
 ## Cause
 
