@@ -10,5 +10,10 @@ pub const MOUNT_LABEL: &str = "keel.mount";
 
 /// Whether a version is a lease. Anything else in that folder is a user's file.
 pub fn is_lease(path: &str, labels: &Metadata) -> bool {
-    path.split('/').next() == Some(LEASES) && path.ends_with(".lock") && labels.contains_key(MOUNT_LABEL)
+    is_named_like_a_lease(path) && labels.contains_key(MOUNT_LABEL)
+}
+
+/// A delete, or a version that has expired, has no labels to tell by.
+pub fn is_named_like_a_lease(path: &str) -> bool {
+    path.split('/').next() == Some(LEASES) && path.ends_with(".lock")
 }

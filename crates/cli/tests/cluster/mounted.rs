@@ -438,3 +438,12 @@ fn an_append_to_a_version_that_a_restore_has_dropped_is_refused_with_its_cause()
         fs::write(cluster.path("recovered"), "").unwrap();
     });
 }
+
+#[test]
+fn a_restore_neither_brings_back_a_lease_nor_ends_one() {
+    run(r#"
+        start keel://demo m; mv m/hello.txt m/b; keel restore -r keel://demo
+        test "$(keel ls -r keel://demo | xargs)" = 'b hello.txt'; sleep 2; then=$(date -u +%FT%TZ); sleep 2
+        exec 3< m/b; flock 3; kill -9 $pid; wait $pid || true
+        keel restore -r --at $then --delete --yes keel://demo; keel ls -r keel://demo | grep keel-locks"#);
+}

@@ -7,8 +7,8 @@ use std::time::UNIX_EPOCH;
 
 use anyhow::{Context, Result};
 use keel::raw::first_in;
-use keel_client::{Change, Earlier, Error, Pick};
-use keel_proof::{Condition, Key, Time, Version, VersionNumber};
+use keel_client::{Change, Earlier, Error, Pick, is_named_like_a_lease};
+use keel_proof::{Condition, Key, Listed, Time, Version, VersionNumber};
 use serde_json::json;
 
 use super::address::Address;
@@ -209,7 +209,7 @@ async fn plan_deleted(user_ctx: &UserCtx, folder: &Address, batch: &mut Batch<'_
     let (mut steps, mut lives, mut count) = (Vec::new(), BTreeMap::new(), 0);
     while let Some(items) = lister.next().await? {
         count += items.len();
-        let files = user_ctx.user.deleted_among(project, items).await?;
+        let files = user_ctx.user.deleted_among(project, without_leases(items)).await?;
         for file in files.into_iter().filter(|file| file.last_kept.is_some()) {
             lives.extend(
                 file.last_kept.as_ref().map(|kept| (file.path.clone(), (kept.time, file.delete.time))),
@@ -223,6 +223,12 @@ async fn plan_deleted(user_ctx: &UserCtx, folder: &Address, batch: &mut Batch<'_
     }
     leave_alone(&mut steps, &outlived(&lives), batch);
     require_folder(folder, count).map(|()| steps)
+}
+
+/// A restore neither brings back a mount's lock, nor ends one.
+fn without_leases(mut items: Vec<Listed>) -> Vec<Listed> {
+    items.retain(|(Listed::File { path, .. } | Listed::Folder { path })| !is_named_like_a_lease(path));
+    items
 }
 
 /// Fails unless the folder has ever had a file. `count` is that of its names, live or deleted.
@@ -247,7 +253,7 @@ async fn plan_folder(
     let (mut steps, mut newer, mut count) = (Vec::new(), 0, 0);
     while let Some(items) = lister.next().await? {
         count += items.len();
-        let changes = user_ctx.user.changes_since(project, items, moment).await?;
+        let changes = user_ctx.user.changes_since(project, without_leases(items), moment).await?;
         for Change { path, latest, earlier } in changes {
             let is_back = restored.contains(&noted::digest(&path, &latest));
             let (address, latest) = (folder.with_path(path), latest.number);
