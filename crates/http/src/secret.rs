@@ -4,7 +4,7 @@ use std::fs;
 use std::io::{self, ErrorKind, Write};
 use std::path::Path;
 
-use keel_client::{Error, Profile};
+use keel_client::Error;
 
 /// The length of a secret, in hex digits.
 const LENGTH: usize = 40;
@@ -13,10 +13,10 @@ pub fn new_secret() -> String {
     hex::encode(&keel_net::entropy().0[..LENGTH / 2])
 }
 
-/// The secret in the profile's file of this name. If there is no such file, it is made now.
-pub fn secret(profile: &Profile, file_name: &str) -> Result<String, Error> {
-    let path = profile.folder().join(file_name);
-    read_or_make(profile.folder(), &path).map_err(Error::io(format!("cannot use {}", path.display())))
+/// The secret in this file of a profile's folder. If there is no such file, it is made now.
+pub fn secret(folder: &Path, file_name: &str) -> Result<String, Error> {
+    let path = folder.join(file_name);
+    read_or_make(folder, &path).map_err(Error::io(format!("cannot use {}", path.display())))
 }
 
 /// Replaces the secret in this file of a profile's folder.

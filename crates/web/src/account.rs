@@ -144,12 +144,12 @@ impl Target {
         self.account.links().project(&self.name).showing(self.project.id)
     }
 
-    /// The user's right in the project. It only decides which buttons are shown: the ring enforces it.
+    /// The user's right in the target's ring. It only decides which buttons are shown: the ring enforces it.
     pub async fn right(&self) -> Result<Option<Right>, Error> {
         if self.reader.earlier().is_some() {
             return Ok(Some(Right::Read));
         }
-        self.user().right(self.project.id, self.account.recency).await
+        self.reader.right_at(&self.key, self.account.recency).await
     }
 
     /// The version that the address names, which may be a delete, and the certified answer that it came in.

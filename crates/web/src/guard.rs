@@ -18,7 +18,6 @@ use axum::middleware::Next;
 use axum::response::{IntoResponse, Redirect, Response};
 use serde::Deserialize;
 
-use super::credentials::is_same;
 use crate::account::Account;
 use crate::failure::Failure;
 use crate::pages;
@@ -42,12 +41,13 @@ pub async fn sign_in(State(accounts): State<Arc<[Arc<Account>]>>, Form(form): Fo
     let Some(pasted) = form.token else { return pages::sign_in(None).into_response() };
     // People may paste the whole address, which ends in the token.
     let token = pasted.trim().rsplit('=').next().unwrap_or_default();
-    let Some(account) = accounts.iter().find(|account| is_same(token, &account.credentials.token())) else {
+    let Some((cookie, account)) =
+        accounts.iter().find_map(|it| Some((it.credentials.cookie_for(token)?, it)))
+    else {
         return (StatusCode::FORBIDDEN, pages::sign_in(Some("That token is not one of this site's.")))
             .into_response();
     };
-    ([(header::SET_COOKIE, account.credentials.cookie())], Redirect::to(&account.links().projects()))
-        .into_response()
+    ([(header::SET_COOKIE, cookie)], Redirect::to(&account.links().projects())).into_response()
 }
 
 /// Ends the user's session in every browser, and the token.
@@ -56,13 +56,17 @@ pub async fn sign_out(State(account): State<Arc<Account>>) -> Result<Redirect, F
     Ok(Redirect::to("/"))
 }
 
-pub async fn require_session(State(account): State<Arc<Account>>, request: Request, next: Next) -> Response {
-    if !account.credentials.has_session(request.headers()) {
+pub async fn require_session(
+    State(account): State<Arc<Account>>,
+    request: Request,
+    next: Next,
+) -> Result<Response, Failure> {
+    if !account.credentials.has_session(request.headers())? {
         let why = "You are signed out.";
-        return (StatusCode::FORBIDDEN, pages::sign_in(Some(why))).into_response();
+        return Ok((StatusCode::FORBIDDEN, pages::sign_in(Some(why))).into_response());
     }
     keel_http::keep_connection(request.extensions());
-    next.run(request).await
+    Ok(next.run(request).await)
 }
 
 /// Refuses a change that does not come from the site's own pages. `SameSite` is not enough, since it counts every

@@ -38,18 +38,19 @@ impl Site {
         // The monitor has a session of its own, so that its tests cause no writes to the profile.
         let monitor = Arc::new(Monitor::new(client.user(profile.key().clone())));
 
-        let mut accounts = Vec::<Arc<Account>>::new();
+        let (mut accounts, mut tokens) = (Vec::<Arc<Account>>::new(), Vec::new());
         for (keel, budget) in users {
             let credentials = Credentials::of(&keel.profile, options.tls.is_some())?;
-            if accounts.iter().any(|other| other.credentials.token() == credentials.token()) {
+            let token = credentials.token()?;
+            if tokens.contains(&token) {
                 return Err(cannot_serve(&keel.profile, "an earlier profile has the same web.token"));
             }
+            tokens.push(token);
             let (name, monitor) = (OnceLock::new(), Arc::clone(&monitor));
             accounts.push(Arc::new(Account { keel, budget, credentials, name, monitor }));
         }
 
         let url = listener.url().to_owned();
-        let tokens = accounts.iter().map(|account| account.credentials.token()).collect();
         let mut tasks = JoinSet::new();
         for account in &accounts {
             tasks.spawn(Arc::clone(account).learn_name());

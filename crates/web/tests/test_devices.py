@@ -71,3 +71,24 @@ def test_a_labs_site_serves_each_member_over_https(cluster, browser, tmp_path):
     [again] = cluster.web("--tls-cert", pem, "--tls-key", pem)
     assert again.split("?")[1] == own.split("?")[1]
     assert open(f"{cy}/web.token").read().strip() not in theirs, "the token outlives signing out"
+
+
+def test_signing_out_ends_the_session_and_the_token_at_every_site_of_the_profile(cluster, browser, tmp_path):
+    di, pem = cluster.enrol("di", tmp_path), tmp_path / "lab.pem"
+    trustme.CA().issue_cert("127.0.0.1").private_key_and_cert_chain_pem.write_to_path(pem)
+    first, second = (cluster.web("--tls-cert", pem, "--tls-key", pem, "--user", di, users=2)[1] for _ in range(2))
+    browser.get(second)
+    browser.shows("No project here is open to you")
+    page, [cookie] = browser.current_url, browser.get_cookies()
+    browser.get(first)
+    browser.press("Sign out")
+    browser.shows("Sign in")
+
+    browser.add_cookie(cookie)
+    browser.get(page)
+    browser.shows("You are signed out")
+    browser.get(second)
+    browser.shows("not one of this site's")
+    with open(f"{di}/web.token") as renewed:
+        browser.get(f"{second.split('=')[0]}={renewed.read().strip()}")
+    browser.shows("No project here is open to you")

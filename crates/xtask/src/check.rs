@@ -73,11 +73,16 @@ fn build_all() -> Result<()> {
     cargo("build --workspace --locked --lib --tests --quiet", &[])
 }
 
-/// In a build folder of its own, so that it need not wait for the build's lock.
+/// In a build folder of its own, so that it need not wait for the build's lock. It also shows that the fuzzers compile.
 fn clippy() -> Result<()> {
-    let mut clippy = cargo_command();
-    clippy.args("clippy --workspace --all-targets --locked --quiet --target-dir".split(' '));
-    run(clippy.arg(tools::folder("clippy")?).args(["--", "-D", "warnings"]))
+    all_of(["Cargo.toml", "fuzz/Cargo.toml"].map(|manifest| {
+        let mut clippy = cargo_command();
+        clippy.args("clippy --workspace --all-targets --locked --quiet --manifest-path".split(' '));
+        run(clippy
+            .args([manifest, "--target-dir"])
+            .arg(tools::folder("clippy")?)
+            .args(["--", "-D", "warnings"]))
+    }))
 }
 
 fn test_alerts() -> Result<()> {

@@ -10,14 +10,11 @@ use std::process::{ExitCode, ExitStatus};
 use std::{env, io};
 
 use anyhow::Result;
-use futures_util::FutureExt;
-use futures_util::future::select_all;
 use keel_s3::Gateway;
 use rustix::fs::{MemfdFlags, memfd_create};
-use rustix::process::{Pid, Signal, getpgrp, kill_process};
-use tokio::process::{Child, Command};
-use tokio::signal::unix::{Signal as Listener, SignalKind, signal};
+use tokio::process::Command;
 
+use super::job_signals::{listen, pass_signals_on};
 use super::user::Options;
 use super::user::exit::note;
 
@@ -27,10 +24,6 @@ pub const SIGNALLED: i32 = 128;
 /// A shell's codes for a command that it cannot run, and for one that it cannot find.
 const CANNOT_RUN: u8 = 126;
 const NOT_FOUND: u8 = 127;
-
-/// The signals with which people and schedulers stop or warn a job.
-const PASSED_ON: [Signal; 6] =
-    [Signal::TERM, Signal::HUP, Signal::INT, Signal::QUIT, Signal::USR1, Signal::USR2];
 
 /// The variables that some tool prefers to `AWS_ENDPOINT_URL`. Without its own, such a tool may turn to Amazon.
 const OTHER_ENDPOINTS: [&str; 5] =
@@ -143,30 +136,4 @@ fn fsspec_has_an_endpoint() -> bool {
 /// The code that a shell would report.
 pub fn code_of(status: ExitStatus) -> i32 {
     status.code().unwrap_or_else(|| SIGNALLED + status.signal().unwrap_or_default())
-}
-
-/// A signal that is ignored, as under `nohup`, is left so. The job then ignores it too.
-fn listen() -> io::Result<Vec<(Signal, Listener)>> {
-    let heeded = PASSED_ON.into_iter().filter(|it| *it == Signal::TERM || !super::stop::is_ignored(*it));
-    heeded.map(|it| Ok((it, signal(SignalKind::from_raw(it.as_raw()))?))).collect()
-}
-
-/// Waits for the job, which can so go on saving after it has been told to stop.
-async fn pass_signals_on(mut job: Child, mut listeners: Vec<(Signal, Listener)>) -> io::Result<ExitStatus> {
-    loop {
-        let signals = listeners.iter_mut().map(|(it, listener)| Box::pin(listener.recv().map(|_| *it)));
-        let received = tokio::select! {
-            status = job.wait() => return status,
-            (received, ..) = select_all(signals) => received,
-        };
-        // A terminal sends its keys to the job too, and many programs give up cleaning up at a second one.
-        let is_typed = [Signal::INT, Signal::QUIT].contains(&received) && is_in_foreground();
-        if let Some(job) = job.id().and_then(|id| Pid::from_raw(id as i32)).filter(|_| !is_typed) {
-            _ = kill_process(job, received);
-        }
-    }
-}
-
-fn is_in_foreground() -> bool {
-    File::open("/dev/tty").is_ok_and(|terminal| rustix::termios::tcgetpgrp(terminal) == Ok(getpgrp()))
 }

@@ -2,9 +2,10 @@
 
 use std::fs;
 use std::io::{BufRead, BufReader};
+use std::os::unix::process::CommandExt;
 use std::process::Stdio;
 
-use rustix::process::Signal;
+use rustix::process::{Pid, Signal, kill_process_group};
 
 use crate::harness::{Cluster, Process, fails, succeeds};
 
@@ -97,4 +98,35 @@ fn many_named_files_come_in_their_order_as_far_as_the_first_that_is_missing() {
     succeeds(cluster.keel(&["cp"]).args(&addresses).arg("out/"));
     let copy = |file| fs::read_to_string(cluster.folder().join(format!("out/{file}"))).unwrap();
     assert!((0..600).all(|file| copy(file) == text(file)));
+}
+
+/// Prints the number of each signal that it gets.
+const COUNTER: &str = "import os, signal, sys
+wanted = {signal.SIGINT, signal.SIGTERM, signal.SIGUSR1}
+signal.pthread_sigmask(signal.SIG_BLOCK, wanted)
+if sys.argv[1] == 'own-group':
+    os.setpgid(0, 0)
+print('ready', flush=True)
+while got := signal.sigtimedwait(wanted, 60):
+    print(got.si_signo, flush=True)
+    if got.si_signo == signal.SIGTERM:
+        break";
+
+#[test]
+fn a_job_gets_a_signal_once_whether_it_is_sent_to_the_process_or_to_its_group() {
+    let cluster = Cluster::start();
+    for group in ["same-group", "own-group"] {
+        let mut command = cluster.keel(&["run", "--", "python3", "-c", COUNTER, group]);
+        let mut job = Process(command.process_group(0).stdout(Stdio::piped()).spawn().unwrap());
+        let mut lines = BufReader::new(job.0.stdout.take().unwrap()).lines().map(Result::unwrap);
+        assert_eq!(lines.next().unwrap(), "ready");
+        job.signal(Signal::USR1);
+        assert_eq!(lines.next().unwrap(), "10");
+        kill_process_group(Pid::from_child(&job.0), Signal::USR1).unwrap();
+        assert_eq!(lines.next().unwrap(), "10");
+        // A second one has time to come.
+        std::thread::sleep(std::time::Duration::from_millis(500));
+        job.signal(Signal::TERM);
+        assert_eq!(Vec::from_iter(lines), ["15"], "{group}");
+    }
 }

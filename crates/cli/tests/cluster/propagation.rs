@@ -386,6 +386,17 @@ async fn a_later_ring_saves_while_the_catalog_and_the_first_ring_have_no_quorum(
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn the_site_shows_a_later_rings_files_while_the_first_ring_has_no_quorum() {
+    let mut scene = Scene::new().await;
+    succeeds(&mut scene.cluster.keel("una", &["cp", "cluster.toml", "keel://reef/z/a"]));
+    let ask = crate::web::browser(scene.cluster.keel("una", &["web", "--json", "--listen", "127.0.0.1:0"]));
+    ["b-1", "c-1"].iter().for_each(|name| _ = scene.cluster.stop(name, Signal::KILL));
+    for page in ["?path=z/", "/file?path=z/a", "/deleted?path=z/"] {
+        assert_eq!(ask("GET", &format!("/projects/reef{page}"), "").0, 200, "{page}");
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn a_project_is_whole_or_erased_in_every_ring_wherever_its_removal_is_killed() {
     let cluster = Cluster::start();
     let (shell, owner) = (Shell::new(&cluster), cluster.profile().connect().unwrap());

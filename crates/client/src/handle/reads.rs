@@ -225,6 +225,13 @@ impl User {
         self.right_of(self.key(), project, recency).await
     }
 
+    /// This user's own right in the ring that holds this key. It needs no other ring.
+    pub async fn right_at(&self, key: &Key, recency: Recency) -> Result<Option<Right>, Error> {
+        let standing = self.standing(key, recency).await?.value;
+        let open = standing.filter(|it| it.closure.is_none_or(|closure| closure.owners.is_none()));
+        Ok(open.map(|it| it.right))
+    }
+
     /// A user's right in the project's first ring, held directly or through a group. It is also `None` if the
     /// caller may not read the project.
     pub async fn right_of(

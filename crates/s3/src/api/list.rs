@@ -6,7 +6,7 @@ use s3s::{S3Request, S3Response, dto};
 
 use super::render::Reply;
 use super::render::{self, Names};
-use super::resume::Resume;
+use super::resume::{Resume, decoded};
 use crate::bucket::{Account, Bucket, LOST_ETAG, Labels, Listing};
 use crate::failure::Result;
 
@@ -37,7 +37,7 @@ pub async fn list_objects(
     let list = ListRequest {
         prefix: input.prefix.as_deref().unwrap_or_default(),
         delimiter: input.delimiter.as_deref().filter(|delimiter| !delimiter.is_empty()),
-        from: Resume::of_marker(bucket.project, marker),
+        from: Resume::of_marker(bucket.project, &decoded(marker, Resume::has_a_moment)),
         size: render::page_size(input.max_keys)?,
         names: Names::new(input.encoding_type.as_ref())?,
         owners: true,
@@ -100,19 +100,20 @@ impl ListRequest<'_> {
     async fn page(&self, account: &Account, bucket: Bucket<'_>) -> Result<Page> {
         let folder = account.folder();
         if self.prefix.starts_with(folder) {
-            return self.page_of(account, bucket, self.prefix).await;
+            return self.page_of(account, bucket).await;
         }
         let Some(rest) = folder.strip_prefix(self.prefix) else { return Ok(Page::default()) };
         let Some((_, below)) = self.delimiter.and_then(|delimiter| rest.split_once(delimiter)) else {
-            return self.page_of(account, bucket, folder).await;
+            return self.page_of(account, bucket).await;
         };
         let above = &folder[..folder.len() - below.len()];
         let is_shown = self.size > 0 && above > self.from.after.as_str();
         Ok(Page { folders: Vec::from_iter(is_shown.then(|| self.names.folder(above))), ..Page::default() })
     }
 
-    async fn page_of(&self, account: &Account, bucket: Bucket<'_>, prefix: &str) -> Result<Page> {
-        let mut listing = Listing::new(bucket, bucket.key(prefix), &self.from.after);
+    async fn page_of(&self, account: &Account, bucket: Bucket<'_>) -> Result<Page> {
+        let mut listing =
+            Listing::within(bucket, bucket.key(self.prefix), &self.from.after, account.folder());
         listing.resume(self.from.fixed.clone());
         (listing.delimiter, listing.wanted) = (self.delimiter, self.size as u32 + 1);
         let (mut page, mut last, mut doubted) = (Page::default(), None, Vec::new());

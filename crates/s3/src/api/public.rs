@@ -13,7 +13,7 @@ use keel_proof::{Key, ProjectId};
 use s3s::dto::*;
 use s3s::{S3, S3ErrorCode, S3Request, S3Response, S3Result, s3_error};
 
-use super::resume::Resume;
+use super::resume::{Resume, decoded};
 use super::seal::Seals;
 use super::{get, list, render};
 use crate::bucket::Account;
@@ -146,7 +146,8 @@ impl S3 for PublicApi {
         let mut seal = self.seals.for_listing(&bucket, prefix.as_deref());
         let is_more_than_a_name =
             |marker: &str| Resume::has_a_moment(marker) || Seals::ending(marker).is_some();
-        if let Some(marker) = marker.as_deref().filter(|marker| is_more_than_a_name(marker)) {
+        let meant = marker.as_deref().map(|marker| decoded(marker, is_more_than_a_name));
+        if let Some(marker) = meant.as_deref().filter(|marker| is_more_than_a_name(marker)) {
             request.input.marker = Some(seal.open(Seals::ending(marker).unwrap_or_default())?);
         }
         let mut reply =

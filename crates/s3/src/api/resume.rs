@@ -3,10 +3,14 @@
 //! With the name alone, a file that was moved between two pages would be seen under both names, or under neither. A
 //! tool that mirrors the bucket would then delete its copy.
 
+use std::borrow::Cow;
+
 use base64::prelude::{BASE64_URL_SAFE_NO_PAD, Engine};
 use keel_proof::state::Moment;
 use keel_proof::{Hash, Height, Key, KeyRange, ProjectId, Time, encode};
+use percent_encoding::percent_decode_str;
 
+use super::render;
 use crate::failure::{Result, fail};
 
 /// In a token or a marker, this comes between the name and the state.
@@ -37,8 +41,9 @@ impl Resume {
         let fixed = self.fixed.as_ref().filter(|(_, range)| range.contains(&Key::new(project, &self.after)));
         let state = match fixed {
             Some((moment, range)) => encode(&(moment, &range.end, project)),
-            // The name's own ending would be read as a state. So it gets one that is of no bucket.
-            None if Self::has_a_moment(&self.after) => {
+            // Such a name may come back still encoded, or its own ending may be read as a state. So it gets one that is
+            // of no bucket.
+            None if render::escaped(&self.after) != self.after => {
                 let never = Moment { time: Time(0), height: Height(0), serial: 0 };
                 encode(&(never, Key::new(ProjectId::CATALOG, ""), ProjectId::CATALOG))
             }
@@ -67,6 +72,16 @@ impl Resume {
         };
         parse().unwrap_or_else(|| Self { after: marker.to_owned(), fixed: None })
     }
+}
+
+/// Some SDKs ask for `encoding-type=url`, and send `NextMarker` back without decoding it. Taken for a name, it would
+/// sort elsewhere. So it is decoded here, if `is_ours` then knows it.
+pub fn decoded(marker: &str, is_ours: impl Fn(&str) -> bool) -> Cow<'_, str> {
+    percent_decode_str(marker)
+        .decode_utf8()
+        .ok()
+        .filter(|it| !is_ours(marker) && is_ours(it))
+        .unwrap_or(marker.into())
 }
 
 /// Tells a marker from an object's name that looks like one. It is no secret: a reader may ask for any moment.

@@ -37,7 +37,7 @@ pub struct Seal {
 
 impl Seals {
     pub fn of(profile: &Profile) -> Result<Self, Error> {
-        Ok(Self(keel_http::secret(profile, SECRET)?.into()))
+        Ok(Self(keel_http::secret(profile.folder(), SECRET)?.into()))
     }
 
     pub fn for_listing(&self, bucket: &str, prefix: Option<&str>) -> Seal {

@@ -20,6 +20,8 @@ pub struct Listing<'a> {
     pub wanted: u32,
     /// Only names that sort after this one are listed. A folder that contains this name is not.
     after: &'a str,
+    /// Only names that start with this are listed.
+    folder: &'a str,
     page: VecDeque<Listed>,
     /// The moment of the item that was returned last, and the range of its ring.
     pub fixed: Option<(Moment, KeyRange)>,
@@ -28,13 +30,19 @@ pub struct Listing<'a> {
 
 impl<'a> Listing<'a> {
     pub fn new(bucket: Bucket<'a>, prefix: Key, after: &'a str) -> Self {
-        let lister = Lister::new(bucket.user, prefix, after, bucket.recency);
+        Self::within(bucket, prefix, after, "")
+    }
+
+    /// A listing as if the bucket had nothing outside this folder. Its name must have no delimiter after the prefix.
+    pub fn within(bucket: Bucket<'a>, prefix: Key, after: &'a str, folder: &'a str) -> Self {
+        let lister = Lister::new(bucket.user, prefix, after.max(folder), bucket.recency);
         Self {
             lister,
             delimiter: None,
             deleted: false,
             wanted: 0,
             after,
+            folder,
             page: VecDeque::new(),
             fixed: None,
             is_resumed: false,
@@ -70,7 +78,7 @@ impl<'a> Listing<'a> {
     /// Reads until there is a next item, or the listing has ended.
     async fn fill(&mut self) -> Result<()> {
         (self.lister.delimiter, self.lister.deleted) = (self.delimiter, self.deleted);
-        while self.page.is_empty() {
+        while self.page.is_empty() && !self.lister.rest().is_some_and(|rest| self.is_past_the_folder(rest)) {
             // One extra name is requested, since the first may be `after` itself.
             let wanted = if self.wanted == 0 { PAGE_ITEMS } else { self.wanted + 1 };
             let items = match self.lister.next_of(wanted as usize).await {
@@ -83,9 +91,14 @@ impl<'a> Listing<'a> {
                 items => items?,
             };
             let Some(items) = items else { break };
-            self.page = items.into_iter().filter(|item| path_of(item) > self.after).collect();
+            let within = items.into_iter().filter(|item| !self.is_past_the_folder(path_of(item)));
+            self.page = within.filter(|item| path_of(item) > self.after).collect();
         }
         Ok(())
+    }
+
+    fn is_past_the_folder(&self, path: &str) -> bool {
+        !path.starts_with(self.folder)
     }
 }
 

@@ -38,8 +38,9 @@ impl Account {
     /// Those of these doubted versions whose bytes a quorum lacks. Only a writer asks: a reader could save none of them
     /// again, and would have to fetch them all.
     pub async fn lost_among<T>(&self, bucket: Bucket<'_>, doubted: Vec<(T, Key, Version)>) -> Vec<T> {
-        let right = bucket.user.right(bucket.project, Recency::NEVER_BACKWARD);
-        if doubted.is_empty() || !Box::pin(right).await.is_ok_and(|right| right >= Some(Right::Write)) {
+        let Some((_, first, _)) = doubted.first() else { return Vec::new() };
+        let right = bucket.user.right_at(first, Recency::NEVER_BACKWARD);
+        if !Box::pin(right).await.is_ok_and(|right| right >= Some(Right::Write)) {
             return Vec::new();
         }
         let if_lost = |(name, key, version): (T, Key, Version)| async move {

@@ -13,7 +13,7 @@ use keel_proof::content::Content;
 use keel_proof::limits::PAGE_ITEMS;
 use keel_proof::{Key, Listed, PublicKey, Time, Version, VersionNumber, Versioning};
 
-use super::{Bucket, Labels, Listing};
+use super::{Bucket, Labels, Listing, Shown};
 use crate::failure::{Failure, Result, fail};
 
 /// The size of the first page of a history. It is small, since most requests need only the newest versions.
@@ -49,8 +49,8 @@ pub struct Stack<'a> {
     /// The next page has the versions below this number.
     reached: VersionNumber,
     page_size: u32,
-    /// Whether the versions that S3 would have dropped are shown too. See [`Bucket::shows_history`].
-    pub shows_history: bool,
+    /// Which of the versions that S3 would have dropped are shown too.
+    pub history: Shown,
 }
 
 impl Object {
@@ -118,11 +118,13 @@ impl FromStr for VersionId {
 impl Stack<'_> {
     pub async fn next(&mut self) -> Result<Option<Object>> {
         while let Some(version) = self.next_version().await? {
-            if self.shows_history {
+            let is_replaced = version.stack.versioning == Versioning::Never
+                && (self.null != Some(version.number) || version.content.is_none());
+            if self.history == Shown::Everything || self.history == Shown::Replaced && is_replaced {
                 let id = VersionId::Number(version.number);
                 return Ok(Some(Object::with_id(version, id)));
             }
-            if version.stack.versioning == Versioning::Never {
+            if version.stack.versioning == Versioning::Never && self.history == Shown::Nothing {
                 // Every older version was a null version too, and has been replaced, so the iteration ends here.
                 (self.page, self.reached) = Default::default();
             }
@@ -158,7 +160,7 @@ impl<'a> Bucket<'a> {
             page: top.into_iter().collect(),
             reached,
             page_size: FIRST_PAGE,
-            shows_history: false,
+            history: Shown::Nothing,
         }
     }
 
@@ -182,11 +184,11 @@ impl<'a> Bucket<'a> {
     }
 
     /// Whether S3 shows any version or delete marker under a prefix.
-    pub async fn shows_versions(&self, prefix: &str) -> Result<bool> {
+    pub async fn shows_versions(&self, prefix: &str, history: Shown) -> Result<bool> {
         let mut files = Listing::new(*self, self.key(prefix), "");
         (files.deleted, files.wanted) = (true, 1);
         while let Some(Listed::File { version, .. }) = files.next().await? {
-            if Object::current(version).is_some() {
+            if history.of_file(&version) != Shown::Nothing || Object::current(version).is_some() {
                 return Ok(true);
             }
         }

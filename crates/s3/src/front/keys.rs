@@ -19,7 +19,7 @@ pub(super) struct Secrets(BTreeMap<String, SecretKey>);
 impl AccessKey {
     pub(super) fn of(profile: &Profile) -> Result<Self, Error> {
         let id = format!("KEEL{}", hex::encode_upper(&profile.key().public().0[..8]));
-        Ok(Self { id, secret: keel_http::secret(profile, SECRET)? })
+        Ok(Self { id, secret: keel_http::secret(profile.folder(), SECRET)? })
     }
 }
 

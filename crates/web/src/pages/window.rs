@@ -49,11 +49,19 @@ fn path_of((Listed::File { path, .. } | Listed::Folder { path }): &Listed) -> &s
 impl View {
     /// Reads the window under the target, at one moment of each ring. `paging` says what is listed.
     pub async fn read(&self, target: &Target, paging: Paging<'_>) -> Result<Window, Error> {
+        match self.read_up_to(WINDOW_NAMES, target, paging).await {
+            // One answer of a ring cannot be torn.
+            Err(Error::KeepsMoving) => self.read_up_to(PAGE_NAMES, target, paging).await,
+            window => window,
+        }
+    }
+
+    async fn read_up_to(&self, names: usize, target: &Target, paging: Paging<'_>) -> Result<Window, Error> {
         let mut lister = Lister::new(target.user(), target.key.clone(), &self.from, target.account.recency);
         (lister.delimiter, lister.deleted) = (paging.delimiter, paging.deleted);
         let (mut items, mut moments, mut first) = (Vec::new(), Vec::new(), None);
-        while items.len() < WINDOW_NAMES
-            && let Some(more) = lister.next_of(WINDOW_NAMES - items.len()).await?
+        while items.len() < names
+            && let Some(more) = lister.next_of(names - items.len()).await?
         {
             if items.is_empty() {
                 first = lister.evidence.take().or(first);

@@ -50,3 +50,32 @@ fn a_listed_id_stays_with_its_version() {
     assert_eq!([by_id("DELETE", "null").0, gateway.status("HEAD /demo/a", &[], "")], [204, 404]);
     assert_eq!(by_id("GET", "3").1, "tuesday");
 }
+
+#[test]
+fn enabling_versioning_hides_none_of_the_history() {
+    let cluster = Cluster::start();
+    let gateway = Gateway::start(&Shell::new(&cluster), "");
+    let listed = |query: &str, name| {
+        elements(&gateway.ask(&format!("GET /demo?{query}&versions="), &[], "").1, name).join(" ")
+    };
+    let by_id = |method, id: &str| gateway.ask(&format!("{method} /demo/a?versionId={id}"), &[], "");
+    let enabled = "<VersioningConfiguration><Status>Enabled</Status></VersioningConfiguration>";
+    for (line, body) in [
+        ("PUT /demo/a", "sunday"),
+        ("PUT /demo/a", "monday"),
+        ("PUT /demo/b/gone", "x"),
+        ("DELETE /demo/b/gone", ""),
+        ("PUT /demo?versioning=", enabled),
+        ("PUT /demo/a", "tuesday"),
+    ] {
+        assert!(gateway.status(line, &[], body) < 300);
+    }
+    assert_eq!([listed("prefix=a", "VersionId"), listed("prefix=b", "VersionId")], ["3 null 1", "2 1"]);
+    assert_eq!(listed("delimiter=%2F&prefix=b", "CommonPrefixes><Prefix"), "b/");
+    assert_eq!(listed("key-marker=a&prefix=a&version-id-marker=null", "VersionId"), "1");
+    assert_eq!(["1", "2", "null"].map(|id| by_id("GET", id).1), ["sunday", "monday", "monday"]);
+
+    // A replaced version never becomes current again.
+    assert_eq!(["1", "3", "null"].map(|id| by_id("DELETE", id).0), [400, 204, 204]);
+    assert_eq!((gateway.status("HEAD /demo/a", &[], ""), listed("prefix=a", "VersionId")), (404, "".into()));
+}

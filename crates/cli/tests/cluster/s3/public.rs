@@ -226,3 +226,35 @@ fn a_page_repeats_its_marker_still_sealed() {
     let second = gateway.unsigned(&format!("GET /demo?marker={}", sealed[0]), &[]).1;
     assert_eq!(elements(&second, "Marker"), sealed);
 }
+
+#[test]
+fn a_delimiter_may_straddle_the_end_of_the_folders_name() {
+    let cluster = Cluster::start();
+    let shell = Shell::new(&cluster);
+    shell.script(FILES);
+    let gateway = Gateway::public(&shell, "keel://demo/a/open");
+    let listed = gateway.listed("prefix=a/o&delimiter=/d");
+    assert_eq!(listed, "a/open/1 a/open/2 a/open/3 a/open/gone a/open/d");
+}
+
+#[test]
+fn a_listing_goes_on_at_a_marker_that_comes_back_still_encoded() {
+    let cluster = Cluster::start();
+    let shell = Shell::new(&cluster);
+    shell.script(
+        "mkdir t; cd t; touch 'r 1' 'r 2' y=1 y=2; keel rm keel://demo/hello.txt; keel cp * keel://demo/
+        keel snapshot create keel://demo s",
+    );
+    let (own, public) = (Gateway::start(&shell, ""), Gateway::public(&shell, "keel://demo"));
+    for (bucket, is_public) in [("demo", false), ("demo.AT.s", false), ("demo", true)] {
+        let (mut keys, mut next) = (Vec::new(), Some(String::new()));
+        while let Some(marker) = next.filter(|_| keys.len() < 9) {
+            let marker = marker.replace('%', "%25").replace('[', "%5B").replace(':', "%3A");
+            let line = format!("GET /{bucket}?encoding-type=url&marker={marker}&max-keys=1");
+            let (_, page) = if is_public { public.unsigned(&line, &[]) } else { own.ask(&line, &[], "") };
+            keys.extend(elements(&page, "Key"));
+            next = element(&page, "NextMarker");
+        }
+        assert_eq!(keys, ["r%201", "r%202", "y%3D1", "y%3D2"], "{bucket}, public: {is_public}");
+    }
+}
