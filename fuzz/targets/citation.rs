@@ -14,6 +14,7 @@ fn seed() -> Vec<u8> {
         founding: CLUSTER.founding.clone(),
         project: Fact { path: key.path.clone(), answer: CLUSTER.catalog.answer(&Query::Latest(key)) },
         ring: None,
+        request: None,
         snapshot,
         folder,
         id: NONCE,

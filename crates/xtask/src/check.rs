@@ -18,9 +18,9 @@ use super::{lint, promises, python, spec, system, tools};
 const NEXTEST: &str = "cargo-nextest@0.9.132";
 
 /// All that the steps need. They are installed first, since apt runs only once at a time.
-const PROGRAMS: [Program; 14] = {
+const PROGRAMS: [Program; 15] = {
     use system::*;
-    [BROWSER, BTRFS, CURL, FAKETIME, FUSE, IP, JQ, MKFS, NFT, NPM, NTFS, SCRIPT, SHELLCHECK, XFS]
+    [BROWSER, BTRFS, CURL, CXX, FAKETIME, FUSE, IP, JQ, MKFS, NFT, NPM, NTFS, SCRIPT, SHELLCHECK, XFS]
 };
 
 type Step<'a> = (&'a str, &'a (dyn Fn() -> Result<()> + Sync));

@@ -16,6 +16,7 @@ pub struct Program(pub &'static str, pub &'static str);
 pub const BROWSER: Program = Program("chromedriver", "chromium chromium-driver");
 pub const BTRFS: Program = Program("mkfs.btrfs", "btrfs-progs");
 pub const CURL: Program = Program("curl", "curl");
+pub const CXX: Program = Program("c++", "g++");
 pub const FAKETIME: Program = Program("faketime", "faketime");
 pub const FUSE: Program = Program("fusermount3", "fuse3");
 pub const IP: Program = Program("ip", "iproute2");

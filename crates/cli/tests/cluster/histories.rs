@@ -5,7 +5,7 @@ use std::fs;
 use rustix::process::Signal;
 
 use crate::harness::{eventually, fails, succeeds};
-use crate::s3::Gateway;
+use crate::s3::{Gateway, element};
 use crate::site_by_site::Installation;
 use crate::web::browser;
 
@@ -114,4 +114,17 @@ fn the_cursor_after_a_reset_is_before_the_files_that_follow_it() {
     assert!(reset.starts_with("reset"), "{reset}");
     let resumed = watch(&cursor(&reset));
     assert!(resumed.contains("keel://reef/a") && !resumed.starts_with("reset"), "{resumed}");
+}
+
+#[test]
+fn an_upload_in_parts_goes_on_before_a_loss_is_accepted_and_hides_nothing() {
+    let cluster = with_a_dropped_save();
+    let gateway = Gateway::run(cluster.keel("una", &["s3", "--json", "--listen", "127.0.0.1:0"]));
+    let upload = element(&gateway.ask("POST /reef/b?uploads=", &[], "").1, "UploadId").unwrap();
+    assert_eq!(gateway.status(&format!("PUT /reef/b?partNumber=1&uploadId={upload}"), &[], "a"), 200);
+    let parts = "<CompleteMultipartUpload><Part><PartNumber>1</PartNumber>\
+        <ETag>0cc175b9c0f1b6a831c399e269772661</ETag></Part></CompleteMultipartUpload>";
+    assert_eq!(gateway.status(&format!("POST /reef/b?uploadId={upload}"), &[], parts), 200);
+    assert_eq!(run(&cluster, "ada", "cat keel://reef/b"), "a");
+    assert!(gateway.ask("GET /reef/a", &[], "").1.contains("accept-loss"));
 }

@@ -28,7 +28,7 @@ pub struct Gateway {
 }
 
 /// The text of the first element of this name.
-fn element(xml: &str, name: &str) -> Option<String> {
+pub fn element(xml: &str, name: &str) -> Option<String> {
     Some(xml.split_once(&format!("<{name}>"))?.1.split_once('<')?.0.to_owned())
 }
 

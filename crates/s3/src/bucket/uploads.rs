@@ -3,11 +3,11 @@
 //! So a part that was answered with 200 is as durable as any save, and an upload outlives its gateway. The
 //! completed object refers to the parts' chunks, so no byte is sent twice.
 
-use keel_client::{Applied, Recency, Staged};
+use keel_client::{Applied, Error, Recency, Staged};
 use keel_proof::call::{Action, Effect};
 use keel_proof::content::Content;
 use keel_proof::limits::PAGE_ITEMS;
-use keel_proof::upload::UploadId;
+use keel_proof::upload::{PartsPage, UploadId};
 use keel_proof::{Key, PublicKey, Refusal, RequestId, Ruleset, Time, Version};
 use s3s::dto::ChecksumType;
 
@@ -89,7 +89,7 @@ impl Part {
 }
 
 fn no_upload() -> Failure {
-    keel_client::Error::Refused(Refusal::NoUpload).into()
+    Error::Refused(Refusal::NoUpload).into()
 }
 
 fn parse(id: &str) -> Result<UploadId> {
@@ -110,19 +110,37 @@ impl Bucket<'_> {
     /// part.
     pub async fn upload(&self, key: &Key, id: &str) -> Result<Upload> {
         let id = parse(id)?;
-        let page = match self.user.parts(key, id, u16::MAX, 1, Recency::NEVER_BACKWARD).await {
+        let page = match self.page_of_parts(key, id, u16::MAX, 1, Recency::NEVER_BACKWARD).await {
             Ok(Some(page)) => page,
-            _ => self.user.parts(key, id, u16::MAX, 1, Recency::Fresh).await?.ok_or_else(no_upload)?,
+            _ => self.page_of_parts(key, id, u16::MAX, 1, Recency::Fresh).await?.ok_or_else(no_upload)?,
         };
         let plan = Plan::of(&Labels(page.upload.metadata));
         Ok(Upload { key: key.clone(), id, author: page.upload.author, plan })
+    }
+
+    /// These reads serve a save, so they go on though the user has yet to accept a loss.
+    async fn page_of_parts(
+        &self,
+        key: &Key,
+        id: UploadId,
+        from: u16,
+        limit: u32,
+        recency: Recency,
+    ) -> Result<Option<PartsPage>, Error> {
+        match self.user.parts(key, id, from, limit, recency).await {
+            Err(Error::Rewound { .. }) => {
+                Box::pin(self.user.past_losses().parts(key, id, from, limit, Recency::Fresh)).await
+            }
+            page => page,
+        }
     }
 
     /// The upload's parts, in rising order of number.
     pub async fn parts(&self, Upload { key, id, .. }: &Upload, mut recency: Recency) -> Result<Vec<Part>> {
         let (mut parts, mut next) = (Vec::new(), Some(1));
         while let Some(from) = next {
-            let page = self.user.parts(key, *id, from, PAGE_ITEMS, recency).await?.ok_or_else(no_upload)?;
+            let page =
+                self.page_of_parts(key, *id, from, PAGE_ITEMS, recency).await?.ok_or_else(no_upload)?;
             parts.extend(page.parts.into_iter().filter_map(Part::of));
             (next, recency) = (page.next, Recency::NEVER_BACKWARD);
         }
@@ -153,7 +171,7 @@ impl Bucket<'_> {
     /// The labels of the part that another attempt of this call saved. They are empty if the part has been
     /// replaced or removed.
     pub async fn labels_of_part(&self, key: &Key, id: &str, number: u16, attempt: Attempt) -> Result<Labels> {
-        let page = self.user.parts(key, parse(id)?, number, 1, Recency::NEVER_BACKWARD).await?;
+        let page = self.page_of_parts(key, parse(id)?, number, 1, Recency::NEVER_BACKWARD).await?;
         let part = page.and_then(|page| page.parts.into_iter().next()).and_then(Part::of);
         let token = attempt.token.map(|token| token.to_string());
         let part = part.filter(|part| part.labels.text(CALL) == token.as_deref());

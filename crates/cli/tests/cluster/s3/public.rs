@@ -252,7 +252,7 @@ fn a_listing_goes_on_at_a_marker_that_comes_back_still_encoded() {
             let marker = marker.replace('%', "%25").replace('[', "%5B").replace(':', "%3A");
             let line = format!("GET /{bucket}?encoding-type=url&marker={marker}&max-keys=1");
             let (_, page) = if is_public { public.unsigned(&line, &[]) } else { own.ask(&line, &[], "") };
-            keys.extend(elements(&page, "Key"));
+            keys.extend(element(&page, "Key"));
             next = element(&page, "NextMarker");
         }
         assert_eq!(keys, ["r%201", "r%202", "y%3D1", "y%3D2"], "{bucket}, public: {is_public}");
