@@ -105,10 +105,11 @@ impl Seats {
     }
 
     /// The time by which leases may end, in this ring and in those that share its chunks. It lags just after a leap,
-    /// which the ring may take back (rule H5).
+    /// which the ring may take back (rule H5). A ring whose split was dropped saves nothing more, and its time stands still.
     pub fn settled_time(&self, committee: &Committee) -> Time {
         let settled = |ring| {
-            let Snapshot { state, certificate, .. } = self.get(ring)?;
+            let is_living = |it: &&Snapshot| !self.directory.has_displaced(it.epoch_chain.committee());
+            let Snapshot { state, certificate, .. } = self.get(ring).filter(is_living)?;
             Some(state.timeline().map_or(Time(0), |timeline| timeline.settled(certificate.header.time)))
         };
         let neighbours = self.neighbours(committee).into_iter().map(|(ring, _)| ring);

@@ -276,7 +276,8 @@ impl Pacemaker {
             .silence
             .note(now, now.since(self.last_heard_a_quorum(now).max(self.clocks.started) + HEARTBEAT));
         let own = ctx.delay.on_a_save(now, &self.committee);
-        self.clocks.delay = own.max(self.reported_delay(now)).max(self.clocks.silence.lately(now));
+        let reported = self.reported_delay(now).max(self.needed_delay(now));
+        self.clocks.delay = own.max(reported).max(self.clocks.silence.lately(now));
         // Large blocks would queue on our own link as its padding did, so we could do no better than a leader that sends them.
         let our_link = ctx.context.uplink.tcp.probe(self.others(), self.committee.faults());
         self.clocks.our_link = our_link;

@@ -250,6 +250,15 @@ impl Pacemaker {
         delays.into_iter().nth_back(self.committee.faults()).unwrap_or_default()
     }
 
+    /// The delay of the slowest member that every quorum needs, since others are silent or unfit. If it lies, it could as well
+    /// hold its votes back.
+    fn needed_delay(&self, now: Instant) -> Duration {
+        let fit = self.others().filter(|member| self.peers.fit_for(now, *member).is_some());
+        let mut delays = Vec::from_iter(fit.map(|member| self.peers.delay_of(now, member)));
+        delays.sort_unstable();
+        delays.get(self.committee.quorum() - 2).copied().unwrap_or_default()
+    }
+
     pub fn peers(&self) -> &Peers {
         &self.peers
     }

@@ -6,7 +6,7 @@
 use std::sync::Arc;
 
 use keel_execution::{Executed, LONGEST_GAP};
-use keel_machine::{Action, Branch, Dropped, RareEvent, Write};
+use keel_machine::{Action, Branch, Dropped, Event, Part, RareEvent, Write};
 use keel_proof::{Epoch, EpochChain, Hash, Header, QuorumCert};
 
 use super::Replica;
@@ -121,6 +121,10 @@ impl Replica {
                 cut(state).or_else(|| Some(Dropped::whole(state, ours.epoch.next())))
             });
             self.set_unlisted_aside(ctx, ours.epoch.next());
+            // Rule R1 may never end here, and rule S4 pins the project's chunks until the chunks part knows our versions.
+            if let Some(snapshot) = self.snapshot().filter(|_| !self.restart.is_done()) {
+                ctx.out.push(Action::Tell(Part::Chunks, Event::Certified { snapshot, blocks: Vec::new() }));
+            }
         }
         is_due
     }

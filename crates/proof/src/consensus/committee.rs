@@ -213,9 +213,11 @@ impl Committee {
         self.epoch > ended && (self.epoch.0 - ended.0) % EPOCHS_AN_ERA == 1
     }
 
-    /// Rule F6: whether this committee has taken back all the keys of another ring, whose split a recovery has dropped.
+    /// Rule F6: whether this committee shows that a recovery has dropped the split which made another ring.
+    ///
+    /// ⚠ Only that ring's first key counts. Later splits may divide its other keys, and so may its own.
     pub fn displaces(&self, other: &Self) -> bool {
-        self.ring != other.ring && self.era > other.era && self.range.covers(&other.range)
+        self.ring != other.ring && self.era > other.era && self.range.contains(&other.range.start)
     }
 
     /// The same ring in its next epoch, for the caller to amend.

@@ -121,3 +121,22 @@ fn the_children_of_a_server_that_stops_have_left_it_by_then() {
     }
     assert_eq!(sim.check(), Ok(()));
 }
+
+/// Rule L7. With one member off, every quorum needs the one whose syncs take seconds.
+#[test]
+fn a_ring_that_needs_a_member_with_a_slow_disk_keeps_its_leader() {
+    for seed in 0..6 {
+        let mut sim = Sim::new(seed, Shape::tolerating(1), Detail::Nothing);
+        sim.run_for(secs(3));
+        sim.slow_disk(ServerId(0), secs(2));
+        sim.run_for(secs(10));
+        sim.kill(ServerId(1 + seed as u32 % 3));
+        sim.run_for(secs(20));
+        sim.rare.clear();
+        for _ in 0..15 {
+            save(&mut sim, 2, 100);
+            read(&mut sim, 2, Recency::Fresh).unwrap();
+        }
+        assert_eq!(sim.rare.get(&RareEvent::DeposedLeader), None, "seed {seed}");
+    }
+}

@@ -3,7 +3,7 @@
 use keel_admin::LastCopies;
 use keel_client::Recency;
 use keel_machine::RareEvent;
-use keel_proof::{Blob, Condition, Hash, Outcome, ServerId, VersionNumber};
+use keel_proof::{Blob, Condition, Hash, Op, Outcome, ServerId, Setting, VersionNumber};
 use keel_sim::{Ask, Damage, Node, Sim, Told};
 use keel_wire::Message;
 use keel_wire::reads::ToReads;
@@ -289,4 +289,54 @@ fn a_member_that_skips_a_split_keeps_the_child_rings_files_until_it_has_copied_t
     sim.kill(ServerId(1));
     save(&mut sim, 0, 100);
     assert_eq!((sim.rare.get(&RareEvent::FoundStateDamaged).copied(), sim.check()), (None, Ok(())));
+}
+
+/// The last split leaves no ring that has all the keys of the second dropped one.
+#[test]
+fn a_dropped_child_ring_stays_stopped_after_a_split_within_its_keys() {
+    let mut sim = cluster(1, 1..4);
+    sim.run_for(secs(2));
+    sim.isolate(&[0, 4, 5, 6, 7, 8].map(|id| Node::Server(ServerId(id))));
+    let before = sim.rings();
+    ["e", "j"].into_iter().for_each(|at| crate::leavers::split_at(&mut sim, at));
+    let dropped =
+        sim.rings().into_iter().find(|it| !before.contains(it) && sim.range(*it).start.path == "j").unwrap();
+    sim.run_for(secs(12));
+    servers(1..4).into_iter().for_each(|server| sim.cut_power(server));
+    sim.reconnect();
+    recover(&mut sim, &servers(1..4)).unwrap();
+    servers(1..4).into_iter().for_each(|server| sim.start(server));
+    sim.run_for(secs(20));
+    let stopped_at = sim.final_position(ServerId(1), dropped);
+    crate::leavers::split_at(&mut sim, "p");
+    let job = sim.operate(async |operator| operator.announce(&operator.survey().await.rings[&RING]).await);
+    sim.finish(&job, JOB).unwrap().unwrap();
+    sim.run_for(secs(20));
+    assert_eq!(sim.final_position(ServerId(1), dropped), stopped_at, "the dropped ring certifies again");
+}
+
+#[test]
+fn a_member_of_a_dropped_child_ring_goes_on_collecting_its_projects_garbage() {
+    for is_alone in [false, true] {
+        let mut sim = cluster(1, 1..4);
+        sim.run_for(secs(2));
+        sim.call(0, Ask::Administer(sim.file(""), Op::Configure(vec![Setting::KeepVersions(Some(0))])));
+        drop_a_split(&mut sim, "m", 1);
+        let (old, spare) = (ServerId(1), sim.shape.spare(0));
+        crate::replace(&mut sim, vec![spare]);
+        assert!(sim.members(RING).contains(&old));
+        if is_alone {
+            servers(1..4).into_iter().for_each(|server| sim.kill(server));
+            sim.start(old);
+            sim.run_for(secs(20));
+        }
+        save(&mut sim, 2, 5_000_000);
+        sim.run_for(secs(5));
+        assert!(sim.disk_used(old) > 5_000_000);
+        save(&mut sim, 2, 100);
+        assert!(
+            sim.run_until(secs(800), |sim| sim.disk_used(old) < 1_000_000),
+            "it never collects: {is_alone}"
+        );
+    }
 }
