@@ -404,6 +404,7 @@ fn content_neither_floods_a_slow_link_nor_keeps_a_needed_member_from_voting() {
         assert!(sim.now() - began < secs(15), "a save took {:?}, with seed {seed}", sim.now() - began);
         sim.run_for(secs(130));
         assert!(sent.get() < 120 << 20, "{} MiB were sent for 100", sent.get() >> 20);
+        assert_eq!(sim.rare.get(&RareEvent::ChunkOverdue), None, "a source was given up for our own link");
         assert!(sim.holds_all(HOLDER));
     }
 }
