@@ -1,6 +1,6 @@
 # CL22: a worker's unclosed file was dropped, and the program exited with 0
 
-**State:** narrowed
+**State:** fixed
 
 ## How it showed
 
@@ -13,7 +13,7 @@ Workers end by `os._exit`, and pools ignore their codes.
 ## Fix
 
 A worker of `multiprocessing` appends to a file in its parent's memory, which the parent reads as it ends. That file exists once the parent has imported `keel`, or used `keel://`.
-If only the workers have, or they are no children of the program, there is still only the warning. That is CL22a.
+[CL22a](CL22a.md) has the case in which only the workers have.
 
 ## Cost
 

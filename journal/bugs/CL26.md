@@ -1,6 +1,6 @@
 # CL26: a failed `open_files` through a cache saved a part
 
-**State:** narrowed
+**State:** fixed
 
 ## How it showed
 
@@ -12,8 +12,7 @@ A model found it, testing the Python package.
 
 ## Fix
 
-`finished_cache_files` knows both.
-The second case is open, as CL26a: `finally: await to_thread(file.close)`. The closing thread has no exception, and nothing leads from it to the task that has. `with` is safe there.
+A cache's file is Keel's own writer: see [FP5](FP5.md). The second case is [CL26a](CL26a.md).
 
 ## Cost
 

@@ -12,7 +12,7 @@ The cache appended to its stale copy, and uploaded that with no condition.
 
 ## Fix
 
-Such an upload must begin with the latest version's bytes, and is conditional on that version. Mode `x` is conditional on absence.
+Such an upload must begin with the latest version's bytes, and is conditional on that version. Mode `x` is conditional on absence. [FP4](FP4.md) has replaced that comparison.
 
 ## Cost
 

@@ -1,6 +1,6 @@
 # CL9: a mapper and a cache took an outage for a missing file
 
-**State:** narrowed
+**State:** fixed
 
 ## How it showed
 
@@ -12,8 +12,7 @@ fsspec's `FSMap` and `exists` catch every exception.
 
 ## Fix
 
-`fs.get_mapper` gives a mapper of Keel's own.
-The caches' `exists`, and the mapper of `fsspec.get_mapper`, are fsspec's code with a bare `except`, which no exception passes. They stay open.
+Every mapper over Keel is Keel's own ([FP7](FP7.md)). A cache's `exists`, `isfile` and `isdir` are too ([FP5](FP5.md)), and catch only a missing file.
 
 ## Cost
 

@@ -1,6 +1,6 @@
 # FD1: a failed program saved a part, if a destructor in C closed its file
 
-**State:** narrowed
+**State:** fixed
 
 ## How it showed
 
@@ -13,7 +13,7 @@ A close counted as a destructor's only if a `__del__` was on the stack.
 ## Fix
 
 It also counts if a frame is at an instruction that calls nothing, such as the end of an `except`. Code runs there only because a reference was dropped.
-A destructor in C that runs under a call, as in `streams.clear()`, or at a function's return, still looks like a real close. That is FD1a.
+A destructor in C that runs under a call, as in `streams.clear()`, or at a function's return, is [FD1a](FD1a.md).
 
 ## Cost
 

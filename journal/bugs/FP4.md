@@ -1,6 +1,6 @@
-# FP4: an append through a cache still dropped lines
+# FP4: an append or `r+` through a cache dropped lines
 
-**State:** narrowed
+**State:** fixed
 
 ## How it showed
 
@@ -8,17 +8,16 @@ A model found it, trying to break the fix of [CL32](CL32.md).
 
 ## Cause
 
-That fix knew one of a cache's three ways to upload.
+The cache wrote to its own copy, however old. After `r+` any byte may differ, so the bytes could not show which version that was.
 
 ## Fix
 
-`finished_cache_files` gives the files of all three.
-Mode `r+` over a stale copy is open: any byte may differ, so the bytes cannot show which version it began with.
+[FP5](FP5.md)'s. Such a file begins with the latest version, and is saved only if that is still the latest. So a stale copy is no conflict any more, and `open_files` can append.
 
 ## Cost
 
-None.
+Each such open reads the file.
 
 ## Tests
 
-`test_an_append_through_a_cache_drops_nobodys_line`.
+`test_an_append_through_a_cache_drops_nobodys_line` and `test_a_save_while_a_cached_file_is_open_is_a_conflict`, in `python/tests/test_caches.py`.
