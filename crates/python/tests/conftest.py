@@ -15,7 +15,7 @@ def pytest_configure(config):
             del os.environ[name]
         demo = Demo()
         config.add_cleanup(demo.stop)
-        os.environ["KEEL_HOME"] = demo.profile
+        os.environ.update({name: it for name, it in demo.environment.items() if name.startswith(("KEEL_", "AWS_"))})
 
 
 @pytest.fixture

@@ -14,7 +14,8 @@ class Demo:
     def __init__(self, *options):
         command = ["keel", "demo", *options, "--", sys.executable, "-c", TELL]
         self.process = subprocess.Popen(command, text=True, stdin=subprocess.PIPE, stdout=subprocess.PIPE)
-        self.profile = json.loads(self.process.stdout.readline())["KEEL_HOME"]
+        self.environment = json.loads(self.process.stdout.readline())
+        self.profile = self.environment["KEEL_HOME"]
 
     def stop(self):
         self.process.communicate(timeout=120)
