@@ -5,6 +5,7 @@ its queues point into stacks that are gone. So the child never runs that copy. I
 global is new, and opens again whatever it goes on to use. journal/python.md has the other options.
 """
 
+import ctypes
 import importlib.machinery
 import importlib.util
 import mmap
@@ -50,8 +51,17 @@ with open(_native.__file__, "rb") as _file:
     _library = mmap.mmap(_file.fileno(), 0, access=mmap.ACCESS_READ)
 
 
+def file_in_memory(name: str) -> int:
+    """`os.memfd_create`, which conda's builds of Python lack."""
+    closes_on_exec = 1
+    descriptor: int = ctypes.CDLL(None, use_errno=True).memfd_create(name.encode(), closes_on_exec)
+    if descriptor < 0:
+        raise OSError(ctypes.get_errno(), os.strerror(ctypes.get_errno()))
+    return descriptor
+
+
 def _load_copy() -> ModuleType:
-    with open(os.memfd_create("keel"), "wb") as copy:
+    with open(file_in_memory("keel"), "wb") as copy:
         copy.write(_library)
         copy.flush()
         # The loader gives back the library that it has if it knows the path, and an ancestor may have used this number.

@@ -8,11 +8,11 @@ from pathlib import Path
 
 from . import _workers
 from ._errors import Local
-from ._process import PerProcess, native
+from ._process import PerProcess, file_in_memory, native
 
 # A worker's exit code reaches nobody, so it writes to this file of its parent's, which is only in memory.
 _REPORTS = "keel-unsaved"
-_reports, _importer = os.memfd_create(_REPORTS), os.getpid()
+_reports, _importer = file_in_memory(_REPORTS), os.getpid()
 
 # The addresses of the files that were dropped, and have not been written anew since.
 _dropped: PerProcess[set[str]] = PerProcess(set)

@@ -132,3 +132,9 @@ shutil.rmtree("keel")
 os.wait() if os.fork() else print(fs.exists(sys.argv[1]))
 """
     assert run(sys.executable, "-c", program, f"{project.name}/a", cwd=tmp_path) == b"True\n"
+
+
+def test_the_package_works_in_a_python_that_was_built_for_an_old_linux():
+    program = "import os; vars(os).pop('memfd_create', 0); import keel\n"
+    program += "os.wait() if os.fork() else print('demo' in keel.Keel().projects())"
+    assert run(sys.executable, "-c", program) == b"True\n"
