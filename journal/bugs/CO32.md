@@ -13,7 +13,10 @@ After a restart there was a second cause. The ring pins its range until the chun
 
 ## Fix
 
-A dropped ring's time does not count. Once its saves are being set aside, it tells the chunks part of its state in any case.
+Once the ring's saves are being set aside, its replica tells the chunks part so, and shows it the state in any case. From then on that ring's time holds no lease.
+With only that, the script still failed on the survivor. It had copied the dropped ring's state from the old members, and the ring's time never passed that copy's pin. So the ring's pins go too, even if it has no state.
+
+The first form went by the catalog's announcement. That can come before the replica has set anything aside, when a save that is not final has only its lease.
 
 ## Cost
 
@@ -21,4 +24,4 @@ None. The chunks of that state's versions stay, as rule F6 says.
 
 ## Tests
 
-`a_member_of_a_dropped_child_ring_goes_on_collecting_its_projects_garbage` in `sim/tests/seats/set_aside.rs`. Planted bugs: `dropped-ring-holds-every-lease` and `dropped-ring-pins-its-project-for-good`.
+`a_member_of_a_dropped_child_ring_goes_on_collecting_its_projects_garbage` in `sim/tests/seats/set_aside.rs`. Planted bugs: `dropped-ring-holds-every-lease`, `dropped-ring-keeps-its-last-pins` and `dropped-ring-pins-its-project-for-good`.

@@ -130,6 +130,7 @@ impl ChunkServer {
             Event::Lacking(ring, chunk) => self.ctx.mend(now, ring, chunk),
             Event::Directory(directory) => self.ctx.seats.directory = directory,
             Event::Behind { epoch_chain, .. } => self.purge.cancel(epoch_chain.committee().ring),
+            Event::Displaced(ring, epoch) => _ = self.ctx.seats.displaced.insert(ring, epoch),
             Event::Refill(order) => self.transfers.on_order(*order),
             Event::Left(epoch_chain) => {
                 self.transfers.leave(epoch_chain.committee().ring);

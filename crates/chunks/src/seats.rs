@@ -19,6 +19,8 @@ pub struct Seats {
     pub directory: Arc<Directory>,
     verifier: Verifier,
     snapshots: BTreeMap<RingId, Snapshot>,
+    /// See [`keel_machine::Event::Displaced`].
+    pub displaced: BTreeMap<RingId, keel_proof::Epoch>,
 }
 
 /// The other servers that may have a ring's content, each with the round trip to it (rule M6).
@@ -32,7 +34,7 @@ pub struct Holders {
 impl Seats {
     pub fn new(context: Context) -> Self {
         let Context { me, directory, verifier, .. } = context;
-        Self { me, directory, verifier, snapshots: BTreeMap::new() }
+        Self { me, directory, verifier, snapshots: BTreeMap::new(), displaced: BTreeMap::new() }
     }
 
     /// Moves a ring to a newer snapshot. Returns false if the ring must be reconciled afresh: this is its first
@@ -65,6 +67,12 @@ impl Seats {
     /// `None` before the ring's first header, and after this server has left it.
     pub fn get(&self, ring: RingId) -> Option<&Snapshot> {
         self.snapshots.get(&ring)
+    }
+
+    /// ⚠ The directory would tell us too soon. Until they are set aside, its last saves may have only their pins and leases.
+    pub fn is_displaced(&self, ring: RingId) -> bool {
+        let ours = self.displaced.get(&ring).zip(self.get(ring));
+        ours.is_some_and(|(epoch, snapshot)| snapshot.epoch_chain.committee().epoch <= *epoch)
     }
 
     /// The rings, in the order of their ids.
@@ -108,8 +116,7 @@ impl Seats {
     /// which the ring may take back (rule H5). A ring whose split was dropped saves nothing more, and its time stands still.
     pub fn settled_time(&self, committee: &Committee) -> Time {
         let settled = |ring| {
-            let is_living = |it: &&Snapshot| !self.directory.has_displaced(it.epoch_chain.committee());
-            let Snapshot { state, certificate, .. } = self.get(ring).filter(is_living)?;
+            let Snapshot { state, certificate, .. } = self.get(ring).filter(|_| !self.is_displaced(ring))?;
             Some(state.timeline().map_or(Time(0), |timeline| timeline.settled(certificate.header.time)))
         };
         let neighbours = self.neighbours(committee).into_iter().map(|(ring, _)| ring);

@@ -120,6 +120,9 @@ pub enum Event {
     /// Consensus to reads and chunks: the ring has certified a header in an epoch without this server, and this
     /// server is not trying to join. Delete the ring's data.
     Left(EpochChain),
+    /// From consensus to the chunks part: a recovery has dropped this child ring's split, and the store has been told to set its
+    /// saves aside. It saves nothing more in this epoch.
+    Displaced(RingId, keel_proof::Epoch),
     /// The driver to consensus: the server is about to stop. Resign as leader in every ring, and then report
     /// [`Notice::SteppedDown`].
     Stop,

@@ -50,6 +50,9 @@ use pass::{Pass, Purpose, STEPS};
 /// How many passes may be under way at once, so that a long pass holds up no other ring.
 const PASSES: usize = 4;
 
+/// The store releases pins by spans of under this length.
+const PIN_SPAN: Duration = Duration::from_secs(5);
+
 const SOON: Duration = Duration::from_secs(1);
 const AFTER_FAILURE: Duration = Duration::from_secs(30);
 
@@ -117,10 +120,10 @@ impl Reconciler {
         out: &mut Vec<Action>,
     ) {
         let Some(snapshot) = ctx.seats.get(ring) else { return };
-        out.push(Action::Write(Write::Unpin(
-            ring,
-            time.min(snapshot.certificate.header.time) - self.periods.grace,
-        )));
+        let time = time.min(snapshot.certificate.header.time);
+        // A dropped child ring's time never passes its last pins. A later ring with its id has later ones.
+        let before = if ctx.seats.is_displaced(ring) { time + PIN_SPAN } else { time - self.periods.grace };
+        out.push(Action::Write(Write::Unpin(ring, before)));
         if let (Some((before, counted)), Ok(released)) =
             (self.last.get(&ring), snapshot.state.released_bytes())
             && released.wrapping_sub(*before) > counted / RELEASED_ONE_IN

@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use keel_execution::{Executed, LONGEST_GAP};
 use keel_machine::{Action, Branch, Dropped, Event, Part, RareEvent, Write};
-use keel_proof::{Epoch, EpochChain, Hash, Header, QuorumCert};
+use keel_proof::{Epoch, EpochChain, Hash, Header, QuorumCert, Time};
 
 use super::Replica;
 use crate::ctx::Ctx;
@@ -121,9 +121,12 @@ impl Replica {
                 cut(state).or_else(|| Some(Dropped::whole(state, ours.epoch.next())))
             });
             self.set_unlisted_aside(ctx, ours.epoch.next());
+            ctx.out.push(Action::Tell(Part::Chunks, Event::Displaced(self.ring(), ours.epoch)));
             // Rule R1 may never end here, and rule S4 pins the project's chunks until the chunks part knows our versions.
             if let Some(snapshot) = self.snapshot().filter(|_| !self.restart.is_done()) {
                 ctx.out.push(Action::Tell(Part::Chunks, Event::Certified { snapshot, blocks: Vec::new() }));
+            } else if self.blocks.certificate().is_none() {
+                ctx.out.push(Action::Write(Write::Unpin(self.ring(), Time(u64::MAX))));
             }
         }
         is_due

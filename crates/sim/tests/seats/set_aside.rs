@@ -335,7 +335,9 @@ fn a_member_of_a_dropped_child_ring_goes_on_collecting_its_projects_garbage() {
         assert!(sim.disk_used(old) > 5_000_000);
         save(&mut sim, 2, 100);
         assert!(
-            sim.run_until(secs(800), |sim| sim.disk_used(old) < 1_000_000),
+            sim.run_until(secs(800), |sim| [old, ServerId(0)]
+                .iter()
+                .all(|it| sim.disk_used(*it) < 1_000_000)),
             "it never collects: {is_alone}"
         );
     }
