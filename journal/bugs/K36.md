@@ -32,3 +32,9 @@ No test shows the lost saves. The simulator has no scenario that joins full link
 The test now counts 182 saves with the move, and 246 without. The project's ring never reaches its handover in those 20 s, so no pause for a new epoch is the cause.
 From the time that the joiner has opened its replica, the ring saves about 10 a second, against up to 16. Its leader is deposed three times, for being late, and that also happens without the move.
 We take it that the joiner's copying and following share the members' full links with the proposals, but did not count those bytes. Ranking them lower would put off the move that ends the overload. No fix was built.
+
+## The bytes, counted
+
+After [FU4](FU4.md)'s fix, the joiner took 22 MB in those 20 s, about equally from all four members. In seed 2, 4.5 MB of that came from the leader, whose link carries 25 MB in that time.
+The six seeds saved 218, 224, 221, 186, 201 and 209 with the move, against 214, 247, 226, 251, 284 and 274. So the seeds differ among themselves by more than the tenth that the test allows.
+A joiner could pass over a source whose echoes are late, but a slow liar with prompt echoes would then get all its requests. That was not built.
