@@ -26,8 +26,7 @@ const CANNOT_RUN: u8 = 126;
 const NOT_FOUND: u8 = 127;
 
 /// The variables that some tool prefers to `AWS_ENDPOINT_URL`. Without its own, such a tool may turn to Amazon.
-const OTHER_ENDPOINTS: [&str; 5] =
-    ["AWS_ENDPOINT", "AWS_S3_ENDPOINT", "RCLONE_S3_ENDPOINT", "S3_ENDPOINT", "S3_ENDPOINT_URL"];
+const OTHER_ENDPOINTS: [&str; 4] = ["AWS_ENDPOINT", "AWS_S3_ENDPOINT", "RCLONE_S3_ENDPOINT", "S3_ENDPOINT"];
 
 /// Another store's settings that would override the gateway's, and the proxies that `no_proxy` does not turn off.
 const REMOVED: [&str; 12] = [
@@ -97,6 +96,8 @@ pub fn with_gateway(words: &[OsString], gateway: &Gateway) -> io::Result<Command
     for name in OTHER_ENDPOINTS.into_iter().filter(|name| env::var_os(name).is_some()) {
         command.env(name, gateway.url());
     }
+    // s5cmd reads no other.
+    command.env("S3_ENDPOINT_URL", gateway.url());
     // These two override the tools' files of configuration too.
     command.env("AWS_IGNORE_CONFIGURED_ENDPOINT_URLS", "false");
     if fsspec_has_an_endpoint() {

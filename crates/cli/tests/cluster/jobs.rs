@@ -57,6 +57,8 @@ fn no_variable_of_the_shell_leads_a_jobs_tools_to_another_host() {
         assert_eq!(value(name), value("AWS_ENDPOINT_URL"), "{name}");
     }
     assert_eq!(others.map(value), [None, Some(NO_ENDPOINT), None, None, Some("false")]);
+    let mut unset = cluster.keel(&["run", "sh", "-c", "test $S3_ENDPOINT_URL = $AWS_ENDPOINT_URL"]);
+    succeeds(unset.env_remove("S3_ENDPOINT_URL"));
 }
 
 #[test]

@@ -228,6 +228,17 @@ fn s3_shows_a_version_that_has_lost_its_bytes_as_unlike_any_copy() {
 }
 
 #[test]
+fn a_gateway_that_may_be_stale_shows_lost_bytes_too_and_still_needs_no_quorum() {
+    let mut cluster = recovered(restored(&["a-s"], true));
+    let words = ["s3", "--json", "--listen", "127.0.0.1:0", "--max-stale", "1h"];
+    succeeds(&mut cluster.keel("ada", &["ls", "keel://p"]));
+    let gateway = crate::s3::Gateway::run(cluster.keel("ada", &words));
+    eventually("it is shown as lost", || gateway.ask("GET /p?prefix=f", &[], "").1.contains(&"0".repeat(32)));
+    ["b-1", "c-1"].iter().for_each(|name| _ = cluster.stop(name, Signal::KILL));
+    assert_eq!(gateway.status("GET /p?prefix=f", &[], ""), 200);
+}
+
+#[test]
 fn a_sync_saves_again_a_file_whose_version_has_lost_its_bytes() {
     let cluster = recovered(restored(&["a-s"], true));
     fs::create_dir(cluster.path("work")).unwrap();
