@@ -18,7 +18,8 @@ A first sync now reports a conflict if a file's permissions differ and the desti
 The certified version has its parts' sizes in a label, so `certificate check --local` now cuts the local file at those too. A false label can only make the check fail, since the root still covers every byte.
 For a private file it reads the label from the opened version, and cuts and encrypts each part on its own, as the gateway did.
 
-**Open:** that check cannot match a joined file whose parts were copied from ranges, have over 16 runs of sizes, or were encrypted under different keys. Those need the indexes in the certificate.
+That left files whose parts were copied from ranges, had over 16 runs of sizes or were encrypted under different keys, and those that a mount had changed. So a certificate now lists the runs of its file's chunks, unless it is a plain file that is cut as usual.
+Four bytes of a private chunk's hash tell which key to try. The labels serve only certificates of earlier formats. An export fetches the file's indexes, and a private file's certificate grows by 24 characters for each chunk.
 
 A sync now notes each request before it sends it, as a watch already did, and so knows its own saves after a kill. That costs one write for each file, which is not synced.
 The conflict stays after a power cut, and after a killed download, and P64 allows it: "A killed sync at worst causes a conflict." Recording each copy before it is made would be worse. Let a download be recorded, and killed before its rename.
@@ -32,6 +33,7 @@ A first sync between copies that were made under different umasks may need `--fo
 
 `sync::a_first_sync_does_not_undo_a_newer_change_of_permissions` in `cli/tests/cluster`. Planted: `first-sync-undoes-a-chmod`.
 `s3::the_certificate_of_a_file_that_was_joined_from_parts_matches_its_bytes`. Planted: `certificate-ignores-where-parts-end`.
-`s3::the_certificate_of_a_private_file_that_was_joined_from_parts_matches_its_bytes`. Planted: `private-certificate-ignores-where-parts-end`.
+`s3::the_certificate_of_a_private_file_that_was_joined_from_parts_matches_its_bytes`.
+`folders::documents::a_certificate_matches_a_file_however_it_was_cut_and_under_whichever_keys`. Planted: `certificate-lists-no-chunks` and `private-certificate-tries-one-key`.
 `sync::an_upload_that_is_killed_meets_no_conflict_with_its_own_saves`.
 `sync::a_sync_that_was_killed_before_it_recorded_a_copy_meets_no_conflict_later` is expected to fail. It leaves what a power cut does.

@@ -54,7 +54,7 @@ pub use files::ledger::{Cap, Ledger, Setting, Settings};
 pub use files::moves::{Move, PATH_LABEL};
 pub use files::query::{Answer, Found, Listed, Proof, Query};
 pub use files::request::{Condition, Entry, Op, Outcome, Refusal, Request, RequestKey, Right, SignedRequest};
-pub use files::save_proof::{ProvenName, ProvenSave, SaveProof};
+pub use files::save_proof::{ChunkRun, ProvenName, ProvenSave, SaveProof};
 pub use files::version::{Metadata, Restored, SealedKeys, SealedVersion, StackInfo, Version, Versioning};
 pub use files::{
     call, citation, first_rules, guard, overlap, propagation, publication, records, removal, room, snapshot,

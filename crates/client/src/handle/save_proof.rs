@@ -32,11 +32,17 @@ impl User {
             return Err(Error::folder_has_no_certificate());
         }
         let user = self.in_the_present();
-        until_sound(
+        let proof = until_sound(
             || user.gather_save_proof(name, key, number),
             |proof| self.verifier().save_proof(proof).map(drop),
         )
-        .await
+        .await?;
+        let chunks = match Box::pin(user.chunk_runs(key, number)).await {
+            // The proof holds without the bytes, and without the project's key.
+            Err(Error::BytesLost(_) | Error::Privacy(_) | Error::Invalid(_)) => Vec::new(),
+            runs => runs?,
+        };
+        Ok(SaveProof { chunks, ..proof })
     }
 
     async fn gather_save_proof(
@@ -56,6 +62,7 @@ impl User {
             project,
             ring,
             request: Some(request),
+            chunks: Vec::new(),
             path: key.path.clone(),
             number,
             answer,

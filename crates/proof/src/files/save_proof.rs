@@ -28,16 +28,43 @@ pub struct SaveProof {
     pub ring: Option<Fact>,
     /// The [`crate::Op::Attest`] whose outcome the answer proves. `None` in a file of an earlier format.
     pub request: Option<Request>,
+    /// How the version's bytes are cut, if that cannot be worked out from them. A false run can only make a file fail to
+    /// match, since the root covers every byte.
+    pub chunks: Vec<ChunkRun>,
     pub path: String,
     pub number: VersionNumber,
     pub answer: Answer,
 }
 
+/// Chunks of one size that follow each other in a file.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct ChunkRun {
+    pub size: u32,
+    pub count: u32,
+    /// The start of a private chunk's hash, which tells by which of the project's keys it is encrypted. Otherwise 0.
+    pub tag: u32,
+}
+
+#[derive(Default, PartialEq)]
+struct Asked(Option<Request>, Vec<ChunkRun>);
+
+impl BorshSerialize for Asked {
+    fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
+        extension::write(&self.0, &self.1[..], writer)
+    }
+}
+
+impl BorshDeserialize for Asked {
+    fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
+        extension::read(reader).map(|(request, chunks)| Self(request, chunks))
+    }
+}
+
 impl BorshSerialize for SaveProof {
     fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
-        let Self { founding, project, ring, request, path, number, answer } = self;
+        let Self { founding, project, ring, request, chunks, path, number, answer } = self;
         (founding, project).serialize(writer)?;
-        extension::write(ring, request.as_ref(), writer)?;
+        extension::write(ring, Asked(request.clone(), chunks.clone()), writer)?;
         (path, number, answer).serialize(writer)
     }
 }
@@ -45,9 +72,9 @@ impl BorshSerialize for SaveProof {
 impl BorshDeserialize for SaveProof {
     fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
         let (founding, project) = BorshDeserialize::deserialize_reader(reader)?;
-        let (ring, request) = extension::read(reader)?;
+        let (ring, Asked(request, chunks)) = extension::read(reader)?;
         let (path, number, answer) = BorshDeserialize::deserialize_reader(reader)?;
-        Ok(Self { founding, project, ring, request, path, number, answer })
+        Ok(Self { founding, project, ring, request, chunks, path, number, answer })
     }
 }
 
@@ -99,7 +126,7 @@ impl Verifier {
     /// Verifies a certificate file. The caller must still check that the founding document's hash is the id of the
     /// cluster that it trusts.
     pub fn save_proof(&self, save_proof: &SaveProof) -> Result<Verified<ProvenSave>, Invalid> {
-        let SaveProof { founding, project, ring, request, path, number, answer } = save_proof;
+        let SaveProof { founding, project, ring, request, path, number, answer, .. } = save_proof;
         let InProject { project, held, committee, certificate } =
             self.in_project(founding, project, ring.as_ref(), answer)?;
         let query = Query::Version(Key::new(project.id, path), *number);

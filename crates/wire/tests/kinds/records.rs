@@ -491,6 +491,7 @@ fn administration(pins: &mut Pins) {
         project: fact(),
         ring: Some(fact()),
         request: None,
+        chunks: Vec::new(),
         path: name(),
         number: NUMBER,
         answer,

@@ -119,7 +119,7 @@ pub fn check(Check { file, local, cluster }: &Check, options: &Options) -> Resul
         return mismatch(format!("the certificate is of no file's bytes. It proves {fact}"));
     }
     if let Some(path) = local
-        && !is_of_file(&proven, &save_proof.path, path, options)?
+        && !is_of_file(&proven, &save_proof, path, options)?
     {
         return mismatch(format!(
             "the certificate is sound, but it is not shown to be of {}",
@@ -132,13 +132,20 @@ pub fn check(Check { file, local, cluster }: &Check, options: &Options) -> Resul
 /// Whether the local file has the proven version's bytes. It needs no profile, unless the project is private.
 fn is_of_file(
     ProvenSave { project, version, .. }: &ProvenSave,
-    saved_at: &str,
+    SaveProof { path: saved_at, chunks, .. }: &SaveProof,
     path: &Path,
     options: &Options,
 ) -> Result<bool> {
     let unreadable = || format!("cannot read {}", path.display());
     if !project.id.is_private() {
-        let matches = |parts: &[u64]| Ok(Some(content_of(path, parts)?) == version.content);
+        if !chunks.is_empty() {
+            let sizes =
+                chunks.iter().flat_map(|run| std::iter::repeat_n(run.size.into(), run.count as usize));
+            return Ok(Some(content_of(path, sizes).with_context(unreadable)?) == version.content);
+        }
+        let matches = |parts: &[u64]| {
+            Ok(Some(content_of(path, parts.iter().copied().filter(|size| *size > 0))?) == version.content)
+        };
         return matches_in_parts_or_whole(&version.metadata, matches).with_context(unreadable);
     }
     let open = || {
@@ -148,11 +155,15 @@ fn is_of_file(
     let (opened, user) =
         open().context("a private file can be compared only in a profile that has read it")?;
     let Some((content, stored)) = opened.content.zip(version.content) else { return Ok(false) };
+    if !chunks.is_empty() {
+        let matches = |file| user.is_content_in_runs(project.id, (content, stored), chunks, file);
+        return File::open(path).and_then(matches).with_context(unreadable);
+    }
     let matches = |parts: &[u64]| user.is_content_of(project.id, content, stored, parts, File::open(path)?);
     matches_in_parts_or_whole(&opened.metadata, matches).with_context(unreadable)
 }
 
-/// Tries the sizes of parts that the metadata gives, and then none. A copy of a joined file keeps its labels, and may
+/// For a certificate that lists no chunks, as one of an earlier format. Tries the sizes of parts that the metadata gives, and then none. A copy of a joined file keeps its labels, and may
 /// have been cut anew.
 fn matches_in_parts_or_whole(
     metadata: &Metadata,
@@ -162,16 +173,19 @@ fn matches_in_parts_or_whole(
 }
 
 /// The content of all of a file, if it begins with parts of these sizes.
-fn content_of(path: &Path, parts: &[u64]) -> std::io::Result<Content> {
+fn content_of(path: &Path, parts: impl Iterator<Item = u64>) -> std::io::Result<Content> {
     let (mut file, mut builder, mut bytes) =
         (File::open(path)?, Builder::default(), vec![0; CHUNK_BYTES as usize]);
-    for size in parts.iter().chain([&u64::MAX]) {
-        let (mut part, mut is_first) = (file.by_ref().take(*size), true);
+    for size in parts.chain([u64::MAX]) {
+        let (mut part, mut is_first) = (file.by_ref().take(size), true);
         while let length @ 1.. = part.read(&mut bytes)? {
             if std::mem::take(&mut is_first) {
                 builder.cut(&mut Vec::new());
             }
             builder.push(&bytes[..length], &mut Vec::new());
+        }
+        if is_first {
+            break;
         }
     }
     Ok(builder.finish(&mut Vec::new()))

@@ -42,3 +42,36 @@ fn an_export_that_cannot_write_leaves_the_old_certificate() {
          done",
     );
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_certificate_matches_a_file_however_it_was_cut_and_under_whichever_keys() {
+    use keel_client::{Pick, Recency};
+    use keel_proof::{Condition, Key};
+    let cluster = Cluster::start();
+    let shell = Shell::new(&cluster);
+    shell.script(
+        "seq 500000 > a; seq 2 500001 > b; keel project create trial --private; keel cp a b keel://demo/; keel cp a keel://trial/
+         other=$(keel admin keygen other.key); keel share trial $other; keel unshare trial $other; keel cp b keel://trial/
+         (tail -c +8 a; head -c 2500000 b) > joined; sed s/499999/499990/ joined > changed; cat joined b > longer",
+    );
+    let user = shell.profile.connect().unwrap().with_patience(crate::harness::PATIENCE);
+    for name in ["demo", "trial"] {
+        let (project, mut ranges) = (user.project(name, Recency::Fresh).await.unwrap().id, Vec::new());
+        for (part, range) in [("a", 7..u64::MAX), ("b", 0..2_500_000)] {
+            let found = user.stat(&Key::new(project, part), Pick::Latest, Recency::Fresh).await.unwrap();
+            ranges.push((found.value.unwrap().content.unwrap(), range));
+        }
+        let key = Key::new(project, "joined");
+        let staged = user.stage_joined(&key, &ranges, &key).await.unwrap();
+        let update = user.prepare_staged(&key, staged, Condition::Always, Default::default()).await.unwrap();
+        user.submit(&update).await.unwrap();
+        shell.script(&format!(
+            "keel certificate export keel://{name}/joined cert; keel certificate check cert --local joined"
+        ));
+        for other in ["changed", "longer"] {
+            shell.fails(&format!("certificate check cert --local {other}"), 7, "not shown to be of");
+        }
+        let (top, id) = (env!("CARGO_MANIFEST_DIR"), shell.profile.directory().cluster);
+        shell.script(&format!("python3 -B {top}/../../spec/verify_certificate.py cert {id}"));
+    }
+}

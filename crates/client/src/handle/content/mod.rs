@@ -5,6 +5,7 @@ mod draft;
 mod growth;
 mod indexes;
 mod join;
+mod runs;
 mod sparse;
 mod survival;
 mod upload;
