@@ -21,8 +21,11 @@ For a private file it reads the label from the opened version, and cuts and encr
 That left files whose parts were copied from ranges, had over 16 runs of sizes or were encrypted under different keys, and those that a mount had changed. So a certificate now lists the runs of its file's chunks, unless it is a plain file that is cut as usual.
 Four bytes of a private chunk's hash tell which key to try. The labels serve only certificates of earlier formats. An export fetches the file's indexes, and a private file's certificate grows by 24 characters for each chunk.
 
-A sync now notes each request before it sends it, as a watch already did, and so knows its own saves after a kill. That costs one write for each file, which is not synced.
-The conflict stays after a power cut, and after a killed download, and P64 allows it: "A killed sync at worst causes a conflict." Recording each copy before it is made would be worse. Let a download be recorded, and killed before its rename.
+A sync now notes each request before it sends it, as a watch already did, and so knows its own saves after a kill. The notes are synced, once for all the jobs that are ready, so they outlast a power cut.
+A download notes each version before it fetches it. If the local file then has a noted version's bytes, it counts as recorded.
+
+**Open:** if the user edits a file that a killed download wrote in its last second, the next upload reports a conflict. P64 allows that: "A killed sync at worst causes a conflict." No fix is possible, since a rename and a note are two steps, and an editor that
+replaces the file leaves no trace of which version it read. Recording each copy before it is made would be worse. Let a download be recorded, and killed before its rename.
 The user edits the old local file, and the next upload takes that for an edit of the new version, which it replaces.
 
 ## Cost
@@ -35,5 +38,5 @@ A first sync between copies that were made under different umasks may need `--fo
 `s3::the_certificate_of_a_file_that_was_joined_from_parts_matches_its_bytes`. Planted: `certificate-ignores-where-parts-end`.
 `s3::the_certificate_of_a_private_file_that_was_joined_from_parts_matches_its_bytes`.
 `folders::documents::a_certificate_matches_a_file_however_it_was_cut_and_under_whichever_keys`. Planted: `certificate-lists-no-chunks` and `private-certificate-tries-one-key`.
-`sync::an_upload_that_is_killed_meets_no_conflict_with_its_own_saves`.
-`sync::a_sync_that_was_killed_before_it_recorded_a_copy_meets_no_conflict_later` is expected to fail. It leaves what a power cut does.
+`sync::an_upload_that_is_killed_meets_no_conflict_with_its_own_saves` and `a_download_that_is_killed_meets_no_conflict_with_what_it_wrote`. Planted: `a-killed-download-forgets-what-it-wrote`.
+`sync::a_sync_that_was_killed_before_it_recorded_a_copy_meets_no_conflict_later` is expected to fail. It leaves a copy with no record, and then edits it.

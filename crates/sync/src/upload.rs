@@ -6,8 +6,8 @@ use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicBool, Ordering};
 
 use anyhow::{Context, Result, ensure};
-use keel_client::{Attributes, Error, Kind, Md5, SignedUpdate, Staged, Timestamp, User};
-use keel_proof::{Condition, Key, Metadata, Outcome, VersionNumber};
+use keel_client::{Attributes, Error, Kind, Md5, Staged, Timestamp, User};
+use keel_proof::{Condition, Key, Metadata, Outcome, RequestId, VersionNumber};
 use tokio::io::AsyncRead;
 
 use crate::done::without_proof;
@@ -101,17 +101,17 @@ pub async fn upload(
     condition: Condition,
     labels: &Metadata,
 ) -> Result<Copied> {
-    upload_noting(user, source, to, condition, labels, |_| Ok(())).await
+    upload_noting(user, source, to, condition, labels, |_| async { Ok(()) }).await
 }
 
 /// As [`upload`], and calls `note` before each request is sent.
-pub(crate) async fn upload_noting(
+pub(crate) async fn upload_noting<Noted: Future<Output = Result<(), Error>>>(
     user: &User,
     source: &Source,
     to: &Remote,
     condition: Condition,
     labels: &Metadata,
-    note: impl Fn(&SignedUpdate) -> Result<(), Error>,
+    note: impl Fn(RequestId) -> Noted,
 ) -> Result<Copied> {
     let (key, mut md5) = (to.key(), Md5::default());
     let (staged, state) = source.stage(user, &key, &mut md5).await?;
@@ -134,7 +134,7 @@ pub(crate) async fn upload_noting(
     let save = |condition, labels| async move {
         let submit = async {
             let update = user.prepare_staged(key, staged.clone(), condition, labels).await?;
-            note(&update)?;
+            note(update.request_key().id).await?;
             user.submit(&update).await
         };
         submit.await.inspect_err(|_| has_save_failed.store(true, Ordering::Relaxed))

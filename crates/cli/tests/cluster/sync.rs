@@ -164,6 +164,20 @@ fn an_upload_that_is_killed_meets_no_conflict_with_its_own_saves() {
     }
 }
 
+#[test]
+fn a_download_that_is_killed_meets_no_conflict_with_what_it_wrote() {
+    // A record that is put back leaves what a kill does. The notes stay in the file that is open, until that is replaced.
+    Shell::new(&Cluster::start()).script(
+        "mkdir d; echo 1 | tee d/changed d/edited d/1 > d/2; keel cp -r d keel://demo/d; keel sync keel://demo/d here
+         record=$(echo $KEEL_HOME/syncs/*.lock); record=${record%.lock}; cp $record before; touch $record.sent; exec 3< $record.sent
+         echo 2 | tee d/changed d/edited d/new > d/deleted; keel cp -r d keel://demo/d; keel sync keel://demo/d here
+         cp before $record; cat <&3 > notes; cp notes $record.sent
+         echo 3 | tee d/changed d/edited > d/new; keel cp -r d keel://demo/d; keel rm keel://demo/d/deleted; echo mine > here/edited
+         keel sync --delete keel://demo/d here && exit 1; test $? = 4
+         test \"$(cat here/[a-z]* | xargs)\" = '3 mine 3'",
+    );
+}
+
 // Known issue K17.
 #[test]
 #[should_panic(expected = "no sync has copied it")]

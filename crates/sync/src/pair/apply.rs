@@ -6,13 +6,13 @@ use std::collections::BTreeSet;
 
 use anyhow::{Context, Result};
 use futures_util::{StreamExt, TryStreamExt, stream};
-use keel_client::{Class, Error, Kind, SignedUpdate, User, WHOLE, printable};
+use keel_client::{Class, Error, Kind, User, WHOLE, printable};
 use keel_proof::content::Content;
-use keel_proof::{Condition, Metadata, Op};
+use keel_proof::{Condition, Metadata, Op, RequestId};
 
 use super::judge::Action;
 use super::plan::{AT_ONCE, Plan, Removal, Update};
-use super::record::Agreed;
+use super::record::{Agreed, fetch_of};
 use super::{Pair, Report, Step};
 use crate::done::without_proof;
 use crate::listing::folders_above;
@@ -178,7 +178,7 @@ impl Applier<'_> {
         to: &Remote,
     ) -> Result<Copied> {
         let condition = self.condition(old.as_ref());
-        let note = |update: &SignedUpdate| self.note_sent(&name, update);
+        let note = |request| self.note_sent(&name, request);
         let save =
             async |source| upload_noting(self.user(), &source, to, condition, &Metadata::new(), note).await;
         if let (Action::SetAttributes(content), Some(Entry::Keel(old))) = (action, old) {
@@ -197,6 +197,7 @@ impl Applier<'_> {
         let file = source.stored().context("there is nothing to copy")?;
         let attributes = file.attributes();
         let path = self.local_path(&name, attributes.kind).with_context(|| file.address.to_string())?;
+        self.note_sent(&name, fetch_of(file.request)).await?;
         // ⚠ A file's other names must not change with it.
         let action = match (action, &old) {
             (Action::SetAttributes(content), Some(Entry::Local(old))) if old.has_other_names => {
@@ -274,7 +275,7 @@ impl Applier<'_> {
             Entry::Keel(file) => {
                 let delete = Op::Delete { condition: self.condition(Some(&entry)) };
                 let update = self.user().prepare(file.key.clone(), delete)?;
-                self.note_sent(&name, &update)?;
+                self.note_sent(&name, update.request_key().id).await?;
                 let outcome = self.user().submit(&update).await;
                 if outcome.as_ref().is_ok_and(|it| matches!(it.value, keel_proof::Outcome::Absent(_))) {
                     return Ok(Done::Absent(file.address.clone()));
@@ -323,8 +324,11 @@ impl Applier<'_> {
         self.pair.record.borrow_mut().note(name, agreed);
     }
 
-    fn note_sent(&self, name: &str, update: &SignedUpdate) -> Result<(), Error> {
-        let noted = self.pair.record.borrow_mut().sent.note(name, update.request_key().id);
+    async fn note_sent(&self, name: &str, request: RequestId) -> Result<(), Error> {
+        let noted = self.pair.record.borrow_mut().sent.note(name, request);
+        // One sync serves all the jobs that are ready.
+        tokio::task::yield_now().await;
+        let noted = noted.and_then(|()| self.pair.record.borrow_mut().sent.sync());
         noted.map_err(Error::io("cannot write the sync's record"))
     }
 

@@ -13,7 +13,7 @@ use keel_proof::{Era, Key, VersionNumber};
 use tokio::sync::OnceCell;
 
 use super::Options;
-use super::record::{Agreed, Record};
+use super::record::{Agreed, Record, fetch_of};
 use crate::local::Disks;
 use crate::stored::keeps_long_enough;
 use crate::{Conflict, Entry, Lack, Remote, State, Stored};
@@ -212,6 +212,9 @@ impl Judge<'_> {
     /// What the record would say, had it got the answer to each request that a sync has sent for this name.
     async fn last_done(&self, name: &str, at_destination: Option<&Entry>) -> Result<Option<Agreed>> {
         let last = self.last(name);
+        if let Some(local @ Entry::Local(_)) = at_destination {
+            return Ok(Box::pin(self.last_fetched(name, local, last)).await?.or(last));
+        }
         let Some((to, sent)) = self.destination.zip(self.record.sent.since(name)) else { return Ok(last) };
         let saved = |destination: State| Agreed {
             source: State::new(destination.attributes, destination.content),
@@ -246,6 +249,34 @@ impl Judge<'_> {
             return Ok(Some(saved(unknown)));
         }
         Ok(last)
+    }
+
+    /// The version that a killed download has put at this name, if its bytes are still there.
+    async fn last_fetched(&self, name: &str, local: &Entry, last: Option<Agreed>) -> Result<Option<Agreed>> {
+        let Some(from) = self.record.sent.since(name).and(self.source).map(|top| top.join(name)) else {
+            return Ok(None);
+        };
+        let (recorded, mut before) = (last.and_then(|last| last.source.version), None);
+        loop {
+            let mut page =
+                self.user.history(&from.key(), before, HISTORY_PAGE, Recency::NEVER_BACKWARD).await?.value;
+            page.retain(|it| Some(it.number) > recorded);
+            let Some(oldest) = page.last() else { return Ok(None) };
+            before = Some(oldest.number);
+            page.retain(|it| self.record.sent.has(name, fetch_of(it.request)));
+            for file in page.into_iter().filter_map(|it| Stored::of(from.address.clone(), from.project, it)) {
+                let source = file.state();
+                // With other permissions, the file may have had these bytes before.
+                if !source.attributes.mode_differs(local.attributes())
+                    && local.shared_content(&Entry::Keel(file), self.user).await?.is_some()
+                {
+                    return Ok(Some(Agreed {
+                        source,
+                        destination: State::new(source.attributes, source.content),
+                    }));
+                }
+            }
+        }
     }
 
     fn last(&self, name: &str) -> Option<Agreed> {

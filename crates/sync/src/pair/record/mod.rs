@@ -26,6 +26,7 @@ mod unmarked;
 
 use holds::Holds;
 use sent::Sent;
+pub use sent::fetch_of;
 
 /// The records' folder in the profile. A record's name is the hash of its two folders, with `NAME_DOMAIN`.
 const FOLDER: &str = "syncs";
