@@ -12,7 +12,8 @@ A save takes a lease on its file for an instant, to learn whether it has a write
 
 ## Fix
 
-None. The lease is now given up by the very next call, which leaves the bug. Three ways to do without it were weighed, and not built:
+Narrowed. The lease is given up by the very next call. A file that changed in the last 3 s gets none, and is read twice, which also keeps a disk with coarse times from hiding a second write. So a program that is at work on a file is not disturbed by a `cp`, a `publish` or a single `sync`.
+The first `O_NONBLOCK` open of a file that was at rest can still fail. Three ways to do without it were weighed, and not built:
 
 - Treat every file as [another user's](XC1a.md). Each file of the last hour is then hashed twice, and read by each sync. And a direct write that stalls for over an hour would again be half saved for good.
 - Search `/proc` for writers. That misses other containers, and costs far more than the save of a small file.
@@ -22,7 +23,7 @@ The lease is the only proof that a file has no writer, and what it prevents is a
 
 ## Cost
 
-None.
+A file that is saved within 3 s of its last change is hashed twice.
 
 ## Tests
 

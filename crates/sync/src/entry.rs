@@ -349,6 +349,6 @@ fn open(path: &Path) -> rustix::io::Result<OwnedFd> {
     rustix::fs::open(path, OFlags::RDONLY | OFlags::NONBLOCK | OFlags::CLOEXEC, Mode::empty())
 }
 
-fn is_over_a_tick_ago(time: Timestamp) -> bool {
+pub(crate) fn is_over_a_tick_ago(time: Timestamp) -> bool {
     time.seconds < Timestamp::from(keel_net::now()).seconds - TICK_SECONDS
 }

@@ -14,6 +14,7 @@ use rustix::fs::SeekFrom;
 use super::walk::IN_MEMORY;
 use super::write::open_file;
 use crate::LocalPath;
+use crate::entry::is_over_a_tick_ago;
 
 /// The `statfs` types of NFS, CIFS and SMB 2, which may refuse a lease on a file that nobody has open.
 const REMOTE: [u32; 3] = [0x6969, 0xff53_4d42, 0xfe53_4d42];
@@ -62,7 +63,10 @@ impl LocalPath {
 /// begins, and not when it ends. So this first waits for a buffered write that is under way. Nothing lets a reader wait for
 /// a direct one, or for another machine's.
 pub(crate) fn may_change_unseen(file: &File) -> bool {
-    let writer = by_lease(file, &try_lease(file));
+    // A file that has just changed may do so again within the same tick, and a lease could make that writer's `open` fail.
+    let is_busy =
+        !file.metadata().is_ok_and(|it| is_over_a_tick_ago(Timestamp { seconds: it.ctime(), nanos: 0 }));
+    let writer = if is_busy { Writer::Found } else { by_lease(file, &try_lease(file)) };
     // A writer that is about to open the file must not wait for what follows.
     _ = control(file, libc::F_SETLEASE, libc::F_UNLCK);
     if writer != Writer::Absent {
@@ -142,6 +146,14 @@ pub(super) mod tests {
     thread_local! {
         /// Hides every writer from this thread, as if it were on another machine.
         pub static IS_BLIND: Cell<bool> = const { Cell::new(false) };
+    }
+
+    #[test]
+    fn a_file_that_has_just_changed_is_not_at_rest_even_with_no_writer() {
+        let path = tempfile::NamedTempFile::new().unwrap().into_temp_path();
+        let file = File::open(&path).unwrap();
+        let changed = Timestamp { seconds: file.metadata().unwrap().ctime(), nanos: 0 };
+        assert!(may_change_unseen(&file) || is_over_a_tick_ago(changed));
     }
 
     #[test]
