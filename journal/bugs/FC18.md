@@ -18,7 +18,7 @@ The tester proposed to restart the wait whenever an awaited name goes. But then 
 
 ## Cost
 
-A few lookups for each move. A second move by `ln` and `rm`, or by way of an unwatched folder, has no paired notices, and still counts as a later change.
+A few lookups for each move. A second move by `ln` and `rm`, or by way of an unwatched folder, has no paired notices: see [FC18a](FC18a.md).
 
 ## Tests
 

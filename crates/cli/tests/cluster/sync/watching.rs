@@ -492,3 +492,21 @@ fn no_name_is_both_a_file_and_a_folder_while_deletes_wait() {
     eventually("the new file has come", || in_keel(&shell, "d/folder").is_some());
     assert_eq!(in_keel(&shell, "d/folder/part"), None);
 }
+
+#[test]
+fn a_file_keeps_its_old_name_while_it_waits_however_it_is_moved_on() {
+    let cluster = Cluster::start();
+    let shell = Shell::new(&cluster);
+    shell.write("a/first", "1");
+    let _up = watch(&shell, "up", "--every 1h --delete a keel://demo/d");
+    // A new link is never closed, so it waits for its turn.
+    for (turn, change) in
+        ["ln a/first a/second; rm a/first; sleep 2", "ln a/second a/third; rm a/second; sleep 10"]
+            .iter()
+            .enumerate()
+    {
+        shell.script(change);
+        pass_a_round(&shell, &turn.to_string());
+    }
+    assert!(["d/first", "d/second", "d/third"].iter().any(|name| in_keel(&shell, name).is_some()));
+}

@@ -8,6 +8,7 @@ mod schedule;
 mod view;
 
 use std::collections::BTreeSet;
+use std::path::PathBuf;
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, anyhow, ensure};
@@ -18,6 +19,7 @@ use crate::growing::Changed;
 use crate::scope::Scope;
 use crate::{Entry, Excludes, Exclusions, Listing, LocalEntry, OutwardLink};
 use held::{Held, Planned};
+use notices::Origin;
 use schedule::{Event, Names, Schedule, next_try};
 use view::{View, list_both};
 
@@ -42,6 +44,8 @@ pub struct Watch<'a> {
 /// The source, and what is known to have changed there.
 struct Changes {
     source: View,
+    /// The local folder.
+    top: PathBuf,
     excludes: Excludes,
     schedule: Schedule,
     next_scan: Instant,
@@ -73,6 +77,7 @@ impl<'a> Watch<'a> {
         let now = Instant::now();
         let changes = Changes {
             source,
+            top: pair.top.as_ref().map(|top| top.to_path()).unwrap_or_default(),
             excludes: pair.options.excludes.clone(),
             schedule: Schedule::new(every),
             next_scan: now,
@@ -231,9 +236,17 @@ impl Changes {
     fn read_notices(&mut self) -> Result<()> {
         let (View::Local(Some(notices)), now) = (&mut self.source, Instant::now()) else { return Ok(()) };
         // A notice's name may be a file's or a folder's.
-        let note = |name: String, event, moved_from: Option<&str>| {
+        let note = |name: String, event, origin: Option<Origin>| {
             if !(self.excludes.cover(&name) && self.excludes.cover(&format!("{name}/"))) {
-                let since = moved_from.and_then(|old| self.schedule.oldest_at(old));
+                let since = match origin {
+                    Some(Origin::Moved(old)) if !self.excludes.cover(old) => self.schedule.oldest_at(old),
+                    // It may have had any other name since it was born.
+                    Some(_) => self.schedule.oldest_of_all().and_then(|oldest| {
+                        let born = self.top.join(&name).symlink_metadata().ok()?.created().ok()?;
+                        Some(now - born.elapsed().ok()?.min(now - oldest))
+                    }),
+                    None => None,
+                };
                 self.schedule.note(name, event, since.unwrap_or(now));
             }
         };

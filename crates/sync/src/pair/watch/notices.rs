@@ -15,6 +15,12 @@ use crate::LocalPath;
 
 const BUFFER_BYTES: usize = 16 * 1024;
 
+pub enum Origin<'a> {
+    Moved(&'a str),
+    /// A new file, a hard link, or a move from a folder that is not watched.
+    Unknown,
+}
+
 pub struct Notices {
     queue: OwnedFd,
     /// The names of each watched folder. One that links lead to can have several.
@@ -44,8 +50,8 @@ impl Notices {
         }
     }
 
-    /// Passes on the notices that have come, with a moved name's old one. Returns false if the kernel has dropped some.
-    pub fn read(&mut self, mut note: impl FnMut(String, Event, Option<&str>)) -> io::Result<bool> {
+    /// Passes on the notices that have come, with where a new name came from. Returns false if the kernel has dropped some.
+    pub fn read(&mut self, mut note: impl FnMut(String, Event, Option<Origin>)) -> io::Result<bool> {
         let (mut buffer, mut is_complete) = ([MaybeUninit::uninit(); BUFFER_BYTES], true);
         let mut reader = inotify::Reader::new(&self.queue, &mut buffer);
         loop {
@@ -70,7 +76,9 @@ impl Notices {
                 }
                 let name = folder + part + slash(flags);
                 let old = self.last_moved.as_ref().filter(|(cookie, _)| *cookie == notice.cookie());
-                note(name.clone(), event(flags), old.map(|(_, name)| name.as_str()));
+                let is_new = flags.intersects(ReadFlags::CREATE | ReadFlags::MOVED_TO);
+                let origin = old.map_or(Origin::Unknown, |(_, name)| Origin::Moved(name));
+                note(name.clone(), event(flags), is_new.then_some(origin));
                 if flags.contains(ReadFlags::MOVED_FROM) {
                     self.last_moved = Some((notice.cookie(), name));
                 }

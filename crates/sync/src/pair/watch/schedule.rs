@@ -41,6 +41,7 @@ pub struct Schedule {
     /// The files that have just been saved, and until when each is not saved again.
     resting: HashMap<String, Instant>,
     last_removal: Option<Instant>,
+    oldest_noted: Option<Instant>,
     /// Whether everything is due at once.
     pub is_hurried: bool,
 }
@@ -53,6 +54,7 @@ impl Schedule {
             taken: BTreeMap::new(),
             resting: HashMap::new(),
             last_removal: None,
+            oldest_noted: None,
             is_hurried: false,
         }
     }
@@ -60,6 +62,7 @@ impl Schedule {
     pub fn note(&mut self, name: String, event: Event, at: Instant) {
         let (since, last) = self.waiting.entry(name).or_insert((at, event));
         *since = at.min(*since);
+        self.oldest_noted = Some(self.oldest_noted.map_or(at, |oldest| oldest.min(at)));
         if event != Event::Touched {
             *last = event;
         }
@@ -100,6 +103,7 @@ impl Schedule {
 
     pub fn end_round(&mut self) {
         self.taken.clear();
+        self.oldest_noted = self.oldest();
     }
 
     /// The time of the oldest change that is not synced yet to this name, to a folder above it, or to anything in it.
@@ -112,6 +116,11 @@ impl Schedule {
             above.chain(below).map(|(since, _)| *since).min()
         };
         [&self.waiting, &self.taken].into_iter().filter_map(oldest).min()
+    }
+
+    /// The time of the oldest change that is not synced yet, if any is.
+    pub fn oldest_of_all(&self) -> Option<Instant> {
+        self.oldest_noted
     }
 
     pub fn len(&self) -> usize {
