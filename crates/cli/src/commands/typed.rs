@@ -65,7 +65,7 @@ pub fn size_limit(text: &str) -> Result<Limit, String> {
 }
 
 /// Parses a time in the past, or an age. `keel log` shows whole seconds, so a time without a fraction means the end
-/// of that second.
+/// of that second. A date alone is the very start of its day.
 pub fn moment(text: &str) -> Result<Time, String> {
     let text = text.trim();
     let Some(stamp) = timestamp(text) else {
@@ -82,7 +82,7 @@ pub fn moment(text: &str) -> Result<Time, String> {
     }
     let has_fraction =
         text.as_bytes().windows(2).any(|pair| b".,".contains(&pair[0]) && pair[1].is_ascii_digit());
-    Ok(if has_fraction { time } else { Time(time.0 + 999_999) })
+    Ok(if has_fraction || text.len() == "2027-03-01".len() { time } else { Time(time.0 + 999_999) })
 }
 
 /// A time with its offset from UTC, or else in UTC. A date alone is the start of that day.
@@ -195,7 +195,7 @@ mod tests {
         for zone in ["CET", "jst", "AEST", "CST", "A", "CET (UTC +0100)"] {
             assert!(moment(&format!("1 Mar 2020 09:00 {zone}")).is_err(), "{zone}");
         }
-        assert_eq!(moment("2020-03-01"), moment("2020-03-01T00:00:00Z"));
+        assert_eq!(moment("2020-03-01"), moment("2020-03-01T00:00:00.0Z"));
         assert!(moment("2 hours ago").is_ok());
         for text in
             ["01/03/2020", "01-03-2020", "20200301", "2020-02-30", "1960-01-01", "9999-01-01", "09:00"]

@@ -48,7 +48,12 @@ impl Shelf {
                 match fs::read(&path) {
                     Ok(bytes) => _ = files.insert(path, bytes),
                     // A later file has taken its place. One that is listed again is a broken link.
-                    Err(error) if error.kind() == ErrorKind::NotFound && !missed.contains(&path) => {
+                    Err(error)
+                        if matches!(
+                            error.kind(),
+                            ErrorKind::NotFound | ErrorKind::StaleNetworkFileHandle
+                        ) && !missed.contains(&path) =>
+                    {
                         gone.push(path)
                     }
                     Err(error) => return Err(error),
@@ -172,7 +177,11 @@ fn folder_of(path: &Path) -> &Path {
 }
 
 fn sync(folder: &Path) -> io::Result<()> {
-    File::open(folder)?.sync_all()
+    match File::open(folder)?.sync_all() {
+        // Some network file systems cannot sync a folder.
+        Err(error) if matches!(error.kind(), ErrorKind::InvalidInput | ErrorKind::Unsupported) => Ok(()),
+        synced => synced,
+    }
 }
 
 #[cfg(test)]

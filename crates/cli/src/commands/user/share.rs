@@ -142,7 +142,8 @@ async fn report(
         Line { text: format!("{} {effect} keel://{}", printable(&target.user), project.name), json };
     if is_private {
         private::after_grant(user_ctx, project, right, &mut line).await?;
-    } else if let Ok(Some(kept)) = user_ctx.user.right_of(key, project.id, Recency::NEVER_BACKWARD).await
+    } else if let Some(kept) =
+        user_ctx.user.right_of(key, project.id, Recency::NEVER_BACKWARD).await.context(UNKNOWN_GROUPS)?
         && Some(kept) > right
     {
         let (user, kept) = (printable(&target.user), format!("{kept:?}").to_lowercase());
@@ -155,6 +156,9 @@ async fn report(
     }
     Ok(line)
 }
+
+const UNKNOWN_GROUPS: &str =
+    "the change is made, but a group may give that user a greater right; run this again to see";
 
 /// Adds advice to an error. A request that carries a wrapped key gives that key to the servers, even if the ring
 /// then refuses it.

@@ -188,7 +188,7 @@ impl Record {
             file.write_all(&[MARK, FORMAT].concat())?;
             append(file, &self.written)?;
             fs::rename(draft, &self.path)?;
-            File::open(self.path.with_file_name(""))?.sync_all()?;
+            sync_folder(&self.path.with_file_name(""))?;
         } else if !self.unwritten.is_empty() {
             append(File::options().append(true).open(&self.path)?, &self.unwritten)?;
             self.count += self.unwritten.len();
