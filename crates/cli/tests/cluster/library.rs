@@ -300,15 +300,18 @@ async fn what_a_program_has_seen_is_in_the_profile_before_its_call_returns() {
 async fn a_profile_that_cannot_be_written_does_not_hide_an_unknown_outcome() {
     let cluster = Cluster::start();
     let shell = Shell::elsewhere(&cluster);
+    // The catalog outlasts this ring, so the name can be confirmed however long the test has taken.
+    shell.run("project create small --faults 1");
     let keel = keel_with(&shell, |options| options.timeout = Some(3 * BRIEFLY)).await;
-    let project = keel.project("demo").await.unwrap();
+    let project = keel.project("small").await.unwrap();
     project.write("a", "", Condition::Absent).await.unwrap();
     std::fs::write(shell.profile.folder().join("memory"), "damaged").unwrap();
     assert_eq!(kind(project.write("b", "", Condition::Absent).await), Some(ErrorKind::Local));
     // Paused members keep their connections, so the update is sent.
-    for name in RING {
+    for name in &RING[1..3] {
         kill_process(pid_in(&cluster.server(name)), Signal::STOP).unwrap();
     }
+    tokio::time::sleep(BRIEFLY).await;
     let error = project.write("c", "", Condition::Absent).await.err().unwrap();
     cluster.kill(&RING);
     assert!(error.ticket().is_some(), "{error}");
