@@ -1,6 +1,6 @@
 //! `keel share`, `keel unshare` and `keel project members`
 
-use anyhow::Result;
+use anyhow::{Context, Result};
 use keel_client::{Access, AddedKeys, Certified, Error, Identity, IdentityKind, Recency, tidy_name};
 use keel_proof::catalog::Project;
 use keel_proof::{Outcome, PublicKey, Refusal, Right};

@@ -174,19 +174,20 @@ fn a_watch_that_is_killed_before_its_answers_come_meets_no_conflict_with_itself(
     let cluster = Cluster::start();
     let shell = Shell::new(&cluster);
     shell.script("mkdir a; for n in $(seq 40); do echo first > a/$n; done");
-    let is_sending = || {
+    // The notes are emptied once the answers have come, which a test that is held up would miss. An open file keeps them.
+    let open_notes = || {
         let mut files = fs::read_dir(shell.profile.folder().join("syncs")).unwrap().flatten();
-        files.any(|file| {
-            file.path().extension() == Some("sent".as_ref()) && file.metadata().is_ok_and(|it| it.len() > 0)
-        })
+        let notes = files.next().unwrap().path().with_extension("sent");
+        File::options().create(true).append(true).open(notes).unwrap()
     };
     for (turn, change) in
         ["for n in $(seq 40); do echo two > a/$n; done", "rm a/1?"].iter().cycle().take(6).enumerate()
     {
         let up = watch(&shell, "up", "--every 0.1 --delete a keel://demo/d");
         assert!(!text(&shell, "up").contains("left alone"), "{}", text(&shell, "up"));
+        let notes = open_notes();
         shell.script(change);
-        eventually("a request is on its way", is_sending);
+        eventually("a request is on its way", || notes.metadata().unwrap().len() > 0);
         drop(up);
         shell.script(&format!("for n in $(seq 40); do echo {turn} > a/$n; done"));
     }
