@@ -90,7 +90,9 @@ class Reader:
         flags = self.read("u8")
         require(flags <= 3, "an option has fields of an unknown format")
         value = self.read(kind) if flags & 1 else None
-        numbers = {field: self.read(size) if flags & 2 else 0 for field, size in TYPES[added][1]}
+        numbers: dict[str, object] = {field: 0 for field, _ in TYPES[added][1]}
+        for field, size in TYPES[added][1] if flags & 2 else []:
+            numbers |= self.read_extended(field, *size.split("?+")) if "?+" in size else {field: self.read(size)}
         require(any(numbers.values()) == bool(flags & 2), "an option's added fields are empty")
         return {name: value, **numbers}
 
