@@ -112,7 +112,11 @@ fn rings_with_keys_in(command: &Command) -> Vec<RingId> {
 impl RingGrounds {
     fn of(ring: &RingSurvey) -> Self {
         let held = ring.seats.values().flat_map(|seat| {
-            [seat.held_lock.clone(), seat.certificate.as_ref().map(|certificate| certificate.as_quorum())]
+            [
+                seat.held_lock.clone(),
+                seat.earlier_lock.clone(),
+                seat.certificate.as_ref().map(|certificate| certificate.as_quorum()),
+            ]
         });
         Self {
             epoch_changes: ring.epoch_changes(),
@@ -383,7 +387,10 @@ impl Check<'_> {
         // Nothing announces the catalog's own epochs, but the layout's proof has them.
         let known =
             self.directory.layouts().last().map(|it| it.catalog()).filter(|_| ring == RingId::CATALOG);
-        let is_no_fork = |chain: &EpochChain| known.is_none_or(|known| !chain.conflicts_with(known));
+        let is_no_fork = |chain: &EpochChain| {
+            known.is_none_or(|known| !chain.conflicts_with(known))
+                || self.directory.is_before_a_lost_rotation(chain.committee())
+        };
         let chain =
             self.directory.trace(self.verifier, ring, epoch_changes).ok().filter(agrees).filter(is_no_fork);
         chain.ok_or_else(|| Objection::Unproven(format!("which members ring {ring} has had")))

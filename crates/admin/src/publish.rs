@@ -5,7 +5,7 @@ use futures_util::future::{join_all, try_join_all};
 use keel_client::{Client, MissedRings, Pick, Recency, User};
 use keel_proof::catalog::{Invitation, Record, membership_key};
 use keel_proof::group::Group;
-use keel_proof::{Command, DirectoryFile, Document, Order, Outcome, Refusal, RingId, SecretKey};
+use keel_proof::{Command, Directory, DirectoryFile, Document, Order, Outcome, Refusal, RingId, SecretKey};
 use keel_proof::{EpochChange, SiteId, Time, VersionNumber};
 
 use crate::grounds::CLOCK_SLACK;
@@ -153,10 +153,18 @@ impl Operator<Remote> {
         Ok(self.user().client().refresh_layout().await?)
     }
 
-    /// Adds new sites and servers while the catalog has no quorum. The primaries and the user's client learn of them
+    /// Adds new sites, servers and addresses while the catalog has no quorum. The primaries and the user's client learn of them
     /// now, and the catalog once it is recovered.
     pub async fn introduce(&self, authority: &dyn Authority, records: Vec<Record>) -> Result<(), Error> {
-        let records = Vec::from_iter(records.into_iter().map(|record| (VersionNumber(0), record)));
+        let replaces = |record: &Record| match record {
+            Record::Server(it)
+                if self.directory.servers.contains_key(&it.id) && !self.directory.is_unpublished(record) =>
+            {
+                Directory::NEW_ADDRESS
+            }
+            _ => VersionNumber(0),
+        };
+        let records = Vec::from_iter(records.into_iter().map(|record| (replaces(&record), record)));
         let commands = records.chunks(RECORDS_AN_ORDER).map(|some| Command::Publish(some.to_vec()));
         for proven_order in self.proven_orders(authority, commands)? {
             self.send_introduction(&proven_order).await?;

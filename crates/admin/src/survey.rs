@@ -51,6 +51,8 @@ pub struct Seat {
     pub certificate: Option<Verified<Certificate>>,
     /// The server's held lock (rule F3), if that is of the ring's newest epoch.
     pub held_lock: Option<Verified<Arc<QuorumCert>>>,
+    /// The same, if it is of an earlier epoch.
+    pub earlier_lock: Option<Verified<Arc<QuorumCert>>>,
     /// The administrators' reservations for the newest epoch's successor that the server shows (rule F4).
     pub reservations: Vec<Reservation>,
     /// The votes that the server has kept for those reservations' headers.
@@ -416,6 +418,8 @@ impl Seat {
                 .held_lock
                 .clone()
                 .and_then(|lock| verifier.quorum(epoch_chain.committee(), lock).ok()),
+            earlier_lock: (report.held_lock.clone().filter(|lock| lock.header.epoch < committee.epoch))
+                .and_then(|lock| verifier.quorum(epoch_chain.committee_at(lock.header.epoch)?, lock).ok()),
             successors: report.successors.clone(),
             lost: report.lost.filter(|_| report.epoch == committee.epoch),
             voting: report.voting,

@@ -96,9 +96,13 @@ impl<T: Transport> Operator<T> {
         self.ask_followers(&mut survey, &plan.lost).await;
         let seats = survey.rings.get(&ring).into_iter().flat_map(|it| &it.seats);
         let held = seats.filter(|(server, _)| !plan.lost.contains(server));
-        let header = (held.filter_map(|(_, seat)| Some(&seat.certificate.as_ref()?.header)))
+        // A client may have the only certificate of a held lock.
+        let held = held.flat_map(|(_, seat)| {
+            [seat.certificate.as_ref().map(|it| &it.header), seat.earlier_lock.as_ref().map(|it| &it.header)]
+        });
+        let header = (held.flatten())
             .filter(|it| !plan.found.epoch_chain.has_lost(it.epoch, it.height))
-            .max_by_key(|it| it.height)
+            .max_by_key(|it| (it.epoch, it.height))
             .ok_or(Error::NoSurvivor(ring))?;
         let is_gone = |child: &RingSurvey| {
             let is_accounted_for = |it| plan.lost.contains(&it) || survey.voting.contains_key(&it);

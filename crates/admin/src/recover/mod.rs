@@ -139,6 +139,12 @@ impl<T: Transport> Operator<T> {
             Err(Error::Catalog(keel_client::Error::Refused(Refusal::Invalid))) if is_provisional => {}
             driven => driven?,
         }
+        let changes_administrators = |plan: &Recovery| {
+            plan.next.ring == RingId::CATALOG && plan.next.appointment != plan.found.committee().appointment
+        };
+        if plans.iter().any(changes_administrators) && quorums.iter().any(|it| it.ring == RingId::CATALOG) {
+            self.restore_administrators().await?;
+        }
         Ok(results)
     }
 

@@ -51,7 +51,9 @@ impl<T: Transport> Operator<T> {
             committee.servers().any(|server| lost.contains(&server)) && left < committee.quorum()
         };
         // Only a recovery lets a fenced member vote again.
-        let is_due = |ring: &RingSurvey| needs_the_lost(ring) || !fenced_members(ring, lost).is_empty();
+        let is_due = |ring: &RingSurvey| {
+            needs_the_lost(ring) || self.has_lost_a_rotation(ring) || !fenced_members(ring, lost).is_empty()
+        };
         let mut watched = BTreeSet::new();
         let mut unwatched = |survey: &Survey| {
             let others = survey.rings.iter().filter(|(_, ring)| !is_due(ring)).map(|(id, _)| *id);
@@ -71,6 +73,16 @@ impl<T: Transport> Operator<T> {
         let mut planner = Planner::new(&self.directory, &survey, lost);
         let due = survey.rings.iter().filter(|(id, ring)| stopped.contains_key(id) || is_due(ring));
         due.map(|(id, ring)| (*id, self.plan_ring(&mut planner, &survey, ring, lost))).collect()
+    }
+
+    /// Rule O5: whether this is the catalog, and administrators whom we know to be retired have recovered it.
+    pub fn has_lost_a_rotation(&self, ring: &RingSurvey) -> bool {
+        let committee = ring.committee();
+        // Retired keys could make the epoch up, and have one liar show it.
+        let is_in_it =
+            |server: &ServerId| ring.seats.get(server).is_some_and(|seat| seat.epoch == committee.epoch);
+        self.directory.is_before_a_lost_rotation(committee)
+            && committee.servers().filter(is_in_it).count() >= committee.quorum()
     }
 
     fn plan_ring(

@@ -333,6 +333,20 @@ fn a_lost_removal_is_not_restored_while_the_server_has_seats() {
     fails(&mut cluster.order(&["remove", "a-1"]), 1, "a-1 still has");
 }
 
+#[test]
+fn a_profile_that_knows_of_a_lost_rotation_retires_the_old_keys_again() {
+    let mut cluster = backed_up(Installation::running());
+    succeeds(&mut cluster.order(&["rotate", "--threshold", "1", &cluster.key_of("ann")]));
+    succeeds(&mut cluster.keel("una", &["project", "ls"]));
+    restore(&mut cluster);
+    succeeds(&mut cluster.keel("ann.backup", &["admin", "--yes", "--key", "bo/user.key", "recover"]));
+    let said = succeeds(&mut cluster.admin(&["--yes", "recover"]));
+    assert!(said.contains("obeys retired keys"), "{said}");
+    eventually("it is published", || directory_of(&cluster, "a-1").administrators.keys.len() == 1);
+    succeeds(&mut cluster.keel("una", &["accept-loss"]));
+    succeeds(&mut cluster.keel("una", &["project", "create", "p"]));
+}
+
 const NEW: [&str; 4] = ["a-2", "b-2", "c-2", "d-2"];
 
 /// Every machine has been replaced and removed since the backups, and the new ones are down.

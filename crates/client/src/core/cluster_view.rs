@@ -186,7 +186,11 @@ impl ClusterView {
         let ring = self.rings.get_mut(&id).expect("the ring is known");
         ring.trace(&self.verifier, epoch_changes);
         let before = ring.committee().epoch;
-        let result = ring.epoch_chain.extend(&self.verifier, epoch_changes);
+        let result = ring.epoch_chain.extend(&self.verifier, epoch_changes).or_else(|why| {
+            ring.epoch_chain =
+                ring.epoch_chain.past_a_lost_rotation(&self.verifier, epoch_changes).ok_or(why)?;
+            Ok(())
+        });
         if ring.committee().epoch > before {
             ring.view = View(0);
             ring.lead(ring.committee().first_view, &self.directory, self.site);

@@ -235,7 +235,7 @@ impl Replica {
             voting,
             epoch: self.pbft.committee().epoch,
             certificate: self.blocks.certificate().cloned().map(Verified::into_inner),
-            held_lock: self.pbft.held_lock().cloned().map(Verified::into_inner),
+            held_lock: self.pbft.held_lock().map(|it| &**it).or_else(|| self.held_locks().next()).cloned(),
             lost: self.lost_position(),
             successors: kept.map_or(Vec::new(), |kept| kept.successors.clone()),
             reservations: self.reservations.after(self.pbft.committee().epoch).cloned().collect(),

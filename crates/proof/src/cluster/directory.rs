@@ -85,6 +85,9 @@ impl DirectoryFile {
 }
 
 impl Directory {
+    /// The version that an introduction of a new address replaces. No record has it, so no order for the catalog can pass for one.
+    pub const NEW_ADDRESS: VersionNumber = VersionNumber(u64::MAX);
+
     pub fn new(founding: Founding) -> Result<Self, Invalid> {
         let cluster = founding.cluster();
         let directory = Self {
@@ -223,10 +226,15 @@ impl Directory {
     }
 
     /// Adds the new sites and servers of an order that the catalog has not executed, because it has no quorum. A
-    /// recovery may need those servers to give it one. The order changes nothing that is listed, or ever was.
+    /// recovery may need those servers to give it one. Of what is listed, or ever was, it can change only a server's address.
     pub fn introduce(&mut self, verifier: &Verifier, proven_order: &ProvenOrder) -> Result<(), Invalid> {
         let command = verifier.proven_order(self.cluster, self.appointment(), proven_order)?.into_inner();
         let is_new = |(replaces, record): &(VersionNumber, Record)| {
+            if let (Self::NEW_ADDRESS, Record::Server(server)) = (*replaces, record) {
+                let known = self.servers.get(&server.id).cloned();
+                return known
+                    .is_some_and(|known| Server { address: server.address.clone(), ..known } == *server);
+            }
             *replaces == VersionNumber(0)
                 && match record {
                     Record::Site(site) => self.sites.get(&site.id).is_none_or(|known| known == site),
@@ -274,9 +282,42 @@ impl Directory {
             && self.introductions.iter().flat_map(introduced).any(|record| record.key() == key)
     }
 
+    /// The records of the servers whose addresses only an introduction has.
+    pub fn readdressed(&self) -> Vec<Record> {
+        let ids = BTreeSet::from_iter(
+            self.introductions.iter().flat_map(|it| self.new_addresses(it)).map(|it| it.id),
+        );
+        ids.iter().map(|id| Record::Server(self.servers[id].clone())).collect()
+    }
+
+    /// An introduced address holds until the catalog has a later record of its server.
+    fn new_addresses<'a>(&'a self, order: &'a ProvenOrder) -> impl Iterator<Item = &'a Server> {
+        let records = if let Command::Publish(records) = order.command() { &records[..] } else { &[] };
+        records.iter().filter_map(move |(replaces, record)| {
+            let (Self::NEW_ADDRESS, Record::Server(server)) = (*replaces, record) else { return None };
+            let versions = self.layouts.last().into_iter().flat_map(|layout| layout.versions());
+            let mut later = versions
+                .filter(|it| it.time > order.order.planned)
+                .filter_map(|it| Record::from_metadata(&it.metadata));
+            (self.servers.contains_key(&server.id) && later.all(|it| it.key() != record.key()))
+                .then_some(server)
+        })
+    }
+
     fn on_layout_changed(&mut self) {
-        let amendments = &self.amendments;
-        self.introductions.retain(|order| introduced(order).any(|it| !amendments.contains_key(&it.key())));
+        let mut orders = std::mem::take(&mut self.introductions);
+        orders.retain(|order| {
+            introduced(order).any(|it| !self.amendments.contains_key(&it.key()))
+                || self.new_addresses(order).next().is_some()
+        });
+        let mut moved = Vec::from_iter(
+            orders
+                .iter()
+                .flat_map(|it| self.new_addresses(it).map(|server| (it.order.planned, server.clone()))),
+        );
+        moved.sort_by_key(|(planned, _)| *planned);
+        self.servers.extend(moved.into_iter().map(|(_, server)| (server.id, server)));
+        self.introductions = orders;
         self.placements = self.sites.keys().map(|site| (*site, OnceLock::new())).collect();
     }
 

@@ -2,7 +2,7 @@
 
 use crate::catalog::Record;
 use crate::{Committee, Directory, Epoch, Era, Hash, Invalid, LayoutProof, ProvenLayout};
-use crate::{RingId, Server, ServerId, Time, Verifier};
+use crate::{Member, RingId, Server, ServerId, Time, Verifier};
 
 impl Record {
     /// Whether this record gives out an id or takes one away, which no loss may undo.
@@ -86,6 +86,16 @@ impl Directory {
             }
             _ => false,
         }
+    }
+
+    /// Rule O5: whether this committee of the catalog is of a later era than ours, and under earlier administrators.
+    pub fn is_before_a_lost_rotation(&self, committee: &Committee) -> bool {
+        let is_listed =
+            |it: &Member| self.servers.get(&it.server).is_some_and(|server| server.identity == it.identity);
+        committee.ring == RingId::CATALOG
+            && self.has_retired_administrators_of(committee)
+            && self.newest_committee(RingId::CATALOG).is_some_and(|ours| ours.era < committee.era)
+            && committee.members.iter().all(is_listed)
     }
 
     /// Two directories with the same digest [lack](Self::lacks) none of each other's records.

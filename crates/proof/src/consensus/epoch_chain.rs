@@ -370,6 +370,22 @@ impl EpochChain {
         Ok(())
     }
 
+    /// Rule O5: the chain that these changes lead to, if retired administrators have signed the first, and ours or later
+    /// ones have recovered the ring since.
+    pub fn past_a_lost_rotation(&self, verifier: &Verifier, epoch_changes: &[EpochChange]) -> Option<Self> {
+        let ours = self.committee();
+        let first = epoch_changes.iter().position(|it| it.ends().is_ok_and(|ended| ended >= ours.epoch))?;
+        let retired = epoch_changes[first].recovery_order()?.order.appointment;
+        let last =
+            self.committees.iter().rposition(|it| it.appointment == retired && it.ring == ours.ring)?;
+        let mut chain = Self {
+            committees: self.committees[..=last].to_vec().into(),
+            epoch_changes: self.epoch_changes[..last].to_vec().into(),
+        };
+        chain.extend(verifier, &epoch_changes[first..]).ok()?;
+        chain.agrees_with(ours).then_some(chain)
+    }
+
     /// Rule F6: the chain of the ancestor that this order recovers from before our split. A later split of that ring
     /// makes a child ring with our id again.
     fn taken_back_by(&self, verifier: &Verifier, epoch_change: &EpochChange) -> Option<Self> {

@@ -272,7 +272,7 @@ async fn check_addresses(admin_ctx: &AdminCtx, new: &Directory) -> Result<()> {
     Ok(())
 }
 
-/// Adds only the new sites and servers among these records, which a recovery of the catalog may need.
+/// Adds only the new sites, servers and addresses among these records, which a recovery of the catalog may need.
 async fn introduce(
     admin_ctx: &AdminCtx,
     args: &Files,
@@ -282,7 +282,7 @@ async fn introduce(
     let old = admin_ctx.directory();
     records.retain(|record| match record {
         Record::Site(site) if !old.sites.contains_key(&site.id) => true,
-        Record::Server(server) if !old.servers.contains_key(&server.id) => true,
+        Record::Server(_) => true,
         _ => old.is_unpublished(record),
     });
     if records.is_empty() {

@@ -4,7 +4,7 @@
 use std::collections::BTreeMap;
 
 use anyhow::{Result, ensure};
-use keel_admin::{Amendment, Operator, Remote, Survey};
+use keel_admin::{Amendment, Operator, Remote, RingSurvey, Survey};
 use keel_client::{Pick, Recency};
 use keel_proof::catalog::{Record, User};
 use keel_proof::group::Group;
@@ -34,7 +34,29 @@ pub async fn repeat_before_reopening(admin_ctx: &AdminCtx) -> Result<()> {
 
 pub async fn repeat(admin_ctx: &AdminCtx) -> Result<()> {
     let operator = without_floors(admin_ctx);
-    let lost = lost_orders(admin_ctx, operator.user(), &admin_ctx.operator.survey().await).await?;
+    let survey = operator.survey().await;
+    let is_retired =
+        |ring: &&RingSurvey| operator.directory().has_retired_administrators_of(ring.committee());
+    if survey.rings.values().filter(is_retired).any(RingSurvey::has_quorum) {
+        // The members pass on any ring that this misses.
+        operator.spread_appointment().await?;
+        operator.announce_appointment().await?;
+    }
+    repeat_protections(admin_ctx, &operator, &survey).await?;
+    // The catalog takes the new addresses of only f members at once.
+    for server in operator.directory().readdressed() {
+        let (old, new) = (operator.user().record(server.key(), Recency::Fresh).await?, server);
+        operator.amend(&admin_ctx.keyring, vec![Amendment { old, new }]).await?;
+    }
+    Ok(())
+}
+
+async fn repeat_protections(
+    admin_ctx: &AdminCtx,
+    operator: &Operator<Remote>,
+    survey: &Survey,
+) -> Result<()> {
+    let lost = lost_orders(admin_ctx, operator.user(), survey).await?;
     if lost.is_empty() {
         return Ok(());
     }

@@ -2,6 +2,7 @@
 
 use anyhow::{Result, ensure};
 use keel_admin::{Bytes, Joiners, Operator, Recovered, Recovery, Withdrawal};
+use keel_proof::catalog::Record;
 use keel_proof::{Directory, RingId, ServerId};
 
 use super::admin_ctx::AdminCtx;
@@ -171,6 +172,7 @@ async fn recover_rings(
     let mut failed = stopped - plans.len();
     if !plans.is_empty() {
         admin_ctx.confirm(&format!("Fence and recover {} rings? This cannot be undone.", plans.len()))?;
+        introduce_changed_addresses(admin_ctx, &plans).await?;
         for outcome in operator.seat_successors(&admin_ctx.keyring, &plans, joiners).await? {
             match outcome {
                 Ok(Recovered { ring, last, is_provisional, .. }) => {
@@ -178,7 +180,7 @@ async fn recover_rings(
                     say!("{} {does} again, from height {}.", words::ring(directory, ring), last.height);
                     if is_provisional && ring == RingId::CATALOG {
                         say!(
-                            "  Orders since {} may be lost, so a key that was revoked since may have its rights again. Each \
+                            "  Orders since {} may be lost, so a key that was revoked or rotated out since may have its rights again. Each \
                              administrator should run this command, check `keel admin users`, and repeat any other orders that docs/run/runbook.md lists.",
                             date(last.time)
                         );
@@ -195,6 +197,21 @@ async fn recover_rings(
         return unavailable(format!("{failed} of {} rings still have no quorum", stopped.max(failed)));
     }
     Ok(())
+}
+
+/// If the catalog goes back, its members may dial addresses that have been changed since.
+async fn introduce_changed_addresses(admin_ctx: &AdminCtx, plans: &[Recovery]) -> Result<()> {
+    let Some(plan) = plans.iter().find(|it| it.next.ring == RingId::CATALOG) else { return Ok(()) };
+    let (directory, kept) = (admin_ctx.directory(), plan.highest().map(|it| it.time));
+    let versions = directory.layouts().last().into_iter().flat_map(|layout| layout.versions());
+    let changed = versions.filter(|it| it.number.count() > 1 && Some(it.time) > kept);
+    let records =
+        Vec::from_iter(changed.filter_map(|version| match Record::from_metadata(&version.metadata)? {
+            Record::Server(server) => directory.servers.get(&server.id).cloned().map(Record::Server),
+            _ => None,
+        }));
+    admin_ctx.operator.introduce(&admin_ctx.keyring, records).await?;
+    admin_ctx.user_ctx.remember()
 }
 
 fn findings(directory: &Directory, plan: &Recovery) -> String {
@@ -233,6 +250,9 @@ fn findings(directory: &Directory, plan: &Recovery) -> String {
                 "has a recovery that was not finished, which fenced {}",
                 directory.server_names(plan.fenced())
             )
+        }
+        _ if directory.is_before_a_lost_rotation(old) => {
+            "has lost a change of administrators, and obeys retired keys".into()
         }
         few if few < old.quorum() => format!("has {few} of the {} members it needs", old.quorum()),
         enough => format!("saves nothing, though {enough} members say that they can vote"),
