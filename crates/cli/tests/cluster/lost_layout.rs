@@ -347,6 +347,54 @@ fn a_profile_that_knows_of_a_lost_rotation_retires_the_old_keys_again() {
     succeeds(&mut cluster.keel("una", &["project", "create", "p"]));
 }
 
+#[test]
+fn restored_servers_are_recovered_at_addresses_that_their_backups_lack() {
+    let mut cluster = backed_up(Installation::running());
+    let readdress = |cluster: &mut Installation, name| {
+        cluster.stop(name, Signal::KILL);
+        cluster.readdress(name);
+        succeeds(&mut cluster.order(&["add", "cluster.toml"]));
+        cluster.install(name);
+    };
+    readdress(&mut cluster, "c-1");
+    restore(&mut cluster);
+    cluster.stop("c-1", Signal::KILL);
+    cluster.install("c-1");
+    readdress(&mut cluster, "d-1");
+    succeeds(&mut cluster.order(&["recover"]));
+    eventually("the catalog has both", || {
+        let known = directory_of(&cluster, "a-1");
+        known.introductions().is_empty()
+            && known.servers.values().filter(|it| it.address.contains(":75")).count() == 2
+    });
+}
+
+#[test]
+fn accepting_a_loss_takes_away_again_the_rights_that_nobody_has_given_back() {
+    let cluster = Installation::running();
+    let run = |cluster: &Installation, line: &str| {
+        succeeds(&mut cluster.keel("li", &Vec::from_iter(line.split(' '))))
+    };
+    for name in ["li", "ada", "eve"] {
+        succeeds(&mut cluster.order(&["invite", name]));
+        succeeds(&mut cluster.keel(name, &["login", &format!("{name}.invite")]));
+    }
+    succeeds(&mut cluster.order(&["group", "lab", "--manager", "li", "--manager", "ada"]));
+    for line in ["group add lab ada", "group add lab eve", "project create p", "share p eve"] {
+        run(&cluster, line);
+    }
+    let mut cluster = backed_up(cluster);
+    for line in ["group remove lab ada", "group remove lab eve", "unshare p eve"] {
+        run(&cluster, line);
+    }
+    restore_and_recover(&mut cluster, &[]);
+    succeeds(&mut cluster.keel("ada", &["accept-loss"]));
+    succeeds(&mut cluster.keel("ada", &["group", "add", "lab", "ada"]));
+    run(&cluster, "accept-loss");
+    let members = run(&cluster, "group members lab") + &run(&cluster, "project members p");
+    assert!(members.contains(" ada") && !members.contains("eve"), "{members}");
+}
+
 const NEW: [&str; 4] = ["a-2", "b-2", "c-2", "d-2"];
 
 /// Every machine has been replaced and removed since the backups, and the new ones are down.

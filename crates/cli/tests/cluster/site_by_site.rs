@@ -146,6 +146,13 @@ impl Installation {
         fs::write(self.path("cluster.toml"), self.file()).unwrap();
     }
 
+    /// Gives the server another port in the cluster's file.
+    pub fn readdress(&mut self, name: &str) {
+        let line = &mut self.listed.get_mut(name).unwrap().0;
+        *line = line.replacen(":74", ":75", 1);
+        fs::write(self.path("cluster.toml"), self.file()).unwrap();
+    }
+
     pub fn file(&self) -> String {
         let keys = ADMINISTRATORS.map(|person| self.key_of(person));
         let mut lines = vec![format!(

@@ -559,7 +559,7 @@ impl Directory {
 
 fn introduced(proven_order: &ProvenOrder) -> impl Iterator<Item = &Record> {
     let records = if let Command::Publish(records) = proven_order.command() { &records[..] } else { &[] };
-    records.iter().map(|(_, record)| record)
+    records.iter().filter(|(replaces, _)| *replaces != Directory::NEW_ADDRESS).map(|(_, record)| record)
 }
 
 /// The configured round trip between two sites, which either site's record may list.

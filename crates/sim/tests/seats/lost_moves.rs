@@ -11,7 +11,7 @@ use keel_wire::consensus::ToConsensus;
 use keel_wire::{Message, Tag};
 
 use crate::leavers::split_at;
-use crate::recoveries::recover;
+use crate::recoveries::{is_commit, recover};
 use crate::{JOB, LARGE, RING, proven_order, read, replace, save, secs};
 
 const LEAVER: ServerId = ServerId(0);
@@ -31,12 +31,17 @@ fn after_a_missed_move(has_split: bool) -> (Sim, Vec<ServerId>) {
     }
     let leavers = vec![LEAVER, sim.shape.spare(3)];
     replace(&mut sim, leavers);
+    let lost = lose_the_others(&mut sim);
+    (sim, lost)
+}
+
+fn lose_the_others(sim: &mut Sim) -> Vec<ServerId> {
     assert!(sim.run_until(JOB, |sim| sim.holds_nothing_of(LEAVER, sim.projects[0])));
     let lost = Vec::from_iter(sim.members(RING).into_iter().filter(|it| *it != SURVIVOR));
     lost.iter().for_each(|server| sim.kill(*server));
     sim.start(SURVIVOR);
     sim.run_for(secs(8));
-    (sim, lost)
+    lost
 }
 
 #[test]
@@ -48,6 +53,28 @@ fn a_recovery_goes_on_from_before_a_handover_whose_state_nobody_has() {
         sim.confirm_epochs(3);
         assert_eq!(read(&mut sim, 3, Recency::Fresh).unwrap().1.len(), LARGE);
     }
+}
+
+#[test]
+fn a_recovery_from_before_a_handover_keeps_a_save_that_the_survivor_only_voted_for() {
+    let shape =
+        Shape { secondaries: Vec::new(), spares: [0, 1, 2].map(SiteId).into(), ..Shape::tolerating(1) };
+    let mut sim = Sim::new(1, shape, Detail::Faults);
+    sim.allow_dropped_histories();
+    sim.run_for(secs(25));
+    sim.kill(ServerId(2));
+    sim.run_for(secs(2));
+    sim.lose(|_, _, message| is_commit(message));
+    save(&mut sim, 2, 100);
+    sim.cut_power(SURVIVOR);
+    sim.reconnect();
+    sim.start(ServerId(2));
+    sim.run_for(secs(5));
+    replace(&mut sim, vec![LEAVER]);
+    let lost = lose_the_others(&mut sim);
+    recover(&mut sim, &lost).unwrap();
+    sim.confirm_epochs(3);
+    assert_eq!(read(&mut sim, 3, Recency::Fresh).unwrap().1.len(), 100);
 }
 
 #[test]

@@ -287,7 +287,7 @@ async fn introduce(
     });
     if records.is_empty() {
         return unavailable(
-            "the catalog has no quorum, so only new servers can be added; see docs/run/runbook.md",
+            "the catalog has no quorum, so only new servers can be added, or addresses changed; see docs/run/runbook.md",
         );
     }
     let mut new = old.clone();

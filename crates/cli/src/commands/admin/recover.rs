@@ -204,10 +204,14 @@ async fn introduce_changed_addresses(admin_ctx: &AdminCtx, plans: &[Recovery]) -
     let Some(plan) = plans.iter().find(|it| it.next.ring == RingId::CATALOG) else { return Ok(()) };
     let (directory, kept) = (admin_ctx.directory(), plan.highest().map(|it| it.time));
     let versions = directory.layouts().last().into_iter().flat_map(|layout| layout.versions());
-    let changed = versions.filter(|it| it.number.count() > 1 && Some(it.time) > kept);
+    // A founder has no record until its address changes.
+    let is_founder = |id| directory.founding.servers.iter().any(|it| it.id == id);
+    let changed = versions.filter(|it| Some(it.time) > kept);
     let records =
         Vec::from_iter(changed.filter_map(|version| match Record::from_metadata(&version.metadata)? {
-            Record::Server(server) => directory.servers.get(&server.id).cloned().map(Record::Server),
+            Record::Server(server) if version.number.count() > 1 || is_founder(server.id) => {
+                directory.servers.get(&server.id).cloned().map(Record::Server)
+            }
             _ => None,
         }));
     admin_ctx.operator.introduce(&admin_ctx.keyring, records).await?;

@@ -24,7 +24,12 @@ pub async fn run(user_ctx: &UserCtx) -> Result<()> {
     }
     user_ctx.show(lines)?;
     failure.context("not every ring could be asked, so run this again if a loss is still reported")?;
-    let (restored, retired) = tokio::join!(user.restore_lost_keys(), user.retire_lost_snapshots());
+    let (ended, restored, retired) = tokio::join!(
+        super::ended_rights::end_again(user_ctx),
+        user.restore_lost_keys(),
+        user.retire_lost_snapshots()
+    );
+    ended.context("someone whom you removed may have her right back, so run this again")?;
     restored
         .context("a private project may be back under a key that a removed member has, so run this again")?;
     for name in retired.context("the names of lost snapshots may still be free, so run this again")? {

@@ -12,6 +12,7 @@ mod cp;
 mod diff;
 mod du;
 mod elsewhere;
+mod ended_rights;
 pub mod exit;
 mod expiry;
 mod folder;
