@@ -86,13 +86,17 @@ pub struct Amendment {
 }
 
 impl Amendment {
-    fn applies_to(&self, latest: Option<Record>) -> bool {
-        match (&self.old, latest) {
+    /// The record to publish in place of this one. `None` if that would undo someone else's change.
+    fn applied_to(self, latest: Option<Record>) -> Option<Record> {
+        match (self.old, latest, self.new) {
             // A manager must not defeat an order by using up an invitation.
-            (Some(Record::Group(old)), Some(Record::Group(now))) => {
-                old.managers == now.managers && old.invitations >= now.invitations
+            (Some(Record::Group(old)), Some(Record::Group(now)), Record::Group(new)) => {
+                let invitations =
+                    if new.invitations == old.invitations { now.invitations } else { new.invitations };
+                (old.managers == now.managers && old.invitations >= now.invitations)
+                    .then_some(Record::Group(Group { invitations, ..new }))
             }
-            (old, latest) => *old == latest,
+            (old, latest, new) => (old == latest).then_some(new),
         }
     }
 }
@@ -127,11 +131,10 @@ impl Operator<Remote> {
         let replacing = async |amendment: Amendment| {
             let key = amendment.new.key();
             let found = self.user().stat(&key, Pick::Latest, Recency::Fresh).await?.value;
-            if !amendment.applies_to(found.as_ref().and_then(|it| Record::from_metadata(&it.metadata))) {
-                return Err(Error::Changed(key.path));
-            }
+            let latest = found.as_ref().and_then(|it| Record::from_metadata(&it.metadata));
+            let new = amendment.applied_to(latest).ok_or(Error::Changed(key.path))?;
             let (number, written) = found.map(|it| (it.number, it.time)).unwrap_or_default();
-            Ok((written, (number, amendment.new)))
+            Ok::<_, Error>((written, (number, new)))
         };
         let (written, records): (Vec<_>, Vec<_>) =
             try_join_all(amendments.into_iter().map(replacing)).await?.into_iter().unzip();

@@ -13,12 +13,15 @@ use keel_proof::balance::Policy;
 use keel_proof::catalog::{Announcement, LAYOUT, Nomination, Project, Record};
 use keel_proof::catalog::{administrators_key, announcement_key, group_key, ring_key, token_of_claim};
 use keel_proof::content::Content;
+use keel_proof::group::Group;
 use keel_proof::guard::Subject;
 use keel_proof::limits::METADATA_BYTES;
 use keel_proof::map::MissingNode;
 use keel_proof::propagation::News;
 use keel_proof::state::{Changes, Note, State};
-use keel_proof::{Administrators, Command, Condition, Directory, Key, Op, Order, ProjectId, PublicKey};
+use keel_proof::{
+    Administrators, Command, Condition, Directory, Key, Op, Order, ProjectId, PublicKey, Ruleset,
+};
 use keel_proof::{EpochChange, Refusal, Request, RequestId, RingId, RingPlan, Time, Version};
 use keel_proof::{Server, ServerId, VersionNumber, encode};
 
@@ -134,7 +137,8 @@ impl Execution {
         for (_, record) in records {
             self.end_invitations_against(id, request, record)?;
         }
-        for record in records.iter().map(|(_, record)| record).chain(&rotation).chain(&policy) {
+        let records = records.iter().map(|(replaces, it)| self.less_spent_invitations(*replaces, it));
+        for record in records.collect::<Step<Vec<_>>>()?.iter().chain(&rotation).chain(&policy) {
             self.publish(id, request, record)?;
             if let Record::Group(group) = record {
                 let version = number_of(self.state.latest(&record.key())?.as_ref());
@@ -142,6 +146,23 @@ impl Execution {
             }
         }
         Ok(())
+    }
+
+    /// An order that leaves a group's allowance as it was gives back none that the managers have spent since. Each version
+    /// since the order's has spent one.
+    fn less_spent_invitations(&self, replaces: VersionNumber, record: &Record) -> Step<Record> {
+        let Record::Group(new) = record else { return Ok(record.clone()) };
+        let spent =
+            number_of(self.state.latest(&record.key())?.as_ref()).count().saturating_sub(replaces.count());
+        Ok(match self.record(&record.key())? {
+            Some(Record::Group(Group { invitations, .. }))
+                if self.follows(Ruleset::THIRD)
+                    && u64::from(invitations) + spent == u64::from(new.invitations) =>
+            {
+                Record::Group(Group { invitations, ..new.clone() })
+            }
+            _ => record.clone(),
+        })
     }
 
     /// Records a ring's later epochs, and any child rings that they made. If the catalog knows them all already,

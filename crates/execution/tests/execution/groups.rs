@@ -265,6 +265,16 @@ fn a_managers_invitations_outdate_no_order_and_an_order_still_applies_once() {
 }
 
 #[test]
+fn an_order_that_leaves_the_allowance_alone_gives_back_no_invitation() {
+    for (allowance, third) in [(2, Outcome::Refused(Refusal::Quota)), (1, DONE)] {
+        let mut catalog = Ring::with_lab();
+        assert_eq!([0, 1].map(|nth| catalog.invite(MANAGER, TICKETS[nth])), [DONE; 2]);
+        assert_eq!(catalog.publish(&[(1, lab(&[MANAGER, GUEST], allowance))]), DONE);
+        assert_eq!(catalog.invite(MANAGER, TICKETS[2]), third);
+    }
+}
+
+#[test]
 fn no_group_is_named_like_a_mail_domain() {
     let group = Group { name: "example.edu".into(), managers: [public(MANAGER)].into(), invitations: 1 };
     assert_eq!(Ring::catalog().publish(&[(0, Record::Group(group))]), INVALID);
