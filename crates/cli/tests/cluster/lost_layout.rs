@@ -336,13 +336,15 @@ fn a_lost_removal_is_not_restored_while_the_server_has_seats() {
 #[test]
 fn a_profile_that_knows_of_a_lost_rotation_retires_the_old_keys_again() {
     let mut cluster = backed_up(Installation::running());
-    succeeds(&mut cluster.order(&["rotate", "--threshold", "1", &cluster.key_of("ann")]));
+    let [ann, second] = ["ann", "bo"].map(|person| cluster.key_of(person));
+    succeeds(&mut cluster.admin(&["--key", "bo/user.key", "rotate", "--threshold", "2", &ann, &second]));
+    succeeds(&mut cluster.keel("bo", &["admin", "users"]));
     succeeds(&mut cluster.keel("una", &["project", "ls"]));
     restore(&mut cluster);
     succeeds(&mut cluster.keel("ann.backup", &["admin", "--yes", "--key", "bo/user.key", "recover"]));
-    let said = succeeds(&mut cluster.admin(&["--yes", "recover"]));
-    assert!(said.contains("obeys retired keys"), "{said}");
-    eventually("it is published", || directory_of(&cluster, "a-1").administrators.keys.len() == 1);
+    let (has_succeeded, said) = cluster.finish(cluster.begin(&["recover"]), None);
+    assert!(has_succeeded, "{said}");
+    eventually("it is published", || directory_of(&cluster, "a-1").administrators.keys.len() == 2);
     succeeds(&mut cluster.keel("una", &["accept-loss"]));
     succeeds(&mut cluster.keel("una", &["project", "create", "p"]));
 }
