@@ -7,6 +7,7 @@ use keel_proof::{Outcome, PublicKey, Refusal, Right};
 use serde_json::json;
 
 use super::address::project_name;
+use super::ended_rights::{self, Place};
 use super::exit::usage;
 use super::private;
 use super::show::{self, Line, printable};
@@ -132,6 +133,9 @@ async fn report(
     let is_private = project.id.is_private();
     let outcome = outcome.and_then(|outcome| outcome.saved().map(|_| outcome));
     let outcome = outcome.map_err(|error| explain(error, is_private && right.is_some()))?;
+    if right.is_none() && !is_private {
+        ended_rights::note(user_ctx, Place::Project(project.id), key, &outcome.certificate.header)?;
+    }
     let json = json!({
         "project": project.name,
         "user": key.to_string(),
