@@ -17,7 +17,7 @@ A megabyte of names fitted in a quota of 100 bytes ([K30](bugs/K30.md)).
 A name is charged once, when it is first saved, and that pays for its delete. It is never refunded, since it is never dropped. Otherwise making and deleting files would fill the disks. So a million deleted names of 30 bytes use 158 MB of a quota for good.
 Versions of ruleset 0 count only their content, so an upgrade changes no project's use. Counting them by a background pass would have put rings in debt that rule W14 says cannot be.
 
-The free part is not linear, which costs two small errors. After a split, the second ring's free part becomes credit only at a recount. And if a project's names fall below 64 KiB in the seconds in which the halves shed, they gain up to that much.
+The free part is not linear, which costs two small errors. After a split, the second ring's free part became credit only at a recount, until [CO26](bugs/CO26.md). And if a project's names fall below 64 KiB in the seconds in which the halves shed, they gain up to that much.
 Carrying a debt through the split would close the second, for one more field in every ledger.
 
 ## A growing file

@@ -109,14 +109,20 @@ impl Execution {
         Ok(holds)
     }
 
-    /// Rule W13, in a split inside this project: sets half of the credit aside for the child ring.
-    pub(crate) fn halve_credit(&mut self, project: ProjectId) -> Result<(), MissingNode> {
+    /// Rule W13, in a split inside a project: sets half of the credit aside for the child ring. What the split frees
+    /// is credit too (rule W19).
+    pub(crate) fn halve_credit(&mut self, at: &Key) -> Result<(), MissingNode> {
+        let project = at.project;
         let Account { mut ledger, mut books } = self.account(project)?;
         if let Some(limit) = ledger.limit() {
             let whole = Share { recount: Recount::default(), standing: Standing::Open, bytes: limit.into() };
             ledger.share.get_or_insert(whole);
         }
         if ledger.share.is_some() {
+            if self.follows(Ruleset::THIRD) {
+                let freed = self.state.freed_by_split(&self.rules.committee.range, at)?;
+                ledger.change_share(freed.min(ledger.records.counted()).into());
+            }
             let free = ledger.credit().saturating_sub(self.held_room(project)?.into());
             books.for_child = (free / 2).clamp(0, u64::MAX.into()) as u64;
             ledger.change_share(-i128::from(books.for_child));

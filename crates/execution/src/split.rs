@@ -27,7 +27,7 @@ impl Execution {
         };
         self.hand_over(current.halves(&at, self.view).ok_or(Refusal::Invalid)?.into(), proven_order)?;
         if !at.path.is_empty() {
-            if self.follows(Ruleset::SECOND) { self.halve_credit(at.project)? } else { self.cut_shares(at)? }
+            if self.follows(Ruleset::SECOND) { self.halve_credit(&at)? } else { self.cut_shares(at)? }
         }
         Ok(())
     }

@@ -206,3 +206,24 @@ fn w20_a_claim_about_content_that_cannot_exist_is_a_plain_save() {
     }
     assert_eq!(ring.ledger().bytes(), 63 * MB);
 }
+
+#[test]
+fn w19_after_any_splits_the_rings_have_all_the_room_that_is_free() {
+    for files in [[40, 40, 40], [3, 40, 20], [40, 0, 3], [20, 20, 20], [1, 2, 3]] {
+        for (splits, sheds_between) in [(["b", "c"], true), (["b", "c"], false), (["c", "b"], false)] {
+            let mut project = crate::shared_limit::Project::of(Ring::with_project());
+            project.set_quota(MB);
+            for (folder, count) in ["a", "b", "c"].into_iter().zip(files) {
+                (0..count).for_each(|n| assert_eq!(project.save(&format!("{folder}/{n:0900}"), 1), saved(1)));
+            }
+            for at in splits {
+                project.split(at);
+                if sheds_between {
+                    project.shed();
+                }
+            }
+            project.shed();
+            assert_eq!(project.free_room(), Some((MB - project.stored()).into()), "{files:?}, {splits:?}");
+        }
+    }
+}

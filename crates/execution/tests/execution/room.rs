@@ -132,11 +132,7 @@ fn what_expires_in_both_halves_is_freed_once() {
         project.settle();
         project.shed();
         project.shed();
-        // The second ring's free 64 KiB of names become credit only in a recount.
-        let (stored, unclaimed) = (15_000 + 2 * 132 * 3000 - 2 * 65_536, if recounts { 0 } else { 65_536 });
-        assert_eq!(
-            (project.stored(), project.free_room()),
-            (stored, Some((2_000_000 - stored - unclaimed).into()))
-        );
+        let stored = 15_000 + 2 * 132 * 3000 - 2 * 65_536;
+        assert_eq!((project.stored(), project.free_room()), (stored, Some((2_000_000 - stored).into())));
     }
 }

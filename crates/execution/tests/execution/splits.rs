@@ -218,16 +218,16 @@ fn s6_a_project_that_may_not_be_cut_gets_a_ring_of_its_own() {
 #[test]
 fn the_halves_of_a_project_have_no_more_than_its_quota_between_them() {
     let mut lower = Ring::holding(numbered(3000));
-    // Each half has room for a name, two versions and ten bytes.
-    let room = 3 * 129 + 10;
-    let settings = vec![Setting::Quota(Some(counted_for(3000) + 2 * room))];
+    // Each half has room for a name, two versions and 65,540 bytes.
+    let room = 3 * 129 + 65_540;
+    let settings = vec![Setting::Quota(Some(counted_for(1000) + counted_for(2000) + 2 * room))];
     assert_eq!(lower.run(OWNER, file(""), Op::Configure(settings)), DONE);
     assert_eq!(lower.split(Some("1000")), DONE);
     let mut upper = lower.child_ring();
     for (half, path, held) in [(&mut lower, "0", counted_for(1000)), (&mut upper, "9", counted_for(2000))] {
         let put = |half: &mut Ring, bytes| half.run(OWNER, file(path), save(Condition::Always, bytes));
         // Before it has shed the other half, and after.
-        assert_eq!(put(half, b"123456"), Outcome::Saved(VersionNumber(1)));
+        assert_eq!(put(half, &[0; 65_536]), Outcome::Saved(VersionNumber(1)));
         assert_eq!(put(half, b"12345"), Outcome::Refused(Refusal::Quota));
         half.idle(3);
         assert_eq!(put(half, b"12345"), Outcome::Refused(Refusal::Quota));

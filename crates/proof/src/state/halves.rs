@@ -10,6 +10,7 @@ use std::sync::Arc;
 use super::schema::{self, Note, Part, RING, section};
 use super::{Changes, State};
 use crate::map::{MissingNode, NodeSource};
+use crate::records::RecordBytes;
 use crate::upload::Upload;
 use crate::{Key, KeyRange, Ledger, ProjectId, Ruleset, Version, encode, records};
 
@@ -23,6 +24,9 @@ const SAMPLES: [u32; 4] = [0x2000, 0x6000, 0xa000, 0xe000];
 const LEEWAY_ONE_IN: u32 = 16;
 /// It may be this fraction of the files away, if it then names fewer folders or falls between two projects.
 const WIDE_LEEWAY_ONE_IN: u32 = 4;
+
+/// So many versions are looked at in each half, to find how much of its free room for names it uses. A quarter as many use it all.
+const WEIGHED_VERSIONS: usize = 2048;
 
 /// The part of a project that lies in a range.
 struct Weighed {
@@ -123,6 +127,25 @@ impl Changes {
         Ok(false)
     }
 
+    /// Rule W19: how much less the names of a project count once the range is split at this key of it, since each half has
+    /// some free. It uses the state before this batch, and is never too much for that.
+    pub fn freed_by_split(&self, range: &KeyRange, at: &Key) -> Result<u64, MissingNode> {
+        let (project, mut free) = (at.project, RecordBytes::default());
+        for (start, end) in [(range.first_key(project), at.clone()), (at.clone(), range.end.clone())] {
+            let (half, mut taken) = (KeyRange { start, end }, RecordBytes::default());
+            self.before().each_version(
+                &half,
+                &Default::default(),
+                WEIGHED_VERSIONS,
+                |_, version, name, key| {
+                    taken.count(records_of(project, name, key, &version));
+                },
+            )?;
+            free.count(taken.0 - taken.counted());
+        }
+        Ok(free.counted())
+    }
+
     /// Rule W13. The share falls with the bytes, unless a recount has counted them in both halves.
     fn shed_entries(&mut self, project: ProjectId, name: &[u8], keys: &[Vec<u8>]) -> Result<(), MissingNode> {
         let counted = self.books(project)?.count.map(|count| State::bounds(&count.range, project, name));
@@ -187,15 +210,10 @@ impl Changes {
         key: &[u8],
         version: &Version,
     ) -> Result<(), MissingNode> {
-        let is_in = |parts: &[Part]| parts.iter().any(|part| name == section(project, *part));
-        if is_in(&[Part::Files, Part::Deleted]) && !version.is_of_first_rules() {
-            ledger.records.uncount(records::of_entry(key.len()) + records::of_latest(key.len(), version));
-        } else if is_in(&[Part::Staged]) {
-            ledger.records.uncount(records::of_staged(super::publications::path_length(key), version));
-        } else if is_in(&[Part::History, Part::Pinned])
+        ledger.records.uncount(records_of(project, name, key, version));
+        if [Part::History, Part::Pinned].iter().any(|part| name == section(project, *part))
             && let Some(path) = schema::path_in_history(key)
         {
-            ledger.records.uncount(records::of_old(path.len(), version));
             self.shed_overlap(ledger, &Key { project, path }, version.number)?;
         }
         Ok(())
@@ -315,5 +333,19 @@ impl Changes {
         let mut files = reader.section(&section(project, Part::Files))?;
         let (count, file) = files.sample(&mut reader, position as u16)?;
         Ok((count, file.map_or(Ok(String::new()), |file| Ok(file.text()?.into()))?))
+    }
+}
+
+/// Rule W19: what the version under this key counts, if the section is one of the project's.
+fn records_of(project: ProjectId, name: &[u8], key: &[u8], version: &Version) -> u64 {
+    let is_in = |parts: &[Part]| parts.iter().any(|part| name == section(project, *part));
+    if is_in(&[Part::Files, Part::Deleted]) && !version.is_of_first_rules() {
+        records::of_entry(key.len()) + records::of_latest(key.len(), version)
+    } else if is_in(&[Part::Staged]) {
+        records::of_staged(super::publications::path_length(key), version)
+    } else if is_in(&[Part::History, Part::Pinned]) {
+        schema::path_in_history(key).map_or(0, |path| records::of_old(path.len(), version))
+    } else {
+        0
     }
 }
