@@ -340,7 +340,7 @@ impl Judge<'_> {
         }
         if held.is_some_and(|held| held.set_aside > 0) {
             let text = format!(
-                "{name} keeps saves that a recovery dropped, in data/set-aside; see docs/run/runbook.md"
+                "{name} keeps saves that a recovery dropped, or a slow change of leader passed over, in data/set-aside; see docs/run/runbook.md"
             );
             self.find(Severity::Fine, false, None, text);
         }

@@ -54,6 +54,8 @@ pub struct Dropped {
     kept: (Height, Time),
     /// If set, only the files count that this later state has replaced.
     replaced_in: Option<State>,
+    /// If set, no version counts that the same request has made again in this state of the other history.
+    saved_again_in: Option<State>,
     /// Whether the dropped saves are those that the state lacks. Only their chunks can be kept.
     pub is_unlisted: bool,
 }
@@ -98,6 +100,11 @@ impl Dropped {
         Self::new(ours, by, (ancestor.height, ancestor.time))
     }
 
+    /// Leaves out the saves that this final state of the other history has too.
+    pub fn unless_saved_in(self: Box<Self>, theirs: Option<&State>) -> Box<Self> {
+        Box::new(Self { saved_again_in: theirs.cloned(), ..*self })
+    }
+
     /// The last version that we have of each file, unless a later state still has it under that name. Nobody may have the bytes of what took its
     /// place, under any name, and ours has expired or will, since the rules of expiry cannot see that.
     pub fn replaced(ours: Branch, later: &Snapshot) -> Box<Self> {
@@ -121,6 +128,7 @@ impl Dropped {
             state: branch.state.clone(),
             kept,
             replaced_in: None,
+            saved_again_in: None,
             is_unlisted: false,
         })
     }
@@ -132,7 +140,7 @@ impl Dropped {
 
     /// The same digest means the same [`Self::versions`].
     pub fn digest(&self) -> Hash {
-        let later = self.replaced_in.as_ref().map(State::root);
+        let later = self.replaced_in.as_ref().or(self.saved_again_in.as_ref()).map(State::root);
         Hash::of("keel/dropped/1", &(self.ring, self.state.root(), &self.range, self.kept, later))
     }
 
@@ -177,7 +185,10 @@ impl Dropped {
     fn is_dropped(&self, key: &Key, version: &Version) -> bool {
         // Not every version knows its height.
         let is_later = version.born > self.kept.0 || version.time > self.kept.1;
+        let again = || self.saved_again_in.as_ref()?.latest(key).ok()?;
         is_later
+            && again()
+                .is_none_or(|again| (again.request, again.content) != (version.request, version.content))
             && self.replaced_in.as_ref().is_none_or(|it| self.is_replaced(key, version, it).unwrap_or(true))
     }
 

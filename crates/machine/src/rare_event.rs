@@ -86,7 +86,7 @@ pub enum RareEvent {
     WentOnWithoutSilentServers,
     /// Found that the disk was rolled back: peers hold later votes of this member, or the machine's memory counted them.
     FoundDiskRolledBack,
-    /// Set aside a state that a recovery has dropped. Any saves that only it had are in the folder `data/set-aside`.
+    /// Looked through a state that its ring has gone on without. Any saves that only it had are in the folder `data/set-aside`.
     SetStateAside,
     /// Came back with a voting key that the ring has retired.
     CameBackWithRetiredKey,

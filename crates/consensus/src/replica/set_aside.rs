@@ -93,13 +93,14 @@ impl Replica {
             return;
         }
         let last = &self.blocks.last().header;
+        let theirs = self.blocks.executed(&certified.hash()).map(|it| &it.state);
         let descends = |it: &Header, from: &Header| self.blocks.descends(it.hash(), from.into());
         self.set_aside(ctx, |ours @ Branch { header, .. }| {
             let is_passed = certified.time.since(last.time) > LONGEST_GAP
                 && [header, certified].iter().all(|it| descends(it, last))
                 && !descends(certified, header)
                 && !descends(header, certified);
-            is_passed.then(|| Dropped::above(ours, last, certified.epoch))
+            is_passed.then(|| Dropped::above(ours, last, certified.epoch).unless_saved_in(theirs))
         });
     }
 

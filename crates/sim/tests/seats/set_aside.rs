@@ -6,6 +6,7 @@ use keel_machine::RareEvent;
 use keel_proof::{Blob, Condition, Hash, Op, Outcome, ServerId, Setting, VersionNumber};
 use keel_sim::{Ask, Damage, Node, Sim, Told};
 use keel_wire::Message;
+use keel_wire::consensus::{ToConsensus, ToMember};
 use keel_wire::reads::ToReads;
 
 use crate::recoveries::{is_commit, recover, save_known_only_to_its_user};
@@ -341,4 +342,36 @@ fn a_member_of_a_dropped_child_ring_goes_on_collecting_its_projects_garbage() {
             "it never collects: {is_alone}"
         );
     }
+}
+
+/// Only server 3 holds the lock, and the next leader does not hear of it.
+#[test]
+fn a_save_that_applies_again_after_a_slow_view_change_is_not_set_aside() {
+    let (mut sim, holder) = (cluster(1, []), Node::Server(ServerId(3)));
+    sim.run_for(secs(3));
+    let height = |sim: &Sim| sim.final_position(ServerId(3), RING);
+    let before = height(&sim);
+    assert!(sim.run_until(secs(5), |sim| height(sim) != before));
+    let is_vote = |it: &Message| {
+        matches!(
+            it,
+            Message::Consensus(ToConsensus::Member {
+                message: ToMember::Vote(_) | ToMember::RelayedVotes(_),
+                ..
+            })
+        )
+    };
+    sim.lose(move |from, to, it| {
+        from == holder && !is_vote(it) || is_commit(it) || is_vote(it) && to != holder
+    });
+    sim.ask(0, Ask::Save(sim.file("file"), vec![7; 100].into(), Condition::Always));
+    sim.run_for(secs(1));
+    sim.lose(move |from, _, it| from == holder || is_vote(it));
+    sim.run_for(secs(6));
+    sim.reconnect();
+    sim.lose(move |from, _, _| from == holder);
+    sim.run_for(secs(20));
+    assert_eq!(sim.history.calls.last().unwrap().outcome(), Some(Outcome::Saved(VersionNumber(1))));
+    assert!(sim.rare.contains_key(&RareEvent::SetStateAside));
+    assert_eq!(sim.set_aside(ServerId(3), &sim.file("file"), VersionNumber(1)), None);
 }

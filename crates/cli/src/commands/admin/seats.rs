@@ -96,7 +96,7 @@ pub async fn warn_of_last_copies(admin_ctx: &AdminCtx, leavers: &[ServerId]) -> 
         let name = admin_ctx.directory().server_name(*server);
         match copies {
             LastCopies::SetAside => say!(
-                "{name} keeps saves that a recovery dropped, in data/set-aside. Keep its disk until their authors have them."
+                "{name} keeps saves that a recovery dropped, or a slow change of leader passed over, in data/set-aside. Keep its disk until their authors have them."
             ),
             LastCopies::NotSetAside => say!(
                 "{name} may have the last copies of saves that a recovery dropped. If its disk is left, keep it: the \
