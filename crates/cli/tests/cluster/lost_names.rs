@@ -6,7 +6,8 @@ use std::process::Command;
 
 use keel_client::{Profile, Recency, User};
 use keel_proof::removal::History;
-use keel_proof::{Condition, Key, ProjectId};
+use keel_proof::snapshot::TakeSnapshot;
+use keel_proof::{Condition, Key, Op, ProjectId};
 use rustix::process::Signal;
 
 use crate::harness::{eventually, fails, succeeds};
@@ -505,6 +506,22 @@ fn n9_the_address_of_a_snapshot_that_every_ring_has_lost_means_no_other_files() 
     scene.run("una", "accept-loss");
     fails(&mut scene.keel("ada", "snapshot create reef second"), 4, "never used twice");
     assert_eq!(scene.run("ada", "cat keel://reef@kept/a"), "precious");
+}
+
+#[test]
+fn n9_a_listing_tells_a_profile_of_the_snapshots_that_it_took_without_a_record() {
+    let mut scene = Scene::new();
+    let project = scene.create("reef");
+    scene.lose(&SPARES, |scene| {
+        scene.call(async |una| {
+            let take = TakeSnapshot { name: "paper".into(), eras: vec![Default::default()] };
+            let update = una.prepare(Key::new(project, ""), Op::TakeSnapshot(take.into())).unwrap();
+            una.submit(&update).await.unwrap().saved().unwrap();
+        });
+        scene.run("una", "snapshot ls reef");
+    });
+    scene.run("una", "accept-loss");
+    fails(&mut scene.keel("una", "snapshot create reef paper"), 4, "never used twice");
 }
 
 #[test]

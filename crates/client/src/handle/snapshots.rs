@@ -217,6 +217,15 @@ impl User {
         };
         let mut all = Vec::from_iter(found.into_values().map(listed));
         all.sort_by_key(|it| it.snapshot.time);
+        // Rule N9. An earlier release, or another profile of this key, may have taken it.
+        for ListedSnapshot { snapshot, .. } in
+            all.iter().filter(|it| it.is_whole && it.snapshot.author == self.key())
+        {
+            let address = self.address_of(project, &snapshot.id.name);
+            if !self.known_snapshots().contains_key(&address) {
+                self.pin_snapshot(&address, snapshot.id.request);
+            }
+        }
         Ok(all)
     }
 
