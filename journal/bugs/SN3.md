@@ -14,7 +14,7 @@ The query for a history read only the section of old versions, and not that of p
 
 `state/kept.rs` reads both sections, for histories, later pages, snapshots and times.
 
-S3's list of versions still leaves pinned ones out, and the manual says so. To show one would promise that deleting the version above it brings it back. That would move it from the last section of the collector's walk to an earlier one, where the walk could miss it (rule U4).
+S3's list of versions left pinned ones out until [CO33](CO33.md). To show one would promise that deleting the version above it brings it back. That would move it from the last section of the collector's walk to an earlier one, where the walk could miss it (rule U4).
 
 ## Cost
 

@@ -3,10 +3,10 @@
 //! A file's latest version number never falls, or reads would go backward. So a rollback makes a *restoration*: a
 //! version with the next number that stands for an old version. The old version stays in the history, where the
 //! collector of chunks expects it. A restoration takes no room, counts towards no limit, and is dropped when it is
-//! replaced.
+//! replaced. A [pinned](crate::pins) version returns to the history first.
 
 use keel_proof::call::Effect;
-use keel_proof::{Outcome, Refusal, Request, RequestId, Right, Version, VersionNumber, records};
+use keel_proof::{Outcome, Refusal, Request, RequestId, Right, Ruleset, Version, VersionNumber, records};
 
 use crate::execution::{Execution, Step, require};
 use crate::files::conflict_with;
@@ -21,7 +21,9 @@ impl Execution {
     ) -> Step<Outcome> {
         self.authorize(request, Right::Own)?;
         let key = &request.key;
-        let (latest, old) = (self.state.latest(key)?, self.state.old_version(key, to)?);
+        let pinned = if self.follows(Ruleset::THIRD) { self.state.pinned_version(key, to)? } else { None };
+        let pinned = pinned.filter(|pinned| !pinned.is_restoration());
+        let (latest, old) = (self.state.latest(key)?, self.state.old_version(key, to)?.or(pinned.clone()));
         let is_there = old.is_some() || to == VersionNumber(0);
         let Some(latest) = latest.as_ref().filter(|latest| latest.number == expected && is_there) else {
             return Ok(conflict_with(latest.as_ref()));
@@ -41,6 +43,12 @@ impl Execution {
         };
         let restoration = old.iter().fold(restoration, Version::taken_from);
         let mut ledger = self.ledger(key.project)?;
+        if let Some(pinned) = &pinned {
+            ledger.snapshots.unpin(pinned);
+            ledger.add_old(pinned);
+            self.state.unpin(key, to)?;
+            self.state.change_history(key, Some(pinned), None)?;
+        }
         ledger.replace_latest(Some(latest), &restoration);
         ledger.records.uncount(records::of_latest(key.path.len(), latest));
         self.end_overlaps(&mut ledger, key, latest)?;

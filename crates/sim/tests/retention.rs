@@ -5,6 +5,8 @@ use std::time::Duration;
 
 use keel_client::core::Recency;
 use keel_machine::RareEvent;
+use keel_proof::call::{Action, Call};
+use keel_proof::snapshot::TakeSnapshot;
 use keel_proof::{
     Blob, Condition, Found, Hash, Move, Op, Outcome, Phase, RingId, ServerId, Setting, VersionNumber,
 };
@@ -161,6 +163,33 @@ fn content_that_moves_behind_a_reconciliation_is_spared() {
         let call = sim.ask(1, Ask::Administer(sim.file("a"), Op::Move(vec![moved])));
         saved(&mut sim, call);
         keeps_for(&mut sim, tick * 8, 4, &[b"moved"]);
+    }
+}
+
+#[test]
+fn a_pinned_version_that_is_made_current_behind_a_reconciliation_is_spared() {
+    let tick = secs(40);
+    for wait in (0..10).map(|ticks| tick * ticks) {
+        let mut sim = cluster(1, tick, NO_HISTORY);
+        let administer = |sim: &mut Sim, path, op| {
+            let outcome = sim.call(0, Ask::Administer(sim.file(path), op)).outcome();
+            assert!(outcome.is_some_and(|it| it.is_applied()), "{outcome:?}");
+        };
+        for name in ["pinned", "later"] {
+            let calls = Vec::from_iter((0..150).map(|n| begin_save(&mut sim, &format!("m{n}"), b"filler")));
+            calls.into_iter().for_each(|call| saved(&mut sim, call));
+            save(&mut sim, "z", name.as_bytes());
+            if name == "pinned" {
+                let take = TakeSnapshot { name: name.into(), eras: vec![Default::default()] };
+                administer(&mut sim, "", Op::TakeSnapshot(take.into()));
+            }
+        }
+        ["garbage", "kept"].into_iter().for_each(|bytes| save(&mut sim, "a", bytes.as_bytes()));
+        sim.run_for(wait + secs(45));
+        let action = Action::RollBack { latest: VersionNumber(2), to: VersionNumber(1) };
+        administer(&mut sim, "z", Op::Call(Call { token: None, alias: None, action }.into()));
+        keeps_for(&mut sim, tick * 16, 4, &[b"pinned"]);
+        assert_eq!(holders(&sim, b"garbage"), 0);
     }
 }
 

@@ -17,7 +17,7 @@
 //!   the walk.
 //! - A moved file may land behind the walk, and its old name may lose the content before the walk gets there. So
 //!   content that moves during a walk is marked at the walk's end. A later move can only move content that is safe
-//!   already.
+//!   already. The same goes for a pinned version that a rollback makes current.
 //! - A save that relies on our receipt has a time no later than the end of the receipt's lease. So if the lease
 //!   ended before the header at which the pass began, the save is in that header's state.
 //! - Content that travels in a block is pinned before it is written. It stays pinned until after we are told of the

@@ -6,8 +6,9 @@ use std::time::Duration;
 
 use keel_machine::{Action, Event, Instant, Kept, Lease, Part, PrefetchClass, Snapshot, Write};
 use keel_proof::content::{ChunkId, Content};
+use keel_proof::map::MissingNode;
 use keel_proof::state::Bookmark;
-use keel_proof::{Block, Hash, Key, KeyRange, Move, Op, ProjectId, Request, RingId, Time};
+use keel_proof::{Block, Hash, Key, KeyRange, Op, ProjectId, Request, RingId, Time, call};
 use keel_wire::admin::{Copying, Inventory};
 
 use super::needed::Needed;
@@ -151,7 +152,13 @@ impl Pass {
             }
             self.count_if_behind(snapshot, request);
             if let Op::Move(moves) = &request.op {
-                self.note_moves(snapshot, request, moves);
+                self.note_moves(snapshot, request, || Ok(moves.iter().map(|it| it.content)));
+            } else if let Op::Call(call) = request.op.unguarded().plain()
+                && let call::Action::RollBack { to, .. } = call.action
+            {
+                self.note_moves(snapshot, request, || {
+                    Ok(snapshot.state.change().old_version(&request.key, to)?.and_then(|it| it.content))
+                });
             }
         }
     }
@@ -198,7 +205,13 @@ impl Pass {
         }
     }
 
-    fn note_moves(&mut self, snapshot: &Snapshot, request: &Request, moves: &[Move]) {
+    /// Rule U4: notes the content that a request may have put behind the walk.
+    fn note_moves<T: IntoIterator<Item = Content>>(
+        &mut self,
+        snapshot: &Snapshot,
+        request: &Request,
+        contents: impl FnOnce() -> Result<T, MissingNode>,
+    ) {
         let is_walking =
             self.bookmark.is_some() && self.walks.front().is_some_and(|(ring, _)| *ring == snapshot.ring());
         // Skip a move only if it is known to have failed, since it may then name content that does not exist. If
@@ -207,8 +220,10 @@ impl Pass {
         if !is_walking || matches!(outcome, Ok(Some(outcome)) if !outcome.is_applied()) {
             return;
         }
-        if self.moved.len() < MOST_MOVED {
-            self.moved.extend(moves.iter().map(|moved| (request.key.project, moved.content)));
+        if self.moved.len() < MOST_MOVED
+            && let Ok(contents) = contents()
+        {
+            self.moved.extend(contents.into_iter().map(|content| (request.key.project, content)));
         } else {
             self.found.lacking += 1;
             self.in_doubt = true;

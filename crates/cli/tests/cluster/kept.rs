@@ -124,3 +124,19 @@ fn a_profile_that_has_not_used_a_project_reads_its_snapshot_with_no_quorum() {
     ["c-1", "d-1"].iter().for_each(|name| _ = cluster.stop(name, Signal::KILL));
     assert_eq!(run(&cluster, "away", "ls keel://survey@paper --timeout 60"), "a\n");
 }
+
+#[test]
+fn s3_finds_a_version_that_only_a_snapshot_keeps_below_a_marker() {
+    let cluster = Cluster::start();
+    let shell = Shell::new(&cluster);
+    let gateway = Gateway::start(&shell, "");
+    let enabled = "<VersioningConfiguration><Status>Enabled</Status></VersioningConfiguration>";
+    assert_eq!(gateway.status("PUT /demo?versioning=", &[], enabled), 200);
+    shell.script("keel project set demo --keep-versions 0 --yes; echo precious | keel cp - keel://demo/f");
+    // The second snapshot keeps the restoration too.
+    for marker in [2, 4] {
+        shell.script(&format!("keel snapshot create demo s{marker}; keel rm --yes keel://demo/f"));
+        assert_eq!(gateway.status(&format!("DELETE /demo/f?versionId={marker}"), &[], ""), 204);
+        assert_eq!(shell.run("cat keel://demo/f"), "precious\n");
+    }
+}

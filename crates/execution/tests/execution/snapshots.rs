@@ -109,7 +109,7 @@ fn n2_no_run_of_changes_alters_a_snapshot_or_counts_a_version_twice() {
         let mut below = |count: u64| draws.next().unwrap() % count;
         let (mut bookmark, mut marked) = (Bookmark::default(), BTreeSet::new());
         for block in 0..160 {
-            let (mut draft, mut taken) = (ring.draft(), Vec::new());
+            let (mut draft, mut taken, mut restored) = (ring.draft(), Vec::new(), Vec::new());
             for step in 0..=below(3) {
                 let (path, name) = (["a", "a/b", "c"][below(3) as usize], format!("s{block}-{step}"));
                 let latest = ring.tip.state.latest(&file(path)).unwrap().map_or(0, |it| it.number.0);
@@ -133,10 +133,16 @@ fn n2_no_run_of_changes_alters_a_snapshot_or_counts_a_version_twice() {
                 match (op, draft.push(entry).unwrap()) {
                     (Op::TakeSnapshot(_), DONE) => taken.push(SnapshotId { name, request }),
                     (Op::RemoveSnapshot(name), DONE) => snapshots.retain(|id, _| id.name != name),
+                    (Op::Call(_), Outcome::Applied(_)) => restored.push((file(path), VersionNumber(old))),
                     (_, outcome) => refused += u64::from(outcome == IN_SNAPSHOT),
                 }
             }
             ring.commit(draft);
+            // Rule U4.
+            let state = ring.tip.state.change();
+            marked.extend(
+                restored.iter().filter_map(|(key, to)| state.old_version(key, *to).unwrap()?.content),
+            );
             ring.wait(Duration::from_millis(400));
             snapshots.extend(taken.into_iter().map(|id| (id, ring.present_files())));
             for (id, files) in &snapshots {
@@ -548,4 +554,18 @@ fn n5_two_members_and_nobody_else_tell_a_ring_of_a_loss_under_earlier_rules() {
         assert_eq!(ring.files_at(&At::Time(start)).is_ok(), is_read);
     }
     assert_eq!(ring.files_at(&At::Time(end)), Ok(sized(&[("a", 1)])));
+}
+
+#[test]
+fn n2_a_rollback_makes_a_pinned_version_current_and_the_next_save_pins_it_again() {
+    let mut ring = Ring::with_project();
+    ring.set(Setting::KeepVersions(Some(0)));
+    ring.put("a", 10);
+    let v1 = ring.snapshot("v1");
+    assert_eq!(ring.run(OWNER, file("a"), DELETE), saved(2));
+    assert!(ring.run(OWNER, file("a"), roll_back(2, 1)).is_applied());
+    let totals = |it: Ledger| (it.bytes(), it.old_versions, it.snapshots.pinned_versions);
+    assert_eq!((ring.present_files(), totals(ring.counted())), (sized(&[("a", 10)]), (10, 0, 0)));
+    assert_eq!((ring.put("a", 1), totals(ring.counted())), (saved(4), (11, 0, 1)));
+    assert_eq!(ring.files_in(&v1), Ok(sized(&[("a", 10)])));
 }

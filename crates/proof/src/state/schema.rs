@@ -113,7 +113,8 @@ pub(super) enum Part {
 }
 
 /// The parts whose values are versions, in the order in which the collector walks them. A version moves only to a later
-/// one, so the walk cannot miss it (rules N2 and U4). Deletes may move back, but have no content.
+/// one, so the walk cannot miss it (rules N2 and U4). Deletes may move back, but have no content. The collector notes
+/// each rollback, which may take a pinned version back.
 pub(super) const PARTS_WITH_VERSIONS: [Part; 6] =
     [Part::Staged, Part::Files, Part::History, Part::UploadParts, Part::Pinned, Part::Deleted];
 

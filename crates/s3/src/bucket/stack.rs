@@ -136,10 +136,17 @@ impl Stack<'_> {
     }
 
     async fn next_version(&mut self) -> Result<Option<Version>> {
-        if self.page.is_empty() && self.reached.count() > 1 {
-            let page = self.bucket.user.retained_history(self.key, Some(self.reached), self.page_size);
-            (self.page, self.page_size) = (page.await?.into(), PAGE_ITEMS);
+        while self.page.is_empty() && self.reached.count() > 1 {
+            let page = self.bucket.user.history(
+                self.key,
+                Some(self.reached),
+                self.page_size,
+                Recency::NEVER_BACKWARD,
+            );
+            (self.page, self.page_size) = (page.await?.value.into(), PAGE_ITEMS);
             self.reached = self.page.back().map_or(VersionNumber(0), |oldest| oldest.number);
+            // A snapshot may keep a restoration, besides the version that it stands for.
+            self.page.retain(|version| !version.is_restoration());
         }
         Ok(self.page.pop_front())
     }
