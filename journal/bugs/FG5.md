@@ -12,7 +12,7 @@ That fix made a missing snapshot `NoLongerKept`, even for a question about the s
 
 ## Fix
 
-In `keel://`, the top of a snapshot whose name cannot be opened is `NotFound`. A file in it is still `NoLongerKept`.
+In `keel://`, the top of a snapshot whose name cannot be opened is `NotFound`. `HeadBucket` gives 404, as 00a1d654 did. A file in it is still `NoLongerKept`, and so is its listing.
 
 ## Cost
 
@@ -20,4 +20,4 @@ None.
 
 ## Tests
 
-`test_only_a_snapshot_itself_can_be_called_absent`, in `python/tests/test_rules.py`.
+`test_only_a_snapshot_itself_can_be_called_absent`, in `python/tests/test_rules.py`. The test of snapshots through S3, in `cli/tests/cluster/snapshots.rs`, demanded 410 of the bucket. It now demands 404 of that, and 410 of a file and a listing.

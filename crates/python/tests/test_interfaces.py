@@ -89,7 +89,7 @@ def test_no_file_has_a_folders_name(user, project, name):
     assert paths(project) == ["d/file", "d/folder/a", "d/new"]
 
 
-@through(Command, Sync, Python, Library, RT3=[Web])
+@through(Command, Sync, Python, Library, Web)
 def test_new_paths_are_plain(user, project, name):
     user.save(f"{name}/d/a", b"1")
     for path in ["e/../a", "e//f/a"]:

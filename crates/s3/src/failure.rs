@@ -52,6 +52,14 @@ impl Failure {
         }
     }
 
+    /// What a question about a bucket itself is told. Only then can a snapshot be called absent.
+    pub fn of_a_bucket(mut self) -> Self {
+        if let Some(Error::Refused(Refusal::NoSnapshot)) = self.0.source().and_then(|it| it.downcast_ref()) {
+            self.0.set_status_code(http::StatusCode::NOT_FOUND);
+        }
+        self
+    }
+
     /// What a retry is told in place of this failure, if it could not cancel its call.
     pub fn of_one_attempt(self) -> Self {
         let why = self.0.message().unwrap_or_default();
@@ -90,7 +98,9 @@ impl From<Error> for Failure {
                 | Error::Refused(Refusal::NoSnapshot),
                 _,
             ) => {
-                return Self::custom("NoLongerKept", http::StatusCode::GONE, error.to_string());
+                let mut gone = Self::custom("NoLongerKept", http::StatusCode::GONE, error.to_string());
+                gone.0.set_source(Box::new(error));
+                return gone;
             }
             (Error::NoRing, _) => S3ErrorCode::ServiceUnavailable,
             // As for a version under S3's object lock.

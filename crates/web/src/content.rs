@@ -10,7 +10,7 @@ use axum::http::{HeaderMap, StatusCode, header};
 use axum::response::{IntoResponse, Response};
 use futures_util::{FutureExt, TryStreamExt};
 use headers::{AcceptRanges, ContentLength, ContentRange, ETag, HeaderMapExt, IfRange};
-use keel_client::{Error, Pick, Recency};
+use keel_client::{Error, Pick, Recency, is_plain_path};
 use keel_proof::Document;
 use maud::Markup;
 use serde::Deserialize;
@@ -100,6 +100,14 @@ pub async fn latest(target: Target) -> Result<impl IntoResponse> {
 /// Saves the request's body. A body that is cut short is an error, and saves nothing.
 pub async fn upload(target: Target, Query(seen): Query<Seen>, body: Body) -> Result<Markup> {
     let (user, key) = (target.user(), &target.key);
+    // A file that an S3 tool gave such a path can still be saved again.
+    if !is_plain_path(&key.path)
+        && user.stat(key, Pick::Latest, Recency::Fresh).await?.as_ref().is_none_or(|it| it.content.is_none())
+    {
+        return Err(Failure::malformed(
+            "a new file's path may not begin with a slash, or have //, . or .. in it",
+        ));
+    }
     let _share = target.account.budget.for_upload(body.size_hint().upper()).await;
     let bytes = StreamReader::new(body.into_data_stream().map_err(io::Error::other));
     let (ref staged, labels) = target.account.stage(key, bytes).await?;

@@ -140,11 +140,13 @@ async fn every_interface_reads_a_snapshot_and_changes_nothing_through_it() {
     let lines = [
         "HEAD /demo.AT.v1",
         "HEAD /demo.AT.v2",
+        "HEAD /demo.AT.v2/d/a",
+        "GET /demo.AT.v2",
         "PUT /demo.AT.v1/d/a",
         "DELETE /demo.AT.v1/d/a",
         "DELETE /demo.AT.v1",
     ];
-    assert_eq!(lines.map(|line| gateway.status(line, &[], "")), [200, 410, 403, 403, 403]);
+    assert_eq!(lines.map(|line| gateway.status(line, &[], "")), [200, 404, 410, 410, 403, 403, 403]);
     assert_eq!(gateway.status("PUT /bare", &[], ""), 200);
     shell.run("snapshot create bare v1");
     assert!(gateway.ask("DELETE /bare", &[], "").1.contains("BucketNotEmpty"));

@@ -11,7 +11,7 @@ use s3s::{S3ErrorCode, S3Request, S3Response};
 use super::render;
 use super::render::Reply;
 use crate::bucket::{Account, Attempt, Shown};
-use crate::failure::{Result, fail};
+use crate::failure::{Failure, Result, fail};
 
 const LOOKUPS_AT_ONCE: usize = 256;
 
@@ -240,7 +240,7 @@ pub async fn delete_bucket(
 }
 
 pub async fn head_bucket(account: &Account, request: S3Request<HeadBucketInput>) -> Reply<HeadBucketOutput> {
-    let bucket_region = location(account, &request.input.bucket).await?;
+    let bucket_region = location(account, &request.input.bucket).await.map_err(Failure::of_a_bucket)?;
     Ok(S3Response::new(HeadBucketOutput { bucket_region, ..Default::default() }))
 }
 
