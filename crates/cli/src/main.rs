@@ -61,9 +61,6 @@ fn main() {
 }
 
 fn run() -> ExitCode {
-    if std::env::args_os().eq([commands::job_signals::WITNESS]) {
-        return commands::job_signals::witness().map_or(ExitCode::FAILURE, |()| ExitCode::SUCCESS);
-    }
     let Cli { mut command, options } = Cli::parse();
     if let Command::Operator(commands::admin::Command::Admin { signing, .. }) = &mut command {
         signing.gather_keys(Cli::command());

@@ -4,23 +4,17 @@
 //! give up saving their state at a second one. So the job has a sibling in the same process group, the *witness*. A
 //! signal that reached the witness has reached the job, and any other is passed on.
 
-use std::io::{self, Read, Write};
-use std::os::fd::AsFd;
 use std::process::{ExitStatus, Stdio};
 use std::time::{Duration, Instant};
+use std::{fs, io};
 
 use futures_util::FutureExt;
 use futures_util::future::select_all;
-use nix::poll::{PollFd, PollFlags, PollTimeout, poll};
 use nix::sys::signal::{SigSet, SigmaskHow};
-use nix::sys::signalfd::{SfdFlags, SignalFd};
 use rustix::process::{Pid, Signal, getpgid, getpgrp, kill_process};
-use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::process::{Child, Command};
 use tokio::signal::unix::{Signal as Listener, SignalKind, signal};
-
-/// The name under which this program is the witness. It lacks "keel", so that `pkill keel` passes it over.
-pub const WITNESS: &str = "signal-witness";
+use tokio::time::{sleep, timeout};
 
 /// The signals with which people and schedulers stop or warn a job.
 const PASSED_ON: [Signal; 6] =
@@ -30,7 +24,7 @@ const PASSED_ON: [Signal; 6] =
 const SPREAD: Duration = Duration::from_millis(50);
 
 /// The witness forgets a signal that it is not asked about for so long. `keel run` cannot have got that one.
-const MEMORY: Duration = Duration::from_secs(5);
+const MEMORY: Duration = Duration::from_secs(1);
 
 /// A signal that is ignored, as under `nohup`, is left so. The job then ignores it too.
 pub fn listen() -> io::Result<Vec<(Signal, Listener)>> {
@@ -44,17 +38,21 @@ pub async fn pass_signals_on(
     mut listeners: Vec<(Signal, Listener)>,
 ) -> io::Result<ExitStatus> {
     let id = job.id().and_then(|id| Pid::from_raw(id as i32)).expect("nobody has waited for the job");
-    // Without a witness, every signal is passed on.
-    let mut witness = start_witness().ok();
+    let mut witness = Witness { process: Witness::start(), received: Vec::new() };
     let pass_on = async {
         loop {
-            let signals = listeners.iter_mut().map(|(it, listener)| Box::pin(listener.recv().map(|_| *it)));
-            let (received, ..) = select_all(signals).await;
-            tokio::time::sleep(SPREAD).await;
-            let has_it =
-                ask(witness.as_mut(), received).await == Some(true) && getpgid(Some(id)) == Ok(getpgrp());
+            let signals = listeners.iter_mut().map(|(_, listener)| Box::pin(listener.recv()));
+            let Ok(which) = timeout(MEMORY, select_all(signals).map(|(_, which, _)| which)).await else {
+                witness.look();
+                continue;
+            };
+            let (received, listener) = &mut listeners[which];
+            sleep(SPREAD).await;
+            // `timeout` signals its child, and at once that child's group. Without Keel the two would merge.
+            _ = listener.recv().now_or_never();
+            let has_it = witness.got(*received) && getpgid(Some(id)) == Ok(getpgrp());
             if !has_it {
-                _ = kill_process(id, received);
+                _ = kill_process(id, *received);
             }
         }
     };
@@ -64,49 +62,47 @@ pub async fn pass_signals_on(
     }
 }
 
-fn passed_on() -> nix::Result<SigSet> {
-    PASSED_ON.iter().map(|it| nix::sys::signal::Signal::try_from(it.as_raw())).collect()
+struct Witness {
+    /// Without it, every signal is passed on.
+    process: Option<Child>,
+    received: Vec<(Signal, Instant)>,
 }
 
-/// The witness inherits the signals blocked, so that none ends it while it starts.
-fn start_witness() -> io::Result<Child> {
-    let mut command = Command::new("/proc/self/exe");
-    command
-        .arg0(WITNESS)
-        .stdin(Stdio::piped())
-        .stdout(Stdio::piped())
-        .stderr(Stdio::null())
-        .kill_on_drop(true);
-    let mask = passed_on()?.thread_swap_mask(SigmaskHow::SIG_BLOCK)?;
-    let witness = command.spawn();
-    mask.thread_set_mask()?;
-    witness
-}
+impl Witness {
+    /// A process that has the signals blocked, so that they stay pending. It ends with its input.
+    ///
+    /// ⚠ It is another program than this one, or whoever signals all that run `keel` would reach it and not the job.
+    fn start() -> Option<Child> {
+        let blocked = SigSet::from_iter(PASSED_ON.iter().flat_map(|it| it.as_raw().try_into()));
+        let mut command = Command::new("cat");
+        command.stdin(Stdio::piped()).stdout(Stdio::null()).stderr(Stdio::null()).kill_on_drop(true);
+        let mask = blocked.thread_swap_mask(SigmaskHow::SIG_BLOCK).ok()?;
+        let process = command.spawn().ok();
+        mask.thread_set_mask().expect("a former mask is valid");
+        process
+    }
 
-/// Whether the witness has got this signal too.
-async fn ask(witness: Option<&mut Child>, signal: Signal) -> Option<bool> {
-    let witness = witness?;
-    witness.stdin.as_mut()?.write_u8(signal.as_raw() as u8).await.ok()?;
-    Some(witness.stdout.as_mut()?.read_u8().await.ok()? == 1)
-}
+    /// Whether the witness has just got this signal. It says so once.
+    fn got(&mut self, signal: Signal) -> bool {
+        self.look();
+        self.received.extract_if(.., |(it, _)| *it == signal).count() > 0
+    }
 
-/// Answers each signal's number on its input with whether that signal has come, until the input ends.
-pub fn witness() -> io::Result<()> {
-    let (signals, mut input) = (SignalFd::with_flags(&passed_on()?, SfdFlags::SFD_NONBLOCK)?, io::stdin());
-    let mut received = Vec::<(u32, Instant)>::new();
-    loop {
-        let mut sources = [input.as_fd(), signals.as_fd()].map(|it| PollFd::new(it, PollFlags::POLLIN));
-        poll(&mut sources, PollTimeout::NONE)?;
-        let (is_asked, mut number) = (sources[0].any() == Some(true), [0]);
-        received.retain(|(_, when)| when.elapsed() < MEMORY);
-        while let Some(signal) = signals.read_signal()? {
-            received.push((signal.ssi_signo, Instant::now()));
-        }
-        if is_asked {
-            input.read_exact(&mut number)?;
-            let found = received.iter().position(|(signal, _)| *signal == u32::from(number[0]));
-            io::stdout().write_all(&[found.map(|at| received.remove(at)).is_some().into()])?;
-            io::stdout().flush()?;
+    /// Notes the pending signals. Nothing can clear those, so the process is then replaced.
+    fn look(&mut self) {
+        self.received.retain(|(_, when)| when.elapsed() < MEMORY);
+        if pending(self.process.as_ref()).next().is_some() {
+            let old = std::mem::replace(&mut self.process, Self::start());
+            self.received.extend(pending(old.as_ref()).map(|signal| (signal, Instant::now())));
         }
     }
+}
+
+fn pending(process: Option<&Child>) -> impl Iterator<Item = Signal> {
+    let read = || {
+        let status = fs::read_to_string(format!("/proc/{}/status", process?.id()?)).ok()?;
+        u64::from_str_radix(status.lines().find_map(|line| line.strip_prefix("ShdPnd:"))?.trim(), 16).ok()
+    };
+    let mask = read().unwrap_or_default();
+    PASSED_ON.into_iter().filter(move |signal| mask >> (signal.as_raw() - 1) & 1 == 1)
 }

@@ -4,7 +4,7 @@ pub mod admin;
 pub mod demo;
 mod files;
 mod gateway;
-pub mod job_signals;
+mod job_signals;
 pub mod mount;
 pub mod run;
 pub mod s3;

@@ -5,9 +5,9 @@ use std::io::{BufRead, BufReader};
 use std::os::unix::process::CommandExt;
 use std::process::Stdio;
 
-use rustix::process::{Pid, Signal, kill_process_group};
+use rustix::process::{Pid, Signal, kill_process, kill_process_group};
 
-use crate::harness::{Cluster, Process, fails, succeeds};
+use crate::harness::{Cluster, KEEL, Process, fails, succeeds};
 
 #[test]
 fn a_job_has_its_own_exit_code_and_signals_and_no_other_stores_endpoint() {
@@ -128,6 +128,14 @@ fn a_job_gets_a_signal_once_whether_it_is_sent_to_the_process_or_to_its_group() 
         assert_eq!(lines.next().unwrap(), "10");
         // A second one has time to come.
         std::thread::sleep(std::time::Duration::from_millis(500));
+        // As `killall` of the program's path does.
+        let children =
+            fs::read_to_string(format!("/proc/{0}/task/{0}/children", job.0.id())).unwrap_or_default();
+        for child in children.split_whitespace() {
+            if fs::read_link(format!("/proc/{child}/exe")).ok() == fs::canonicalize(KEEL).ok() {
+                kill_process(Pid::from_raw(child.parse().unwrap()).unwrap(), Signal::TERM).unwrap();
+            }
+        }
         job.signal(Signal::TERM);
         assert_eq!(Vec::from_iter(lines), ["15"], "{group}");
     }

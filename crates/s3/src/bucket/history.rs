@@ -74,7 +74,7 @@ impl Bucket<'_> {
         if number > latest.number || self.history_shown(key).await?.of_file(latest) == Shown::Nothing {
             return Ok(None);
         }
-        let is_history = |it: &Version| it.stack.versioning == Versioning::Never && !it.is_restoration();
+        let is_history = |it: &Version| it.stack.versioning != Versioning::Enabled && !it.is_restoration();
         Ok(self.kept(key, number).await?.filter(is_history).map(|version| Object::with_id(version, id)))
     }
 }

@@ -57,13 +57,17 @@ impl Object {
     /// `None` if S3 does not show the version. `null` is the number of the file's null version, as its latest
     /// version records it.
     fn of(version: Version, null: Option<VersionNumber>) -> Option<Self> {
-        let (number, versioning) = (version.original_number(), version.stack.versioning);
-        let is_shown = match versioning {
+        let id = VersionId::of(version.original_number(), version.stack.versioning);
+        Self::is_shown(&version, null).then(|| Self::with_id(version, id))
+    }
+
+    fn is_shown(version: &Version, null: Option<VersionNumber>) -> bool {
+        let is_null = null == Some(version.original_number());
+        match version.stack.versioning {
             Versioning::Enabled => true,
-            Versioning::Suspended => null == Some(number),
-            Versioning::Never => null == Some(number) && version.content.is_some(),
-        };
-        is_shown.then(|| Self::with_id(version, VersionId::of(number, versioning)))
+            Versioning::Suspended => is_null,
+            Versioning::Never => is_null && version.content.is_some(),
+        }
     }
 
     pub(super) fn with_id(version: Version, id: VersionId) -> Self {
@@ -118,8 +122,7 @@ impl FromStr for VersionId {
 impl Stack<'_> {
     pub async fn next(&mut self) -> Result<Option<Object>> {
         while let Some(version) = self.next_version().await? {
-            let is_replaced = version.stack.versioning == Versioning::Never
-                && (self.null != Some(version.number) || version.content.is_none());
+            let is_replaced = !Object::is_shown(&version, self.null);
             if self.history == Shown::Everything || self.history == Shown::Replaced && is_replaced {
                 let id = VersionId::Number(version.number);
                 return Ok(Some(Object::with_id(version, id)));

@@ -79,3 +79,16 @@ fn enabling_versioning_hides_none_of_the_history() {
     assert_eq!(["1", "3", "null"].map(|id| by_id("DELETE", id).0), [400, 204, 204]);
     assert_eq!((gateway.status("HEAD /demo/a", &[], ""), listed("prefix=a", "VersionId")), (404, "".into()));
 }
+
+#[test]
+fn suspending_versioning_leaves_no_hole_in_the_history() {
+    let cluster = Cluster::start();
+    let gateway = Gateway::start(&Shell::new(&cluster), "");
+    let suspended = "<VersioningConfiguration><Status>Suspended</Status></VersioningConfiguration>";
+    for (path, body) in [("/a", "one"), ("?versioning=", suspended), ("/a", "two"), ("/a", "three")] {
+        assert_eq!(gateway.status(&format!("PUT /demo{path}"), &[], body), 200);
+    }
+    let (_, page) = gateway.ask("GET /demo?prefix=a&versions=", &[], "");
+    assert_eq!(elements(&page, "VersionId"), ["null", "2", "1"]);
+    assert_eq!(gateway.ask("GET /demo/a?versionId=2", &[], "").1, "two");
+}
