@@ -153,7 +153,9 @@ fn a_lost_ring_comes_back_though_its_server_was_given_the_recovered_catalogs_fil
     put_back(&cluster, "ann");
     restore_and_recover(&mut cluster, &[]);
     fails(&mut cluster.order(&["add", "cluster.toml"]), 5, "start its servers");
-    cluster.install("e-1");
+    eventually("a-1 lists it", || directory_of(&cluster, "a-1").servers.len() == 5);
+    fs::copy(cluster.path("a-1/founding.keel"), cluster.path("e-1/founding.keel")).unwrap();
+    cluster.start("e-1");
     cluster.await_status(5, "the catalog has lost it");
     recovers_the_project(&cluster);
 }
