@@ -1,6 +1,6 @@
 # FE2a: after a rename elsewhere in the mount, a new folder's rename needs twice its size in quota
 
-**State:** no bug
+**State:** open, and no fix that keeps MT22's rule is known
 
 **Found by:** a model, fixing FE2.
 
@@ -25,7 +25,7 @@ With `--keep-versions 0`, a move frees what it takes.
 
 ## Tests
 
-`audit/bugs/FE2a.sh` showed it.
+`audit/bugs/FE2a.sh` shows it.
 
 ## What else was weighed
 

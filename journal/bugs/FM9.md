@@ -1,6 +1,6 @@
 # FM9: one file that the quota refuses stops renames in the whole mount
 
-**State:** no bug
+**State:** open, and no fix that keeps MT22's rule is known
 
 **Found by:** a model, testing the mount's fixes.
 
