@@ -1,6 +1,6 @@
-# CL11: a failed transaction saved what `pipe` wrote
+# CL11: a failed transaction saves what `pipe` wrote
 
-**State:** fixed
+**State:** open
 
 ## How it showed
 
@@ -8,16 +8,18 @@ A model found it, testing the Python package.
 
 ## Cause
 
-Only `open` looked for a transaction.
+Only `open` looks for a transaction.
 
-## Fix
+## What was tried
 
-`pipe` and `put` upload their bytes, and leave the commit to the transaction. As on other stores, `copy`, `mv` and `rm` act at once.
+`pipe` and `put` uploaded their bytes, and left the commit to the transaction. That was worse than the bug, and was undone:
 
-## Cost
+- Reads, `rm` and `copy` did not see the held bytes, so a transaction that succeeded lost its own writes ([FP14](FP14.md)).
+- A failed transaction dropped what other threads had piped ([FP13](FP13.md)).
+- 1,500 files took 24 s, against 0.8, on a loaded machine.
 
-A transaction does not read what `pipe` wrote in it, and saves its files one at a time: 1,500 took 24 s, against 0.8, on a loaded machine.
+A fix needs every read, listing and update to see the held files, and a way to tell whose transaction a thread is in.
 
 ## Tests
 
-`test_a_transaction_holds_back_every_kind_of_write`, in `python/tests/test_several_updates.py`.
+`test_a_transaction_holds_back_every_kind_of_write`, in `python/tests/test_several_updates.py`, is expected to fail.

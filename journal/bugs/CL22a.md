@@ -1,6 +1,6 @@
 # CL22a: a worker's unsaved file passed unseen if only the workers used Keel
 
-**State:** fixed
+**State:** open
 
 ## How it showed
 
@@ -10,15 +10,19 @@ A model found it, as what [CL22](CL22.md)'s fix left. The program exited with 0.
 
 A worker reported to a file of its parent's, and a parent that never imports the package has none.
 
-## Fix
+## What is fixed
 
-Such a file now does what an exception in the worker would do. A worker's exit code is 1. If its parent cannot be told, a pool's task fails when it ends with a file dropped or open.
+Such a file now does what an exception in the worker would do. A worker's exit code is 1. If its parent cannot be told, a pool's task fails if it has dropped a file that it opened.
 Every pool sends the reason in place of a result that it could not send, so `_workers.py` raises from `Connection.send_bytes`. It wraps that and `os._exit`, only in a worker that has opened a writer.
 A program that ignores its workers' exceptions and exit codes ignores this too.
 
-## Cost
+## What is open
 
-A worker that keeps a file open from task to task needs `import keel` in the main program. The error says so.
+A file that is still open when a pool ends. The pool kills its workers, or ignores their exit codes. Those cases of the test are expected to fail.
+
+## What was tried
+
+A task also failed if it ended with a file open. That broke a sound log which an initializer opens and a `Finalize` closes ([FP18](FP18.md)), and was undone. At a task's end, nothing tells whether the file will be closed.
 
 ## Tests
 

@@ -1,6 +1,6 @@
 # CL26a: a failed program saved a part, if another thread closed its file
 
-**State:** fixed
+**State:** open
 
 ## How it showed
 
@@ -10,25 +10,19 @@ A model found it, as what [CL26](CL26.md)'s fix left: `finally: await to_thread(
 
 `close` looked only at its own thread's exception.
 
-## Fix
+## What is fixed
 
-`Handover`, in `_closing.py`, follows a file between threads and tasks.
+`close` is a property. Whoever takes it in a handler leaves that exception with the file, in `Handover`.
 
-- `close` is a property. Whoever takes it in a handler leaves that exception with the file.
-- For a lambda or a wrapper, the closer asks the thread or task that wrote last whether a function that wrote the file is handling a new exception. If that author took `close` earlier, with no exception, it is not asked.
+## What is open
 
-A close still saves if nobody is handling an exception by then, as after `except: pass`, or if neither the last writer nor a taker of `close` has failed. Sound programs make the very same calls.
+A `close` that is looked up in the other thread, as by `lambda: file.close()` or by a wrapper that is not Keel's.
 
-## Cost
+## What was tried
 
-A write of two characters took 6.1 µs, against 3.6, on a loaded machine.
-A sound program is refused if it leaves a wrapper's close to another thread, and at that moment handles an unrelated exception in a function that wrote the file. It then gets a warning and exits with 1.
+The closer asked the thread or task that wrote last whether it was handling a new exception. That caught lambdas and wrappers, but discarded the file of a sound writer that idles in `except queue.Empty` ([FP15](FP15.md)), and was undone. The two programs make the same calls, in the same states.
+Asking every thread would fail still more sound programs.
 
 ## Tests
 
-`test_the_exit_code_says_whether_the_file_was_saved`, in `python/tests/test_closing.py`, cases `close-in-thread`, `lambda-in-thread`, `wrapper-in-thread`, `close-in-pool` and `lambda-in-pool`. The sound programs are `later-failure`, `failure-beside-the-author` and those that begin with `sound`.
-
-## What else was weighed
-
-- Asking every thread would fail a pool's sound writers while the main thread logs another's error.
-- The first try missed wrappers: they write their last bytes as they close, which made the closer the author.
+`test_the_exit_code_says_whether_the_file_was_saved`, in `python/tests/test_closing.py`: `close-in-thread` and `close-in-pool` pass, and the cases in `KNOWN` are expected to fail.

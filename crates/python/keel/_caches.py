@@ -85,25 +85,22 @@ class _OverKeel:
         """Each was saved when it was closed."""
 
     def pipe_file(self, path: str, value: bytes, mode: str = "overwrite", **kwargs: Any) -> None:
+        kwargs.setdefault("autocommit", not (self._intrans and isinstance(self.cache, SimpleCacheFileSystem)))
         with self.open(path, "xb" if mode == "create" else "wb", **kwargs) as file:
             file.write(value)
 
-    write_bytes = pipe_file
+    def write_bytes(self, path: str, value: bytes, **kwargs: Any) -> None:
+        self.pipe_file(path, value, autocommit=True, **kwargs)
 
     def write_text(self, *args: Any, **kwargs: Any) -> Any:
-        return AbstractFileSystem.write_text(self.cache, *args, **kwargs)
-
-    def put(self, *args: Any, **kwargs: Any) -> None:
-        self.cache.fs.put(*args, transaction=self.transaction if self._intrans else None, **kwargs)
-
-    def put_file(self, *args: Any, **kwargs: Any) -> None:
-        self.cache.fs.put_file(*args, transaction=self.transaction if self._intrans else None, **kwargs)
+        return AbstractFileSystem.write_text(self.cache, *args, autocommit=True, **kwargs)
 
     def _check_file(self, path: str) -> Any:
-        """Where the cached copy is. A transaction of `simplecache` reads what it has written."""
-        if isinstance(self.cache, SimpleCacheFileSystem) and (pending := _pending(self.cache, path)):
-            return pending.fn
-        return type(self.cache)._check_file(self.cache, path)
+        """Where the cached copy is. A cache's transaction reads what it has written."""
+        if (pending := _pending(self.cache, path)) is None:
+            return type(self.cache)._check_file(self.cache, path)
+        details = {"original": path, "fn": pending.fn, "blocks": True}
+        return pending.fn if isinstance(self.cache, SimpleCacheFileSystem) else (details, pending.fn)
 
 
 class _Pending(Deferred):

@@ -41,7 +41,7 @@ class Compressed(Sequential):
         return self._position
 
     def write(self, data: ReadableBuffer) -> int:
-        self._writer._note_write()
+        self._writer._handover.note_write()
         self._compressor.write(data)
         self._position += (count := memoryview(data).nbytes)
         return count
@@ -68,12 +68,16 @@ class Compressed(Sequential):
     def _note_request(self) -> None:
         self._writer._note_request()
 
+    def _forget_requests(self) -> None:
+        self._writer._forget_requests()
+
     def _close(self) -> None:
         if not self.closed:
             with contextlib.closing(self._writer):
                 self._compressor.close()
 
     def __exit__(self, kind: object, cause: BaseException | None, *_: object) -> None:
+        self._forget_requests()
         self.close() if cause is None else give_up(self, cause)
 
     def __del__(self) -> None:
@@ -94,6 +98,7 @@ class Text(io.TextIOWrapper):
         return super().close
 
     def __exit__(self, kind: object, cause: BaseException | None, *_: object) -> None:
+        self.buffer._forget_requests()
         if cause is not None:
             give_up(self.buffer, cause)
         self.close()

@@ -7,7 +7,7 @@ from typing import Any
 
 import fsspec.transaction
 
-from . import _changes, _native, _unsaved
+from . import _changes
 from ._layers import Compressed
 from ._writer import Writer
 
@@ -57,25 +57,3 @@ class Deferred:
     def discard(self) -> None:
         if (outermost := self._file() or self.writer()) is not None:
             outermost.discard()
-
-
-class Uploaded:
-    """What `pipe` or `put` has written in a transaction."""
-
-    # A cache shows each file of its transaction at this path, from a local copy. There is none of these.
-    path = "/"
-
-    def __init__(self, address: str, commit: _native.Call[int]) -> None:
-        self.address, self._commit = address, commit
-        _unsaved.count(1)
-
-    def has_failed(self) -> bool:
-        return False
-
-    def commit(self) -> None:
-        self._commit.wait()
-        _unsaved.note_replaced(self.address)
-
-    def discard(self) -> None:
-        self._commit.cancel()
-        _unsaved.count(-1)

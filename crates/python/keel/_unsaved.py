@@ -17,6 +17,13 @@ _reports, _importer = file_in_memory(_REPORTS), os.getpid()
 # The addresses of the files that were dropped, and have not been written anew since.
 _dropped: PerProcess[set[str]] = PerProcess(set)
 
+# Those of them that the pool's current task had opened. A file may be collected long after its task has failed.
+_task: set[str] = set()
+
+
+def current_task() -> set[str]:
+    return _task
+
 
 def count(change: int) -> None:
     native.get().count_unsaved(change)
@@ -26,7 +33,8 @@ def count(change: int) -> None:
             reports.write(b"+" if change > 0 else b"-")
 
 
-def note_dropped(address: str) -> None:
+def note_dropped(address: str, task: set[str]) -> None:
+    task.add(address)
     if address not in _dropped.get():
         _dropped.get().add(address)
         count(1)
@@ -54,18 +62,18 @@ def _check_this_worker() -> bool:
     if is_worker := multiprocessing.parent_process() is not None:
         _workers.check_exit(lambda: native.get().count_unsaved(0) > 0)
         if not _parents_reports.get():
-            _workers.check_results(_require_saved)
+            _workers.check_results(_end_task)
     return is_worker
 
 
-def _require_saved() -> None:
-    """The end of a task is the last chance to tell a parent that runs none of this package."""
-    if dropped := sorted(_dropped.get()):
+def _end_task(has_succeeded: bool) -> None:
+    """It is the last chance to tell a parent that runs none of this package. An open file may yet be closed."""
+    global _task
+    dropped, _task = sorted(_task & _dropped.get()), set()
+    if dropped and has_succeeded:
         for address in dropped:
             note_replaced(address)
         raise Local(f"{dropped[0]!r} was not saved, since it was never closed")
-    if native.get().count_unsaved(0) > 0:
-        raise Local("a task has left a file open, and so unsaved; to close it later, `import keel` in the main program")
 
 
 _parents_reports = PerProcess(_find_parents_reports)

@@ -21,22 +21,23 @@ def check_exit(has_unsaved: Callable[[], bool]) -> None:
     os._exit = _exit
 
 
-def check_results(require_saved: Callable[[], None]) -> None:
+def check_results(end_task: Callable[[bool], None]) -> None:
     """If a task's result cannot be sent, every pool sends the reason in its place."""
     send, worker = Connection.send_bytes, os.getpid()
 
     def send_bytes(*args: Any, **kwargs: Any) -> None:
-        if os.getpid() == worker and _reports_success(sys._getframe(1)):
-            require_saved()
+        if os.getpid() == worker and (has_succeeded := _reports_success(sys._getframe(1))) is not None:
+            end_task(has_succeeded)
         send(*args, **kwargs)
 
     Connection.send_bytes = send_bytes  # type: ignore[method-assign]
 
 
-def _reports_success(put: FrameType) -> bool:
-    if (sender := put.f_back) is None or sys.exception() is not None:
-        return False
+def _reports_success(put: FrameType) -> bool | None:
+    """`None` if the message is not about the end of a task."""
+    if (sender := put.f_back) is None:
+        return None
     if (sender.f_globals.get("__name__"), sender.f_code.co_name) == ("multiprocessing.pool", "worker"):
-        return bool(sender.f_locals["result"][0])
+        return sys.exception() is None and bool(sender.f_locals["result"][0])
     # So it is called in `concurrent.futures`, and in joblib.
-    return sender.f_code.co_name == "_sendback_result"
+    return sys.exception() is None if sender.f_code.co_name == "_sendback_result" else None

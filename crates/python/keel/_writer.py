@@ -69,7 +69,7 @@ class Writer(Sequential):
         self._earlier_failures, self._is_abandoned = failures_being_handled(), False
         self._earlier_destructors, self._is_append, self._is_counted = (destructors_running(), False, True)
         self._once_closed: list[Writer] = []
-        self._handover = Handover()
+        self._handover, self._task = Handover(), _unsaved.current_task()
         self._address = f"{project.name}/{path}"
         _unsaved.count(1)
 
@@ -80,7 +80,7 @@ class Writer(Sequential):
         with self._turn():
             opened, view = self._take(), memoryview(data)
             view = view.cast("B") if view.c_contiguous and view.nbytes else memoryview(view.tobytes())
-            self._note_write()
+            self._handover.note_write()
             self._accept(opened, view)
             self._opened, self._size = opened, self._size + len(view)
             return len(view)
@@ -115,13 +115,13 @@ class Writer(Sequential):
         self._note_request()
         return self._close
 
-    def _note_write(self) -> None:
-        caller = sys._getframe(1).f_back
-        self._handover.note_write(caller.f_code if caller else None)
-
     def _note_request(self) -> None:
         if not self.closed:
             self._handover.note_request(failure_since(self._earlier_failures))
+
+    def _forget_requests(self) -> None:
+        """A `with` knows best how it has ended."""
+        self._handover.forget_requests()
 
     def _close(self) -> None:
         if self.closed:
@@ -131,9 +131,6 @@ class Writer(Sequential):
             # A destructor cannot know whether the file is whole. Whoever else holds the file may still close it.
             return
         failure = failure_since(self._earlier_failures) or self._handover.known_failure()
-        if failure is None and (failure := self._handover.likely_failure(self._earlier_failures)):
-            # The program may be sound, and never look at what this thread raises.
-            _unsaved.note_dropped(self._address)
         if failure is not None:
             self._give_up("it was closed because of an exception; `commit` saves in spite of one")
             raise failure
@@ -156,6 +153,7 @@ class Writer(Sequential):
 
     def __exit__(self, kind: object, cause: BaseException | None, *_: object) -> None:
         self._earlier_failures = failures_being_handled()
+        self._forget_requests()
         self.close() if cause is None else give_up(self, cause)
 
     def __del__(self) -> None:
@@ -166,7 +164,7 @@ class Writer(Sequential):
     def _drop(self) -> None:
         """No exception reaches the program from a destructor, so its exit code must tell."""
         if self._process == os.getpid():
-            _unsaved.note_dropped(self._address)
+            _unsaved.note_dropped(self._address, self._task)
         self._give_up("it was never closed")
 
     def _stop_counting(self) -> None:

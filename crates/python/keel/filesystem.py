@@ -26,7 +26,7 @@ from ._layers import layered
 from ._mapper import Mapper
 from ._project import Keel
 from ._reader import Reader
-from ._transaction import Deferred, Transaction, Uploaded
+from ._transaction import Deferred, Transaction
 from ._tree import Info, depth_of, matches_and_below, walk
 from ._values import Entry, entry_of
 from ._writer import PIECE_BYTES, Writer, labels_of
@@ -346,25 +346,14 @@ class KeelFileSystem(AsyncFileSystem):  # type: ignore[misc]
         await self._commit(path, writer.commit(labels, None))
 
     async def _put_file(
-        self,
-        lpath: str,
-        rpath: str,
-        mode: str = "overwrite",
-        callback: Callback = DEFAULT_CALLBACK,
-        transaction: Transaction | None = None,
-        **kwargs: Any,
+        self, lpath: str, rpath: str, mode: str = "overwrite", callback: Callback = DEFAULT_CALLBACK, **kwargs: Any
     ) -> None:
-        commit = await _transfers.upload(lpath, *await self._create(rpath, mode, **kwargs), callback)
-        await self._commit(rpath, commit, transaction)
+        await self._commit(rpath, await _transfers.upload(lpath, *await self._create(rpath, mode, **kwargs), callback))
 
-    async def _commit(self, path: str, commit: _native.Call[int], transaction: Transaction | None = None) -> None:
-        """Saves a file, or leaves that to the transaction. One that is given is a cache's."""
+    async def _commit(self, path: str, commit: _native.Call[int]) -> None:
         address = self._strip_protocol(path)
-        if transaction or self._intrans:
-            (transaction or self.transaction).files.append(Uploaded(address, commit))
-        else:
-            await update(commit, address)
-            _unsaved.note_replaced(address)
+        await update(commit, address)
+        _unsaved.note_replaced(address)
 
     async def _copy(
         self,

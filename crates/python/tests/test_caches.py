@@ -68,7 +68,8 @@ def test_a_cache_never_shows_what_was_not_saved(fs, cache, name):
     with pytest.raises(keel.Conflict):
         cache.pipe_file(path, b"late", if_version=7)
     with pytest.raises(KeyError), cache.transaction:
-        cache.write_bytes(path, b"1"), cache.write_text(path, "2"), cache.put(__file__, path)
+        append(cache, path, b"1")
+        assert cache.cat(path) == b"old1"
         raise KeyError
     assert cache.cat(path) == fs.cat(path) == b"old"
 
@@ -76,7 +77,7 @@ def test_a_cache_never_shows_what_was_not_saved(fs, cache, name):
 def test_a_transaction_of_simplecache_reads_what_it_has_written(fs, name):
     cache = fsspec.filesystem("simplecache", fs=fsspec.filesystem("dir", path=name, fs=fs))
     with cache.transaction:
-        cache.pipe("d/a", b"new"), cache.put_file(__file__, "b")
+        cache.pipe("d/a", b"new"), append(cache, "b", b"new")
         assert (cache.cat("d/a"), cache.ls("d", detail=False), cache.isdir("d")) == (b"new", ["d/a"], True)
         assert fs.ls(name) == []
     assert fs.find(name) == [f"{name}/b", f"{name}/d/a"]

@@ -102,7 +102,25 @@ with multiprocessing.get_context("fork").Pool(1) as pool: pool.map(work, [0])
     **{f"{method}-worker": IN_A_WORKER.format(method) for method in ["fork", "spawn", "forkserver"]},
 }
 
+BESIDE_A_HANDLER = """
+import queue, threading
+idle = threading.Event()
+def write(file):
+    try: print("new", end="", file=file, flush=True), queue.Queue().get_nowait()
+    except queue.Empty: {}, idle.set(), threading.Event().wait()
+def fill(file): threading.Thread(target=write, args=[file], daemon=True).start(), idle.wait()
+"""
+
+KNOWN = {
+    "pipe-in-endless-transaction": "CL11",
+    "lambda-in-thread": "CL26a",
+    "lambda-in-pool": "CL26a",
+}
+
 SOUND = {
+    "idle-writer": BESIDE_A_HANDLER.format("file.close") + "with fs.open(URL, 'w') as file: fill(file)",
+    "idle-writer-and-close": BESIDE_A_HANDLER.format("0") + "fill(file := fs.open(URL, 'w')), file.close()",
+    "idle-writer-and-wrapper": BESIDE_A_HANDLER.format("0") + "with fsspec.open(URL, 'w') as file: fill(file)",
     "destructor": "class Log:\n  def __del__(self):\n    with fs.open(URL, 'w') as file: file.write('new')\nLog()",
     "handler": "try: 1 / 0\nexcept Exception:\n  with fsspec.open('simplecache::' + URL, 'w') as f: f.write('new')",
     "second-try": "fs.open(URL, 'wb')\nwith fs.open(URL, 'w') as file: file.write('new')",
@@ -142,7 +160,8 @@ atexit.register(keel._unsaved._count_those_of_workers), atexit.register(exiting.
 
 
 @pytest.mark.parametrize("case", [*FAILING, *SOUND])
-def test_the_exit_code_says_whether_the_file_was_saved(project, tmp_path, case):
+def test_the_exit_code_says_whether_the_file_was_saved(request, project, tmp_path, case):
+    request.applymarker(pytest.mark.xfail(case in KNOWN, strict=True, reason=f"known issue {KNOWN.get(case)}"))
     project.write("a", b"old")
     start = f"import fsspec\nfs, URL = fsspec.filesystem('keel'), 'keel://{project.name}/a'\n"
     (tmp_path / "job.py").write_text(start + (FAILING | SOUND)[case])
@@ -175,9 +194,33 @@ def test_utf_16_has_its_byte_order_mark(fs, name, compression):
 @pytest.mark.parametrize("method", ["fork", "spawn"])
 @pytest.mark.parametrize("starter", STARTERS)
 @pytest.mark.parametrize("ending", ["file.close()", "pass", "globals()['log'] = file"])
-def test_a_workers_unsaved_file_fails_a_parent_that_knows_nothing_of_keel(project, tmp_path, method, starter, ending):
+def test_a_workers_unsaved_file_fails_a_parent_that_knows_nothing_of_keel(
+    request, project, tmp_path, method, starter, ending
+):
+    stays_open_in_a_pool = "log" in ending and starter != "process"
+    request.applymarker(pytest.mark.xfail(stays_open_in_a_pool, strict=True, reason="known issue CL22a"))
     program = ONLY_IN_A_WORKER.format(f"keel://{project.name}/a", ending, method, STARTERS[starter])
     (tmp_path / "job.py").write_text(program)
     ended = subprocess.run([sys.executable, tmp_path / "job.py"], capture_output=True, timeout=300)
     saved = [entry.path for entry in project.list()]
     assert (ended.returncode, saved) == ((0, ["a"]) if "close" in ending else (1, [])), ended.stderr
+
+
+SOUND_TASKS = """
+import concurrent.futures, fsspec, gc, multiprocessing.util, sys
+def start():
+    global log
+    log = fsspec.filesystem("keel").open(sys.argv[1] + "/log", "w")
+    multiprocessing.util.Finalize(log, log.close, exitpriority=1)
+def bad():
+    cycle = [fsspec.filesystem("keel").open(sys.argv[1] + "/part", "w")]
+    cycle.append(cycle), 1 / 0
+def good(): gc.collect(), log.write("1")
+with concurrent.futures.ProcessPoolExecutor(1, multiprocessing.get_context("fork"), start) as pool:
+    pool.submit(good).result(), pool.submit(bad).exception(), pool.submit(good).result(), pool.submit(good).result()
+"""
+
+
+def test_a_task_fails_neither_for_a_file_that_stays_open_nor_for_another_tasks(project):
+    ended = subprocess.run([sys.executable, "-c", SOUND_TASKS, project.name], capture_output=True, timeout=300)
+    assert (ended.returncode, project.read("log")) == (0, b"111"), ended.stderr

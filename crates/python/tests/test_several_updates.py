@@ -1,10 +1,14 @@
 """Transactions, and the other calls that make more than one update."""
 
+from concurrent.futures import ThreadPoolExecutor
+
+import fsspec
 import keel
 import pytest
 from harness import run
 
 
+@pytest.mark.xfail(strict=True, reason="known issue CL11")
 def test_a_transaction_holds_back_every_kind_of_write(fs, name):
     def write():
         fs.write_bytes(f"{name}/a", b"1"), fs.pipe({f"{name}/a": b"2"}), fs.put(__file__, f"{name}/b")
@@ -21,7 +25,9 @@ def test_a_transaction_holds_back_every_kind_of_write(fs, name):
 def test_an_error_that_means_no_change_never_follows_one(fs, name):
     def in_a_transaction():
         with fs.transaction:
-            fs.pipe({new: b"", old: b"", f"{name}/never": b""}, mode="create", batch_size=1)
+            fs.open(new, "wb").close(), fs.open(old, "wb", if_version=fs.info(old)["version"]).close()
+            fs.open(f"{name}/never", "wb").close()
+            run("keel", "cp", "-", f"keel://{old}", input=b"next")
 
     old, new = f"{name}/old", f"{name}/new"
     fs.pipe(old, b"")
@@ -46,3 +52,29 @@ def test_a_move_that_has_only_copied_says_so(fs, name, monkeypatch):
     with pytest.raises(keel.Incomplete) as failure:
         fs.mv(f"{name}/a", f"{name}-2/a")
     assert failure.value.changed == [f"{name}-2/a"]
+
+
+@pytest.mark.parametrize("is_cached", [False, True])
+def test_a_transaction_builds_on_what_it_has_piped(fs, name, is_cached):
+    fs = fsspec.filesystem("filecache", fs=fs) if is_cached else fs
+    mapper = fs.get_mapper(name)
+    mapper.update(k=b"0", gone=b"0")
+    with fs.transaction:
+        mapper["k"] += b"1"
+        mapper["k"] += b"2"
+        mapper["gone"] = b"1"
+        del mapper["gone"]
+        fs.copy(f"{name}/k", f"{name}/copy")
+    assert dict(mapper) == {"k": b"012", "copy": b"012"}
+
+
+@pytest.mark.parametrize(
+    "call", ["pipe", pytest.param("write_text", marks=pytest.mark.xfail(strict=True, reason="known issue FP13"))]
+)
+def test_a_failed_transaction_leaves_another_threads_save(fs, name, call):
+    with ThreadPoolExecutor(1) as pool:
+        pool.submit(int).result()
+        with pytest.raises(KeyError), fs.transaction:
+            pool.submit(getattr(fs, call), f"{name}/a", b"1" if call == "pipe" else "1").result()
+            raise KeyError
+    assert fs.cat(f"{name}/a") == b"1"
