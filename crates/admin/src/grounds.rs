@@ -217,6 +217,10 @@ impl Grounds {
                 None => missing.push(member.server),
             }
         }
+        // Rule O5.
+        if witnesses < ended.quorum() {
+            check.epoch_chain(next.ring)?;
+        }
         if check.precedes(last, &chain, &ended) {
             // Rule F6. The order drops whatever has been saved since that header, which any member since may have.
             let since = chain.committees().iter().filter(|it| (last.epoch..ended.epoch).contains(&it.epoch));
@@ -325,12 +329,23 @@ impl Check<'_> {
 
     /// The ring's epoch chain, and the committee that `next` follows.
     fn ended_by(&self, next: &Committee) -> Result<(EpochChain, Arc<Committee>), Objection> {
-        let (ring, chain) = (next.ring, self.epoch_chain(next.ring)?);
+        let ring = next.ring;
+        let chain =
+            self.epoch_chain(ring).or_else(|objection| self.without_a_rotation(ring).ok_or(objection))?;
         let ended = chain.committees().iter().rfind(|ended| next.succeeds(ended.epoch));
         let ended = ended.cloned().ok_or_else(|| {
             Objection::Unproven(format!("that ring {ring} has had the epoch before {}", next.epoch))
         })?;
         Ok((chain, ended))
+    }
+
+    /// Rule O5: the catalog's epoch chain, if retired administrators have recovered it.
+    ///
+    /// ⚠ They can forge that. It is grounds only for another recovery, which a quorum of listed servers must confirm.
+    fn without_a_rotation(&self, ring: RingId) -> Option<EpochChain> {
+        let grounds = self.grounds.rings.get(&ring).filter(|_| ring == RingId::CATALOG)?;
+        let chain = self.directory.trace(self.verifier, ring, &grounds.epoch_changes).ok()?;
+        self.directory.is_before_a_lost_rotation(chain.committee()).then_some(chain)
     }
 
     /// The highest position at which this committee is proven to have prepared the header.
@@ -387,10 +402,7 @@ impl Check<'_> {
         // Nothing announces the catalog's own epochs, but the layout's proof has them.
         let known =
             self.directory.layouts().last().map(|it| it.catalog()).filter(|_| ring == RingId::CATALOG);
-        let is_no_fork = |chain: &EpochChain| {
-            known.is_none_or(|known| !chain.conflicts_with(known))
-                || self.directory.is_before_a_lost_rotation(chain.committee())
-        };
+        let is_no_fork = |chain: &EpochChain| known.is_none_or(|known| !chain.conflicts_with(known));
         let chain =
             self.directory.trace(self.verifier, ring, epoch_changes).ok().filter(agrees).filter(is_no_fork);
         chain.ok_or_else(|| Objection::Unproven(format!("which members ring {ring} has had")))
