@@ -17,15 +17,17 @@ Each was judged by hand against the scripts of those bugs. A colleague saves at 
 | the oldest read since the last overwrite | right | a needless copy | right |
 | that, unless an author has its own | right | right | right |
 
-The authors are the processes that have the file open for writing or rename onto it, those that wrote the renamed file, and an ancestor that holds a lock. A child's read counts for its ancestors, but below their own: an editor may itself run `grep`.
+The authors are the processes that have the file open for writing, or wrote the file that is renamed onto it. Any that is behind makes the copy. So does a renamer, or an ancestor with a lock, that has an old version of its own.
+
+At first the *newest* of all those counted, and a child's read counted for its ancestors. Both were wrong guesses, and lost saves ([FM21](bugs/FM21.md), [FM22](bugs/FM22.md)). A child's read now only voids its ancestors' last write. The table's third column holds only if nobody reads a turn's result ([FM23](bugs/FM23.md)).
 
 Letting a lock void every earlier read was weighed. A program that reads once, and locks only to save, would then replace a colleague's work. Process groups and sessions were weighed as authors: all of a script shares one, `grep` included.
 
-A first try knew a process only by its id. FT7's own script then failed: its shell writes a file, and runs `cat` by `exec`, which looked like Git reading back its message. So that exception needs the same program too.
+A first try knew a process only by its id. FT7's own script then failed: its shell writes a file, and runs `cat` by `exec`, which looked like Git reading back its message. Asking for the same program too still lost a file that its writer had copied out, so that exception is gone, and every read counts.
 
 ## What no rule can do
 
-Some pairs of uses make the same calls. Then the copy is kept if the mount knows of an older version that a program here may still hold, since a needless copy loses nothing. If the writer or its child has read the colleague's version, and the writer no older one, it is believed.
+Some pairs of uses make the same calls. Then the copy is kept if the mount knows of an older version that a program here may still hold, since a needless copy loses nothing. If the writer itself has read the colleague's version, it is believed.
 
 ## Cost
 

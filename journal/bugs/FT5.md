@@ -1,6 +1,6 @@
 # FT5: two sites that took turns got conflicts' copies
 
-**State:** fixed
+**State:** fixed for turns under a lock; Git's case is open again, as FT5a
 
 **Found by:** a model, testing the mount's fixes.
 
@@ -14,7 +14,9 @@ Git reads back the message that it has written, and since [FM14](FM14.md) that c
 
 ## Fix
 
-By [the new rule](../the-basis-of-an-overwrite.md), what a file's own writers read back counts only for them. A process that has taken a lock across sites does not go on from what it wrote before that.
+By [the new rule](../the-basis-of-an-overwrite.md), a process that has taken a lock across sites does not go on from what it wrote before that.
+
+At first, what a file's own writers read back counted only for them, which mended Git's case. That was undone: a program that writes a file and copies it out makes the same calls, and putting that back replaced a colleague's save silently.
 
 The report's third case keeps its copy: a shell does `read x < f`, a colleague saves, and then come `cat f` and `echo 3 > f`. Those are the very calls of [FM13](FM13.md)'s editor and `grep`, where the copy is all that saves the colleague's bytes.
 
@@ -24,4 +26,4 @@ A file that some other program has once read here, and that is then overwritten 
 
 ## Tests
 
-`a_file_that_only_its_writers_have_read_is_overwritten_in_turn_with_no_copy` and `a_writer_leaves_no_copy_only_if_it_has_itself_taken_a_lock_since_and_never_read_the_file` in `mount/src/tests/overwrites.rs`, with planted bugs.
+`a_file_that_its_own_writer_copied_out_keeps_a_later_version_when_it_is_put_back` and `a_writer_leaves_no_copy_only_if_it_has_itself_taken_a_lock_since_and_never_read_the_file` in `mount/src/tests/overwrites.rs`, with planted bugs.

@@ -3,7 +3,7 @@
 //!
 //! It is the version that the overwrite's *author* last had. An author that never had the file may have its bytes from any
 //! program that did. So it gets the oldest version that was read here since the last overwrite, or else that overwrite. If
-//! the file was never read here, it has none.
+//! the file was never read here, it has none. Of several authors, the one that is furthest behind counts.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -23,19 +23,21 @@ pub struct Bases(BTreeMap<String, Known>);
 pub struct Known {
     /// `None` while the file awaits its first save.
     content: Option<Content>,
-    is_written_here: bool,
     users: Vec<User>,
     /// The basis of an author that has none of its own.
     others: Option<Basis>,
-    /// Those of the next overwrite.
+    /// Those whose bytes the next overwrite may have.
     pub authors: Vec<Option<Process>>,
+    /// Those who rename its file, or hold a lock for it. An old basis of theirs counts, and a current one proves nothing.
+    helpers: Vec<Option<Process>>,
 }
 
-/// It is *old* once another's save has come. Of several authors' bases, the greatest counts.
+/// It is *old* once another's save has come. A read only ever raises a process's basis.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 enum Basis {
     OldWrite,
-    /// A process that it started has read the file, as in `n=$(cat f)`.
+    /// A process that it started has read the file, as in `n=$(cat f)`. That may as well have been `grep`, so it counts
+    /// as having none of its own.
     ChildsRead,
     OldRead,
     Write,
@@ -50,13 +52,7 @@ struct User {
     /// What it gains if the file, which is open, is then read.
     on_read: Option<Basis>,
     has_opened: bool,
-    program: u64,
-    /// The program that it ran at its last overwrite, and the time of that.
-    wrote_as: Option<u64>,
     last_overwrite: Option<Duration>,
-    /// Whether it has read bytes that were written here, and has not written the file itself. That is yet to count for
-    /// [`Known::others`]. A file that only its writers read, as Git and its editor do a commit's message, never does.
-    has_copied: bool,
 }
 
 impl Bases {
@@ -109,7 +105,7 @@ impl Bases {
     pub fn follow_creation(&mut self, node: &Node) {
         if node.attributes.kind == Kind::File {
             let known = self.0.entry(node.path.clone()).or_default();
-            (known.content, known.is_written_here) = (content_of(node), true);
+            known.content = content_of(node);
             known.change_all(|basis| match basis {
                 Basis::OldRead => Some(Basis::Read),
                 Basis::OldWrite => Some(Basis::Write),
@@ -120,7 +116,7 @@ impl Bases {
 
     /// An editor may still have a file that was read.
     pub fn follow_removal(&mut self, path: &str) {
-        if self.0.get(path).is_some_and(|known| known.others.is_none() && !known.has_reader()) {
+        if self.0.get(path).is_some_and(|known| known.others.is_none()) {
             self.0.remove(path);
         }
     }
@@ -139,14 +135,12 @@ impl Known {
 
     /// Whether the next overwrite would replace bytes of another's that it is not based on.
     pub fn is_behind(&self) -> bool {
-        let own =
-            self.users.iter().filter(|it| self.authors().contains(&it.process)).filter_map(|it| it.basis);
-        is_old(own.max().or(self.others)) && !self.is_empty()
-    }
-
-    /// A shell runs its last command in its own process.
-    pub fn note_program(&mut self, process: Process, program: u64) {
-        self.user(Some(process)).program = program;
+        let own = |process: &Option<Process>| {
+            let user = self.users.iter().find(|user| user.process == *process)?;
+            user.basis.filter(|basis| *basis != Basis::ChildsRead)
+        };
+        let of_authors = self.authors().iter().map(|author| own(author).or(self.others));
+        of_authors.chain(self.helpers.iter().map(own)).any(is_old) && !self.is_empty()
     }
 
     /// Returns whether that counts only once the file is read. `rsync` opens what it replaces, and reads none of it.
@@ -169,11 +163,7 @@ impl Known {
         for user in &mut self.users {
             let Some(gained) = user.on_read.take() else { continue };
             user.basis = user.basis.max(Some(gained));
-            if self.is_written_here {
-                user.has_copied |= gained == Basis::Read && user.wrote_as != Some(user.program);
-            } else {
-                self.others = read_by_any(self.others);
-            }
+            self.others = read_by_any(self.others);
         }
     }
 
@@ -181,51 +171,49 @@ impl Known {
         self.users.iter_mut().for_each(|user| user.on_read = None);
     }
 
-    pub fn add_author(&mut self, process: Option<Process>) {
-        if !self.authors.contains(&process) {
-            self.authors.push(process);
-        }
-    }
-
     pub fn note_writer(&mut self, process: Option<Process>, is_alone: bool) {
         self.authors.retain(|it| !is_alone && !it.is_some_and(has_ended));
-        self.add_author(process);
+        self.helpers.retain(|it| !is_alone && !it.is_some_and(has_ended));
+        add_once(&mut self.authors, process);
         self.user(process).has_opened = true;
+    }
+
+    /// That writer only renames a file onto this one, whose bytes are those of these authors.
+    pub fn note_renamer(&mut self, renamer: Option<Process>, authors: Vec<Option<Process>>) {
+        if !authors.is_empty() {
+            self.authors.retain(|it| *it != renamer);
+            add_once(&mut self.helpers, renamer);
+            authors.into_iter().for_each(|author| add_once(&mut self.authors, author));
+        }
     }
 
     /// A process has had a lock across sites since this time, and it or one that it started is about to write. It takes
     /// turns with other sites, so it does not go on from what it wrote in its last turn.
     pub fn note_turn(&mut self, holder: Process, since: Duration) {
-        self.add_author(Some(holder));
+        add_once(&mut self.helpers, Some(holder));
         let user = self.user(Some(holder));
         user.basis.take_if(|basis| *basis == Basis::OldWrite && user.last_overwrite < Some(since));
     }
 
     pub fn note_overwrite(&mut self, now: Duration) {
-        for author in self.authors().to_vec() {
+        for author in [self.authors(), &self.helpers].concat() {
             let user = self.user(author);
             let has_read = matches!(user.basis, Some(Basis::Read | Basis::OldRead));
             user.basis = Some(if has_read { Basis::Read } else { Basis::Write });
-            (user.wrote_as, user.last_overwrite, user.has_copied) = (Some(user.program), Some(now), false);
+            user.last_overwrite = Some(now);
         }
-        self.count_copies();
-        (self.others, self.is_written_here) = (self.others.and(Some(Basis::Write)), true);
+        self.others = self.others.and(Some(Basis::Write));
     }
 
     /// Another's save has come.
     fn age(&mut self) {
-        self.count_copies();
         self.forget_ended(0);
-        if self.has_reader() {
-            self.others.get_or_insert(Basis::Write);
-        }
         self.change_all(|basis| match basis {
             Basis::Read | Basis::OldRead => Some(Basis::OldRead),
             Basis::Write | Basis::OldWrite => Some(Basis::OldWrite),
             Basis::ChildsRead => None,
         });
         self.note_last_close();
-        self.is_written_here = false;
     }
 
     /// Adds those who had the file whose name this one takes.
@@ -234,7 +222,7 @@ impl Known {
         self.others = both(self.others, replaced.others);
         for other in replaced.users {
             let user = self.user(other.process);
-            *user = User { basis: both(user.basis, other.basis), has_copied: user.has_copied, ..other };
+            *user = User { basis: both(user.basis, other.basis), ..other };
         }
     }
 
@@ -253,17 +241,7 @@ impl Known {
 
     fn forget_ended(&mut self, but_the_last: usize) {
         let earlier = ..self.users.len().saturating_sub(but_the_last);
-        for user in self.users.extract_if(earlier, |user| user.process.is_some_and(has_ended)) {
-            if user.has_copied {
-                self.others = read_by_any(self.others);
-            }
-        }
-    }
-
-    fn count_copies(&mut self) {
-        for user in self.users.iter_mut().filter(|user| user.has_copied) {
-            (user.has_copied, self.others) = (false, read_by_any(self.others));
-        }
+        self.users.extract_if(earlier, |user| user.process.is_some_and(has_ended)).for_each(drop);
     }
 
     fn change_all(&mut self, change: impl Fn(Basis) -> Option<Basis>) {
@@ -276,12 +254,14 @@ impl Known {
         if self.authors.is_empty() { &[None] } else { &self.authors }
     }
 
-    fn has_reader(&self) -> bool {
-        self.users.iter().any(|user| matches!(user.basis, Some(Basis::Read | Basis::OldRead)))
-    }
-
     fn is_empty(&self) -> bool {
         self.content.is_none_or(|content| content.size == 0)
+    }
+}
+
+fn add_once(processes: &mut Vec<Option<Process>>, process: Option<Process>) {
+    if !processes.contains(&process) {
+        processes.push(process);
     }
 }
 

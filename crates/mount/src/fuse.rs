@@ -139,9 +139,8 @@ impl Shared {
 
     /// The calling process, and its ancestors if they matter to this file.
     fn caller(&self, thread: u32, inode: Inode) -> Vec<Process> {
-        let Some((process, program)) = process::of_thread(thread) else { return Vec::new() };
-        let ancestors =
-            self.volume.note_program(inode, process, program).then(|| process::ancestors(process));
+        let Some(process) = process::of_thread(thread) else { return Vec::new() };
+        let ancestors = self.volume.is_contested(inode).then(|| process::ancestors(process));
         Vec::from_iter([process].into_iter().chain(ancestors.into_iter().flatten()))
     }
 

@@ -9,15 +9,14 @@ use rustix::process::{Pid, test_kill_process};
 /// A process's id, which all its threads share.
 pub type Process = Pid;
 
-/// A thread's process, and a checksum of its program's name. The kernel gives 0 for a thread that is outside the
-/// mount's namespace.
-pub fn of_thread(thread: u32) -> Option<(Process, u64)> {
+/// A thread's process. The kernel gives 0 for a thread that is outside the mount's namespace.
+pub fn of_thread(thread: u32) -> Option<Process> {
     status(thread, b"Tgid:")
 }
 
 /// Its parent comes first.
 pub fn ancestors(process: Process) -> impl Iterator<Item = Process> {
-    let parent = |it: &Process| status(it.as_raw_pid() as u32, b"PPid:").map(|(parent, _)| parent);
+    let parent = |it: &Process| status(it.as_raw_pid() as u32, b"PPid:");
     std::iter::successors(parent(&process), parent).take(32)
 }
 
@@ -26,10 +25,9 @@ pub fn has_ended(process: Process) -> bool {
     test_kill_process(process) == Err(Errno::SRCH)
 }
 
-fn status(thread: u32, field: &[u8]) -> Option<(Process, u64)> {
+fn status(thread: u32, field: &[u8]) -> Option<Process> {
     let file = File::open(format!("/proc/{thread}/status")).ok()?;
     let mut lines = BufReader::new(file).split(b'\n').map_while(Result::ok);
-    let name = crc_fast::crc64_nvme(&lines.next()?);
     let id = lines.find_map(|line| str::from_utf8(line.strip_prefix(field)?).ok()?.trim().parse().ok())?;
-    Some((Process::from_raw(id)?, name))
+    Process::from_raw(id)
 }

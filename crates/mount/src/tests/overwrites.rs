@@ -48,17 +48,55 @@ fn a_file_that_is_copied_out_and_put_back_keeps_a_version_that_only_another_prog
 }
 
 #[test]
-fn a_file_that_only_its_writers_have_read_is_overwritten_in_turn_with_no_copy() {
+fn a_file_that_its_own_writer_copied_out_keeps_a_later_version_when_it_is_put_back() {
     with_seeds(10, async |store| {
-        let (here, there) = (Site::new(&store).await, Site::new(&store).await);
+        let (here, there, writer) = (Site::new(&store).await, Site::new(&store).await, passing());
         here.save("f", "0").await;
-        for _ in 0..3 {
-            let git = passing();
-            overwrite(&here, "f", git, "H").await;
-            here.read_as("f", &[git]).await.unwrap();
-            colleague_saves(&here, &there, "f").await;
+        overwrite(&here, "f", writer, "1").await;
+        here.read_as("f", &[writer]).await.unwrap();
+        colleague_saves(&here, &there, "f").await;
+        overwrite(&here, "f", passing(), "H").await;
+        assert_eq!(listing(&store), "f=H f.conflict=1T");
+    });
+}
+
+#[test]
+fn another_program_that_has_the_file_open_does_not_stand_for_its_writer() {
+    with_seeds(20, async |store| {
+        let (here, there, (editor, logger)) =
+            (Site::new(&store).await, Site::new(&store).await, editor_and_other());
+        here.save("f", "0").await;
+        here.read_as("f", &[fastrand::choice([editor, passing()]).unwrap()]).await.unwrap();
+        let inode = colleague_saves(&here, &there, "f").await;
+        here.read_as("f", &[logger]).await.unwrap();
+        let mut openers = [editor, logger];
+        fastrand::shuffle(&mut openers);
+        for opener in openers {
+            here.volume.open(inode, true).unwrap();
+            here.volume.note_user(inode, &[opener], false, true);
         }
-        assert_eq!(copies(&store), 0);
+        here.volume.write(inode, 0, b"HH").unwrap();
+        openers.iter().for_each(|_| here.volume.close(inode, true));
+        here.settle().await;
+        assert_eq!(listing(&store), "f=HH f.conflict=0T");
+    });
+}
+
+#[test]
+fn a_childs_read_stands_for_a_shell_only_if_no_older_version_was_read_since_the_last_overwrite() {
+    with_seeds(20, async |store| {
+        let (here, there, (shell, _)) =
+            (Site::new(&store).await, Site::new(&store).await, editor_and_other());
+        here.save("f", "0").await;
+        overwrite(&here, "f", shell, "1").await;
+        let is_copied_out = fastrand::bool();
+        if is_copied_out {
+            here.read_as("f", &[passing()]).await.unwrap();
+        }
+        colleague_saves(&here, &there, "f").await;
+        here.read_as("f", &[passing(), shell]).await.unwrap();
+        overwrite(&here, "f", shell, "H").await;
+        assert_eq!(copies(&store), usize::from(is_copied_out));
     });
 }
 

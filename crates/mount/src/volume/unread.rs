@@ -11,12 +11,9 @@ use crate::process::Process;
 use crate::tree::Inode;
 
 impl Volume {
-    /// Notes which program a process runs as it opens this file. Returns whether its ancestors matter there.
-    pub fn note_program(&self, inode: Inode, process: Process, program: u64) -> bool {
-        let mut state = self.state.lock();
-        let Some(known) = state.known(inode) else { return false };
-        known.note_program(process, program);
-        known.is_contested()
+    /// Whether it matters which processes started one that opens this file.
+    pub fn is_contested(&self, inode: Inode) -> bool {
+        self.state.lock().known(inode).is_some_and(|known| known.is_contested())
     }
 
     pub fn file_at(&self, (parent, name): Name<'_>) -> Option<Inode> {
@@ -40,13 +37,13 @@ impl Volume {
         reads && known.note_reader(process, caller.get(1..).unwrap_or_default())
     }
 
-    /// Notes who is about to rename a file onto another. Those who wrote it are authors too, as in `sort f > t; mv t f`.
+    /// Notes who is about to rename a file onto another. Those who wrote it are the authors, as in `sort f > t; mv t f`.
     pub fn note_replacer(&self, source: Inode, target: Inode, caller: &[Process]) {
         self.note_user(target, caller, false, true);
         let mut state = self.state.lock();
         let writers = state.known(source).map(|known| known.authors.clone()).unwrap_or_default();
         if let Some(known) = state.known(target) {
-            writers.into_iter().for_each(|writer| known.add_author(writer));
+            known.note_renamer(caller.first().copied(), writers);
         }
     }
 
