@@ -18,7 +18,7 @@ The kernel keeps no names, so the mount sees each step of a thread's walk. From 
 
 ## Cost
 
-A lookup in a table for each name. Programs outside the mount's namespace of processes all count as one thread, so two of them at once can end each other's walk. The first judgement still holds for those.
+A lookup in a table for each name. It missed programs outside the mount's namespace of processes, which was [FM26](FM26.md).
 
 ## Tests
 

@@ -23,7 +23,7 @@ fn anothers_link_does_not_lead_out_through_ones_own() {
         }
         there.settle().await;
         for (path, target, is_allowed) in links.into_iter().chain([("own", "/home/me", true)]) {
-            let read = here.volume.read_link(0, here.find(path).await.unwrap()).await;
+            let read = here.volume.read_link(1, here.find(path).await.unwrap()).await;
             let expected = if is_allowed { Ok(target.into()) } else { Err(Errno::ACCESS) };
             assert_eq!(read.map_err(|error| error.errno()), expected, "{path}");
         }
@@ -39,11 +39,11 @@ fn anothers_link_does_not_lead_out_if_its_way_changes_while_it_is_followed() {
         for (path, target) in [("theirs", "d/own"), ("d", ".")] {
             there.make(path, New::Link { target: target.as_bytes() }).await.unwrap();
             there.settle().await;
-            followed.push(here.volume.read_link(0, here.find(path).await.unwrap()).await);
+            followed.push(here.volume.read_link(1, here.find(path).await.unwrap()).await);
         }
-        followed.push(here.volume.read_link(0, here.find("own").await.unwrap()).await);
+        followed.push(here.volume.read_link(1, here.find("own").await.unwrap()).await);
         assert!(followed.iter().any(Result::is_err), "the kernel was led out");
-        assert_eq!(here.volume.read_link(1, here.find("own").await.unwrap()).await.unwrap(), "/home/me");
+        assert_eq!(here.volume.read_link(2, here.find("own").await.unwrap()).await.unwrap(), "/home/me");
     });
 }
 
@@ -58,8 +58,29 @@ fn ones_own_link_is_read_just_after_anothers_that_has_its_name_in_its_target() {
             there.make(path, New::Link { target: target.as_bytes() }).await.unwrap();
             there.settle().await;
             for path in [path, "own"] {
-                here.volume.read_link(0, here.find(path).await.unwrap()).await.unwrap();
+                here.volume.read_link(1, here.find(path).await.unwrap()).await.unwrap();
             }
         }
+    });
+}
+
+#[test]
+fn anothers_link_does_not_lead_out_if_the_kernel_names_no_threads() {
+    with_seeds(1, async |store| {
+        let (here, there) = (Site::new(&store).await, Site::new(&store).await);
+        for (path, target) in [("near", "own"), ("own", "/home/me"), ("apart", "/home/me")] {
+            here.make(path, New::Link { target: target.as_bytes() }).await.unwrap();
+        }
+        let follow = async |path| {
+            here.volume.note_lookup(0, ROOT, "unrelated", None);
+            here.volume.read_link(0, here.find(path).await.unwrap()).await.map_err(|error| error.errno())
+        };
+        for (path, target) in [("theirs", "d/near"), ("d", ".")] {
+            there.make(path, New::Link { target: target.as_bytes() }).await.unwrap();
+            there.settle().await;
+            follow(path).await.unwrap();
+        }
+        assert_eq!(follow("near").await, Err(Errno::ACCESS));
+        assert_eq!(follow("apart").await.unwrap(), "/home/me");
     });
 }

@@ -110,7 +110,7 @@ impl Site {
         let mut inode = ROOT;
         for name in path.split_terminator('/') {
             let found = self.volume.lookup(inode, name).await?.map(|stat| stat.inode);
-            self.volume.note_lookup(0, inode, name, found);
+            self.volume.note_lookup(1, inode, name, found);
             inode = found.ok_or(Errno::NOENT)?;
         }
         Ok(inode)

@@ -2,8 +2,11 @@
 //!
 //! The kernel follows a target one name at a time, and those may change meanwhile. So each link that it meets on that
 //! [walk](Walk) is judged too, even the user's own.
+//!
+//! Threads outside the mount's namespace cannot be told apart, so nothing shows where their walks end. For them, a link
+//! counts as another's if its name has been on such a walk.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 use std::path::{Component, Path};
 
 use bytes::Bytes;
@@ -12,7 +15,7 @@ use rustix::io::Errno;
 
 use super::{State, Volume};
 use crate::process::{Process, has_ended};
-use crate::tree::{Inode, ROOT, is_a_name};
+use crate::tree::{Inode, ROOT, is_a_name, name_of};
 use crate::{Error, Result};
 
 /// The longest target of a link that Linux allows.
@@ -21,12 +24,18 @@ const LINK_BYTES: u64 = 4095;
 const MOST_LINKS: usize = 40;
 /// No node has this inode.
 const NOWHERE: Inode = 0;
+/// The kernel's number for every thread outside the mount's namespace.
+const UNNAMED: u32 = 0;
 
-/// By thread.
-pub type Walks = HashMap<u32, Walk>;
+#[derive(Default)]
+pub struct Walks {
+    by_thread: HashMap<u32, Walk>,
+    /// Every name that another's link has led an unnamed thread to.
+    of_unnamed: HashSet<String>,
+}
 
 /// How far a thread has followed another's link. Any lookup off that way ends it, since it may only have read the link.
-pub struct Walk {
+struct Walk {
     /// The names to come, with the next at the end.
     rest: Vec<String>,
     /// The last lookup, which the kernel may repeat.
@@ -37,7 +46,7 @@ pub struct Walk {
 impl Volume {
     pub fn note_lookup(&self, thread: u32, parent: Inode, name: &str, found: Option<Inode>) {
         let State { tree, walks, .. } = &mut *self.state.lock();
-        let Some(mut walk) = walks.remove(&thread) else { return };
+        let Some(mut walk) = walks.by_thread.remove(&thread) else { return };
         let step = Some((parent, name.to_owned()));
         if walk.last != step {
             while let Some(dots) = walk.rest.pop_if(|next| !is_a_name(next)) {
@@ -48,7 +57,7 @@ impl Volume {
             walk.last = walk.rest.pop().map(|next| (walk.at, next));
         }
         if walk.last == step {
-            walks.insert(thread, Walk { at: found.unwrap_or(NOWHERE), ..walk });
+            walks.by_thread.insert(thread, Walk { at: found.unwrap_or(NOWHERE), ..walk });
         }
     }
 
@@ -57,8 +66,15 @@ impl Volume {
         let (is_trusted, depth, parent, rest) = {
             let state = self.state.lock();
             let node = state.tree.node(inode)?;
-            let is_trusted = self.settings.trusts_links || node.stored.is_none_or(|stored| stored.is_own);
-            let rest = state.walks.get(&thread).filter(|walk| walk.at == inode).map(|walk| walk.rest.clone());
+            let may_be_led_here = thread == UNNAMED && state.walks.of_unnamed.contains(name_of(&node.path));
+            let is_own = node.stored.is_none_or(|stored| stored.is_own);
+            let is_trusted = self.settings.trusts_links || (is_own && !may_be_led_here);
+            let rest = state
+                .walks
+                .by_thread
+                .get(&thread)
+                .filter(|walk| walk.at == inode)
+                .map(|walk| walk.rest.clone());
             (is_trusted, node.path[self.settings.top.len()..].matches('/').count(), node.parent, rest)
         };
         if target.len() as u64 > LINK_BYTES || target.contains(&0) {
@@ -74,8 +90,12 @@ impl Volume {
             return Err(Error::Refused(Errno::ACCESS, why.into()));
         }
         // In a mount that never changes, the kernel keeps names, and the first judgement holds.
-        if !self.is_fixed() {
-            let walks = &mut self.state.lock().walks;
+        if self.is_fixed() {
+            return Ok(target);
+        } else if thread == UNNAMED {
+            self.state.lock().walks.of_unnamed.extend(rest);
+        } else {
+            let walks = &mut self.state.lock().walks.by_thread;
             if walks.len().is_power_of_two() {
                 walks.retain(|thread, _| !Process::from_raw(*thread as i32).is_some_and(has_ended));
             }
