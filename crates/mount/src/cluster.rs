@@ -43,6 +43,7 @@ pub struct Cluster {
     pub project: Project,
     pub exact: Exact,
     pub top: String,
+    pub is_writable: bool,
     pub is_recovered: Arc<AtomicBool>,
 }
 
@@ -55,11 +56,26 @@ impl Cluster {
             attributes,
             time: version.time.into(),
             is_own,
+            is_lost: false,
         })
     }
 
     fn item(&self, Entry { path, version, .. }: Entry) -> Item {
         Item { stored: version.and_then(|version| self.stored(&path, &version)), path }
+    }
+
+    /// Tools compare a file's size and time, so one whose bytes are lost shows no time of its own. It stays listed, since
+    /// a sync from the mount could otherwise delete the last copy.
+    async fn shown(&self, entries: Vec<Entry>) -> Vec<Item> {
+        let lost = if self.is_writable { self.exact.lost_among(&entries).await } else { Vec::new() };
+        let mut items = Vec::from_iter(entries.into_iter().map(|entry| self.item(entry)));
+        for index in lost {
+            if let Some(stored) = &mut items[index].stored {
+                (stored.is_lost, stored.attributes.modified) =
+                    (true, Some(Timestamp { seconds: 0, nanos: 0 }));
+            }
+        }
+        items
     }
 
     async fn upload_contents(&self, path: &str, contents: &Contents) -> Result<Upload> {
@@ -106,9 +122,8 @@ impl Remote for Cluster {
     }
 
     async fn find(&self, path: &str) -> Result<Option<Item>> {
-        Ok(or_none(self.project.stat(path).await)?
-            .filter(|_| !is_of_leases(path))
-            .map(|entry| self.item(entry)))
+        let entry = or_none(self.project.stat(path).await)?.filter(|_| !is_of_leases(path));
+        Ok(self.shown(Vec::from_iter(entry)).await.pop())
     }
 
     async fn list(&self, folder: &str, most: usize) -> Result<Option<Vec<Item>>> {
@@ -122,7 +137,7 @@ impl Remote for Cluster {
             Ok::<_, Error>(self.find(&folder.path).await?.unwrap_or_else(|| self.item(folder)))
         });
         let folders: Vec<_> = folders.buffer_unordered(MARKERS_AT_ONCE).try_collect().await?;
-        Ok(Some(files.into_iter().map(|file| self.item(file)).chain(folders).collect()))
+        Ok(Some(self.shown(files).await.into_iter().chain(folders).collect()))
     }
 
     async fn walk(&self, folder: &str) -> Result<Vec<(String, Stored)>> {

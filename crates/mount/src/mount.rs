@@ -93,7 +93,13 @@ impl Mount {
                 say(Message::Notice(notice));
             }),
         };
-        let cluster = Arc::new(Cluster { project, exact, top: options.top, is_recovered: Arc::default() });
+        let cluster = Arc::new(Cluster {
+            project,
+            exact,
+            top: options.top,
+            is_writable: settings.is_writable,
+            is_recovered: Arc::default(),
+        });
         let (volume, _tasks) = Volume::start(cluster, &journal.folder, settings).await?;
         Ok(Self { volume, _tasks, journal, _lock, tell })
     }

@@ -26,6 +26,8 @@ pub struct Stored {
     pub time: Timestamp,
     /// Whether this user chose its bytes.
     pub is_own: bool,
+    /// Whether a recovery is known to have lost them.
+    pub is_lost: bool,
 }
 
 /// A file, a link or a folder. A folder that exists only by its files has no version.

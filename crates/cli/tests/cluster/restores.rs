@@ -239,6 +239,22 @@ fn a_gateway_that_may_be_stale_shows_lost_bytes_too_and_still_needs_no_quorum() 
 }
 
 #[test]
+fn a_mount_shows_a_version_that_has_lost_its_bytes_as_older_than_any_copy() {
+    let cluster = recovered(restored_after(&["a-s"], true, |cluster, is_in_backups| {
+        if is_in_backups {
+            succeeds(&mut cluster.keel("una", &["cp", "cluster.toml", "keel://p/safe"]));
+        }
+    }));
+    let script = r#""$@" mount -b keel://p m; test $(stat -c %Y m/f) = 0; test $(stat -c %Y m/safe) != 0
+        cp -u two m/f; "$@" unmount m"#;
+    let (keel, mut shell) = (cluster.keel("ada", &[]), Command::new("unshare"));
+    shell.args(["--mount", "--pid", "--fork", "--mount-proc", "bash", "-exc", script, "-"]);
+    shell.arg(keel.get_program()).args(keel.get_args()).current_dir(cluster.path(""));
+    succeeds(shell.envs(keel.get_envs().filter_map(|(name, value)| Some((name, value?)))));
+    assert_eq!(succeeds(&mut cluster.keel("ada", &["cat", "keel://p/f"])), "two");
+}
+
+#[test]
 fn a_sync_saves_again_a_file_whose_version_has_lost_its_bytes() {
     let cluster = recovered(restored(&["a-s"], true));
     fs::create_dir(cluster.path("work")).unwrap();

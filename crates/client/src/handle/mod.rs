@@ -59,7 +59,7 @@ pub use calls::Applied;
 pub(crate) use catalog::Records;
 pub use closed::ClosedProject;
 use confirmation::Confirmation;
-pub use content::{Draft, Staged};
+pub use content::{Draft, Staged, Survivors};
 pub use earlier::{name_at, split_name};
 pub use feed::{Changed, Feed};
 pub use groups::MissedRings;

@@ -7,7 +7,7 @@ use std::ops::Range;
 
 use futures_util::future::try_join_all;
 use futures_util::{StreamExt, TryStreamExt, stream};
-use keel_client::{Error as Cause, Feed, Kind, Lister, Pick, Recency, Staged, origin_of};
+use keel_client::{Error as Cause, Feed, Kind, Lister, Pick, Recency, Staged, Survivors, origin_of};
 pub use keel_client::{LEASES, MOUNT_LABEL};
 use keel_proof::content::CHUNK_BYTES;
 pub use keel_proof::content::{CONTENT_BYTES, Content};
@@ -28,6 +28,7 @@ pub struct Exact {
     /// The first path of each ring in the last round, so that the next asks them all at once.
     rings: Mutex<BTreeSet<String>>,
     feed: Mutex<Option<Feed>>,
+    survivors: Survivors,
 }
 
 /// The result of [`Exact::round`].
@@ -96,7 +97,7 @@ pub struct Renaming {
 impl Exact {
     /// These calls, for one project.
     pub fn new(project: Project) -> Self {
-        Self { project, rings: Mutex::default(), feed: Mutex::default() }
+        Self { project, rings: Mutex::default(), feed: Mutex::default(), survivors: Survivors::default() }
     }
 
     /// Differs for any other cluster, project or user, even if the project has the same name.
@@ -128,6 +129,17 @@ impl Exact {
     pub async fn may_write(&self) -> Result<bool> {
         let right = self.project.keel.user.right(self.project.record.id, Recency::NEVER_BACKWARD).await?;
         Ok(right.ok_or(Cause::Denied)? >= Right::Write)
+    }
+
+    /// The indexes of those entries whose bytes a recovery has lost. Only a writer with a quorum finds any.
+    pub async fn lost_among(&self, entries: &[Entry]) -> Vec<usize> {
+        let (keel, mut doubted) = (&self.project.keel, Vec::new());
+        for (index, entry) in entries.iter().enumerate() {
+            let key = Key::new(self.project.record.id, &entry.path);
+            let version = entry.version.as_ref().filter(|version| keel.user.doubts(&key, version));
+            doubted.extend(version.map(|version| (index, key, version.clone())));
+        }
+        Box::pin(self.survivors.lost_among(&keel.user, keel.recency, doubted)).await
     }
 
     /// Whether this user chose the version's bytes, and did not just copy, move or restore them.

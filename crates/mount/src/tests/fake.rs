@@ -138,7 +138,14 @@ impl Store {
 
 fn stored(history: &[Version]) -> Option<Stored> {
     let ((content, attributes), number) = (history.last()?.saved?, VersionNumber(history.len() as u64));
-    Some(Stored { number, content, attributes, time: Timestamp { seconds: 1, nanos: 0 }, is_own: false })
+    Some(Stored {
+        number,
+        content,
+        attributes,
+        time: Timestamp { seconds: 1, nanos: 0 },
+        is_own: false,
+        is_lost: false,
+    })
 }
 
 impl Fake {

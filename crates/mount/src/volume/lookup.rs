@@ -322,7 +322,10 @@ impl State {
                 }
                 true
             }
-            (Some(node), Some(item)) => node.path == item.path && number(node.stored) == number(item.stored),
+            (Some(node), Some(item)) => {
+                let is_newly_lost = node.stored.map(|it| it.is_lost) < item.stored.map(|it| it.is_lost);
+                node.path == item.path && number(node.stored) == number(item.stored) && !is_newly_lost
+            }
             (node, item) => node.is_none() && item.is_none(),
         };
         if has_new_marker {

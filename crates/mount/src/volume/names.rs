@@ -109,7 +109,8 @@ impl Volume {
         let mut state = self.state.lock();
         state.tree.note_update(&path, None);
         let (number, content) = saved?;
-        node.stored = Some(Stored { number, content, attributes, time: node.changed, is_own: true });
+        node.stored =
+            Some(Stored { number, content, attributes, time: node.changed, is_own: true, is_lost: false });
         state.add_new(parent, node).inspect(|_| state.tree.note_update(&path, Some(stamp)))
     }
 

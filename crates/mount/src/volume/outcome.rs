@@ -47,6 +47,7 @@ impl Volume {
                         attributes: node.attributes,
                         time: node.changed,
                         is_own,
+                        is_lost: false,
                     });
                     (is_named, is_a_copy) =
                         (node.is_named(), node.lost_path.as_ref().is_some_and(|lost| *lost != path));

@@ -97,6 +97,7 @@ impl State {
             attributes,
             time,
             is_own: false,
+            is_lost: false,
         });
         let inode =
             match if path.len() == top { Ok(Some(ROOT)) } else { self.tree.child(parent, name_of(&path)) } {

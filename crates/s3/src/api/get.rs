@@ -79,7 +79,7 @@ pub async fn head_object(account: &Account, request: S3Request<HeadObjectInput>)
     let bucket = account.bucket(&input.bucket).await?;
     let mut found = find(bucket, &input.key, input.version_id.as_deref(), None).await?;
     if input.version_id.is_none()
-        && bucket.doubts(&found.key, &found.latest)
+        && bucket.user.doubts(&found.key, &found.latest)
         && !account.lost_among(bucket, vec![((), found.key.clone(), found.latest.clone())]).await.is_empty()
     {
         (found.object.labels, found.object.time) = (Labels::default().with_digests(LOST_ETAG, None), Time(0));

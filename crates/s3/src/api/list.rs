@@ -130,7 +130,7 @@ impl ListRequest<'_> {
                 }
                 Listed::File { path, version } => {
                     let key = bucket.key(&path);
-                    if bucket.doubts(&key, &version) {
+                    if bucket.user.doubts(&key, &version) {
                         doubted.push((page.objects.len(), key, version.clone()));
                     }
                     let (time, labels) = (version.original_time(), Labels(version.metadata));

@@ -1,12 +1,6 @@
 //! Keeps a tool that syncs from skipping a file whose bytes a recovery has lost (rule T6).
 
-use std::sync::Arc;
-use std::time::{Duration, Instant};
-
-use futures_util::{StreamExt, stream};
-use keel_client::Recency;
-use keel_proof::{Era, Key, ProjectId, Right, Version, VersionNumber};
-use quick_cache::sync::Cache;
+use keel_proof::{Key, Version};
 
 use super::{Account, Bucket};
 
@@ -14,72 +8,8 @@ use super::{Account, Bucket};
 /// from Keel could otherwise delete the last copy.
 pub const LOST_ETAG: &str = "00000000000000000000000000000000";
 
-const REMEMBERED: usize = 100_000;
-const CHECKS_AT_ONCE: usize = 256;
-
-/// A read that may be stale needs no quorum. So it waits only this long for one, and then asks for none for a while.
-const QUORUM_PATIENCE: Duration = Duration::from_secs(3);
-const REST: Duration = Duration::from_secs(10);
-
-#[derive(Clone)]
-pub(super) struct Survivors {
-    /// The versions whose bytes were there, and the era in which they were.
-    proved: Arc<Cache<(Key, VersionNumber, Era), ()>>,
-    /// When a project last had no quorum to ask.
-    unanswered: Arc<Cache<ProjectId, Instant>>,
-}
-
-impl Default for Survivors {
-    fn default() -> Self {
-        Self { proved: Cache::new(REMEMBERED).into(), unanswered: Cache::new(REMEMBERED).into() }
-    }
-}
-
-impl Bucket<'_> {
-    /// Whether a recovery came after this version's bytes were stored.
-    pub fn doubts(&self, key: &Key, version: &Version) -> bool {
-        self.user.client().era_at(key).is_ok_and(|era| version.stored_in() < era)
-            && self.user.earlier().is_none()
-    }
-}
-
 impl Account {
-    /// Those of these doubted versions whose bytes a quorum lacks. Only a writer asks: a reader could save none of them
-    /// again, and would have to fetch them all.
     pub async fn lost_among<T>(&self, bucket: Bucket<'_>, doubted: Vec<(T, Key, Version)>) -> Vec<T> {
-        let Some((_, first, _)) = doubted.first() else { return Vec::new() };
-        if !Box::pin(self.can_ask(bucket, first)).await {
-            return Vec::new();
-        }
-        let if_lost = |(name, key, version): (T, Key, Version)| async move {
-            let proved = (key.clone(), version.number, bucket.user.client().era_at(&key).ok()?);
-            if self.survivors.proved.get(&proved).is_none() {
-                if !bucket.user.has_bytes(&key, version.number, version.content?).await.ok()? {
-                    return Some(name);
-                }
-                self.survivors.proved.insert(proved, ());
-            }
-            None
-        };
-        let checked: Vec<_> = stream::iter(doubted).map(if_lost).buffered(CHECKS_AT_ONCE).collect().await;
-        checked.into_iter().flatten().collect()
-    }
-
-    /// Whether the user is a writer, and this read would not be held up by an outage that it could outlast.
-    async fn can_ask(&self, bucket: Bucket<'_>, key: &Key) -> bool {
-        let right = bucket.user.right_at(key, Recency::NEVER_BACKWARD).await;
-        let is_writer = right.is_ok_and(|right| right >= Some(Right::Write));
-        if !is_writer || bucket.recency == Recency::Fresh {
-            return is_writer;
-        }
-        if self.survivors.unanswered.get(&key.project).is_some_and(|when| when.elapsed() < REST) {
-            return false;
-        }
-        let has_quorum =
-            bucket.user.with_patience(QUORUM_PATIENCE).right_at(key, Recency::Fresh).await.is_ok();
-        if !has_quorum {
-            self.survivors.unanswered.insert(key.project, Instant::now());
-        }
-        has_quorum
+        self.survivors.lost_among(bucket.user, bucket.recency, doubted).await
     }
 }

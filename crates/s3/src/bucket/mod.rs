@@ -42,7 +42,7 @@ pub struct Account {
     keel: Handle,
     pub budget: Budget,
     readers: reading::Readers,
-    survivors: lost::Survivors,
+    survivors: keel_client::Survivors,
     /// The time of `keel s3 --at`.
     pub at: Option<Time>,
     /// The one folder that a public gateway serves through this account.

@@ -8,8 +8,10 @@ mod join;
 mod runs;
 mod sparse;
 mod survival;
+mod survivors;
 mod upload;
 
 pub use draft::Draft;
 pub(super) use indexes::Indexes;
+pub use survivors::Survivors;
 pub use upload::Staged;
