@@ -75,6 +75,9 @@ impl Mount {
             mounted_at: options.folder.as_os_str().as_bytes().into(),
         };
         let (journal, _lock) = Journal::claim(&options.journals, about)?;
+        for other in Journal::all(&options.journals)?.iter().filter(|other| other.is_at(&options.folder)) {
+            other.doubt()?.into_iter().for_each(|why| tell(Message::Failure { path: String::new(), why }));
+        }
         let (tell, notices) = (Arc::new(tell), journal.clone());
         let say = tell.clone();
         let settings = Settings {

@@ -370,6 +370,25 @@ fn a_journal_on_a_disk_without_locks_has_one_mount_at_a_time_and_outlives_a_kill
 }
 
 #[test]
+fn unmounting_names_the_link_of_a_mount_whose_end_it_cannot_see() {
+    run(r#"
+        echo '#include <errno.h>
+        int flock(int file, int how) { errno = ENOLCK; return -1; }' | cc -shared -fPIC -xc - -o lockless.so
+        export LD_PRELOAD=$PWD/lockless.so KEEL_JOURNALS=$PWD/journals
+        keel project set demo --quota 1B; start keel://demo m; echo kept > m/f; kill -9 $pid; wait $pid || true
+        link=$(echo journals/*/owner-0); ln -sfn "$(readlink $link | awk '{ $3 = "container"; print }')" $link
+        keel project set demo --quota unlimited; exits 1 $link timeout 100 keel unmount m
+        rm $link; keel unmount m; test $(keel cat keel://demo/f) = kept"#);
+}
+
+#[test]
+fn a_read_only_mounts_shared_lock_on_an_empty_file_keeps_a_writer_out() {
+    run(r#"
+        : | keel cp - keel://demo/lock; keel mount -b --read-only keel://demo ro; keel mount -b keel://demo m
+        exits 9 failed flock -s ro/lock flock --verbose -n -E 9 m/lock true; keel unmount ro; keel unmount m"#);
+}
+
+#[test]
 fn a_read_only_mounts_exclusive_lock_keeps_other_sites_out_or_fails() {
     let cluster = Cluster::start();
     let (user, reader) = (Shell::new(&cluster), Shell::stranger(&cluster));

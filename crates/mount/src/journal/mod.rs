@@ -191,6 +191,18 @@ impl Journal {
         Ok(is_taken && fs::exists(self.folder.join(ABOUT))?)
     }
 
+    /// What the user must do, if nothing here can tell whether this journal's mount has ended.
+    pub fn doubt(&self) -> io::Result<Option<String>> {
+        Ok(owners::doubtful_link(&self.folder)?.map(|link| {
+            format!(
+                "a mount at {} in another container may have unsaved changes, and its journal's disk has no locks to \
+                 tell whether it still runs. If it has ended, remove {}, and run `keel unmount`",
+                self.about.mounted_at().display(),
+                link.display()
+            )
+        }))
+    }
+
     /// Whether this is of a mount at this folder, which is not running on another machine.
     pub fn is_at(&self, folder: &Path) -> bool {
         self.about.mounted_at() == folder

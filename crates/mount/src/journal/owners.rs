@@ -35,12 +35,22 @@ pub fn claim(journal: &Path) -> io::Result<Option<Claim>> {
 
 /// `None` if a process may have the journal.
 pub fn free_link(journal: &Path) -> io::Result<Option<PathBuf>> {
+    first_link(journal).map(|(link, is_free)| (is_free == Some(true)).then_some(link))
+}
+
+/// The link of the journal's owner, if nothing here can tell whether that has ended.
+pub fn doubtful_link(journal: &Path) -> io::Result<Option<PathBuf>> {
+    first_link(journal).map(|(link, is_free)| is_free.is_none().then_some(link))
+}
+
+/// The first link that is not of an ended process, and whether it is free, if that can be told.
+fn first_link(journal: &Path) -> io::Result<(PathBuf, Option<bool>)> {
     let mut number = 0;
     loop {
         let link = journal.join(format!("owner-{number}"));
-        let Some(owner) = or_none(fs::read_link(&link))? else { return Ok(Some(link)) };
-        if !has_surely_ended(&owner.to_string_lossy())? {
-            return Ok(None);
+        let Some(owner) = or_none(fs::read_link(&link))? else { return Ok((link, Some(true))) };
+        if let answer @ (None | Some(false)) = has_ended(&owner.to_string_lossy())? {
+            return Ok((link, answer));
         }
         // It may have removed its link just before it ended.
         number += u32::from(or_none(fs::read_link(&link))? == Some(owner));
@@ -48,13 +58,15 @@ pub fn free_link(journal: &Path) -> io::Result<Option<PathBuf>> {
 }
 
 /// Nothing tells that of a process on another machine, or in another container since this one's start.
-fn has_surely_ended(owner: &str) -> io::Result<bool> {
+fn has_ended(owner: &str) -> io::Result<Option<bool>> {
     let [machine, boot, processes, id, start] = Vec::from_iter(owner.split(' '))[..] else {
-        return Ok(false);
+        return Ok(None);
     };
     let here = whereabouts()?;
-    Ok(machine == here[0]
-        && (boot != here[1] || (processes == here[2] && running(id)? != Some(format!("{id} {start}")))))
+    if machine != here[0] || (boot == here[1] && processes != here[2]) {
+        return Ok(None);
+    }
+    Ok(Some(boot != here[1] || running(id)? != Some(format!("{id} {start}"))))
 }
 
 /// Names this machine, its last start, and the processes that `/proc` shows.

@@ -130,7 +130,7 @@ impl Volume {
         let (name, needs_lease) = {
             let state = self.state.lock();
             let is_empty = state.stat(inode)?.size == 0;
-            let needs_lease = lock.is_exclusive || ((is_empty || guards_a_log) && self.is_writable());
+            let needs_lease = lock.is_exclusive || is_empty || guards_a_log;
             let file = state.locked.get(&inode);
             let has_lock = file.is_some_and(|it| it.table.locks().iter().any(|it| it.handle == lock.handle));
             let is_local =

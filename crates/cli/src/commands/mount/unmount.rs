@@ -3,7 +3,7 @@
 use std::path::PathBuf;
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, bail};
 use keel_client::Class;
 use keel_mount::{Journal, Mount};
 
@@ -32,7 +32,7 @@ pub async fn run(args: &Args, options: &Options) -> Result<()> {
     let journals = || -> Result<_> {
         Ok(Vec::from_iter(Journal::all(&place)?.into_iter().filter(|journal| journal.is_at(&folder))))
     };
-    let (known, is_mounted) = (journals()?, keel_mount::is_mounted(&folder)?);
+    let (mut known, is_mounted) = (journals()?, keel_mount::is_mounted(&folder)?);
     if known.is_empty() {
         let why = if is_mounted {
             "was mounted with another profile or other --journals"
@@ -44,6 +44,7 @@ pub async fn run(args: &Args, options: &Options) -> Result<()> {
         keel_mount::unmount(&folder, false)
             .context("close the files in the folder, and leave it, before you unmount it")?;
     }
+    known.sort_by_cached_key(|journal| matches!(journal.doubt(), Ok(Some(_))));
     for journal in known {
         let ended = async {
             let began = Instant::now();
@@ -51,6 +52,11 @@ pub async fn run(args: &Args, options: &Options) -> Result<()> {
                 // The mount has nearly always ended by now. If it ends meanwhile, its journal is gone.
                 if began.elapsed() > SILENCE / 2 && !journal.is_unmounted() {
                     _ = journal.note_unmounted();
+                }
+                if began.elapsed() > 2 * SILENCE
+                    && let Some(doubt) = journal.doubt()?
+                {
+                    bail!(doubt);
                 }
                 tokio::time::sleep(Duration::from_millis(20)).await;
             }
