@@ -3,7 +3,7 @@
 use std::fs;
 use std::io::ErrorKind::{InvalidInput, PermissionDenied, Unsupported};
 use std::io::{Read, Write};
-use std::os::unix::fs::PermissionsExt;
+use std::os::unix::fs::{MetadataExt, PermissionsExt, fchown};
 use std::path::Path;
 
 use anyhow::{Context, Result, bail};
@@ -65,24 +65,30 @@ pub fn require_folder_of(path: &Path) -> Result<()> {
 
 /// Writes a file atomically and durably, in a folder that exists. Only its owner can read it.
 pub fn write(path: &Path, text: &str) -> Result<()> {
-    replace(path, text, 0o600).with_context(|| format!("cannot write {}", path.display()))
+    replace(path, text, 0o600, None).with_context(|| format!("cannot write {}", path.display()))
 }
 
 /// As [`write()`], for a file that holds no secret. A link is followed, and a device or a pipe is written to.
 pub fn write_public(path: &Path, text: &str) -> Result<()> {
+    let is_descriptor = ["/dev/stdout", "/dev/fd", "/proc"].iter().any(|it| path.starts_with(it));
     let steps = || match fs::metadata(path) {
-        Ok(old) if old.is_file() => replace(&path.canonicalize()?, text, old.permissions().mode() & 0o666),
-        Ok(_) => Ok(fs::write(path, text)?),
-        Err(_) => replace(path, text, 0o666),
+        Ok(old) if old.is_file() && !is_descriptor => replace(&path.canonicalize()?, text, 0o600, Some(old)),
+        Err(_) if !path.is_symlink() => replace(path, text, 0o666, None),
+        _ => Ok(fs::File::options().append(true).create(true).open(path)?.write_all(text.as_bytes())?),
     };
     steps().with_context(|| format!("cannot write {}", path.display()))
 }
 
-fn replace(path: &Path, text: &str, mode: u32) -> Result<()> {
+/// The file gets the permissions of `old`, and its group and owner as far as the user may give those.
+fn replace(path: &Path, text: &str, mode: u32, old: Option<fs::Metadata>) -> Result<()> {
     let path = std::path::absolute(path)?;
     let folder = path.parent().context("it is no file's name")?;
     let mut draft =
         tempfile::Builder::new().permissions(fs::Permissions::from_mode(mode)).tempfile_in(folder)?;
+    if let Some(old) = old {
+        _ = fchown(&draft, None, Some(old.gid())).and(fchown(&draft, Some(old.uid()), None));
+        draft.as_file().set_permissions(old.permissions())?;
+    }
     draft.write_all(text.as_bytes())?;
     draft.as_file().sync_all()?;
     draft.persist(&path)?;

@@ -70,13 +70,14 @@ impl Disks {
         stat: &Stat,
         above: Option<Disk>,
     ) -> Result<Disk> {
+        let inode = inode_of(folder, stat);
         let (disk, bound) = match above.filter(|disk| disk.device == stat.st_dev) {
-            Some(disk) if is_mounted(folder) => (disk, Some(stat.st_ino)),
+            Some(disk) if is_mounted(folder) => (disk, Some(inode)),
             Some(disk) => (disk, self.places(name).last().and_then(|place| place.bound)),
             None if name.is_empty() => (Disk::of(folder, stat.st_dev)?, self.climb_from(folder)),
-            None => (Disk::of(folder, stat.st_dev)?, is_bound(folder).then_some(stat.st_ino)),
+            None => (Disk::of(folder, stat.st_dev)?, is_bound(folder).then_some(inode)),
         };
-        self.folders.insert(name.into(), Place { disk, inode: stat.st_ino, bound });
+        self.folders.insert(name.into(), Place { disk, inode, bound });
         Ok(disk)
     }
 
@@ -87,7 +88,7 @@ impl Disks {
         };
         let (mut mount, mut last) = (None, None);
         for folder in std::iter::successors(open(top, "."), |folder| open(folder, "..")) {
-            let here = rustix::fs::fstat(&folder).ok().map(|it| (it.st_dev, it.st_ino));
+            let here = rustix::fs::fstat(&folder).ok().map(|it| (it.st_dev, inode_of(&folder, &it)));
             let Some((_, inode)) = here.filter(|_| here != last) else { break };
             self.above.push(inode);
             mount = mount.or_else(|| is_mounted(&folder).then(|| is_bound(&folder).then_some(inode)));
@@ -124,6 +125,14 @@ impl Disk {
         let id = WITHOUT_ID.contains(&kind).then(name).flatten().unwrap_or(id_without_uuid);
         Ok(Self { device, id, id_without_uuid, is_in_memory: IN_MEMORY.contains(&kind) })
     }
+}
+
+/// A folder's inode, mixed with its time of birth if the disk keeps that. A new folder may get a removed one's number.
+fn inode_of(folder: &OwnedFd, stat: &Stat) -> u64 {
+    let found = rustix::fs::statx(folder, "", AtFlags::EMPTY_PATH, StatxFlags::BTIME).ok();
+    let born = found.filter(|it| it.stx_mask & StatxFlags::BTIME.bits() != 0).map(|it| it.stx_btime);
+    let mixed = born.and_then(|it| id_of(&keel_proof::encode(&(stat.st_ino, it.tv_sec, it.tv_nsec))));
+    mixed.unwrap_or(stat.st_ino)
 }
 
 fn is_mounted(folder: &OwnedFd) -> bool {

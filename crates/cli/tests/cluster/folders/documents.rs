@@ -75,3 +75,12 @@ async fn a_certificate_matches_a_file_however_it_was_cut_and_under_whichever_key
         shell.script(&format!("python3 -B {top}/../../spec/verify_certificate.py cert {id}"));
     }
 }
+
+#[test]
+fn an_export_keeps_the_old_files_permissions_and_follows_a_link() {
+    Shell::new(&Cluster::start()).script(
+        "ln -s cert link; keel certificate export keel://demo/hello.txt link; chmod 664 cert
+         umask 077; keel certificate export keel://demo/hello.txt link
+         test -L link; test $(stat -c %a cert) = 664; keel certificate check cert",
+    );
+}

@@ -271,3 +271,13 @@ fn a_sync_replaces_nothing_that_came_from_another_folder_at_its_path() {
          mount --bind 1 1; keel sync 1/out keel://demo/same; umount 1; echo last > 1/out/summary; keel sync 1/out keel://demo/same",
     );
 }
+
+#[test]
+fn a_new_folder_with_a_removed_ones_inode_is_another_mount() {
+    with_own_mounts(
+        "mkdir disk out; truncate -s 16M image; mkfs.ext4 -q -I 256 image; mount -o loop image disk
+         job() { mkdir disk/job; echo $1 > disk/job/summary; mount --bind disk/job out; }
+         job 1; keel sync out keel://demo/out; umount out; rm -r disk/job
+         job 22; exits 4 'another disk' keel sync out keel://demo/out",
+    );
+}
