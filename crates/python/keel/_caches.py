@@ -6,18 +6,38 @@ all its attributes in one method, and so `take_over` can answer for some. Caches
 """
 
 import os
-from collections.abc import Callable
+from collections.abc import Callable, Mapping
 from functools import partial
 from typing import Any
 
 from fsspec import AbstractFileSystem
 from fsspec.implementations.cached import CachingFileSystem, SimpleCacheFileSystem
 
-from . import _chain
+from . import _chain, _changes, _stale
 from ._draft import Draft
 from ._layers import Compressed, layered
 from ._transaction import Deferred, Transaction
 from ._writer import Writer
+
+# A cache passes these on to its target, as it does their asynchronous forms.
+_UPDATES = {
+    "copy",
+    "cp",
+    "cp_file",
+    "delete",
+    "move",
+    "mv",
+    "mv_file",
+    "pipe",
+    "pipe_file",
+    "put",
+    "put_file",
+    "rename",
+    "rm",
+    "rm_file",
+    "touch",
+    "upload",
+}
 
 
 def take_over() -> None:
@@ -25,7 +45,11 @@ def take_over() -> None:
     ours = {name for name in vars(_OverKeel) if not name.startswith("__")}
 
     def __getattribute__(cache: Any, name: str) -> Any:
-        return getattr(_OverKeel(cache), name) if name in ours and _chain.ends_in_keel(cache) else theirs(cache, name)
+        if (name in ours or name.lstrip("_") in _UPDATES) and _chain.ends_in_keel(cache):
+            _stale.watch(cache)
+            if name in ours:
+                return getattr(_OverKeel(cache), name)
+        return theirs(cache, name)
 
     CachingFileSystem.__getattribute__ = __getattribute__
 
@@ -84,6 +108,21 @@ class _OverKeel:
     def commit_many(self, files: object) -> None:
         """Each was saved when it was closed."""
 
+    def pipe(self, path: Any, value: Any = None, **kwargs: Any) -> None:
+        if not isinstance(self.cache, SimpleCacheFileSystem):
+            self.cache.fs.pipe(path, value, **kwargs)
+            return
+        with _changes.as_one_call():
+            for name, data in (path if isinstance(path, Mapping) else {path: value}).items():
+                self.pipe_file(name, data, **kwargs)
+                if not self._intrans:
+                    _changes.note(name)
+
+    async def _pipe_file(self, path: str, *args: Any, **kwargs: Any) -> None:
+        """zarr builds on each chunk that it reads, so not even a kill may leave the old copy to a later run."""
+        _chain.forget_copies(self.cache, path)
+        await self.cache.fs._pipe_file(path, *args, **kwargs)
+
     def pipe_file(self, path: str, value: bytes, mode: str = "overwrite", **kwargs: Any) -> None:
         kwargs.setdefault("autocommit", not (self._intrans and isinstance(self.cache, SimpleCacheFileSystem)))
         with self.open(path, "xb" if mode == "create" else "wb", **kwargs) as file:
@@ -98,9 +137,14 @@ class _OverKeel:
     def _check_file(self, path: str) -> Any:
         """Where the cached copy is. A cache's transaction reads what it has written."""
         if (pending := _pending(self.cache, path)) is None:
+            _stale.forget(self.cache, path)
             return type(self.cache)._check_file(self.cache, path)
         details = {"original": path, "fn": pending.fn, "blocks": True}
         return pending.fn if isinstance(self.cache, SimpleCacheFileSystem) else (details, pending.fn)
+
+    async def _check_file_async(self, path: str) -> Any:
+        _stale.forget(self.cache, path)
+        return await type(self.cache)._check_file_async(self.cache, path)
 
 
 class _Pending(Deferred):

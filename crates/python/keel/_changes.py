@@ -5,8 +5,9 @@ from collections.abc import Iterator
 from contextvars import ContextVar
 from typing import TypeVar
 
+from . import _stale
 from ._awaiting import finish
-from ._errors import Error, Incomplete, Local, OutcomeUnknown
+from ._errors import Incomplete, Local, OutcomeUnknown
 from ._native import Call
 
 T = TypeVar("T")
@@ -21,7 +22,7 @@ def as_one_call() -> Iterator[None]:
     token = _changed.set(changed)
     try:
         yield
-    except Error as error:
+    except OSError as error:
         if not changed or isinstance(error, OutcomeUnknown | Local):
             raise
         others = f" and {len(changed) - 1} more" if len(changed) > 1 else ""
@@ -37,6 +38,10 @@ def note(*addresses: str) -> None:
 
 
 async def update(call: Call[T], *addresses: str) -> T:
-    result = await finish(call)
+    try:
+        result = await finish(call)
+    finally:
+        for address in addresses:
+            _stale.note(address)
     note(*addresses)
     return result

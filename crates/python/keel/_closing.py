@@ -4,7 +4,7 @@ import asyncio
 import dis
 import sys
 import threading
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from types import FrameType
 
 from ._errors import Local
@@ -32,6 +32,16 @@ class Handover:
     def note_request(self, failure: BaseException | None) -> None:
         """The caller has taken the file's `close`, to call it or to pass it on."""
         self._requests[_thread_and_task()] = failure
+
+    def carrying(self, failure: BaseException | None, close: Callable[[], None]) -> Callable[[], None]:
+        """A wrapper's `close`, which notes the caller's request only if it is called."""
+        taker = _thread_and_task()
+
+        def close_as_requested() -> None:
+            self._requests[taker] = failure
+            close()
+
+        return close if failure is None else close_as_requested
 
     def forget_requests(self) -> None:
         self._requests.clear()

@@ -7,8 +7,9 @@ from glob import has_magic
 from typing import Any
 
 from fsspec import FSMap
+from fsspec.implementations.cached import CachingFileSystem
 
-from . import _chain
+from . import _chain, _stale
 from ._awaiting import wait_for
 from ._errors import NotFound
 
@@ -67,6 +68,9 @@ class Mapper(FSMap):  # type: ignore[misc]
         return found
 
     def clear(self) -> None:
-        if self.fs.exists(self.root):
+        *layers, (keel, root) = _chain.layers(self.fs, self.root)
+        for cache in (layer for layer, _ in layers if isinstance(layer, CachingFileSystem)):
+            _stale.watch(cache)
+        if keel.isdir(folder := f"{root.rstrip('/')}/"):
             with contextlib.suppress(NotFound):
-                self.fs.rm(self.root, recursive=True)
+                keel.rm(folder, recursive=True)

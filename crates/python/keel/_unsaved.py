@@ -61,9 +61,15 @@ def _find_parents_reports() -> str:
 def _check_this_worker() -> bool:
     if is_worker := multiprocessing.parent_process() is not None:
         _workers.check_exit(lambda: native.get().count_unsaved(0) > 0)
-        if not _parents_reports.get():
+        if not _reports_to_the_main_program():
             _workers.check_results(_end_task)
     return is_worker
+
+
+def _reports_to_the_main_program() -> bool:
+    """Neither a fork server nor another worker passes reports on."""
+    parent, depth = multiprocessing.parent_process(), len(multiprocessing.current_process()._identity)
+    return parent is not None and depth == 1 and _parents_reports.get().startswith(f"/proc/{parent.pid}/")
 
 
 def _end_task(has_succeeded: bool) -> None:

@@ -70,6 +70,7 @@ class Writer(Sequential):
         self._earlier_destructors, self._is_append, self._is_counted = (destructors_running(), False, True)
         self._once_closed: list[Writer] = []
         self._handover, self._task = Handover(), _unsaved.current_task()
+        self._note_change: Callable[[str], None] | None = None
         self._address = f"{project.name}/{path}"
         _unsaved.count(1)
 
@@ -98,6 +99,8 @@ class Writer(Sequential):
                 return self.saved
             finally:
                 self.discard()
+                if self._note_change:
+                    self._note_change(self._address)
 
     def discard(self) -> None:
         """Closes the file, and saves nothing."""

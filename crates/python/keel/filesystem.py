@@ -18,7 +18,7 @@ from fsspec.callbacks import DEFAULT_CALLBACK, Callback
 from fsspec.implementations.local import make_path_posix
 from fsspec.utils import other_paths
 
-from . import _caches, _local, _mapper, _native, _transfers, _unsaved
+from . import _caches, _local, _mapper, _native, _open_files, _stale, _transfers, _unsaved
 from ._awaiting import finish, together, wait_for
 from ._changes import as_one_call, note, update
 from ._errors import Conflict, CrossesRings, Invalid, NoLongerKept, NotFound, ReadOnly
@@ -44,6 +44,7 @@ _keels: dict[frozenset[tuple[str, object]], Keel] = {}
 
 _caches.take_over()
 _mapper.take_over()
+_open_files.take_over()
 
 
 class KeelFileSystem(AsyncFileSystem):  # type: ignore[misc]
@@ -537,6 +538,7 @@ class KeelFileSystem(AsyncFileSystem):  # type: ignore[misc]
         opened = project._native.get().create(inside, (if_version, mode != "wb" and old is None)).wait()
         writer = make(project, inside, opened, labels)
         writer.autocommit, writer._is_append = autocommit, mode in ("ab", "rb")
+        writer._note_change = _stale.note
         if old is not None:
             writer._continue(old)
         return writer

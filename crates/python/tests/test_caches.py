@@ -9,6 +9,7 @@ import fsspec
 import h5py
 import keel
 import pytest
+import zarr
 from fsspec.implementations.cached import LocalTempFile
 
 
@@ -100,3 +101,51 @@ def test_no_mapper_takes_a_name_for_a_pattern(fs, name, chain):
 def test_other_stores_keep_fsspecs_caches_and_mappers(fs):
     assert isinstance(fsspec.filesystem("simplecache", target_protocol="memory").open("a", "wb"), LocalTempFile)
     assert type(fsspec.get_mapper("memory://a")) is fsspec.FSMap
+
+
+@pytest.mark.parametrize("kind", ["simplecache", "filecache"])
+def test_zarr_through_a_cache_builds_on_its_own_writes(name, kind):
+    array = zarr.create_array(f"{kind}::keel://{name}/z", shape=(4,), chunks=(4,), dtype="i4")
+    for place in range(4):
+        array[place] = place + 1
+    assert zarr.open_array(f"keel://{name}/z")[:].tolist() == [1, 2, 3, 4]
+    assert array[:].any()
+    array[:] = 0
+    assert not array[:].any()
+
+
+def test_a_cache_shows_each_change_that_was_made_through_it(fs, cache, name, tmp_path):
+    path, other = f"{name}/d/a", f"{name}/b"
+    (tmp_path / "new").write_bytes(b"new"), fs.pipe(other, b"new")
+    for change, expected in [
+        (lambda: cache.put(str(tmp_path / "new"), path), b"new"),
+        (lambda: cache.touch(path), b""),
+        (lambda: cache.copy(other, f"keel://{path}"), b"new"),
+        (lambda: cache.mv(other, path), b"new"),
+        (lambda: cache.rm(path), None),
+        (cache.get_mapper(f"{name}/d").clear, None),
+    ]:
+        cache.pipe(path, b"old")
+        with cache.open(path) as copy:
+            assert copy.read() == b"old"
+        change()
+        assert os.path.exists(copy.name)
+        assert cache.get_mapper(name).get("d/a") == expected
+
+
+def test_a_mapper_and_a_cache_never_take_a_folder_for_the_file_of_its_name(fs, cache, name):
+    for layer in [fs, cache]:
+        fs.pipe({f"{name}/x": b"file", f"{name}/x/k": b"key"})
+        layer.get_mapper(f"{name}/x/").clear()
+        with pytest.raises(IsADirectoryError):
+            layer.pipe(f"{name}/x/", b"other")
+        assert fs.cat(fs.find(name)) == {f"{name}/x": b"file"}
+
+
+def test_a_caches_pipe_and_a_folders_error_say_what_was_changed(fs, cache, name):
+    fs.pipe(old := f"{name}/d/old", b"")
+    new = f"{name}/new"
+    for call in [lambda: cache.pipe({new: b"", old: b""}, mode="create"), lambda: fs.rm([new, f"{name}/d"])]:
+        with pytest.raises(keel.Incomplete) as failure:
+            call()
+        assert failure.value.changed == [new]

@@ -74,7 +74,20 @@ def work(text):
 with {0}.transaction, multiprocessing.get_context("fork").Pool(1) as pool: pool.map(work, ["new"])
 """
 
+UNDER_A_CLOSING_COMPRESSOR = """
+import io
+class Closing(io.RawIOBase):
+    def __init__(self, file, mode): self.write, self.close, self.writable = file.write, file.close, file.writable
+    def __del__(self): pass
+fsspec.compression.register_compression("closing", Closing, [])
+files = [{}]
+files[0].write("part"), files.clear()
+"""
+
 FAILING = {
+    "cleared-fsspecs-text": UNDER_A_CLOSING_COMPRESSOR.format("fsspec.open(URL, 'wt', 'closing').open()"),
+    "cleared-text": UNDER_A_CLOSING_COMPRESSOR.format("io.TextIOWrapper(Closing(fs.open(URL, 'wb'), 'w'))"),
+    "fsspecs-text-in-thread": IN_A_TASK.format("fsspec.open(URL, 'w').open()", "1 / 0", "file.close"),
     "close-in-thread": IN_A_TASK.format("await asyncio.to_thread(fs.open, URL, 'w')", "1 / 0", "file.close"),
     "lambda-in-thread": IN_A_TASK.format("fs.open(URL, 'w', compression='gzip')", "1 / 0", "lambda: file.close()"),
     "wrapper-in-thread": IN_A_TASK.format("fsspec.open(URL, 'w', 'gzip').open()", "1 / 0", "file.close"),
@@ -112,15 +125,17 @@ def fill(file): threading.Thread(target=write, args=[file], daemon=True).start()
 """
 
 KNOWN = {
+    "cleared-text": "FP17",
     "pipe-in-endless-transaction": "CL11",
     "lambda-in-thread": "CL26a",
     "lambda-in-pool": "CL26a",
 }
 
 SOUND = {
+    "sound-fsspecs-text-in-thread": IN_A_TASK.format("fsspec.open(URL, 'w').open()", "0", "file.close"),
     "idle-writer": BESIDE_A_HANDLER.format("file.close") + "with fs.open(URL, 'w') as file: fill(file)",
     "idle-writer-and-close": BESIDE_A_HANDLER.format("0") + "fill(file := fs.open(URL, 'w')), file.close()",
-    "idle-writer-and-wrapper": BESIDE_A_HANDLER.format("0") + "with fsspec.open(URL, 'w') as file: fill(file)",
+    "idle-writer-and-wrapper": BESIDE_A_HANDLER.format("file.close") + "with fsspec.open(URL, 'w') as file: fill(file)",
     "destructor": "class Log:\n  def __del__(self):\n    with fs.open(URL, 'w') as file: file.write('new')\nLog()",
     "handler": "try: 1 / 0\nexcept Exception:\n  with fsspec.open('simplecache::' + URL, 'w') as f: f.write('new')",
     "second-try": "fs.open(URL, 'wb')\nwith fs.open(URL, 'w') as file: file.write('new')",
@@ -224,3 +239,23 @@ with concurrent.futures.ProcessPoolExecutor(1, multiprocessing.get_context("fork
 def test_a_task_fails_neither_for_a_file_that_stays_open_nor_for_another_tasks(project):
     ended = subprocess.run([sys.executable, "-c", SOUND_TASKS, project.name], capture_output=True, timeout=300)
     assert (ended.returncode, project.read("log")) == (0, b"111"), ended.stderr
+
+
+FAR_FROM_THE_MAIN_PROGRAM = """
+import concurrent.futures, fsspec, multiprocessing, sys
+def inner(): fsspec.filesystem("keel").open(sys.argv[1] + "/a", "w").write("part")
+def middle(): fsspec.filesystem("keel").ls(sys.argv[1]), in_a_pool(inner, "fork")
+def in_a_pool(task, method):
+    with concurrent.futures.ProcessPoolExecutor(1, multiprocessing.get_context(method)) as pool:
+        pool.submit(task).result()
+if __name__ == "__main__":
+    multiprocessing.set_forkserver_preload(["keel"])
+    in_a_pool({})
+"""
+
+
+@pytest.mark.parametrize("start", ["middle, 'fork'", "inner, 'forkserver'"])
+def test_a_dropped_file_fails_its_task_under_another_worker_or_a_fork_server(name, tmp_path, start):
+    (tmp_path / "job.py").write_text(FAR_FROM_THE_MAIN_PROGRAM.format(start))
+    ended = subprocess.run([sys.executable, tmp_path / "job.py", name], capture_output=True, timeout=300)
+    assert (ended.returncode, b"Local: " in ended.stderr) == (1, True), ended.stderr

@@ -205,3 +205,10 @@ def test_a_download_is_on_the_disk_before_it_replaces_a_file(fs, name, tmp_path,
     monkeypatch.setattr(os, "fsync", lambda file: synced.append((os.fstat(file).st_size, (tmp_path / "a").read_text())))
     fs.get(f"{name}/a", str(tmp_path / "a"))
     assert synced == [(4, "old")]
+
+
+@pytest.mark.xfail(strict=True, reason="known issue FP20")
+def test_fsspecs_open_never_takes_a_folder_for_the_file_of_its_name(fs, name):
+    fs.pipe(f"{name}/x", b"file")
+    with pytest.raises(IsADirectoryError), fsspec.open(f"keel://{name}/x/", "wb"):
+        pass
