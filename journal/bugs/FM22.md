@@ -23,3 +23,5 @@ A child's read only voids the shell's own last write. The shell is then judged l
 ## Tests
 
 `a_childs_read_stands_for_a_shell_only_if_no_older_version_was_read_since_the_last_overwrite` in `mount/src/tests/overwrites.rs`, with a planted bug.
+
+Two cases of `an_overwrite_leaves_a_copy_unless_its_own_author_has_read_the_colleagues_version` had demanded no copy for these very calls. Each now demands one, and none if the older version was not read.

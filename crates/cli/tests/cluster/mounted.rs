@@ -342,13 +342,15 @@ fn an_overwrite_leaves_a_copy_unless_its_own_author_has_read_the_colleagues_vers
     run(r#"
         keel mount -b keel://demo m; cd m; echo mine > ../mine; : > lock
         after_two_reads() {
-          echo 1 | keel cp - keel://demo/f; cat f; echo 2 | keel cp - keel://demo/f; grep 2 f
+          echo 1 | keel cp - keel://demo/f; ${3-cat} f; echo 2 | keel cp - keel://demo/f; grep 2 f
           bash -ec "$2"; sync .; test "$(find . -name 'f.conflict*' | wc -l)" = $1; rm -f f.conflict*
         }
-        after_two_reads 0 'n=$(cat f); echo $((n + 1)) > f'
+        after_two_reads 1 'n=$(cat f); echo $((n + 1)) > f'
+        after_two_reads 0 'n=$(cat f); echo $((n + 1)) > f' stat
         after_two_reads 0 'sed s/2/3/ f > t; mv t f'
         after_two_reads 0 'sed -i s/2/3/ f'
-        after_two_reads 0 'flock lock sh -c "cat f | tr 2 3 > ../t; cp ../t f"'
+        after_two_reads 1 'flock lock sh -c "cat f | tr 2 3 > ../t; cp ../t f"'
+        after_two_reads 0 'flock lock sh -c "cat f | tr 2 3 > ../t; cp ../t f"' stat
         after_two_reads 1 'cp ../mine f'
         after_two_reads 1 'cp ../mine t; mv t f'
         after_two_reads 1 'echo mine 1<> f'
