@@ -59,6 +59,8 @@ impl Held {
 
         for names in [&mut self.failed, &mut self.unsent] {
             names.retain(|name| schedule.has(name) && !due.contains_key(name));
+            // One that has gone may never be due, since each round that postpones its delete puts its turn off.
+            deletes(plan).for_each(|gone| _ = names.remove(gone));
         }
         let may_arrive = |name: &String, event| match event {
             Event::Removed => false,
@@ -169,4 +171,42 @@ fn count_waiting(schedule: &Schedule, record: &Record) -> usize {
     let mut scope = Scope::default();
     schedule.waiting().for_each(|(name, ..)| scope.add(name));
     record.names_in(&scope).filter(|name| !name.is_empty() && !name.ends_with('/')).count()
+}
+
+#[cfg(test)]
+mod tests {
+    use std::time::Duration;
+
+    use super::*;
+    use crate::Entry;
+    use crate::pair::plan::Removal;
+
+    /// Each round for one of the first two plans the delete of the third too, and so puts off its own turn.
+    #[test]
+    fn no_delete_waits_for_a_file_that_has_gone_itself() {
+        let folder = tempfile::tempdir().unwrap();
+        let lock = tempfile::tempfile().unwrap();
+        let mut record = Record::load(folder.path().join("record"), lock, false, None).unwrap();
+        let (began, mut held, mut schedule) =
+            (Instant::now(), Held::default(), Schedule::new(Duration::ZERO));
+        let at = |second| began + Duration::from_secs(second);
+        for (name, failed) in [("first", 20), ("second", 27), ("changed", 28)] {
+            schedule.note(name.into(), Event::Failed(at(failed)), began);
+            held.postponed.insert(name.into(), began);
+        }
+        (held.unsent, held.awaited) = (["changed".into()].into(), ["changed".into()].into());
+        for now in (29..200).map(at) {
+            let (due, mut scope) = (schedule.take_due(now), Scope::default());
+            due.keys().for_each(|name| scope.add(name));
+            held.widen(&mut scope, &due);
+            let gone = scope.select(&held.postponed).into_iter().map(|(name, _)| name);
+            let strays = gone.map(|name| Removal { name: name.clone(), entry: Entry::Implied, left: None });
+            let mut plan = Plan { strays: strays.collect(), ..Plan::default() };
+            for name in held.restrict(&mut plan, &mut record, &schedule, &due) {
+                schedule.note(name, Event::Failed(now), began);
+            }
+            schedule.end_round();
+        }
+        assert!(!held.has_postponed());
+    }
 }
