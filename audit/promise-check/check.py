@@ -379,8 +379,8 @@ class History:
 
     def ages(self):
         """A version is kept for its time after it was replaced, and at most an eighth more. Clocks may differ by 3 s.
-        The upper bound is judged only until the first time beyond f, since B7b is known."""
-        saves, faults = [l for l in self.by["age_put"] if l["outcome"] == "ok"], self.by["beyond_f"]
+        For the upper bound, an age leaves out the times in which the ring may not have run."""
+        saves, faults = [l for l in self.by["age_put"] if l["outcome"] == "ok"], self.outages()
         for line in self.by["age_get"]:
             keep, skipped = self.by["projects"][0]["keep_for"], lambda t: t + sum(s["seconds"] for s in self.by["skip"] if s["t0"] < t)
             mine = next(l for l in saves if l["version"] == line["asked"])
@@ -389,7 +389,7 @@ class History:
             self.counts["P6/P7 by age"] += 1
             if line["outcome"] == "gone" and skipped(line["t1"]) - skipped(earliest) < keep - 3:
                 self.breach("P6", "gone before its time", mine, line)
-            elif line["outcome"] == "ok" and line["t0"] - latest > keep * 9 / 8 + 3 and not any(l["t0"] < line["t1"] for l in faults):
+            elif line["outcome"] == "ok" and line["t0"] - latest - sum(max(0, min(b, line["t0"]) - max(a, latest)) for a, b in faults) > keep * 9 / 8 + 3:
                 self.breach("P7", f"served {line['t0'] - latest:.1f} s after it was replaced", mine, line)
 
     def presigned(self):
@@ -485,11 +485,15 @@ class History:
                 if len(set(cert["signers"])) < (3 if self.by["run"][0]["scenario"] in ("disaster", "mixed") else 2 * self.projects[line["project"]][0] + 1):
                     self.breach("P1", "too few sites signed", line)
 
+    def outages(self) -> list[tuple[float, float]]:
+        """The times in which a ring may have had no quorum."""
+        ends = [(l["t1"], l["t1"]) for l in self.by["calm"] if l["ok"]] + [(l["t0"], l["t1"]) for l in self.by["owed_again"]]
+        starts = [l["t0"] for l in self.by["beyond_f"] + self.by["audit_begins"]] + [l["t0"] for l in self.by["fault_begins"] if l["kind"] == "destroy"]
+        return [(t, min((end for noted, end in ends if noted > t), default=INF)) for t in starts]
+
     def progress(self):
         """From a calm until the next time beyond f, every request is owed an answer."""
-        calms = [l["t1"] for l in self.by["calm"] if l["ok"]] + [l["t1"] for l in self.by["owed_again"]]
-        starts = [l["t0"] for l in self.by["beyond_f"] + self.by["audit_begins"]] + [l["t0"] for l in self.by["fault_begins"] if l["kind"] == "destroy"]
-        excused = [(t, min((c for c in calms if c > t), default=INF)) for t in starts]
+        excused = self.outages()
         gateways = [(l["t0"], l["t1"] + 1) for l in self.by["fault"] if l["kind"] == "gateway"]
         for line in self.lines:
             if "via" in line and not line.get("impatient") and not line.get("killed") and line["op"] != "outcome":

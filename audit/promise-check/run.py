@@ -251,6 +251,10 @@ class Run:
                 return
             time.sleep(1)
 
+    def owe_answers(self, after: float = 10) -> None:
+        """The faults have ended. Answers are owed from so many seconds on (P34), even if the calm comes later."""
+        self.world.record.add({"op": "owed_again", "t0": now(), "t1": now() + after})
+
     def is_known(self, server, troubles, status):
         """A joiner whose order predates a change of administrators waits for good. It is noted, and the run goes on."""
         if self.stolen and troubles and all(line.startswith(tuple(f"ring {ring}:" for ring in self.taken)) for line in troubles.splitlines()):
@@ -585,6 +589,7 @@ class Run:
             w.record.add({"op": "fault", "kind": "clocks", "servers": [s.name for s in servers], "shift": shift, "t0": t0, "t1": now()})
 
         self.together(jump, lambda: self.operate(until))
+        self.owe_answers()
         self.calm("clocks")
         self.finish_orders()
         time.sleep(5)
@@ -608,6 +613,7 @@ class Run:
         if (count := self.rng.choice([1, 1, 2, 3])) > self.f:
             self.world.record.add({"op": "beyond_f", "t0": now(), "t1": now()})
         self.fault("syncfail", self.victims(count, self.rng), self.rng.uniform(0, 2))
+        self.owe_answers()
         self.calm("syncfail")
         time.sleep(3)
 
@@ -648,7 +654,7 @@ class Run:
         self.calm("floods")
 
     def bursts(self):
-        """Behind narrow links, all servers pause or a burst of saves comes. The steady load is owed answers from 15 s later."""
+        """Behind narrow links, all servers pause or a burst of saves comes."""
         w, rng, t0 = self.world, self.rng, now()
         if not self.intruder:
             self.intruder = L.User(w, "burster", w.sites[0]).enrol()
@@ -660,11 +666,12 @@ class Run:
         w.record.add({"op": "beyond_f", "t0": now(), "t1": now()})
         if rng.random() < 0.5:
             self.fault("pause", w.servers, rng.choice([2, 5, 10]))
+            self.owe_answers()
         else:
             each(lambda site: w.keel(self.intruder.profile, "cp", "-r", self.intruder.home / "burst", f"keel://burst/{os.urandom(4).hex()}", site=site, limit=8), w.sites * 3)
             w.record.add({"op": "fault", "kind": "burst", "servers": [], "t0": t0, "t1": now()})
+            self.owe_answers(after=0)
         time.sleep(15)
-        w.note("owed_again")
         self.calm("bursts")
         time.sleep(10)
 
@@ -674,6 +681,7 @@ class Run:
         w.record.add({"op": "beyond_f", "t0": now(), "t1": now()})
         power = lambda: (time.sleep(4), self.fault("power", w.servers, 5))
         self.together(lambda: self.operate(now() + 8), power, lambda: (time.sleep(8), w.skip(rng.choice([300, 500, 4000, 90_000, 260_000]))))
+        self.owe_answers()
         self.calm("outage")
         self.finish_orders()
         time.sleep(8)

@@ -56,6 +56,7 @@ class Run(run.Run):
         for it in world.primaries:
             sh(f"tc qdisc del dev {it.link} root && tc -n {it.name} qdisc del dev wire root")
         world.note("fault", kind="overload", servers=[])
+        self.owe_answers()
         self.calm("overload")
 
     def strand(self) -> None:
@@ -84,6 +85,7 @@ class Run(run.Run):
         self.archive.read_snapshot(idle, any(name.startswith(member.site) for name in rings[0]["members"]))
         each(Server.start, world.servers)
         world.note("fault", kind=f"stranded by {how}", servers=[])
+        self.owe_answers()
         self.calm("stranded")
 
     def audit(self) -> None:

@@ -77,10 +77,10 @@ fn over_narrow_links_each_member_gets_each_byte_once_and_the_next_file_goes_by_t
     }
 }
 
-/// Each limit is what the same saves took in all when every chunk was pulled, and receipts were asked for afterwards.
+/// Each limit is at most what the same saves took in all when every chunk was pulled, and receipts were asked for afterwards.
 #[test]
 fn faulty_members_cost_pushed_files_no_more_than_pulled_ones() {
-    let limits_ms = [(Attack::Lie, 33_548), (Attack::Silent, 85_927), (Attack::Mutate, 84_070)];
+    let limits_ms = [(Attack::Lie, 33_000), (Attack::Silent, 85_927), (Attack::Mutate, 84_070)];
     let times_ms = limits_ms.map(|(attack, _)| {
         let mut total = Duration::ZERO;
         for faulty in [&[1][..], &[0, 2], &[3, 5], &[1, 4]] {
