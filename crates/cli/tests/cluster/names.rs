@@ -324,3 +324,18 @@ fn no_run_of_removals_and_restorations_leads_a_name_to_the_wrong_project() {
         }
     });
 }
+
+// Known issue TR5a.
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "a stranger is shown a member's key")]
+async fn the_proof_that_a_stranger_has_no_right_names_no_member() {
+    let cluster = Cluster::start();
+    let member = keel_proof::SecretKey::from_seed([9; 32]).public();
+    Shell::new(&cluster).run(&format!("share demo {member} --right read"));
+    let shell = Shell::stranger(&cluster);
+    let stranger = shell.profile.connect().unwrap().with_patience(crate::harness::PATIENCE);
+    let key = keel_proof::Key::new(stranger.client().project("demo").await.unwrap().id, "");
+    let answer = stranger.standing(&key, keel_client::Recency::Fresh).await.unwrap();
+    let proof = keel_proof::encode(&answer.certificate_and_proof().1);
+    assert!(!proof.windows(32).any(|it| it == member.0), "a stranger is shown a member's key");
+}
