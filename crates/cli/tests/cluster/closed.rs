@@ -141,6 +141,24 @@ fn a_private_project_comes_back_with_its_keys_and_a_new_name_must_be_accepted() 
 }
 
 #[test]
+fn a_restoration_accepts_no_later_name_of_a_private_project_on_the_catalogs_word() {
+    let cluster = Cluster::start();
+    let (owner, laptop) = (Shell::new(&cluster), Shell::elsewhere(&cluster));
+    owner.script(
+        "keel project create trial --private; printf 1 | keel cp - keel://trial/a; keel rm keel://trial/a",
+    );
+    for (old, new) in [("trial", "second"), ("second", "third")] {
+        close(&owner, &[old]);
+        owner.run(&format!("project restore {old} --as {new}"));
+    }
+    for line in ["project restore third", "cp /etc/passwd keel://third/"] {
+        laptop.fails(line, 6, "keel project accept third");
+    }
+    laptop.run("project restore trial --as third");
+    assert_eq!(laptop.run("cat --version 1 keel://third/a"), "1");
+}
+
+#[test]
 fn a_removed_projects_versions_go_when_they_expire_or_an_owner_erases_them() {
     let cluster = Cluster::start();
     let (owner, member) = (Shell::new(&cluster), Shell::stranger(&cluster));

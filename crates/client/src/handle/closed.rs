@@ -160,14 +160,14 @@ impl User {
             Err(Error::Refused(Refusal::Overtaken)) if has_the_name().await? => {}
             settled => settled.map_err(Error::unfinished_if_unknown)?,
         }
-        let restored = self.finish_restoration(name).await.map_err(Error::unfinished)?;
+        let restored = self.finish_restoration(&old.name, name).await.map_err(Error::unfinished)?;
         restored.filter(|it| it.id == old.id).ok_or(Error::Refused(Refusal::Overtaken))
     }
 
     /// Does all that follows the catalog's decision to restore a project, and returns the project. `None` unless this is
     /// the name of a restored project that this user owns. If someone else restored it, the name must not mean another
-    /// project to this user.
-    pub async fn finish_restoration(&self, name: &str) -> Result<Option<Project>, Error> {
+    /// project to this user. `old_name` is the name by which she asked for it.
+    pub async fn finish_restoration(&self, old_name: &str, name: &str) -> Result<Option<Project>, Error> {
         let found = self.client.look_up_project(name, Recency::Fresh).await?;
         let Some(project) = found.filter(|project| project.restored.is_some()) else { return Ok(None) };
         let unpinned = self.unpinned();
@@ -188,7 +188,11 @@ impl User {
             Box::pin(unpinned.finish_plain_removals(name)).await?;
             sleep(NAME_LEASE).await;
         }
-        if is_own_act { self.take_back(&project) } else { self.bind(&project) }?;
+        // ⚠ Only the catalog says who restored it, and which later names it has had. Its id vouches for the first.
+        let is_meant = !project.id.is_private()
+            || project.first_name() == old_name
+            || self.pinned_project(old_name) == Some(project.id);
+        if is_own_act && is_meant { self.take_back(&project) } else { self.bind(&project) }?;
         Ok(Some(project))
     }
 

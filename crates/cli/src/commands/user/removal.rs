@@ -126,7 +126,7 @@ pub async fn restore(user_ctx: &UserCtx, Restore { name: typed, new_name }: &Res
         meant.into_iter().min_by_key(|it| it.ledger.files == 0 && it.ledger.old_versions == 0).cloned();
     // An earlier run may have been cut short.
     if chosen.is_none()
-        && let Some(project) = user.finish_restoration(name).await?
+        && let Some(project) = user.finish_restoration(&old_name, name).await?
         && by_id.is_none_or(|id| id == project.id)
     {
         return report(user_ctx, &project).await;
