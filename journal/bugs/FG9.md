@@ -12,7 +12,7 @@ That fix showed the versions from before versioning, and not those that were rep
 
 ## Fix
 
-Every kept version that S3's own rules would hide counts as history.
+That fix was taken back. The file is left out again, which is CL10.
 
 ## Cost
 
@@ -20,4 +20,4 @@ None.
 
 ## Tests
 
-`s3::history::suspending_versioning_leaves_no_hole_in_the_history` in `cli/tests/cluster`. Planted: `s3-history-has-a-hole`.
+S3's own tests of versioning demand that a replaced `null` version is hidden.

@@ -195,6 +195,6 @@ pub enum Count {
     Withdrawn { has_content: bool },
     /// Why the member may lack content all the same, if it may.
     Shortfall(Option<keel_wire::admin::Handicap>),
-    /// A state transfer goes on without some content, since nobody has sent it.
+    /// A state transfer goes on without some content, since nobody has sent it or it has no room.
     CopyLacks,
 }

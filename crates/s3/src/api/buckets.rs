@@ -10,7 +10,7 @@ use s3s::{S3ErrorCode, S3Request, S3Response};
 
 use super::render;
 use super::render::Reply;
-use crate::bucket::{Account, Attempt, Shown};
+use crate::bucket::{Account, Attempt};
 use crate::failure::{Failure, Result, fail};
 
 const LOOKUPS_AT_ONCE: usize = 256;
@@ -211,7 +211,7 @@ pub async fn delete_bucket(
         // for.
         let bucket = account.fresh_bucket(&request.input.bucket).await?;
         if account.user.versioning_at(&bucket.key(""), Recency::Fresh).await? != Versioning::Never
-            && bucket.shows_versions("", Shown::Nothing).await?
+            && bucket.shows_versions("").await?
         {
             fail!(BucketNotEmpty, "delete every version and delete marker first");
         }

@@ -9,12 +9,12 @@ use s3s::{S3Request, S3Response};
 
 use super::render::Reply;
 use super::render::{self, Names};
-use crate::bucket::{Account, Bucket, Listing, Object, Shown, VersionId};
+use crate::bucket::{Account, Bucket, Listing, Object, VersionId};
 use crate::failure::{Result, fail};
 
 struct Page {
     names: Names,
-    history: Shown,
+    shows_history: bool,
     room: usize,
     versions: Vec<ObjectVersion>,
     markers: Vec<DeleteMarkerEntry>,
@@ -33,7 +33,7 @@ pub async fn list_object_versions(
         (input.prefix.as_deref().unwrap_or_default(), input.key_marker.as_deref().unwrap_or_default());
     let delimiter = input.delimiter.as_deref().filter(|delimiter| !delimiter.is_empty());
     let bucket = account.bucket(&input.bucket).await?;
-    let mut page = Page::new(names, size, bucket.history_shown(&bucket.key(prefix)).await?);
+    let mut page = Page::new(names, size, bucket.shows_history(&bucket.key(prefix)).await?);
 
     if let Some(id) = input.version_id_marker.as_deref().filter(|id| !id.is_empty()) {
         if after.is_empty() {
@@ -77,9 +77,9 @@ pub async fn list_object_versions(
 }
 
 impl Page {
-    fn new(names: Names, room: usize, history: Shown) -> Self {
+    fn new(names: Names, room: usize, shows_history: bool) -> Self {
         let (versions, markers, folders) = Default::default();
-        Self { names, history, room, versions, markers, folders, last: None, is_truncated: false }
+        Self { names, shows_history, room, versions, markers, folders, last: None, is_truncated: false }
     }
 
     /// Adds the file's versions to the page. With `after`, only those that are older than that version.
@@ -91,7 +91,7 @@ impl Page {
         after: Option<VersionId>,
     ) -> Result<()> {
         let mut stack = bucket.stack(key, &latest, after);
-        stack.history = self.history.of_file(&latest);
+        stack.shows_history = self.shows_history;
         while let Some(object) = stack.next().await?
             && self.take_room(&key.path, Some(object.id))
         {
@@ -104,9 +104,7 @@ impl Page {
     /// Adds a folder to the page, unless none of its files has a version that S3 would show.
     async fn add_folder(&mut self, mut bucket: Bucket<'_>, path: &str) -> Result<()> {
         bucket.recency = Recency::NEVER_BACKWARD;
-        if (self.history == Shown::Everything || bucket.shows_versions(path, self.history).await?)
-            && self.take_room(path, None)
-        {
+        if (self.shows_history || bucket.shows_versions(path).await?) && self.take_room(path, None) {
             self.folders.push(self.names.folder(path));
         }
         Ok(())

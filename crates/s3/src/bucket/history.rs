@@ -1,4 +1,4 @@
-//! Shows S3 the history that a project made without S3's versioning.
+//! Shows Keel's history to S3 in a project that has no S3 versioning.
 //!
 //! A tool that asks for a folder as it was lists the versions, and leaves out each object that has none so old. So a
 //! project that `keel` made shows all that it keeps, each version under its number, since `null` would soon mean another.
@@ -12,39 +12,15 @@ use keel_proof::{Key, Version, Versioning};
 use super::{Bucket, Object, VersionId};
 use crate::failure::{Result, fail};
 
-/// How much of that history is shown.
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub enum Shown {
-    Nothing,
-    /// Versioning has been set since. So the `null` version is S3's own, and those that it replaced are history.
-    Replaced,
-    Everything,
-}
-
-impl Shown {
-    /// How much is shown of the file that has this latest version. If S3 has erased all of its own versions, the one
-    /// below would pass for the current one.
-    pub fn of_file(self, latest: &Version) -> Self {
-        if latest.is_restoration() && Object::current(latest.clone()).is_none() {
-            Self::Nothing
-        } else {
-            self
-        }
-    }
-}
-
 impl Bucket<'_> {
-    /// How much of the history is shown, going by the ring that holds this key.
-    pub async fn history_shown(&self, key: &Key) -> Result<Shown> {
+    /// Whether the history is shown, going by the ring that holds this key.
+    pub async fn shows_history(&self, key: &Key) -> Result<bool> {
         if self.user.earlier().is_some() {
-            return Ok(Shown::Nothing);
+            return Ok(false);
         }
         let versioning = async { Ok(self.user.versioning_at(key, self.recency).await?) };
-        Ok(match tokio::try_join!(self.is_made_by_s3(), versioning)? {
-            (true, _) => Shown::Nothing,
-            (false, Versioning::Never) => Shown::Everything,
-            (false, _) => Shown::Replaced,
-        })
+        let (is_made_by_s3, versioning) = tokio::try_join!(self.is_made_by_s3(), versioning)?;
+        Ok(versioning == Versioning::Never && !is_made_by_s3)
     }
 
     async fn is_made_by_s3(&self) -> Result<bool> {
@@ -71,10 +47,12 @@ impl Bucket<'_> {
         id: VersionId,
     ) -> Result<Option<Object>> {
         let VersionId::Number(number) = id else { return Ok(None) };
-        if number > latest.number || self.history_shown(key).await?.of_file(latest) == Shown::Nothing {
+        if number > latest.number
+            || latest.stack.versioning != Versioning::Never
+            || !self.shows_history(key).await?
+        {
             return Ok(None);
         }
-        let is_history = |it: &Version| it.stack.versioning != Versioning::Enabled && !it.is_restoration();
-        Ok(self.kept(key, number).await?.filter(is_history).map(|version| Object::with_id(version, id)))
+        Ok(self.kept(key, number).await?.map(|version| Object::with_id(version, id)))
     }
 }

@@ -28,7 +28,6 @@ use keel_proof::{Key, ProjectId, Time};
 use crate::failure::{Result, fail};
 pub use attempt::Attempt;
 pub use conditions::{Conditions, Verdict};
-pub use history::Shown;
 pub use labels::{Labels, STANDARD_HEADERS};
 pub use listing::Listing;
 pub use lost::LOST_ETAG;

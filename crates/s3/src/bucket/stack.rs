@@ -13,7 +13,7 @@ use keel_proof::content::Content;
 use keel_proof::limits::PAGE_ITEMS;
 use keel_proof::{Key, Listed, PublicKey, Time, Version, VersionNumber, Versioning};
 
-use super::{Bucket, Labels, Listing, Shown};
+use super::{Bucket, Labels, Listing};
 use crate::failure::{Failure, Result, fail};
 
 /// The size of the first page of a history. It is small, since most requests need only the newest versions.
@@ -49,25 +49,21 @@ pub struct Stack<'a> {
     /// The next page has the versions below this number.
     reached: VersionNumber,
     page_size: u32,
-    /// Which of the versions that S3 would have dropped are shown too.
-    pub history: Shown,
+    /// Whether the versions that S3 would have dropped are shown too. See [`Bucket::shows_history`].
+    pub shows_history: bool,
 }
 
 impl Object {
     /// `None` if S3 does not show the version. `null` is the number of the file's null version, as its latest
     /// version records it.
     fn of(version: Version, null: Option<VersionNumber>) -> Option<Self> {
-        let id = VersionId::of(version.original_number(), version.stack.versioning);
-        Self::is_shown(&version, null).then(|| Self::with_id(version, id))
-    }
-
-    fn is_shown(version: &Version, null: Option<VersionNumber>) -> bool {
-        let is_null = null == Some(version.original_number());
-        match version.stack.versioning {
+        let (number, versioning) = (version.original_number(), version.stack.versioning);
+        let is_shown = match versioning {
             Versioning::Enabled => true,
-            Versioning::Suspended => is_null,
-            Versioning::Never => is_null && version.content.is_some(),
-        }
+            Versioning::Suspended => null == Some(number),
+            Versioning::Never => null == Some(number) && version.content.is_some(),
+        };
+        is_shown.then(|| Self::with_id(version, VersionId::of(number, versioning)))
     }
 
     pub(super) fn with_id(version: Version, id: VersionId) -> Self {
@@ -122,12 +118,11 @@ impl FromStr for VersionId {
 impl Stack<'_> {
     pub async fn next(&mut self) -> Result<Option<Object>> {
         while let Some(version) = self.next_version().await? {
-            let is_replaced = !Object::is_shown(&version, self.null);
-            if self.history == Shown::Everything || self.history == Shown::Replaced && is_replaced {
+            if self.shows_history {
                 let id = VersionId::Number(version.number);
                 return Ok(Some(Object::with_id(version, id)));
             }
-            if version.stack.versioning == Versioning::Never && self.history == Shown::Nothing {
+            if version.stack.versioning == Versioning::Never {
                 // Every older version was a null version too, and has been replaced, so the iteration ends here.
                 (self.page, self.reached) = Default::default();
             }
@@ -170,7 +165,7 @@ impl<'a> Bucket<'a> {
             page: top.into_iter().collect(),
             reached,
             page_size: FIRST_PAGE,
-            history: Shown::Nothing,
+            shows_history: false,
         }
     }
 
@@ -194,11 +189,11 @@ impl<'a> Bucket<'a> {
     }
 
     /// Whether S3 shows any version or delete marker under a prefix.
-    pub async fn shows_versions(&self, prefix: &str, history: Shown) -> Result<bool> {
+    pub async fn shows_versions(&self, prefix: &str) -> Result<bool> {
         let mut files = Listing::new(*self, self.key(prefix), "");
         (files.deleted, files.wanted) = (true, 1);
         while let Some(Listed::File { version, .. }) = files.next().await? {
-            if history.of_file(&version) != Shown::Nothing || Object::current(version).is_some() {
+            if Object::current(version).is_some() {
                 return Ok(true);
             }
         }

@@ -263,6 +263,24 @@ fn a_lagging_survivor_sets_its_version_aside_only_if_the_later_one_has_no_bytes(
     }
 }
 
+#[test]
+fn a_nearly_full_survivor_sets_its_version_aside_too() {
+    let mut sim = cluster(1, 1..4);
+    sim.run_for(secs(3));
+    let number = save(&mut sim, 1, 100);
+    let bytes = bytes_of(&sim, number);
+    sim.run_for(secs(3));
+    sim.kill(ServerId(0));
+    save(&mut sim, 1, crate::LARGE);
+    sim.run_for(secs(100));
+    servers(1..4).into_iter().for_each(|server| sim.kill(server));
+    sim.start(ServerId(0));
+    sim.fill_disk(ServerId(0));
+    recover_without_some_content(&mut sim, servers(1..4));
+    sim.run_for(secs(10));
+    assert_eq!(sim.set_aside(ServerId(0), &sim.file("file"), number), Some(bytes));
+}
+
 /// Rule S2. Nobody else answers for the child ring, and the parent's new state lacks the file.
 #[test]
 fn a_member_that_skips_a_split_keeps_the_child_rings_files_until_it_has_copied_them() {
