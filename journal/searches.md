@@ -76,6 +76,46 @@ These leads are left, all from reading:
 - `verify --local` ignores the top folder's mode, and an S3 put drops a file's.
 - A compressed append through pandas still repeats the byte order mark.
 
+## On 30d0e7b7
+
+| part | ids | finds | of them, losses or wrong answers |
+|---|---|---|---|
+| the core, with a checked record | CO24 to CO33 | 10 | 4 |
+| clients and connectors | CL35 to CL50 | 16 | 4 |
+| the operator's tools | OP43 to OP49 | 7 | 2 |
+| the fixers, from leads and new tests | MT23 to MT25, RT1 to RT6, FC18a, TR2a, TR5a, PC15 | 13 | not ranked |
+| 10,000 seeds of the simulator | K117 | 1 | 0 |
+
+The records had 169,580 operations, 82 faults and five recoveries that lost saves. At half of the peak, 1,022,307 operations with five faults kept every promise of safety. That run was starved, so it cannot judge P31. All six losses in the servers took a recovery that loses saves.
+
+Of the seeds, six failed, and none lost data. Four have K110's message, and were not traced: 12000828, 12001953, 12003783 and 12300569. In 12000927 one liar led three rings in turn, and the check allows for one turn. The seeds count from 12000000 (4,000 of `any`), and from each next 100,000 for 1,500 `forgeries`, `handovers`, `full-disks` and `disasters`.
+
+These leads were not shown when they were run: a crowd that uses up a server's descriptors, read errors in `Kept::lease` and `copy_some`, a save in a sweep's own batch, the collector beside moves and splits, a listing in a mount during a publication, and a lagging server's word on a name.
+
+## On the third set of fixes
+
+| fixes | ids | finds | of them, caused by a fix |
+|---|---|---|---|
+| the mount, S3, the site and `keel run` | FM21 to FM26, FG9, FG10 | 8 | 5 |
+| Python | FP12 to FP21 | 10 | 4 |
+| commands and sync | FC28 to FC32 | 5 | 3 |
+| the servers | FS11 to FS13 | 3 | 0 |
+| recoveries | FR15 to FR21 | 7 | 2 |
+
+The fixes of CL10 and CL11 were taken back, and so were parts of those of CL22a, CL26a and FT5. Each had traded one bug for a worse one, or for a promise.
+
+These leads are left:
+
+- Since CO4's fix, small files can fill a disk so far that uploads still fail six minutes after most are deleted. That was seen twice.
+- `recall_removed_servers` ignores all of `--lost` if one name is unknown. `finish_recoveries` succeeds though content is missing, if the ring ever had a recovery that lost saves.
+- A retired key's own `rotate` should defeat rule O5. A fast clock could keep an introduced address in force.
+- A member that takes a state under rule R6 may replace a last copy. The recovery of a lost parent beside a living child failed once.
+- Backups that are copied over existing folders restored nothing, once.
+- `mv` or `restore` of a version with no mode widens the file that it replaces. `mv -r` of a whole project moves a live lock.
+- Before `accept-loss`, a repeated `CompleteMultipartUpload` gets 503. Without a quorum, a gateway or a mount with `--max-stale` cannot tell that bytes are lost (CL49).
+- In Python, `mv("d/*", "d/s/")` moves `s` into itself, `blockcache::` cannot read, and UTF-16 under bz2 or zstd has no byte order mark.
+- A killed `project create --recovery-key` may leave a second recovery key.
+
 ## What the fixes cost
 
 Medians of three runs each, in turn, on 32 otherwise idle cores. The mount's are from `FILES=3000 lab/mount.sh loader tree`.

@@ -1,6 +1,6 @@
 # FT5: two sites that took turns got conflicts' copies
 
-**State:** fixed for turns under a lock; Git's case is open again, as FT5a
+**State:** narrowed. Turns under a lock leave no copy, and Git's still do
 
 **Found by:** a model, testing the mount's fixes.
 
