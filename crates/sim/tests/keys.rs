@@ -205,6 +205,23 @@ fn a_change_of_administrators_outwaits_a_catalog_that_is_restarting() {
     assert!(!takes_over(&mut sim, 0, &[]));
 }
 
+/// A minute is longer than one request lasts.
+#[test]
+fn a_change_of_administrators_outwaits_a_catalog_that_takes_no_request_for_a_minute() {
+    use keel_wire::{Message, consensus::ToConsensus};
+
+    let mut sim = cluster();
+    let rotations = [rotation(&sim, &[], 0, 1)];
+    appoint(&mut sim, &rotations);
+    sim.run_for(Duration::from_secs(3));
+    sim.lose(|_, _, message| matches!(message, Message::Consensus(ToConsensus::Submit { .. })));
+    let job = sim.operate(async |operator| operator.announce_appointment().await);
+    sim.run_for(Duration::from_secs(60));
+    sim.reconnect();
+    sim.finish(&job, Duration::from_secs(120)).expect("the job ends").unwrap();
+    assert!(!takes_over(&mut sim, 0, &[]));
+}
+
 /// Whether the catalog accepts a recovery of the ring that this administrator signs, and so passes it to every
 /// client.
 fn takes_over(sim: &mut Sim, signer: u32, rotations: &[Order]) -> bool {

@@ -352,3 +352,27 @@ fn open(path: &Path) -> rustix::io::Result<OwnedFd> {
 pub(crate) fn is_over_a_tick_ago(time: Timestamp) -> bool {
     time.seconds < Timestamp::from(keel_net::now()).seconds - TICK_SECONDS
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// An earlier release recorded such stamps.
+    #[test]
+    fn a_recorded_stamp_vouches_for_no_file_in_memory() {
+        let file = tempfile::NamedTempFile::new().unwrap();
+        let local =
+            LocalEntry::of_stat(&LocalPath::top(file.path()), &rustix::fs::fstat(&file).unwrap()).unwrap();
+        let earlier = State {
+            attributes: local.attributes,
+            content: keel_proof::content::split(Vec::new().into()).0,
+            stamp: Some(local.stamp),
+            version: None,
+            stored_in: Default::default(),
+        };
+        for is_in_memory in [false, true] {
+            let entry = Entry::Local(LocalEntry { is_in_memory, ..local.clone() });
+            assert_eq!(entry.looks_like(&earlier), !is_in_memory);
+        }
+    }
+}

@@ -238,3 +238,22 @@ impl Refill {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_chunk_is_given_up_once_all_but_f_silent_members_have_denied_it() {
+        let chunk = ChunkId { project: ProjectId(1), hash: Default::default() };
+        for (silent, waited, is_given_up) in
+            [(1, SILENCE, true), (2, SILENCE, false), (1, SILENCE / 2, false)]
+        {
+            let (mut refill, asked) = (Refill::new(PrefetchClass::Background), Instant::default());
+            refill.may_be_silent = Some(1);
+            refill.wanted.insert(chunk, Wanted { first_asked: Some(asked), places: Vec::new() });
+            refill.on_failure(asked + waited, chunk, &Vec::from_iter((0..silent).map(ServerId)));
+            assert_eq!(refill.wanted.is_empty(), is_given_up, "{silent} silent for {waited:?}");
+        }
+    }
+}

@@ -82,6 +82,20 @@ fn a_kept_save_whose_answer_is_lost_is_asked_for_again_when_the_members_time_is_
     }
 }
 
+/// By then the client's own pauses have grown.
+#[test]
+fn a_save_that_was_kept_twice_is_asked_for_again_when_the_second_time_is_up() {
+    let (ring, mut stage) = staged(false);
+    for _ in 0..20 {
+        stage.save_another(&ring);
+        stage.replying(&MEMBERS, &Reply::Kept(Wait::new(3 * SECOND, Duration::ZERO)), 4 * SECOND);
+        let asked = stage.replying(&[], &overloaded(), Duration::from_millis(2700));
+        assert!(!asked.is_empty(), "the save was not asked for again");
+        stage.core.cancel(stage.tag);
+        stage.sent();
+    }
+}
+
 #[test]
 fn one_members_word_stops_no_save_from_spreading_and_is_soon_asked_for_again() {
     let for_ever = Wait::new(Duration::MAX, Duration::MAX);

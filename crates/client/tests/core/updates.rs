@@ -130,6 +130,24 @@ fn only_the_tiny_saves_of_a_client_that_goes_on_saving_begin_with_f_witnesses() 
 }
 
 #[test]
+fn a_large_save_begins_with_f_witnesses_once_two_saves_were_late() {
+    let mut ring = Ring::of_seven();
+    let mut stage = Stage::new(&ring, HOME, owner());
+    for (nth, witnesses) in [(0, 1), (1, 1), (2, 2)] {
+        let bytes = vec![nth; 4096];
+        let prepared =
+            stage.session.prepare(stage.now.time, 0, ring.key("a"), save_op(&bytes), bytes.into()).unwrap();
+        stage.start(Operation::Update(prepared.clone()));
+        assert_eq!(stage.told(&prepared).witnesses.len(), witnesses, "save {nth}");
+        stage.wait();
+        stage.sent();
+        let moment = order(&mut ring, &stage, &prepared);
+        stage.reply(LEADER, answer(&moment, &prepared));
+        assert!(stage.outcome().is_some());
+    }
+}
+
+#[test]
 fn a_certificate_ends_a_save_raises_the_floor_and_names_the_leader() {
     let mut ring = Ring::new();
     let mut stage = Stage::new(&ring, HOME, owner());

@@ -43,6 +43,16 @@ fn a_chunk_is_soon_offered_again_when_too_many_are_behind_or_down() {
 }
 
 #[test]
+fn a_chunk_is_soon_offered_again_when_too_many_find_no_source_for_it() {
+    let mut stage = offering();
+    stage.entry_answers(true);
+    stage.reply(ServerId(10), Reply::Declined(Declined::NoContent));
+    assert!(stage.patience() > PAUSE, "one liar cannot hurry it");
+    stage.link(ServerId(20), false);
+    assert!(stage.patience() < PAUSE);
+}
+
+#[test]
 fn rounds_that_failed_quickly_do_not_lengthen_the_wait_for_a_chunk() {
     let mut first = offering();
     first.entry_answers(true);

@@ -394,6 +394,22 @@ mod tests {
     }
 
     #[test]
+    fn h4_a_fetch_reaches_the_bottom_of_a_chain_whose_top_was_dropped_for_room() {
+        let (root, mut chain) = (Hash::default(), Vec::new());
+        let top = (1..=5).fold(root, |parent, height| {
+            chain.push(block(height, parent));
+            chain[chain.len() - 1].header.hash()
+        });
+        let mut orphans = Orphans::new(0);
+        for block in chain.into_iter().rev() {
+            let hash = block.header.hash();
+            assert_eq!(orphans.next_to_fetch((Height(5), top), Height(0), 0, |it| *it == root), Some(hash));
+            orphans.insert(hash, FullBlock { block, contents: Vec::new() }, Origin::Vouched, PEER, false);
+        }
+        assert_eq!(orphans.by_hash.len(), 1);
+    }
+
+    #[test]
     fn the_rings_with_the_most_orphans_give_them_up_so_that_all_fit_in_one_bound() {
         let contents = vec![Default::default(); 100_000];
         let mut all = [20, 20, 2].map(|count| {

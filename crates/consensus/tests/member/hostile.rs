@@ -23,6 +23,26 @@ fn a_recovery_that_rests_on_some_other_order_crashes_nobody() {
     assert!(stage.attestation().is_some());
 }
 
+/// Nobody has the block of the header that the fence is replayed with.
+#[test]
+fn f3_a_replayed_fence_does_not_take_the_place_of_the_header_that_was_chosen() {
+    let mut stage = Stage::new(3);
+    let [first, chosen] = stage.chain(0);
+    let withheld = Header { batch: Default::default(), ..first };
+    stage.instruct(stage.peers.fence());
+    stage.blocks_are_withheld = true;
+    stage.send_order(stage.peers.fence(), stage.lock(1, &chosen));
+    stage.send_order(stage.peers.fence(), stage.lock(0, &withheld));
+    stage.run_for(MOMENT);
+    stage.blocks_are_withheld = false;
+    stage.run_for(MOMENT * 100);
+    stage.blocks_are_withheld = true;
+    stage.send_order(stage.peers.fence(), stage.lock(1, &chosen));
+    stage.run_for(MOMENT);
+    let report = stage.send_order(stage.peers.fence(), None).unwrap();
+    assert_eq!(report.seats[0].held_lock.as_ref().map(|lock| lock.header.clone()), Some(chosen));
+}
+
 /// The liar's own VIEW-CHANGE completes its quorum, so the liar has 2f+1 statements before the leader does.
 #[test]
 fn a_liar_cannot_begin_a_view_ahead_of_its_leader_and_so_make_it_resign() {

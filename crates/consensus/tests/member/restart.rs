@@ -104,6 +104,10 @@ fn r2_signatures_that_the_log_accounts_for_and_forged_ones_prove_nothing() {
 /// vote.
 #[test]
 fn r2_a_lock_that_a_recovery_has_lowered_does_not_make_a_vote_look_lost() {
+    [true, false].into_iter().for_each(restart_with_a_lowered_lock);
+}
+
+fn restart_with_a_lowered_lock(log_keeps_the_higher_one: bool) {
     let mut stage = Stage::new(3);
     let [a1, a2] = stage.chain(0);
     stage.propose(0, &a1);
@@ -120,6 +124,10 @@ fn r2_a_lock_that_a_recovery_has_lowered_does_not_make_a_vote_look_lost() {
     let before_checkpoint = stage.log.len();
     stage.run_for(Duration::from_secs(11));
     stage.log.drain(..before_checkpoint);
+    let higher = keel_proof::encode(&a2);
+    stage
+        .log
+        .retain(|record| log_keeps_the_higher_one || !record.windows(higher.len()).any(|it| *it == *higher));
     stage.restart();
     stage.answer(&[0, 1, 2], SyncInfo { your_votes, ..stage.sync_info() });
     assert!(!stage.noticed(ROLLED_BACK));

@@ -66,6 +66,18 @@ fn a_heartbeat_that_is_due_is_timed_like_a_request() {
     assert_eq!(stage.complaint(), Some(View(1)));
 }
 
+#[test]
+fn a_vote_is_repeated_while_its_view_has_certified_nothing() {
+    let mut stage = Stage::new(3);
+    stage.begin_view(1, None);
+    let [a] = stage.chain(1);
+    stage.propose(1, &a);
+    assert!(stage.prepared(1, &a));
+    stage.actions.retain(|action| matches!(action, Action::Tell(..)));
+    stage.run_for(Duration::from_secs(3));
+    assert!(stage.prepared(1, &a), "the vote was sent only once");
+}
+
 /// Member 1 is alone in view 1. To take it in, the member asks for its leader's next view, which is view 4.
 #[test]
 fn a_stray_is_taken_in_only_under_a_leader_that_is_fit() {
@@ -137,6 +149,46 @@ fn a_request_is_relayed_when_it_is_forwarded_and_again_when_it_is_overdue() {
     assert_eq!(relays(&stage), 1);
     lead(&mut stage, &mut tip, Duration::from_secs(1));
     assert!(relays(&stage) > 1);
+}
+
+/// A member makes three requests. The first two take up its guarantees, and are served.
+fn leave_a_best_effort_request(stage: &mut Stage, tip: &mut Header) -> Entry {
+    let [first, second, left] = [(); 3].map(|()| request(stage));
+    [&first, &second, &left].into_iter().for_each(|it| stage.submit_as(it.clone(), Intent::Forward));
+    *tip = stage.peers.build_of(tip, 0, stage.now.time, vec![first, second]);
+    certify(stage, tip);
+    left
+}
+
+#[test]
+fn a_leader_owes_no_room_to_a_members_junk_that_nobody_has_guaranteed() {
+    // Nobody is enrolled, so no member may write.
+    let mut stage = Stage::new(3);
+    let mut tip = stage.peers.genesis.clone();
+    lead(&mut stage, &mut tip, Duration::from_secs(3));
+    for _ in 0..8 {
+        // Each is served just before it would be promoted (rule L8).
+        let left = leave_a_best_effort_request(&mut stage, &mut tip);
+        lead(&mut stage, &mut tip, Duration::from_millis(1500));
+        tip = stage.peers.build_of(&tip, 0, stage.now.time, vec![left]);
+        certify(&mut stage, &tip);
+    }
+    assert_eq!(stage.complaint(), None);
+}
+
+#[test]
+fn l2_a_best_effort_request_is_guaranteed_once_it_is_relayed_and_the_share_has_room() {
+    let (mut stage, mut tip) = settled();
+    let left = leave_a_best_effort_request(&mut stage, &mut tip);
+    let is_guaranteed = |stage: &Stage| {
+        stage
+            .said()
+            .any(|it| matches!(it, ToMember::Forward { update, guaranteed: true } if update.entry == left))
+    };
+    assert!(!is_guaranteed(&stage));
+    let update = Update { entry: left.clone(), content: Default::default() };
+    stage.hear(2, ToMember::Forward { update, guaranteed: true });
+    assert!(is_guaranteed(&stage));
 }
 
 /// The leader leaves its oldest junk overdue. It renews the rest faster than the member may relay it.

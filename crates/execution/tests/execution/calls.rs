@@ -348,6 +348,17 @@ fn a_version_that_was_restored_past_others_ages_from_when_it_was_replaced_again(
 }
 
 #[test]
+fn a_restored_version_ages_from_its_second_replacement_under_the_second_rules_too() {
+    let mut ring = Ring::with_project_under(keel_proof::Ruleset::SECOND);
+    (0..3).for_each(|_| _ = ring.put("a", 1));
+    assert_eq!(ring.act("a", roll_back(3, 1)), ERASED);
+    ring.beat(29 * DAY);
+    ring.put("a", 1);
+    ring.beat(25 * DAY);
+    assert_eq!(ring.numbers("a").last(), Some(&1));
+}
+
+#[test]
 fn an_upload_is_completed_from_a_part_only_by_its_author_and_while_the_part_is_unchanged() {
     let mut ring = Ring::with_writer();
     let upload = ring.begin("a");

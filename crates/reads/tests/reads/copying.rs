@@ -394,6 +394,27 @@ fn a_member_mends_a_damaged_map() {
 }
 
 #[test]
+fn a_member_mends_its_map_from_members_that_are_damaged_too() {
+    let mut world = with_files();
+    let epoch_chain = world.directory.epoch_chain(RING).unwrap();
+    let others = Vec::from_iter(epoch_chain.committee().servers().filter(|it| *it != MEMBER));
+    // Only they can make the member an offer, and their own repairs do not end.
+    let offering = others.clone();
+    world.meddler = Box::new(move |from, to, message| {
+        let is_offer = matches!(between_mirrors(message), Some(ToMirror::Pinned(_)));
+        (!is_offer || to == MEMBER && offering.contains(&from)).then_some(ms(0))
+    });
+    world.checkpoint_time = ms(60_000);
+    let behind = Event::Behind { epoch_chain, damaged: true, from_anyone: false, is_needed: false };
+    world.lagging.extend(&others);
+    others.into_iter().for_each(|other| world.tell(other, behind.clone()));
+    world.run(ms(3000));
+    world.checkpoint_time = ms(2);
+    world.wipe(MEMBER);
+    copy(&mut world, false);
+}
+
+#[test]
 fn a_member_mends_damage_that_only_a_reader_meets() {
     let mut world = with_files();
     world.wipe(MEMBER);

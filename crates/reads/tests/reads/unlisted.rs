@@ -44,9 +44,8 @@ fn proof_of(Snapshot { epoch_chain, certificate, state }: &Snapshot) -> LayoutPr
     ProvenLayout::from_state(epoch_chain.clone(), certificate, state).unwrap().proof()
 }
 
-/// Whether a primary with this copy of the catalog lists the caller once it is shown the proof. If not, nothing changes.
-fn lets_in(world: &World, ours: &Snapshot, caller: &Server, proof: LayoutProof) -> bool {
-    let context = Context {
+fn context(world: &World) -> Context {
+    Context {
         me: ME,
         identity: key("identity", 0),
         directory: Arc::clone(&world.directory),
@@ -56,11 +55,22 @@ fn lets_in(world: &World, ours: &Snapshot, caller: &Server, proof: LayoutProof) 
         entropy: Hash::default(),
         sign_time: ms(0),
         sync_time: ms(0),
-    };
-    let (mut server, mut out) = (ReadServer::new(context, &Recovered::default(), world.now()), Vec::new());
-    let certified = Event::Certified { snapshot: ours.clone(), blocks: Vec::new() };
-    server.handle(world.now(), Input::Event(certified), &mut Vec::new());
-    server.poll(world.now(), &mut Vec::new());
+    }
+}
+
+/// Whether a primary with this copy of the catalog lists the caller once it is shown the proof. If not, nothing changes.
+fn lets_in(world: &World, ours: &Snapshot, caller: &Server, proof: LayoutProof) -> bool {
+    lets_in_after(world, &[ours], caller, proof)
+}
+
+fn lets_in_after(world: &World, states: &[&Snapshot], caller: &Server, proof: LayoutProof) -> bool {
+    let (mut server, mut out) =
+        (ReadServer::new(context(world), &Recovered::default(), world.now()), Vec::new());
+    for &ours in states {
+        let certified = Event::Certified { snapshot: ours.clone(), blocks: Vec::new() };
+        server.handle(world.now(), Input::Event(certified), &mut Vec::new());
+        server.poll(world.now(), &mut Vec::new());
+    }
     let from = Peer::Client(Link { number: 0, key: caller.identity });
     server.handle(
         world.now(),
@@ -101,6 +111,28 @@ fn r5_a_lost_history_that_ours_has_passed_lists_nobody() {
     let ([mut ours, mut lost], new) = ([0, 0].map(World::new), secondary(50, 50));
     let (passed, listing) = (later(&mut ours, 5), publish(&mut lost, Record::Server(new.clone())));
     assert!(!lets_in(&ours, &passed, &new, proof_of(&listing)));
+}
+
+#[test]
+fn r5_nor_does_one_that_is_newer_than_our_last_change_of_layout() {
+    let ([mut ours, mut lost], new) = ([0, 0].map(World::new), secondary(50, 50));
+    let (changed, passed) = (publish(&mut ours, Record::Server(secondary(60, 60))), later(&mut ours, 5));
+    later(&mut lost, 2);
+    let listing = publish(&mut lost, Record::Server(new.clone()));
+    assert!(lets_in_after(&ours, &[&changed], &new, proof_of(&listing)));
+    assert!(!lets_in_after(&ours, &[&changed, &passed], &new, proof_of(&listing)));
+}
+
+#[test]
+fn a_member_learns_of_servers_from_its_stored_catalog_before_that_is_current() {
+    let (mut world, new, mut out) = (World::new(0), secondary(50, 50), Vec::new());
+    let snapshots = vec![publish(&mut world, Record::Server(new.clone()))];
+    let mut server =
+        ReadServer::new(context(&world), &Recovered { snapshots, ..Default::default() }, world.now());
+    server.poll(world.now(), &mut out);
+    assert!(out.iter().any(
+        |it| matches!(it, Action::Tell(_, Event::Directory(it)) if it.servers.get(&new.id) == Some(&new))
+    ));
 }
 
 #[test]

@@ -208,12 +208,19 @@ fn saved_uploads_do_not_count_as_unsaved() {
 /// A member's count still includes the last large upload, which has been saved since.
 #[test]
 fn an_upload_that_pauses_loses_nothing_while_its_project_is_within_the_bound() {
+    // The paused upload is user 2's.
+    [1, 2].into_iter().for_each(save_twice_beside_a_paused_upload);
+}
+
+fn save_twice_beside_a_paused_upload(user: usize) {
     let mut sim = with_quota(60 * MB, &[]);
     let paused = upload_only(&mut sim, 15 * MB);
     let sent = held_chunks(&sim, SMALL, &paused);
     sim.run_for(secs(130));
     for _ in 0..2 {
-        save_new(&mut sim, "replaced", 58 * MB);
+        let bytes = sim.rng.bytes(58 * MB as usize).into();
+        let call = sim.ask(user, Ask::Save(sim.file("replaced"), bytes, Condition::Always));
+        saved(&mut sim, call);
     }
     sim.run_for(secs(60));
     assert!(held_chunks(&sim, SMALL, &paused) == sent, "an upload within the bound has lost chunks");

@@ -229,7 +229,9 @@ fn a_member_is_no_spare_from_the_moment_that_it_is_cut_off_either_way() {
         assert_eq!(spare_faults(&survey(&mut sim)), 1);
         sim.cut(from, to);
         let job = sim.operate(async |operator| operator.survey_from_now().await);
-        assert_eq!(spare_faults(&sim.finish(&job, JOB).unwrap()), 0);
+        let survey = sim.finish(&job, JOB).unwrap();
+        assert_eq!(spare_faults(&survey), 0);
+        assert!(!survey.counts(&survey.rings[&RING], ServerId(2)));
     }
 }
 

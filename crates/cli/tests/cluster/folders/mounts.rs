@@ -117,6 +117,15 @@ fn a_stamp_is_not_trusted_if_a_program_had_the_file_open() {
 }
 
 #[test]
+fn a_stamp_is_recorded_only_for_bytes_that_the_disk_has() {
+    with_own_mounts(
+        "mkdir disk; truncate -s 32M image; mkfs.ext4 -q image; mount -o loop image disk; mkdir disk/top
+         echo 'only in memory so far' > disk/top/file; sleep 3.2; keel sync disk/top keel://demo/d
+         grep -q 'only in memory so far' image",
+    );
+}
+
+#[test]
 fn a_stamp_is_not_trusted_during_a_direct_write_of_any_user() {
     // The second half of each write comes from a mount that is stopped. The sync gets a lease only on its own file.
     with_own_mounts(
