@@ -63,6 +63,16 @@ The survivors' tests still pass, and the code that they patch is still there. We
 
 Not planted: `liveness-no-grace-for-a-hiccup`, `recent-blocks-bounded-only-ring-by-ring`, `u4-staged-is-walked-after-files`, `replaced-server-takes-its-seat-back`, `transfer-holds-more-than-is-promised`, `rekeys-forgiven-within-the-hour`, `w18-forgery-uses-up-the-attempts`, `a-lost-proposal-is-long-awaited`, `blocks-on-their-way-are-fetched`, `a-long-step-is-never-forgiven`, `a-crowd-never-rests`.
 
+### The second run
+
+All 1,438 ran on 30d0e7b7, and the run was stopped in its last phase. Of the 1,422 that shared a build, 42 survived. The other 16 needed a build each.
+Fourteen of those now patch a constant's use, or one function, and so share the build. All fourteen are caught. `u4-staged-is-walked-after-files` and `sync-trusts-a-stamp-in-an-overlay` cannot, since two functions use each constant.
+[K112](bugs/K112.md) says what became of each survivor, and its list replaces the two above.
+
+`another_ntfs_disk_deletes_nothing` failed in that run with no bug planted. It is not flaky: it mounts a `/dev` of its own, which hid the program, since that run's build lay in shared memory below `/dev`. With the program elsewhere it passes, and catches its bug.
+
+Running whole test programs against each survivor found a test for only four. Short tests of one part did far better, and build in seconds.
+
 ## Fuzzers
 
 They had stopped compiling when a field was renamed, since `cargo xtask check` does not build them. It still does not.
