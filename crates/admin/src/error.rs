@@ -53,6 +53,11 @@ pub enum Error {
     )]
     OnlyRemoved { ring: RingId, removed: String },
     #[error(
+        "ring {ring}: no server can take the seat of {removed}, which was removed and must stay out; add a primary at a \
+         site where the ring has no other with `keel admin add`, start it, and run this command again"
+    )]
+    SeatOfRemoved { ring: RingId, removed: String },
+    #[error(
         "every order carries all changes of administrators, and there is no room for this one, so nothing was changed. A \
          change to fewer keys may still fit"
     )]
@@ -105,6 +110,7 @@ impl Error {
             | Self::BehindTheCatalog(_)
             | Self::NoSurvivor(_)
             | Self::OnlyRemoved { .. }
+            | Self::SeatOfRemoved { .. }
             | Self::TooFewSites(_)
             | Self::Lacking { .. }
             | Self::StillNeeded { .. }

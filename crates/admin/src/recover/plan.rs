@@ -129,6 +129,12 @@ impl<T: Transport> Operator<T> {
         let is_present = |server: &ServerId| !lost.contains(server) && !silent.contains(server);
         let may_shrink = old.servers().filter(is_present).count() < old.quorum();
         let absentees = if may_shrink { Vec::new() } else { planner.restore(ring) };
+        // Rule W21: a seat in the new era would let a removed server in again.
+        let removed = absentees.iter().copied().filter(|it| self.directory.departed.contains_key(it));
+        let removed = self.directory.server_names(removed);
+        if !removed.is_empty() {
+            return Err(Error::SeatOfRemoved { ring, removed });
+        }
         planner.grow(ring, old.members.len());
         let members =
             planner.next_members(ring).into_iter().map(|next_member| match old.member(next_member.server) {

@@ -399,6 +399,32 @@ fn accepting_a_loss_takes_away_again_the_rights_that_nobody_has_given_back() {
     assert!(members.contains(" ada") && !members.contains("eve"), "{members}");
 }
 
+#[test]
+fn accepting_a_loss_follows_the_profiles_last_decisions_and_names_those_that_it_cannot() {
+    let cluster = Installation::running();
+    let run = |cluster: &Installation, who: &str, line: &str| {
+        succeeds(&mut cluster.keel(who, &Vec::from_iter(line.split(' '))))
+    };
+    for name in ["li", "ada", "eve", "cy"] {
+        succeeds(&mut cluster.order(&["invite", name]));
+        run(&cluster, name, &format!("login {name}.invite"));
+    }
+    for line in ["project create p", "share p eve --right owner", "share p ada", "share p cy"] {
+        run(&cluster, "li", line);
+    }
+    let mut cluster = backed_up(cluster);
+    for line in ["share p eve", "unshare p ada", "share p ada --right owner"] {
+        run(&cluster, "li", line);
+    }
+    run(&cluster, "ada", "unshare p cy");
+    restore_and_recover(&mut cluster, &[]);
+    run(&cluster, "li", "accept-loss");
+    let members = run(&cluster, "li", "project members p");
+    assert!(members.contains("read   eve") && members.contains("read   ada"), "{members}");
+    let told = String::from_utf8(cluster.keel("ada", &["accept-loss"]).output().unwrap().stderr).unwrap();
+    assert!(told.starts_with("cy (") && told.contains("has a right in keel://p"), "{told}");
+}
+
 const NEW: [&str; 4] = ["a-2", "b-2", "c-2", "d-2"];
 
 /// Every machine has been replaced and removed since the backups, and the new ones are down.
@@ -433,6 +459,16 @@ fn profiles_that_knew_of_the_removals_recover_and_read_the_removed_servers_backu
     succeeds(&mut cluster.order(&["recover", "--lost", &NEW.join(",")]));
     succeeds(&mut cluster.keel("ada", &["accept-loss"]));
     assert_eq!(succeeds(&mut cluster.keel("ada", &["cat", "keel://p/f"])), "precious");
+}
+
+#[test]
+fn no_recovery_leaves_a_seat_to_a_removed_server_that_is_named_as_lost() {
+    let mut cluster = with_backups_of_removed_servers();
+    restore(&mut cluster);
+    eventually("they run", || OLD.iter().all(|name| !cluster.get(name, "/metrics").is_empty()));
+    let output = cluster.order(&["recover", "--lost", &format!("d-1,{}", NEW.join(","))]).output().unwrap();
+    let told = String::from_utf8(output.stderr).unwrap();
+    assert!(!output.status.success() && told.contains("no server can take the seat of d-1"), "{told}");
 }
 
 #[test]

@@ -475,6 +475,35 @@ fn o4_nobody_confirms_administrators_whose_nomination_the_catalog_has_not_publis
 }
 
 #[test]
+fn a_nominee_is_not_revoked_while_she_could_still_take_office() {
+    let cluster = Installation::running();
+    let [ann, bo, di] = ["ann", "bo", "di"].map(|person| cluster.key_of(person));
+    let mut job = cluster.begin(&["rotate", "--threshold", "2", &ann, &bo, &di]);
+    succeeds(cluster.keel("bo", &["admin", "sign", "--yes"]).arg(job.next_file().unwrap()));
+    job.next_file().unwrap();
+    drop(job);
+    fails(&mut cluster.order(&["revoke", &di]), 2, "an unfinished `keel admin rotate`");
+    succeeds(&mut cluster.order(&["rotate", "--threshold", "2", &ann, &bo]));
+    succeeds(&mut cluster.order(&["revoke", &di]));
+}
+
+#[test]
+fn a_dismissed_managers_invitations_are_not_listed() {
+    let cluster = Installation::running();
+    succeeds(&mut cluster.order(&["invite", "li"]));
+    succeeds(&mut cluster.keel("li", &["login", "li.invite"]));
+    succeeds(&mut cluster.order(&["group", "lab", "--manager", "li", "--invitations", "1"]));
+    succeeds(&mut cluster.keel("li", &["group", "invite", "lab", "ada"]));
+    let listed = || {
+        [&["admin", "users"][..], &["group", "members", "lab"]]
+            .map(|line| succeeds(&mut cluster.keel("ann", line)).contains("ada@lab"))
+    };
+    assert_eq!(listed(), [true; 2]);
+    succeeds(&mut cluster.order(&["group", "lab", "--dismiss", "li"]));
+    assert_eq!(listed(), [false; 2]);
+}
+
+#[test]
 fn nobody_signs_an_order_that_could_be_kept_for_later() {
     let cluster = Installation::running();
     let successors = ["ann", "bo", "cy", "di"].map(|person| cluster.key_of(person));

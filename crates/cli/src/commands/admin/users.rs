@@ -14,7 +14,7 @@ use super::admin_ctx::AdminCtx;
 use super::{cluster_spec, words};
 use crate::commands::user::address::project_name;
 use crate::commands::user::exit::{note, unavailable, usage};
-use crate::commands::user::group::{invitee, refuse_twin};
+use crate::commands::user::group::{invitee, refuse_twin, usable_invitations};
 use crate::commands::user::show::{Line, date, printable};
 use crate::commands::{files, typed};
 
@@ -91,7 +91,7 @@ pub async fn list(admin_ctx: &AdminCtx) -> Result<()> {
         text: format!("{key}  {}{}", printable(&name), if revoked { "  (revoked)" } else { "" }),
         json: json!({ "key": key.to_string(), "name": name, "revoked": revoked }),
     };
-    let invited = admin_ctx.user_ctx.user.open_invitations(Recency::Fresh).await?;
+    let invited = usable_invitations(&admin_ctx.user_ctx, Recency::Fresh).await?;
     admin_ctx
         .user_ctx
         .show(everyone(admin_ctx).await?.into_iter().map(line).chain(invited.iter().map(invitee)))
@@ -126,6 +126,14 @@ pub async fn revoke(admin_ctx: &AdminCtx, args: &Revoke) -> Result<()> {
         }
         say!(
             "That key will still count towards orders, since they have no room for another change of administrators."
+        );
+    }
+    let is_nominated =
+        |user: &User| admin_ctx.directory().open_nominations().any(|it| it.nominees.keys.contains(&user.key));
+    if users.iter().any(is_nominated) && admin_ctx.operator.has_room_to_rotate() {
+        return usage(
+            "an unfinished `keel admin rotate` could still make that key an administrator's, so it was not revoked. First \
+             run `keel admin rotate` without it",
         );
     }
     let active = users.iter().filter(|user| !user.revoked);

@@ -94,7 +94,7 @@ async fn list(user_ctx: &UserCtx) -> Result<()> {
 async fn members(user_ctx: &UserCtx, group: &str) -> Result<()> {
     let group = user_ctx.user.group(group).await?.key();
     let memberships = user_ctx.user.memberships(Some(group), user_ctx.recency).await?;
-    let mut invited = user_ctx.user.open_invitations(user_ctx.recency).await?;
+    let mut invited = usable_invitations(user_ctx, user_ctx.recency).await?;
     invited.retain(|invitation| invitation.is_into(group));
     let keys = memberships.iter().filter(|membership| membership.is_member).map(|membership| membership.user);
     let mut members = Vec::from_iter(user_ctx.user.identities(keys).await.into_values());
@@ -104,6 +104,20 @@ async fn members(user_ctx: &UserCtx, group: &str) -> Result<()> {
         json: json!({ "user": who.key.to_string(), "name": who.name(), "revoked": who.is_revoked() }),
     };
     user_ctx.show(members.iter().map(member).chain(invited.iter().map(invitee)))
+}
+
+/// The open invitations, without those of managers who have been dismissed or revoked.
+pub async fn usable_invitations(user_ctx: &UserCtx, recency: Recency) -> Result<Vec<Invitation>> {
+    let user = &user_ctx.user;
+    let (mut open, groups) = tokio::try_join!(user.open_invitations(recency), user.groups(recency))?;
+    let managers = user.identities(open.iter().filter_map(|it| Some(it.inviter?.manager))).await;
+    open.retain(|invitation| {
+        invitation.inviter.is_none_or(|by| {
+            !managers[&by.manager].is_revoked()
+                && groups.iter().any(|group| group.managers.contains(&by.manager) && group.key() == by.group)
+        })
+    });
+    Ok(open)
 }
 
 /// An open invitation, as a line in a list of users.
@@ -144,12 +158,14 @@ async fn set_member(user_ctx: &UserCtx, Member { group, user }: &Member, is_memb
     // It is sent in any case, since a ring may have a membership that a recovery of the catalog has lost.
     let missed = user_ctx.user.set_member(membership).await;
     let missed = missed.map_err(|error| explain(error, group))?;
-    if !is_member {
+    if is_member {
+        ended_rights::forget(user_ctx, Place::Group(found.key()), key)?;
+    } else {
         let seen = user_ctx
             .user
             .stat(&membership_key(&found.key(), &key), Pick::Latest, Recency::NEVER_BACKWARD)
             .await?;
-        ended_rights::note(user_ctx, Place::Group(found.key()), key, &seen.certificate.header)?;
+        ended_rights::note(user_ctx, Place::Group(found.key()), key, None, &seen.certificate.header)?;
     }
     require_all_rings(missed)?;
     let relation = if is_member {

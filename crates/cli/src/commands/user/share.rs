@@ -133,8 +133,8 @@ async fn report(
     let is_private = project.id.is_private();
     let outcome = outcome.and_then(|outcome| outcome.saved().map(|_| outcome));
     let outcome = outcome.map_err(|error| explain(error, is_private && right.is_some()))?;
-    if right.is_none() && !is_private {
-        ended_rights::note(user_ctx, Place::Project(project.id), key, &outcome.certificate.header)?;
+    if !is_private {
+        ended_rights::note(user_ctx, Place::Project(project.id), key, right, &outcome.certificate.header)?;
     }
     let json = json!({
         "project": project.name,
