@@ -1,6 +1,6 @@
 # CL22a: a worker's unsaved file passed unseen if only the workers used Keel
 
-**State:** open
+**State:** narrowed. What is left is the known issue CL22b.
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # FP19: a worker's unsaved file passes with exit code 0 in Dask
 
-**State:** open
+**State:** narrowed. What is left is the known issue FP19a.
 
 ## How it showed
 

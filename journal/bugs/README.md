@@ -39,14 +39,28 @@ Older ids begin with B, G, I, J or K, which mean nothing. Commit messages name s
 - [KM7d](KM7d.md): one writer can keep a project at its bound on unsaved uploads
 - [KE10a](KE10a.md): a listing could show half of a move whose old version is not kept, or to an S3 tool
 - [CL2a](CL2a.md): until whoever saw a lost change speaks, others act as if it never was
+- [CL10](CL10.md): enabling S3's versioning hides a project's history
+- [CL11](CL11.md): a failed transaction saves what `pipe` wrote
+- [CL43](CL43.md): after a dropped save, a mount and S3's uploads in parts saved nothing
 - [FC12](FC12.md): an upload makes another program's `open` fail
+- [FE2a](FE2a.md): after a rename elsewhere in the mount, a new folder's rename needs twice its size in quota
+- [FG4](FG4.md): S3 tools do not remove a folder that was saved under umask 027
 - [FM9](FM9.md): one file that the quota refuses stops renames in the whole mount
+- [FM23](FM23.md): sites that take turns through a pipe get a conflict's copy at each turn
+- [FP13](FP13.md): a failed transaction drops what another thread saved with `open`
+- [FP20](FP20.md): `x/` still deletes or replaces the file `x`
+- [GW10a](GW10a.md): a key that looks like a `NextMarker` is taken for one
+- [JA3](JA3.md): in a reconciliation, a stolen ring can ask for anyone's revocation
+- [JA5](JA5.md): a change of rights that only the first ring has lost stays in the others
 - [K70](K70.md): a save waits for over 16 s under power cuts on starved processors
+- [K112](K112.md): planted bugs survive their tests
+- [K117](K117.md): `recover` gives up during a slow copy of a ring's state
 - [KR62](KR62.md): a fresh read times out while rule R2 holds its ring for another
 - [KR86](KR86.md): deleted names fill a quota
-- [KR98](KR98.md): a site that crashes just after a save cannot serve that user without a quorum
 - [OP19a](OP19a.md): a quorum that a recovery gave up confirms saves when it comes back
 - [OP22b](OP22b.md): a restore undoes a revocation if every record of it is restored too
+- [OP49](OP49.md): the name of a snapshot that 00a1d654 took is used again after a restore
+- [TR5a](TR5a.md): the proof that a stranger has no right shows her some members
 - [TR9a](TR9a.md): an update that is held up applies after its project is restored under another name
 
 ## Narrowed
@@ -77,21 +91,17 @@ Older ids begin with B, G, I, J or K, which mean nothing. Commit messages name s
 - [K89](K89.md): the audit left out many commands and faults
 - [KM2](KM2.md): `sync` lost what a program wrote to a file that it had open
 - [KM7](KM7.md): saves that a quota refused filled the disks
-- [CL9](CL9.md): a mapper and a cache took an outage for a missing file
-- [CL22](CL22.md): a worker's unclosed file was dropped, and the program exited with 0
-- [CL26](CL26.md): a failed `open_files` through a cache saved a part
-- [FD1](FD1.md): a failed program saved a part, if a destructor in C closed its file
+- [CL22a](CL22a.md): a worker's unsaved file passed unseen if only the workers used Keel
+- [CL26a](CL26a.md): a failed program saved a part, if another thread closed its file
+- [FC28](FC28.md): the next job's container still replaced the last job's results
+- [FG10](FG10.md): `keel run` swallowed a signal that was sent by the program's path, and doubles some others
 - [FM8](FM8.md): a reader's `flock` failed in a read-only mount, and without a quorum
-- [FP4](FP4.md): an append through a cache still dropped lines
-- [FP5](FP5.md): files still vanished with exit code 0
-- [FP7](FP7.md): a missing name still deleted or read its neighbours
-- [FS8](FS8.md): beside a full member, a ring saved nothing until a returning member had all content
+- [FP17](FP17.md): clearing a list saves a part, under a text wrapper
+- [FP19](FP19.md): a worker's unsaved file passes with exit code 0 in Dask
+- [FT5](FT5.md): two sites that took turns got conflicts' copies
 - [OP8b](OP8b.md): a server that an earlier release had added got a second id, and its ring never came back
-- [OP12a](OP12a.md): a server that had lost its state deleted the bytes of dropped saves
 - [OP28](OP28.md): a recovery from a secondary's state dropped the backups' version of a file
-- [OP34](OP34.md): `recover` said that no data was left while removed servers ran from whole backups
 - [OP38](OP38.md): a revoked user came back as an owner, with her recovery key
-- [OP41](OP41.md): the `drain` that `recover` advised could never succeed
 
 ## Fixed
 
@@ -339,23 +349,45 @@ Older ids begin with B, G, I, J or K, which mean nothing. Commit messages name s
 - [CL6](CL6.md): a job under `keel run` sent its files to another store
 - [CL7](CL7.md): `fs.rm` of a pattern ignored `maxdepth`
 - [CL8](CL8.md): with a leading slash, `fs.mv` saved under wrong names
+- [CL9](CL9.md): a mapper and a cache took an outage for a missing file
 - [CL12](CL12.md): a change of key that the first ring lost made another ring's files undecryptable
 - [CL12a](CL12a.md): after a recovery had dropped an `unshare`, members saved under the old key
 - [CL13](CL13.md): in a job, mode `x` raised `Conflict` for a deleted file
+- [CL14](CL14.md): after signing out, the token still worked at a second site
+- [CL15](CL15.md): a forked child said that files do not exist, once the package was removed
+- [CL16](CL16.md): the site showed no page of a later ring while the first was down
 - [CL17](CL17.md): taking a snapshot again, after the first ring had lost it, destroyed the healthy rings' parts
 - [CL18](CL18.md): an open zarr array in a removed snapshot read as zeros
 - [CL19](CL19.md): with the profile's disk full, `du` said "no such folder" without recording it
 - [CL20](CL20.md): writing `run[1-3].zarr` deleted `run1.zarr`
 - [CL21](CL21.md): a file that was still open at exit was lost, with exit code 0
+- [CL22](CL22.md): a worker's unclosed file was dropped, and the program exited with 0
 - [CL23](CL23.md): `fs.put` of a folder uploaded the user's key
 - [CL24](CL24.md): `fs.put` of a name with brackets saved another file, or none
 - [CL25](CL25.md): each append put a byte order mark into the middle of a CSV
+- [CL26](CL26.md): a failed `open_files` through a cache saved a part
 - [CL27](CL27.md): `fs.put` left out a folder that it could not list
 - [CL28](CL28.md): `fs.copy` and `fs.get` of a list left files out
 - [CL29](CL29.md): under `keel run`, s3cmd sent a private file to another store
+- [CL30](CL30.md): `keel://` dropped a name's final slash
 - [CL31](CL31.md): in a transaction, a forked worker's files were never saved
 - [CL32](CL32.md): an append through a cache dropped another's append
 - [CL33](CL33.md): an append kept s3cmd's MD5 of the old bytes
+- [CL34](CL34.md): a public listing missed a delimiter that straddled the folder's end
+- [CL35](CL35.md): after a split, a folder's move that was cut short could never end
+- [CL36](CL36.md): in a split project, a shared lock was given beside another site's exclusive one
+- [CL37](CL37.md): Python left out a file that had a folder's name
+- [CL38](CL38.md): `certificate check --local` passed a folder with an added program that held the citation
+- [CL39](CL39.md): of two containers with one profile, the second's `sync` replaced the first's results
+- [CL40](CL40.md): a `certificate export` that could not write destroyed the older certificate
+- [CL41](CL41.md): `mv` across rings in a mount deleted the saved file before it saved the copy
+- [CL42](CL42.md): at a full quota, removing a folder's last file left the mount unsaved
+- [CL44](CL44.md): MinIO's JavaScript SDK listed only 1,000 objects, or listed for ever
+- [CL45](CL45.md): a killed mount saved a work item twice, with no word
+- [CL47](CL47.md): a colleague's lock got into a citation, and `keel publish` ended it
+- [CL48](CL48.md): the copy that a mount kept of a colleague's version lacked its labels
+- [CL49](CL49.md): tools skipped a file whose bytes were lost, and deleted its last copy
+- [CL50](CL50.md): on a disk with coarse times, `cp` saved bytes that the file never had
 - [CM1](CM1.md): `verify --local` vouched for a folder that held last copies
 - [CM2](CM2.md): `rm -r` emptied a project that keeps no old versions, unasked
 - [CM3](CM3.md): `restore --delete` erased files for good, unasked
@@ -378,11 +410,13 @@ Older ids begin with B, G, I, J or K, which mean nothing. Commit messages name s
 - [CO1](CO1.md): a ring that had its quorum back saved nothing until one member had fetched all content
 - [CO2](CO2.md): after its link flapped, a site that was cut off could read nothing
 - [CO3](CO3.md): a reader whose right or version ended during a download was told that the bytes were lost
+- [CO4](CO4.md): a ring whose disks had just reached their reserve refused small files
 - [CO5](CO5.md): in a crowded profile, a read went back past the user's own save
 - [CO6](CO6.md): a passing error in reading the map stopped a ring, and its last confirmed saves were then lost
 - [CO6a](CO6a.md): a read error in the map ended a copy to `set-aside` early
 - [CO7](CO7.md): `recover` denied a loss beside a survivor that had lost its state
 - [CO7a](CO7a.md): a member's testimony hid that it had lost its state
+- [CO8](CO8.md): `project show` of a private project needed a quorum, even with `--max-stale`
 - [CO9](CO9.md): a stray file in the index made a primary drop all its rings' states
 - [CO10](CO10.md): a hung content disk passed for well
 - [CO11](CO11.md): a torn write of the index, at a power cut, emptied the cluster
@@ -393,6 +427,21 @@ Older ids begin with B, G, I, J or K, which mean nothing. Commit messages name s
 - [CO16](CO16.md): whoever had seen a dropped save could not save in a private project
 - [CO17](CO17.md): a child ring with the id of a dropped one lost its files, and stopped a server from starting
 - [CO18](CO18.md): a node that could not be read hid a fork
+- [CO19](CO19.md): `recover` never ended if the only survivor had missed a move that its leaver remembered
+- [CO20](CO20.md): an interrupted `recover`, run again, exited with 0 while one server had the only copy
+- [CO21](CO21.md): an interrupted `recover`, run again, did not count the versions without bytes
+- [CO22](CO22.md): with no quorum, `ls -r --newest` waited 1.5 s for each ring in turn
+- [CO23](CO23.md): `recover` gave up on content that was still arriving
+- [CO24](CO24.md): a dropped ring came back after the next split
+- [CO25](CO25.md): a child ring whose survivor missed the split could not be recovered
+- [CO26](CO26.md): after splits, a save that fitted the quota was refused
+- [CO27](CO27.md): `publish` to a file's name made a tree that could not be downloaded
+- [CO28](CO28.md): after a restore from before a split, the child ring's last readable versions were deleted
+- [CO29](CO29.md): a survivor that lagged deleted the last readable version of a file
+- [CO30](CO30.md): a ring that needed a member with a slow disk deposed its leaders without end
+- [CO31](CO31.md): `keel status` reported dropped saves, though none was dropped
+- [CO32](CO32.md): the old members of a dropped child ring freed no large file of its project
+- [CO33](CO33.md): S3 passed over a version that only a snapshot kept
 - [FC1](FC1.md): `get`, `cat` and `copy` called a live file missing
 - [FC2](FC2.md): programs that used to save exited with 0, and saved nothing
 - [FC3](FC3.md): with zstd, `discard` saved the file
@@ -410,16 +459,25 @@ Older ids begin with B, G, I, J or K, which mean nothing. Commit messages name s
 - [FC16](FC16.md): a colleague's key was uploaded if the catalog was slow
 - [FC17](FC17.md): two jobs both won `mv -r --if-absent`
 - [FC18](FC18.md): a watch deleted a file that was moved twice and could not be saved
+- [FC18a](FC18a.md): a watch deleted a file that was moved on by `ln` and `rm` before it could be saved
 - [FC19](FC19.md): a watch left a file and a folder of one name
+- [FC20](FC20.md): a save from a pipe or Python widened a file's permissions, if the nearest server lagged
+- [FC21](FC21.md): `cp` saved a file under a folder's name, if the nearest server lagged
 - [FC22](FC22.md): `sync --delete` took another NTFS disk for the same one
 - [FC23](FC23.md): a move that failed took the mode from its source folder
 - [FC24](FC24.md): `sync --delete` within Keel deleted a relabelled file
+- [FC25](FC25.md): a killed `restore --at` could not be completed, if the private project's key had changed
 - [FC26](FC26.md): downloads failed with a read-only profile
 - [FC27](FC27.md): a recovery that lost nothing cast doubt once the profile had read the catalog
+- [FC30](FC30.md): `certificate export` changed the old file's permissions, and replaced a link
+- [FD1](FD1.md): a failed program saved a part, if a destructor in C closed its file
+- [FD1a](FD1a.md): clearing a list saved part of an Arrow stream
 - [FD2](FD2.md): a `with` block that `sys.exit(0)` ended saved nothing, and said nothing
 - [FD3](FD3.md): sound Python programs failed
 - [FD4](FD4.md): `sync --delete` and `publish` deleted a saved key that was renamed
 - [FD5](FD5.md): a copy of `user.key` under another name was uploaded
+- [FD6](FD6.md): UTF-16 text had no byte order mark
+- [FD7](FD7.md): a command whose listings were slow starved beside other jobs
 - [FE1](FE1.md): a lock dropped a new file's `chmod`
 - [FE2](FE2.md): after one lock in a new folder, a kill split its rename
 - [FE3](FE3.md): two sites both renamed a folder to one name, if the quota delayed the first
@@ -428,8 +486,11 @@ Older ids begin with B, G, I, J or K, which mean nothing. Commit messages name s
 - [FG1](FG1.md): a program that tidies up old versions deleted the live files
 - [FG2](FG2.md): after one broken connection, a forked worker's write was still dropped
 - [FG3](FG3.md): a request that a proxy sent again applied twice
+- [FG5](FG5.md): `exists` raised for a snapshot that had not been taken
+- [FG6](FG6.md): a large folder had no page while files moved
 - [FG7](FG7.md): a write with a shared id, the same bytes and other labels was dropped
 - [FG8](FG8.md): S3 could not delete its own bucket once that had been restored
+- [FG9](FG9.md): with versioning suspended, a read at a time gave replaced bytes
 - [FK1](FK1.md): a new owner's lost `unshare` was not put back
 - [FK2](FK2.md): a revoked user's refused `project recover` undid a removal
 - [FM1](FM1.md): SQLite in WAL mode lost commits when two sites wrote
@@ -444,6 +505,7 @@ Older ids begin with B, G, I, J or K, which mean nothing. Commit messages name s
 - [FM11](FM11.md): `(flock 9; ...) 9> lock` made `sync` fail
 - [FM12](FM12.md): `gzip *.csv` dismissed a conflict
 - [FM13](FM13.md): `rsync`, or another program's read, let an unread version be replaced
+- [FM13a](FM13a.md): a file that was put back after a `grep` replaced a colleague's version with no copy
 - [FM14](FM14.md): a read of a file that was still pending did not count
 - [FM15](FM15.md): a file still hid a colleague's folder with no notice
 - [FM16](FM16.md): a resumed move took a locked file along
@@ -451,6 +513,11 @@ Older ids begin with B, G, I, J or K, which mean nothing. Commit messages name s
 - [FM18](FM18.md): a quota split a saved folder's rename
 - [FM19](FM19.md): a refused copy of an unread version made other renames fail
 - [FM20](FM20.md): an expired marker stopped a mount of an earlier time
+- [FM21](FM21.md): an editor replaced a version that it never read, if another program had the file open
+- [FM22](FM22.md): a file that a shell put back left no copy after a `grep`
+- [FM24](FM24.md): `keel unmount` waited for ever for a dead container's mount
+- [FM25](FM25.md): a read-only mount's shared lock on an empty file kept no writer out
+- [FM26](FM26.md): another user's link led out of a mount that ran in a container of its own
 - [FN1](FN1.md): a lost snapshot's name is taken again after `snapshot rm`, and its address gives other bytes
 - [FN2](FN2.md): most certificates that an earlier release exported after a save no longer prove their address
 - [FN3](FN3.md): in a job, s3fs ignored the gateway that a step named
@@ -466,11 +533,20 @@ Older ids begin with B, G, I, J or K, which mean nothing. Commit messages name s
 - [FP1](FP1.md): a transaction saved half of a file whose writer had failed
 - [FP2](FP2.md): `fs.get` of two lists left its folder through a link
 - [FP3](FP3.md): `fs.put("link/../f")` saved another file
+- [FP4](FP4.md): an append or `r+` through a cache dropped lines
+- [FP5](FP5.md): files vanished with exit code 0
 - [FP6](FP6.md): `fs.rm("x/")` still deleted the file `x`
+- [FP7](FP7.md): a missing name deleted or read its neighbours
 - [FP8](FP8.md): `fs.mv` and `fs.copy` of lists dropped folders' modes
 - [FP9](FP9.md): a dropped file that `pipe` wrote anew still failed the program
 - [FP10](FP10.md): `fs.put` still uploaded a copy of the user's key
 - [FP11](FP11.md): `fs.put` of a folder to `target/` in a list failed
+- [FP12](FP12.md): zarr through a cache lost its own writes
+- [FP14](FP14.md): a transaction that succeeded lost its own writes
+- [FP15](FP15.md): a sound program's file was discarded if its writer thread polled a queue
+- [FP16](FP16.md): a failed task saved a part, if a thread closed a text file of `fsspec.open`
+- [FP18](FP18.md): a sound task was failed after it had saved
+- [FP21](FP21.md): an error that means no change still followed one
 - [FR1](FR1.md): after a restore, `add` removed the servers that had every seat
 - [FR2](FR2.md): a recovery from backups filled the disks of all the primaries
 - [FR3](FR3.md): `recover` carried out a revocation that had been refused
@@ -486,6 +562,10 @@ Older ids begin with B, G, I, J or K, which mean nothing. Commit messages name s
 - [FR12](FR12.md): private versions with the same bytes overwrote each other when they were set aside
 - [FR13](FR13.md): a dropped private project's saves opened only in the profile that made them
 - [FR14](FR14.md): at the limit of rotations, an administrator's key could never be revoked
+- [FR15](FR15.md): a removed server that was named as stolen got its seats back
+- [FR18](FR18.md): `accept-loss` said nothing of a lost removal that it could not repeat
+- [FR19](FR19.md): a restore gave back a right that `share` had lowered
+- [FR20](FR20.md): `accept-loss` ended a right that the same profile had given back
 - [FS1](FS1.md): `ok-to-stop` and `/health` counted a member that `status` said had lost its content
 - [FS2](FS2.md): a full content disk stopped the server, if its other disk was just inside its reserve
 - [FS3](FS3.md): a member that lacked most of a ring's files counted as whole
@@ -493,13 +573,20 @@ Older ids begin with B, G, I, J or K, which mean nothing. Commit messages name s
 - [FS5](FS5.md): after passing read errors in the map, rings stayed stopped until a restart
 - [FS6](FS6.md): `ok-to-stop` missed one cut link
 - [FS7](FS7.md): a primary whose disk hung stopped answering reads once the layout changed
+- [FS8](FS8.md): beside a full member, a ring saved nothing until a returning member had all content
 - [FS9](FS9.md): after a secondary's restart, an erased version stayed in its cache
 - [FS10](FS10.md): one unreadable file of one ring's map kept a primary out of all its rings
+- [FS11](FS11.md): a nearly full survivor gave up a file's last readable version
 - [FT1](FT1.md): `fs.put(".", folder)` saved one folder deeper
 - [FT2](FT2.md): a file that was committed in a transaction made it discard the others
 - [FT3](FT3.md): a sound worker failed its parent
 - [FT4](FT4.md): `put` and `copy` of lists saved a file under a folder's name
+- [FT6](FT6.md): after a rename in a mount, `keel restore -r` brought back a lease
+- [FT7](FT7.md): after a folder's rename, an unread version was replaced with no copy
+- [FU1](FU1.md): `recover` left out a second administrator's lost order for a group
 - [FU2](FU2.md): after a restore, a renamed folder crowded out an edited file's only bytes
+- [FU4](FU4.md): content flooded a slow link, so a member that its ring needed never voted
+- [G2a](G2a.md): each lying primary could hold two messages of 24 MiB
 - [GW1](GW1.md): an S3 copy put a private project's file in a plain project
 - [GW2](GW2.md): a large file could not be copied back from a snapshot through S3
 - [GW3](GW3.md): `rclone copy --s3-version-at` delivered bytes that were saved after that time
@@ -514,7 +601,11 @@ Older ids begin with B, G, I, J or K, which mean nothing. Commit messages name s
 - [JA1](JA1.md): a primary whose disk hung stopped answering reads too
 - [JA2](JA2.md): `ok-to-stop` counted a member that had just been cut off
 - [JA8](JA8.md): a watch deleted a moved file that it could not save
+- [JA9](JA9.md): with no quorum, `--newest` gave an old state's denial without its age
+- [JA10](JA10.md): after a recovery, `--newest` told a user of lost saves that she was never shown
 - [K111](K111.md): a ring waited for the operator, and `keel status` did not say so
+- [K113](K113.md): some space of expired large files never came back
+- [K114](K114.md): `project restore` said that another project had the name, when that was the project itself
 - [K115](K115.md): `keel mount` exited with 1 in an outage
 - [K116-cache](K116-cache.md): a test of the cache's memory raced with its writer
 - [K116-collector](K116-collector.md): the tests of the map's collector raced with its thread
@@ -523,6 +614,9 @@ Older ids begin with B, G, I, J or K, which mean nothing. Commit messages name s
 - [K116-injector](K116-injector.md): a test of failed reads took a fault for none
 - [K116-memory](K116-memory.md): a slow disk took a small secondary past its memory
 - [K116-mount](K116-mount.md): after SIGTERM, a mount waited for good for a file that was closed
+- [K116-starved](K116-starved.md): two tests of the commands failed on a starved machine
+- [KR51](KR51.md): another user's link led out of a mount, if its way changed while it was followed
+- [KR98](KR98.md): a site that crashes just after a save cannot serve that user without a quorum
 - [MT1](MT1.md): a mount took a restored version for its own lost save, and saved a mixture
 - [MT2](MT2.md): a mount listed a renamed file under neither name
 - [MT3](MT3.md): a mount gave an old file after it had shown a later save, or its user had made one
@@ -546,6 +640,9 @@ Older ids begin with B, G, I, J or K, which mean nothing. Commit messages name s
 - [MT21](MT21.md): `keel pending --copy-to` left out links, empty folders and modes
 - [MT21a](MT21a.md): `keel pending --copy-to` left out a pending `chmod` with no word
 - [MT22](MT22.md): a mount saved Git's branch before its objects
+- [MT23](MT23.md): a file that was open during its rename went on reading its bytes at the old path
+- [MT24](MT24.md): a mount that ran through a recovery kept a folder's lost mode
+- [MT25](MT25.md): `rm -r` and `sync` succeeded for a folder that stayed
 - [OP1](OP1.md): a server whose address was changed as the manual said never came back
 - [OP2](OP2.md): `ok-to-stop` counted a member whose disk was full
 - [OP3](OP3.md): `keel status` said "saving" of a ring whose disks were full
@@ -556,13 +653,16 @@ Older ids begin with B, G, I, J or K, which mean nothing. Commit messages name s
 - [OP8](OP8.md): after a restore, `add` founded a living ring anew
 - [OP8a](OP8a.md): `status` said "all is well" while a server had a ring that the catalog had lost
 - [OP8c](OP8c.md): a catalog that was put back with no recovery gave out a lost ring's number
+- [OP8d](OP8d.md): a lost ring was stranded if its server's `founding.keel` was overwritten
 - [OP9](OP9.md): a restore brought a removed server back
 - [OP10](OP10.md): a new ring that was passed over could not be recovered
 - [OP11](OP11.md): an upgrade on a full disk deleted every ring's checkpoint
 - [OP12](OP12.md): servers that came back after a recovery deleted their last saves
+- [OP12a](OP12a.md): a server that had lost its state deleted the bytes of dropped saves
 - [OP13](OP13.md): the upper half of a dropped split was never set aside
 - [OP14](OP14.md): a server that was drained while the policy had lapsed got seats from balancing
 - [OP15](OP15.md): `add` wrote no files for a server with a removed one's name
+- [OP16](OP16.md): `back-up-key` to a stick that was not there wrote to the profile's own disk
 - [OP17](OP17.md): a recovery turned `private-by-default` off
 - [OP18](OP18.md): wiping servers in turn, as `ok-to-stop` and `/health` allowed, lost files
 - [OP19](OP19.md): servers that returned after a recovery ran a second history for good
@@ -579,22 +679,38 @@ Older ids begin with B, G, I, J or K, which mean nothing. Commit messages name s
 - [OP29](OP29.md): `recover` denied a loss while its survivors were still fetching content
 - [OP32](OP32.md): `admin revoke` locked a private project for good, though no key was lost
 - [OP33](OP33.md): a project that an S3 tool had removed was lost with its owner's key
+- [OP34](OP34.md): profiles that knew of a removal could neither recover nor reach the removed servers' backups
 - [OP35](OP35.md): a revoked administrator's key still gave orders
 - [OP36](OP36.md): balancing gave seats to the new server of a site that `--except` named
 - [OP37](OP37.md): no alert paged for a ring with one member down and one full
+- [OP39](OP39.md): naming a manager refilled a group's allowance of invitations
 - [OP40](OP40.md): a restore revived an invitation that `revoke` had withdrawn
+- [OP41](OP41.md): the `drain` that `recover` advised could never succeed
 - [OP42](OP42.md): `keel admin --key A rotate --key B` signed without key A
+- [OP43](OP43.md): a revoked key worked for as long as `recover` copied content
+- [OP44](OP44.md): a restore gave retired administrators their power back, and shut out everyone who knew better
+- [OP45](OP45.md): a restored cluster could not be recovered if addresses had changed since its backups
+- [OP46](OP46.md): after a restore, a ring that had moved a seat since the backups could not be recovered
+- [OP47](OP47.md): after a restore dropped an open file's version, reading it and unmounting seemed to hang
+- [OP48](OP48.md): a restore put a removed member back in her group
+- [OP50](OP50.md): a revoked key took office through an open nomination
+- [OP51](OP51.md): a dismissed manager's invitations were listed as open
 - [PB1](PB1.md): a folder's time did not move with a colleague's new file
 - [PB2](PB2.md): an S3 delete of one file removed the folder that a mount had made
 - [PB3](PB3.md): `sync --delete` took a missing bind mount for deleted files
 - [PC1](PC1.md): a version that was erased during a download stayed in a secondary's cache
 - [PC2](PC2.md): an S3 copy in parts made another user's link one's own
 - [PC3](PC3.md): `sync --delete` took other files of the same size and date for moved ones
+- [PC5](PC5.md): `mv` raised `Denied` after it had replaced the destination
 - [PC6](PC6.md): `CreateBucket` succeeded, and dropped the tags that it was given
 - [PC7](PC7.md): a jump of the clocks by under 7 minutes expired old versions early
+- [PC9](PC9.md): each short surge split a ring
+- [PC10](PC10.md): `keel mount` did not start if the profile's disk had no locks
+- [PC11](PC11.md): `--exclude` read some lines of a `.gitignore` otherwise than Git
 - [PC12](PC12.md): a mount's journal of a later format was called damaged
 - [PC13](PC13.md): just after a split, `project rm` said that an empty project still had files
 - [PC14](PC14.md): after many changes of administrators, `rotate` failed half way and no server could be replaced
+- [PC15](PC15.md): three deletes of a watch waited for each other
 - [PY1](PY1.md): closing a compressed file hid a failed save
 - [PY2](PY2.md): a writer whose program failed saved part of its file
 - [PY3](PY3.md): after Ctrl-C, `fs.rm` went on in the background
@@ -602,6 +718,10 @@ Older ids begin with B, G, I, J or K, which mean nothing. Commit messages name s
 - [PY5](PY5.md): `fs.mv` of a name with brackets moved another file
 - [PY6](PY6.md): `fs.rm("x/")` deleted the file `x`
 - [PY7](PY7.md): `fs.get` wrote outside its folder
+- [RT3](RT3.md): the site saved a new file whose path had `..` in it
+- [RT4](RT4.md): `mv` of a list moved a folder into itself
+- [RT5](RT5.md): `get` could write two names to one file, or replace a file with unsynced bytes
+- [RT6](RT6.md): the package could not be imported in conda's Python
 - [RV1](RV1.md): `fs.get` wrote through a local link
 - [RV2](RV2.md): `publish` and `diff` passed over permissions that Keel lacked
 - [RV3](RV3.md): `cp -r` erased files for good, unasked
@@ -610,6 +730,7 @@ Older ids begin with B, G, I, J or K, which mean nothing. Commit messages name s
 - [RV6](RV6.md): `keel://` ignored a condition that it does not implement
 - [RV7](RV7.md): one `fs.glob` showed half of a publication
 - [RV8](RV8.md): `fs.put` left out a link to a folder
+- [RV9](RV9.md): `restore -r` gave an old file a live folder's name
 - [RV10](RV10.md): a save from a pipe turned a file of mode 600 into one that downloads as 644
 - [SN1](SN1.md): `publish` could not remove a file from a private project
 - [SN2](SN2.md): a version that S3 had once undeleted could be neither erased nor expired
@@ -624,6 +745,7 @@ Older ids begin with B, G, I, J or K, which mean nothing. Commit messages name s
 - [SN10a](SN10a.md): a sweep dropped a restored version at once, if its own batch replaced the restoration
 - [TR1](TR1.md): after a recovery and a rotation, only the retired administrators' invitations worked
 - [TR2](TR2.md): `project restore` brought back a stranger's project, and bound the name to it
+- [TR2a](TR2a.md): `project restore` accepted a private project's new name on the catalog's word
 - [TR3](TR3.md): with `project restore --as`, a name changed hands unnoticed
 - [TR4](TR4.md): an edited certificate proved a version that the named project never had
 - [TR5](TR5.md): a certificate gave away other files' labels and hashes
@@ -656,10 +778,13 @@ Older ids begin with B, G, I, J or K, which mean nothing. Commit messages name s
 - [XC2a](XC2a.md): a forked worker's write got 200 and was dropped, if its first attempt was lost
 - [XC2b](XC2b.md): a proxy's copy of pyarrow's first attempt applied twice
 - [XC3](XC3.md): under `nohup`, a watch and a mount ended when the terminal was lost
+- [XC4](XC4.md): `keel run` swallowed a SIGINT, and doubled a SIGTERM
 - [XC5](XC5.md): a stranger's silent connections made a primary exit, if its limit was 1,024 open files
 - [XC6](XC6.md): a resumed download trusted pages that were never written
+- [XC7](XC7.md): after a power cut on Btrfs, a sync undid a colleague's `chmod` for everyone
 - [XC8](XC8.md): a mount saved zeros in place of bytes that its journal's disk had dropped
 - [XC9](XC9.md): on Btrfs, `sync --delete` deleted a file that was never absent
+- [XC9a](XC9a.md): on Btrfs, `cp -r` missed a name that was replaced without pause
 - [XC10](XC10.md): `sync --delete` took another XFS disk for the same one
 - [XC11](XC11.md): a project's writer could overwrite a reader's files through `fs.get`
 - [XC12](XC12.md): a watch whose output went to `tee` skipped its last scan
@@ -673,5 +798,7 @@ Older ids begin with B, G, I, J or K, which mean nothing. Commit messages name s
 - [K49](K49.md): any listed server can fetch every project that is not private, which is a stated limit
 - [B7b](B7b.md): after a long outage, old versions stay past their limit, which is a stated limit
 - [K68](K68.md): two large runs ended with saved versions not read back
+- [FC31](FC31.md): a citation that counted a mount's lock cannot be exported again
+- [FC32](FC32.md): 30d0e7b7 calls a certificate with a list of chunks damaged
 - [JA6](JA6.md): a program that has a file open loses what it writes after a sync has replaced that file
 - [JA7](JA7.md): a first sync overwrites newer permissions
