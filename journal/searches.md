@@ -101,6 +101,7 @@ These leads were not shown when they were run: a crowd that uses up a server's d
 | commands and sync | FC28 to FC32 | 5 | 3 |
 | the servers | FS11 to FS13 | 3 | 0 |
 | recoveries | FR15 to FR21 | 7 | 2 |
+| the fixes of some of those, and of CO26 and CO33 | FT8 to FT13 | 6 | 3 |
 
 The fixes of CL10 and CL11 were taken back, and so were parts of those of CL22a, CL26a and FT5. Each had traded one bug for a worse one, or for a promise.
 
@@ -147,3 +148,14 @@ The same method, for the next fixes. Only the renames, and `tar` in one large fo
 | the peak: saves a second, and the primaries' cores | 4,647 and 9.2 | 4,645 and 9.5 |
 
 A file's rename in a mount has since gained two updates (FM10a), which nobody has measured.
+
+And for the third set. Only single saves are clearly slower, most likely by FC21's fresh read.
+
+| | 30d0e7b7 | ccd2d235 |
+|---|---|---|
+| ten of `keel cp FILE`, with the lab's distances | 1.78 s | 2.97 s |
+| 200 of those in the demo | 5.39 s | 5.90 s |
+| 300 puts and 300 gets through S3 in the demo | 2.68 and 4.80 s | 2.79 and 4.80 s |
+| `keel cp -r` of 10,000 files in the demo, up and down | 2.27 and 4.39 s | 2.37 and 4.46 s |
+| a mount: eight processes read 6,000 files | 2.16 s | 2.02 s |
+| `tar x`, `tar d` and `rm -r` of 3,000 | 4.22, 3.84 and 5.01 s | 4.21, 3.82 and 4.67 s |
