@@ -5,6 +5,7 @@ source "$KEEL_REPO/audit/bugs/demo.sh" || exit 2
 # With --control, no snapshot is taken.
 save() { echo "$1" | must keel cp - keel://demo/d/f; sleep 2; }
 must keel project set demo --keep-versions 1 --yes
+must aws --endpoint-url "$AWS_ENDPOINT_URL" s3api put-bucket-versioning --bucket demo --versioning-configuration Status=Enabled
 save one
 if $trigger; then must keel snapshot create demo paper; fi
 save two; moment=$(date -u +%FT%TZ); sleep 2; save three; save four

@@ -135,13 +135,13 @@ impl Stack<'_> {
 
     async fn next_version(&mut self) -> Result<Option<Version>> {
         while self.page.is_empty() && self.reached.count() > 1 {
-            let page = self.bucket.user.history(
-                self.key,
-                Some(self.reached),
-                self.page_size,
-                Recency::NEVER_BACKWARD,
-            );
-            (self.page, self.page_size) = (page.await?.value.into(), PAGE_ITEMS);
+            let (user, before) = (self.bucket.user, Some(self.reached));
+            let page = match self.shows_history {
+                // A tool would take a snapshot's version for those that have expired above it.
+                true => user.retained_history(self.key, before, self.page_size).await?,
+                false => user.history(self.key, before, self.page_size, Recency::NEVER_BACKWARD).await?.value,
+            };
+            (self.page, self.page_size) = (page.into(), PAGE_ITEMS);
             self.reached = self.page.back().map_or(VersionNumber(0), |oldest| oldest.number);
             // A snapshot may keep a restoration, besides the version that it stands for.
             self.page.retain(|version| !version.is_restoration());

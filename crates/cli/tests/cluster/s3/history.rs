@@ -50,3 +50,15 @@ fn a_listed_id_stays_with_its_version() {
     assert_eq!([by_id("DELETE", "null").0, gateway.status("HEAD /demo/a", &[], "")], [204, 404]);
     assert_eq!(by_id("GET", "3").1, "tuesday");
 }
+
+#[test]
+fn the_history_has_no_snapshots_version_below_one_that_has_expired() {
+    let cluster = Cluster::start();
+    let shell = Shell::new(&cluster);
+    shell.script(
+        "keel project set demo --keep-versions 1 --yes; echo 1 | keel cp - keel://demo/f; keel snapshot create demo s
+        for n in 2 3 4; do echo $n | keel cp - keel://demo/f; done",
+    );
+    let (_, page) = Gateway::start(&shell, "").ask("GET /demo?prefix=f&versions=", &[], "");
+    assert_eq!(elements(&page, "VersionId"), ["4", "3"]);
+}
