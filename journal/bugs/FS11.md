@@ -1,6 +1,6 @@
 # FS11: a nearly full survivor gave up a file's last readable version
 
-**State:** fixed
+**State:** open. The fix below passes in the simulator, but the find's script still shows the bug on real servers. Nobody has traced why.
 
 ## How it showed
 

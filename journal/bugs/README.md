@@ -49,6 +49,7 @@ Older ids begin with B, G, I, J or K, which mean nothing. Commit messages name s
 - [FM23](FM23.md): sites that take turns through a pipe get a conflict's copy at each turn
 - [FP13](FP13.md): a failed transaction drops what another thread saved with `open`
 - [FP20](FP20.md): `x/` still deletes or replaces the file `x`
+- [FS11](FS11.md): a nearly full survivor gave up a file's last readable version
 - [GW10a](GW10a.md): a key that looks like a `NextMarker` is taken for one
 - [JA3](JA3.md): in a reconciliation, a stolen ring can ask for anyone's revocation
 - [JA5](JA5.md): a change of rights that only the first ring has lost stays in the others
@@ -99,6 +100,7 @@ Older ids begin with B, G, I, J or K, which mean nothing. Commit messages name s
 - [FP17](FP17.md): clearing a list saves a part, under a text wrapper
 - [FP19](FP19.md): a worker's unsaved file passes with exit code 0 in Dask
 - [FT5](FT5.md): two sites that took turns got conflicts' copies
+- [FT8](FT8.md): a read at a time through S3 gave a snapshot's older bytes
 - [OP8b](OP8b.md): a server that an earlier release had added got a second id, and its ring never came back
 - [OP28](OP28.md): a recovery from a secondary's state dropped the backups' version of a file
 - [OP38](OP38.md): a revoked user came back as an owner, with her recovery key
@@ -576,7 +578,6 @@ Older ids begin with B, G, I, J or K, which mean nothing. Commit messages name s
 - [FS8](FS8.md): beside a full member, a ring saved nothing until a returning member had all content
 - [FS9](FS9.md): after a secondary's restart, an erased version stayed in its cache
 - [FS10](FS10.md): one unreadable file of one ring's map kept a primary out of all its rings
-- [FS11](FS11.md): a nearly full survivor gave up a file's last readable version
 - [FT1](FT1.md): `fs.put(".", folder)` saved one folder deeper
 - [FT2](FT2.md): a file that was committed in a transaction made it discard the others
 - [FT3](FT3.md): a sound worker failed its parent
