@@ -19,7 +19,7 @@ Each was judged by hand against the scripts of those bugs. A colleague saves at 
 
 The authors are the processes that have the file open for writing, or wrote the file that is renamed onto it. Any that is behind makes the copy. So does a renamer, or an ancestor with a lock, that has an old version of its own.
 
-At first the *newest* of all those counted, and a child's read counted for its ancestors. Both were wrong guesses, and lost saves ([FM21](bugs/FM21.md), [FM22](bugs/FM22.md)). A child's read now only voids its ancestors' last write. The table's third column holds only if nobody reads a turn's result ([FM23](bugs/FM23.md)).
+At first the *newest* of all those counted, and a child's read counted for its ancestors. Both were wrong guesses, and lost saves ([FM21](bugs/FM21.md), [FM22](bugs/FM22.md)). A child's read then only voided its ancestors' last write, and that lost saves too ([FT12](bugs/FT12.md)). It now counts for no ancestor. The table's third column holds only if nobody reads a turn's result ([FM23](bugs/FM23.md)).
 
 Letting a lock void every earlier read was weighed. A program that reads once, and locks only to save, would then replace a colleague's work. Process groups and sessions were weighed as authors: all of a script shares one, `grep` included.
 

@@ -36,9 +36,6 @@ pub struct Known {
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 enum Basis {
     OldWrite,
-    /// A process that it started has read the file, as in `n=$(cat f)`. That may as well have been `grep`, so it counts
-    /// as having none of its own.
-    ChildsRead,
     OldRead,
     Write,
     Read,
@@ -135,21 +132,16 @@ impl Known {
 
     /// Whether the next overwrite would replace bytes of another's that it is not based on.
     pub fn is_behind(&self) -> bool {
-        let own = |process: &Option<Process>| {
-            let user = self.users.iter().find(|user| user.process == *process)?;
-            user.basis.filter(|basis| *basis != Basis::ChildsRead)
-        };
+        let own = |process: &Option<Process>| self.users.iter().find(|user| user.process == *process)?.basis;
         let of_authors = self.authors().iter().map(|author| own(author).or(self.others));
         of_authors.chain(self.helpers.iter().map(own)).any(is_old) && !self.is_empty()
     }
 
     /// Returns whether that counts only once the file is read. `rsync` opens what it replaces, and reads none of it.
-    pub fn note_reader(&mut self, process: Option<Process>, ancestors: &[Process]) -> bool {
+    ///
+    /// It counts for none of the reader's ancestors: a shell's `n=$(cat f)` makes the same calls as an editor's `grep`.
+    pub fn note_reader(&mut self, process: Option<Process>) -> bool {
         let may_matter = self.is_contested() && !self.is_empty();
-        for ancestor in ancestors {
-            let user = self.user(Some(*ancestor));
-            user.on_read = user.on_read.max(Some(Basis::ChildsRead));
-        }
         let user = self.user(process);
         (user.on_read, user.has_opened) = (Some(Basis::Read), true);
         let must_read = may_matter && user.basis < Some(Basis::Write);
@@ -211,7 +203,6 @@ impl Known {
         self.change_all(|basis| match basis {
             Basis::Read | Basis::OldRead => Some(Basis::OldRead),
             Basis::Write | Basis::OldWrite => Some(Basis::OldWrite),
-            Basis::ChildsRead => None,
         });
         self.note_last_close();
     }

@@ -301,7 +301,9 @@ fn a_folders_sync_fails_after_a_conflict_until_that_is_dismissed_even_after_a_ki
 fn a_process_that_read_an_earlier_version_leaves_a_copy_whoever_has_read_the_later() {
     run(r#"
         keel mount -b keel://demo m; echo 0 > m/count
-        for turn in 1 2; do sync m; echo 5 | keel cp - keel://demo/count; n=$(cat m/count); echo $((n + 1)) > m/count; done
+        turn() { sync m; echo 5 | keel cp - keel://demo/count; n=$(cat m/count); echo $((n + 1)) > m/count; }
+        for _ in 1 2; do { flock 9; turn; flock -u 9; } 9> m/lock; done; test -z "$(find m -name '*conflict*')"
+        turn; test "$(cat m/*conflict*)" = 5; rm m/*conflict*
         read -r line < m/hello.txt || true; echo theirs | keel cp - keel://demo/hello.txt; grep -r theirs m
         echo mine > m/hello.txt; sync m; test "$(cat m/*conflict*)" = theirs
         exits 4 conflict keel unmount m"#);

@@ -83,7 +83,7 @@ fn another_program_that_has_the_file_open_does_not_stand_for_its_writer() {
 }
 
 #[test]
-fn a_childs_read_stands_for_a_shell_only_if_no_older_version_was_read_since_the_last_overwrite() {
+fn a_childs_read_does_not_stand_for_the_process_that_wrote_an_older_version() {
     with_seeds(20, async |store| {
         let (here, there, (shell, _)) =
             (Site::new(&store).await, Site::new(&store).await, editor_and_other());
@@ -96,7 +96,7 @@ fn a_childs_read_stands_for_a_shell_only_if_no_older_version_was_read_since_the_
         colleague_saves(&here, &there, "f").await;
         here.read_as("f", &[passing(), shell]).await.unwrap();
         overwrite(&here, "f", shell, "H").await;
-        assert_eq!(copies(&store), usize::from(is_copied_out));
+        assert_eq!(listing(&store), "f=H f.conflict=1T");
     });
 }
 

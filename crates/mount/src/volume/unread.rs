@@ -34,7 +34,7 @@ impl Volume {
             known.note_writer(process, is_alone);
         }
         turns.into_iter().for_each(|(holder, since)| known.note_turn(holder, since));
-        reads && known.note_reader(process, caller.get(1..).unwrap_or_default())
+        reads && known.note_reader(process)
     }
 
     /// Notes who is about to rename a file onto another. Those who wrote it are the authors, as in `sort f > t; mv t f`.
