@@ -18,7 +18,7 @@ use tokio::io::AsyncRead;
 use tokio_util::io::StreamReader;
 
 use crate::journal::{Attempt, Contents, Source, Token};
-use crate::remote::{Holder, Item, Label, Reader, Remote, Save, Stored, Uploaded, is_of_leases};
+use crate::remote::{Holder, Item, Label, Reader, Remote, SHARES, Save, Stored, Uploaded, is_of_leases};
 use crate::tree::folders_of;
 use crate::{Error, Result};
 
@@ -283,7 +283,8 @@ fn lease_of(path: &str) -> String {
 /// Leases lie in folders as their files do, so that a rename finds all those below one.
 fn folder_of_lease(path: &str) -> String {
     let part = |folder: &str| format!("{:016x}/", crc_fast::crc64_nvme(folder.as_bytes()));
-    format!("{LEASES}/{}", String::from_iter(folders_of(path).take(LEASE_DEPTH).map(part)))
+    let shares = folders_of(path).skip(LEASE_DEPTH).filter(|folder| folder.ends_with(SHARES));
+    format!("{LEASES}/{}", String::from_iter(folders_of(path).take(LEASE_DEPTH).chain(shares).map(part)))
 }
 
 fn holder_of(lease: &Version) -> Option<(Holder, Timestamp)> {
@@ -353,6 +354,14 @@ mod tests {
         for (text, replaces) in [("a-b-c", None), ("a-b-c-d", Some(VersionNumber(13)))] {
             let label = Label { token: Token(10), attempt: Attempt { run: 11, revision: 12 }, replaces };
             assert_eq!((parse_label(text.as_bytes()), &*label_text(label)), (Some(label), text));
+        }
+    }
+
+    #[test]
+    fn each_files_shares_have_a_folder_of_their_own_however_deep_it_lies() {
+        for folder in [0, LEASE_DEPTH, 400].map(|depth| "d/".repeat(depth)) {
+            let [one, other] = ["a", "b"].map(|name| folder_of_lease(&format!("{folder}{name}{SHARES}")));
+            assert!(one != other && one.starts_with(&folder_of_lease(&folder)) && one.len() < 900);
         }
     }
 

@@ -51,6 +51,9 @@ pub struct Label {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Holder(pub u64);
 
+/// Makes a file's path into the name of the folder of its shares. No path has it.
+pub const SHARES: &str = "\0/";
+
 /// No mount shows such a path.
 pub fn is_of_leases(path: &str) -> bool {
     path.split('/').next() == Some(LEASES)

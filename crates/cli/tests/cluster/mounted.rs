@@ -393,6 +393,16 @@ fn a_read_only_mounts_shared_lock_on_an_empty_file_keeps_a_writer_out() {
 }
 
 #[test]
+fn shared_locks_on_an_empty_file_let_each_other_in() {
+    run(r#"
+        keel project create vault --private; : | keel cp - keel://vault/lock
+        keel mount -b --read-only keel://vault ro; keel mount -b keel://vault m; keel mount -b keel://vault other
+        exits 9 failed flock -s ro/lock flock -sn m/lock flock --verbose -n -E 9 other/lock true
+        exits 9 failed flock other/lock flock --verbose -sn -E 9 ro/lock true
+        for folder in ro m other; do keel unmount $folder; done; test $(keel ls -r keel://vault) = lock"#);
+}
+
+#[test]
 fn a_read_only_mounts_exclusive_lock_keeps_other_sites_out_or_fails() {
     let cluster = Cluster::start();
     let (user, reader) = (Shell::new(&cluster), Shell::stranger(&cluster));

@@ -8,6 +8,7 @@ mod locks;
 mod model;
 mod overwrites;
 mod renames;
+mod shares;
 mod sharing;
 mod states;
 

@@ -7,6 +7,9 @@
 //! A folder's rename has the leases of both its names. It takes those and then looks for leases below, while a lock
 //! takes its own and then looks for those above. So one of the two sees the other. A file's rename does likewise, with
 //! the [lease for moving](for_moving) its old name.
+//!
+//! Mounts that lock a file together each have a [*share*](share_of), which is a lease under a name of their own. Shares
+//! and the file's lease are *rivals*: whoever has saved one then looks for the other.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -18,13 +21,13 @@ use rustix::io::Errno;
 use tokio::sync::{Mutex, Notify, OwnedMutexGuard};
 use tokio_util::task::AbortOnDropHandle;
 
-use super::Volume;
 use super::locks::ASK_EVERY;
 use super::names::RACES;
 use super::rename::WAIT_FOR_LOCKS;
+use super::{State, Volume};
 use crate::freshness::Need;
-use crate::remote::Holder;
-use crate::tree::{folder_of, folders_of};
+use crate::remote::{Holder, SHARES};
+use crate::tree::{Inode, folder_of, folders_of};
 use crate::{Error, Result};
 
 const LAPSES_AFTER_SECONDS: i64 = 60;
@@ -41,6 +44,8 @@ pub type Leases = BTreeMap<String, Arc<Mutex<Lease>>>;
 pub struct Lease {
     /// When the save that this mount holds it by was begun.
     renewed: Option<Duration>,
+    /// Whether nothing was found in its way, and it has been this mount's ever since.
+    is_checked: bool,
     /// Whether Keel may have it as this mount's.
     may_be_own: bool,
     next_try: Duration,
@@ -54,14 +59,20 @@ impl Volume {
     pub(super) async fn lease(&self, name: &str) -> Result<Option<OwnedMutexGuard<Lease>>> {
         let lease = self.state.lock().leases.entry(name.into()).or_default().clone();
         self.new_lease.notify_one();
+        // A mount that waits must save nothing, and must leave the mutex to whoever gives up its last try.
+        let is_new = lease.lock().await.renewed.is_none();
+        if is_new && self.has_rival(name).await? {
+            return Ok(None);
+        }
         let mut lease = lease.lock_owned().await;
-        if lease.renewed.is_none_or(|renewed| self.remote.now() > renewed + 2 * RENEW_EVERY) {
+        lease.is_checked &= lease.renewed.is_some_and(|it| self.remote.now() <= it + 2 * RENEW_EVERY);
+        if !lease.is_checked {
             if !self.save_lease(name, &mut lease).await? {
                 return Ok(None);
             }
             let catch_up = async {
-                let is_in_use = self.state.lock().leased().any(|(_, it)| it == name);
-                if !is_in_use && !is_for_moving(name) && self.is_being_moved(name).await? {
+                let is_in_use = self.in_use(&self.state.lock()).any(|(_, it)| it == name);
+                if !is_in_use && !is_for_moving(name) && self.must_give_way(name).await? {
                     return Ok(false);
                 }
                 self.freshness.reach(self.fresh_need()?).await?;
@@ -72,8 +83,67 @@ impl Volume {
                 return failed.map(|_| None);
             }
         }
-        (lease.last_used, lease.saving) = (self.remote.now(), None);
+        (lease.is_checked, lease.last_used, lease.saving) = (true, self.remote.now(), None);
         Ok(Some(lease))
+    }
+
+    /// The name of a file's lease, or of this mount's share.
+    pub(super) fn lease_name(&self, file: &str, is_shared: bool) -> String {
+        self.settings.holder.filter(|_| is_shared).map_or_else(|| file.into(), |own| share_of(file, own))
+    }
+
+    /// The files that keep a lease or a share, with its name.
+    fn in_use(&self, state: &State) -> impl Iterator<Item = (Inode, String)> {
+        state.leased().map(|(inode, file)| (inode, self.lease_name(file, state.locked[&inode].is_shared)))
+    }
+
+    /// For a lease that has just been saved. If two rivals see each other, the share outwaits the other.
+    async fn must_give_way(&self, name: &str) -> Result<bool> {
+        let patient_until = self.remote.now() + WAIT_FOR_LOCKS;
+        while !self.end_lapsed_rivals(name).await? {
+            if name == file_of(name) || self.remote.now() >= patient_until {
+                return Ok(true);
+            }
+            tokio::time::sleep(ASK_EVERY).await;
+        }
+        self.is_being_moved(file_of(name)).await
+    }
+
+    async fn rivals_of(&self, name: &str) -> Result<Vec<String>> {
+        if name.ends_with('/') || is_for_moving(name) {
+            return Ok(Vec::new());
+        } else if name != file_of(name) {
+            return Ok(vec![file_of(name).into()]);
+        }
+        let shares = self.remote.leases_below(&format!("{name}{SHARES}")).await?;
+        Ok(Vec::from_iter(shares.into_iter().map(|(holder, _)| share_of(name, holder))))
+    }
+
+    pub(super) async fn has_rival(&self, name: &str) -> Result<bool> {
+        for rival in self.rivals_of(name).await? {
+            if self.holder_of(&rival).await?.1.is_some_and(|holder| Some(holder) != self.settings.holder) {
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    }
+
+    /// Returns whether no other mount has a rival left. One that has lapsed is removed, or its holder could renew it.
+    async fn end_lapsed_rivals(&self, name: &str) -> Result<bool> {
+        for rival in self.rivals_of(name).await? {
+            let ended = match self.holder_of(&rival).await? {
+                (_, Some(holder)) if Some(holder) != self.settings.holder => return Ok(false),
+                (number, None) if self.is_last_saved_elsewhere(&rival).await? => {
+                    self.remote.set_lease(&rival, number, None).await
+                }
+                _ => Ok(()),
+            };
+            match ended {
+                Err(Error::Conflict) => return Ok(false),
+                ended => ended?,
+            }
+        }
+        Ok(true)
     }
 
     /// As [`Self::lease`], but it outwaits a rename that is itself waiting for a lock, and will fail.
@@ -84,10 +154,11 @@ impl Volume {
             if lease.is_some()
                 || self.remote.now() >= patient_until
                 || self.is_last_saved_elsewhere(name).await?
+                || self.has_rival(name).await?
             {
                 return Ok(lease);
             }
-            while self.remote.now() < patient_until && self.is_being_moved(name).await? {
+            while self.remote.now() < patient_until && self.is_being_moved(file_of(name)).await? {
                 tokio::time::sleep(ASK_EVERY).await;
             }
         }
@@ -179,7 +250,7 @@ impl Volume {
     /// Whether another mount has the lease of this file, or one below this folder. It needs a round just before.
     pub(super) async fn has_anothers_lease(&self, path: &str) -> Result<bool> {
         if !path.ends_with('/') {
-            return self.is_leased_elsewhere(path).await;
+            return Ok(self.is_leased_elsewhere(path).await? || self.has_rival(path).await?);
         }
         self.reach_leases(self.usual_need()?).await?;
         let (now, leases) = (self.freshness.last_round().seconds, self.remote.leases_below(path).await?);
@@ -218,7 +289,7 @@ impl Volume {
         for left in (0..RACES).rev() {
             let (began, (number, holder)) = (self.remote.now(), self.holder_of(name).await?);
             if holder != Some(own) {
-                lease.renewed = None;
+                (lease.renewed, lease.is_checked) = (None, false);
                 self.lose_locks(name);
             }
             if holder.is_some_and(|holder| holder != own) {
@@ -237,7 +308,8 @@ impl Volume {
 
     fn lose_locks(&self, name: &str) {
         let mut state = self.state.lock();
-        for inode in Vec::from_iter(state.leased().filter(|(_, it)| *it == name).map(|(inode, _)| inode)) {
+        for inode in Vec::from_iter(self.in_use(&state).filter(|(_, it)| it == name).map(|(inode, _)| inode))
+        {
             state.locked.entry(inode).and_modify(|file| file.is_lost = true);
         }
     }
@@ -282,7 +354,7 @@ impl Volume {
             }
             tokio::time::sleep(TICK).await;
             let mut state = self.state.lock();
-            let in_use = BTreeSet::from_iter(state.leased().map(|(_, name)| name.to_owned()));
+            let in_use = BTreeSet::from_iter(self.in_use(&state).map(|(_, name)| name));
             state.leases.retain(|name, lease| {
                 let is_awaited = Arc::strong_count(lease) > 1;
                 let Ok(lease) = lease.clone().try_lock_owned() else { return true };
@@ -311,7 +383,7 @@ impl Volume {
         let mut result = match saved {
             // A file that Keel refuses may stay pending for good. Only the locked one keeps the lease then.
             Some(Err(error @ Error::Unavailable(_))) => Err(error),
-            Some(Err(error)) if self.state.lock().pending.saves().has(&name) => Err(error),
+            Some(Err(error)) if self.state.lock().pending.saves().has(file_of(&name)) => Err(error),
             Some(_) => self.remove_lease(&name, &mut lease).await,
             None if lease.saving.is_none() && now >= lease.last_used + 2 * TICK => {
                 let saving = tokio::spawn(self.clone().save_what_was_guarded(name.clone()));
@@ -332,7 +404,7 @@ impl Volume {
         let tokens = {
             let state = self.state.lock();
             let others = state.closed_changes().chain(state.pending.removals().below(""));
-            Vec::from_iter(others.map(|(_, token)| token).chain(state.pending.saves().at(&name)))
+            Vec::from_iter(others.map(|(_, token)| token).chain(state.pending.saves().at(file_of(&name))))
         };
         self.flush(tokens).await.or_else(Error::unless_conflict)
     }
@@ -346,4 +418,13 @@ fn for_moving(path: &str) -> String {
 
 fn is_for_moving(name: &str) -> bool {
     name.starts_with('\0')
+}
+
+fn share_of(file: &str, Holder(holder): Holder) -> String {
+    format!("{file}{SHARES}{holder:x}")
+}
+
+/// The file of a share. Any other name stays.
+fn file_of(name: &str) -> &str {
+    name.split_once(SHARES).map_or(name, |(file, _)| file)
 }

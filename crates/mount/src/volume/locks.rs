@@ -2,8 +2,11 @@
 //!
 //! An exclusive lock needs the [lease](super::leases) of its file's name. A shared lock needs only that no other mount
 //! has it: its holder's file never changes, since another's save makes a new inode. But a lock on an empty file can only
-//! guard something else, so it needs the lease even if it is shared. So does a lock on an SQLite database in WAL mode,
-//! whose holder writes to the log beside it.
+//! guard something else, so a shared one needs a share. Two shared locks need the lease itself:
+//!
+//! - One on an SQLite database in WAL mode, whose holder writes to the log beside it.
+//! - One of `fcntl` on an empty file that is open for writing. It can be made exclusive without ending, and two sites
+//!   that both tried would wait for each other for good.
 //!
 //! No lock is given on bytes that another's save has replaced.
 
@@ -11,7 +14,6 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::time::Duration;
 
-use futures_util::future::OptionFuture;
 use rustix::io::Errno;
 use tokio_util::sync::CancellationToken;
 
@@ -41,6 +43,8 @@ pub struct LockedFile {
     /// Whether it keeps the lease of its name. It does so until its last lock is gone, even if that is shared: SQLite
     /// shows by such a lock that its log is in use.
     pub is_leased: bool,
+    /// Whether that is only a share.
+    pub is_shared: bool,
     pub leased_at: Duration,
     /// Whether that lease has lapsed, so that another site may have had the lock too.
     pub is_lost: bool,
@@ -92,7 +96,7 @@ impl Volume {
         self.change_locks(inode, |table| table.clear(&range));
     }
 
-    /// A lock that excludes this one. Another mount's is given as an exclusive one of all the bytes, by no process.
+    /// A lock that excludes this one. Another mount's is given as one of all the bytes, by no process.
     pub async fn test_lock(&self, inode: Inode, lock: Lock) -> Result<Option<Lock>> {
         let name = {
             let state = self.state.lock();
@@ -101,13 +105,16 @@ impl Volume {
             }
             state
                 .lock_name(inode)
-                .filter(|_| !self.is_fixed() && !state.has_lease(inode) && !state.is_unknown_elsewhere(inode))
+                .filter(|_| {
+                    !self.is_fixed() && !state.has_sole_lease(inode) && !state.is_unknown_elsewhere(inode)
+                })
                 .map(str::to_owned)
         };
+        let Some(name) = name else { return Ok(None) };
+        let is_exclusive = self.is_leased_elsewhere(&name).await.map_err(no_lock)?;
         let is_anothers =
-            OptionFuture::from(name.as_deref().map(|name| self.is_leased_elsewhere(name))).await;
-        let theirs = Lock { pid: 0, is_exclusive: true, first: 0, last: i64::MAX as u64, ..lock };
-        Ok(is_anothers.transpose().map_err(no_lock)?.unwrap_or_default().then_some(theirs))
+            is_exclusive || (lock.is_exclusive && self.has_rival(&name).await.map_err(no_lock)?);
+        Ok(is_anothers.then_some(Lock { pid: 0, is_exclusive, first: 0, last: i64::MAX as u64, ..lock }))
     }
 
     /// A process has closed a descriptor, which ends all its locks of `fcntl` on that file.
@@ -127,21 +134,24 @@ impl Volume {
 
     async fn try_lock(&self, inode: Inode, lock: Lock) -> Result<bool> {
         let guards_a_log = !lock.is_exclusive && self.is_of_sqlite_with_a_log(inode, &lock).await?;
-        let (name, needs_lease) = {
+        let (name, needs_lease, shares) = {
             let state = self.state.lock();
             let is_empty = state.stat(inode)?.size == 0;
             let needs_lease = lock.is_exclusive || is_empty || guards_a_log;
+            let may_grow = !lock.is_flock && state.tree.node(inode)?.writers > 0;
+            let shares = !(lock.is_exclusive || guards_a_log || (is_empty && may_grow));
+            let is_covered = if shares { state.has_lease(inode) } else { state.has_sole_lease(inode) };
             let file = state.locked.get(&inode);
             let has_lock = file.is_some_and(|it| it.table.locks().iter().any(|it| it.handle == lock.handle));
-            let is_local =
-                state.has_lease(inode) || (!needs_lease && (has_lock || state.is_unknown_elsewhere(inode)));
+            let is_local = is_covered || (!needs_lease && (has_lock || state.is_unknown_elsewhere(inode)));
             state.require_lease_kept(inode)?;
-            (state.lock_name(inode).filter(|_| !is_local && !self.is_fixed()).map(str::to_owned), needs_lease)
+            let name = state.lock_name(inode).filter(|_| !is_local && !self.is_fixed());
+            (name.map(str::to_owned), needs_lease, shares)
         };
         let mut lease = None;
         if let Some(name) = &name {
             if needs_lease {
-                lease = self.lease_for_a_lock(name).await?;
+                lease = self.lease_for_a_lock(&self.lease_name(name, shares)).await?;
             }
             if lease.is_none() && (needs_lease || self.is_leased_elsewhere(name).await?) {
                 return Ok(false);
@@ -163,6 +173,7 @@ impl Volume {
         let file = state.locked.entry(inode).or_default();
         file.table.add(lock);
         if lease.is_some() {
+            file.is_shared = shares && (file.is_shared || !file.is_leased);
             (file.is_leased, file.leased_at) = (true, self.remote.now());
         }
         if !lock.is_exclusive {
@@ -272,7 +283,7 @@ impl State {
         Some(node.lost_path.as_ref().unwrap_or(&node.path))
     }
 
-    /// The files that keep a lease, with its name.
+    /// The files that keep a lease or a share, with their names.
     pub(super) fn leased(&self) -> impl Iterator<Item = (Inode, &str)> {
         let inodes = self.locked.keys().copied().filter(|inode| self.has_lease(*inode));
         inodes.filter_map(|inode| Some((inode, self.lock_name(inode)?)))
@@ -308,6 +319,10 @@ impl State {
 
     fn has_lease(&self, inode: Inode) -> bool {
         self.locked.get(&inode).is_some_and(|file| file.is_leased && !file.is_lost)
+    }
+
+    pub(super) fn has_sole_lease(&self, inode: Inode) -> bool {
+        self.has_lease(inode) && !self.locked[&inode].is_shared
     }
 
     fn is_unknown_elsewhere(&self, inode: Inode) -> bool {

@@ -243,7 +243,9 @@ impl Volume {
             state
                 .leased()
                 .filter(is_moved)
-                .map(|(_, name)| rename.path_for(name))
+                .map(|(inode, name)| {
+                    Ok(self.lease_name(&rename.path_for(name)?, state.locked[&inode].is_shared))
+                })
                 .collect::<Result<BTreeSet<_>>>()?
         };
         let leases = try_join_all(names.iter().map(|name| self.lease(name))).await?;
