@@ -1,9 +1,27 @@
 # FT8: a read at a time through S3 gave a snapshot's older bytes
 
-**State:** narrowed
+**State:** fixed
 
-A model found it, trying to break [CO33](CO33.md)'s fix. That fix lists the versions that only a snapshot keeps. If a later one has expired, `rclone --s3-version-at` takes the snapshot's in its place.
+## How it showed
 
-The history of a project without versioning leaves those out again. `the_history_has_no_snapshots_version_below_one_that_has_expired`, in `cli/tests/cluster/s3/history.rs`, shows that.
+A model found it, trying to break [CO33](CO33.md)'s fix. The right version had expired, and `rclone --s3-version-at` gave an older one that a snapshot kept.
 
-A bucket with versioning still lists them, so that deleting the version above brings one back. It should do so only if nothing has expired between the two, which the ring does not record.
+## Cause
+
+That fix lists the versions that only a snapshot keeps. A tool takes each listed version to have been current until the next that is listed.
+
+## Fix
+
+A listing has such a version only if it has the one with the very next number. That is one rule, with versioning and without. A rollback, and a read by id, still find every kept version.
+
+## Cost
+
+The ring does not record whether a missing version expired or was erased. So a snapshot's version is also unlisted below one that was erased, though deleting all above it makes it current.
+
+## Tests
+
+`s3::history::the_history_has_no_snapshots_version_below_one_that_has_expired` in `cli/tests/cluster`. Planted: `s3-lists-a-pinned-version-across-a-gap`.
+
+## What else was weighed
+
+The first fix left all such versions out, but only without versioning. To do so everywhere would bring SN3a back whole.

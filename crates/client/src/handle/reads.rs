@@ -162,7 +162,8 @@ impl User {
         }
     }
 
-    async fn history_and_pins(
+    /// As [`Self::history`], with the numbers of those versions that only snapshots keep.
+    pub async fn history_and_pins(
         &self,
         key: &Key,
         before: Option<VersionNumber>,

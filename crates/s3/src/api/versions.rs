@@ -90,8 +90,7 @@ impl Page {
         latest: Version,
         after: Option<VersionId>,
     ) -> Result<()> {
-        let mut stack = bucket.stack(key, &latest, after);
-        stack.shows_history = self.shows_history;
+        let mut stack = bucket.stack(key, &latest, after).for_listing(self.shows_history);
         while let Some(object) = stack.next().await?
             && self.take_room(&key.path, Some(object.id))
         {

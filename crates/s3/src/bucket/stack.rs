@@ -50,7 +50,9 @@ pub struct Stack<'a> {
     reached: VersionNumber,
     page_size: u32,
     /// Whether the versions that S3 would have dropped are shown too. See [`Bucket::shows_history`].
-    pub shows_history: bool,
+    shows_history: bool,
+    /// In a listing, the oldest version so far that it has not left out.
+    listed: Option<VersionNumber>,
 }
 
 impl Object {
@@ -116,6 +118,12 @@ impl FromStr for VersionId {
 }
 
 impl Stack<'_> {
+    /// A listing has a version that only a snapshot keeps only if it has the very next one too. A tool that reads at a
+    /// time would otherwise take it for those that have expired above it.
+    pub fn for_listing(self, shows_history: bool) -> Self {
+        Self { shows_history, listed: Some(self.reached), ..self }
+    }
+
     pub async fn next(&mut self) -> Result<Option<Object>> {
         while let Some(version) = self.next_version().await? {
             if self.shows_history {
@@ -136,15 +144,18 @@ impl Stack<'_> {
     async fn next_version(&mut self) -> Result<Option<Version>> {
         while self.page.is_empty() && self.reached.count() > 1 {
             let (user, before) = (self.bucket.user, Some(self.reached));
-            let page = match self.shows_history {
-                // A tool would take a snapshot's version for those that have expired above it.
-                true => user.retained_history(self.key, before, self.page_size).await?,
-                false => user.history(self.key, before, self.page_size, Recency::NEVER_BACKWARD).await?.value,
-            };
-            (self.page, self.page_size) = (page.into(), PAGE_ITEMS);
+            let (page, pinned) =
+                user.history_and_pins(self.key, before, self.page_size, Recency::NEVER_BACKWARD).await?;
+            (self.page, self.page_size) = (page.value.into(), PAGE_ITEMS);
             self.reached = self.page.back().map_or(VersionNumber(0), |oldest| oldest.number);
             // A snapshot may keep a restoration, besides the version that it stands for.
             self.page.retain(|version| !version.is_restoration());
+            let Some(listed) = &mut self.listed else { continue };
+            self.page.retain(|&Version { number, .. }| {
+                let stays = !pinned.contains(&number) || number.count() + 1 == listed.count();
+                *listed = if stays { number } else { *listed };
+                stays
+            });
         }
         Ok(self.page.pop_front())
     }
@@ -166,6 +177,7 @@ impl<'a> Bucket<'a> {
             reached,
             page_size: FIRST_PAGE,
             shows_history: false,
+            listed: None,
         }
     }
 

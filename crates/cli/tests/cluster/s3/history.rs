@@ -55,10 +55,22 @@ fn a_listed_id_stays_with_its_version() {
 fn the_history_has_no_snapshots_version_below_one_that_has_expired() {
     let cluster = Cluster::start();
     let shell = Shell::new(&cluster);
-    shell.script(
-        "keel project set demo --keep-versions 1 --yes; echo 1 | keel cp - keel://demo/f; keel snapshot create demo s
-        for n in 2 3 4; do echo $n | keel cp - keel://demo/f; done",
-    );
-    let (_, page) = Gateway::start(&shell, "").ask("GET /demo?prefix=f&versions=", &[], "");
-    assert_eq!(elements(&page, "VersionId"), ["4", "3"]);
+    let gateway = Gateway::start(&shell, "");
+    let ids = |query: String| {
+        elements(&gateway.ask(&format!("GET /demo?{query}&versions="), &[], "").1, "VersionId").join(" ")
+    };
+    shell.run("project set demo --keep-versions 1 --yes");
+    for name in ["plain", "versioned"] {
+        shell.script(&format!(
+            "save() {{ for file; do echo $((n += 1)) | keel cp - keel://demo/{name}/$file; done; }}
+            save gap whole; keel snapshot create demo {name}-1; save gap whole; keel snapshot create demo {name}-2
+            save gap gap gap whole whole"
+        ));
+        assert_eq!(ids(format!("prefix={name}%2Fgap")), "5 4");
+        assert_eq!(ids(format!("key-marker={name}%2Fgap&prefix={name}%2Fgap&version-id-marker=4")), "");
+        assert_eq!(ids(format!("prefix={name}%2Fwhole")), "4 3 2 1");
+        assert_eq!(ids(format!("key-marker={name}%2Fwhole&prefix={name}%2Fwhole&version-id-marker=2")), "1");
+        let enabled = "<VersioningConfiguration><Status>Enabled</Status></VersioningConfiguration>";
+        assert_eq!(gateway.status("PUT /demo?versioning=", &[], enabled), 200);
+    }
 }
