@@ -26,6 +26,8 @@ const WITHOUT_ID: [u32; 9] =
 type Uuid = [u8; 17];
 const GET_UUID: Opcode = opcode::read::<Uuid>(0x15, 0);
 
+const LOWER_HALF: u64 = u32::MAX as u64;
+
 #[derive(Clone, Default)]
 pub struct Disks {
     folders: BTreeMap<String, Place>,
@@ -97,18 +99,26 @@ impl Disks {
         mount.flatten()
     }
 
-    /// The mount that has this name, or would have it. `None` in Keel.
+    /// The mount that has this name, or would have it. `None` in Keel. If nothing is bound there, the lower half tells
+    /// which folder the top is.
     pub fn of(&self, name: &str) -> Option<u64> {
-        let Place { disk, bound, .. } = self.places(name).last()?;
-        Some(disk.id ^ bound.unwrap_or_default())
+        let (top, Place { disk, bound, .. }) = (self.places(name).next()?, self.places(name).last()?);
+        Some(disk.id ^ bound.unwrap_or(top.inode & LOWER_HALF))
     }
 
-    /// Whether this name is where [`Self::of`] once found it. A folder that was bound may now be there by itself.
+    /// Whether this name is where [`Self::of`] once found it. A folder that was bound may now be there by itself, and a
+    /// top that was there by itself may now be bound.
     pub fn is_at(&self, name: &str, recorded: u64) -> bool {
-        let Some(Place { disk, .. }) = self.places(name).last() else { return false };
+        let Some((top, Place { disk, bound, .. })) = self.places(name).next().zip(self.places(name).last())
+        else {
+            return false;
+        };
+        let inode = disk.id ^ recorded;
         [disk.id, disk.id_without_uuid].contains(&recorded)
-            || self.places(name).any(|place| disk.id ^ place.inode == recorded)
-            || self.above.iter().any(|inode| disk.id ^ inode == recorded)
+            || inode <= LOWER_HALF && bound.is_none()
+            || inode == top.inode & LOWER_HALF && bound == top.bound
+            || self.places(name).any(|place| place.inode == inode)
+            || self.above.contains(&inode)
     }
 
     fn places(&self, name: &str) -> impl Iterator<Item = Place> {
@@ -127,12 +137,11 @@ impl Disk {
     }
 }
 
-/// A folder's inode, mixed with its time of birth if the disk keeps that. A new folder may get a removed one's number.
+/// A hash of a folder's inode, and of its time of birth if the disk keeps that. A new folder may get a removed one's number.
 fn inode_of(folder: &OwnedFd, stat: &Stat) -> u64 {
     let found = rustix::fs::statx(folder, "", AtFlags::EMPTY_PATH, StatxFlags::BTIME).ok();
     let born = found.filter(|it| it.stx_mask & StatxFlags::BTIME.bits() != 0).map(|it| it.stx_btime);
-    let mixed = born.and_then(|it| id_of(&keel_proof::encode(&(stat.st_ino, it.tv_sec, it.tv_nsec))));
-    mixed.unwrap_or(stat.st_ino)
+    id_of(&keel_proof::encode(&(stat.st_ino, born.map(|it| (it.tv_sec, it.tv_nsec))))).unwrap_or_default()
 }
 
 fn is_mounted(folder: &OwnedFd) -> bool {

@@ -290,3 +290,14 @@ fn a_new_folder_with_a_removed_ones_inode_is_another_mount() {
          job 22; exits 4 'another disk' keel sync out keel://demo/out",
     );
 }
+
+#[test]
+fn a_folder_that_is_bound_over_a_synced_one_replaces_nothing() {
+    with_own_mounts(
+        "mkdir -p out/sub job/sub; echo host > out/sub/f; echo container > job/sub/f; save() { keel sync out keel://demo/out; }
+         save
+         for part in . sub; do mount --bind job/$part out/$part; exits 4 'another disk' save; umount out/$part; done
+         mount --bind out out; echo more >> out/sub/f; save; umount out; echo more >> out/sub/f; save
+         rm -r out; mkdir -p out/sub; echo rebuilt > out/sub/f; save",
+    );
+}
