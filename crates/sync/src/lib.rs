@@ -46,7 +46,7 @@ pub use exclude::{Excludes, Exclusions};
 pub use jobs::run_jobs;
 pub use likeness::Lack;
 pub use listing::{Listing, Unstorable};
-pub use local::{Expect, Kept, LinkRule, LocalPath, OutwardLink, UntrustedLink, sync_folder};
+pub use local::{Expect, Kept, LinkRule, LocalPath, OutwardLink, UntrustedLink, inherit_acl, sync_folder};
 pub use pair::{Change, Options, Pair, Plan, Report, Round, Side, Step, Watch};
 pub use stored::{Session, Stored};
 pub use upload::{Source, upload};

@@ -87,6 +87,7 @@ fn replace(path: &Path, text: &str, mode: u32, old: Option<fs::Metadata>) -> Res
         tempfile::Builder::new().permissions(fs::Permissions::from_mode(mode)).tempfile_in(folder)?;
     if let Some(old) = old {
         _ = fchown(&draft, None, Some(old.gid())).and(fchown(&draft, Some(old.uid()), None));
+        keel_sync::inherit_acl(&path, draft.as_file())?;
         draft.as_file().set_permissions(old.permissions())?;
     }
     draft.write_all(text.as_bytes())?;

@@ -1,5 +1,6 @@
 //! All that reads or changes a folder on this machine.
 
+mod acl;
 mod disks;
 mod expect;
 mod kept;
@@ -12,6 +13,7 @@ mod walk;
 mod write;
 mod writers;
 
+pub use acl::inherit_acl;
 pub(crate) use disks::Disks;
 pub use expect::{Expect, Fate};
 pub use kept::Kept;

@@ -43,6 +43,9 @@ impl LocalPath {
     pub(crate) fn publish(&self, draft: Draft, attributes: Attributes, expect: Expect) -> Result<LocalEntry> {
         let rename = || {
             let mode = attributes.mode.or_else(|| inherit(&draft));
+            if mode != attributes.mode {
+                super::inherit_acl(&self.to_path(), draft.file())?;
+            }
             apply(draft.file(), Attributes { mode, ..attributes })?;
             let written = self.entry_of(draft.file())?;
             self.target(draft.folder(), draft.name()).replace(draft.hidden(), expect)?;

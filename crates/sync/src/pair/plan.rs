@@ -210,6 +210,13 @@ impl Plan {
 
     async fn compare(&mut self, judge: &Judge<'_>, mut source: Listing, mut destination: Listing) {
         let mut old = std::mem::take(&mut destination.entries);
+        // Keel lists no folder that has only excluded files, but such a one is still in a file's way.
+        for folder in destination.excluded.names.iter().flat_map(|name| folders_above(name)) {
+            let file = folder.strip_suffix('/');
+            if file.is_some_and(|file| source.entries.contains_key(file) && !old.contains_key(file)) {
+                old.entry(folder.into()).or_insert(Entry::Implied);
+            }
+        }
         let strays = old.extract_if(.., |name, _| !source.entries.contains_key(name)).collect();
         let mut blocked = self.add_removals(judge, strays, &source, &destination).await;
         for unreadable in

@@ -256,3 +256,13 @@ fn no_restore_move_or_copy_of_a_folder_gives_a_file_and_a_folder_one_name() {
     shell.run("mv keel://demo/hello.txt keel://demo/hello.txt/in");
     assert_eq!(shell.run("ls -r keel://demo"), "hello.txt/in\nw/other\nw/results/run\n");
 }
+
+#[test]
+fn neither_two_sources_nor_an_exclusion_gives_a_file_and_a_folder_one_name() {
+    let cluster = Cluster::start();
+    let shell = Shell::new(&cluster);
+    shell.script("mkdir -p a b/build; echo 1 | tee a/build > b/build/run.log; keel cp b/build/run.log keel://demo/w/build/");
+    shell.fails("sync --exclude run.log a keel://demo/w", 4, "the source has a file of that name");
+    shell.fails("cp -r a b keel://demo/new/", 2, "a file and a folder would both be copied to build");
+    assert!(!shell.run("ls -r keel://demo").lines().any(|name| name == "w/build" || name.starts_with("new")));
+}

@@ -84,3 +84,24 @@ fn an_export_keeps_the_old_files_permissions_and_follows_a_link() {
          test -L link; test $(stat -c %a cert) = 664; keel certificate check cert",
     );
 }
+
+#[test]
+fn a_file_that_keeps_its_permissions_keeps_its_acl() {
+    let cluster = Cluster::start();
+    let (shell, folder, name) =
+        (Shell::new(&cluster), tempfile::tempdir().unwrap(), "system.posix_acl_access");
+    // The owner and user 1234 may write, and the group may do nothing.
+    let entries =
+        [(1u32, 6u32, u32::MAX), (2, 6, 1234), (4, 0, u32::MAX), (16, 6, u32::MAX), (32, 0, u32::MAX)];
+    let words =
+        [2].into_iter().chain(entries.into_iter().flat_map(|(tag, rights, id)| [tag | rights << 16, id]));
+    let (acl, file) = (Vec::from_iter(words.flat_map(u32::to_le_bytes)), folder.path().join("old"));
+    for command in ["certificate export", "cp"] {
+        std::fs::write(&file, "").unwrap();
+        rustix::fs::setxattr(&file, name, &acl, rustix::fs::XattrFlags::empty()).unwrap();
+        shell.run(&format!("{command} keel://demo/hello.txt {}", file.display()));
+        let mut found = vec![0; acl.len()];
+        rustix::fs::getxattr(&file, name, &mut found[..]).unwrap();
+        assert_eq!(found, acl);
+    }
+}

@@ -85,6 +85,11 @@ impl Plan {
         for source in &args.sources {
             sources.gather(user_ctx, args, &excludes, source, &mut named).await?;
         }
+        let is_both =
+            |name: &&String| args.sources.len() > 1 && sources.folders.contains_key(&format!("{name}/"));
+        if let (Some(name), Place::Keel(_)) = (sources.files.keys().find(is_both), &args.destination) {
+            return usage(format!("a file and a folder would both be copied to {}", printable(name)));
+        }
         let mut to_folder = names_a_folder(&args.destination)? || !sources.folders.is_empty();
         if let Place::Keel(to) = &args.destination {
             args.consent.to_save(user_ctx, args.sources_in_keel(), to).await?;
