@@ -14,7 +14,7 @@ A folder took a marker only if its number was higher.
 
 ## Fix
 
-It takes that of any read which began after it took the last. The mounted folder's own marker is read only when the feed names it, so it keeps a lost mode until the next mount.
+It takes that of any read which began after it took the last. The mounted folder itself was [MT24a](MT24a.md).
 
 ## Cost
 

@@ -5,6 +5,9 @@ use keel_proof::Metadata;
 /// The folder at the top of a project that holds them.
 pub const LEASES: &str = ".keel-locks";
 
+/// A lease counts for this long after its last save, by its ring's clock.
+pub const LEASE_SECONDS: u64 = 60;
+
 /// The label of all that a mount saves.
 pub const MOUNT_LABEL: &str = "keel.mount";
 

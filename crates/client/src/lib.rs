@@ -36,7 +36,7 @@ pub use handle::{AddedKeys, KeyHolders, LeftBehind, Lister, MissedRings, Survivo
 pub use handle::{Applied, Client, Draft, File, Page, Paging, Pick, Staged, User, WHOLE, moves_that_fit};
 pub use handle::{Changed, Feed};
 pub use handle::{ListedSnapshot, Publication, TakenSnapshot, name_at, split_name};
-pub use leases::{LEASES, MOUNT_LABEL, is_lease, is_named_like_a_lease};
+pub use leases::{LEASE_SECONDS, LEASES, MOUNT_LABEL, is_lease, is_named_like_a_lease};
 pub use private::{Fingerprint, Holder, PrivacyError, Role};
 pub use profile::{HOME_VARIABLE, Profile};
 pub use text::{are_twins, is_plain_path, printable, tidy_name};

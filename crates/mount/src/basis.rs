@@ -187,6 +187,11 @@ impl Known {
         user.basis.take_if(|basis| *basis == Basis::OldWrite && user.last_overwrite < Some(since));
     }
 
+    /// This writer is known to take no bytes from other programs. Only a basis of its own can be old.
+    pub fn note_fresh_start(&mut self, writer: Option<Process>) {
+        self.user(writer).basis.get_or_insert(Basis::Write);
+    }
+
     pub fn note_overwrite(&mut self, now: Duration) {
         for author in [self.authors(), &self.helpers].concat() {
             let user = self.user(author);

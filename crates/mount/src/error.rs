@@ -6,6 +6,9 @@ use rustix::io::Errno;
 
 pub type Result<T> = std::result::Result<T, Error>;
 
+/// Marks the refusal of a user who has yet to accept that a recovery dropped what she saw. Programs get `EIO`.
+pub(crate) const LOSS: Errno = Errno::NOTRECOVERABLE;
+
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum Error {
     /// An ordinary answer of a file system, such as "no such file".
@@ -34,9 +37,9 @@ impl Error {
 
     pub(crate) fn errno(&self) -> Errno {
         match self {
+            Self::Refused(LOSS, _) | Self::Unavailable(_) => Errno::IO,
             Self::Posix(errno) | Self::Refused(errno, _) => *errno,
             Self::Conflict => Errno::STALE,
-            Self::Unavailable(_) => Errno::IO,
         }
     }
 }
@@ -58,6 +61,7 @@ impl From<keel::Error> for Error {
             Unavailable | OutcomeUnknown => return Self::Unavailable(error.to_string()),
             Denied => Errno::ACCESS,
             Quota => Errno::DQUOT,
+            _ if matches!(error.as_raw(), keel::exact::Cause::Rewound { .. }) => LOSS,
             _ => Errno::IO,
         };
         Self::Refused(errno, error.to_string())

@@ -25,6 +25,10 @@ pub fn has_ended(process: Process) -> bool {
     test_kill_process(process) == Err(Errno::SRCH)
 }
 
+pub fn is_git(process: Process) -> bool {
+    std::fs::read(format!("/proc/{}/comm", process.as_raw_pid())).is_ok_and(|name| name == b"git\n")
+}
+
 fn status(thread: u32, field: &[u8]) -> Option<Process> {
     let file = File::open(format!("/proc/{thread}/status")).ok()?;
     let mut lines = BufReader::new(file).split(b'\n').map_while(Result::ok);

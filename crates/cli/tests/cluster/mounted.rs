@@ -7,6 +7,7 @@ use rustix::process::{Signal, kill_process};
 
 use crate::harness::{Cluster, RING, eventually, pid_in, succeeds};
 use crate::projects::Shell;
+use crate::s3::Gateway;
 use crate::site_by_site::Installation;
 
 /// `exits CODE TEXT COMMAND...` checks how a command fails. `start ADDRESS FOLDER` mounts, and sets `$pid`.
@@ -361,6 +362,21 @@ fn an_overwrite_leaves_a_copy_unless_its_own_author_has_read_the_colleagues_vers
 }
 
 #[test]
+fn git_leaves_no_copy_of_another_sites_last_message_and_any_other_program_does() {
+    run(r#"
+        git() { command git -c user.name=x -c user.email=x@example.org "$@"; }; export GIT_EDITOR='sed -i 1s/^/edited/'
+        git init -q origin; git -C origin commit -q --allow-empty -m first
+        keel mount -b keel://demo a; keel mount -b keel://demo b; git clone -q --no-local origin a/g; sync a
+        for site in a b a b; do
+          echo $site >> $site/g/f; git -C $site/g add f; git -C $site/g commit -qem $site; git -C $site/g pull -q; sync $site
+        done
+        test -z "$(find a -name '*.conflict*')"
+        cp a/g/.git/COMMIT_EDITMSG old; git -C b/g commit -q --allow-empty -m theirs; sync b
+        cp old a/g/.git/COMMIT_EDITMSG; grep theirs a/g/.git/COMMIT_EDITMSG.conflict*
+        keel unmount b; exits 4 conflict keel unmount a"#);
+}
+
+#[test]
 fn a_journal_on_a_disk_without_locks_has_one_mount_at_a_time_and_outlives_a_kill() {
     run(r#"
         echo '#include <errno.h>
@@ -432,6 +448,23 @@ fn a_lock_is_no_part_of_a_citation_or_a_download_and_no_publication_ends_it() {
 }
 
 #[test]
+fn s3_lists_no_lock_that_is_held_and_no_move_of_the_project_takes_it_along() {
+    let cluster = Cluster::start();
+    let shell = Shell::new(&cluster);
+    let gateway = Gateway::start(&shell, "");
+    let script = r#"
+        keel project create other; keel mount -b keel://demo m; exec 3< m/hello.txt; flock 3; touch locked
+        soon test -s listed; grep hello.txt listed; test -z "$(grep keel-locks listed)"
+        keel mv -r keel://demo keel://other; test "$(keel ls -r keel://other)" = hello.txt
+        keel ls -r keel://demo | grep keel-locks; exec 3<&-; keel unmount m"#;
+    std::thread::scope(|scope| {
+        scope.spawn(|| run_in(&shell, script));
+        eventually("the file is locked", || shell.path("locked").exists());
+        shell.write("listed", gateway.ask("GET /demo?list-type=2", &[], "").1);
+    });
+}
+
+#[test]
 fn the_copy_of_a_colleagues_version_keeps_its_labels() {
     run(r#"
         keel mount -b keel://demo m; cat m/hello.txt; echo theirs | keel cp --metadata sample=S12 - keel://demo/hello.txt
@@ -441,6 +474,26 @@ fn the_copy_of_a_colleagues_version_keeps_its_labels() {
 
 #[test]
 fn an_append_to_a_version_that_a_restore_has_dropped_is_refused_with_its_cause() {
+    run_through_a_restore(
+        r#"
+        keel() { "$0" "$@"; }; echo lost | keel cp - keel://p/log; keel mount -b keel://p m; exec 3>> m/log
+        touch opened; soon test -e recovered; keel accept-loss; ls m; echo more >&3; exec 3>&-
+        exits 1 'a recovery that dropped it' keel unmount m; keel pending --copy-to out; grep -r more out"#,
+    );
+}
+
+#[test]
+fn syncing_and_unmounting_fail_while_a_dropped_save_is_not_accepted() {
+    run_through_a_restore(
+        r#"
+        keel() { "$0" "$@"; }; keel mount -b keel://p m; keel mount -b keel://p other; echo lost > m/f; sync m
+        touch opened; soon test -e recovered; sleep 1; exits 1 Input/output sync m; exits 4 accept-loss keel unmount m
+        keel accept-loss; sync other; keel unmount other"#,
+    );
+}
+
+/// Once the script has made `opened`, a restore drops all that it has saved. Then there is a file `recovered`.
+fn run_through_a_restore(script: &str) {
     let mut cluster = Installation::running();
     succeeds(&mut cluster.order(&["invite", "una"]));
     succeeds(&mut cluster.keel("una", &["login", "una.invite"]));
@@ -455,10 +508,6 @@ fn an_append_to_a_version_that_a_restore_has_dropped_is_refused_with_its_cause()
     };
     while_stopped(&mut cluster, "cp -a $0 $0.backup");
     cluster.await_all_well();
-    let script = r#"
-        keel() { "$0" "$@"; }; echo lost | keel cp - keel://p/log; keel mount -b keel://p m; exec 3>> m/log
-        touch opened; soon test -e recovered; keel accept-loss; ls m; echo more >&3; exec 3>&-
-        exits 1 'a recovery that dropped it' keel unmount m; keel pending --copy-to out; grep -r more out"#;
     let (una, mut mount) = (cluster.keel("una", &[]), Command::new("unshare"));
     mount.args(["--mount", "--pid", "--fork", "--mount-proc", "bash", "-exc", &format!("{PRELUDE}{script}")]);
     mount.arg(una.get_program()).current_dir(cluster.path(""));

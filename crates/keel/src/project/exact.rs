@@ -7,8 +7,8 @@ use std::ops::Range;
 
 use futures_util::future::try_join_all;
 use futures_util::{StreamExt, TryStreamExt, stream};
-use keel_client::{Error as Cause, Feed, Kind, Lister, Pick, Recency, Staged, Survivors, origin_of};
-pub use keel_client::{LEASES, MOUNT_LABEL};
+pub use keel_client::{Error as Cause, LEASE_SECONDS, LEASES, MOUNT_LABEL};
+use keel_client::{Feed, Kind, Lister, Pick, Recency, Staged, Survivors, origin_of};
 use keel_proof::content::CHUNK_BYTES;
 pub use keel_proof::content::{CONTENT_BYTES, Content};
 use keel_proof::{Condition, Hash, Key, Metadata, Move, Right, Version, VersionNumber};

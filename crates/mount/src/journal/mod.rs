@@ -99,6 +99,11 @@ pub enum Notice {
         "{path}: saved, perhaps for the second time: someone may have moved or removed it while the mount was stopped"
     )]
     MaybeSavedAgain { path: String },
+    #[error(
+        "a recovery or a restore has dropped saves, and this mount's may be among them; keep your own copies, and run \
+         `keel accept-loss` to see what is left"
+    )]
+    MaybeDropped,
 }
 
 impl About {

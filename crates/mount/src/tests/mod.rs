@@ -63,7 +63,7 @@ impl Site {
     async fn with(store: &Shared<Store>, recency: Recency) -> Self {
         // A folder's name must not come from the seed, which other tests share.
         let journal = std::thread::spawn(|| tempfile::tempdir().unwrap()).join().unwrap();
-        Self::start(store.clone(), recency, Arc::new(journal), Shared::default()).await
+        Self::start(store.clone(), recency, Arc::new(journal), Shared::default(), "").await
     }
 
     async fn start(
@@ -71,12 +71,13 @@ impl Site {
         recency: Recency,
         journal: Arc<TempDir>,
         notices: Shared<Vec<Notice>>,
+        top: &str,
     ) -> Self {
         let (fake, told) = (Arc::new(Fake::new(store)), notices.clone());
         let tell = Box::new(move |notice| told.lock().push(notice));
         let holder = Some(Holder(crc_fast::crc64_nvme(journal.path().as_os_str().as_encoded_bytes())));
         let settings =
-            Settings { top: String::new(), recency, trusts_links: false, is_writable: true, holder, tell };
+            Settings { top: top.into(), recency, trusts_links: false, is_writable: true, holder, tell };
         let (volume, tasks) = Volume::start(fake.clone(), journal.path(), settings).await.unwrap();
         Self { volume, tasks, fake, journal, notices }
     }
@@ -96,9 +97,13 @@ impl Site {
     }
 
     async fn restart(&mut self) {
+        self.restart_at("").await;
+    }
+
+    async fn restart_at(&mut self, top: &str) {
         self.kill();
         let (store, journal, notices) = (self.fake.store.clone(), self.journal.clone(), self.notices.clone());
-        *self = Self::start(store, Recency::WithinASecond, journal, notices).await;
+        *self = Self::start(store, Recency::WithinASecond, journal, notices, top).await;
     }
 
     /// Saves all that is pending, and lets every lost update arrive.

@@ -214,6 +214,25 @@ fn a_folder_shows_its_earlier_mode_once_a_recovery_has_dropped_the_later() {
 }
 
 #[test]
+fn the_mounted_folder_shows_its_earlier_mode_once_a_recovery_has_dropped_the_later() {
+    with_seeds(10, async |store| {
+        let mut site = Site::new(&store).await;
+        site.mkdir("d").await.unwrap();
+        site.settle().await;
+        site.restart_at("d/").await;
+        let private = crate::volume::Description { mode: Some(0o700), ..Default::default() };
+        site.volume.describe(ROOT, private).unwrap();
+        site.settle().await;
+        assert_eq!(site.volume.stat_anew(ROOT).await.unwrap().attributes.mode, Some(0o700));
+        store.lock().files.get_mut("d/").unwrap().pop();
+        // The feed loses track, as it does at a recovery.
+        (0..9).for_each(|name| store.lock().copy("d/", 1, &format!("d/{name}/")));
+        pass(2000).await;
+        assert_eq!(site.volume.stat_anew(ROOT).await.unwrap().attributes.mode, Some(0o755));
+    });
+}
+
+#[test]
 fn a_folder_with_a_path_that_no_disk_can_hold_is_not_empty() {
     with_seeds(20, async |store| {
         let mut site = Site::new(&store).await;

@@ -5,6 +5,7 @@ use keel::exact::News;
 use super::{Stat, State, Volume};
 use crate::Result;
 use crate::freshness::Need;
+use crate::remote::Stored;
 use crate::tree::{Inode, ROOT, is_a_name, name_of};
 
 impl Volume {
@@ -42,18 +43,30 @@ impl Volume {
 
     /// No lookup reads the marker of the mounted folder itself.
     async fn renew_top(&self) -> Result<()> {
-        let is_newer = |state: &State, number| {
-            state
-                .tree
-                .node(ROOT)
-                .is_ok_and(|top| top.token.is_none() && number > top.stored.map(|it| it.number))
-        };
-        if Some(self.state.lock()).is_some_and(|state| is_newer(&state, state.top_marker)) {
-            let marker = self.remote.find(&self.settings.top).await?.and_then(|item| item.stored);
-            let mut state = self.state.lock();
-            if is_newer(&state, marker.map(|marker| marker.number)) {
-                state.tree.node_mut(ROOT)?.take_marker(marker);
+        let number = |stored: Option<Stored>| stored.map(|it| it.number);
+        let (proved, before, announced) = {
+            let (proved, state) = (self.freshness.proved(), self.state.lock());
+            let top = state.tree.node(ROOT)?;
+            let may_differ = state.top_marker > number(top.stored) || state.top_read.is_untracked(proved);
+            if !may_differ || top.token.is_some() || top.path.is_empty() {
+                return Ok(());
             }
+            (proved, top.stored, state.top_marker)
+        };
+        let marker = self.remote.find(&self.settings.top).await?.and_then(|item| item.stored);
+        let mut state = self.state.lock();
+        let top = state.tree.node_mut(ROOT)?;
+        if top.token.is_some() {
+            return Ok(());
+        }
+        // A recovery may take a marker back to an earlier version.
+        let is_newest = top.stored == before || number(marker) > number(top.stored);
+        if is_newest {
+            if number(marker) != number(top.stored) {
+                top.take_marker(marker);
+            }
+            state.top_read = state.top_read.and(proved);
+            state.top_marker.take_if(|it| Some(*it) == announced);
         }
         Ok(())
     }

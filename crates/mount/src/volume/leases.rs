@@ -30,7 +30,7 @@ use crate::remote::{Holder, SHARES};
 use crate::tree::{Inode, folder_of, folders_of};
 use crate::{Error, Result};
 
-const LAPSES_AFTER_SECONDS: i64 = 60;
+const LAPSES_AFTER_SECONDS: i64 = keel::exact::LEASE_SECONDS as i64;
 const RENEW_EVERY: Duration = Duration::from_secs(15);
 /// A lease is kept for two of these after its last lock, so that a run of transactions takes it once.
 const TICK: Duration = Duration::from_millis(50);

@@ -39,7 +39,7 @@ use tokio::sync::{Notify, RwLock};
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::basis::Bases;
-use crate::freshness::Freshness;
+use crate::freshness::{Freshness, Stamp};
 use crate::journal::{Change, Failures, Log, Move, Notice, Spool};
 use crate::lock_table::Lock;
 use crate::pending::Pending;
@@ -117,6 +117,8 @@ struct State {
     leases: leases::Leases,
     /// The latest marker of the mounted folder that the feed has shown.
     top_marker: Option<VersionNumber>,
+    /// When that marker was last read.
+    top_read: Stamp,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -140,6 +142,7 @@ impl Volume {
         settings: Settings,
     ) -> Result<(Arc<Self>, Tasks)> {
         let freshness = Freshness::start(remote.clone()).await?;
+        let top_read = freshness.proved();
         let marker = if settings.top.is_empty() { None } else { remote.find(&settings.top).await? };
         let tree = Tree::new(Node::of_stored(settings.top.clone(), marker.and_then(|item| item.stored)));
         let spool = Spool::open(journal)?;
@@ -163,6 +166,7 @@ impl Volume {
             awaited_locks: Vec::new(),
             leases,
             top_marker,
+            top_read,
         });
         let (spool, run, (sweeping, naming, work, thawed, unlocked, new_lease, early_uploads)) =
             (Mutex::new(spool), fastrand::u64(..), Default::default());

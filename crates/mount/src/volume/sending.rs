@@ -11,7 +11,7 @@ use tokio_util::sync::CancellationToken;
 use tokio_util::task::AbortOnDropHandle;
 
 use super::{State, Volume};
-use crate::journal::{Attempt, Change, Contents, Event, Token};
+use crate::journal::{Attempt, Change, Contents, Event, Notice, Token};
 use crate::pending::{Pending, Waiter};
 use crate::remote::{Label, Save, Stored, Uploaded};
 use crate::{Error, Result};
@@ -92,6 +92,9 @@ impl Volume {
         }
         self.sweep();
         self.sync_log().await?;
+        if self.require_no_loss().await.is_err() {
+            (self.settings.tell)(Notice::MaybeDropped);
+        }
         self.remove_leases().await;
         self.state.lock().failures.end_all();
         Ok(())

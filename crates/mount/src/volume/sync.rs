@@ -1,13 +1,18 @@
 //! `fsync`: its success outlives a power cut, and it reports each failure, even one that was over before it began.
 
 use std::io;
+use std::time::Duration;
 
 use keel::Kind;
 
 use super::{State, Volume};
+use crate::error::LOSS;
 use crate::journal::{Change, Token};
 use crate::tree::{Inode, ROOT, Standing};
 use crate::{Error, Result};
+
+/// An outage is no loss, and holds up a call that has nothing to save for only this long.
+const ASK_FOR_LOSSES: Duration = Duration::from_secs(3);
 
 impl Volume {
     /// Returns once Keel has certified all that has been done to a file, or to anything in or below a folder. It fails
@@ -22,12 +27,16 @@ impl Volume {
                 Vec::from_iter(node.token)
             }
         };
+        let rests_on_earlier_saves = tokens.is_empty() || self.stat(inode)?.attributes.kind == Kind::Folder;
         let flushed = self.flush(tokens).await;
         if matches!(flushed, Ok(()) | Err(Error::Conflict)) {
             if self.stat(inode)?.attributes.kind == Kind::Folder {
                 self.finish_moves(&self.path(inode)?).await?;
             }
             self.sync_log().await?;
+            if rests_on_earlier_saves {
+                self.require_no_loss().await?;
+            }
             self.state.lock().require_lease_kept(inode)?;
             let State { tree, failures, .. } = &mut *self.state.lock();
             let node = tree.node(inode)?;
@@ -39,6 +48,18 @@ impl Volume {
             failure.map_or(Ok(()), Err)?;
         }
         flushed
+    }
+
+    /// Fails while a recovery may have dropped this mount's saves, and the user has not accepted that.
+    pub(super) async fn require_no_loss(&self) -> Result<()> {
+        if !self.is_writable() {
+            return Ok(());
+        }
+        let round = async { self.freshness.reach(self.usual_need()?).await };
+        match tokio::time::timeout(ASK_FOR_LOSSES, round).await {
+            Ok(loss @ Err(Error::Refused(LOSS, _))) => loss,
+            _ => Ok(()),
+        }
     }
 
     /// Returns once no power cut can bring back a change that has ended.

@@ -7,8 +7,8 @@ use super::{State, Volume};
 use crate::Result;
 use crate::basis::Known;
 use crate::journal::{Change, Event, Notice, Token};
-use crate::process::Process;
-use crate::tree::Inode;
+use crate::process::{Process, is_git};
+use crate::tree::{Inode, name_of};
 
 impl Volume {
     /// Whether it matters which processes started one that opens this file.
@@ -31,7 +31,11 @@ impl Volume {
             Some((it, own.map(|(file, _)| state.locked[&file].leased_at).max()?))
         }));
         let is_alone = state.tree.node(inode).is_ok_and(|node| node.writers <= 1);
+        let is_scratch = state.tree.node(inode).is_ok_and(|node| is_scratch_of_git(&node.path));
         let Some(known) = state.known(inode) else { return false };
+        if writes && is_scratch && process.is_some_and(is_git) {
+            known.note_fresh_start(process);
+        }
         if writes {
             known.note_writer(process, is_alone);
         }
@@ -84,4 +88,9 @@ impl State {
     pub(super) fn is_behind(&mut self, inode: Inode) -> bool {
         self.known(inode).is_some_and(|known| known.is_behind())
     }
+}
+
+/// Git's manual says that the next commit, or the next fetch, overwrites these, whoever made the last.
+fn is_scratch_of_git(path: &str) -> bool {
+    matches!(name_of(path), "COMMIT_EDITMSG" | "FETCH_HEAD") && path.contains(".git/")
 }

@@ -3,7 +3,7 @@
 use anyhow::{Context, Result};
 use futures_util::stream::FuturesOrdered;
 use futures_util::{StreamExt, TryStreamExt, stream};
-use keel_client::{Certified, Error, Pick, Recency};
+use keel_client::{Certified, Error, Pick, Recency, is_lease};
 use keel_proof::{Condition, Hash, Key, Move, Outcome, VersionNumber};
 use keel_sync::Entry;
 
@@ -173,7 +173,8 @@ async fn pairs(
             let to = destination.join(file.address.name_in(source));
             (file, to)
         };
-        return Ok(user_ctx.files_in(source).await?.into_iter().map(with_target).collect());
+        let files = user_ctx.files_in(source).await?.into_iter();
+        return Ok(files.filter(|it| !is_lease(&it.address.path, &it.metadata)).map(with_target).collect());
     }
     let to = if destination.is_folder() { destination.join(source.file_name()) } else { destination.clone() };
     if source.is_folder() {
