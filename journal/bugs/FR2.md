@@ -18,7 +18,7 @@ Keeping the rest in the packs would need pins that outlast a restart, and a comm
 
 ## Cost
 
-The bytes of an expired version that does not fit are only in the backups, as all were before the fix of OP28.
+The bytes of an expired version that did not fit were only in the backups, until [FS11](FS11.md) was fixed.
 
 ## Tests
 

@@ -2,17 +2,22 @@
 //! for this thread.
 
 use std::io;
-use std::sync::mpsc::Receiver;
+use std::sync::mpsc::{Receiver, RecvTimeoutError};
+use std::time::Duration;
 
 use keel_machine::{Part, Snapshot, Ticket};
 use keel_proof::{RingId, Role};
 
 use crate::checkpoint::Checkpointer;
 use crate::chunks::Packed;
+use crate::set_aside::Waiting;
 use crate::{Completion, Shared};
 
 /// A pack writer blocks once this many chores are waiting. At peak load, that takes minutes.
 pub const CHORES: usize = 256;
+
+/// How often an idle thread looks whether there is room for what waits to be set aside.
+const IDLE: Duration = Duration::from_secs(3);
 
 pub enum Chore {
     /// Add a synced stretch of a pack to the index.
@@ -26,12 +31,23 @@ pub enum Chore {
 }
 
 /// Runs until every pack writer has stopped.
-pub fn run(shared: &Shared, mut checkpointer: Checkpointer, chores: Receiver<Chore>) -> io::Result<()> {
-    for chore in chores {
+pub fn run(
+    shared: &Shared,
+    mut checkpointer: Checkpointer,
+    mut waiting: Waiting,
+    chores: Receiver<Chore>,
+) -> io::Result<()> {
+    loop {
+        waiting.go_on(shared);
+        let chore = match chores.recv_timeout(IDLE) {
+            Ok(chore) => chore,
+            Err(RecvTimeoutError::Timeout) => continue,
+            Err(RecvTimeoutError::Disconnected) => return Ok(()),
+        };
         match chore {
             Chore::Index(packed) => shared.kept.index(packed)?,
             Chore::Abandon(ring) => checkpointer.abandon(ring)?,
-            Chore::SetAside(dropped) => crate::set_aside::store(shared, &dropped)?,
+            Chore::SetAside(dropped) => crate::set_aside::store(shared, &dropped, &mut waiting)?,
             Chore::Checkpoint(part, ticket, snapshots) => {
                 checkpointer.store(&snapshots, part == Part::Consensus || shared.role == Role::Secondary)?;
                 (shared.report)(Completion::Checkpointed(part, ticket));
@@ -39,5 +55,4 @@ pub fn run(shared: &Shared, mut checkpointer: Checkpointer, chores: Receiver<Cho
             }
         }
     }
-    Ok(())
 }

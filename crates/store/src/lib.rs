@@ -323,7 +323,8 @@ impl Store {
             }
             Ok(())
         })?;
-        self.spawn("store-index".into(), |shared| background::run(shared, checkpointer, chores))
+        let waiting = set_aside::Waiting::open(&self.shared)?;
+        self.spawn("store-index".into(), |shared| background::run(shared, checkpointer, waiting, chores))
     }
 
     fn start_pack_writer(

@@ -7,8 +7,11 @@
 //! set-aside/ring-R-before-epoch-E-T/HASH.chunk     one chunk of a content that is private, could not be joined, or has lost its name
 //! set-aside/ring-R-before-epoch-E-T/HASH.private   a private version, from which a member can decrypt those chunks
 //! set-aside/ring-R-before-epoch-E-T/PROJECT.keys   a private project's keys, wrapped for its members
+//! set-aside/ring-R-before-epoch-E-T/waiting-for-room   what is still in the packs, since it did not fit
 //! copied-out/DIGEST                                 an empty file for each dropped state that needs no further copy
 //! ```
+
+mod waiting;
 
 use std::collections::HashSet;
 use std::fs::{self, File};
@@ -23,6 +26,9 @@ use keel_proof::{Blob, Document, Hash, Key, ProjectId, RingId, SealedKeys, Seale
 
 use crate::device;
 use crate::shared::Shared;
+use waiting::LeftOut;
+
+pub use waiting::Waiting;
 
 const FOLDER: &str = "set-aside";
 
@@ -31,14 +37,18 @@ const COPIED_OUT: &str = "copied-out";
 
 const LIST: &str = "versions.tsv";
 const LABELS: &str = "labels.tsv";
+const NO_ROOM: &str = "no room for ";
 
 /// How many chunks are listed at once.
 const PAGE: usize = 1024;
 
 /// The pins of a copy are not its ring's, which the other parts release as they please, nor those of another copy.
 pub fn pins_of(dropped: &Dropped) -> (RingId, Time) {
-    let bits = *dropped.digest().0.first_chunk().expect("a hash has eight bytes");
-    (RingId(u64::from_le_bytes(bits)), Time(0))
+    (holder(dropped.digest()), Time(0))
+}
+
+fn holder(name: Hash) -> RingId {
+    RingId(u64::from_le_bytes(*name.0.first_chunk().expect("a hash has eight bytes")))
 }
 
 pub fn count(data: &Path) -> u32 {
@@ -46,10 +56,10 @@ pub fn count(data: &Path) -> u32 {
 }
 
 /// An error stops the server, whose log still leads to this state. So no copy is lost to a full disk.
-pub fn store(shared: &Shared, dropped: &Dropped) -> io::Result<()> {
+pub fn store(shared: &Shared, dropped: &Dropped, waiting: &mut Waiting) -> io::Result<()> {
     let marks = shared.folder.join(COPIED_OUT);
     let mark = marks.join(dropped.digest().to_string());
-    if !mark.try_exists()? && copy_out(shared, dropped)? {
+    if !mark.try_exists()? && copy_out(shared, dropped, waiting)? {
         fs::create_dir_all(marks).and_then(|()| File::create(mark))?;
     }
     shared.kept.with_pins(|pins| pins.release(pins_of(dropped).0, Time(u64::MAX)));
@@ -57,7 +67,7 @@ pub fn store(shared: &Shared, dropped: &Dropped) -> io::Result<()> {
 }
 
 /// Copies the versions that no folder of this ring lists yet into a new folder. Returns false if the state is damaged.
-fn copy_out(shared: &Shared, dropped: &Dropped) -> io::Result<bool> {
+fn copy_out(shared: &Shared, dropped: &Dropped, waiting: &mut Waiting) -> io::Result<bool> {
     let (all, of_ring) = (shared.folder.join(FOLDER), format!("ring-{}-before-", dropped.ring));
     let name = format!("{of_ring}epoch-{}-{:016x}", dropped.by, dropped.term.0);
     let (mut done, mut nth) = (all.join(&name), 1);
@@ -76,7 +86,7 @@ fn copy_out(shared: &Shared, dropped: &Dropped) -> io::Result<bool> {
     // Every restored member copies its expired versions at once, and a ring cannot do without them all.
     let spared = dropped.has_expired().then(|| room(&draft) / 2);
     let began = Instant::now();
-    let mut private = HashSet::new();
+    let (mut private, mut left_out) = (HashSet::new(), LeftOut::new(&draft)?);
     for version in dropped.versions() {
         let Ok((key, version)) = version else {
             shared.nodes.check_reads_since(began)?;
@@ -88,7 +98,7 @@ fn copy_out(shared: &Shared, dropped: &Dropped) -> io::Result<bool> {
         if !listed.contains(&Hash::of_bytes(line.as_bytes())) {
             let content = version
                 .content
-                .map(|content| copy(shared, &draft, key.project, content, spared))
+                .map(|content| copy_or_leave(shared, &draft, key.project, content, spared, &mut left_out))
                 .transpose()?;
             // Versions with the same content may have other labels.
             let sealed = (content.is_some() && key.project.is_private())
@@ -108,9 +118,9 @@ fn copy_out(shared: &Shared, dropped: &Dropped) -> io::Result<bool> {
         }
     }
     if dropped.is_unlisted || !is_whole && nth == 1 {
-        let (copied, left_out) = copy_unlisted(shared, &draft, dropped)?;
-        writeln!(list, "{copied} chunks of unknown versions, and no room for {left_out} more")?;
-        has_news |= copied + left_out > 0;
+        let (copied, left) = copy_unlisted(shared, &draft, dropped, &mut left_out)?;
+        writeln!(list, "{copied} chunks of unknown versions, and {NO_ROOM}{left} more")?;
+        has_news |= copied + left > 0;
     }
     for project in private {
         is_whole &= copy_keys(shared, &draft, dropped, project)?;
@@ -125,27 +135,28 @@ fn copy_out(shared: &Shared, dropped: &Dropped) -> io::Result<bool> {
     }
     shared.device.sync(&list)?;
     shared.device.sync(&labels)?;
+    left_out.sync(shared)?;
     shared.device.sync_folder(&draft)?;
     fs::rename(&draft, &done)?;
+    waiting.add(shared, &done)?;
     shared.device.sync_folder(&all)?;
     shared.device.sync_folder(&shared.folder).map(|()| is_whole)
 }
 
 /// Copies the range's chunks that no readable version has, since any may be of a dropped save. They may be a whole ring's, so
 /// they get half of the room. Returns how many it copied, and how many it left out.
-fn copy_unlisted(shared: &Shared, folder: &Path, dropped: &Dropped) -> io::Result<(u64, u64)> {
+fn copy_unlisted(
+    shared: &Shared,
+    folder: &Path,
+    dropped: &Dropped,
+    left_out: &mut LeftOut,
+) -> io::Result<(u64, u64)> {
     let (mut listed, mut visited) = (HashSet::new(), Visited::default());
     for (key, version) in dropped.all_versions().flatten() {
         let Some(content) = version.content else { continue };
-        let mut chunks = DistinctWalk::new(key.project, content).map_err(io::Error::other)?;
-        while let Some((id, size)) = chunks.need(&mut visited) {
-            listed.insert(id);
-            if size.is_none() && read(shared, &id)?.is_none_or(|index| chunks.open(&index).is_err()) {
-                chunks.skip();
-            }
-        }
+        listed.extend(chunks_of(shared, key.project, content, &mut visited)?);
     }
-    let (spared, mut copied, mut left_out) = (room(folder) / 2, 0, 0);
+    let (spared, mut copied, mut left) = (room(folder) / 2, 0, 0);
     let first = ChunkId { project: dropped.range.start.project, hash: Hash::default() };
     let pages = successors(Some(shared.kept_after(Some(first), PAGE)), |page| {
         page.last().map(|(last, _)| shared.kept_after(Some(*last), PAGE))
@@ -153,13 +164,31 @@ fn copy_unlisted(shared: &Shared, folder: &Path, dropped: &Dropped) -> io::Resul
     let in_range = pages.flatten().take_while(|(id, _)| dropped.range.meets(id.project));
     for (id, kept) in in_range.filter(|(id, _)| !listed.contains(id)) {
         if kept.size > room(folder).saturating_sub(spared) {
-            left_out += 1;
+            left_out.chunk(id, kept.size)?;
+            left += 1;
         } else if let Some(bytes) = read(shared, &id)? {
             write_chunk(shared, folder, &id, &bytes)?;
             copied += 1;
         }
     }
-    Ok((copied, left_out))
+    Ok((copied, left))
+}
+
+/// A content's chunks, but for those below an index that this disk lacks, or that has been visited.
+fn chunks_of(
+    shared: &Shared,
+    project: ProjectId,
+    content: Content,
+    visited: &mut Visited,
+) -> io::Result<Vec<ChunkId>> {
+    let (mut chunks, mut all) = (DistinctWalk::new(project, content).map_err(io::Error::other)?, Vec::new());
+    while let Some((id, size)) = chunks.need(visited) {
+        all.push(id);
+        if size.is_none() && read(shared, &id)?.is_none_or(|index| chunks.open(&index).is_err()) {
+            chunks.skip();
+        }
+    }
+    Ok(all)
 }
 
 fn write_chunk(shared: &Shared, folder: &Path, id: &ChunkId, bytes: &[u8]) -> io::Result<()> {
@@ -208,17 +237,23 @@ fn room(folder: &Path) -> u64 {
 }
 
 /// Returns what the list says of this content. It is left out if less room than `spared` would remain.
-fn copy(
+fn copy_or_leave(
     shared: &Shared,
     folder: &Path,
     project: ProjectId,
     content: Content,
     spared: Option<u64>,
+    left_out: &mut LeftOut,
 ) -> io::Result<String> {
-    let name = content.root.to_string();
     if spared.is_some_and(|spared| content.size > room(folder).saturating_sub(spared)) {
-        return Ok(format!("no room for {name}"));
+        return left_out.content(shared, project, content);
     }
+    copy(shared, folder, project, content)
+}
+
+/// Returns what the list says of this content.
+fn copy(shared: &Shared, folder: &Path, project: ProjectId, content: Content) -> io::Result<String> {
+    let name = content.root.to_string();
     // A few chunks can describe terabytes.
     let fits = shared.space().is_none_or(|space| content.size <= space.room() / 2);
     // Each chunk of a private content is sealed by itself, so joining them would lose where each ends.
@@ -284,9 +319,54 @@ mod tests {
         let (content, chunks) = keel_proof::content::split(Blob::from(vec![7; 1000]));
         shared.queue_chunk(ChunkId { project, hash: content.root }, &chunks[0].bytes);
         device::SPACE.set(Some(Space { free: 12_000, total: 100_000 }));
-        let said = [Some(1001), Some(1000), None]
-            .map(|spared| copy(&shared, folder.path(), project, content, spared).unwrap());
+        let mut left_out = LeftOut::new(folder.path()).unwrap();
+        let said = [Some(1001), Some(1000), None].map(|spared| {
+            copy_or_leave(&shared, folder.path(), project, content, spared, &mut left_out).unwrap()
+        });
         let name = content.root.to_string();
         assert_eq!(said, [format!("no room for {name}"), name.clone(), name]);
+    }
+
+    #[test]
+    fn what_had_no_room_is_pinned_at_a_start_until_it_is_copied_or_its_folder_is_deleted() {
+        for is_deleted in [false, true] {
+            let (data, project) = (tempfile::tempdir().unwrap(), ProjectId(1));
+            let shared = Shared::open(data.path(), &Config::new(Role::Primary), &[], Box::new(drop)).unwrap();
+            let bytes = Blob::from(Vec::from_iter((0..1_000_000u32).flat_map(u32::to_le_bytes)));
+            let (content, mut chunks) = keel_proof::content::split(bytes.clone());
+            let (loose, more) = keel_proof::content::split(Blob::from(vec![7; 10]));
+            chunks.extend(more);
+            let id = |hash| ChunkId { project, hash };
+            chunks.iter().for_each(|it| shared.queue_chunk(id(it.hash), &it.bytes));
+            let pinned = || chunks.iter().filter(|it| shared.kept.is_pinned(&id(it.hash))).count();
+            let set_free = |free: u64| device::SPACE.set(Some(Space { free: free << 20, total: 400 << 20 }));
+
+            set_free(36);
+            let folder = data.path().join(FOLDER).join("ring-1-before-epoch-1-0");
+            fs::create_dir_all(&folder).unwrap();
+            let mut left_out = LeftOut::new(&folder).unwrap();
+            let said = copy_or_leave(&shared, &folder, project, content, Some(0), &mut left_out).unwrap();
+            left_out.chunk(id(loose.root), loose.size).and_then(|()| left_out.sync(&shared)).unwrap();
+            fs::write(folder.join(LIST), format!("no room for me\t{said}\n")).unwrap();
+
+            let mut waiting = Waiting::open(&shared).unwrap();
+            set_free(46);
+            waiting.go_on(&shared);
+            assert_eq!(pinned(), chunks.len());
+            if is_deleted {
+                fs::remove_dir_all(&folder).unwrap()
+            } else {
+                set_free(50)
+            }
+            waiting.go_on(&shared);
+            Waiting::open(&shared).unwrap();
+            assert_eq!(pinned(), 0);
+            if !is_deleted {
+                assert!(fs::read(folder.join(content.root.to_string())).unwrap() == bytes[..]);
+                assert_eq!(fs::read(folder.join(format!("{}.chunk", loose.root))).unwrap(), [7; 10]);
+                let list = fs::read_to_string(folder.join(LIST)).unwrap();
+                assert_eq!(list, format!("no room for me\t{}\n", content.root));
+            }
+        }
     }
 }
