@@ -366,8 +366,18 @@ impl Filesystem for Fuse {
 
     fn open(&self, request: &Request, inode: INodeNo, flags: OpenFlags, _: bool, reply: ReplyOpen) {
         let writes = flags.acc_mode() != OpenAccMode::O_RDONLY;
-        or_reply!(reply, self.0, inode, self.0.volume.open(inode.0, writes));
-        reply.opened(self.0.new_handle(writes), self.0.note_open(request.pid(), inode.0, flags));
+        let thread = request.pid();
+        let open = move |shared: &Shared, reply: ReplyOpen| {
+            or_reply!(reply, shared, inode, shared.volume.open(inode.0, writes));
+            reply.opened(shared.new_handle(writes), shared.note_open(thread, inode.0, flags));
+        };
+        if !self.0.volume.is_fixed() {
+            return open(&self.0, reply);
+        }
+        self.run(|shared| async move {
+            or_reply!(reply, shared, inode, shared.volume.require_kept(inode.0).await);
+            open(&shared, reply);
+        });
     }
 
     fn read(

@@ -465,6 +465,15 @@ fn s3_lists_no_lock_that_is_held_and_no_move_of_the_project_takes_it_along() {
 }
 
 #[test]
+fn a_mount_of_an_earlier_state_opens_no_version_that_was_erased_since_it_read_it() {
+    run(r#"
+        keel snapshot create keel://demo s; echo clean | keel cp - keel://demo/hello.txt
+        keel mount -b keel://demo@s m; cat m/hello.txt
+        keel snapshot rm keel://demo s; soon keel rm --erase-version 1 keel://demo/hello.txt
+        soon exits 1 Input/output cat m/hello.txt; keel unmount m"#);
+}
+
+#[test]
 fn the_copy_of_a_colleagues_version_keeps_its_labels() {
     run(r#"
         keel mount -b keel://demo m; cat m/hello.txt; echo theirs | keel cp --metadata sample=S12 - keel://demo/hello.txt

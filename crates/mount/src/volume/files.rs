@@ -11,11 +11,14 @@ use rustix::io::Errno;
 use super::early::EARLY_BYTES;
 use super::sending::SETTLE;
 use super::{Stat, State, Volume};
-use crate::Result;
 use crate::basis::Known;
 use crate::journal::{Attempt, Contents, Event, Plan, Source, Token};
 use crate::remote::Reader;
 use crate::tree::{Inode, Standing, wall_time};
+use crate::{Error, Result};
+
+/// In an outage, cached bytes can still be read after this long.
+const ASK_IF_KEPT: Duration = Duration::from_secs(1);
 
 /// What to change of an inode.
 #[derive(Clone, Copy, Debug, Default)]
@@ -38,6 +41,15 @@ impl Volume {
         node.is_news_until = Duration::ZERO;
         (node.opens, node.writers) = (node.opens + 1, node.writers + u32::from(writes));
         Ok(())
+    }
+
+    /// For a mount of an earlier state, which looks no name up twice. Fails if Keel no longer serves this file.
+    pub async fn require_kept(&self, inode: Inode) -> Result<()> {
+        match tokio::time::timeout(ASK_IF_KEPT, self.remote.find(&self.path(inode)?)).await {
+            Ok(Err(refusal @ Error::Refused(..))) => Err(refusal),
+            Ok(Ok(None)) => Err(Error::Refused(Errno::IO, "that version is no longer kept".into())),
+            _ => Ok(()),
+        }
     }
 
     pub fn close(&self, inode: Inode, writes: bool) {
