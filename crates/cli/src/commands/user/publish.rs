@@ -86,6 +86,7 @@ async fn publish(
     }
     require_no_clash(&old, &local, to)?;
     local.excluded.extend(&old.excluded);
+    spare_folders_of_excluded(&mut old, &local);
     tell_findings(user_ctx, &excludes, &local.excluded, &local.outward_links, true);
     let [had, files] = [&old, &local].map(|side| side.entries.values().filter(|it| !it.is_folder()).count());
     forget_lost(&user_ctx.user, &mut old, &local).await?;
@@ -136,6 +137,14 @@ fn require_no_clash(old: &Listing, local: &Listing, to: &Remote) -> Result<()> {
         }
     }
     Ok(())
+}
+
+/// Takes out of `old` the folders that only it has, if they hold something that stays.
+fn spare_folders_of_excluded(old: &mut Listing, local: &Listing) {
+    for name in &old.excluded.names {
+        let folders = name.match_indices('/').map(|(at, _)| &name[..=at]);
+        folders.filter(|it| !local.entries.contains_key(*it)).for_each(|it| _ = old.entries.remove(it));
+    }
 }
 
 /// Rule T6: takes out of `old` the files whose bytes a recovery has lost, so that they are saved again.

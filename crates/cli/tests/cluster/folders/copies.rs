@@ -266,3 +266,13 @@ fn neither_two_sources_nor_an_exclusion_gives_a_file_and_a_folder_one_name() {
     shell.fails("cp -r a b keel://demo/new/", 2, "a file and a folder would both be copied to build");
     assert!(!shell.run("ls -r keel://demo").lines().any(|name| name == "w/build" || name.starts_with("new")));
 }
+
+#[test]
+fn a_publication_leaves_an_excluded_files_folder_as_it_is() {
+    Shell::new(&Cluster::start()).script(
+        "mkdir -p p/own/in p/gone; chmod 700 p/own; echo 1 | tee p/own/in/a.log p/own/b p/gone/c > p/f
+         keel publish p keel://demo/p; rm -r p/own p/gone; keel publish --yes --exclude '*.log' p keel://demo/p
+         umask 022; keel cp -r keel://demo/p back; test $(stat -c %a back/own) = 700
+         test -f back/own/in/a.log; test ! -e back/own/b; test ! -e back/gone",
+    );
+}
