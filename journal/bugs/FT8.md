@@ -22,6 +22,8 @@ The ring does not record whether a missing version expired or was erased. So a s
 
 `s3::history::the_history_has_no_snapshots_version_below_one_that_has_expired` in `cli/tests/cluster`. Planted: `s3-lists-a-pinned-version-across-a-gap`.
 
+`kept_model.rs` had demanded that S3 lists every kept version, which is this bug. It now demands that of `keel log`, and demands exactly the new rule of S3.
+
 ## What else was weighed
 
 The first fix left all such versions out, but only without versioning. To do so everywhere would bring SN3a back whole.

@@ -88,7 +88,7 @@ impl Run<'_> {
             self.files.iter().flat_map(|it| it.kept.iter().rev().skip(1)).filter(|it| !it.is_pinned).count();
         eventually("the project keeps what the model keeps", || {
             self.shell.json(&format!("project show {}", self.project), "old_versions") == [old]
-                && (0..PATHS.len()).all(|file| self.listed(file).len() == self.files[file].kept.len())
+                && (0..PATHS.len()).all(|file| self.logged(file).len() == self.files[file].kept.len())
         });
     }
 
@@ -139,6 +139,20 @@ impl Run<'_> {
         }
     }
 
+    /// The numbers that `keel log` shows, in rising order, but for those of restorations.
+    fn logged(&self, file: usize) -> Vec<u64> {
+        if self.files[file].last_number == 0 {
+            return Vec::new();
+        }
+        let log = self.shell.run(&format!("log --json keel://{}/{}", self.project, PATHS[file]));
+        let versions = log.lines().map(|line| serde_json::from_str::<serde_json::Value>(line).unwrap());
+        let mut numbers = Vec::from_iter(
+            versions.filter(|it| it["restores"].is_null()).filter_map(|it| it["version"].as_u64()),
+        );
+        numbers.sort();
+        numbers
+    }
+
     /// The ids that S3 lists, in rising order.
     fn listed(&self, file: usize) -> Vec<u64> {
         let (status, page) =
@@ -158,7 +172,14 @@ impl Run<'_> {
             assert_eq!((status == 200).then_some(body), bytes, "step {step}, {target}");
         };
         for (file, (path, File { kept, .. })) in PATHS.iter().zip(&self.files).enumerate() {
-            assert_eq!(self.listed(file), Vec::from_iter(kept.iter().map(|it| it.number)), "step {step}");
+            assert_eq!(self.logged(file), Vec::from_iter(kept.iter().map(|it| it.number)), "step {step}");
+            let mut listed = Vec::new();
+            for version in kept.iter().rev() {
+                if !version.is_pinned || listed.first() == Some(&(version.number + 1)) {
+                    listed.insert(0, version.number);
+                }
+            }
+            assert_eq!(self.listed(file), listed, "step {step}");
             assert_reads(format!("/{path}"), kept.last());
             kept.iter().for_each(|it| assert_reads(format!("/{path}?versionId={}", it.number), Some(it)));
             for (name, files) in &self.snapshots {
