@@ -136,6 +136,7 @@ Language models wrote every entry, and made every review and check that one repo
 - [Checking shortages](checking-shortages.md): saves that are told "not saved", a watch in conflict with itself, and starved runs
 - [Checking the whole](checking-the-whole.md): a rest of two hours, a slow read behind a firewall, and cases for the promises that had no rule
 - [Judging the checker's adaptations](judging-the-adaptations.md): three that no promise allowed, and a limit that went back
+- [Judging the tests that were changed](judging-changed-tests.md): four that were as strict, and four that were not
 - [Host names, and the cluster's file](host-names.md): look-ups, where a server listens, and what `admin init` refuses
 - [A review of the tools](review-of-the-tools.md): links that changed hands, markers, and old lines that failed for no gain
 - [A review of the server](review-of-the-server.md): a stale table, and tests that had stopped catching their bugs

@@ -4,17 +4,20 @@
     python3 spec/model_restores.py                 checks the rules, and that removing any one breaks a property
     python3 spec/model_restores.py F6-highest      removes one rule, and prints a run that goes wrong
 
-`Restarts` is rules R1 and R2 of docs/protocol.md, and `Eras` is rule F6. Both take agreement for granted.
+`Restarts` is rules R1 and R2 of docs/protocol.md. `Eras` and `LostHandover` are rule F6, and `LostRotation` is rule O5.
+All take agreement for granted.
 """
 
 import argparse
 import sys
 from collections import deque
 from collections.abc import Callable, Hashable, Iterator
-from itertools import combinations, permutations, product
+from itertools import combinations, pairwise, permutations, product
 from typing import NamedTuple, TypeVar
 
 REUSE, STALL, DIVIDED, USURPED = "a number is used twice", "stall", "two histories", "a takeover"
+UNWARNED, NEEDLESS = "a loss with no warning", "a needless loss"
+SHUT_OUT, HOAX = "a client that is shut out", "a recovery of an era that never was"
 
 # What each removal changes, and the property that must then fail.
 REMOVALS = {
@@ -29,6 +32,16 @@ REMOVALS = {
     "F6-whole-chain": ("chains are ranked where they part, and not by their last eras", DIVIDED),
     "F6-by-era": ("the longer chain wins", DIVIDED),
     "F6-administrators": ("an order by retired administrators displaces a chain too", USURPED),
+    "F6-earlier": ("a recovery goes on only from the newest handover or later", STALL),
+    "F6-no-witness": ("a member that has only heard of the handover is a witness", UNWARNED),
+    "F6-leavers": ("a signer need not name a leaver that is silent", NEEDLESS),
+    "F6-later-state": ("a member takes a reservation from before its own state", NEEDLESS),
+    "F6-earlier-lock": ("a lock from before the handover does not count", NEEDLESS),
+    "O5-again": ("a catalog that saves is never recovered", SHUT_OUT),
+    "O5-pass": ("a client passes no recovery by retired administrators", SHUT_OUT),
+    "O5-goes-on": ("a client passes such a recovery whatever follows it", USURPED),
+    "O5-by-recovery": ("a handover to the client's administrators is enough", USURPED),
+    "O5-quorum": ("one server's word for the later era is enough", HOAX),
 }
 
 S = TypeVar("S", bound=Hashable)
@@ -234,6 +247,143 @@ class Eras:
         return search(Cluster(), self.steps, self.flaws, wanted)
 
 
+# The heights of a ring: a save, a handover, and a save in the next epoch.
+SAVE, HANDOVER, LATER = 1, 2, 3
+
+
+class Copy(NamedTuple):
+    final: int = 0
+    locked: int = 0
+    is_lost: bool = False
+
+
+Copies = tuple[Copy, ...]
+LEAVER, JOINER = 0, 4
+
+
+class LostHandover:
+    """A leaver, three members that stay, and a joiner. Any may be lost, or be put back to any earlier disk.
+
+    Everyone has heard of the handover. Whoever runs the command may choose any header, and may miss any server's
+    report. The signer names exactly the servers that are lost, and hears from every other member of the new epoch.
+    """
+
+    def __init__(self, removed: str | None) -> None:
+        self.removed = removed
+
+    def steps(self, copies: Copies) -> Steps[Copies]:
+        for at, copy in enumerate(copies):
+            older = copy._replace(final=copy.final - 1) if copy.final == copy.locked else Copy(copy.final, copy.final)
+            for after in [Copy(is_lost=True), *[older] * (copy.locked > 0)]:
+                changed = [*copies[:at], after, *copies[at + 1 :]]
+                yield (changed[LEAVER], *sorted(changed[1:JOINER]), changed[JOINER]), f"server {at} is now {after}"
+
+    def orders(self, copies: Copies) -> Iterator[tuple[int, bool]]:
+        """Each height that a recovery can go on from, and whether the operator is then warned of a loss."""
+        members = [it for it in copies[LEAVER + 1 :] if not it.is_lost]
+        for heard in [[copies[LEAVER], *members], *[members] * (self.removed == "F6-leavers")] if members else []:
+            forgets = self.removed == "F6-earlier-lock"
+            shown = {it.final if forgets and it.locked < HANDOVER else it.locked for it in heard if not it.is_lost}
+            if max(shown) >= HANDOVER:
+                yield max(shown), len(members) < 2
+            for height in (it for it in shown if it < HANDOVER and self.removed != "F6-earlier"):
+                if height == max(shown) or self.removed == "F6-later-state":
+                    yield height, len(members) < 2 or self.removed != "F6-no-witness"
+
+    def flaws(self, copies: Copies) -> Flaws:
+        orders = list(self.orders(copies))
+        if not orders and not all(it.is_lost for it in copies[LEAVER + 1 :]):
+            yield STALL, "a member has survived, and no recovery can end"
+        for height, is_warned in orders:
+            if height < max(it.locked for it in copies):
+                yield NEEDLESS, f"the ring goes on from {height}, though more is left"
+            if height < HANDOVER and not is_warned:
+                yield UNWARNED, f"the ring goes on from {height}, though its members know of the handover"
+
+    def search(self, wanted: str | None) -> tuple[int, list[str]]:
+        first: Copies = (Copy(HANDOVER, HANDOVER), *[Copy(LATER, LATER)] * 4)
+        return search(first, self.steps, self.flaws, wanted)
+
+
+class Catalog(NamedTuple):
+    # What a quorum of the listed servers reports.
+    running: Chain = FOUNDING
+    client: Chain = FOUNDING
+    real: frozenset[Chain] = frozenset([FOUNDING])
+    forged: frozenset[Chain] = frozenset()
+
+
+class LostRotation:
+    """A catalog that changes its administrators, and is restored to any earlier epoch and recovered by that epoch's.
+
+    Keys that the client knows to be retired may also sign a recovery onto a thief's servers, which then certify any
+    handover, and which one listed server reports. The client is an administrator's too.
+    """
+
+    EVENTS = 4
+
+    def __init__(self, removed: str | None) -> None:
+        self.removed = removed
+
+    def follows(self, ours: Chain, theirs: Chain) -> bool:
+        new = [(before, it) for before, it in pairwise(theirs) if it not in ours]
+        signers = [it.administrators for before, it in new if it.era != before.era]
+        if theirs[: len(ours)] != ours and theirs[-1].era <= ours[-1].era:
+            return False
+        if all(it >= ours[-1].administrators for it in signers) or self.removed == "O5-goes-on":
+            return True
+        last = theirs[-1].administrators if self.removed == "O5-by-recovery" else signers[-1]
+        return last >= ours[-1].administrators and self.removed != "O5-pass"
+
+    def recovers_again(self, ours: Chain, theirs: Chain, reports: int) -> bool:
+        is_shown = reports >= (1 if self.removed == "O5-quorum" else 3) and self.removed != "O5-again"
+        return is_shown and theirs[-1].era > ours[-1].era and theirs[-1].administrators < ours[-1].administrators
+
+    def steps(self, catalog: Catalog) -> Steps[Catalog]:
+        running, client, real, forged = catalog
+        if (name := len(real | forged)) <= self.EVENTS:
+            chains = [(*running[: at + 1], Epoch(name, it.administrators, name)) for at, it in enumerate(running)]
+            # Generations are numbers here, so administrators who have been succeeded appoint nobody else.
+            if running[-1].administrators == max(it[-1].administrators for it in real):
+                chains.append((*running, Epoch(running[-1].era, running[-1].administrators + 1, name)))
+            if self.recovers_again(client, running, 3):
+                chains.append((*running, Epoch(name, client[-1].administrators, name)))
+            for chain in chains:
+                yield catalog._replace(running=chain, real=real | {chain}), f"the catalog goes on as {chain}"
+            for at, it in enumerate(client):
+                if it.administrators < client[-1].administrators:
+                    order = (*client[: at + 1], Epoch(name, it.administrators, name))
+                    for chain in [order, (*order, Epoch(name, client[-1].administrators, name))]:
+                        yield catalog._replace(forged=forged | {chain}), f"retired keys make up {chain}"
+        for chain in sorted(real | forged):
+            if self.follows(client, chain):
+                yield catalog._replace(client=chain), f"the client follows {chain}"
+
+    def flaws(self, catalog: Catalog) -> Flaws:
+        running, client, _, forged = catalog
+        if client in forged:
+            yield USURPED, "the client believes a thief"
+        if any(self.recovers_again(client, it, 1) for it in forged):
+            yield HOAX, "the administrators sign on one liar's word"
+        if self.recovers_again(client, running, 3):
+            running = (*running, Epoch(99, client[-1].administrators, 99))
+        if client not in forged and not self.follows(client, running):
+            yield SHUT_OUT, f"it refuses {running}, and finds nothing to recover"
+
+    def search(self, wanted: str | None) -> tuple[int, list[str]]:
+        return search(Catalog(), self.steps, self.flaws, wanted)
+
+
+Model = Restarts | Eras | LostHandover | LostRotation
+
+
+def model_without(rule: str) -> Model:
+    if rule in ("F6-highest", "F6-whole-chain", "F6-by-era", "F6-administrators"):
+        return Eras(rule)
+    models: dict[str, type[Model]] = {"R": Restarts, "F": LostHandover, "O": LostRotation}
+    return models[rule[0]](rule)
+
+
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
     parser.add_argument("rules", nargs="*", metavar="RULE", help=f"one of {', '.join(REMOVALS)}")
@@ -241,7 +391,7 @@ def main() -> None:
     for unknown in set(named) - set(REMOVALS):
         parser.error(f"there is no rule {unknown}; --help lists them")
     failures = 0
-    models: list[Restarts | Eras] = [] if named else [Restarts(None), Eras(None)]
+    models: list[Model] = [] if named else [Restarts(None), Eras(None), LostHandover(None), LostRotation(None)]
     for model in models:
         states, run = model.search(None)
         failures += bool(run)
@@ -251,7 +401,7 @@ def main() -> None:
         print(f"{verdict} in {states:,} states of {type(model).__name__}")
     for rule in named or REMOVALS:
         change, wanted = REMOVALS[rule]
-        _, run = (Eras if rule.startswith("F") else Restarts)(rule).search(wanted)
+        _, run = model_without(rule).search(wanted)
         failures += not run
         if not run:
             print(f"FAILED without {rule}, the model finds no flaw")

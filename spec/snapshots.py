@@ -3,7 +3,8 @@
 The first scene is one file in one ring. It has saves, deletes, rollbacks, erasures, expiry in any order, snapshots,
 several of these in one block, and a collector that walks meanwhile. The second scene is a project in several rings,
 with a split, recoveries that lose any blocks, and readers who are shown any header of each ring's history. A move of a
-ring's seats changes no state, so it is no step here.
+ring's seats changes no state, so it is no step here. The last two scenes are a call that is cut short, and a read at a
+time in a ring that has been recovered.
 
 Each weakening drops one check, and must break a promise.
 """
@@ -322,7 +323,59 @@ TAKING_WEAKENINGS = (
     "a call confirms before it has seen every part",
 )
 
+LOSS_WEAKENINGS = (
+    "a recovery notes no times",
+    "the noted times end at the order",
+    "only the last recovery's times are kept",
+)
+
+
+class Block(NamedTuple):
+    time: int
+    content: int
+    lost: tuple[range, ...] = ()
+
+
+class Timeline(NamedTuple):
+    """One file. The members that a recovery leaves out may save until its first header."""
+
+    now: int = 1
+    blocks: tuple[Block, ...] = (Block(0, 0),)
+    order: tuple[int, int] | None = None  # When it was signed, and how many blocks it keeps.
+    truth: tuple[int, ...] = (0,)  # What a fresh read gave at each time. Only the promise reads it.
+
+
+def timeline_steps(it: Timeline, weakening: str) -> Iterator[Timeline]:
+    def after(blocks: tuple[Block, ...], content: int, lost: tuple[range, ...]) -> Timeline:
+        return Timeline(it.now + 1, (*blocks, Block(it.now, content, lost)), it.order, (*it.truth, content))
+
+    yield from (after(it.blocks, content, it.blocks[-1].lost) for content in (it.blocks[-1].content, it.now))
+    if it.order is None:
+        yield from (it._replace(order=(it.now, kept + 1)) for kept in range(len(it.blocks)))
+        return
+    signed, kept = it.order
+    last = it.blocks[kept - 1]
+    end = {"a recovery notes no times": 0, "the noted times end at the order": signed}.get(weakening, it.now)
+    earlier = () if weakening == "only the last recovery's times are kept" else last.lost
+    yield after(it.blocks[:kept], last.content, (*earlier, range(last.time + 1, end)))._replace(order=None)
+
+
+def lost_times(weakening: str) -> tuple[int, str | None]:
+    def breach(it: Timeline) -> str | None:
+        for time, content in enumerate(it.truth):
+            found = max(block for block in it.blocks if block.time <= time)
+            is_refused = any(time in times for times in it.blocks[-1].lost)
+            if found.content != content and not is_refused:
+                return "a read at a time gave another version"
+            if found.time == time and is_refused:
+                return "the time of a block that was kept cannot be read"
+        return None
+
+    return explore([Timeline()], lambda it: timeline_steps(it, weakening), breach, 8)
+
+
 if __name__ == "__main__":
     report("one file", one_file, FILE_WEAKENINGS)
     report("several rings", several_rings, RING_WEAKENINGS)
     report("a call that is cut short", cut_short, TAKING_WEAKENINGS)
+    report("lost times", lost_times, LOSS_WEAKENINGS)

@@ -239,10 +239,21 @@ def months():
         time.sleep(4)
     expect("P6", all(read(*key) == (0, data) for key, data in sent.items()), "nor do 35 minutes of short pauses")
     for project in ("open", "secret"):
-        ann.insist("project", "set", project, "--keep-for", "10s", "--yes")
-    time.sleep(5)
+        ann.insist("project", "set", project, "--keep-for", "120s", "--yes")
+    # How long the rings have run since the saves above is not known, so each ring gets a version whose age is.
+    timed = {(project, path, 1): L.make(project, 3000) for project in ("open", "secret") for path in ("d-timed", "x-timed")}
+    for key, data in timed.items():
+        ann.put(key[:2], data)
+    first = now()
+    for key in timed:
+        ann.put(key[:2], L.make(key[0], 3000))
+    last = now()
+    sent |= timed
+    time.sleep(max(0, first + 100 - now()))
+    expect("P6", all(read(*key) == (0, data) for key, data in timed.items()), "after 100 of 120 s a version of each ring is there")
+    time.sleep(max(0, last + 140 - now()))
     for key, data in sent.items():
-        expect("P6/P7", read(*key) == ((0, data) if is_latest(*key[1:]) else (3, b"")), f"after over 10 s of running, {key}")
+        expect("P6/P7", read(*key) == ((0, data) if is_latest(*key[1:]) else (3, b"")), f"after 140 s of running, {key}")
     passes(1)
     drain()
     passes(400)

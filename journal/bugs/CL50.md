@@ -20,4 +20,4 @@ Such a file is hashed twice.
 
 ## Tests
 
-`writers::tests::a_file_that_has_just_changed_is_not_at_rest_even_with_no_writer`.
+`writers::tests::a_file_that_has_just_changed_is_not_at_rest_even_with_no_writer`. Planted: `a-file-that-has-just-changed-is-read-once`.

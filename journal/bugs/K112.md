@@ -1,10 +1,10 @@
 # K112: planted bugs survive their tests
 
-**State:** open. Of 42 survivors, 31 are caught now, and [the other 11](#what-is-left) are listed below. A model did all of this, and nobody has reviewed it.
+**State:** open. Of 43 survivors, 42 are caught now, and [one is left](#what-is-left). Models did all of this, and nobody has reviewed it.
 
 **Who found it:** a model, running `cargo xtask mutants`. [The runs](../long-campaigns.md#planted-bugs) have the counts.
 
-**How it showed:** on 30d0e7b7, 42 tests passed with their planted bug switched on. No survivor has shown a bug in Keel, and none was deleted.
+**How it showed:** on 30d0e7b7, 42 tests passed with their planted bug switched on. A later run planted the 161 that had been added or changed by abf0945c, and two that the first had skipped. One of those survived. No survivor has shown a bug in Keel, and none was deleted.
 
 ## Causes and fixes
 
@@ -23,26 +23,14 @@ Each test here was seen to pass without its planted bug, and to fail with it. Th
 | The directory also refuses an older layout. | The lost history is newer than our last layout. | `r5-a-passed-history-gives-a-layout` |
 | A whole cluster gets by in some other way, which we did not trace. | A new test drives the one part. | `upload-waits-out-a-lying-entry`, `liveness-client-is-never-wary`, `liveness-lost-votes-wait-out-the-backoff`, `l2-relayed-request-stays-best-effort`, `recovery-fetches-only-the-last-choice`, `survivor-ignores-its-copy-of-the-catalog`, `damaged-members-wait-for-each-other`, `copy-waits-for-every-member`, `h4-dropped-orphans-are-forgotten`, `liveness-a-members-junk-is-timed` |
 | The test's timeout or pause never reached the rule. | A new test's does. | `failed-read-blames-nobody`, `overload-a-pause-is-added-to-the-wait`, `stallers-take-all-the-time` |
+| A second defence hides it from a whole cluster. | A test looks at what this one alone decides. | `recovery-fetches-a-late-lock`, `m1-joiner-trusts-its-own-clock`, `index-is-recovered-from-the-page-cache`, `purge-is-left-to-a-ring-that-has-split` |
+| The test never reached the rule. | A new one sets up its state on purpose. | `recovery-overlooks-a-running-epoch`, `a-look-up-counts-against-the-servers-time`, `m6-followed-state-is-not-used`, `liveness-lost-packets-count-against-the-leader`, `liveness-leader-says-busy-for-a-small-burst`, `liveness-liar-hurries-without-limit` |
+| The condition has gained a second half, which also refuses the test's forgery. | The patch takes out both halves. No test needs the first alone. | `child-ring-inherits-from-a-fork` |
 
 **Cost:** some seconds of tests. No product code changed.
 
 ## What is left
 
-We have not shown for any of these whether the code is needed.
-
-| survivor | what does not catch it |
-|---|---|
-| `recovery-fetches-a-late-lock` | The 107 simulated tests of recoveries and successors. |
-| `recovery-overlooks-a-running-epoch` | The same 107. Its own test passes even if no later committee is accounted for at all. |
-| `m6-followed-state-is-not-used` | The same 107, the tests of `reads`, and a follower that is offered no state. |
-| `a-look-up-counts-against-the-servers-time` | The tests of host names. |
-| `purge-is-left-to-a-ring-that-has-split` | The unit tests of `chunks`. We wrote none for it. |
-| `liveness-lost-packets-count-against-the-leader`, `liveness-leader-says-busy-for-a-small-burst` | All trials, and the tests of `consensus`. |
-| `liveness-liar-hurries-without-limit` | The tests of `consensus`, and a liar with 1,200 requests of many users. Eleven go ahead of the honest one, with the bug or without. |
-| `m1-joiner-trusts-its-own-clock` | The tests of moves, and a handover that is stalled for two minutes. |
-| `dropped-child-rings-log-is-replayed-as-one` | The tests of `consensus`, and 25 simulated ones of splits. |
-| `index-is-recovered-from-the-page-cache` | The store's tests of failed calls and syncs. |
-
-`u4-staged-is-walked-after-files` and `sync-trusts-a-stamp-in-an-overlay` need a build each, and were not planted. Nor were those added since 30d0e7b7.
+`dropped-child-rings-log-is-replayed-as-one` survives the tests of `consensus`, and 25 simulated ones of splits. It also survived a new test, which was not kept: a member of the dropped ring began to join the later one, and restarted alone before any checkpoint. We have not shown whether the code is needed.
 
 The line of `Survey::is_out_of_space` that a patch had come to match has no planted bug of its own.

@@ -26,4 +26,4 @@ A large chunk is compared with the ids of the few that are buffered. A second co
 
 `chunks_that_were_written_thrice_at_once_give_all_their_space_back` and `the_newest_chunks_of_a_quiet_server_can_be_discarded`, in `store/tests/store/reclaim.rs`. Planted bugs: `large-chunk-is-appended-twice`, `second-copy-is-no-waste` and `quiet-server-never-indexes-its-garbage`.
 
-The probe had come to fail for another reason: it let the versions age by jumps of the clock, which no longer count, so nothing expired on any member. It now checks that too, and lets them expire as the ring runs. With that it showed the first failure again before the fix.
+The probe had come to fail for another reason: it let the versions age by jumps of the clock, which no longer count, so nothing expired on any member. It now checks that too, and lets them expire as the ring runs. A version of each ring must be there after 100 of its 120 s. With that it showed the first failure again before the fix.

@@ -36,5 +36,4 @@ Each trades a fork that is prevented today for a read that can be repeated.
 
 These two in `sim/tests/seats/restores.rs` are expected to fail: `a_ring_that_cannot_resume_fails_no_fresh_read_in_another_ring` and `a_ring_whose_roll_call_has_ended_votes_in_time_for_a_fresh_read`.
 
-The second takes the place of three storms, whose seeds showed the bug only by luck. Seed 870212 once passed with no fix, until [FS8](FS8.md)'s new byte in a heartbeat brought the failure back. It sets up the same state on purpose, after a control in which no other ring waits.
-The three seeds still run, and must break no other promise.
+Three storms are expected to fail too, but their seeds show the bug only by luck. Seed 870212 once passed with no fix, until [FS8](FS8.md)'s new byte in a heartbeat brought the failure back. The second test sets up the same state on purpose, after a control in which no other ring waits.

@@ -84,6 +84,22 @@ def test_a_transaction_of_simplecache_reads_what_it_has_written(fs, name):
     assert fs.find(name) == [f"{name}/b", f"{name}/d/a"]
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="known issue CL11")
+@pytest.mark.parametrize("call", ["write_bytes", "write_text", "put", "put_file"])
+def test_a_caches_transaction_holds_back_every_kind_of_write(fs, cache, name, tmp_path, call):
+    fs.pipe(path := f"{name}/a", b"old")
+    (tmp_path / "new").write_bytes(b"new")
+    arguments = {"write_bytes": (path, b"new"), "write_text": (path, "new")}.get(call, (str(tmp_path / "new"), path))
+    with pytest.raises(KeyError), cache.transaction:
+        getattr(cache, call)(*arguments)
+        raise KeyError
+    assert cache.cat(path) == fs.cat(path) == b"old"
+    with cache.transaction:
+        getattr(cache, call)(*arguments)
+        assert fs.cat(path) == b"old"
+    assert fs.cat(path) == b"new"
+
+
 @pytest.mark.parametrize("chain", ["", "simplecache::"])
 def test_no_mapper_takes_a_name_for_a_pattern(fs, name, chain):
     fs.pipe(f"{name}/run1/k", b"1")

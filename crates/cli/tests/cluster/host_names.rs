@@ -212,6 +212,18 @@ fn a_name_server_that_is_down_costs_only_time() {
     });
 }
 
+/// The other three answer the command's first reads, so nothing has waited for this name when the survey begins.
+#[test]
+fn a_server_whose_name_alone_is_slow_is_not_called_silent() {
+    in_namespaces("a_server_whose_name_alone_is_slow_is_not_called_silent", |machine| {
+        machine.start_all();
+        let _servers = (name_server("127.0.0.54", false), name_server("127.0.0.53", true));
+        machine.write("resolv.conf", "nameserver 127.0.0.54\nnameserver 127.0.0.53\noptions timeout:20\n");
+        machine.write("hosts", &[1, 2, 3].map(|n| format!("{IPV4}{n} s{n}.example\n")).concat());
+        succeeds(&mut machine.keel(&["status"]));
+    });
+}
+
 #[test]
 fn servers_dial_the_addresses_that_they_last_had_while_no_name_server_answers() {
     in_namespaces("servers_dial_the_addresses_that_they_last_had_while_no_name_server_answers", |machine| {

@@ -175,6 +175,28 @@ fn a_liar_cannot_take_all_the_room_that_a_leader_keeps_for_guaranteed_requests()
     }));
 }
 
+/// Guaranteed requests need no room in the window, which a flood has filled here.
+#[test]
+fn a_liar_gets_only_its_share_of_guaranteed_requests_past_a_full_window() {
+    let mut stage = Stage::leading_users();
+    for _ in 0..500 {
+        let entry = stage.peers.entry(2, stage.now.time, futile());
+        stage.submit(entry);
+    }
+    stage.run_for(MOMENT / 2);
+    let before = stage.proposed().len();
+    assert!(before < 500, "the window is not full");
+    for _ in 0..200 {
+        let entry = stage.peers.entry(1, stage.now.time, futile());
+        let update = Update { entry, content: Default::default() };
+        stage.hear(1, ToMember::Forward { update, guaranteed: true });
+    }
+    stage.run_for(MOMENT / 2);
+    let hurried = stage.proposed().len() - before;
+    // It gets twice its share, some more that are promoted, and a fifth goes to the fair queue.
+    assert!((4..60).contains(&hurried), "{hurried} requests");
+}
+
 /// Both kinds of request wait for the same block. The flood's requests have as many bytes as saves do, and take far
 /// more work.
 #[test]

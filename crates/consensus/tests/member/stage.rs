@@ -10,7 +10,7 @@ use keel_machine::admission::Admission;
 use keel_machine::{
     Action, Context, Disk, Event, Input, Instant, Kept, Link, Machine, Notice, Now, Peer, RareEvent,
 };
-use keel_machine::{Job, Recovered, Ticket, Write};
+use keel_machine::{Job, Recovered, TcpFeedback, Ticket, Write};
 use keel_proof::content::ChunkId;
 use keel_proof::map::{MemoryNodes, NodeSource};
 use keel_proof::{Attestation, Blob, Entry, Epoch, Hash, Header, Height, Op, Phase, ProvenOrder, RingId};
@@ -53,6 +53,7 @@ pub struct Stage {
     pub all_say_busy: bool,
     /// The members whose heartbeats say that they measure a delay of a second.
     pub say_delayed: Vec<u32>,
+    pub tcp: TcpFeedback,
     me: u32,
     member: Consensus,
     admission: Admission,
@@ -83,8 +84,8 @@ impl Disk for Empty {
     }
 }
 
-fn boot(peers: &Peers, me: u32, log: &[Blob], now: Now) -> Consensus {
-    let context = Context {
+fn boot(peers: &Peers, me: u32, log: &[Blob], now: Now, tcp: &TcpFeedback) -> Consensus {
+    let mut context = Context {
         me: ServerId(me),
         identity: key("identity", me),
         directory: Arc::clone(&peers.rules.directory),
@@ -95,6 +96,7 @@ fn boot(peers: &Peers, me: u32, log: &[Blob], now: Now) -> Consensus {
         sign_time: Duration::ZERO,
         sync_time: Duration::ZERO,
     };
+    context.uplink.tcp = tcp.clone();
     Consensus::new(context, &Recovered { records: log.to_vec(), ..Recovered::default() }, now)
 }
 
@@ -140,8 +142,10 @@ impl Stage {
         let (peers, log) =
             (Peers::new(), vec![first_record(&keel_proof::VotingKeys::make(|kind| key(kind, me)))]);
         let now = Now { instant: Instant::default(), time: DAWN };
+        let tcp = TcpFeedback::default();
         Self {
-            member: boot(&peers, me, &log, now),
+            member: boot(&peers, me, &log, now, &tcp),
+            tcp,
             admission: Admission::new(Arc::clone(&peers.rules.directory)),
             synced: log.len(),
             actions: Vec::new(),
@@ -167,7 +171,7 @@ impl Stage {
         self.log.truncate(self.synced);
         (self.synced, self.sync) = (self.log.len(), None);
         self.actions.clear();
-        self.member = boot(&self.peers, self.me, &self.log, self.now);
+        self.member = boot(&self.peers, self.me, &self.log, self.now, &self.tcp);
         self.run_for(STEP);
     }
 
@@ -454,6 +458,15 @@ impl Stage {
             | Action::Broadcast(_, Message::Consensus(ToConsensus::Member { message, .. })) => Some(message),
             _ => None,
         })
+    }
+
+    /// The entries of all the member's proposals.
+    pub fn proposed(&self) -> Vec<&Entry> {
+        let blocks = self.said().filter_map(|message| match message {
+            ToMember::Propose { full_block, .. } => Some(&full_block.block),
+            _ => None,
+        });
+        blocks.flat_map(|block| &block.batch.entries).collect()
     }
 
     pub fn vote(&self, phase: Phase, view: u64, header: &Header) -> Option<Vote> {

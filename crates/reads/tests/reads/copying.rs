@@ -117,6 +117,22 @@ fn a_second_copy_fetches_only_what_changed() {
 }
 
 #[test]
+fn a_new_member_of_the_catalog_takes_the_state_that_it_followed_if_nobody_offers_one() {
+    let mut world = World::with_primaries(2, 0);
+    let members = world.catalog.members();
+    let joiner = *world.directory.servers.keys().find(|it| !members.contains(it)).unwrap();
+    world.meddler = Box::new(move |_, to, _| (to != joiner).then_some(ms(0)));
+    world.run(ms(500));
+    world.told.clear();
+    let epoch_chain = world.catalog.epoch_chain.clone();
+    world.tell(joiner, Event::Behind { epoch_chain, damaged: false, from_anyone: false, is_needed: false });
+    world.run(ms(10_000));
+    assert!(world.told.iter().any(|(to, event)| {
+        *to == joiner && matches!(event, Event::Copied(copied) if copied.ring() == RingId::CATALOG)
+    }));
+}
+
+#[test]
 fn a_copy_leaves_a_source_that_is_always_just_in_time() {
     let mut world = with_files();
     world.wipe(MEMBER);

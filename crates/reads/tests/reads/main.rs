@@ -5,6 +5,7 @@ mod crowds;
 mod disk;
 mod following;
 mod gathering;
+mod purging;
 mod ring;
 mod serving;
 mod slow_work;

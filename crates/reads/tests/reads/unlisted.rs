@@ -44,7 +44,7 @@ fn proof_of(Snapshot { epoch_chain, certificate, state }: &Snapshot) -> LayoutPr
     ProvenLayout::from_state(epoch_chain.clone(), certificate, state).unwrap().proof()
 }
 
-fn context(world: &World) -> Context {
+pub fn context(world: &World) -> Context {
     Context {
         me: ME,
         identity: key("identity", 0),

@@ -90,6 +90,25 @@ fn a_recovery_from_a_handover_waits_for_the_joiner_and_keeps_what_the_next_epoch
     assert_eq!(String::from_utf8_lossy(&bytes), "two, saved in epoch 1");
 }
 
+/// The network heals only once the last messages are lost, so nothing but the survivors' locks shows the next epoch.
+#[test]
+fn a_recovery_waits_for_the_joiner_of_a_handover_that_is_only_prepared() {
+    let spares = [3, 1, 2].map(SiteId).into();
+    let mut sim =
+        Sim::new(1, Shape { spares, secondaries: Vec::new(), ..Shape::tolerating(1) }, Detail::Nothing);
+    let joiner = save_in_the_next_epoch(&mut sim);
+    [LIAR, STAYER, joiner].into_iter().for_each(|server| sim.cut_power(server));
+    sim.run_for(secs(3));
+    sim.reconnect();
+    let job = sim.operate(async |operator| {
+        let survey = operator.survey().await;
+        assert_eq!(survey.rings[&RING].committee().epoch, Epoch(0));
+        operator.plan_recovery(&survey, &[LIAR, STAYER]).await.remove(&RING).unwrap().map(drop)
+    });
+    let refused = sim.finish(&job, JOB).unwrap();
+    assert!(matches!(refused, Err(JobError::Unaccounted { ring: RING, .. })), "{refused:?}");
+}
+
 /// Nothing is lost, and the operator names nobody. Server 2 and the joiner are only beyond a partition. The liar
 /// runs as two copies, one for each side.
 #[test]
@@ -1193,6 +1212,18 @@ fn sign_after_a_higher_lock_has_turned_up(is_only_prepared: bool, is_replayed: b
         sim.run_for(secs(5));
     }
 
+    let Command::Recover { position: reserved, .. } = *epoch_change_in(&sim, &archive).command() else {
+        unreachable!()
+    };
+    sim.lose(move |_, _, message| {
+        if let Message::Consensus(ToConsensus::AdminOrder(_, it)) = message
+            && it.ring == RING
+        {
+            let asked = it.prepared.as_ref().map(|lock| lock.position());
+            assert!(asked <= reserved, "the recovery waits for a header that it will not use");
+        }
+        false
+    });
     let again = Archive::default();
     begin_recovering_all(&mut sim, &again, &lost);
     assert!(sim.run_until(JOB, |_| again.recoveries().len() == 2));

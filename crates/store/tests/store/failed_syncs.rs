@@ -211,6 +211,23 @@ fn the_log_is_read_from_the_device() {
     assert_eq!(kept, 0, "the votes came from the page cache");
 }
 
+/// The newest journal has a defence of its own, so this takes another file.
+#[test]
+fn the_index_is_read_from_the_device() {
+    let server = Server::new(Role::Primary);
+    drop(server.start());
+    fs::remove_dir_all(server.path("index")).unwrap();
+    let Some(volume) = Volume::under(&server, "index") else { return };
+    (0..2).for_each(|_| drop(server.start()));
+    assert!(volume.run("sync -f $FOLDER"));
+    let mut version = fs::read(server.path("index/version")).unwrap();
+    version.resize(32, 0);
+    let device = fs::File::options().write(true).open(volume.pool.path().join("volume")).unwrap();
+    device.write_all_at(&[0; 32], volume.offset_of(&version)).unwrap();
+    // An index that is a mount point cannot be set aside.
+    assert!(server.try_start().is_err(), "the index came from the page cache");
+}
+
 /// Does `save` with a volume under this folder. The device then ends before the bytes that `save` returns, so that
 /// reading those fails, though the page cache still has them.
 fn fail_reads(folder: &str, save: impl Fn(&Server, &Running) -> Blob) -> Option<(Running, Volume, Server)> {

@@ -27,7 +27,12 @@ fn leased(chunks: u64) -> Server {
 }
 
 pub fn space(server: &Server) -> u64 {
-    files_in(&server.path("packs")).iter().flat_map(|pack| pack.metadata()).map(|it| it.blocks() * 512).sum()
+    let taken = |pack: std::path::PathBuf| match pack.metadata() {
+        // The compactor has deleted it since the listing.
+        Err(error) if error.kind() == std::io::ErrorKind::NotFound => 0,
+        found => found.unwrap().blocks() * 512,
+    };
+    files_in(&server.path("packs")).into_iter().map(taken).sum()
 }
 
 #[test]
