@@ -1,6 +1,6 @@
 # CL26a: a failed program saved a part, if another thread closed its file
 
-**State:** narrowed. What is left is the known issue CL26b.
+**State:** narrowed. [CL26b](CL26b.md) has the rest.
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # FP17: clearing a list saves a part, under a text wrapper
 
-**State:** narrowed. What is left is the known issue FP17a.
+**State:** fixed, with [FP17a](FP17a.md)
 
 ## How it showed
 

@@ -7,6 +7,7 @@ import threading
 from collections.abc import Callable, Iterator
 from types import FrameType
 
+from . import _jobs
 from ._errors import Local
 from ._process import native
 
@@ -16,16 +17,34 @@ _DROPS = ("POP_TOP", "POP_EXCEPT") + tuple(
 )
 
 _Party = tuple[int, asyncio.Task[object] | None]
+_Step = tuple[int, int] | None
+
+_jobs.take_over()
 
 
 class Handover:
-    """Carries an exception from the thread or task that takes a file's `close` to another, which calls it."""
+    """Carries an exception from the thread or task that takes a file's `close`, or submits a job, to the closer."""
 
     def __init__(self) -> None:
         self._requests: dict[_Party, BaseException | None] = {}
+        self._opened, self._is_empty = _jobs.now(), True
+        # If a handler's job wrote the first bytes: when it was submitted, and where it then was.
+        self._author: tuple[int, _Step] | None = None
+
+    def failure_since(self, earlier: list[BaseException]) -> BaseException | None:
+        """Also the exception in whose handler the caller's job was submitted, unless that job wrote all the file."""
+        if (failure := failure_since(earlier)) is not None or (job := _jobs.current()) is None:
+            return failure
+        # A wrapper that writes and closes in one step only passes on what others gave it.
+        is_author = self._author is not None and self._author[0] == job.submitted and self._author[1] != _step()
+        is_unrelated = is_author or job.submitted < self._opened or _is_among(job.failure, earlier)
+        return None if is_unrelated else _as_error(job.failure)
 
     def note_write(self) -> None:
         """Whoever goes on writing has not given the file up."""
+        if self._is_empty and (job := _jobs.current()) and all(it.f_code.co_name != "close" for it in _stack()):
+            self._author = job.submitted, _step()
+        self._is_empty = False
         if self._requests:
             self._requests.pop(_thread_and_task(), None)
 
@@ -53,7 +72,8 @@ class Handover:
 
 
 def failures_being_handled() -> list[BaseException]:
-    return _with_context(sys.exception())
+    job = _jobs.current()
+    return _with_context(sys.exception()) + _with_context(job.failure if job else None)
 
 
 def failure_since(earlier: list[BaseException]) -> BaseException | None:
@@ -68,9 +88,21 @@ def destructors_running() -> set[tuple[int, int]]:
     return {(id(frame), id(frame.f_code)) for frame in running}
 
 
-def is_arrow_dropping_a_stream() -> bool:
-    """Arrow's compressed and buffered streams close their file in a destructor, which may run under any call."""
-    return "pyarrow" in sys.modules and any("CloseFromDestructor" in it for it in native.get().compiled_callers())
+def compiled_destructors_running() -> int:
+    """Those of `io`'s wrappers and of Arrow's streams may run under any call, and only the machine's stack has them."""
+    callers: list[str] = native.get().compiled_callers()
+    return sum("CloseFromDestructor" in it or it.startswith("PyObject_CallFinalizer") for it in callers)
+
+
+def is_duckdb_giving_up() -> bool:
+    """It closes a failed query's files before it raises."""
+    return "duckdb" in sys.modules and any("AbortWrite" in it for it in native.get().compiled_callers())
+
+
+def _step() -> _Step:
+    """The instruction that has called this package."""
+    callers = (it for it in _stack() if it.f_globals.get("__package__") != __package__)
+    return next(((id(frame.f_code), frame.f_lasti) for frame in callers), None)
 
 
 def _as_error(failure: BaseException) -> BaseException:

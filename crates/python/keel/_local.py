@@ -30,7 +30,10 @@ def expand(path: str, recursive: bool, maxdepth: int | None) -> dict[str, Info]:
         tops = [match for match in matches if not _is_left_out(match)]
         maxdepth = maxdepth and maxdepth - 1
     levels = (math.inf if maxdepth is None else maxdepth) if recursive else 0
-    names = (name for top in tops for name in _with_all_below(top, levels))
+    names = [name for top in tops for name in _with_all_below(top, levels)]
+    for name in names:
+        if name != path and not os.path.isfile(name) and not os.path.isdir(name) and os.path.exists(name):
+            raise Invalid(f"nothing was saved, since {name!r} is a pipe, a socket or a device")
     return {name: {"name": name, "type": "directory" if os.path.isdir(name) else "file"} for name in names}
 
 

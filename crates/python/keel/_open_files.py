@@ -20,7 +20,20 @@ def take_over() -> None:
             file._writer, file.__class__ = writer, _Text
         return file
 
-    OpenFile.__enter__ = __enter__
+    OpenFile.__enter__, OpenFile.close = __enter__, _Close(OpenFile.close)
+
+
+class _Close:
+    """Carries the exception in whose handler `close` is taken to the thread that calls it."""
+
+    def __init__(self, theirs: Any) -> None:
+        self._theirs = theirs
+
+    def __get__(self, opener: Any, kind: type | None = None) -> Any:
+        close = self._theirs.__get__(opener, kind)
+        if isinstance(writer := next(iter(getattr(opener, "fobjects", [])), None), Writer):
+            return writer._handover.carrying(failure_since(writer._earlier_failures), close)
+        return close
 
 
 class _Text(PickleableTextIOWrapper):  # type: ignore[misc]

@@ -14,7 +14,14 @@ from collections.abc import Callable, Mapping
 from typing import TYPE_CHECKING, NoReturn
 
 from . import _native, _unsaved
-from ._closing import Handover, destructors_running, failure_since, failures_being_handled, is_arrow_dropping_a_stream
+from ._closing import (
+    Handover,
+    compiled_destructors_running,
+    destructors_running,
+    failure_since,
+    failures_being_handled,
+    is_duckdb_giving_up,
+)
 from ._values import Saved
 
 if TYPE_CHECKING:
@@ -68,6 +75,7 @@ class Writer(Sequential):
         self._process, self._lock = os.getpid(), threading.RLock()
         self._earlier_failures, self._is_abandoned = failures_being_handled(), False
         self._earlier_destructors, self._is_append, self._is_counted = (destructors_running(), False, True)
+        self._earlier_compiled_destructors = compiled_destructors_running()
         self._once_closed: list[Writer] = []
         self._handover, self._task = Handover(), _unsaved.current_task()
         self._note_change: Callable[[str], None] | None = None
@@ -129,15 +137,21 @@ class Writer(Sequential):
     def _close(self) -> None:
         if self.closed:
             return
+        if is_duckdb_giving_up():
+            return self._give_up("its query has failed")
         is_abandoned, self._is_abandoned = self._is_abandoned, False
-        if is_abandoned or destructors_running() - self._earlier_destructors or is_arrow_dropping_a_stream():
+        if is_abandoned or self._is_under_a_new_destructor():
             # A destructor cannot know whether the file is whole. Whoever else holds the file may still close it.
             return
-        failure = failure_since(self._earlier_failures) or self._handover.known_failure()
+        failure = self._handover.failure_since(self._earlier_failures) or self._handover.known_failure()
         if failure is not None:
             self._give_up("it was closed because of an exception; `commit` saves in spite of one")
             raise failure
         self.commit() if self.autocommit else self._set_aside()
+
+    def _is_under_a_new_destructor(self) -> bool:
+        is_seen_in_python = bool(destructors_running() - self._earlier_destructors)
+        return is_seen_in_python or compiled_destructors_running() > self._earlier_compiled_destructors
 
     def _accept(self, opened: _native.Writer, view: memoryview) -> None:
         for start in range(0, len(view), PIECE_BYTES):

@@ -3,6 +3,7 @@
 import subprocess
 import sys
 
+import duckdb
 import fsspec
 import pandas
 import pytest
@@ -59,6 +60,23 @@ pool, later, file = concurrent.futures.ThreadPoolExecutor(1), threading.Event(),
 pool.submit(later.wait), file.write("new")
 """
 
+IN_ITS_OWN_THREAD = """
+import threading
+(file := (opener := fsspec.open(URL, "w")).open()).write("part")
+try: 1 / 0
+finally: threading.Thread(target={}).start()
+"""
+
+ALL_IN_A_HANDLERS_JOBS = """
+import asyncio
+async def main():
+    try: 1 / 0
+    except Exception:
+        file = await asyncio.to_thread(fs.open, URL, "w")
+        await asyncio.to_thread(file.write, "new"), await asyncio.to_thread(lambda: file.close())
+asyncio.run(main())
+"""
+
 ARROWS = """
 import pyarrow, pyarrow.fs as pf
 streams = [pf.PyFileSystem(pf.FSSpecHandler(fs)).open_output_stream(URL[7:], {})]
@@ -93,6 +111,12 @@ FAILING = {
     "wrapper-in-thread": IN_A_TASK.format("fsspec.open(URL, 'w', 'gzip').open()", "1 / 0", "file.close"),
     "close-in-pool": IN_A_POOL + "try: 1 / 0\nexcept Exception: it = pool.submit(file.close)\nlater.set(), it.result()",
     "lambda-in-pool": IN_A_POOL + "try: 1 / 0\nfinally: later.set(), pool.submit(lambda: file.close()).result()",
+    "lambda-in-own-thread": IN_ITS_OWN_THREAD.format("lambda: file.close()"),
+    "opener-in-own-thread": IN_ITS_OWN_THREAD.format("opener.close"),
+    "opener-in-thread": IN_A_TASK.format("(opener := fsspec.open(URL, 'w')).open()", "1 / 0", "opener.close"),
+    "openers-lambda": IN_A_TASK.format("(it := fsspec.open(URL, 'w', 'bz2')).open()", "1 / 0", "lambda: it.close()"),
+    "plain-text-in-thread": "import io"
+    + IN_A_TASK.format("io.TextIOWrapper(fs.open(URL, 'wb'))", "1 / 0", "file.close"),
     "cleared-gzip": ARROWS.format("compression='gzip'") + "streams.clear()",
     "cleared-buffer": ARROWS.format("buffer_size=99") + "streams.clear()",
     "cache-open-at-exit": CACHE + "import logging; logging.basicConfig(stream=cache.open(URL, 'wb'))",
@@ -125,10 +149,8 @@ def fill(file): threading.Thread(target=write, args=[file], daemon=True).start()
 """
 
 KNOWN = {
-    "cleared-text": "FP17",
     "pipe-in-endless-transaction": "CL11",
-    "lambda-in-thread": "CL26a",
-    "lambda-in-pool": "CL26a",
+    "lambda-in-own-thread": "CL26c",
 }
 
 SOUND = {
@@ -148,6 +170,20 @@ SOUND = {
     "failure-beside-the-author": IN_A_POOL.replace(', file.write("new")', "")
     + "def write(): file.write('new'), file.close()\n"
     + "try: 1 / 0\nexcept Exception: later.set(), pool.submit(write).result()",
+    "handlers-jobs": ALL_IN_A_HANDLERS_JOBS,
+    "job-older-than-the-file": """
+import concurrent.futures, queue
+files = queue.Queue()
+try: 1 / 0
+except Exception: job = concurrent.futures.ThreadPoolExecutor(1).submit(lambda: files.get().close())
+(file := fs.open(URL, "w")).write("new"), files.put(file), job.result()
+""",
+    "compiled-destructor": """
+import io
+class Log(io.RawIOBase):
+    def close(self): fs.write_text(URL, "new")
+[Log()].clear()
+""",
     "closed-buffer": ARROWS.format("buffer_size=99") + "streams[0].close()",
     "dropped-wrapper": """
 import io, pyarrow
@@ -259,3 +295,17 @@ def test_a_dropped_file_fails_its_task_under_another_worker_or_a_fork_server(nam
     (tmp_path / "job.py").write_text(FAR_FROM_THE_MAIN_PROGRAM.format(start))
     ended = subprocess.run([sys.executable, tmp_path / "job.py", name], capture_output=True, timeout=300)
     assert (ended.returncode, b"Local: " in ended.stderr) == (1, True), ended.stderr
+
+
+@pytest.mark.filterwarnings("ignore:.*was not saved")
+@pytest.mark.parametrize("kind", ["csv", "parquet"])
+@pytest.mark.parametrize("uses_a_draft", [False, True])
+def test_a_failed_query_of_duckdbs_saves_nothing(fs, name, kind, uses_a_draft):
+    fs.pipe(f"{name}/a", b"old")
+    with duckdb.connect() as connection:
+        connection.register_filesystem(fs)
+        rows = "select if(n < 300000, n, error('a bad row')) from range(400000) numbers(n)"
+        for path in ["a", "new"]:
+            with pytest.raises(duckdb.Error, match="a bad row"):
+                connection.sql(f"copy ({rows}) to 'keel://{name}/{path}' (format {kind}, use_tmp_file {uses_a_draft})")
+    assert fs.cat(fs.find(name)) == {f"{name}/a": b"old"}

@@ -4,6 +4,8 @@ import asyncio
 import os
 import shutil
 import signal
+import subprocess
+import sys
 import threading
 from functools import partial
 
@@ -212,3 +214,11 @@ def test_fsspecs_open_never_takes_a_folder_for_the_file_of_its_name(fs, name):
     fs.pipe(f"{name}/x", b"file")
     with pytest.raises(IsADirectoryError), fsspec.open(f"keel://{name}/x/", "wb"):
         pass
+
+
+@pytest.mark.parametrize("pattern", ["", "*"])
+def test_a_put_names_a_pipe_and_does_not_wait_for_it(fs, name, tmp_path, pattern):
+    (tmp_path / "a").touch(), os.mkfifo(tmp_path / "pipe")
+    put = f"import fsspec; fsspec.filesystem('keel').put('{tmp_path}/{pattern}', '{name}/d', recursive=True)"
+    ended = subprocess.run([sys.executable, "-c", put], capture_output=True, timeout=120)
+    assert b"is a pipe" in ended.stderr and fs.find(name) == []

@@ -1,9 +1,9 @@
 #!/usr/bin/env python3
 # marks: timing; needs: root
-import concurrent.futures
 import contextlib
 import os
 import sys
+import threading
 
 import fsspec
 
@@ -14,10 +14,12 @@ enter()
 fs = fsspec.filesystem("keel")
 fs.pipe("demo/a", b"whole")
 file = fs.open("demo/a", "w")
-with contextlib.suppress(KeyError), concurrent.futures.ThreadPoolExecutor(1) as pool:
+with contextlib.suppress(KeyError):
     try:
         file.write("part")
         raise KeyError
     finally:
-        pool.submit(file.close if control else lambda: file.close()).result()
+        closer = threading.Thread(target=file.close if control else lambda: file.close())
+        closer.start()
+        closer.join()
 end([] if fs.cat("demo/a") == b"whole" else ["a failed program replaced the file with a part"])
