@@ -14,7 +14,7 @@ The new era began under the old administrators. Nothing carried the later appoin
 
 Rule O5. A profile that knows of the change recovers such a catalog once more, under the present administrators, which loses nothing. The other rings then follow as after any `rotate`. A client passes a recovery by retired administrators if the chain goes on to one by its own.
 
-The first form of this let a signer take such a chain as grounds for any order, which an older test of forged grounds caught. It is now grounds only for a recovery, and only with the word of a quorum of listed servers. That last check has no test of a forgery yet.
+The first form of this let a signer take such a chain as grounds for any order, which an older test of forged grounds caught. It is now grounds only for a recovery, and only with the word of a quorum of listed servers. [FR16](FR16.md) has the test of a forgery.
 
 ## Cost
 

@@ -16,7 +16,7 @@ The profile keeps a note of each `group remove` and `unshare`, with the header t
 
 ## Cost
 
-A small file for each removal, and a read for each in `accept-loss`. She has her right until the remover accepts the loss, as in [CL2a](CL2a.md). A removal through the web page or a library leaves no note.
+A small file for each removal, and a read for each in `accept-loss`. She has her right until the remover accepts the loss, as in [CL2a](CL2a.md). [OP48a](OP48a.md) extended the notes to the web site and the library.
 
 ## Tests
 

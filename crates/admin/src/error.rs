@@ -63,6 +63,12 @@ pub enum Error {
     )]
     TooManyRotations,
     #[error(
+        "the catalog seems to have been recovered by retired administrators, and this profile cannot recover it again yet. \
+         If they have added servers, give those to `keel admin add` here. If they have run `rotate`, have them run it again \
+         for the administrators of this profile. Then run this command again"
+    )]
+    LostRotation,
+    #[error(
         "ring {0}: a ring needs primaries at four sites, and fewer answer; add new ones with `keel admin add`, which works without the catalog, start them, and name only the lost servers of their sites"
     )]
     TooFewSites(RingId),
@@ -107,6 +113,7 @@ impl Error {
             Self::NoJoiner { .. }
             | Self::NoQuorum(_)
             | Self::Unaccounted { .. }
+            | Self::LostRotation
             | Self::BehindTheCatalog(_)
             | Self::NoSurvivor(_)
             | Self::OnlyRemoved { .. }

@@ -146,6 +146,7 @@ impl Grounds {
             || verifier
                 .rotations(directory.cluster, founders, directory.appointment(), &self.rotations)
                 .is_err()
+                && !directory.is_appointed_again_by(&self.rotations)
         {
             return Err(Objection::OtherAdministrators);
         }
@@ -208,17 +209,21 @@ impl Grounds {
             }
             _ => it.reserved == Some(successor),
         };
-        let (mut witnesses, mut missing) = (0, Vec::new());
+        let (mut witnesses, mut listed, mut missing) = (0, 0, Vec::new());
         for member in &ended.members {
             let signed = self.rings.get(&next.ring).and_then(|ring| ring.testimonies.get(&member.server));
             let testimony = signed.filter(|it| it.is_by(verifier, member, &ended)).map(|it| it.testimony);
             match testimony.filter(|it| it.held <= position).filter(agrees) {
-                Some(testimony) => witnesses += usize::from(testimony.voting == member.voting),
+                Some(testimony) if testimony.voting == member.voting => {
+                    witnesses += 1;
+                    listed += usize::from(directory.lists(member));
+                }
+                Some(_) => {}
                 None => missing.push(member.server),
             }
         }
         // Rule O5.
-        if witnesses < ended.quorum() {
+        if listed < ended.quorum() {
             check.epoch_chain(next.ring)?;
         }
         if check.precedes(last, &chain, &ended) {
@@ -345,7 +350,7 @@ impl Check<'_> {
     fn without_a_rotation(&self, ring: RingId) -> Option<EpochChain> {
         let grounds = self.grounds.rings.get(&ring).filter(|_| ring == RingId::CATALOG)?;
         let chain = self.directory.trace(self.verifier, ring, &grounds.epoch_changes).ok()?;
-        self.directory.is_before_a_lost_rotation(chain.committee()).then_some(chain)
+        self.directory.is_before_a_lost_rotation(&chain).then_some(chain)
     }
 
     /// The highest position at which this committee is proven to have prepared the header.

@@ -31,6 +31,7 @@ struct Seen {
 
 impl FloorStore {
     pub fn new(profile: Profile, user: User) -> Arc<Self> {
+        user.keep_notes_in(profile.folder());
         let (recalled, remembered, writing) = Default::default();
         Arc::new(Self { profile, user, recalled, remembered, writing })
     }

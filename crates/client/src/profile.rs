@@ -117,6 +117,7 @@ impl Profile {
                 known.adopt(Arc::clone(layout));
             }
         }
+        known.take_introductions(directory.introductions());
         shelf::replace(&folder.join(SITE), format!("{site}\n").as_bytes()).map_err(failed())?;
         write_directory(folder, &known, copies).map_err(failed())?;
         Self::open(folder)
@@ -194,6 +195,7 @@ impl Profile {
             _ = client.follow(RingId::CATALOG, layout.catalog().since(Epoch(0)));
         }
         let user = client.user(self.key.clone());
+        user.keep_notes_in(&self.folder);
         user.session().merge(earlier.floors.unwrap_or_default());
         user.recall_trust(earlier.trust.unwrap_or_default());
         self.recall(&user).map(|()| user)

@@ -79,10 +79,12 @@ impl<T: Transport> Operator<T> {
     pub fn has_lost_a_rotation(&self, ring: &RingSurvey) -> bool {
         let committee = ring.committee();
         // Retired keys could make the epoch up, and have one liar show it.
-        let is_in_it =
-            |server: &ServerId| ring.seats.get(server).is_some_and(|seat| seat.epoch == committee.epoch);
-        self.directory.is_before_a_lost_rotation(committee)
-            && committee.servers().filter(is_in_it).count() >= committee.quorum()
+        let is_in_it = |it: &&Member| {
+            self.directory.lists(it)
+                && ring.seats.get(&it.server).is_some_and(|seat| seat.epoch == committee.epoch)
+        };
+        self.directory.is_before_a_lost_rotation(&ring.epoch_chain)
+            && committee.members.iter().filter(is_in_it).count() >= committee.quorum()
     }
 
     fn plan_ring(

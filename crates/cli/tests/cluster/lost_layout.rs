@@ -17,7 +17,7 @@ use crate::site_by_site::Installation;
 
 const OLD: [&str; 4] = ["a-1", "b-1", "c-1", "d-1"];
 
-fn backed_up(mut cluster: Installation) -> Installation {
+pub fn backed_up(mut cluster: Installation) -> Installation {
     succeeds(&mut cluster.order(&["invite", "una"]));
     succeeds(&mut cluster.keel("una", &["login", "una.invite"]));
     OLD.iter().for_each(|name| _ = cluster.stop(name, Signal::KILL));
@@ -34,7 +34,7 @@ fn put_back(cluster: &Installation, name: &str) {
     fs::rename(cluster.path(name).with_extension("backup"), cluster.path(name)).unwrap();
 }
 
-fn restore(cluster: &mut Installation) {
+pub fn restore(cluster: &mut Installation) {
     OLD.iter().for_each(|name| _ = cluster.stop(name, Signal::KILL));
     for name in OLD {
         put_back(cluster, name);
@@ -90,7 +90,7 @@ pub fn last_ring(cluster: &Installation, server: &str) -> String {
     directory_of(cluster, server).rings.keys().last().unwrap().to_string()
 }
 
-fn directory_of(cluster: &Installation, server: &str) -> Directory {
+pub fn directory_of(cluster: &Installation, server: &str) -> Directory {
     Folder::new(cluster.path(server)).directory().unwrap()
 }
 
@@ -400,6 +400,52 @@ fn accepting_a_loss_takes_away_again_the_rights_that_nobody_has_given_back() {
 }
 
 #[test]
+fn accepting_a_loss_repeats_a_removal_that_was_made_through_the_library() {
+    let cluster = Installation::running();
+    let [eve, zoe] = [(); 2].map(|()| keel_net::random_key().public());
+    succeeds(&mut cluster.order(&["invite", "li"]));
+    succeeds(&mut cluster.keel("li", &["login", "li.invite"]));
+    succeeds(&mut cluster.keel("li", &["project", "create", "p"]));
+    for key in [eve, zoe] {
+        succeeds(&mut cluster.keel("li", &["share", "p", &key.to_string()]));
+    }
+    let mut cluster = backed_up(cluster);
+    tokio::runtime::Runtime::new().unwrap().block_on(async {
+        let profile = Profile::open(cluster.path("li")).unwrap();
+        let user = profile.connect().unwrap();
+        let project = user.client().known_project("p").unwrap().id;
+        user.unshare(project, eve, None).await.unwrap().saved().unwrap();
+        // A gateway's further users share the first one's client.
+        let guest = Profile::open(cluster.path("una"))
+            .unwrap()
+            .connect()
+            .unwrap()
+            .client()
+            .user(profile.key().clone());
+        let _floors = keel_client::FloorStore::new(profile, guest.clone());
+        guest.unshare(project, zoe, None).await.unwrap().saved().unwrap();
+    });
+    restore_and_recover(&mut cluster, &[]);
+    succeeds(&mut cluster.keel("li", &["accept-loss"]));
+    let members = succeeds(&mut cluster.keel("li", &["project", "members", "p"]));
+    assert_eq!(members.lines().count(), 1, "{members}");
+}
+
+#[test]
+fn a_login_takes_the_addresses_that_were_changed_while_the_catalog_was_down() {
+    let mut cluster = backed_up(Installation::running());
+    for name in OLD {
+        cluster.stop(name, Signal::KILL);
+        cluster.readdress(name);
+    }
+    succeeds(&mut cluster.order(&["add", "cluster.toml"]));
+    OLD.iter().for_each(|name| cluster.install(name));
+    succeeds(&mut cluster.keel("una", &["login", "keel-servers/a-1/founding.keel"]));
+    let profile = Profile::open(cluster.path("una")).unwrap();
+    assert!(profile.directory().servers.values().all(|it| it.address.contains(":75")));
+}
+
+#[test]
 fn accepting_a_loss_follows_the_profiles_last_decisions_and_names_those_that_it_cannot() {
     let cluster = Installation::running();
     let run = |cluster: &Installation, who: &str, line: &str| {
@@ -469,6 +515,17 @@ fn no_recovery_leaves_a_seat_to_a_removed_server_that_is_named_as_lost() {
     let output = cluster.order(&["recover", "--lost", &format!("d-1,{}", NEW.join(","))]).output().unwrap();
     let told = String::from_utf8(output.stderr).unwrap();
     assert!(!output.status.success() && told.contains("no server can take the seat of d-1"), "{told}");
+}
+
+#[test]
+fn an_unknown_name_does_not_make_a_recovery_forget_which_others_are_lost() {
+    let mut cluster = with_backups_of_removed_servers();
+    restore(&mut cluster);
+    eventually("they run", || OLD.iter().all(|name| !cluster.get(name, "/metrics").is_empty()));
+    let output =
+        cluster.order(&["recover", "--lost", &format!("d-1,z-9,{}", NEW.join(","))]).output().unwrap();
+    let said = String::from_utf8(output.stdout).unwrap();
+    assert!(output.status.code() == Some(2) && said.contains("and answer: a-1, b-1, c-1."), "{said}");
 }
 
 #[test]

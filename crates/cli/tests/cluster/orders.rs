@@ -404,6 +404,69 @@ fn nobody_signs_on_the_grounds_of_another_catalog_than_their_profile_knows() {
 }
 
 #[test]
+fn o5_nobody_signs_on_a_recovery_by_retired_keys_unless_a_quorum_of_listed_servers_confirms_it() {
+    let cluster = Installation::running();
+    let founded = Profile::open(cluster.path("ann")).unwrap().directory().clone();
+    succeeds(&mut cluster.order(&["rotate", "--threshold", "1", &cluster.key_of("ann")]));
+    let profile = Profile::open(cluster.path("ann")).unwrap();
+    let (directory, first) = (profile.directory(), &founded.rings[&RingId::CATALOG]);
+    let last = directory.layouts().last().unwrap().catalog().since(Epoch(0))[0].last_header().clone();
+    let identity =
+        |server| keel_server::Folder::new(cluster.path(&directory.server_name(server))).identity().unwrap();
+    let mut keys = Vec::from_iter(first.servers().map(identity));
+    // The first member is made up.
+    let mut forged = first.successor(first.first_view).recovering_from(last.hash());
+    keys[0] = keel_net::random_key();
+    forged.members[0].identity = keys[0].public();
+    let recover =
+        |next: Committee| Command::Recover { last: last.clone().into(), next: next.into(), position: None };
+    let retired = cluster.signed(founded.order(keel_net::now(), recover(forged.clone())));
+    let chain = vec![EpochChange::Recovery(
+        ProvenOrder::new(founded.founding.founding_summary(), Vec::new(), retired).into(),
+    )];
+    let next = forged.successor(forged.first_view).recovering_from(last.hash());
+    let reserved = Some(keel_proof::Reservation::successor_of(&last, &next));
+    let (order, lost) = (directory.order(keel_net::now(), recover(next)), Vec::from_iter(first.servers()));
+    let verdict = |witnesses: &[usize]| {
+        let testify = |nth: &usize| {
+            let member = forged.members[*nth];
+            let testimony = Testimony { voting: member.voting, held: None, promised: None, reserved };
+            (member.server, testimony.signed_by(&keys[*nth], &forged))
+        };
+        let ring: RingGrounds = (chain.clone(), Vec::new(), witnesses.iter().map(testify).collect());
+        let parts =
+            (Vec::<Order>::new(), Vec::<Endorsement>::new(), BTreeMap::from([(RingId::CATALOG, ring)]));
+        borsh::from_slice::<Grounds>(&encode(&parts)).unwrap().check_testimonies(directory, &order, &lost)
+    };
+    for too_few in [&[][..], &[1, 2], &[0, 1, 2]] {
+        assert_eq!(
+            verdict(too_few),
+            Err(keel_admin::Objection::Unproven("which members ring 0 has had".into()))
+        );
+    }
+    assert_eq!(verdict(&[1, 2, 3]), Ok(Vec::new()));
+}
+
+#[test]
+fn o5_a_lost_change_is_repeated_only_by_a_later_one_that_gives_nobody_more_say() {
+    let keys = [(); 3].map(|()| thiefs_key());
+    let cluster = BorshDeserialize::deserialize_reader(&mut std::io::repeat(0)).unwrap();
+    let change = |date, count, threshold| {
+        let record = Record::Administrators(Administrators {
+            keys: keys.into_iter().take(count).collect(),
+            threshold,
+        });
+        Order {
+            planned: keel_proof::Time(date),
+            ..Order::new(cluster, Command::Publish(vec![(VersionNumber(1), record)]))
+        }
+    };
+    let repeats = |other| Order::appoint_again(&[other], &[change(5, 2, 2)]);
+    let others = [change(6, 2, 2), change(4, 2, 2), change(6, 3, 2), change(6, 2, 1)];
+    assert_eq!(others.map(repeats), [true, false, false, false]);
+}
+
+#[test]
 fn a_client_follows_no_recovery_under_a_change_of_administrators_that_was_never_published() {
     let cluster = Installation::running();
     let (profile, usurper) = (Profile::open(cluster.path("ann")).unwrap(), keel_net::random_key());

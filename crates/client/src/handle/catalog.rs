@@ -343,6 +343,7 @@ impl Client {
             opened: None,
             is_relaying: false,
             may_expose: Arc::default(),
+            profile: Arc::default(),
             client: self.clone(),
             session: self.0.visitor.clone(),
             patience: *lock(&self.0.visitor_patience),

@@ -6,9 +6,9 @@
 use futures_util::future::join_all;
 use keel_proof::catalog::{GROUPS, Invitation, MEMBERSHIPS, Record, group_key, user_key};
 use keel_proof::group::{Group, Inviter, Membership};
-use keel_proof::{KeyRange, Op, ProjectId, PublicKey, RingId, Time};
+use keel_proof::{KeyRange, Op, ProjectId, PublicKey, Right, RingId, Time};
 
-use super::User;
+use super::{PlaceOfRight, User};
 use crate::{Error, Recency};
 
 /// The founded rings that did not import a record, or whose child rings did not, each with the error.
@@ -52,8 +52,14 @@ impl User {
 
     /// As the group's manager, adds or removes a member. A ring that was missed gets the change once it is back.
     pub async fn set_member(&self, membership: Membership) -> Result<MissedRings, Error> {
-        self.submit_change(ProjectId::CATALOG, Op::SetMember(membership)).await?.saved()?;
-        self.spread_news().await
+        let (place, grant) = (
+            PlaceOfRight::Group(membership.group),
+            (membership.user, membership.is_member.then_some(Right::Own)),
+        );
+        let decided = self.submit_change(ProjectId::CATALOG, Op::SetMember(membership)).await?;
+        decided.saved()?;
+        let noted = self.note_rights(place, vec![grant], &decided.certificate.header).await;
+        noted.and(self.spread_news().await)
     }
 
     /// As the group's manager, lets the holder of `ticket` enrol one key as `name`, and join the group. That ends the

@@ -10,6 +10,7 @@ mod content;
 mod creation;
 mod defaults;
 pub(crate) mod earlier;
+mod ended_rights;
 mod exposure;
 pub(crate) mod feed;
 mod groups;
@@ -39,7 +40,7 @@ mod updates;
 mod upkeep;
 
 use std::collections::BTreeMap;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::sync::{Arc, Mutex, OnceLock, Weak};
 use std::time::Duration;
@@ -61,6 +62,7 @@ pub use closed::ClosedProject;
 use confirmation::Confirmation;
 pub use content::{Draft, Staged, Survivors};
 pub use earlier::{name_at, split_name};
+pub use ended_rights::{EndedRight, PlaceOfRight};
 pub use feed::{Changed, Feed};
 pub use groups::MissedRings;
 pub use left_behind::LeftBehind;
@@ -127,6 +129,8 @@ pub struct User {
     is_relaying: bool,
     /// Whether the user has consented to [`exposure`].
     may_expose: Arc<AtomicBool>,
+    /// The folder of this user's profile, for [`ended_rights`].
+    profile: Arc<OnceLock<PathBuf>>,
 }
 
 /// What a user works on, if it is not the present files.
@@ -191,6 +195,7 @@ impl Client {
             opened: None,
             is_relaying: false,
             may_expose: Arc::default(),
+            profile: Arc::default(),
         }
     }
 
@@ -272,6 +277,10 @@ impl User {
     /// The session holds the floors. Use it to keep them somewhere other than in a [`crate::Profile`].
     pub fn session(&self) -> &Session {
         &self.session
+    }
+
+    pub(crate) fn keep_notes_in(&self, profile: &Path) {
+        self.profile.get_or_init(|| profile.to_owned());
     }
 
     fn verifier(&self) -> Verifier {

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
 use keel_net::LinkEvent;
-use keel_proof::{Epoch, Hash, ProvenLayout, RingId, Role, Server, ServerId, Verifier};
+use keel_proof::{Epoch, Hash, Order, ProvenLayout, RingId, Role, Server, ServerId, Verifier};
 use keel_wire::consensus::ToConsensus;
 use keel_wire::reply::Reply;
 use keel_wire::{Lane, Message, Tag};
@@ -33,6 +33,14 @@ impl Client {
         let _records = lock(&self.0.records);
         let mut new = (*self.directory()).clone();
         servers.iter().for_each(|server| new.recall(*server));
+        self.driver().cluster_view(|cluster_view| cluster_view.amend(Arc::new(new)));
+    }
+
+    /// Rule O5: see [`keel_proof::Directory::take_repeated_rotations`].
+    pub fn take_repeated_rotations(&self, rotations: &[Order]) {
+        let _records = lock(&self.0.records);
+        let mut new = (*self.directory()).clone();
+        new.take_repeated_rotations(rotations);
         self.driver().cluster_view(|cluster_view| cluster_view.amend(Arc::new(new)));
     }
 

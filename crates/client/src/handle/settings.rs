@@ -9,7 +9,7 @@ use keel_proof::guard::Moment;
 use keel_proof::propagation::CHANGE_PERIOD;
 use keel_proof::{Found, Invalid, Key, Op, Outcome, ProjectId, PublicKey, Query, Refusal, Right, Setting};
 
-use super::User;
+use super::{PlaceOfRight, User};
 use crate::{AddedKeys, Certified, Error, Recency, Role};
 
 /// The outcome of a conditional change when another change came first.
@@ -62,9 +62,11 @@ impl User {
             }
             return Box::pin(self.change_holders(project, &grants, Role::Owner, None)).await;
         }
-        let decided = self.decide(project, Op::Share { grants }).await?;
+        let decided = self.decide(project, Op::Share { grants: grants.clone() }).await?;
+        let made = if decided.value.is_applied() { grants } else { Vec::new() };
+        let noted = self.note_rights(PlaceOfRight::Project(project), made, &decided.certificate.header).await;
         self.await_decision(project, &decided).await?;
-        Ok(decided)
+        noted.map(|()| decided)
     }
 
     /// Takes one user's right away, as [`Self::share`] does. `added_keys` says what becomes of the keys that she brought

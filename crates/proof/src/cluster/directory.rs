@@ -137,6 +137,7 @@ impl Directory {
             let key = record.key();
             self.lost.contains(&key) && self.amendments.get(&key) == Some(&record)
                 || self.has_recalled(&record)
+                || record.rotation().is_some_and(|(nth, order)| self.rotations.get(&nth) != Some(&order))
         };
         let recalls = |held: &ProvenLayout| self.recalled.values().any(|by| *by == Some(held.as_of()));
         self.layouts = self
@@ -211,9 +212,8 @@ impl Directory {
             Record::Policy(policy) => self.policy = Some(*policy),
             Record::Nomination(_) | Record::Reconciled(_) => {}
             Record::PolicyOrder(_) | Record::PrivateByDefault(_) | Record::Decision(_) => return,
-            Record::Rotation { generation, order } => {
-                self.rotations.extend(borsh::from_slice(&order).ok().map(|order| (generation, order)));
-            }
+            Record::Rotation { .. } if self.amendments.get(&record.key()) == Some(&record) => {}
+            Record::Rotation { .. } => self.take_rotation(&record),
             Record::User(_)
             | Record::Project(_)
             | Record::Invitation(_)
@@ -223,6 +223,18 @@ impl Directory {
         }
         self.amendments.insert(record.key(), record);
         self.on_layout_changed();
+    }
+
+    /// Rule O5: the changes that followed a lost one go, once another has taken its place.
+    fn take_rotation(&mut self, record: &Record) {
+        self.rotations = self.amendments.values().filter_map(Record::rotation).collect();
+        self.rotations.extend(record.rotation());
+        let mut steps = self.rotations.iter().zip(self.rotations.iter().skip(1));
+        let broken = steps
+            .find(|((nth, it), (next, after))| **next == *nth + 1 && after.appointment != Some(it.digest()));
+        if let Some((_, (&first, _))) = broken {
+            self.rotations.retain(|generation, _| *generation < first);
+        }
     }
 
     /// Adds the new sites and servers of an order that the catalog has not executed, because it has no quorum. A
@@ -328,12 +340,7 @@ impl Directory {
 
     /// The [`Self::appointment`] of a new directory that these records have amended.
     pub fn appointment_in(records: impl Iterator<Item = Record>) -> Option<Hash> {
-        let rotations = records.filter_map(|record| match record {
-            Record::Rotation { generation, order } => {
-                Some((generation, borsh::from_slice::<Order>(&order).ok()?))
-            }
-            _ => None,
-        });
+        let rotations = records.filter_map(|record| record.rotation());
         rotations.max_by_key(|(generation, _)| *generation).map(|(_, order)| order.digest())
     }
 

@@ -1,13 +1,18 @@
 //! Rule W21: which records of an earlier layout a catalog gets back, and what proves them.
 
 use crate::catalog::Record;
-use crate::{Committee, Directory, Epoch, Era, Hash, Invalid, LayoutProof, ProvenLayout};
-use crate::{Member, RingId, Server, ServerId, Time, Verifier};
+use crate::{Committee, Directory, Epoch, EpochChain, Era, Hash, Invalid, LayoutProof, ProvenLayout};
+use crate::{Member, Order, RingId, Role, Server, ServerId, Time, Verifier};
 
 impl Record {
     /// Whether this record gives out an id or takes one away, which no loss may undo.
     pub fn is_lasting(&self) -> bool {
         matches!(self, Self::Site(_) | Self::Server(_) | Self::Ring(_) | Self::Departure(_))
+    }
+
+    pub(super) fn rotation(&self) -> Option<(u64, Order)> {
+        let Self::Rotation { generation, order } = self else { return None };
+        Some((*generation, borsh::from_slice(order).ok()?))
     }
 }
 
@@ -88,14 +93,57 @@ impl Directory {
         }
     }
 
-    /// Rule O5: whether this committee of the catalog is of a later era than ours, and under earlier administrators.
-    pub fn is_before_a_lost_rotation(&self, committee: &Committee) -> bool {
-        let is_listed =
-            |it: &Member| self.servers.get(&it.server).is_some_and(|server| server.identity == it.identity);
+    /// Whether this chain of the catalog is of a later era than ours, and does not follow from ours.
+    pub fn is_contradicted_by(&self, chain: &EpochChain) -> bool {
+        let Some(known) = self.layouts().last().map(|it| it.catalog()) else { return false };
+        let (ours, committee) = (known.committee(), chain.committee());
         committee.ring == RingId::CATALOG
-            && self.has_retired_administrators_of(committee)
-            && self.newest_committee(RingId::CATALOG).is_some_and(|ours| ours.era < committee.era)
-            && committee.members.iter().all(is_listed)
+            && ours.era < committee.era
+            && (self.has_retired_administrators_of(committee) || chain.conflicts_with(known))
+    }
+
+    /// Rule O5: whether retired administrators have recovered this chain of the catalog, and ours can recover it again.
+    pub fn is_before_a_lost_rotation(&self, chain: &EpochChain) -> bool {
+        let committee = chain.committee();
+        self.is_contradicted_by(chain)
+            && (self.has_retired_administrators_of(committee)
+                || committee.appointment == self.appointment()
+                || self.is_appointed_again_by(&chain.rotations()))
+            && committee.members.iter().filter(|it| self.lists(it)).count() >= committee.quorum()
+    }
+
+    /// Whether this member is one of our primaries. Retired keys can make up any other.
+    pub fn lists(&self, member: &Member) -> bool {
+        self.servers
+            .get(&member.server)
+            .is_some_and(|it| (it.identity, it.role) == (member.identity, Role::Primary))
+    }
+
+    /// Whether these changes of administrators are valid, and [appoint ours again](Order::appoint_again).
+    pub fn is_appointed_again_by(&self, rotations: &[Order]) -> bool {
+        Order::appoint_again(rotations, &Vec::from_iter(self.rotations.values().cloned()))
+            && Verifier::default()
+                .rotations(self.cluster, &self.founding.administrators, None, rotations)
+                .is_ok()
+    }
+
+    /// Takes these changes in place of ours, if they appoint our administrators again. The directory's file does not have that.
+    pub fn take_repeated_rotations(&mut self, rotations: &[Order]) {
+        if self.is_appointed_again_by(rotations) {
+            for (generation, order) in (1..).zip(rotations) {
+                self.amend(Record::Rotation { generation, order: crate::encode(order).into() });
+                order
+                    .appointed()
+                    .into_iter()
+                    .for_each(|(_, it)| self.amend(Record::Administrators(it.clone())));
+            }
+        }
+    }
+
+    /// Each change of administrators that the catalog is known to have published, even if it has lost it since.
+    pub fn all_rotations(&self) -> impl Iterator<Item = Order> {
+        let proven = self.layouts().iter().flat_map(|layout| layout.records());
+        self.rotations.values().cloned().chain(proven.filter_map(|record| Some(record.rotation()?.1)))
     }
 
     /// Two directories with the same digest [lack](Self::lacks) none of each other's records.

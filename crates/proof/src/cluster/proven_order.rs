@@ -136,6 +136,18 @@ impl Order {
             _ => None,
         })
     }
+
+    /// Rule O5: whether `rotations` lack the last of the `known` ones, and one of them that is dated later appoints none but
+    /// its administrators, with no lower threshold. Whatever is ordered from there on has their consent.
+    pub fn appoint_again(rotations: &[Self], known: &[Self]) -> bool {
+        let Some((lost, (_, ours))) = known.last().and_then(|it| Some((it, it.appointed()?))) else {
+            return false;
+        };
+        let later = rotations.iter().filter(|it| it.planned > lost.planned);
+        lacks(rotations, Some(lost.digest()))
+            && (later.filter_map(Self::appointed))
+                .any(|(_, it)| it.keys.is_subset(&ours.keys) && it.threshold >= ours.threshold)
+    }
 }
 
 impl Verifier {

@@ -14,7 +14,7 @@ use crate::{
     Certificate, Command, Committee, Epoch, Header, Height, Invalid, ProvenOrder, ServerId, Verified,
     Verifier,
 };
-use crate::{KeyRange, RingId, Ruleset, Time};
+use crate::{KeyRange, Order, RingId, Ruleset, Time};
 
 /// How one epoch gave way to the next.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -251,7 +251,32 @@ impl EpochChain {
     pub fn conflicts_with(&self, other: &Self) -> bool {
         let (low, high) =
             if self.committee().epoch < other.committee().epoch { (self, other) } else { (other, self) };
-        low.committee().epoch >= high.first_epoch() && !high.agrees_with(low.committee())
+        low.committee().epoch >= high.first_epoch() && !high.takes_the_place_of(low)
+    }
+
+    /// As [`Self::agrees_with`], but the recovery may be under a repetition of the other's appointment (rule O5).
+    fn takes_the_place_of(&self, other: &Self) -> bool {
+        let theirs = other.committee();
+        let mut orders = self.since(theirs.epoch).iter().filter_map(EpochChange::recovery_order);
+        self.agrees_with(theirs)
+            || self.committee().era > theirs.era
+                && orders
+                    .next_back()
+                    .is_some_and(|it| Order::appoint_again(&it.rotations, &other.rotations()))
+    }
+
+    /// The changes of administrators up to the newest committee's appointment. None if the chain begins after the last.
+    pub fn rotations(&self) -> Vec<Order> {
+        let shown_by = |change: &EpochChange| {
+            let proven = match change {
+                EpochChange::Handover { order, .. } => order.as_ref()?,
+                EpochChange::Recovery(order) => order,
+            };
+            let all = proven.rotations.iter().chain([&proven.order]);
+            let last = all.clone().position(|it| Some(it.digest()) == self.committee().appointment)?;
+            Some(all.take(last + 1).cloned().collect())
+        };
+        self.epoch_changes.iter().find_map(shown_by).unwrap_or_default()
     }
 
     /// The servers that were members and are no longer, the latest to leave first. Just after they leave, they may
@@ -383,7 +408,7 @@ impl EpochChain {
             epoch_changes: self.epoch_changes[..last].to_vec().into(),
         };
         chain.extend(verifier, &epoch_changes[first..]).ok()?;
-        chain.agrees_with(ours).then_some(chain)
+        chain.takes_the_place_of(self).then_some(chain)
     }
 
     /// Rule F6: the chain of the ancestor that this order recovers from before our split. A later split of that ring

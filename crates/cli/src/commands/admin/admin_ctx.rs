@@ -2,7 +2,7 @@
 
 use anyhow::Result;
 use keel_admin::{Operator, Remote};
-use keel_proof::{Directory, PublicKey, ServerId};
+use keel_proof::{Directory, PublicKey, RingId, ServerId};
 
 use super::keyring::Keyring;
 use super::server_names::servers;
@@ -35,6 +35,24 @@ impl AdminCtx {
         self.user_ctx.user.client().refresh_layout().await?;
         self.operator = Operator::remote(self.user_ctx.user.clone());
         self.user_ctx.remember()
+    }
+
+    /// Rule O5: whether this profile cannot read the catalog because that has lost a change of administrators. If the change
+    /// has been repeated, this command's orders are given under the repetition.
+    pub async fn face_a_lost_rotation(&mut self) -> bool {
+        if self.directory().appointment().is_none() {
+            return false;
+        }
+        let (survey, user) = (self.operator.survey().await, &self.user_ctx.user);
+        let shown = &survey.rings[&RingId::CATALOG].epoch_chain;
+        // One liar with retired keys can show such a chain.
+        if !self.directory().is_contradicted_by(shown) || user.fresh_directory().await.is_ok() {
+            return false;
+        }
+        user.client().take_repeated_rotations(&shown.rotations());
+        self.operator = Operator::remote(user.clone());
+        self.keyring.refresh();
+        true
     }
 
     pub fn directory(&self) -> &Directory {

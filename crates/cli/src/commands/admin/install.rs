@@ -149,12 +149,15 @@ pub async fn add(admin_ctx: &mut AdminCtx, args: &Files) -> Result<()> {
     // A server that is new to the catalog may have been added before a loss, and have a ring's last copy.
     let mut unlisted = number_after(old, &cluster_spec).servers;
     unlisted.retain(|server| server.role == Role::Primary && !old.servers.contains_key(&server.id));
-    restore_layout(admin_ctx, &unlisted).await?;
+    let is_shut_out = admin_ctx.face_a_lost_rotation().await;
+    if !is_shut_out {
+        restore_layout(admin_ctx, &unlisted).await?;
+    }
     let old = admin_ctx.directory();
     let wanted = number_after(old, &cluster_spec);
     let mut records = differences(old, &wanted)?;
     let survey = admin_ctx.operator.survey().await;
-    if admin_ctx.operator.catalog_has_stopped(&survey).await {
+    if is_shut_out || admin_ctx.operator.catalog_has_stopped(&survey).await {
         return introduce(admin_ctx, args, &cluster_spec, records).await;
     }
     let rings = missing_rings(old, &wanted, &survey);

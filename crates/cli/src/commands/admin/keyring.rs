@@ -156,6 +156,10 @@ impl Keyring {
         Ok(Self { keys: keys_of(profile, files)?, directory, folder, user })
     }
 
+    pub fn refresh(&mut self) {
+        self.directory = self.user.client().directory();
+    }
+
     /// One of the available keys that belongs to an administrator.
     pub fn administrator(&self) -> Option<&SecretKey> {
         self.keys.iter().find(|key| self.directory.administrators.keys.contains(&key.public()))
@@ -169,11 +173,13 @@ impl Keyring {
             given.extend(files::read(&file?.path()).into_iter().flat_map(|Orders { orders, .. }| orders));
         }
         let (directory, verifier) = (&self.directory, Verifier::default());
+        let rotations = Vec::from_iter(directory.all_rotations());
         given.retain(|order| {
             let in_office = match order.appointment {
                 None => Some(&directory.founding.administrators),
-                Some(digest) => (directory.rotations.values().find(|it| it.digest() == digest))
-                    .and_then(|it| Some(it.appointed()?.1)),
+                Some(digest) => {
+                    (rotations.iter().find(|it| it.digest() == digest)).and_then(|it| Some(it.appointed()?.1))
+                }
             };
             in_office.is_some_and(|it| verifier.order(directory.cluster, it, order).is_ok())
         });

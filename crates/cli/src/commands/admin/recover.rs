@@ -34,6 +34,14 @@ impl Args {
 
 pub async fn run(admin_ctx: &mut AdminCtx, args: &Args) -> Result<()> {
     recall_removed_servers(admin_ctx, args).await?;
+    if admin_ctx.face_a_lost_rotation().await && args.covers(RingId::CATALOG) {
+        let (operator, survey) = (&admin_ctx.operator, admin_ctx.operator.survey().await);
+        if !operator.has_lost_a_rotation(&survey.rings[&RingId::CATALOG])
+            && !operator.catalog_has_stopped(&survey).await
+        {
+            return Err(keel_admin::Error::LostRotation.into());
+        }
+    }
     // A ring's members take no order for it while the catalog does not list it.
     if !admin_ctx.directory().lost().is_empty() {
         match restore_layout(admin_ctx, &[]).await {
@@ -66,7 +74,8 @@ pub async fn run(admin_ctx: &mut AdminCtx, args: &Args) -> Result<()> {
 /// Rule W21.
 async fn recall_removed_servers(admin_ctx: &mut AdminCtx, args: &Args) -> Result<()> {
     // The names may be of servers that only the restored layout has.
-    let lost = admin_ctx.servers(&args.lost).unwrap_or_default();
+    let lost =
+        Vec::from_iter(args.lost.chunks(1).flat_map(|name| admin_ctx.servers(name).unwrap_or_default()));
     let removed = admin_ctx.operator.removed_with_backups(&lost).await;
     if !removed.is_empty() {
         say!(
@@ -255,8 +264,8 @@ fn findings(directory: &Directory, plan: &Recovery) -> String {
                 directory.server_names(plan.fenced())
             )
         }
-        _ if directory.is_before_a_lost_rotation(old) => {
-            "has lost a change of administrators, and obeys retired keys".into()
+        _ if directory.is_before_a_lost_rotation(&plan.found.epoch_chain) => {
+            "has lost a change of administrators, and was recovered by retired keys".into()
         }
         few if few < old.quorum() => format!("has {few} of the {} members it needs", old.quorum()),
         enough => format!("saves nothing, though {enough} members say that they can vote"),

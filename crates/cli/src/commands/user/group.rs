@@ -5,13 +5,12 @@ use std::time::Duration;
 
 use anyhow::{Context, Result};
 use keel_admin::Invite;
-use keel_client::{Error, Identity, MissedRings, Pick, Recency, are_twins, tidy_name};
-use keel_proof::catalog::{Invitation, membership_key};
+use keel_client::{Error, Identity, MissedRings, Recency, are_twins, tidy_name};
+use keel_proof::catalog::Invitation;
 use keel_proof::group::{Group, INVITATION_LIFETIME, Membership};
 use keel_proof::{Document, Refusal, Time};
 use serde_json::json;
 
-use super::ended_rights::{self, Place};
 use super::exit::{Reworded, usage};
 use super::show::{Line, date, printable};
 use super::user_ctx::UserCtx;
@@ -158,15 +157,6 @@ async fn set_member(user_ctx: &UserCtx, Member { group, user }: &Member, is_memb
     // It is sent in any case, since a ring may have a membership that a recovery of the catalog has lost.
     let missed = user_ctx.user.set_member(membership).await;
     let missed = missed.map_err(|error| explain(error, group))?;
-    if is_member {
-        ended_rights::forget(user_ctx, Place::Group(found.key()), key)?;
-    } else {
-        let seen = user_ctx
-            .user
-            .stat(&membership_key(&found.key(), &key), Pick::Latest, Recency::NEVER_BACKWARD)
-            .await?;
-        ended_rights::note(user_ctx, Place::Group(found.key()), key, None, &seen.certificate.header)?;
-    }
     require_all_rings(missed)?;
     let relation = if is_member {
         "is in"

@@ -7,7 +7,6 @@ use keel_proof::{Outcome, PublicKey, Refusal, Right};
 use serde_json::json;
 
 use super::address::project_name;
-use super::ended_rights::{self, Place};
 use super::exit::usage;
 use super::private;
 use super::show::{self, Line, printable};
@@ -133,9 +132,6 @@ async fn report(
     let is_private = project.id.is_private();
     let outcome = outcome.and_then(|outcome| outcome.saved().map(|_| outcome));
     let outcome = outcome.map_err(|error| explain(error, is_private && right.is_some()))?;
-    if !is_private {
-        ended_rights::note(user_ctx, Place::Project(project.id), key, right, &outcome.certificate.header)?;
-    }
     let json = json!({
         "project": project.name,
         "user": key.to_string(),
