@@ -112,7 +112,7 @@ pub trait Disk: Send + Sync {
         self.space()
     }
 
-    /// Whether a write has been under way for far longer than a working disk takes.
+    /// Whether a write under way, or each of the latest, has taken far longer than on a working disk.
     fn is_stalled(&self) -> bool {
         false
     }

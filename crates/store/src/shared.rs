@@ -28,6 +28,11 @@ const SPACE_CHECK_SPACING: Duration = Duration::from_millis(20);
 
 const STALLED_AFTER: Duration = Duration::from_secs(20);
 
+/// A ring that needs a member whose log takes longer than this to sync fails requests. Such a disk counts as stalled once
+/// its syncs have all been so for [`SLOW_FOR`].
+const SLOW_SYNC: Duration = Duration::from_secs(1);
+const SLOW_FOR: Duration = Duration::from_secs(9);
+
 pub struct Shared {
     pub folder: PathBuf,
     pub role: Role,
@@ -44,6 +49,8 @@ pub struct Shared {
     pub report: Arc<dyn Fn(Completion) + Send + Sync>,
     /// The writing threads' queues.
     pub writers: Mutex<Vec<Arc<Queue<Job>>>>,
+    /// The time that the log's syncs have taken since the last quick one.
+    slow_for: Mutex<Duration>,
     page_cache: Arc<PageCache>,
     /// When the file system was last asked, and how much of its room is not yet spoken for.
     space_check: Mutex<Option<(Instant, u64)>>,
@@ -99,6 +106,7 @@ impl Shared {
             nodes: Arc::new(nodes),
             report,
             writers: Mutex::default(),
+            slow_for: Mutex::default(),
             page_cache,
             space_check: Mutex::default(),
         })
@@ -110,6 +118,12 @@ impl Shared {
         if let Some((_, room)) = &mut *self.space_check.lock() {
             *room = room.saturating_sub(bytes.len() as u64);
         }
+    }
+
+    pub fn on_log_synced(&self, took: Duration) {
+        let mut slow_for = self.slow_for.lock();
+        // One long sync may be a pause of the process.
+        *slow_for = if took > SLOW_SYNC { *slow_for + took.min(SLOW_FOR / 3) } else { Duration::ZERO };
     }
 
     fn measure_room(&self) -> u64 {
@@ -200,7 +214,8 @@ impl Disk for Shared {
     }
 
     fn is_stalled(&self) -> bool {
-        self.writers.lock().iter().any(|queue| queue.busy_for() > STALLED_AFTER)
+        let is_slow = *self.slow_for.lock() >= SLOW_FOR;
+        is_slow || self.writers.lock().iter().any(|queue| queue.busy_for() > STALLED_AFTER)
     }
 
     fn is_stuck(&self) -> bool {
@@ -234,6 +249,17 @@ mod tests {
         device::SPACE.set(Some(Space { free: 0, total: 1 << 40 }));
         drop(open());
         assert_eq!(folder.path().join("cache").read_dir().unwrap().count(), 0);
+    }
+
+    #[test]
+    fn a_disk_counts_as_stalled_while_every_sync_of_the_log_is_slow() {
+        let folder = tempfile::tempdir().unwrap();
+        let shared = Shared::open(folder.path(), &Config::new(Role::Primary), &[], Box::new(drop)).unwrap();
+        let stalled = [60, 0, 4, 4, 4, 0].map(|seconds| {
+            shared.on_log_synced(Duration::from_secs(seconds));
+            shared.is_stalled()
+        });
+        assert_eq!(stalled, [false, false, false, false, true, false]);
     }
 
     #[test]

@@ -135,7 +135,7 @@ impl Handicap {
     pub fn in_words(self) -> &'static str {
         match self {
             Self::DiskExhausted => "is out of disk space, and takes no save",
-            Self::DiskStalled => "has a disk that finishes no write",
+            Self::DiskStalled => "has a disk that takes seconds for each write, or finishes none",
             Self::DiskNearlyFull => "is down to its disk's reserve, and takes no upload",
             Self::ContentUnchecked => "is checking that it has all content",
             Self::ContentLacking => "lacks some content",

@@ -281,6 +281,28 @@ fn a_nearly_full_survivor_sets_its_version_aside_too() {
     assert_eq!(sim.set_aside(ServerId(0), &sim.file("file"), number), Some(bytes));
 }
 
+// Known issue FS15.
+#[test]
+#[should_panic(expected = "has not set the save aside")]
+fn a_survivor_that_took_a_state_without_its_content_before_the_recovery_sets_its_version_aside() {
+    let mut sim = cluster(1, 1..4);
+    sim.run_for(secs(3));
+    let number = save(&mut sim, 1, 100);
+    let bytes = bytes_of(&sim, number);
+    sim.run_for(secs(3));
+    sim.kill(ServerId(0));
+    save(&mut sim, 1, crate::LARGE);
+    sim.run_for(secs(100));
+    servers(1..4).into_iter().for_each(|server| sim.kill(server));
+    sim.drop_chunks(ServerId(1));
+    servers(0..2).into_iter().for_each(|server| sim.start(server));
+    sim.run_for(secs(30));
+    let job = sim.operate(async move |operator| keel_sim::recover(&operator, &servers(2..4)).await);
+    // It ends by saying that a version has no bytes.
+    _ = sim.finish(&job, secs(300));
+    assert_set_aside(&sim, &servers([0]), number, &bytes);
+}
+
 /// Rule S2. Nobody else answers for the child ring, and the parent's new state lacks the file.
 #[test]
 fn a_member_that_skips_a_split_keeps_the_child_rings_files_until_it_has_copied_them() {

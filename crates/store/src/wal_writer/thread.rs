@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 use std::io;
 use std::sync::Arc;
 use std::sync::mpsc::{Receiver, TryRecvError, channel};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use keel_machine::Part;
 
@@ -83,7 +83,11 @@ impl WalThread {
     }
 
     fn carry_out_steps(&mut self) -> Result<(), Stopped> {
+        let mut sync_began: Option<Instant> = None;
         while let Some(step) = self.wal_writer.step()? {
+            if let Some(began) = sync_began.take() {
+                self.shared.on_log_synced(began.elapsed());
+            }
             match step {
                 Step::Pass(Job::Write(write)) => {
                     self.unpassed_bytes += weight(&write);
@@ -99,7 +103,7 @@ impl WalThread {
                     self.confirmations.push_back(confirmation);
                 }
                 Step::CollectFlushes { all } => self.collect_flushes(all)?,
-                Step::AboutToSync => {}
+                Step::AboutToSync => sync_began = Some(Instant::now()),
                 Step::Synced(ticket) => {
                     self.tally.iter_mut().try_for_each(|tally| tally.count(self.wal_writer.progress()))?;
                     (self.shared.report)(Completion::Synced(Part::Consensus, ticket));

@@ -34,6 +34,7 @@ use crate::page_cache::{self, PageCache};
 pub use reclaim::Compactor;
 
 const PACK_BYTES: u64 = 128 << 20;
+const SMALLEST_PACK_BYTES: u64 = 1 << 20;
 const OPEN_PACKS: usize = 128;
 
 /// Chunks that begin in the same stretch of this size are read together.
@@ -48,6 +49,8 @@ const UNINDEXED_BYTES: u64 = 32 << 20;
 
 pub struct Kept {
     pub folders: ContentFolders,
+    /// The length at which a pack ends.
+    pack_bytes: u64,
     device: Device,
     page_cache: Arc<PageCache>,
     index: Index,
@@ -124,7 +127,10 @@ impl Kept {
         // A pack that the index knows and that is gone gets length 0, so that its number is not used again.
         let mut lengths: BTreeMap<_, _> = covered.keys().map(|pack| (*pack, 0)).collect();
         lengths.extend(folders.find_packs()?);
+        // Small files may leave only a quarter of the reserve, and a rewrite needs twice its live bytes.
+        let pack_bytes = folders.fullest().map_or(PACK_BYTES, |disk| disk.reserve() / 8);
         let kept = Self {
+            pack_bytes: pack_bytes.clamp(SMALLEST_PACK_BYTES, PACK_BYTES),
             folders,
             device,
             page_cache,
@@ -471,10 +477,10 @@ impl Packer {
         let (pack, end) = (writer.number, writer.length);
         let is_due =
             self.unindexed.len() >= UNINDEXED_CHUNKS || end - u64::from(first.offset) >= UNINDEXED_BYTES;
-        if !must_index && !is_due && end < PACK_BYTES {
+        if !must_index && !is_due && end < self.kept.pack_bytes {
             return None;
         }
-        if end >= PACK_BYTES {
+        if end >= self.kept.pack_bytes {
             return self.close();
         }
         (self.written_out, self.synced) = (0, 0);

@@ -15,7 +15,7 @@ use keel_proof::Time;
 use keel_proof::content::ChunkId;
 use keel_proof::limits::INLINE_BYTES;
 
-use super::{Kept, OPEN, PACK_BYTES, key};
+use super::{Kept, OPEN, key};
 use crate::chunks::pack::{Labels, Place, Writer};
 use crate::device;
 use crate::index::{Batch, Table};
@@ -279,7 +279,7 @@ impl Compactor {
         let copies = Vec::from_iter(moves.iter().map(|(id, _, new)| (*id, *new)));
         kept.folders.table(pack).append(start, writer.length, &copies);
         kept.relocate(&writer, &moves)?;
-        if writer.length < PACK_BYTES {
+        if writer.length < kept.pack_bytes {
             self.writer = Some(writer);
         } else {
             kept.close(writer.number, writer.length);
@@ -319,6 +319,7 @@ mod tests {
     use keel_machine::Lease;
     use keel_proof::{Hash, ProjectId, encode};
 
+    use super::super::PACK_BYTES;
     use super::*;
 
     /// A store with one large chunk.
@@ -360,6 +361,27 @@ mod tests {
     fn a_pack_needs_free_space_only_for_its_live_chunks() {
         let mostly_waste = Loss { waste: PACK_BYTES - 1000, holes: 0 };
         assert!(mostly_waste.fits(PACK_BYTES, 2000) && !mostly_waste.fits(PACK_BYTES, 1000));
+    }
+
+    #[test]
+    fn a_small_disk_with_a_quarter_of_its_reserve_frees_what_small_files_took() {
+        device::SPACE.set(Some(keel_machine::Space { free: 5 << 20, total: 200 << 20 }));
+        let folder = tempfile::tempdir().unwrap();
+        let (kept, _) = with_a_chunk(folder.path());
+        let mut packer = super::super::Packer::new(kept.clone());
+        for nth in 0..240 {
+            let bytes = vec![nth; 60_000];
+            let id = ChunkId { project: ProjectId(1), hash: Hash::of_bytes(&bytes) };
+            packer.append(id, &bytes).and_then(|()| packer.write_out()).unwrap();
+            kept.index(packer.synced(true).unwrap()).unwrap();
+            if nth % 3 > 0 {
+                kept.discard(&id, Time(1)).unwrap().unwrap();
+            }
+        }
+        let mut compactor = Compactor::default();
+        while compactor.step(&kept).unwrap() != IDLE {}
+        let packs = std::fs::read_dir(folder.path().join("packs")).unwrap();
+        assert!(packs.map(|it| it.unwrap().metadata().unwrap().len()).sum::<u64>() < 120 * 60_000);
     }
 
     /// These bytes are stored. If they must change, raise the data folder's format too.
