@@ -117,6 +117,29 @@ These leads are left:
 - In Python, `mv("d/*", "d/s/")` moves `s` into itself, `blockcache::` cannot read, and UTF-16 under bz2 or zstd has no byte order mark.
 - A killed `project create --recovery-key` may leave a second recovery key.
 
+## On abf0945c
+
+Interruptions cost each search about half of its hour, so the fall in finds proves little.
+
+| part | ids | finds | of them, losses or wrong answers |
+|---|---|---|---|
+| the core, with a checked record | CO34, CO35 | 2 | 0 |
+| clients and connectors | CL51 to CL54 | 4 | 1 |
+| the operator's tools | OP52 | 1 | 0 |
+| two of the leads above | FS14, FS15 | 2 | 0 |
+| the mount's next fixes | FM27 to FM30 | 4 | 1 |
+
+The record had 176,544 operations, 48 power cuts and 29 recoveries, with rings of seven and lying secondaries. It kept P2 to P4, P9, P10, P15, P16, P19, P20, P22, P23, P25 to P29, P121 and P122. Its checker judged no other promise, and was not tried on doctored records.
+
+`mv` gives a file its own mode, as on a disk, so that lead is no bug. These are new:
+
+- A secondary that is cut off still served a removed snapshot, once.
+- A copy that began before a fence may keep `recover` from ending ([FS15](bugs/FS15.md)). `set_aside::join` may remove a finished copy if another project has the same content.
+- A killed `split --at` exits with 2 when it is run again, if it had applied.
+- Two mounts of one profile left a conflict's copy of a link. A mount's journal may fail where a folder cannot be synced.
+- In an outage, fsspec's `reference://` mapper leaves keys out, and its `generic` file system says that a file is none.
+- `keel rm FOLDER/` deletes only the marker, and `keel diff` ignores empty folders.
+
 ## What the fixes cost
 
 Medians of three runs each, in turn, on 32 otherwise idle cores. The mount's are from `FILES=3000 lab/mount.sh loader tree`.

@@ -41,28 +41,33 @@ Older ids begin with B, G, I, J or K, which mean nothing. Commit messages name s
 - [CL2a](CL2a.md): until whoever saw a lost change speaks, others act as if it never was
 - [CL10](CL10.md): enabling S3's versioning hides a project's history
 - [CL11](CL11.md): a failed transaction saves what `pipe` wrote
-- [CL43](CL43.md): after a dropped save, a mount and S3's uploads in parts saved nothing
 - [FC12](FC12.md): an upload makes another program's `open` fail
 - [FE2a](FE2a.md): after a rename elsewhere in the mount, a new folder's rename needs twice its size in quota
 - [FG4](FG4.md): S3 tools do not remove a folder that was saved under umask 027
 - [FM9](FM9.md): one file that the quota refuses stops renames in the whole mount
 - [FM23](FM23.md): sites that take turns through a pipe get a conflict's copy at each turn
-- [FP13](FP13.md): a failed transaction drops what another thread saved with `open`
 - [FP20](FP20.md): `x/` still deletes or replaces the file `x`
-- [FS11](FS11.md): a nearly full survivor gave up a file's last readable version
 - [GW10a](GW10a.md): a key that looks like a `NextMarker` is taken for one
 - [JA3](JA3.md): in a reconciliation, a stolen ring can ask for anyone's revocation
 - [JA5](JA5.md): a change of rights that only the first ring has lost stays in the others
 - [K70](K70.md): a save waits for over 16 s under power cuts on starved processors
-- [K112](K112.md): planted bugs survive their tests
 - [K117](K117.md): `recover` gives up during a slow copy of a ring's state
-- [KR62](KR62.md): a fresh read times out while rule R2 holds its ring for another
 - [KR86](KR86.md): deleted names fill a quota
 - [OP19a](OP19a.md): a quorum that a recovery gave up confirms saves when it comes back
 - [OP22b](OP22b.md): a restore undoes a revocation if every record of it is restored too
 - [OP49](OP49.md): the name of a snapshot that 00a1d654 took is used again after a restore
 - [TR5a](TR5a.md): the proof that a stranger has no right shows her some members
 - [TR9a](TR9a.md): an update that is held up applies after its project is restored under another name
+- [CL22b](CL22b.md): a file that is open when a pool ends passes unseen, if only the workers use Keel
+- [CL43](CL43.md): after a dropped save, a mount and S3's uploads in parts saved nothing
+- [CO34](CO34.md): `recover` seats spares whose disks are full or hung
+- [CO35](CO35.md): with no quorum, a lagging secondary hides a snapshot
+- [FM29](FM29.md): unmounting a killed mount does not tell of a recovery's loss
+- [FM30](FM30.md): `keel pending` garbles a recovery's notice
+- [FS15](FS15.md): a survivor that caught up just before a recovery sets no replaced version aside
+- [K112](K112.md): planted bugs survive their tests
+- [KR62](KR62.md): a fresh read times out while rule R2 holds its ring for another
+- [OP52](OP52.md): `recover` seats a server of a second `add`, and does not list it
 
 ## Narrowed
 
@@ -93,17 +98,15 @@ Older ids begin with B, G, I, J or K, which mean nothing. Commit messages name s
 - [KM2](KM2.md): `sync` lost what a program wrote to a file that it had open
 - [KM7](KM7.md): saves that a quota refused filled the disks
 - [CL22a](CL22a.md): a worker's unsaved file passed unseen if only the workers used Keel
-- [CL26a](CL26a.md): a failed program saved a part, if another thread closed its file
-- [FC28](FC28.md): the next job's container still replaced the last job's results
 - [FG10](FG10.md): `keel run` swallowed a signal that was sent by the program's path, and doubles some others
 - [FM8](FM8.md): a reader's `flock` failed in a read-only mount, and without a quorum
-- [FP17](FP17.md): clearing a list saves a part, under a text wrapper
 - [FP19](FP19.md): a worker's unsaved file passes with exit code 0 in Dask
-- [FT5](FT5.md): two sites that took turns got conflicts' copies
-- [FT8](FT8.md): a read at a time through S3 gave a snapshot's older bytes
 - [OP8b](OP8b.md): a server that an earlier release had added got a second id, and its ring never came back
 - [OP28](OP28.md): a recovery from a secondary's state dropped the backups' version of a file
 - [OP38](OP38.md): a revoked user came back as an owner, with her recovery key
+- [CL26a](CL26a.md): a failed program saved a part, if another thread closed its file
+- [CL26b](CL26b.md): a failed program saved a part, if a pool closed its file through a lambda or a wrapper
+- [CL51](CL51.md): a failed `COPY` of DuckDB's replaced whole files with parts
 
 ## Fixed
 
@@ -389,7 +392,6 @@ Older ids begin with B, G, I, J or K, which mean nothing. Commit messages name s
 - [CL47](CL47.md): a colleague's lock got into a citation, and `keel publish` ended it
 - [CL48](CL48.md): the copy that a mount kept of a colleague's version lacked its labels
 - [CL49](CL49.md): tools skipped a file whose bytes were lost, and deleted its last copy
-- [CL50](CL50.md): on a disk with coarse times, `cp` saved bytes that the file never had
 - [CM1](CM1.md): `verify --local` vouched for a folder that held last copies
 - [CM2](CM2.md): `rm -r` emptied a project that keeps no old versions, unasked
 - [CM3](CM3.md): `restore --delete` erased files for good, unasked
@@ -550,7 +552,6 @@ Older ids begin with B, G, I, J or K, which mean nothing. Commit messages name s
 - [FP18](FP18.md): a sound task was failed after it had saved
 - [FP21](FP21.md): an error that means no change still followed one
 - [FR1](FR1.md): after a restore, `add` removed the servers that had every seat
-- [FR2](FR2.md): a recovery from backups filled the disks of all the primaries
 - [FR3](FR3.md): `recover` carried out a revocation that had been refused
 - [FR4](FR4.md): one ring that was down kept the lost revocations from all the others
 - [FR5](FR5.md): an old count vouched for the content of a later save
@@ -605,7 +606,6 @@ Older ids begin with B, G, I, J or K, which mean nothing. Commit messages name s
 - [JA9](JA9.md): with no quorum, `--newest` gave an old state's denial without its age
 - [JA10](JA10.md): after a recovery, `--newest` told a user of lost saves that she was never shown
 - [K111](K111.md): a ring waited for the operator, and `keel status` did not say so
-- [K113](K113.md): some space of expired large files never came back
 - [K114](K114.md): `project restore` said that another project had the name, when that was the project itself
 - [K115](K115.md): `keel mount` exited with 1 in an outage
 - [K116-cache](K116-cache.md): a test of the cache's memory raced with its writer
@@ -642,7 +642,6 @@ Older ids begin with B, G, I, J or K, which mean nothing. Commit messages name s
 - [MT21a](MT21a.md): `keel pending --copy-to` left out a pending `chmod` with no word
 - [MT22](MT22.md): a mount saved Git's branch before its objects
 - [MT23](MT23.md): a file that was open during its rename went on reading its bytes at the old path
-- [MT24](MT24.md): a mount that ran through a recovery kept a folder's lost mode
 - [MT25](MT25.md): `rm -r` and `sync` succeeded for a folder that stayed
 - [OP1](OP1.md): a server whose address was changed as the manual said never came back
 - [OP2](OP2.md): `ok-to-stop` counted a member whose disk was full
@@ -689,11 +688,9 @@ Older ids begin with B, G, I, J or K, which mean nothing. Commit messages name s
 - [OP41](OP41.md): the `drain` that `recover` advised could never succeed
 - [OP42](OP42.md): `keel admin --key A rotate --key B` signed without key A
 - [OP43](OP43.md): a revoked key worked for as long as `recover` copied content
-- [OP44](OP44.md): a restore gave retired administrators their power back, and shut out everyone who knew better
 - [OP45](OP45.md): a restored cluster could not be recovered if addresses had changed since its backups
 - [OP46](OP46.md): after a restore, a ring that had moved a seat since the backups could not be recovered
 - [OP47](OP47.md): after a restore dropped an open file's version, reading it and unmounting seemed to hang
-- [OP48](OP48.md): a restore put a removed member back in her group
 - [OP50](OP50.md): a revoked key took office through an open nomination
 - [OP51](OP51.md): a dismissed manager's invitations were listed as open
 - [PB1](PB1.md): a folder's time did not move with a colleague's new file
@@ -790,6 +787,39 @@ Older ids begin with B, G, I, J or K, which mean nothing. Commit messages name s
 - [XC11](XC11.md): a project's writer could overwrite a reader's files through `fs.get`
 - [XC12](XC12.md): a watch whose output went to `tee` skipped its last scan
 - [XC13](XC13.md): in an overlay on a tmpfs, no sync saved a write through a mapping
+- [CL47a](CL47a.md): an S3 tool's sync of a whole bucket ended a mount's lock
+- [CL50](CL50.md): on a disk with coarse times, `cp` saved bytes that the file never had
+- [CL52](CL52.md): `publish --exclude` opened an excluded file's folder to all
+- [CL53](CL53.md): `put` of a folder with a named pipe hung
+- [CL54](CL54.md): the mount of a removed snapshot went on serving an erased version
+- [FC28](FC28.md): the next job's container still replaced the last job's results
+- [FC29](FC29.md): `sync --exclude`, and `cp -r` of two sources, gave a file and a folder one name
+- [FM27](FM27.md): a shared lock's holder replaced a colleague's version with no copy
+- [FP13](FP13.md): a failed transaction dropped what another thread saved with `open`
+- [FP17](FP17.md): clearing a list saves a part, under a text wrapper
+- [FP17a](FP17a.md): dropping a plain text wrapper over zstandard or Arrow saved a part
+- [FR16](FR16.md): a retired key kept its power if the first recovery seated a new server
+- [FR17](FR17.md): repeating a lost `rotate` shut out everyone who knew of it
+- [FR2](FR2.md): a recovery from backups filled the disks of all the primaries
+- [FR21](FR21.md): `login` dropped the new addresses in a server's file
+- [FS11](FS11.md): a nearly full survivor gave up a file's last readable version
+- [FS13](FS13.md): `ok-to-stop` counted a member whose disk was so slow that the ring then stalled
+- [FS14](FS14.md): a small disk that small files had filled stayed full after they were deleted
+- [FT10](FT10.md): a cache hid its own process's save
+- [FT11](FT11.md): a failed task saved a part, if a thread closed what `fsspec.open` returned
+- [FT12](FT12.md): an editor that made a file and then started `grep` replaced a colleague's version
+- [FT13](FT13.md): an export dropped the ACL of the file that it replaced
+- [FT5](FT5.md): two sites that took turns got conflicts' copies
+- [FT8](FT8.md): a read at a time through S3 gave a snapshot's older bytes
+- [FT9](FT9.md): shared locks on an empty file kept each other out
+- [K113](K113.md): some space of expired large files never came back
+- [KF1h](KF1h.md): commands failed with a profile on a network file system
+- [MT24](MT24.md): a mount that ran through a recovery kept a folder's lost mode
+- [MT24a](MT24a.md): after a recovery, the mounted folder itself kept a lost mode
+- [OP44](OP44.md): a restore gave retired administrators their power back, and shut out everyone who knew better
+- [OP48](OP48.md): a restore put a removed member back in her group
+- [OP48a](OP48a.md): a restore undid an `unshare` that the web site or the library had made
+- [TR8a](TR8a.md): `unshare` said that a user was out though it could not read her groups
 
 ## No bug
 

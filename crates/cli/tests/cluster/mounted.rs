@@ -307,7 +307,15 @@ fn a_process_that_read_an_earlier_version_leaves_a_copy_whoever_has_read_the_lat
         turn; test "$(cat m/*conflict*)" = 5; rm m/*conflict*
         read -r line < m/hello.txt || true; echo theirs | keel cp - keel://demo/hello.txt; grep -r theirs m
         echo mine > m/hello.txt; sync m; test "$(cat m/*conflict*)" = theirs
-        exits 4 conflict keel unmount m"#);
+        exits 4 hello.conflict keel unmount m"#);
+}
+
+#[test]
+fn a_shared_locks_holder_answers_for_what_its_child_overwrites() {
+    run(r#"
+        keel mount -b --fresh keel://demo m; : > m/lock; echo one > m/f; sync m; read -r line < m/f
+        echo theirs | keel cp - keel://demo/f; { flock -s 9; sed -i 's/.*/two/' m/f; flock -u 9; } 9< m/lock
+        sync m; test "$(cat m/f.conflict*)" = theirs; exits 4 conflict keel unmount m"#);
 }
 
 #[test]
