@@ -1,6 +1,6 @@
 #!/usr/bin/env python3
 # marks: timing; needs: root
-"""A recovery, where the two nearest spare primaries have full disks (with --hung, hung ones), and two others are sound."""
+"""In a recovery, the two nearest spares have full disks (with --hung, hung ones), and two others are sound."""
 
 import json
 import os

@@ -7,7 +7,7 @@ import sys
 import time
 
 sys.path.insert(0, os.environ["KEEL_REPO"] + "/audit/bugs")
-from cluster import *
+from cluster import Cluster, enter, unsure
 
 enter()
 c = Cluster(["a-1", "b-1", "c-1", "d-1", "a-s"])
@@ -36,5 +36,6 @@ for words in (["cat", "keel://p@one/f"], ["ls", "keel://p@one"], ["cat", "keel:/
     print(words, r.returncode, round(time.time() - t), "s", r.stdout, r.stderr)
 r = c.k("v", "--site", "b", "cat", "keel://p@one/f")
 print("from site b:", r.returncode, r.stdout, r.stderr)
-r.stdout == "42" or unsure("no server gives it")
+if r.stdout != "42":
+    unsure("no server gives it")
 sys.exit(1 if bad else 0)

@@ -1,5 +1,23 @@
-# OP52: `recover` seats a server of a second `add`, and does not list it
+# OP52: `recover` seated a server of a second `add`, and did not list it
 
-**State:** open
+**State:** fixed
 
-A model found it, testing the operator's tools. The second order repeats the first one's server as new, so the catalog refuses all of it. `publish_introduction` takes any refusal for success. No fix has been tried. Its script in `audit/bugs` is expected to fail.
+## How it showed
+
+A model, testing the operator's tools, added two servers one by one while the catalog was down. After the recovery, users could not reach the second.
+
+## Cause
+
+The second order repeated the first one's server as new, so the catalog refused all of it. `publish_introduction` takes a refusal for success.
+
+## Fix
+
+Records that an earlier introduction has go into an order of their own.
+
+## Cost
+
+One more order to sign in such an `add`.
+
+## Tests
+
+`lost_layout::servers_that_are_added_one_by_one_in_an_outage_are_all_listed`. Planted: `an-introduction-repeats-an-earlier-one`.

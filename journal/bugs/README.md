@@ -64,10 +64,10 @@ Older ids begin with B, G, I, J or K, which mean nothing. Commit messages name s
 - [CO35](CO35.md): with no quorum, a lagging secondary hides a snapshot
 - [FM29](FM29.md): unmounting a killed mount does not tell of a recovery's loss
 - [FM30](FM30.md): `keel pending` garbles a recovery's notice
+- [FP19a](FP19a.md): a file that a Dask worker never closes is dropped, and the program succeeds
 - [FS15](FS15.md): a survivor that caught up just before a recovery sets no replaced version aside
 - [K112](K112.md): planted bugs survive their tests
 - [KR62](KR62.md): a fresh read times out while rule R2 holds its ring for another
-- [OP52](OP52.md): `recover` seats a server of a second `add`, and does not list it
 
 ## Narrowed
 
@@ -819,6 +819,7 @@ Older ids begin with B, G, I, J or K, which mean nothing. Commit messages name s
 - [OP44](OP44.md): a restore gave retired administrators their power back, and shut out everyone who knew better
 - [OP48](OP48.md): a restore put a removed member back in her group
 - [OP48a](OP48a.md): a restore undid an `unshare` that the web site or the library had made
+- [OP52](OP52.md): `recover` seated a server of a second `add`, and did not list it
 - [TR8a](TR8a.md): `unshare` said that a user was out though it could not read her groups
 
 ## No bug

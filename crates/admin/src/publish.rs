@@ -167,8 +167,15 @@ impl Operator<Remote> {
             }
             _ => VersionNumber(0),
         };
-        let records = Vec::from_iter(records.into_iter().map(|record| (replaces(&record), record)));
-        let commands = records.chunks(RECORDS_AN_ORDER).map(|some| Command::Publish(some.to_vec()));
+        // The catalog refuses a whole order if it has one of its records, so those of earlier introductions go apart.
+        let is_repeated = |record: &(VersionNumber, Record)| {
+            let mut earlier = self.directory.introductions().iter().map(|it| it.command());
+            earlier.any(|it| matches!(it, Command::Publish(records) if records.contains(record)))
+        };
+        let (repeated, new): (Vec<_>, Vec<_>) =
+            records.into_iter().map(|record| (replaces(&record), record)).partition(is_repeated);
+        let orders = repeated.chunks(RECORDS_AN_ORDER).chain(new.chunks(RECORDS_AN_ORDER));
+        let commands = orders.map(|some| Command::Publish(some.to_vec()));
         for proven_order in self.proven_orders(authority, commands)? {
             self.send_introduction(&proven_order).await?;
             self.user().client().introduce(&proven_order)?;

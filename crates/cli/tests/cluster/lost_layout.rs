@@ -734,3 +734,24 @@ fn one_run_recovers_from_a_second_restore_of_the_same_backups() {
     succeeds(&mut cluster.keel("una", &["accept-loss"]));
     assert_eq!(succeeds(&mut cluster.keel("una", &["cat", "keel://q/f"])), "precious");
 }
+
+#[test]
+fn servers_that_are_added_one_by_one_in_an_outage_are_all_listed() {
+    let mut cluster = Installation::running();
+    succeeds(&mut cluster.order(&["invite", "una"]));
+    succeeds(&mut cluster.keel("una", &["login", "una.invite"]));
+    OLD[2..].iter().for_each(|name| _ = cluster.stop(name, Signal::KILL));
+    for name in ["d-2", "c-2"] {
+        cluster.prepare(name, &[]);
+        succeeds(&mut cluster.order(&["add", "cluster.toml"]));
+        cluster.install(name);
+        eventually("it runs", || !cluster.get(name, "/metrics").is_empty());
+    }
+    succeeds(&mut cluster.order(&["recover", "--lost", "c-1,d-1"]));
+    eventually("the catalog lists both", || {
+        let directory = directory_of(&cluster, "a-1");
+        let listed =
+            directory.servers.values().filter(|it| !directory.is_unpublished(&Record::Server((*it).clone())));
+        listed.filter(|it| it.name.ends_with("-2")).count() == 2
+    });
+}
