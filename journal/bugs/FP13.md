@@ -1,6 +1,6 @@
-# FP13: a failed transaction dropped what another thread saved with `open`
+# FP13: a failed transaction drops what another thread saved with `open`
 
-**State:** fixed
+**State:** open
 
 ## How it showed
 
@@ -8,20 +8,16 @@ A model found it, testing the fixes to the Python package. A thread's `to_csv` r
 
 ## Cause
 
-fsspec gives all threads one instance of an asynchronous file system, and the transaction belonged to that.
+fsspec gives all threads one instance of an asynchronous file system, and the transaction belongs to that.
 
-## Fix
+## What is fixed
 
-A transaction belongs to the context that starts it: its thread or task, and the tasks and `to_thread` calls that those start.
+`pipe`, `put` and mappers save at once again, since [CL11](CL11.md)'s fix is undone.
 
-## Cost
+## What is open
 
-A plain pool that works for the transaction now saves at once, as `pipe` does ([CL11](CL11.md)), unless its jobs run in `contextvars.copy_context()`.
-
-## What else was weighed
-
-Refusing other threads would fail sound programs. An instance for each thread would still drop the files of threads that share one.
+`open`. A pool that works for the transaction makes the same calls as a thread that knows nothing of it. Binding the transaction to its thread would make a failed transaction save the pool's files, and refusing other threads would fail such sound programs. A program can give its transaction an instance of its own, with `skip_instance_cache=True`.
 
 ## Tests
 
-`test_a_failed_transaction_leaves_another_threads_save` and `test_each_thread_has_its_own_transaction_and_shares_it_with_its_tasks`, in `python/tests/test_several_updates.py`.
+`test_a_failed_transaction_leaves_another_threads_save`, in `python/tests/test_several_updates.py`: `pipe` passes, and `write_text` is expected to fail.

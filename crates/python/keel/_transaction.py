@@ -1,12 +1,8 @@
 """`fs.transaction`: files that are saved at its end, one after another, unless it has failed."""
 
-from __future__ import annotations
-
 import contextlib
 import os
 import weakref
-from collections import deque
-from contextvars import ContextVar
 from typing import Any
 
 import fsspec.transaction
@@ -16,62 +12,21 @@ from ._layers import Compressed
 from ._writer import Writer
 
 
-class _Held:
-    """What one run of a transaction holds back."""
-
-    def __init__(self, transaction: Transaction) -> None:
-        self.transaction, self.files = transaction, deque[Deferred]()
-        self.process: int | None = os.getpid()
-
-    def is_open(self) -> bool:
-        """A fork's child is in no transaction, since nobody would complete its copy."""
-        return self.process == os.getpid()
-
-
-_runs: ContextVar[tuple[_Held, ...]] = ContextVar("runs", default=())
-
-
 class Transaction(fsspec.transaction.Transaction):  # type: ignore[misc]
-    """All threads share a file system, and so this. Each run belongs to the thread or task that has started it."""
+    fs: Any
 
     def __init__(self, fs: Any) -> None:
-        self.fs, self._open = fs, set[_Held]()
-        # Those that were opened with `autocommit=False` outside any run.
-        self._loose = deque[Deferred]()
-
-    @classmethod
-    def of(cls, fs: Any) -> Transaction:
-        # A cache answers for a missing attribute with its target's.
-        attributes: dict[str, Transaction] = object.__getattribute__(fs, "__dict__")
-        return attributes.get("_keels_transaction") or attributes.setdefault("_keels_transaction", cls(fs))
-
-    @property
-    def files(self) -> deque[Any]:
-        return run.files if (run := self._callers_run()) else self._loose
-
-    def has_the_caller(self) -> bool:
-        return self._callers_run() is not None
-
-    def _callers_run(self) -> _Held | None:
-        return next((run for run in _runs.get() if run.transaction is self and run.is_open()), None)
+        super().__init__(fs)
+        self.process = os.getpid()
 
     def start(self) -> None:
-        self.files.clear()
-        if not self.has_the_caller():
-            self._open.add(run := _Held(self))
-            _runs.set((*filter(_Held.is_open, _runs.get()), run))
-
-    def __exit__(self, kind: object, *_: object) -> None:
-        self.complete(commit=kind is None)
+        super().start()
+        self.process = os.getpid()
 
     def complete(self, commit: bool = True) -> None:
-        files = list(held := self.files)
-        if run := self._callers_run():
-            run.process = None
-            self._open.discard(run)
-        elif any(map(_Held.is_open, self._open.copy())) and all(it.transaction is not self for it in _runs.get()):
-            raise ValueError("only the thread or task that has started a transaction can end it")
-        held.clear()
+        self.fs._intrans, self.fs._transaction = False, None
+        files, self.fs = list(self.files), None
+        self.files.clear()
         with contextlib.ExitStack() as finally_, _changes.as_one_call():
             for file in files:
                 finally_.callback(file.discard)

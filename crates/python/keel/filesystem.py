@@ -70,20 +70,13 @@ class KeelFileSystem(AsyncFileSystem):  # type: ignore[misc]
         self._fresh_keel = _keel_with(options | {"fresh": "always", "max_stale": None})
 
     @property
-    def transaction(self) -> Transaction:
-        return Transaction.of(self)
-
-    def start_transaction(self) -> Transaction:
-        self.transaction.start()
-        return self.transaction
-
-    @property
     def _intrans(self) -> bool:
-        return self.transaction.has_the_caller()
+        """A fork's child is in no transaction, since nobody would complete its copy."""
+        return self.__dict__.get("_transactions_process") == os.getpid()
 
     @_intrans.setter
     def _intrans(self, is_open: bool) -> None:
-        """fsspec keeps one flag for all threads."""
+        self._transactions_process = os.getpid() if is_open else None
 
     def _wait_for(self, method: str, /, *args: Any, **kwargs: Any) -> Any:
         return wait_for(getattr(self, method), *args, **kwargs)
