@@ -128,6 +128,8 @@ Interruptions cost each search about half of its hour, so the fall in finds prov
 | the operator's tools | OP52 | 1 | 0 |
 | two of the leads above | FS14, FS15 | 2 | 0 |
 | the mount's next fixes | FM27 to FM30 | 4 | 1 |
+| the commands' next fixes | FC33 to FC35 | 3 | 0 |
+| Python's next fixes | FP22 to FP24 | 3 | 3 |
 
 The record had 176,544 operations, 48 power cuts and 29 recoveries, with rings of seven and lying secondaries. It kept P2 to P4, P9, P10, P15, P16, P19, P20, P22, P23, P25 to P29, P121 and P122. Its checker judged no other promise, and was not tried on doctored records.
 

@@ -21,3 +21,7 @@ fsspec gives all threads one instance of an asynchronous file system, and the tr
 ## Tests
 
 `test_a_failed_transaction_leaves_another_threads_save`, in `python/tests/test_several_updates.py`: `pipe` passes, and `write_text` is expected to fail.
+
+## A fix that was taken back
+
+7521acf7 bound a transaction to its context. A model then found FP22: Arrow and DuckDB open files in threads of their own, so a failed transaction saved what they wrote. That is worse, so the commit was undone. It also had a fix of FT10, which had held, and can be taken again by itself.

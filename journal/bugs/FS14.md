@@ -20,6 +20,10 @@ Punching holes behind the compactor would help old packs too. But a kill would l
 
 A full small disk has about 80 packs. A larger pack that is there already still needs its room.
 
+## A lead
+
+Before the fix, restarted members also freed nothing once *all* the files were deleted, in two runs of two. The cause above does not explain that. With the fix the upload succeeded, but one member of four had freed nothing by then.
+
 ## Tests
 
 `a_small_disk_with_a_quarter_of_its_reserve_frees_what_small_files_took` in `store/src/chunks/kept/reclaim.rs`. Planted: `a-small-disk-has-large-packs`.

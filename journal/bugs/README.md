@@ -64,6 +64,7 @@ Older ids begin with B, G, I, J or K, which mean nothing. Commit messages name s
 - [CO35](CO35.md): with no quorum, a lagging secondary hides a snapshot
 - [FM29](FM29.md): unmounting a killed mount does not tell of a recovery's loss
 - [FM30](FM30.md): `keel pending` garbles a recovery's notice
+- [FP13](FP13.md): a failed transaction drops what another thread saved with `open`
 - [FP19a](FP19a.md): a file that a Dask worker never closes is dropped, and the program succeeds
 - [FS15](FS15.md): a survivor that caught up just before a recovery sets no replaced version aside
 - [K112](K112.md): planted bugs survive their tests
@@ -787,6 +788,7 @@ Older ids begin with B, G, I, J or K, which mean nothing. Commit messages name s
 - [XC11](XC11.md): a project's writer could overwrite a reader's files through `fs.get`
 - [XC12](XC12.md): a watch whose output went to `tee` skipped its last scan
 - [XC13](XC13.md): in an overlay on a tmpfs, no sync saved a write through a mapping
+- [FT10](FT10.md): a cache hid its own process's save
 - [CL47a](CL47a.md): an S3 tool's sync of a whole bucket ended a mount's lock
 - [CL50](CL50.md): on a disk with coarse times, `cp` saved bytes that the file never had
 - [CL52](CL52.md): `publish --exclude` opened an excluded file's folder to all
@@ -795,7 +797,6 @@ Older ids begin with B, G, I, J or K, which mean nothing. Commit messages name s
 - [FC28](FC28.md): the next job's container still replaced the last job's results
 - [FC29](FC29.md): `sync --exclude`, and `cp -r` of two sources, gave a file and a folder one name
 - [FM27](FM27.md): a shared lock's holder replaced a colleague's version with no copy
-- [FP13](FP13.md): a failed transaction dropped what another thread saved with `open`
 - [FP17](FP17.md): clearing a list saves a part, under a text wrapper
 - [FP17a](FP17a.md): dropping a plain text wrapper over zstandard or Arrow saved a part
 - [FR16](FR16.md): a retired key kept its power if the first recovery seated a new server
@@ -805,7 +806,6 @@ Older ids begin with B, G, I, J or K, which mean nothing. Commit messages name s
 - [FS11](FS11.md): a nearly full survivor gave up a file's last readable version
 - [FS13](FS13.md): `ok-to-stop` counted a member whose disk was so slow that the ring then stalled
 - [FS14](FS14.md): a small disk that small files had filled stayed full after they were deleted
-- [FT10](FT10.md): a cache hid its own process's save
 - [FT11](FT11.md): a failed task saved a part, if a thread closed what `fsspec.open` returned
 - [FT12](FT12.md): an editor that made a file and then started `grep` replaced a colleague's version
 - [FT13](FT13.md): an export dropped the ACL of the file that it replaced
