@@ -788,7 +788,6 @@ Older ids begin with B, G, I, J or K, which mean nothing. Commit messages name s
 - [XC11](XC11.md): a project's writer could overwrite a reader's files through `fs.get`
 - [XC12](XC12.md): a watch whose output went to `tee` skipped its last scan
 - [XC13](XC13.md): in an overlay on a tmpfs, no sync saved a write through a mapping
-- [FT10](FT10.md): a cache hid its own process's save
 - [CL47a](CL47a.md): an S3 tool's sync of a whole bucket ended a mount's lock
 - [CL50](CL50.md): on a disk with coarse times, `cp` saved bytes that the file never had
 - [CL52](CL52.md): `publish --exclude` opened an excluded file's folder to all
