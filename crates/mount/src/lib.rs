@@ -35,7 +35,7 @@ mod volume;
 
 pub use error::{Error, Result};
 pub use journal::{About, Journal, Notice, Rescued, Undismissed, Unsaved};
-pub use mount::{Message, Mount, Options, is_dead, is_mounted, unmount};
+pub use mount::{Message, Mount, Options, is_dead, is_mounted, may_have_lost_saves, unmount};
 
 /// What the fuzzers call. It is no part of this crate's interface.
 #[doc(hidden)]

@@ -6,6 +6,7 @@ use std::os::unix::ffi::OsStrExt;
 use std::path::{Path, PathBuf};
 use std::process::Command;
 use std::sync::Arc;
+use std::time::Duration;
 
 use fuser::{Config, MountOption, Session};
 use keel::Project;
@@ -13,15 +14,22 @@ use keel::exact::Exact;
 use rustix::mount::UnmountFlags;
 use tokio::task::JoinHandle;
 
-use crate::Result;
 use crate::cluster::Cluster;
+use crate::error::LOSS;
 use crate::fuse::{Fuse, Shared};
 use crate::journal::{About, Hold, Journal, Notice};
 use crate::remote::Holder;
 use crate::volume::{Recency, Settings, Tasks, Volume};
+use crate::{Error, Result};
 
 /// The threads that read the kernel's requests. None of them waits for the network.
 const THREADS: usize = 4;
+
+/// An outage is no loss, and holds up the question for only this long. That includes connecting, and finding the project.
+const ASK_AFTER_A_KILL: Duration = Duration::from_secs(10);
+
+/// The identity in the journal of a mount that only reads. So it takes over no other's.
+const READER: [u8; 32] = [0; 32];
 
 pub struct Options {
     /// The project's name, and the path of the folder to mount, which is empty or ends in a slash.
@@ -67,8 +75,7 @@ impl Mount {
         let may_write = !is_fixed && exact.may_write().await?;
         let only_reads = options.is_read_only || is_fixed;
         let about = About {
-            // A mount that only reads takes over no journal.
-            identity: if only_reads { [0; 32] } else { exact.identity() },
+            identity: if only_reads { READER } else { exact.identity() },
             top: options.top.clone(),
             project: options.project,
             machine: About::this_machine(),
@@ -151,6 +158,23 @@ impl Mount {
     pub async fn finish(&self) -> Result<()> {
         self.volume.finish().await
     }
+}
+
+/// Whether a recovery may have dropped the saves of a mount that has stopped, and the user has not accepted that.
+/// `project` opens its project.
+pub async fn may_have_lost_saves(
+    about: &About,
+    project: impl Future<Output = keel::Result<Project>>,
+) -> bool {
+    let ask = async {
+        let exact = Exact::new(project.await?);
+        if exact.identity() == about.identity {
+            exact.round(&about.top).await?;
+        }
+        Ok(())
+    };
+    about.identity != READER
+        && matches!(tokio::time::timeout(ASK_AFTER_A_KILL, ask).await, Ok(Err(Error::Refused(LOSS, _))))
 }
 
 /// Whether a mount of Keel is at this absolute path, even one whose process has died.

@@ -509,6 +509,19 @@ fn syncing_and_unmounting_fail_while_a_dropped_save_is_not_accepted() {
     );
 }
 
+#[test]
+fn a_dropped_save_is_told_of_though_its_mount_was_killed() {
+    run_through_a_restore(
+        r#"
+        keel() { "$0" "$@"; }; pids=
+        for at in m other 'ro --read-only'; do "$0" mount keel://p $at & pids="$pids $!"; soon mountpoint -q ${at% *}; done
+        start keel://p ended; echo lost > m/f; sync m; kill -9 $pids; wait $pids || true
+        touch opened; soon test -e recovered; sleep 1; exits 4 accept-loss keel unmount m; keel unmount ro
+        umount ended; wait $pid; exits 0 'notice   keel://p/: a recovery' keel pending
+        keel accept-loss; keel unmount other"#,
+    );
+}
+
 /// Once the script has made `opened`, a restore drops all that it has saved. Then there is a file `recovered`.
 fn run_through_a_restore(script: &str) {
     let mut cluster = Installation::running();

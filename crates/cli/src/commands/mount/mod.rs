@@ -52,7 +52,7 @@ pub fn run(command: &Command, options: &Options) -> Result<ExitCode> {
     Ok(result.unwrap_or_else(|error| exit::report(Err(error), options.json)))
 }
 
-async fn open_project(name: &str, options: &Options) -> Result<Project> {
+async fn open_project(name: &str, options: &Options) -> keel::Result<Project> {
     let mut wanted = keel::Options::default();
     (wanted.site, wanted.timeout) = (options.site.clone(), options.timeout);
     wanted.freshness = match options.recency() {
@@ -60,7 +60,7 @@ async fn open_project(name: &str, options: &Options) -> Result<Project> {
         keel_client::Recency::Newest => Freshness::Newest,
         keel_client::Recency::Fresh => Freshness::SinceOpen,
     };
-    Ok(Keel::open_with(wanted).await?.project(name).await?)
+    Keel::open_with(wanted).await?.project(name).await
 }
 
 /// A folder's absolute path without links. The folder of a mount that was killed cannot be examined.

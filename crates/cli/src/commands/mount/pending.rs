@@ -5,7 +5,7 @@ use std::os::unix::fs::DirBuilderExt;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result};
-use keel_mount::{Journal, Rescued, Unsaved};
+use keel_mount::{About, Journal, Notice, Rescued, Unsaved};
 use serde_json::json;
 
 use super::Journals;
@@ -53,9 +53,17 @@ pub fn run(args: &Args, options: &Options) -> Result<()> {
                 json: json!({ "mount": folder, "action": action, "url": address.url(), "size": size, "error": trouble }),
             }
         });
-        let notices = journal.notices()?.into_iter().map(|notice| Line {
-            text: format!("notice   {}", printable(&format!("keel://{}/{notice}", journal.about.project))),
-            json: json!({ "mount": folder, "notice": notice.to_string() }),
+        let notices = journal.notices()?.into_iter().map(|notice| {
+            let About { project, top, .. } = &journal.about;
+            // Every other notice begins with a path.
+            let text = match notice {
+                Notice::MaybeDropped => format!("keel://{project}/{top}: {notice}"),
+                _ => format!("keel://{project}/{notice}"),
+            };
+            Line {
+                text: format!("notice   {}", printable(&text)),
+                json: json!({ "mount": folder, "notice": notice.to_string() }),
+            }
         });
         show::print(changes.chain(notices), options.json)?;
         if args.dismiss {

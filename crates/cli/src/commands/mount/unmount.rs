@@ -5,7 +5,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail};
 use keel_client::Class;
-use keel_mount::{Journal, Mount};
+use keel_mount::{Journal, Mount, Notice};
 
 use super::{Journals, class_of, open_project, real_path};
 use crate::commands::user::Options;
@@ -45,6 +45,7 @@ pub async fn run(args: &Args, options: &Options) -> Result<()> {
             .context("close the files in the folder, and leave it, before you unmount it")?;
     }
     known.sort_by_cached_key(|journal| matches!(journal.doubt(), Ok(Some(_))));
+    let mut is_dropped = false;
     for journal in known {
         let ended = async {
             let began = Instant::now();
@@ -78,13 +79,23 @@ pub async fn run(args: &Args, options: &Options) -> Result<()> {
                 trusts_links,
             };
             save_the_rest(&Mount::start(project, wanted, drop).await.map_err(not_all_saved)?).await?;
+        } else if journal.folder.exists() && !is_dropped {
+            // A mount that was killed could not ask. One that ends with nothing to tell removes its journal.
+            let project = open_project(&journal.about.project, options);
+            is_dropped = keel_mount::may_have_lost_saves(&journal.about, project).await;
         }
     }
     let (mut notices, mut unsaved) = (0, 0);
     for journal in journals()? {
-        notices += journal.notices()?.into_iter().inspect(|notice| note!("keel: {notice}")).count();
+        let told = journal.notices()?;
+        is_dropped &= !told.contains(&Notice::MaybeDropped);
+        notices += told.into_iter().inspect(|notice| note!("keel: {notice}")).count();
         unsaved += journal.unsaved()?.len();
         journal.remove_if_finished()?;
+    }
+    if is_dropped {
+        note!("keel: {}", Notice::MaybeDropped);
+        notices += 1;
     }
     let (why, class) = match (unsaved, notices) {
         (0, 0) => return Ok(()),
