@@ -4,7 +4,15 @@ import os
 import signal
 from pathlib import Path
 
-from harness import eventually
+import pytest
+from harness import Cluster, eventually
+
+
+@pytest.fixture(scope="module")
+def cluster():
+    """In memory, since all is not well with a cluster whose disk happens to be nearly full."""
+    with Cluster("env", "TMPDIR=/dev/shm", "keel", "demo") as cluster:
+        yield cluster
 
 
 def test_the_verdict_never_contradicts_a_failed_test_save(cluster, browser):

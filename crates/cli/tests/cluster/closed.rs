@@ -7,7 +7,7 @@ use keel_proof::catalog::{Project, Restoration, removal_key};
 use keel_proof::removal::{History, Settlement};
 use keel_proof::{Key, Op};
 
-use crate::harness::{Cluster, RING, eventually, succeeds};
+use crate::harness::{Cluster, RING, STATUS, eventually, succeeds};
 use crate::projects::Shell;
 use crate::s3::Gateway;
 
@@ -240,7 +240,7 @@ fn a_split_project_is_closed_restored_and_counted_while_each_member_in_turn_is_d
         shell.fails("cp one keel://survey/b", 6, "quota");
         shell.run("rm keel://survey/y");
         cluster.restart(member);
-        eventually("all is well", || cluster.keel(&["status"]).output().unwrap().status.success());
+        eventually("all is well", || cluster.keel(&STATUS).output().unwrap().status.success());
     }
 }
 

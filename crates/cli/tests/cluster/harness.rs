@@ -15,6 +15,9 @@ pub const KEEL: &str = env!("CARGO_BIN_EXE_keel");
 /// The demo project's ring, in the order in which its members lead.
 pub const RING: [&str; 4] = ["hamburg-primary", "bergen-primary", "lisbon-primary", "boston-primary"];
 
+/// `keel status`, whose verdict then does not depend on how full this machine's own disk is.
+pub const STATUS: [&str; 3] = ["status", "--full", "100"];
+
 /// A timeout whose only purpose is to end a test that hangs.
 pub const PATIENCE: Duration = Duration::from_secs(120);
 

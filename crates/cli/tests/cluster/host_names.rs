@@ -10,7 +10,7 @@ use std::{env, fs, thread};
 use keel_client::HOME_VARIABLE;
 use tempfile::TempDir;
 
-use crate::harness::{KEEL, Process, eventually, fails, keel, succeeds};
+use crate::harness::{KEEL, Process, STATUS, eventually, fails, keel, succeeds};
 
 const INSIDE: &str = "KEEL_TEST_IN_NAMESPACES";
 
@@ -110,14 +110,14 @@ impl Machine {
     }
 
     fn await_all_well(&self) {
-        eventually("all is well", || self.keel(&["status"]).output().unwrap().status.success());
+        eventually("all is well", || self.keel(&STATUS).output().unwrap().status.success());
     }
 
     /// Each at its first try, in a new process that has looked nothing up.
     fn commands_work(&self) {
         assert!(succeeds(&mut self.keel(&["admin", "users"])).contains("una"));
         succeeds(&mut self.keel(&["admin", "invite", "vic", "--out", "vic.invite", "--yes"]));
-        succeeds(&mut self.keel(&["status"]));
+        succeeds(&mut self.keel(&STATUS));
     }
 }
 
@@ -220,7 +220,7 @@ fn a_server_whose_name_alone_is_slow_is_not_called_silent() {
         let _servers = (name_server("127.0.0.54", false), name_server("127.0.0.53", true));
         machine.write("resolv.conf", "nameserver 127.0.0.54\nnameserver 127.0.0.53\noptions timeout:20\n");
         machine.write("hosts", &[1, 2, 3].map(|n| format!("{IPV4}{n} s{n}.example\n")).concat());
-        succeeds(&mut machine.keel(&["status"]));
+        succeeds(&mut machine.keel(&STATUS));
     });
 }
 

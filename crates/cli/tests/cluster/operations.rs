@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 use rustix::process::Signal;
 use serde_json::Value;
 
-use crate::harness::{Cluster, PATIENCE, Process, eventually, fails, raise_file_limit, succeeds};
+use crate::harness::{Cluster, PATIENCE, Process, STATUS, eventually, fails, raise_file_limit, succeeds};
 use crate::site_by_site::Installation;
 
 const FILE: &str = "keel://notes/file";
@@ -156,7 +156,7 @@ fn with_a_needed_leaver() -> Installation {
     fs::remove_dir_all(cluster.path("a-1/data")).unwrap();
     cluster.start("a-1");
     eventually("the leaver answers", || {
-        let said = cluster.keel("una", &["status", "--full", "100"]).output().unwrap().stdout;
+        let said = cluster.keel("una", &STATUS).output().unwrap().stdout;
         String::from_utf8_lossy(&said).contains("2 of 2")
     });
     fails(&mut cluster.order(&["remove", "a-1", "--lost"]), 1, "still answers");

@@ -20,7 +20,7 @@ use keel_proof::{
 use keel_proof::{ServerId, SignedTestimony, Testimony};
 use rustix::process::Signal;
 
-use crate::harness::{Process, eventually, fails, succeeds};
+use crate::harness::{Process, STATUS, eventually, fails, succeeds};
 use crate::site_by_site::Installation;
 
 const YEAR: Duration = Duration::from_secs(365 * 24 * 3600);
@@ -527,7 +527,7 @@ fn o4_nobody_confirms_administrators_whose_nomination_the_catalog_has_not_publis
         succeeds(&mut cluster.sign_forged(&confirmation, |_| {}))
             .contains("only a later change ends their power")
     );
-    let status = cluster.keel("cy", &["status"]).output().unwrap();
+    let status = cluster.keel("cy", &STATUS).output().unwrap();
     let said = String::from_utf8_lossy(&status.stdout);
     assert!(
         !status.status.success() && said.contains("a change of administrators is not finished"),

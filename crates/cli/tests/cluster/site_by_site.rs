@@ -11,7 +11,7 @@ use keel_client::HOME_VARIABLE;
 use rustix::process::Signal;
 use tempfile::TempDir;
 
-use crate::harness::{Process, eventually, keel, succeeds};
+use crate::harness::{Process, STATUS, eventually, keel, succeeds};
 
 pub const SITES: [&str; 4] = ["a", "b", "c", "d"];
 
@@ -217,8 +217,7 @@ impl Installation {
     #[track_caller]
     pub fn await_status(&self, code: i32, saying: &str) {
         eventually(&format!("the status is {code}, saying {saying:?}"), || {
-            // `--full 100` ignores how full this machine's own disk is.
-            let output = self.keel(ADMINISTRATORS[0], &["status", "--full", "100"]).output().unwrap();
+            let output = self.keel(ADMINISTRATORS[0], &STATUS).output().unwrap();
             output.status.code() == Some(code) && String::from_utf8_lossy(&output.stdout).contains(saying)
         });
     }

@@ -9,7 +9,7 @@ use keel_proof::{Document, Ruleset, SaveProof};
 use sha2::{Digest, Sha256};
 use tempfile::TempDir;
 
-use crate::harness::{KEEL, Process, eventually, keel, succeeds};
+use crate::harness::{KEEL, Process, STATUS, eventually, keel, succeeds};
 
 const FIXTURES: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/fixtures");
 
@@ -57,7 +57,7 @@ impl Archive {
             for (name, server) in SERVERS.iter().zip(&mut servers) {
                 assert!(server.0.try_wait().unwrap().is_none(), "{name} stopped: {}", self.log_of(name));
             }
-            self.command("admin", "status").output().unwrap().status.success()
+            self.command("admin", &STATUS.join(" ")).output().unwrap().status.success()
         });
         self.servers = servers.into();
     }
