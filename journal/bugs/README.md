@@ -788,6 +788,7 @@ Older ids begin with B, G, I, J or K, which mean nothing. Commit messages name s
 - [XC11](XC11.md): a project's writer could overwrite a reader's files through `fs.get`
 - [XC12](XC12.md): a watch whose output went to `tee` skipped its last scan
 - [XC13](XC13.md): in an overlay on a tmpfs, no sync saved a write through a mapping
+- [CI2](CI2.md): ten tests failed on a machine whose disk was over 85% full
 - [CL47a](CL47a.md): an S3 tool's sync of a whole bucket ended a mount's lock
 - [CL50](CL50.md): on a disk with coarse times, `cp` saved bytes that the file never had
 - [CL52](CL52.md): `publish --exclude` opened an excluded file's folder to all
@@ -795,6 +796,9 @@ Older ids begin with B, G, I, J or K, which mean nothing. Commit messages name s
 - [CL54](CL54.md): the mount of a removed snapshot went on serving an erased version
 - [FC28](FC28.md): the next job's container still replaced the last job's results
 - [FC29](FC29.md): `sync --exclude`, and `cp -r` of two sources, gave a file and a folder one name
+- [FC33](FC33.md): a job replaced another's results from a folder that was bound within a bound one
+- [FC34](FC34.md): in a user namespace, a download could not replace a file whose ACL named an unmapped user
+- [FC35](FC35.md): `sync` gave a file the name of a folder that `--exclude` named
 - [FM27](FM27.md): a shared lock's holder replaced a colleague's version with no copy
 - [FP17](FP17.md): clearing a list saves a part, under a text wrapper
 - [FP17a](FP17a.md): dropping a plain text wrapper over zstandard or Arrow saved a part

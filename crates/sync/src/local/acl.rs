@@ -13,14 +13,39 @@ const ACL: &str = "system.posix_acl_access";
 /// Linux's limit for an extended attribute.
 const ACL_BYTES: usize = 1 << 16;
 
+/// The list is a header and then entries, each with a tag, rights and an id.
+const HEADER_BYTES: usize = 4;
+type Entry = [u8; 8];
+
+/// The tags of a named user and a named group.
+const NAMED: [u8; 2] = [0x02, 0x08];
+/// The tags of the file's group, a named group and everyone else.
+const SHARED: [u8; 3] = [0x04, 0x08, 0x20];
+
 /// Gives a file the list of the one that it replaces, or none if that has none. Call it before copying the mode.
 pub fn inherit_acl(old: &Path, new: &File) -> io::Result<()> {
     let mut acl = Vec::with_capacity(ACL_BYTES);
     match lgetxattr(old, ACL, spare_capacity(&mut acl)) {
-        Ok(_) => fsetxattr(new, ACL, &acl, XattrFlags::empty())?,
+        Ok(_) => fsetxattr(new, ACL, &without_unmapped(&acl)?, XattrFlags::empty())?,
         Err(Errno::NODATA) => _ = fremovexattr(new, ACL),
         Err(Errno::NOTSUP | Errno::NOENT) => {}
         Err(error) => return Err(error.into()),
     }
     Ok(())
+}
+
+/// Leaves out those whom this user namespace cannot name, unless one of them could then do more.
+fn without_unmapped(acl: &[u8]) -> io::Result<Vec<u8>> {
+    let (header, entries) = acl.split_at(HEADER_BYTES.min(acl.len()));
+    let is_unmapped = |[tag, _, _, _, id @ ..]: &Entry| NAMED.contains(tag) && *id == [0xff; 4];
+    let (unmapped, kept): (Vec<Entry>, Vec<Entry>) =
+        entries.as_chunks().0.iter().copied().partition(is_unmapped);
+    let shared =
+        kept.iter().filter(|[tag, ..]| SHARED.contains(tag)).fold(0, |all, [_, _, rights, ..]| all | rights);
+    if unmapped.iter().any(|[_, _, rights, ..]| shared & !rights != 0) {
+        return Err(io::Error::other(
+            "its ACL restricts someone whom this user namespace cannot name; remove the file first, or choose another name",
+        ));
+    }
+    Ok([header, kept.as_flattened()].concat())
 }

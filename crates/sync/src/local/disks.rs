@@ -117,8 +117,13 @@ impl Disks {
         [disk.id, disk.id_without_uuid].contains(&recorded)
             || inode <= LOWER_HALF && bound.is_none()
             || inode == top.inode & LOWER_HALF && bound == top.bound
-            || self.places(name).any(|place| place.inode == inode)
-            || self.above.contains(&inode)
+            || self.way_to(name, bound).any(|folder| folder == inode)
+    }
+
+    /// The inodes of the folders that lead to this name. Those above a `bound` one say nothing of what is in it.
+    fn way_to(&self, name: &str, bound: Option<u64>) -> impl Iterator<Item = u64> {
+        let way = self.above.iter().rev().copied().chain(self.places(name).map(|place| place.inode));
+        way.skip_while(move |folder| bound.is_some_and(|bound| bound != *folder))
     }
 
     fn places(&self, name: &str) -> impl Iterator<Item = Place> {

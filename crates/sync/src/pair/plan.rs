@@ -210,8 +210,9 @@ impl Plan {
 
     async fn compare(&mut self, judge: &Judge<'_>, mut source: Listing, mut destination: Listing) {
         let mut old = std::mem::take(&mut destination.entries);
-        // Keel lists no folder that has only excluded files, but such a one is still in a file's way.
-        for folder in destination.excluded.names.iter().flat_map(|name| folders_above(name)) {
+        // Keel lists no folder that is excluded, or has only excluded files, but such a one is still in a file's way.
+        for folder in destination.excluded.names.iter().flat_map(|name| folders_above(name).chain([&**name]))
+        {
             let file = folder.strip_suffix('/');
             if file.is_some_and(|file| source.entries.contains_key(file) && !old.contains_key(file)) {
                 old.entry(folder.into()).or_insert(Entry::Implied);
@@ -280,6 +281,7 @@ impl Plan {
         // The folders that hold something that stays.
         let mut occupied: BTreeSet<String> =
             unlisted.flat_map(|name| folders_above(name)).map(Into::into).collect();
+        occupied.extend(destination.excluded.names.iter().filter(|name| name.ends_with('/')).cloned());
         let judged = async |(name, entry): (String, Entry)| {
             let obstructed = obstructed_name(&name, source);
             // A file in the way is replaced like any other. A folder in the way may hold much, so it needs a flag.

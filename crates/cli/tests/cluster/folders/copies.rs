@@ -276,3 +276,14 @@ fn a_publication_leaves_an_excluded_files_folder_as_it_is() {
          test -f back/own/in/a.log; test ! -e back/own/b; test ! -e back/gone",
     );
 }
+
+#[test]
+fn a_file_does_not_take_the_name_of_an_excluded_folder() {
+    let cluster = Cluster::start();
+    let shell = Shell::new(&cluster);
+    shell.script("mkdir a; echo 1 > a/build; keel cp a/build keel://demo/w/build/x/run.log");
+    for flags in ["", "--delete --yes "] {
+        shell.fails(&format!("sync {flags}--exclude build/ a keel://demo/w"), 4, "build");
+        assert_eq!(shell.run("ls -r keel://demo/w/"), "w/build/x/run.log\n");
+    }
+}

@@ -85,23 +85,54 @@ fn an_export_keeps_the_old_files_permissions_and_follows_a_link() {
     );
 }
 
+const ACL: &str = "system.posix_acl_access";
+
+/// The owner may write, and the group may do nothing. User 1234 has the rights of `colleague`.
+fn acl(colleague: Option<u32>, others: u32) -> Vec<u8> {
+    let unnamed = [(4, 0), (16, 6), (32, others)].map(|(tag, rights)| (tag, rights, u32::MAX));
+    let entries =
+        [(1, 6, u32::MAX)].into_iter().chain(colleague.map(|rights| (2, rights, 1234))).chain(unnamed);
+    let words = [2].into_iter().chain(entries.flat_map(|(tag, rights, id)| [tag | rights << 16, id]));
+    words.flat_map(u32::to_le_bytes).collect()
+}
+
+fn write_with_acl(file: &std::path::Path, acl: &[u8]) {
+    std::fs::write(file, "").unwrap();
+    rustix::fs::setxattr(file, ACL, acl, rustix::fs::XattrFlags::empty()).unwrap();
+}
+
+fn acl_of(file: &std::path::Path) -> Vec<u8> {
+    let mut found = [0; 100];
+    let length = rustix::fs::getxattr(file, ACL, &mut found).unwrap();
+    found[..length].into()
+}
+
 #[test]
 fn a_file_that_keeps_its_permissions_keeps_its_acl() {
     let cluster = Cluster::start();
-    let (shell, folder, name) =
-        (Shell::new(&cluster), tempfile::tempdir().unwrap(), "system.posix_acl_access");
-    // The owner and user 1234 may write, and the group may do nothing.
-    let entries =
-        [(1u32, 6u32, u32::MAX), (2, 6, 1234), (4, 0, u32::MAX), (16, 6, u32::MAX), (32, 0, u32::MAX)];
-    let words =
-        [2].into_iter().chain(entries.into_iter().flat_map(|(tag, rights, id)| [tag | rights << 16, id]));
-    let (acl, file) = (Vec::from_iter(words.flat_map(u32::to_le_bytes)), folder.path().join("old"));
+    let (shell, folder) = (Shell::new(&cluster), tempfile::tempdir().unwrap());
+    let file = folder.path().join("old");
     for command in ["certificate export", "cp"] {
-        std::fs::write(&file, "").unwrap();
-        rustix::fs::setxattr(&file, name, &acl, rustix::fs::XattrFlags::empty()).unwrap();
+        write_with_acl(&file, &acl(Some(6), 0));
         shell.run(&format!("{command} keel://demo/hello.txt {}", file.display()));
-        let mut found = vec![0; acl.len()];
-        rustix::fs::getxattr(&file, name, &mut found[..]).unwrap();
-        assert_eq!(found, acl);
+        assert_eq!(acl_of(&file), acl(Some(6), 0));
+    }
+}
+
+#[test]
+fn a_user_whom_the_namespace_cannot_name_is_left_out_of_an_acl_unless_that_gives_her_more() {
+    let cluster = Cluster::start();
+    let (shell, folder) = (Shell::new(&cluster), tempfile::tempdir().unwrap());
+    let file = folder.path().join("old");
+    for command in ["certificate export", "cp"] {
+        let command =
+            format!("unshare --map-root-user keel {command} keel://demo/hello.txt {}", file.display());
+        write_with_acl(&file, &acl(Some(6), 4));
+        shell.script(&command);
+        assert_eq!(acl_of(&file), acl(None, 4));
+
+        write_with_acl(&file, &acl(Some(0), 4));
+        shell.script(&format!("if {command} 2> said; then exit 1; fi; grep 'user namespace' said"));
+        assert_eq!((std::fs::read(&file).unwrap(), acl_of(&file)), (Vec::new(), acl(Some(0), 4)));
     }
 }

@@ -301,3 +301,13 @@ fn a_folder_that_is_bound_over_a_synced_one_replaces_nothing() {
          rm -r out; mkdir -p out/sub; echo rebuilt > out/sub/f; save",
     );
 }
+
+#[test]
+fn a_folder_that_is_bound_within_the_last_jobs_replaces_nothing() {
+    with_own_mounts(
+        "mkdir -p home/out job; echo 1 > home/out/f; echo second > job/f; save() { keel sync home/out keel://demo/out; }
+         mount --bind home home; save
+         mount --bind job home/out; exits 4 'another disk' save; umount home/out; test $(keel cat keel://demo/out/f) = 1
+         umount home; mount --bind . .; cd $PWD; echo more >> home/out/f; save",
+    );
+}
