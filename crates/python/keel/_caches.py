@@ -39,6 +39,10 @@ _UPDATES = {
     "upload",
 }
 
+# These may fetch a copy. One that a cache lacks is its target's.
+_READS = {"_open", "cat", "cat_ranges"}
+_ASYNCHRONOUS_READS = {"_cat_file", "_cat_ranges"}
+
 
 def take_over() -> None:
     theirs = CachingFileSystem.__getattribute__
@@ -49,9 +53,19 @@ def take_over() -> None:
             _stale.watch(cache)
             if name in ours:
                 return getattr(_OverKeel(cache), name)
+        if (name in _READS or name in _ASYNCHRONOUS_READS) and _chain.ends_in_keel(cache):
+            return partial(_read if name in _READS else _read_async, theirs(cache, name))
         return theirs(cache, name)
 
     CachingFileSystem.__getattribute__ = __getattribute__
+
+
+def _read(call: Callable[..., Any], /, *args: Any, **kwargs: Any) -> Any:
+    return _stale.reading(partial(call, *args, **kwargs))
+
+
+async def _read_async(call: Callable[..., Any], /, *args: Any, **kwargs: Any) -> Any:
+    return await _stale.reading_async(partial(call, *args, **kwargs))
 
 
 class _OverKeel:
@@ -62,14 +76,18 @@ class _OverKeel:
 
     @property
     def transaction(self) -> Transaction:
-        if not isinstance(transaction := self.cache._transaction, Transaction):
-            transaction = self.cache._transaction = Transaction(self.cache)
-        return transaction
+        return Transaction.of(self.cache)
+
+    def start_transaction(self) -> Transaction:
+        self.transaction.start()
+        return self.transaction
+
+    def end_transaction(self) -> None:
+        self.transaction.complete()
 
     @property
     def _intrans(self) -> bool:
-        """A fork's child is in no transaction, since nobody would complete its copy."""
-        return bool(object.__getattribute__(self.cache, "_intrans")) and self.transaction.process == os.getpid()
+        return self.transaction.has_the_caller()
 
     def exists(self, path: str, **kwargs: Any) -> bool:
         return _type_of(self.cache, path, **kwargs) is not None
@@ -97,7 +115,7 @@ class _OverKeel:
 
     def open_many(self, files: Any, **kwargs: Any) -> Any:
         if _only_reads(files.mode):
-            return type(self.cache).open_many(self.cache, files, **kwargs)
+            return _read(type(self.cache).open_many, self.cache, files, **kwargs)
         try:
             return [file.open() for file in files]
         except BaseException:
@@ -137,14 +155,22 @@ class _OverKeel:
     def _check_file(self, path: str) -> Any:
         """Where the cached copy is. A cache's transaction reads what it has written."""
         if (pending := _pending(self.cache, path)) is None:
-            _stale.forget(self.cache, path)
-            return type(self.cache)._check_file(self.cache, path)
+            is_current = _stale.is_current(self.cache, path)
+            return _unless_stale(self.cache, path, is_current, type(self.cache)._check_file(self.cache, path))
         details = {"original": path, "fn": pending.fn, "blocks": True}
         return pending.fn if isinstance(self.cache, SimpleCacheFileSystem) else (details, pending.fn)
 
     async def _check_file_async(self, path: str) -> Any:
-        _stale.forget(self.cache, path)
-        return await type(self.cache)._check_file_async(self.cache, path)
+        is_current = _stale.is_current(self.cache, path)
+        return _unless_stale(self.cache, path, is_current, await type(self.cache)._check_file_async(self.cache, path))
+
+
+def _unless_stale(cache: Any, path: str, is_current: bool | None, found: Any) -> Any:
+    """Once a file has changed, only the copy in the cache's last folder counts, since no other is ever replaced."""
+    if is_current is None or not found:
+        return found
+    copy = _chain.place_of_copy(cache, path)
+    return ((found[0], copy) if isinstance(found, tuple) else copy) if is_current else None
 
 
 class _Pending(Deferred):

@@ -1,9 +1,13 @@
 """Keel's rules hold through fsspec's caches and mappers."""
 
+import asyncio
 import contextlib
 import os
 import pickle
+import sys
+import threading
 import zipfile
+from concurrent.futures import ThreadPoolExecutor
 
 import fsspec
 import h5py
@@ -11,6 +15,7 @@ import keel
 import pytest
 import zarr
 from fsspec.implementations.cached import LocalTempFile
+from harness import run
 
 
 @pytest.fixture(params=["simplecache", "filecache"])
@@ -165,3 +170,41 @@ def test_a_caches_pipe_and_a_folders_error_say_what_was_changed(fs, cache, name)
         with pytest.raises(keel.Incomplete) as failure:
             call()
         assert failure.value.changed == [new]
+
+
+@pytest.mark.parametrize("kind", ["simplecache", "filecache"])
+@pytest.mark.parametrize("later_folders", [[], ["writable"]])
+def test_a_cache_that_an_earlier_run_filled_shows_this_ones_save(fs, name, tmp_path, kind, later_folders):
+    fs.pipe(path := f"{name}/a", b"old")
+    folders = [str(tmp_path / folder) for folder in ["first", *later_folders]]
+    earlier = f"fsspec.filesystem({kind!r}, target_protocol='keel', cache_storage={folders[0]!r}).cat({path!r})"
+    run(sys.executable, "-c", "import fsspec; " + earlier)
+    fs.pipe(path, b"new")
+    cache = fsspec.filesystem(kind, fs=fs, cache_storage=folders)
+    assert [cache.cat_file(path), cache.cat(path), cache.cat_file(path)] == [b"new"] * 3
+    run("keel", "cp", "-", f"keel://{path}", input=b"not fetched, since a cache still caches")
+    assert cache.cat(path) == b"new"
+
+
+@pytest.mark.parametrize("is_asynchronous", [False, True])
+@pytest.mark.parametrize("overlaps", [False, True])
+def test_a_fetch_that_is_under_way_hides_no_save(fs, cache, name, monkeypatch, is_asynchronous, overlaps):
+    async def slowly(*args, get_file=fs._get_file, **kwargs):
+        await get_file(*args, **kwargs)
+        if not fetched.is_set():
+            fetched.set(), await asyncio.to_thread(saved.wait)
+
+    def read():
+        return fsspec.asyn.sync(fs.loop, cache._cat_file, path) if is_asynchronous else cache.cat_file(path)
+
+    if is_asynchronous and not hasattr(type(cache), "_cat_file"):
+        pytest.skip("this release of fsspec does not cache such a read")
+    fetched, saved = threading.Event(), threading.Event()
+    fs.pipe(path := f"{name}/a", b"old")
+    monkeypatch.setattr(fs, "_get_file", slowly)
+    with ThreadPoolExecutor(1 + overlaps) as pool:
+        early = pool.submit(read)
+        fetched.wait(), fs.pipe(path, b"new")
+        late = pool.submit(read)
+        saved.set()
+    assert (early.result(), late.result(), read()) == (b"old", b"new", b"new")
