@@ -13,11 +13,11 @@ A model found it, as what [CL26a](CL26a.md)'s fix left.
 ## What is fixed
 
 A job that a handler gives to a `ThreadPoolExecutor` counts as a part of that handler. That covers `to_thread` and `run_in_executor`. `_jobs.py` wraps `submit`, which does nothing new outside a handler.
-This follows what caused the close. So it spares a writer that only idles in a handler, which the guess of [FP15](FP15.md) did not. It also spares a file that was opened after the job was submitted, or whose first bytes the job wrote in a step of its own.
+This follows what caused the close. So it spares a writer that only idles in a handler, which the guess of [FP15](FP15.md) did not. It also spares a file that was opened after the job was submitted. Sparing one whose first bytes the job wrote was a mistake ([FP23](FP23.md)).
 
 ## Cost
 
-A sound program that has a pool close an older file from an unrelated handler now gets that exception, as it would in one thread. `commit` and `with` still save.
+A sound program that has a pool close an older file from an unrelated handler now gets that exception, as it would in one thread. `commit` still saves, and so does `with` on a binary file.
 
 ## What is open
 

@@ -1,6 +1,6 @@
 # FP17a: dropping a plain text wrapper over zstandard or Arrow saved a part
 
-**State:** fixed
+**State:** fixed, with [FP24](FP24.md)
 
 ## How it showed
 
@@ -20,7 +20,7 @@ One `backtrace` for each open and each close. Each thread keeps the names that i
 
 ## Limits
 
-It goes by the symbol `PyObject_CallFinalizer`, so a build of Python that inlines that is not helped. By the code, the collector of cycles does not pass through it either. Neither was tried.
+It goes by the symbol `PyObject_CallFinalizer`, so a build of Python that inlines that is not helped. That was not tried. The collector of cycles does not pass through it either, which was [FP24](FP24.md).
 
 ## Tests
 

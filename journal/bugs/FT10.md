@@ -15,6 +15,8 @@ A save marked only the copies that existed then, in caches that were already in 
 The process counts each address's changes, whether or not it has a cache. A copy that is older than a change passes for a missing one. A read first waits for any fetch that began before that change.
 The stale copy is replaced and not deleted, since another process that shares the folder would take its absence for a missing chunk.
 
+The fix was taken back once, only because it shared a commit with the one that caused [FP22](FP22.md).
+
 ## Cost
 
 Up to 4 MiB for the counts. Two addresses that share one cost a needless fetch.

@@ -76,18 +76,14 @@ class _OverKeel:
 
     @property
     def transaction(self) -> Transaction:
-        return Transaction.of(self.cache)
-
-    def start_transaction(self) -> Transaction:
-        self.transaction.start()
-        return self.transaction
-
-    def end_transaction(self) -> None:
-        self.transaction.complete()
+        if not isinstance(transaction := self.cache._transaction, Transaction):
+            transaction = self.cache._transaction = Transaction(self.cache)
+        return transaction
 
     @property
     def _intrans(self) -> bool:
-        return self.transaction.has_the_caller()
+        """A fork's child is in no transaction, since nobody would complete its copy."""
+        return bool(object.__getattribute__(self.cache, "_intrans")) and self.transaction.process == os.getpid()
 
     def exists(self, path: str, **kwargs: Any) -> bool:
         return _type_of(self.cache, path, **kwargs) is not None

@@ -2,9 +2,11 @@
 
 import asyncio
 import dis
+import gc
 import sys
 import threading
 from collections.abc import Callable, Iterator
+from functools import partial
 from types import FrameType
 
 from . import _jobs
@@ -17,7 +19,11 @@ _DROPS = ("POP_TOP", "POP_EXCEPT") + tuple(
 )
 
 _Party = tuple[int, asyncio.Task[object] | None]
-_Step = tuple[int, int] | None
+
+# The collector of cycles tells its callbacks its phase, with a new dictionary each time. These two only keep that, for
+# the process and for the collecting thread. One that was written in Python would now and then swallow a Ctrl-C.
+_last_phase, _phases_here = Exception("stop", None), threading.local()
+gc.callbacks.extend([partial(Exception.__init__, _last_phase), partial(setattr, _phases_here)])
 
 _jobs.take_over()
 
@@ -27,24 +33,17 @@ class Handover:
 
     def __init__(self) -> None:
         self._requests: dict[_Party, BaseException | None] = {}
-        self._opened, self._is_empty = _jobs.now(), True
-        # If a handler's job wrote the first bytes: when it was submitted, and where it then was.
-        self._author: tuple[int, _Step] | None = None
+        self._opened = _jobs.now()
 
     def failure_since(self, earlier: list[BaseException]) -> BaseException | None:
-        """Also the exception in whose handler the caller's job was submitted, unless that job wrote all the file."""
+        """Also the exception in whose handler the caller's job was submitted, if the file was open by then."""
         if (failure := failure_since(earlier)) is not None or (job := _jobs.current()) is None:
             return failure
-        # A wrapper that writes and closes in one step only passes on what others gave it.
-        is_author = self._author is not None and self._author[0] == job.submitted and self._author[1] != _step()
-        is_unrelated = is_author or job.submitted < self._opened or _is_among(job.failure, earlier)
+        is_unrelated = job.submitted < self._opened or _is_among(job.failure, earlier)
         return None if is_unrelated else _as_error(job.failure)
 
     def note_write(self) -> None:
         """Whoever goes on writing has not given the file up."""
-        if self._is_empty and (job := _jobs.current()) and all(it.f_code.co_name != "close" for it in _stack()):
-            self._author = job.submitted, _step()
-        self._is_empty = False
         if self._requests:
             self._requests.pop(_thread_and_task(), None)
 
@@ -94,15 +93,18 @@ def compiled_destructors_running() -> int:
     return sum("CloseFromDestructor" in it or it.startswith("PyObject_CallFinalizer") for it in callers)
 
 
+def collection_running() -> object:
+    """A mark of this thread's collection of cycles, or `None`. The collector's destructors show on neither stack."""
+    phase, mark = _last_phase.args
+    if phase == "start" and mark is getattr(_phases_here, "start", None):
+        return mark
+    # The last collections call no callback, and only destructors run by then.
+    return sys.is_finalizing() or None
+
+
 def is_duckdb_giving_up() -> bool:
     """It closes a failed query's files before it raises."""
     return "duckdb" in sys.modules and any("AbortWrite" in it for it in native.get().compiled_callers())
-
-
-def _step() -> _Step:
-    """The instruction that has called this package."""
-    callers = (it for it in _stack() if it.f_globals.get("__package__") != __package__)
-    return next(((id(frame.f_code), frame.f_lasti) for frame in callers), None)
 
 
 def _as_error(failure: BaseException) -> BaseException:

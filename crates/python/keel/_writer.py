@@ -16,6 +16,7 @@ from typing import TYPE_CHECKING, NoReturn
 from . import _native, _unsaved
 from ._closing import (
     Handover,
+    collection_running,
     compiled_destructors_running,
     destructors_running,
     failure_since,
@@ -76,6 +77,7 @@ class Writer(Sequential):
         self._earlier_failures, self._is_abandoned = failures_being_handled(), False
         self._earlier_destructors, self._is_append, self._is_counted = (destructors_running(), False, True)
         self._earlier_compiled_destructors = compiled_destructors_running()
+        self._earlier_collection = collection_running()
         self._once_closed: list[Writer] = []
         self._handover, self._task = Handover(), _unsaved.current_task()
         self._note_change: Callable[[str], None] | None = None
@@ -150,6 +152,8 @@ class Writer(Sequential):
         self.commit() if self.autocommit else self._set_aside()
 
     def _is_under_a_new_destructor(self) -> bool:
+        if (collection := collection_running()) is not None and collection is not self._earlier_collection:
+            return True
         is_seen_in_python = bool(destructors_running() - self._earlier_destructors)
         return is_seen_in_python or compiled_destructors_running() > self._earlier_compiled_destructors
 

@@ -102,7 +102,34 @@ files = [{}]
 files[0].write("part"), files.clear()
 """
 
+A_JOB_FINISHES = """
+import concurrent.futures, io
+file = {}
+def finish(): {}, file.close()
+try: {}, 1 / 0
+finally: concurrent.futures.ThreadPoolExecutor(1).submit(finish).result()
+"""
+
+IN_A_CYCLE = """
+import gc, io, pyarrow
+file = fs.open(URL, "wb")
+cycle = [io.TextIOWrapper(pyarrow.output_stream(file))]
+cycle.append(cycle), cycle[0].write("part")
+"""
+
 FAILING = {
+    **{
+        f"job-flushes-{kind}": A_JOB_FINISHES.format(opening, "file.flush()", "file.write('part')")
+        for kind, opening in {
+            "fsspecs-text": "fsspec.open(URL, 'w').open()",
+            "caches-text": "fsspec.open('simplecache::' + URL, 'w').open()",
+            "plain-text": "io.TextIOWrapper(fs.open(URL, 'wb'))",
+        }.items()
+    },
+    "job-writes-only-a-footer": A_JOB_FINISHES.format("fs.open(URL, 'w')", "file.write('end')", "0"),
+    "collected-cycle": IN_A_CYCLE + "del cycle\ngc.collect()",
+    "cycle-collected-unasked": IN_A_CYCLE + "del cycle\nlists = [list() for _ in range(10**6)]",
+    "cycle-at-exit": IN_A_CYCLE,
     "cleared-fsspecs-text": UNDER_A_CLOSING_COMPRESSOR.format("fsspec.open(URL, 'wt', 'closing').open()"),
     "cleared-text": UNDER_A_CLOSING_COMPRESSOR.format("io.TextIOWrapper(Closing(fs.open(URL, 'wb'), 'w'))"),
     "fsspecs-text-in-thread": IN_A_TASK.format("fsspec.open(URL, 'w').open()", "1 / 0", "file.close"),
@@ -168,8 +195,28 @@ SOUND = {
     "sound-lambda-in-thread": IN_A_TASK.format("fs.open(URL, 'w')", "(old := KeyError())", "lambda: file.close()"),
     "later-failure": IN_A_POOL + "it = pool.submit(file.close)\ntry: 1 / 0\nexcept Exception: later.set(), it.result()",
     "failure-beside-the-author": IN_A_POOL.replace(', file.write("new")', "")
-    + "def write(): file.write('new'), file.close()\n"
+    + "def write(): file.write('new'), file.buffer.commit()\n"
     + "try: 1 / 0\nexcept Exception: later.set(), pool.submit(write).result()",
+    "collectors-own-file": """
+import gc, io
+class Log(io.RawIOBase):
+    def close(self): fs.write_text(URL, "new")
+log = Log()
+log.cycle = log
+del log
+gc.collect()
+""",
+    "beside-a-collection": """
+import gc, threading
+file, began, closed = fs.open(URL, "w"), threading.Event(), threading.Event()
+class Slow:
+    def __del__(self): began.set(), closed.wait()
+gc.collect(), gc.disable()
+slow = Slow()
+slow.cycle = slow
+del slow
+threading.Thread(target=gc.collect).start(), began.wait(), file.write("new"), file.close(), closed.set()
+""",
     "handlers-jobs": ALL_IN_A_HANDLERS_JOBS,
     "job-older-than-the-file": """
 import concurrent.futures, queue

@@ -2,8 +2,11 @@
 
 from concurrent.futures import ThreadPoolExecutor
 
+import contextlib
+import duckdb
 import fsspec
 import keel
+import pandas
 import pytest
 from harness import run
 
@@ -78,3 +81,16 @@ def test_a_failed_transaction_leaves_another_threads_save(fs, name, call):
             pool.submit(getattr(fs, call), f"{name}/a", b"1" if call == "pipe" else "1").result()
             raise KeyError
     assert fs.cat(f"{name}/a") == b"1"
+
+
+@pytest.mark.filterwarnings("ignore:.*was not saved")
+@pytest.mark.parametrize("fails", [False, True])
+def test_a_transaction_holds_back_what_a_librarys_threads_write(fs, name, fails):
+    with contextlib.suppress(KeyError), duckdb.connect() as connection, fs.transaction:
+        pandas.DataFrame({"k": [1, 2], "a": [3, 4]}).to_parquet(f"keel://{name}/t", partition_cols=["k"])
+        connection.register_filesystem(fs)
+        connection.sql(f"copy (from range(400000)) to 'keel://{name}/u.csv'")
+        assert fs.find(name) == []
+        if fails:
+            raise KeyError
+    assert len(fs.find(name)) == (0 if fails else 3)
