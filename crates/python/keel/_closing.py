@@ -72,12 +72,12 @@ class Handover:
 
 def failures_being_handled() -> list[BaseException]:
     job = _jobs.current()
-    return _with_context(sys.exception()) + _with_context(job.failure if job else None)
+    return _with_context(_exception()) + _with_context(job.failure if job else None)
 
 
 def failure_since(earlier: list[BaseException]) -> BaseException | None:
     """What to raise in place of a save, if an exception is being handled that is not one of `earlier`."""
-    failure = sys.exception()
+    failure = _exception()
     return None if failure is None or _is_among(failure, earlier) else _as_error(failure)
 
 
@@ -105,6 +105,18 @@ def collection_running() -> object:
 def is_duckdb_giving_up() -> bool:
     """It closes a failed query's files before it raises."""
     return "duckdb" in sys.modules and any("AbortWrite" in it for it in native.get().compiled_callers())
+
+
+def _exception() -> BaseException | None:
+    """The exit handlers of a program that has crashed count as a `finally` around it."""
+    failure: BaseException | None = getattr(sys, "last_value", None)
+    if failure is None or sys.exception() is not None:
+        return sys.exception()
+    # A prompt, a debugger or a test runner sets that too, and goes on.
+    is_prompt = hasattr(sys, "ps1") or sys.flags.inspect
+    has_left_all_frames = failure.__traceback__ is not None and failure.__traceback__.tb_frame.f_back is None
+    is_exit_handler = (main := threading.main_thread()).ident == threading.get_ident() and not main.is_alive()
+    return failure if is_exit_handler and has_left_all_frames and not is_prompt else None
 
 
 def _as_error(failure: BaseException) -> BaseException:

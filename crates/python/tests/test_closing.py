@@ -117,7 +117,18 @@ cycle = [io.TextIOWrapper(pyarrow.output_stream(file))]
 cycle.append(cycle), cycle[0].write("part")
 """
 
+IN_A_STACK = """
+import concurrent.futures, contextlib
+stack = contextlib.ExitStack()
+try: stack.enter_context(fs.open(URL, "wb")).write(b"new"), {}
+finally: {}
+"""
+
 FAILING = {
+    "stack-closed": IN_A_STACK.format("1 / 0", "stack.close()"),
+    "stack-in-pool": IN_A_STACK.format("1 / 0", "concurrent.futures.ThreadPoolExecutor().submit(stack.close).result()"),
+    "crash-before-exit-handler": "import atexit; atexit.register((file := fs.open(URL, 'w')).close); 1 / 0",
+    "crash-before-finalizer": "import weakref; weakref.finalize(fs, (file := fs.open(URL, 'wb')).close); 1 / 0",
     **{
         f"job-flushes-{kind}": A_JOB_FINISHES.format(opening, "file.flush()", "file.write('part')")
         for kind, opening in {
@@ -181,6 +192,13 @@ KNOWN = {
 }
 
 SOUND = {
+    "sound-stack": IN_A_STACK.format("0", "stack.close()"),
+    "block-in-a-handler": "file = fs.open(URL, 'wb')\ntry: 1 / 0\nexcept Exception:\n  with file: file.write(b'new')",
+    "error-that-was-shown": """
+import atexit, code
+atexit.register((file := fs.open(URL, "w")).close), file.write("new")
+code.InteractiveInterpreter().runsource("1 / 0")
+""",
     "sound-fsspecs-text-in-thread": IN_A_TASK.format("fsspec.open(URL, 'w').open()", "0", "file.close"),
     "idle-writer": BESIDE_A_HANDLER.format("file.close") + "with fs.open(URL, 'w') as file: fill(file)",
     "idle-writer-and-close": BESIDE_A_HANDLER.format("0") + "fill(file := fs.open(URL, 'w')), file.close()",
@@ -265,6 +283,23 @@ def test_the_exit_code_says_whether_the_file_was_saved(request, project, tmp_pat
     (tmp_path / "job.py").write_text(start + (FAILING | SOUND)[case])
     ended = subprocess.run([sys.executable, tmp_path / "job.py"], capture_output=True)
     assert (ended.returncode, project.read("a")) == ((0, b"new") if case in SOUND else (1, b"old")), ended.stderr
+
+
+AFTER_A_CRASH = {
+    "report": "atexit.register(lambda: fs.write_text(URL, 'new'))",
+    "commit": "atexit.register((file := fs.open(URL, 'wb')).commit), file.write(b'new')",
+    "thread": "file = fs.open(URL, 'w')\n"
+    "threading.Thread(target=lambda: (threading.main_thread().join(), file.write('new'), file.close())).start()",
+    "prompt": "atexit.register((file := fs.open(URL, 'w')).close), file.write('new')",
+}
+
+
+@pytest.mark.parametrize("case", AFTER_A_CRASH)
+def test_a_crash_spares_the_files_that_it_has_not_cut_short(project, case):
+    start = f"import atexit, fsspec, threading\nfs, URL = fsspec.filesystem('keel'), 'keel://{project.name}/a'\n"
+    command = [sys.executable, "-ic" if case == "prompt" else "-c", f"{start}{AFTER_A_CRASH[case]}\n1 / 0"]
+    subprocess.run(command, input=b"", capture_output=True, timeout=300)
+    assert project.read("a") == b"new"
 
 
 @pytest.mark.parametrize("compression", [None, "gzip"])

@@ -1,8 +1,8 @@
 """Transactions, and the other calls that make more than one update."""
 
+import contextlib
 from concurrent.futures import ThreadPoolExecutor
 
-import contextlib
 import duckdb
 import fsspec
 import keel
