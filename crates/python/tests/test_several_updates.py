@@ -86,6 +86,7 @@ def test_a_failed_transaction_leaves_another_threads_save(fs, name, call):
 @pytest.mark.filterwarnings("ignore:.*was not saved")
 @pytest.mark.parametrize("fails", [False, True])
 def test_a_transaction_holds_back_what_a_librarys_threads_write(fs, name, fails):
+    pytest.importorskip("fsspec", "2025.7", reason="pandas asks for a later fsspec")
     with contextlib.suppress(KeyError), duckdb.connect() as connection, fs.transaction:
         pandas.DataFrame({"k": [1, 2], "a": [3, 4]}).to_parquet(f"keel://{name}/t", partition_cols=["k"])
         connection.register_filesystem(fs)
