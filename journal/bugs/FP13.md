@@ -1,6 +1,6 @@
 # FP13: a failed transaction drops what another thread saved with `open`
 
-**State:** open
+**State:** open. The file is no longer dropped in silence.
 
 ## How it showed
 
@@ -12,16 +12,26 @@ fsspec gives all threads one instance of an asynchronous file system, and the tr
 
 ## What is fixed
 
-`pipe`, `put` and mappers save at once again, since [CL11](CL11.md)'s fix is undone.
+- `pipe`, `put` and mappers save at once again, since [CL11](CL11.md)'s fix is undone.
+- A transaction knows the files of its own `contextvars` context, which covers `to_thread` and Dask's threads. If it drops any other, it names that in a warning. If Python started the file's thread, the program also exits with 1, unless it writes the file anew.
+- A transaction that succeeded used to save the part that another thread had written so far. It now leaves that file to be saved when it is closed.
 
-## What is open
+## Cost
 
-`open`. A pool that works for the transaction makes the same calls as a thread that knows nothing of it. Binding the transaction to its thread would make a failed transaction save the pool's files, and refusing other threads would fail such sound programs. A program can give its transaction an instance of its own, with `skip_instance_cache=True`.
+A program that catches a failed transaction, for which a plain pool had written files, exits with 1. Its jobs can run in `contextvars.copy_context()`.
+
+## Why the file is still dropped
+
+The bug's script submits its job inside the transaction. A pool that works for the transaction makes the very same calls, and the manual promises to hold its files back. `close` can only save, hold or refuse:
+
+| choice | result |
+|---|---|
+| save | Built in 7521acf7, and undone. A failed transaction saved what Arrow and DuckDB wrote ([FP22](FP22.md)). Sparing their threads would still leave every plain pool. |
+| refuse | Every transaction that uses a plain pool would fail, and so would a thread that only runs beside one, even if it succeeds. |
+| hold | The bug. It is now reported. |
+
+An instance for each thread would spare a thread that names `keel://` itself. But a pool of `to_csv` calls that works for the transaction does that too. A program can give its transaction an instance of its own, with `skip_instance_cache=True`.
 
 ## Tests
 
-`test_a_failed_transaction_leaves_another_threads_save`, in `python/tests/test_several_updates.py`: `pipe` passes, and `write_text` is expected to fail.
-
-## A fix that was taken back
-
-7521acf7 bound a transaction to its context. A model then found FP22: Arrow and DuckDB open files in threads of their own, so a failed transaction saved what they wrote. That is worse, so the commit was undone. It also had a fix of FT10, which had held, and can be taken again by itself.
+In `python/tests/test_several_updates.py`: `test_a_failed_transaction_drops_no_other_threads_file_in_silence` and `test_a_transaction_saves_no_part_of_a_file_that_another_thread_is_writing`. Of `test_a_failed_transaction_leaves_another_threads_save`, `write_text` is expected to fail.

@@ -115,8 +115,7 @@ class Writer(Sequential):
 
     def discard(self) -> None:
         """Closes the file, and saves nothing."""
-        # After a fork, the lock may be held by a thread that is gone.
-        with self._lock if self._process == os.getpid() else contextlib.nullcontext():
+        with self._turn_unless_forked():
             self._opened, self._held, self._earlier_failures, self._failures_at_entry = None, bytearray(), [], []
             self._once_closed[:] = [self] if self.saved and not self.autocommit else []
             self._handover.forget_requests()
@@ -150,7 +149,9 @@ class Writer(Sequential):
         if failure is not None:
             self._give_up("it was closed because of an exception; `commit` saves in spite of one")
             raise failure
-        self.commit() if self.autocommit else self._set_aside()
+        # A transaction that ends meanwhile may change `autocommit`.
+        with self._turn_unless_forked():
+            self.commit() if self.autocommit else self._set_aside()
 
     def _is_under_a_new_destructor(self) -> bool:
         if (collection := collection_running()) is not None and collection is not self._earlier_collection:
@@ -227,6 +228,10 @@ class Writer(Sequential):
         if self._process != os.getpid():
             raise ValueError(f"{self.path!r} was opened for writing before a fork, so only the parent can write it")
         return self._lock
+
+    def _turn_unless_forked(self) -> contextlib.AbstractContextManager[object]:
+        """After a fork, the lock may be held by a thread that is gone."""
+        return self._lock if self._process == os.getpid() else contextlib.nullcontext()
 
     def _take(self) -> _native.Writer:
         """The caller gives it back only if all goes well, so that no part of a failed write can be saved."""

@@ -1,6 +1,8 @@
 """Transactions, and the other calls that make more than one update."""
 
 import contextlib
+import subprocess
+import sys
 from concurrent.futures import ThreadPoolExecutor
 
 import duckdb
@@ -71,6 +73,7 @@ def test_a_transaction_builds_on_what_it_has_piped(fs, name, is_cached):
     assert dict(mapper) == {"k": b"012", "copy": b"012"}
 
 
+@pytest.mark.filterwarnings("ignore:.*was not saved")
 @pytest.mark.parametrize(
     "call", ["pipe", pytest.param("write_text", marks=pytest.mark.xfail(strict=True, reason="known issue FP13"))]
 )
@@ -80,7 +83,10 @@ def test_a_failed_transaction_leaves_another_threads_save(fs, name, call):
         with pytest.raises(KeyError), fs.transaction:
             pool.submit(getattr(fs, call), f"{name}/a", b"1" if call == "pipe" else "1").result()
             raise KeyError
-    assert fs.cat(f"{name}/a") == b"1"
+    saved = fs.cat(f"{name}/a") if fs.exists(f"{name}/a") else None
+    # Otherwise this process would exit with 1.
+    fs.pipe(f"{name}/a", b"written anew")
+    assert saved == b"1"
 
 
 @pytest.mark.filterwarnings("ignore:.*was not saved")
@@ -95,3 +101,44 @@ def test_a_transaction_holds_back_what_a_librarys_threads_write(fs, name, fails)
         if fails:
             raise KeyError
     assert len(fs.find(name)) == (0 if fails else 3)
+
+
+BESIDE_A_TRANSACTION = """
+import asyncio, concurrent.futures, contextlib, fsspec, sys
+fs, pool = fsspec.filesystem("keel"), concurrent.futures.ThreadPoolExecutor()
+layer = fsspec.filesystem("simplecache", fs=fs) if sys.argv[2] == "True" else fs
+def save():
+    with layer.open(sys.argv[1], "w", compression="gzip") as file: file.write("1")
+with contextlib.suppress(KeyError), layer.transaction:
+    {}
+    raise KeyError
+{}
+"""
+
+
+@pytest.mark.parametrize("is_cached", [False, True])
+@pytest.mark.parametrize(
+    ("inside", "after", "outcome"),
+    [
+        ("pool.submit(save).result()", "", (1, True, False)),
+        ("pool.submit(save).result()", "save()", (0, True, True)),
+        ("save()", "", (0, False, False)),
+        ("asyncio.run(asyncio.to_thread(save))", "", (0, False, False)),
+    ],
+)
+def test_a_failed_transaction_drops_no_other_threads_file_in_silence(fs, name, is_cached, inside, after, outcome):
+    command = [sys.executable, "-c", BESIDE_A_TRANSACTION.format(inside, after), f"{name}/a", str(is_cached)]
+    ended = subprocess.run(command, capture_output=True, timeout=300)
+    assert (ended.returncode, b"/a' was not saved" in ended.stderr, fs.exists(f"{name}/a")) == outcome, ended.stderr
+
+
+@pytest.mark.parametrize("is_cached", [False, True])
+def test_a_transaction_saves_no_part_of_a_file_that_another_thread_is_writing(fs, name, is_cached):
+    layer = fsspec.filesystem("simplecache", fs=fs) if is_cached else fs
+    with ThreadPoolExecutor(1) as pool:
+        with layer.transaction:
+            closed, file = (pool.submit(layer.open, f"{name}/{path}", "w").result() for path in "ab")
+            pool.submit(closed.close).result(), pool.submit(file.write, "wh").result()
+        assert fs.find(name) == [f"{name}/a"]
+        pool.submit(file.write, "ole").result(), pool.submit(file.close).result()
+    assert fs.cat(f"{name}/b") == b"whole"
