@@ -25,7 +25,7 @@ It goes by a symbol of DuckDB 2.0.1. No other release was tried.
 
 ## What is open
 
-With `PER_THREAD_OUTPUT`, a thread that runs out of rows closes its file in the sound way, and another may fail later. That one file is saved. No fix is possible in the package: the close is the same as in a query that succeeds, and must return only once the file is saved.
+[CL51a](CL51a.md).
 
 ## Tests
 

@@ -118,7 +118,7 @@ class Writer(Sequential):
         with self._turn_unless_forked():
             self._opened, self._held, self._earlier_failures, self._failures_at_entry = None, bytearray(), [], []
             self._once_closed[:] = [self] if self.saved and not self.autocommit else []
-            self._handover.forget_requests()
+            self._handover.end()
             self._stop_counting()
             super().close()
 

@@ -67,6 +67,26 @@ try: 1 / 0
 finally: threading.Thread(target={}).start()
 """
 
+A_HANDLERS_THREAD = """
+import multiprocessing.pool, threading
+(file := fs.open(URL, "w")).write("new")
+handled = threading.Event()
+try: 1 / 0
+{}
+handled.set()
+"""
+
+A_HANDLERS_TASK = """
+import asyncio
+async def clean_up(file): await asyncio.sleep(0), {}
+async def write(file):
+    try: file.write("new"), 1 / 0
+    {}
+    await task
+async def main(): await write(fs.open(URL, "w"))
+asyncio.run(main())
+"""
+
 ALL_IN_A_HANDLERS_JOBS = """
 import asyncio
 async def main():
@@ -149,7 +169,18 @@ FAILING = {
     "wrapper-in-thread": IN_A_TASK.format("fsspec.open(URL, 'w', 'gzip').open()", "1 / 0", "file.close"),
     "close-in-pool": IN_A_POOL + "try: 1 / 0\nexcept Exception: it = pool.submit(file.close)\nlater.set(), it.result()",
     "lambda-in-pool": IN_A_POOL + "try: 1 / 0\nfinally: later.set(), pool.submit(lambda: file.close()).result()",
-    "lambda-in-own-thread": IN_ITS_OWN_THREAD.format("lambda: file.close()"),
+    "lambda-in-own-thread": IN_ITS_OWN_THREAD.format("lambda: (threading.main_thread().join(), file.close())"),
+    "lambda-in-awaited-thread": A_HANDLERS_THREAD.format(
+        "finally: (it := threading.Thread(target=lambda: file.close())).start(), it.join()"
+    ),
+    "lambda-in-another-pool": A_HANDLERS_THREAD.format(
+        "finally: multiprocessing.pool.ThreadPool(1).apply(lambda: file.close())"
+    ),
+    **{
+        f"{starter}-{kind}": A_HANDLERS_TASK.format(closing, f"finally: await asyncio.{starter}(clean_up(file))")
+        for starter in ["shield", "gather"]
+        for kind, closing in {"closes": "file.close()", "to-thread": "await asyncio.to_thread(file.close)"}.items()
+    },
     "opener-in-own-thread": IN_ITS_OWN_THREAD.format("opener.close"),
     "opener-in-thread": IN_A_TASK.format("(opener := fsspec.open(URL, 'w')).open()", "1 / 0", "opener.close"),
     "openers-lambda": IN_A_TASK.format("(it := fsspec.open(URL, 'w', 'bz2')).open()", "1 / 0", "lambda: it.close()"),
@@ -188,10 +219,24 @@ def fill(file): threading.Thread(target=write, args=[file], daemon=True).start()
 
 KNOWN = {
     "pipe-in-endless-transaction": "CL11",
-    "lambda-in-own-thread": "CL26c",
+    "lambda-in-own-thread": "CL26d",
 }
 
 SOUND = {
+    "thread-outlives-handler": A_HANDLERS_THREAD.format(
+        "except Exception: threading.Thread(target=lambda: (handled.wait(), file.close())).start()"
+    ),
+    "task-outlives-handler": A_HANDLERS_TASK.format(
+        "file.close()", "except Exception as error: kept, task = error, asyncio.create_task(clean_up(file))"
+    ),
+    "thread-older-than-the-file": """
+import queue, threading
+files = queue.Queue()
+try: 1 / 0
+except Exception:
+    (closer := threading.Thread(target=lambda: files.get().close())).start()
+    (file := fs.open(URL, "w")).write("new"), files.put(file), closer.join()
+""",
     "sound-stack": IN_A_STACK.format("0", "stack.close()"),
     "block-in-a-handler": "file = fs.open(URL, 'wb')\ntry: 1 / 0\nexcept Exception:\n  with file: file.write(b'new')",
     "error-that-was-shown": """

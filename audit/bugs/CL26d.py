@@ -2,6 +2,7 @@
 # marks: timing; needs: root
 import contextlib
 import os
+import queue
 import sys
 import threading
 
@@ -14,12 +15,14 @@ enter()
 fs = fsspec.filesystem("keel")
 fs.pipe("demo/a", b"whole")
 file = fs.open("demo/a", "w")
+jobs = queue.Queue()
+closer = threading.Thread(target=lambda: jobs.get()())
+closer.start()
 with contextlib.suppress(KeyError):
     try:
         file.write("part")
         raise KeyError
     finally:
-        closer = threading.Thread(target=file.close if control else lambda: file.close())
-        closer.start()
+        jobs.put(file.close if control else lambda: file.close())
         closer.join()
 end([] if fs.cat("demo/a") == b"whole" else ["a failed program replaced the file with a part"])
