@@ -62,8 +62,6 @@ Older ids begin with B, G, I, J or K, which mean nothing. Commit messages name s
 - [CL43](CL43.md): after a dropped save, a mount and S3's uploads in parts saved nothing
 - [CO34](CO34.md): `recover` seats spares whose disks are full or hung
 - [CO35](CO35.md): with no quorum, a lagging secondary hides a snapshot
-- [FM29](FM29.md): unmounting a killed mount does not tell of a recovery's loss
-- [FM30](FM30.md): `keel pending` garbles a recovery's notice
 - [FP13](FP13.md): a failed transaction drops what another thread saved with `open`
 - [FP19a](FP19a.md): a file that a Dask worker never closes is dropped, and the program succeeds
 - [FS15](FS15.md): a survivor that caught up just before a recovery sets no replaced version aside
@@ -794,12 +792,17 @@ Older ids begin with B, G, I, J or K, which mean nothing. Commit messages name s
 - [CL52](CL52.md): `publish --exclude` opened an excluded file's folder to all
 - [CL53](CL53.md): `put` of a folder with a named pipe hung
 - [CL54](CL54.md): the mount of a removed snapshot went on serving an erased version
+- [CL58](CL58.md): `sync` and `publish` gave a folder the name of an excluded file
+- [CL59](CL59.md): `cp` garbled a name that is not UTF-8, so one file replaced another
+- [CL61](CL61.md): `cp -r` within Keel took away a folder's mode 700
 - [FC28](FC28.md): the next job's container still replaced the last job's results
 - [FC29](FC29.md): `sync --exclude`, and `cp -r` of two sources, gave a file and a folder one name
 - [FC33](FC33.md): a job replaced another's results from a folder that was bound within a bound one
 - [FC34](FC34.md): in a user namespace, a download could not replace a file whose ACL named an unmapped user
 - [FC35](FC35.md): `sync` gave a file the name of a folder that `--exclude` named
 - [FM27](FM27.md): a shared lock's holder replaced a colleague's version with no copy
+- [FM29](FM29.md): unmounting a killed mount did not tell of a recovery's loss
+- [FM30](FM30.md): `keel pending` garbled a recovery's notice
 - [FP17](FP17.md): clearing a list saves a part, under a text wrapper
 - [FP17a](FP17a.md): dropping a plain text wrapper over zstandard or Arrow saved a part
 - [FR16](FR16.md): a retired key kept its power if the first recovery seated a new server
@@ -823,6 +826,7 @@ Older ids begin with B, G, I, J or K, which mean nothing. Commit messages name s
 - [OP48](OP48.md): a restore put a removed member back in her group
 - [OP48a](OP48a.md): a restore undid an `unshare` that the web site or the library had made
 - [OP52](OP52.md): `recover` seated a server of a second `add`, and did not list it
+- [OP56](OP56.md): one ring that was down made `accept-loss` skip every lost `unshare`
 - [TR8a](TR8a.md): `unshare` said that a user was out though it could not read her groups
 
 ## No bug

@@ -59,6 +59,10 @@ pub enum Conflict {
         "left alone, because the source has a file of that name; --delete removes all that is not excluded"
     )]
     FolderInTheWay,
+    #[error(
+        "not copied, because the destination has an excluded file of that name; move or remove that first"
+    )]
+    ExcludedInTheWay,
     #[error("not copied, because Keel holds both a file and a folder of that name; `keel mv` one of them")]
     BothKinds,
 }

@@ -432,6 +432,26 @@ fn accepting_a_loss_repeats_a_removal_that_was_made_through_the_library() {
 }
 
 #[test]
+fn accepting_a_loss_repeats_a_removal_though_another_ring_is_down() {
+    let cluster = Installation::running();
+    let eve = keel_net::random_key().public().to_string();
+    succeeds(&mut cluster.order(&["invite", "li"]));
+    succeeds(&mut cluster.keel("li", &["login", "li.invite"]));
+    for (project, site) in [("p", "a"), ("q", "d")] {
+        succeeds(&mut cluster.keel("li", &["project", "create", project, "--site", site]));
+        succeeds(&mut cluster.keel("li", &["share", project, &eve]));
+    }
+    let mut cluster = backed_up(cluster);
+    succeeds(&mut cluster.keel("li", &["unshare", "p", &eve]));
+    let ring = last_ring(&cluster, "a-1");
+    restore_and_recover(&mut cluster, &["--ring", "0,1,2,3", "--pass-over", &ring]);
+    let mut accept = cluster.keel("li", &["accept-loss", "--timeout", "5"]);
+    fails(&mut accept, 5, "run this again");
+    let members = succeeds(&mut cluster.keel("li", &["project", "members", "p"]));
+    assert_eq!(members.lines().count(), 1, "{members}");
+}
+
+#[test]
 fn a_login_takes_the_addresses_that_were_changed_while_the_catalog_was_down() {
     let mut cluster = backed_up(Installation::running());
     for name in OLD {

@@ -13,7 +13,7 @@ use super::settings::Grant;
 use crate::Error;
 use crate::profile::shelf;
 
-#[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Copy, PartialEq, BorshSerialize, BorshDeserialize)]
 pub enum PlaceOfRight {
     Group(PublicKey),
     /// Not a private one, whose keyring has its removals.

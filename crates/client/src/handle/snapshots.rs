@@ -98,17 +98,21 @@ impl User {
     /// Rule N9: tells each recovered ring which snapshots this user has known, so that nobody can take another at the address
     /// of one that is lost. Returns the names of the projects that are lost too, which the catalog now keeps.
     pub async fn retire_lost_snapshots(&self) -> Result<Vec<String>, Error> {
-        let (known, mut kept) = (self.known_snapshots(), Vec::new());
+        let (known, mut kept, mut all) = (self.known_snapshots(), Vec::new(), Ok(()));
         for name in BTreeSet::from_iter(known.keys().filter_map(|address| Some(address.split_once('@')?.0))) {
             let project = self.means(name);
-            if !name.starts_with('~') && self.keep_lost_name(name, project).await? {
-                kept.push(name.into());
-            }
-            if let Some(project) = project {
-                self.retire_known_snapshots(name, project).await?;
-            }
+            let retire = async {
+                if !name.starts_with('~') && self.keep_lost_name(name, project).await? {
+                    kept.push(name.into());
+                }
+                if let Some(project) = project {
+                    self.retire_known_snapshots(name, project).await?;
+                }
+                Ok(())
+            };
+            all = all.and(retire.await);
         }
-        Ok(kept)
+        all.map(|()| kept)
     }
 
     /// Returns whether the name was free. If the user has forgotten its project, it is kept for none.

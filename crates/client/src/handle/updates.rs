@@ -29,8 +29,8 @@ impl User {
         self.submit(&self.prepare_save(key, bytes, condition, Metadata::new()).await?).await
     }
 
-    /// Has `save` sign and submit a save. If that brings no permissions, it gets those of the file that it replaces, so that a
-    /// private file stays private.
+    /// Has `save` sign and submit a save. If that brings no permissions, it gets those of the file or folder that it
+    /// replaces, so that a private one stays private.
     ///
     /// The nearest server may lag, so the save is first made on condition that it replaces the version which that server
     /// showed. If it does not, the permissions are read fresh, and `save` is called again.
@@ -41,10 +41,10 @@ impl User {
         labels: Metadata,
         save: impl Fn(Condition, Metadata) -> F,
     ) -> Result<Certified<Outcome>, Error> {
-        if condition == Condition::Absent
-            || Attributes::of_labels("", 1, &labels).mode.is_some()
-            || key.path.ends_with('/')
-        {
+        // The size decides which kind of thing the labels are read for.
+        let brings_mode =
+            [0, 1].into_iter().any(|size| Attributes::of_labels(&key.path, size, &labels).mode.is_some());
+        if condition == Condition::Absent || brings_mode {
             return save(condition, labels).await;
         }
         let with = |mode: Metadata| Metadata::from_iter(labels.clone().into_iter().chain(mode));
@@ -75,7 +75,8 @@ impl User {
             // A version that this user cannot read must not stand in the way of the next.
             found => found.ok().and_then(|found| found.value),
         };
-        let old = old.map(|old| Attributes::of_version(&key.path, &old)).filter(|old| old.kind == Kind::File);
+        let kind = if key.path.ends_with('/') { Kind::Folder } else { Kind::File };
+        let old = old.map(|old| Attributes::of_version(&key.path, &old)).filter(|old| old.kind == kind);
         Ok((number, old.map(|old| Attributes { modified: None, ..old }.to_labels()).unwrap_or_default()))
     }
 

@@ -226,6 +226,13 @@ impl Plan {
             self.errors.push(anyhow::Error::new(Conflict::Unreadable).context(printable(&unreadable.name)));
             blocked.insert(&unreadable.name);
         }
+        for file in &destination.excluded.names {
+            let folder = format!("{file}/");
+            if source.entries.contains_key(&folder) && !old.contains_key(&folder) {
+                self.errors.push(anyhow::Error::new(Conflict::ExcludedInTheWay).context(printable(&folder)));
+                blocked.insert(file);
+            }
+        }
         source.entries.retain(|name, _| !blocked.hold(name));
         self.add_updates(judge, source.entries, old).await;
         self.errors.extend(source.unstorable.into_iter().map(anyhow::Error::new));

@@ -23,7 +23,7 @@ pub async fn run(user_ctx: &UserCtx) -> Result<()> {
         eprintln!("nothing that you have seen is lost");
     }
     user_ctx.show(lines)?;
-    failure.context("not every ring could be asked, so run this again if a loss is still reported")?;
+    // A loss that has been accepted is never reported again, so a ring that is down must not put these off.
     let (ended, restored, retired) = tokio::join!(
         super::ended_rights::end_again(user_ctx),
         user.restore_lost_keys(),
@@ -38,7 +38,7 @@ pub async fn run(user_ctx: &UserCtx) -> Result<()> {
             printable(&name)
         );
     }
-    Ok(())
+    failure.context("not every ring could be asked, so run this again if a loss is still reported")
 }
 
 fn line(user_ctx: &UserCtx, floor: &Floor) -> Line {

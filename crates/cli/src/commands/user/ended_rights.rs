@@ -7,18 +7,29 @@ use keel_client::{EndedRight, Error, PlaceOfRight, Recency, User};
 use keel_proof::group::Membership;
 use keel_proof::{Key, Op, Outcome, ProjectId, Refusal};
 
+use super::exit::is_unavailable;
 use super::group::require_all_rings;
 use super::show::printable;
 use super::user_ctx::UserCtx;
 use crate::commands::files;
 
-/// One that fails holds up no other.
+/// One that fails holds up no other, and a project or group that is unavailable is waited for only once.
 pub async fn end_again(user_ctx: &UserCtx) -> Result<()> {
     let (folder, mut result) = (EndedRight::folder_in(user_ctx.profile.folder()), Ok(()));
+    let mut unavailable = Vec::new();
     for file in folder.try_exists()?.then(|| fs::read_dir(&folder)).transpose()?.into_iter().flatten() {
         let path = file?.path();
+        let attempt = async {
+            let ended: EndedRight = files::read(&path)?;
+            if unavailable.contains(&ended.place) {
+                return Ok(());
+            }
+            let repeated = repeat(&ended, &user_ctx.user).await;
+            unavailable.extend(repeated.as_ref().is_err_and(is_unavailable).then_some(ended.place));
+            repeated
+        };
         if path.extension().is_some_and(|it| it == "keel") {
-            result = result.and(async { repeat(&files::read(&path)?, &user_ctx.user).await }.await);
+            result = result.and(attempt.await);
         }
     }
     result

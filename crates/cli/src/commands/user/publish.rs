@@ -124,12 +124,14 @@ async fn publish(
     }])
 }
 
-/// What is excluded stays, and keeps its folders. Nobody could download a file that had the name of one of those.
+/// What is excluded stays, and keeps its folders. Nobody could download a file and a folder that had one name.
 fn require_no_clash(old: &Listing, local: &Listing, to: &Remote) -> Result<()> {
     for name in &old.excluded.names {
         let mut folders = name.match_indices('/').map(|(at, _)| &name[..at]);
-        if let Some(file) = folders.find(|it| local.entries.get(*it).is_some_and(|entry| !entry.is_folder()))
-        {
+        let folder = format!("{name}/");
+        let takes_its_name = local.entries.contains_key(&folder) && !old.entries.contains_key(&folder);
+        let file = folders.find(|it| local.entries.get(*it).is_some_and(|entry| !entry.is_folder()));
+        if let Some(file) = file.or(takes_its_name.then_some(name)) {
             let [file, kept] = [file, name].map(|name| to.join(name).address);
             return usage(format!(
                 "nothing was published: {file} would be both a file and a folder, since {kept} is excluded; remove that first"

@@ -287,3 +287,41 @@ fn a_file_does_not_take_the_name_of_an_excluded_folder() {
         assert_eq!(shell.run("ls -r keel://demo/w/"), "w/build/x/run.log\n");
     }
 }
+
+#[test]
+fn a_folder_does_not_take_the_name_of_an_excluded_file() {
+    let cluster = Cluster::start();
+    let shell = Shell::new(&cluster);
+    shell.script("mkdir -p a/data; echo 1 > a/data/x.csv; keel cp a/data/x.csv keel://demo/w/data");
+    for (command, code) in [("sync", 4), ("sync --delete --yes", 4), ("publish", 2)] {
+        shell.fails(&format!("{command} --exclude data --exclude !*/ a keel://demo/w"), code, "excluded");
+        assert_eq!(shell.run("ls -r keel://demo/w/"), "w/data\n");
+    }
+}
+
+#[test]
+fn a_name_that_is_not_utf_8_is_refused_however_the_folder_is_spelt() {
+    let cluster = Cluster::start();
+    let shell = Shell::new(&cluster);
+    shell.script(
+        r#"name=$(printf 'M\374ller'); echo 1 > "$name"; keel cp "$name" keel://demo/sub/renamed
+         for to in sub sub/; do if keel cp "$name" keel://demo/$to 2> said; then exit 1; fi; grep -a 'not UTF-8' said; done"#,
+    );
+    assert_eq!(shell.run("ls -r keel://demo/sub/"), "sub/renamed\n");
+}
+
+#[test]
+fn a_copy_of_a_folder_with_no_permissions_leaves_those_of_the_one_that_it_replaces() {
+    let cluster = Cluster::start();
+    let shell = Shell::new(&cluster);
+    shell.script("mkdir -p study/patients; chmod 700 study/patients; keel cp -r study keel://demo/study");
+    tokio::runtime::Runtime::new().unwrap().block_on(async {
+        let user = shell.profile.connect().unwrap();
+        let marker = keel_proof::Key::new(user.client().known_project("demo").unwrap().id, "inbox/patients/");
+        user.save(&marker, Default::default(), keel_proof::Condition::Absent).await.unwrap().saved().unwrap();
+    });
+    shell.script(
+        "umask 022; keel cp -r keel://demo/inbox keel://demo/study; keel cp -r keel://demo/study out
+         test $(stat -c %a out/patients) = 700",
+    );
+}

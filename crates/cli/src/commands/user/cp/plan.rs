@@ -43,6 +43,8 @@ pub enum Copy {
 struct Sources {
     files: BTreeMap<String, Source>,
     folders: BTreeMap<String, Entry>,
+    /// The files whose names are not UTF-8. One can be saved only if the destination names it.
+    nameless: Vec<(PathBuf, Source)>,
     failures: Vec<anyhow::Error>,
     excluded: Exclusions,
     outward_links: Vec<OutwardLink>,
@@ -103,6 +105,14 @@ impl Plan {
             return usage(
                 "the destination is a folder, and standard input has no name; give the file's whole path",
             );
+        }
+        for (path, source) in std::mem::take(&mut sources.nameless) {
+            match to_folder {
+                true => sources
+                    .failures
+                    .push(anyhow!("{} cannot be stored: its name is not UTF-8", LocalPath::top(&path))),
+                false => sources.add_file(String::new(), source)?,
+            }
         }
         let mut plan = Self {
             failures: std::mem::take(&mut sources.failures),
@@ -232,13 +242,11 @@ impl Sources {
             }
             (Place::Local(path), _) => {
                 let (source, name) = (typed(path)?, path.file_name().unwrap_or_default());
-                let keeps_name = args.sources.len() > 1 || names_a_folder(&args.destination)?;
-                if keeps_name && name.to_str().is_none() {
-                    self.failures
-                        .push(anyhow!("{} cannot be stored: its name is not UTF-8", LocalPath::top(path)));
-                    return Ok(());
+                match name.to_str() {
+                    Some(name) => self.add_file(name.into(), source)?,
+                    None => self.nameless.push((path.clone(), source)),
                 }
-                self.add_file(name.to_string_lossy().into(), source)
+                Ok(())
             }
         }
     }
