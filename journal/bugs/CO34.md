@@ -1,5 +1,23 @@
-# CO34: `recover` seats spares whose disks are full or hung
+# CO34: `recover` seated spares whose disks were full or hung
 
-**State:** open
+**State:** fixed. A model found it, testing the core.
 
-A model found it, testing the core. With full disks, large saves fail until `replace` mends the ring. With hung ones it does not resume. Nothing in `admin/src/recover` calls `measure_room`, and unknown room counts as enough. No plan looks for a stalled disk. No fix has been tried. Its script in `audit/bugs` is expected to fail.
+## How it showed
+
+The two nearest spares were down to their reserve, and got the seats though two others were sound. Large saves then failed. With hung disks the ring did not resume.
+
+## Cause
+
+No recovery measured room, and unknown room counts as enough. No plan looked for a stalled disk.
+
+## Fix
+
+A recovery already asks each server what it holds, and now keeps the room from that answer. Every plan ranks a server last that reports a stalled disk in any ring. It also passes over a full one for an empty ring. If such a server must have the seat, the recovery's plan says so.
+
+## Cost
+
+None. A spare with no seat at all reports no stalled disk.
+
+## Tests
+
+`a_recovery_passes_over_a_server_without_room` and `a_plan_passes_over_a_server_whose_disk_hangs`, in `sim/tests/seats/full_disks.rs`. Planted: `recovery-ignores-room`, `a-plan-seats-a-hung-disk`, `an-empty-ring-gets-a-full-disk`.

@@ -315,7 +315,7 @@ impl<T: Transport> Operator<T> {
         if since.is_some_and(|since| now.since(since) < REFUSAL_PATIENCE) { Ok(false) } else { urged }
     }
 
-    fn require_content(&self, all: &[Progress]) -> Result<(), Error> {
+    pub(crate) fn require_content(&self, all: &[Progress]) -> Result<(), Error> {
         for &Progress { ring, server, stage, .. } in all {
             if let Stage::Lacking(versions) = stage {
                 return Err(Error::Lacking { ring, server: self.directory.server_name(server), versions });

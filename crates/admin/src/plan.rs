@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use keel_proof::limits::MOVE_LIFETIME;
 use keel_proof::{Directory, MemberChange, NextMember, RingId, Server, ServerId, SiteId, Time};
-use keel_wire::admin::Activity;
+use keel_wire::admin::{Activity, Handicap};
 
 use crate::{Error, Operator, Survey, Transport};
 
@@ -102,6 +102,17 @@ impl Survey {
         }
         self.room.get(&server).is_none_or(|room| bytes <= *room)
     }
+
+    /// Whether a server says, in any ring, that its disk hangs.
+    pub fn is_stalled(&self, server: ServerId) -> bool {
+        let mut seats = self.rings.values().filter_map(|ring| ring.seats.get(&server));
+        seats.any(|seat| seat.handicap == Some(Handicap::DiskStalled))
+    }
+
+    /// Whether a server is down to its disk's reserve, and so would take no upload even for an empty ring.
+    pub fn is_full(&self, server: ServerId) -> bool {
+        self.room.get(&server) == Some(&0)
+    }
 }
 
 impl<'a> Planner<'a> {
@@ -159,7 +170,7 @@ impl<'a> Planner<'a> {
     }
 
     /// Adds the best server from a site where the ring has no member. Within a site, a server that is already
-    /// copying the ring is preferred. A server without room is the last choice, but is not ruled out: a ring's size
+    /// copying the ring is preferred. A server whose disk hangs or has no room is the last choice, but is not ruled out: a ring's size
     /// counts shared chunks twice, so the ring may fit after all.
     fn fill(&mut self, ring: RingId, wanted: Option<SiteId>) -> Option<()> {
         let taken = |site| self.rings[&ring].iter().any(|it| self.directory.is_one_site(it.site, site));
@@ -168,7 +179,9 @@ impl<'a> Planner<'a> {
             |server: &Server| seats.get(&server.id).is_none_or(|seat| seat.activity == Activity::Retired);
         let joiner = self.available().filter(|server| !taken(server.site)).min_by_key(|server| {
             (
+                self.survey.is_stalled(server.id),
                 !self.has_room(server.id, ring),
+                self.survey.is_full(server.id),
                 self.spared.contains(&server.id),
                 Some(server.site) != wanted,
                 self.directory.distance_from_home(ring, server.site),

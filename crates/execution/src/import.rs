@@ -16,7 +16,7 @@ use keel_proof::propagation::{News, Watermark};
 use keel_proof::state::Note;
 use keel_proof::{
     Answer, Committee, Epoch, EpochChange, Found, Hash, Key, ProjectId, Query, Refusal, Request, RingId,
-    Version,
+    Ruleset, Version,
 };
 
 use crate::execution::{Execution, Step, Stop, require};
@@ -103,10 +103,13 @@ impl Execution {
     }
 
     /// Counts a member's word that this is the catalog's first committee under other administrators than the ring
-    /// knows it to have (rule W7). The ring cannot check a recovery by earlier ones than its own.
+    /// knows it to have, or that its own have recovered the catalog into this one (rules W7 and O5). The ring cannot check
+    /// a recovery by earlier ones than its own.
     pub(crate) fn vouch_for_catalog(&mut self, request: &Request, catalog: &Committee) -> Step {
         let (server, known) = (self.member_who_signed(request)?, self.catalog_after(&[], Epoch(0))?);
-        require(catalog.appointment != known.appointment, Refusal::Outdated)?;
+        let is_recovered =
+            self.follows(Ruleset::THIRD) && catalog.recovered_from.is_some() && catalog.era > known.era;
+        require(catalog.appointment != known.appointment || is_recovered, Refusal::Outdated)?;
         require(known.epoch < catalog.epoch, Refusal::Outdated)?;
         let mut vouchers = self.state.note(Note::CatalogVouchers)?.unwrap_or_default();
         if self.count_word(&mut vouchers, server, Hash::of("keel/catalog-committee/1", catalog)) {

@@ -215,12 +215,12 @@ impl Chain {
 /// Verifies a tip, and returns its certificate with the epoch chain that belongs in its [`Snapshot`]. `known` must
 /// not be ahead of the tip.
 pub fn verify_tip(
-    Context { verifier, .. }: &Context,
+    Context { verifier, directory, .. }: &Context,
     known: &EpochChain,
     tip: Tip,
 ) -> Result<(EpochChain, Verified<Certificate>), Invalid> {
     let mut epoch_chain = known.clone();
-    epoch_chain.extend(verifier, &tip.epoch_changes)?;
+    epoch_chain.follow(verifier, directory, &tip.epoch_changes)?;
     let certificate =
         verifier.certificate(committee_of(&epoch_chain, &tip.certificate.header)?, tip.certificate)?;
     let expected = epoch_after(&certificate.header);
@@ -246,13 +246,13 @@ pub fn skips_epochs(known: &EpochChain, tip: &Tip) -> bool {
 
 /// Rule E8: extends `known` by a tip's full page, which need not reach its certificate. Returns whether that was news.
 pub fn take_page(
-    Context { verifier, .. }: &Context,
+    Context { verifier, directory, .. }: &Context,
     known: &mut EpochChain,
     tip: &Tip,
 ) -> Result<bool, Invalid> {
     let (before, page) = (known.committee().epoch, &tip.epoch_changes);
     if EpochChange::is_full_page(page) && page[0].needs()? <= before {
-        known.extend(verifier, page)?;
+        known.follow(verifier, directory, page)?;
     }
     Ok(known.committee().epoch > before)
 }

@@ -318,15 +318,19 @@ impl Propagation {
         })
     }
 
-    /// The catalog's first committee under the ring's administrators, if the ring knows only earlier ones (rule W7). It
-    /// comes with a key of the ring.
+    /// The catalog's first committee under the ring's administrators, if the ring knows only earlier ones (rule W7). Or
+    /// else the one that they have seated since retired keys recovered it (rule O5). It comes with a key of the ring.
     fn catalog_to_vouch_for(&self, ring: RingId) -> Option<(Key, Committee)> {
         let Snapshot { epoch_chain, state, .. } = self.snapshots.lock().get(&ring)?.clone();
         let (ours, catalog) = (epoch_chain.committee(), self.catalog.lock().clone()?);
-        let known = state.note::<Committee>(Note::Catalog).ok()?.map_or(Epoch(0), |known| known.epoch);
+        let known = state.note::<Committee>(Note::Catalog).ok()?;
+        let (known, appointment) = known.map_or((Epoch(0), None), |known| (known.epoch, known.appointment));
         let mut committees = catalog.committees().iter();
-        let first = committees.find(|committee| committee.appointment == ours.appointment)?;
-        (known < first.epoch).then(|| (ours.range.start.clone(), Committee::clone(first)))
+        let first = committees.find(|committee| committee.appointment == ours.appointment);
+        // ⚠ Retired keys can forge a handover to the ring's administrators, so that is no news to a ring that has had one.
+        let first = first.filter(|it| known < it.epoch && it.appointment != appointment);
+        let next = first.or_else(|| catalog.recovered_again(known, &epoch_chain))?;
+        Some((ours.range.start.clone(), Committee::clone(next)))
     }
 
     /// A user with no floors, since a floor that a recovery has cut off would fail every read. Its client is shown

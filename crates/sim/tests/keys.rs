@@ -1,5 +1,7 @@
 //! Keys that are stolen after their time: those of the catalog's past epochs, and of retired administrators.
 
+use std::cell::RefCell;
+use std::rc::Rc;
 use std::time::Duration;
 
 use keel_client::core::Recency;
@@ -447,4 +449,72 @@ fn a_proof_from_while_the_clocks_were_ahead_refuses_no_later_administrators() {
         keel_client::core::Core::new(directory.into(), SiteId(0), Verifier::default(), Hash::default());
     core.cluster_view().follow(CATALOG, &[EpochChange::Recovery(recovery.into())]).unwrap();
     assert!(core.cluster_view().epoch_chains().any(|chain| **chain.committee() == next));
+}
+
+/// The forged epoch has the number of the true one, so a fence for it would stop the catalog.
+#[test]
+fn o5_retired_keys_and_a_liar_do_not_get_a_sound_catalog_recovered() {
+    use keel_wire::reply::Reply;
+
+    let (mut sim, liar) = (cluster(), ServerId(3));
+    let (first, last) = (sim.committee(CATALOG).clone(), list(&mut sim, ProjectId::CATALOG).certificate);
+    let rotations = [rotation(&sim, &[], 0, 1)];
+    rotate(&mut sim, &rotations);
+    let (listing, mut directory) = (list(&mut sim, ProjectId::CATALOG), (*sim.directory).clone());
+    let chain = directory.trace(&Verifier::default(), CATALOG, &epoch_changes(&mut sim, CATALOG)).unwrap();
+    let (real, pages) = (chain.committee().clone(), vec![(listing.certificate, listing.proof)]);
+    directory.adopt(ProvenLayout::from_pages(chain, pages).unwrap().into());
+    sim.directory = directory.into();
+    for epoch in [real.epoch, Epoch(1001)] {
+        let next = first.successor(View(0)).recovering_from(last.header.hash());
+        let next = Committee { epoch, members: real.members.clone(), ..next }.into();
+        let recover = Command::Recover { last: last.header.clone().into(), next, position: None };
+        let order = order_after(&sim, &[], recover).signed_by(&key("administrator", 0));
+        let order = ProvenOrder::new(sim.directory.founding.founding_summary(), Vec::new(), order);
+        let (forged, lies) = (EpochChange::Recovery(order.into()), Rc::new(RefCell::new(Vec::new())));
+        let unsent = Rc::clone(&lies);
+        sim.lose(move |from, to, message| match message {
+            Message::Reply(tag, Reply::Report(report))
+                if from == Node::Server(liar) && !report.epoch_changes.contains(&forged) =>
+            {
+                let mut lie = report.clone();
+                lie.epoch_changes = vec![forged.clone()];
+                unsent.borrow_mut().push((to, Message::Reply(*tag, Reply::Report(lie))));
+                true
+            }
+            _ => false,
+        });
+        let job = sim.operate(async move |operator| {
+            let survey = operator.survey().await;
+            assert!(survey.voting.contains_key(&liar), "the lie is heard");
+            let planned = Vec::from_iter(operator.plan_recovery(&survey, &[]).await.into_keys());
+            (planned, survey.rings[&CATALOG].committee().clone())
+        });
+        while sim.is_operating() {
+            sim.run_for(Duration::from_millis(10));
+            lies.take().into_iter().for_each(|(to, lie)| sim.forge(liar, to, lie));
+        }
+        let (planned, shown) = sim.finish(&job, Duration::ZERO).unwrap();
+        assert_eq!(planned, []);
+        assert_eq!(shown, *real);
+        sim.reconnect();
+    }
+}
+
+#[test]
+fn o5_no_server_passes_a_recovery_by_retired_keys_on_their_word_alone() {
+    let mut sim = cluster();
+    let (first, last) = (sim.committee(CATALOG).clone(), list(&mut sim, ProjectId::CATALOG).certificate);
+    let rotations = [rotation(&sim, &[], 0, 1)];
+    rotate(&mut sim, &rotations);
+    let (verifier, changes) = (Verifier::default(), epoch_changes(&mut sim, CATALOG));
+    let mut known = sim.directory.trace(&verifier, CATALOG, &changes).unwrap();
+    let next = first.successor(View(0)).recovering_from(last.header.hash()).in_era(Era(5)).into();
+    let recover = Command::Recover { last: last.header.clone().into(), next, position: None };
+    let order = order_after(&sim, &[], recover).signed_by(&key("administrator", 0));
+    let order = ProvenOrder::new(sim.directory.founding.founding_summary(), Vec::new(), order);
+    let forged = [EpochChange::Recovery(order.into())];
+    let shown = sim.directory.trace(&verifier, CATALOG, &forged).unwrap();
+    assert_eq!(shown.recovered_again(Epoch(0), &known), None);
+    assert!(known.follow(&verifier, &sim.directory, &forged).is_err());
 }

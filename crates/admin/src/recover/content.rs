@@ -30,16 +30,21 @@ impl<T: Transport> Operator<T> {
                 goals.push(goal);
             }
         }
-        let chains = goals.iter().filter_map(|goal| Some(&survey.rings.get(&goal.ring)?.epoch_chain));
-        let may_lose_saves = chains.flat_map(|chain| chain.committees()).any(|it| it.is_provisional);
-        self.await_content(authority, &goals, may_lose_saves, progress).await
+        let said_so = |goal: &&Goal| {
+            let (Means::Recovery(first, _), Some(ring)) = (&goal.means, survey.rings.get(&goal.ring)) else {
+                return false;
+            };
+            ring.epoch_chain.committees().iter().any(|it| it.epoch >= *first && it.is_provisional)
+        };
+        let lossy = Vec::from_iter(goals.iter().filter(said_so).map(|goal| goal.ring));
+        self.await_content(authority, &goals, |ring| lossy.contains(&ring), progress).await
     }
 
     pub(super) async fn await_content(
         &self,
         authority: &dyn Authority,
         goals: &[Goal],
-        may_lose_saves: bool,
+        may_lose_saves: impl Fn(RingId) -> bool,
         mut progress: impl FnMut(&[Progress]),
     ) -> Result<BTreeMap<RingId, u64>, Error> {
         if goals.is_empty() {
@@ -51,8 +56,11 @@ impl<T: Transport> Operator<T> {
             progress(all);
         };
         match self.drive_to_goals(authority, goals, show).await {
-            // A follower has versions without their bytes. The rings save, and the operator has agreed to the loss.
-            Err(Error::Lacking { .. }) if may_lose_saves => {}
+            // A follower has versions without their bytes. Its ring saves, and the operator has agreed to that ring's loss.
+            Err(Error::Lacking { .. }) => {
+                let is_excused = |it: &Progress| may_lose_saves(it.ring);
+                self.require_content(&Vec::from_iter(latest.iter().copied().filter(|it| !is_excused(it))))?
+            }
             driven => driven?,
         }
         let mut lacking = BTreeMap::new();

@@ -88,7 +88,7 @@ impl<T: Transport> Operator<T> {
             self.reconcile(authority, &[]).await?;
         }
         let may_lose_saves = plans.iter().any(|plan| plan.witnesses() == 0);
-        let lacking = self.await_content(authority, &joiners.0, may_lose_saves, progress).await?;
+        let lacking = self.await_content(authority, &joiners.0, |_| may_lose_saves, progress).await?;
         for recovered in results.iter_mut().flatten() {
             recovered.lacking = lacking.get(&recovered.ring).copied().unwrap_or(0);
         }

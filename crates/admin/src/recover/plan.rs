@@ -151,7 +151,14 @@ impl<T: Transport> Operator<T> {
         next.check_shape().map_err(|_| Error::TooFewSites(ring))?;
         next.first_view = first_view(found, &survivors, &next);
         let (lost, answered) = (lost.to_vec(), survey.voting.keys().copied().collect());
+        let is_unfit = |server: &ServerId| {
+            old.member(*server).is_err()
+                && (survey.is_stalled(*server)
+                    || survey.is_full(*server)
+                    || !survey.has_room(*server, [ring]))
+        };
         let mut plan = Recovery {
+            unfit: next.servers().filter(is_unfit).collect(),
             found: found.clone(),
             survivors,
             keyless,

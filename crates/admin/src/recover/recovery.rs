@@ -24,6 +24,8 @@ pub struct Recovery {
     /// The missing members that keep their seats, because no other server can take those seats and the ring must
     /// not shrink.
     pub absentees: Vec<ServerId>,
+    /// The new members whose disks hang or lack room. No other server can take their seats.
+    pub unfit: Vec<ServerId>,
     /// Whether the catalog knows of a later epoch than any server that answers, so that its saves are dropped (rule F6).
     pub drops_an_epoch: bool,
     /// The committee that the recovery will name.

@@ -5,7 +5,7 @@ use keel_proof::snapshot::TakeSnapshot;
 use keel_proof::{Era, Key, Op};
 use rustix::process::Signal;
 
-use crate::harness::{Cluster, PATIENCE, succeeds};
+use crate::harness::{Cluster, PATIENCE, eventually, succeeds};
 use crate::projects::Shell;
 use crate::s3::Gateway;
 use crate::site_by_site::Installation;
@@ -123,6 +123,44 @@ fn a_profile_that_has_not_used_a_project_reads_its_snapshot_with_no_quorum() {
     cluster.await_all_well();
     ["c-1", "d-1"].iter().for_each(|name| _ = cluster.stop(name, Signal::KILL));
     assert_eq!(run(&cluster, "away", "ls keel://survey@paper --timeout 60"), "a\n");
+}
+
+#[test]
+fn a_secondary_that_lags_does_not_hide_a_snapshot_while_there_is_no_quorum() {
+    let mut cluster = Installation::running();
+    cluster.prepare("a-s", &["--secondary"]);
+    succeeds(&mut cluster.order(&["add", "cluster.toml"]));
+    cluster.install("a-s");
+    succeeds(&mut cluster.order(&["invite", "una"]));
+    let run = |cluster: &Installation, person, line: &str| {
+        succeeds(&mut cluster.keel(person, &Vec::from_iter(line.split(' '))))
+    };
+    for line in ["login una.invite", "back-up-key una.key", "project create p", "cp cluster.toml keel://p/a"]
+    {
+        run(&cluster, "una", line);
+    }
+    let height = |cluster: &Installation, name| {
+        let metrics = cluster.get(name, "/metrics");
+        metrics.lines().find_map(|it| it.strip_prefix("keel_ring_height{ring=\"1\"} ")?.parse::<u64>().ok())
+    };
+    let saved = height(&cluster, "a-1");
+    eventually("the secondary has the project", || height(&cluster, "a-s") > saved);
+    cluster.stop("a-s", Signal::TERM);
+    // The secondary cannot catch up from a member whose address it does not know.
+    cluster.readdress("b-1");
+    cluster.stop("b-1", Signal::TERM);
+    succeeds(&mut cluster.order(&["add", "cluster.toml"]));
+    cluster.install("b-1");
+    run(&cluster, "away", "login --backup una.key");
+    run(&cluster, "away", "login keel-servers/b-1/founding.keel");
+    run(&cluster, "una", "snapshot create p paper");
+    let taken = ["a-1", "c-1", "d-1"].map(|name| height(&cluster, name)).into_iter().max().flatten();
+    eventually("the member has the snapshot", || height(&cluster, "b-1") > taken);
+    ["a-1", "c-1", "d-1"].iter().for_each(|name| _ = cluster.stop(name, Signal::KILL));
+    cluster.start("a-s");
+    eventually("the secondary serves what it has", || height(&cluster, "a-s") > saved);
+    assert_eq!(run(&cluster, "away", "ls keel://p@paper --timeout 60"), "a\n");
+    assert!(height(&cluster, "a-s") < taken);
 }
 
 #[test]

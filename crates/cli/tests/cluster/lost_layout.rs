@@ -775,3 +775,18 @@ fn servers_that_are_added_one_by_one_in_an_outage_are_all_listed() {
         listed.filter(|it| it.name.ends_with("-2")).count() == 2
     });
 }
+
+#[test]
+fn a_second_new_site_is_added_in_an_outage_though_the_first_gains_a_round_trip() {
+    let mut cluster = Installation::running();
+    OLD[2..].iter().for_each(|name| _ = cluster.stop(name, Signal::KILL));
+    for (site, name) in [("e", "e-1"), ("f", "f-1")] {
+        // A site's line has its round trips to those before it.
+        cluster.sites.insert(4, site);
+        cluster.prepare(name, &[]);
+        succeeds(&mut cluster.order(&["add", "cluster.toml"]));
+        cluster.install(name);
+        eventually("it runs", || !cluster.get(name, "/metrics").is_empty());
+    }
+    succeeds(&mut cluster.order(&["recover", "--lost", "c,d"]));
+}

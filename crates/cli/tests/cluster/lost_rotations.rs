@@ -15,10 +15,15 @@ fn unaware(cluster: &Installation, arguments: &[&str]) {
 
 /// Cy has been retired since the backups, in the first of two changes, and Eve has been revoked.
 fn restored() -> Installation {
-    let cluster = Installation::running();
+    let mut cluster = rotated_since_the_backups(Installation::running());
+    restore(&mut cluster);
+    cluster
+}
+
+fn rotated_since_the_backups(cluster: Installation) -> Installation {
     succeeds(&mut cluster.order(&["invite", "eve"]));
     succeeds(&mut cluster.keel("eve", &["login", "eve.invite"]));
-    let mut cluster = backed_up(cluster);
+    let cluster = backed_up(cluster);
     let [ann, second] = ["ann", "bo"].map(|person| cluster.key_of(person));
     for _ in 0..2 {
         succeeds(&mut cluster.order(&["rotate", "--threshold", "2", &ann, &second]));
@@ -26,7 +31,6 @@ fn restored() -> Installation {
     succeeds(&mut cluster.order(&["revoke", "eve"]));
     succeeds(&mut cluster.keel("bo", &["admin", "users"]));
     succeeds(&mut cluster.keel("una", &["project", "ls"]));
-    restore(&mut cluster);
     cluster
 }
 
@@ -96,4 +100,94 @@ fn the_changes_that_followed_a_lost_one_go_with_it() {
     is_mended(&cluster);
     succeeds(&mut cluster.keel("ann", &["accept-loss"]));
     cluster.order_signed_by(&["bo"], &["invite", "ada"]);
+}
+
+/// Waits until the secondary has gone past what it and a member have now, in every ring.
+fn secondary_follows(cluster: &Installation) {
+    let height = |name, ring| {
+        let (metrics, start) =
+            (cluster.get(name, "/metrics"), format!("keel_ring_height{{ring=\"{ring}\"}} "));
+        metrics.lines().find_map(|line| line.strip_prefix(&start)?.parse::<u64>().ok())
+    };
+    let rings = [0, 1, 2, 3, 4];
+    eventually("the secondary serves every ring", || rings.iter().all(|ring| height("a-s", *ring).is_some()));
+    let reached = rings.map(|ring| (ring, height("a-1", ring).max(height("a-s", ring))));
+    eventually("the secondary follows every ring", || {
+        reached.iter().all(|(ring, had)| height("a-s", *ring) > *had)
+    });
+}
+
+#[test]
+fn a_secondary_that_knew_of_the_lost_change_follows_the_rings_again() {
+    for is_repeated in [false, true] {
+        let mut cluster = Installation::running();
+        cluster.prepare("a-s", &["--secondary"]);
+        succeeds(&mut cluster.order(&["add", "cluster.toml"]));
+        cluster.install("a-s");
+        let mut cluster = rotated_since_the_backups(cluster);
+        secondary_follows(&cluster);
+        cluster.stop("a-s", Signal::TERM);
+        restore(&mut cluster);
+        unaware(&cluster, &["recover"]);
+        if is_repeated {
+            unaware(&cluster, &["rotate", "--threshold", "2", &cluster.key_of("ann"), &cluster.key_of("bo")]);
+        }
+        succeeds(&mut cluster.order(&["recover"]));
+        cluster.start("a-s");
+        secondary_follows(&cluster);
+    }
+}
+
+#[test]
+fn servers_are_added_under_a_repeated_change_too() {
+    let (cluster, lost) = (recovered_with(&["c-2", "d-2"], "c-1,d-1"), "c-1,d-1");
+    unaware(&cluster, &["rotate", "--threshold", "2", &cluster.key_of("ann"), &cluster.key_of("bo")]);
+    let file = cluster.file().replace(&format!(", {:?}", cluster.key_of("cy")), "");
+    fs::write(cluster.path("cluster.toml"), file).unwrap();
+    succeeds(&mut cluster.order(&["add", "cluster.toml"]));
+    succeeds(&mut cluster.order(&["recover", "--lost", lost]));
+    is_mended(&cluster);
+}
+
+/// The second primary of each site holds the rings 2, 4, 6 and 8, and is down during the first recovery.
+fn rings_that_kept_the_change_take_a_revocation(is_repeated: bool) {
+    let (mut cluster, second) = (Installation::prepared(), ["a-2", "b-2", "c-2", "d-2"]);
+    second.iter().for_each(|name| cluster.prepare(name, &[]));
+    succeeds(&mut cluster.admin(&["init", "cluster.toml"]));
+    ["a-1", "b-1", "c-1", "d-1"].iter().chain(&second).for_each(|name| cluster.install(name));
+    for administrator in ["ann", "bo"] {
+        succeeds(&mut cluster.keel(administrator, &["login", "keel-servers/founding.keel", "--site", "a"]));
+    }
+    cluster.await_all_well();
+    let mut cluster = rotated_since_the_backups(cluster);
+    second.iter().for_each(|name| _ = cluster.stop(name, Signal::TERM));
+    restore(&mut cluster);
+    unaware(&cluster, &["recover", "--ring", "0,1,3,5,7", "--pass-over", "2,4,6,8"]);
+    let keys = ["ann", "bo"].map(|person| cluster.key_of(person));
+    let mut rotate = cluster.keel("ann.backup", &["admin", "--yes", "--key", "bo/user.key", "rotate"]);
+    if is_repeated {
+        fails(
+            rotate.args(["--threshold", "2"]).args(keys),
+            5,
+            "retired keys can still take those rings over",
+        );
+    }
+    second.iter().for_each(|name| cluster.start(name));
+    // It may end before those servers have heard of the catalog's new era.
+    cluster.order(&["recover"]).output().unwrap();
+    cluster.keel("ann", &["accept-loss"]).output().unwrap();
+    eventually("every ring has the revocation", || {
+        let said = cluster.order(&["revoke", "una"]).output().unwrap().stdout;
+        String::from_utf8_lossy(&said).contains("Every ring has certified the revocation")
+    });
+}
+
+#[test]
+fn rings_that_kept_a_lost_change_follow_the_catalog_again() {
+    rings_that_kept_the_change_take_a_revocation(false);
+}
+
+#[test]
+fn rings_that_kept_a_lost_change_follow_a_catalog_that_has_repeated_it() {
+    rings_that_kept_the_change_take_a_revocation(true);
 }

@@ -15,7 +15,7 @@ use tokio::time::{Instant, sleep};
 
 use super::propagation::PAUSE;
 use super::{Mode, Pick, READ_PATIENCE, User};
-use crate::core::Reading;
+use crate::core::{Done, Operation, Reading};
 use crate::{Certified, Error, Recency};
 
 /// A project's name, and what follows its `@`.
@@ -143,7 +143,13 @@ impl User {
             Err(Error::Denied) => {}
             answer => return answer,
         }
-        self.send(key, query, span, Recency::Fresh).await
+        // That server may lag, and another may have it though there is no quorum (rule Q8).
+        let newest = Operation::Read { query: query.clone(), span, recency: Recency::Newest };
+        match self.run(key, newest, READ_PATIENCE).await {
+            Ok(Done::Read(it)) if has_it(&it.value.found) || it.age.is_zero() => Ok(it.split()),
+            Ok(_) | Err(Error::Denied) => self.send(key, query, span, Recency::Fresh).await,
+            Err(error) => Err(error),
+        }
     }
 
     /// Rule N5: only a header from after a time shows all that was saved up to it.

@@ -240,7 +240,9 @@ impl Directory {
     /// Adds the new sites and servers of an order that the catalog has not executed, because it has no quorum. A
     /// recovery may need those servers to give it one. Of what is listed, or ever was, it can change only a server's address.
     pub fn introduce(&mut self, verifier: &Verifier, proven_order: &ProvenOrder) -> Result<(), Invalid> {
-        let command = verifier.proven_order(self.cluster, self.appointment(), proven_order)?.into_inner();
+        // Rule O5: the order may be under a repetition of our last change of administrators.
+        let appointment = self.appointment().filter(|_| !self.is_appointed_again_by(&proven_order.rotations));
+        let command = verifier.proven_order(self.cluster, appointment, proven_order)?.into_inner();
         let is_new = |(replaces, record): &(VersionNumber, Record)| {
             if let (Self::NEW_ADDRESS, Record::Server(server)) = (*replaces, record) {
                 let known = self.servers.get(&server.id).cloned();

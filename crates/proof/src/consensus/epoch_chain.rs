@@ -14,7 +14,7 @@ use crate::{
     Certificate, Command, Committee, Epoch, Header, Height, Invalid, ProvenOrder, ServerId, Verified,
     Verifier,
 };
-use crate::{KeyRange, Order, RingId, Ruleset, Time};
+use crate::{Directory, KeyRange, Order, RingId, Ruleset, Time};
 
 /// How one epoch gave way to the next.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -398,6 +398,41 @@ impl EpochChain {
     /// Rule O5: the chain that these changes lead to, if retired administrators have signed the first, and ours or later
     /// ones have recovered the ring since.
     pub fn past_a_lost_rotation(&self, verifier: &Verifier, epoch_changes: &[EpochChange]) -> Option<Self> {
+        self.by_retired_keys(verifier, epoch_changes).filter(|chain| chain.takes_the_place_of(self))
+    }
+
+    /// Rule O5: as [`Self::extend`], but passes a recovery by retired administrators if ours have recovered the ring since, or
+    /// if the changes lead to a committee that the catalog has announced under its present ones.
+    pub fn follow(
+        &mut self,
+        verifier: &Verifier,
+        directory: &Directory,
+        epoch_changes: &[EpochChange],
+    ) -> Result<(), Invalid> {
+        let Err(why) = self.extend(verifier, epoch_changes) else { return Ok(()) };
+        let announced = directory.announcements.get(&self.ring()).map(|it| &it.committee);
+        let announced =
+            announced.filter(|it| it.era > self.committee().era && it.appointment == directory.appointment());
+        let is_vouched_for = |chain: &Self| {
+            chain.takes_the_place_of(self) || chain.committees.iter().any(|it| Some(&**it) == announced)
+        };
+        *self = self.by_retired_keys(verifier, epoch_changes).filter(is_vouched_for).ok_or(why)?;
+        Ok(())
+    }
+
+    /// Rule O5: the committee that this chain's last recovery seated, if the other ring's administrators have consented to
+    /// that, and it cannot check some recovery since the `known` epoch.
+    pub fn recovered_again(&self, known: Epoch, ring: &Self) -> Option<&Arc<Committee>> {
+        let mut orders = self.since(known).iter().filter_map(EpochChange::recovery_order);
+        let is_retired = |order: &ProvenOrder| order.is_retired_by(ring.committee().appointment);
+        let last = orders.clone().next_back().filter(|_| orders.any(is_retired))?;
+        let (_, next) = recovery(last.command()).ok()?;
+        self.committee_at(next.epoch)
+            .filter(|_| !is_retired(last) || Order::appoint_again(&last.rotations, &ring.rotations()))
+    }
+
+    /// ⚠ Retired keys can forge such a chain.
+    fn by_retired_keys(&self, verifier: &Verifier, epoch_changes: &[EpochChange]) -> Option<Self> {
         let ours = self.committee();
         let first = epoch_changes.iter().position(|it| it.ends().is_ok_and(|ended| ended >= ours.epoch))?;
         let retired = epoch_changes[first].recovery_order()?.order.appointment;
@@ -408,7 +443,7 @@ impl EpochChain {
             epoch_changes: self.epoch_changes[..last].to_vec().into(),
         };
         chain.extend(verifier, &epoch_changes[first..]).ok()?;
-        chain.takes_the_place_of(self).then_some(chain)
+        Some(chain)
     }
 
     /// Rule F6: the chain of the ancestor that this order recovers from before our split. A later split of that ring

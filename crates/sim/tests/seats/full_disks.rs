@@ -113,6 +113,42 @@ fn a_plan_passes_over_a_server_without_room() {
     }
 }
 
+#[test]
+fn a_recovery_passes_over_a_server_without_room() {
+    for (bytes, small, large) in [(5 * MB, 0, 1), (5 * MB, 1, 0), (0, 0, 1), (0, 1, 0)] {
+        let mut sim = without_history(&[3, 3, 2]);
+        let (small, large) = (sim.shape.spare(small), sim.shape.spare(large));
+        save_new(&mut sim, "file", bytes);
+        sim.run_for(secs(15));
+        sim.resize_disk(large, 50 * MB);
+        sim.resize_disk(small, bytes);
+        servers([2, 3]).into_iter().for_each(|server| sim.kill(server));
+        let job = sim.operate(async |operator| {
+            operator.plan_recovery(&operator.survey().await, &servers([2, 3])).await.remove(&RING).unwrap()
+        });
+        let plan = sim.finish(&job, JOB).unwrap().unwrap();
+        assert!(plan.next.member(large).is_ok() && plan.next.member(small).is_err(), "{bytes}");
+    }
+}
+
+#[test]
+fn a_plan_passes_over_a_server_whose_disk_hangs() {
+    let mut sim = without_history(&[3, 3]);
+    for (hung, sound) in [(0, 1), (1, 0)].map(|(a, b)| (sim.shape.spare(a), sim.shape.spare(b))) {
+        let job = sim.operate(async move |operator| {
+            // No simulated disk hangs, so the survey is given that server's word.
+            let mut survey = operator.survey().await;
+            let catalog = &mut survey.rings.get_mut(&keel_proof::RingId::CATALOG).unwrap().seats;
+            let handicap = Some(keel_wire::admin::Handicap::DiskStalled);
+            catalog.insert(hung, keel_admin::Seat { handicap, ..catalog[&SMALL].clone() });
+            operator.plan_replacement(&survey, &[SMALL]).unwrap()
+        });
+        let moves = sim.finish(&job, JOB).unwrap();
+        let joiners = moves.iter().flat_map(|planned| planned.member_change.joiners());
+        assert_eq!(Vec::from_iter(joiners.map(|joiner| joiner.server)), [sound; 2]);
+    }
+}
+
 /// The member lacks the index of `edited`, most of whose chunks it has from a file that is deleted. Large saves go on
 /// all the while.
 #[test]

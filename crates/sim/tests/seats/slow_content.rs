@@ -76,3 +76,34 @@ fn a_second_run_waits_for_the_first_runs_content_and_counts_what_is_lost() {
         }
     }
 }
+
+#[test]
+fn an_earlier_loss_does_not_excuse_a_later_recoverys_missing_content() {
+    let spares = [0, 1, 2, 0, 1].map(SiteId).into();
+    let shape = Shape { secondaries: Vec::new(), spares, ..Shape::tolerating(1) };
+    let mut sim = Sim::new(1, shape, Detail::Faults);
+    sim.run_for(secs(3));
+    servers(0..3).into_iter().for_each(|server| sim.kill(server));
+    let job = sim.operate(async |operator| keel_sim::recover(&operator, &servers(0..3)).await);
+    assert!(sim.finish(&job, JOB).expect("the job ends").unwrap().iter().all(|it| it.is_provisional));
+    save(&mut sim, 0, 1 << 20);
+    sim.run_for(secs(15));
+
+    let mut lost = sim.members(RING);
+    lost.retain(|it| sim.directory.servers[it].site < SiteId(2));
+    lost.iter().for_each(|server| sim.kill(*server));
+    lost.extend(servers(0..3));
+    sim.lose(|_, _, message| {
+        matches!(message, Message::Chunks(ToChunks::Member { message: Transfer::Here(_), .. }))
+    });
+    let job = sim.operate(async move |operator| {
+        let (keys, mut joiners) = (vec![key("administrator", 0)], Default::default());
+        let plans = operator.plan_recovery(&operator.survey().await, &lost).await;
+        let plans = Vec::from_iter(plans.into_values().map(Result::unwrap));
+        assert!(plans.iter().all(|plan| plan.witnesses() > 0));
+        operator.seat_successors(&keys, &plans, &mut joiners).await.unwrap();
+        operator.finish_recoveries(&keys, joiners, |_| true, &lost, |_| {}).await
+    });
+    let ended = sim.finish(&job, 8 * JOB).expect("the job ends");
+    assert!(matches!(ended, Err(Error::Lacking { ring: RING, .. })), "{ended:?}");
+}

@@ -284,7 +284,8 @@ async fn introduce(
 ) -> Result<()> {
     let old = admin_ctx.directory();
     records.retain(|record| match record {
-        Record::Site(site) if !old.sites.contains_key(&site.id) => true,
+        // No introduction can change a site, not even one that only an earlier introduction has.
+        Record::Site(site) if old.sites.get(&site.id) != Some(site) => !old.sites.contains_key(&site.id),
         Record::Server(_) => true,
         _ => old.is_unpublished(record),
     });

@@ -309,6 +309,12 @@ fn findings(directory: &Directory, plan: &Recovery) -> String {
         let absentees = names(&plan.absentees);
         lines.push(format!("  absent     {absentees}, kept because no other site is free; `keel admin replace` mends that later"));
     }
+    if !plan.unfit.is_empty() {
+        let unfit = names(&plan.unfit);
+        lines.push(format!(
+            "  BAD DISK   {unfit}: hung, or short of room, and no other server is free. Mend that or add a server first if you can"
+        ));
+    }
     if next.faults() < old.faults() {
         lines.push(format!(
             "  smaller    too few sites are left, so f falls from {} to {}; `keel admin rebalance` undoes that later",

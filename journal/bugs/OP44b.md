@@ -1,0 +1,31 @@
+# OP44b: retired keys and one liar could have a sound catalog fenced
+
+**State:** fixed. A model found it, as the second reader of [FR17](FR17.md), and showed it in the simulator only.
+
+## How it showed
+
+Retired keys signed a recovery from the catalog's first epoch, and one member put it into its report. `recover` then planned a recovery of a catalog that was saving. With the true epoch's number in the forgery, the fence would have stopped it.
+
+## Cause
+
+A survey prefers a chain that agrees with the catalog's announcement, and nothing announces the catalog. So the longest won. Rule O5 compared only the number of the members' epoch. Other signers would have refused the later steps, but an operator who holds a threshold asks none.
+
+## Fix
+
+A survey leaves out the chains that contradict the profile's, if at most f servers show one, and more than f members keep to the profile's.
+
+## What else was weighed
+
+Leaving them out whenever few show them. After [FR16](FR16.md), a single listed server may be all that shows a true one.
+
+## What held
+
+The rule for a repetition did. It needs a threshold of the present administrators' signatures, on an order that is dated after their own appointment and names the change before it. Retired keys can replay such an order, but sign nothing under it.
+
+## Cost
+
+None.
+
+## Tests
+
+`o5_retired_keys_and_a_liar_do_not_get_a_sound_catalog_recovered` in `sim/tests/keys.rs`. Planted: `o5-a-survey-believes-a-forged-catalog`.
