@@ -41,8 +41,8 @@ class Starts:
 
     def callers_failures(self) -> Iterator[BaseException]:
         for handler, marks in self._handlers.copy().values():
-            threads = (it for it in threading.enumerate() if it.ident == threading.get_ident())
-            if not marks.isdisjoint([*map(weakref.ref, threads), *_tasks_marks.get()]) and _runs(handler):
+            threads = (vars(it).get("_keels_mark") for it in threading.enumerate() if it.ident == threading.get_ident())
+            if not marks.isdisjoint([*threads, *_tasks_marks.get()]) and _runs(handler):
                 yield handler.failure
 
     def _note(self, mark: object, handler: _Handler) -> None:
@@ -61,7 +61,7 @@ def take_over() -> None:
     def start(thread: threading.Thread, *args: Any, **kwargs: Any) -> None:
         # Such a pool's thread serves other callers too, and `_jobs` follows each job.
         if sys.exception() and sys._getframe(1).f_globals.get("__name__") != "concurrent.futures.thread":
-            _note(weakref.ref(thread))
+            _note(vars(thread).setdefault("_keels_mark", object()))
         start_thread(thread, *args, **kwargs)
 
     @functools.wraps(create_task)
