@@ -1,6 +1,6 @@
 # CL22a: a worker's unsaved file passed unseen if only the workers used Keel
 
-**State:** narrowed. What is left is the known issue CL22b.
+**State:** fixed, with [CL22b](CL22b.md)
 
 ## How it showed
 
@@ -15,10 +15,6 @@ A worker reported to a file of its parent's, and a parent that never imports the
 Such a file now does what an exception in the worker would do. A worker's exit code is 1. If its parent cannot be told, a pool's task fails if it has dropped a file that it opened.
 Every pool sends the reason in place of a result that it could not send, so `_workers.py` raises from `Connection.send_bytes`. It wraps that and `os._exit`, only in a worker that has opened a writer.
 A program that ignores its workers' exceptions and exit codes ignores this too.
-
-## What is open
-
-A file that is still open when a pool ends. The pool kills its workers, or ignores their exit codes. Those cases of the test are expected to fail.
 
 ## What was tried
 

@@ -1,6 +1,6 @@
-# CL22b: a file that is open when a pool ends passes unseen, if only the workers use Keel
+# CL22b: a file that was open when a pool ended passed unseen, if only the workers used Keel
 
-**State:** open
+**State:** fixed
 
 ## How it showed
 
@@ -8,20 +8,25 @@ A model found it, as what [CL22a](CL22a.md)'s fix left.
 
 ## Cause
 
-The parent runs none of the package, and its pool ignores how workers end.
+The parent runs none of the package, and its pool ignores how workers end. At its last result, the worker looks like one whose `Finalize` will close the file.
 
-## What was tried
+## Fix
 
-Failing a task that ends with a file open broke sound programs, and was undone ([FP18](FP18.md)).
+The verdict is left to the parent's exit. A task that succeeds with a file open makes an empty temporary file, and the worker deletes that marker once the file is saved or discarded. The task's result has a notice in front, which registers a `multiprocessing` finalizer as it is unpickled. That runs after the workers have ended, and if the marker is there, the program exits with 1.
+The notice uses only modules that the parent has loaded, and touches no file. So it can neither raise in the pool's thread nor hold an import lock across a fork.
 
-## Why no fix is possible in the worker
+## What else was tried
 
-At its last result, the worker looks like one whose `Finalize` will close the file. After that, the parent reads nothing from it. Saving the file might save a part.
+Failing a task that ends with a file open broke sound programs, and was undone ([FP18](FP18.md)). A `.pth` file would run in every program of the environment.
 
-## What is left to try
+## Cost
 
-Code in the parent. A `.pth` file would run in every program of the environment. A result could also register an exit handler as it is unpickled, but an error there hangs the pool. Neither was built.
+For each such task: one temporary file, one more copy of its result, and one finalizer in the parent. A parent that is killed leaves its markers.
+
+## Limits
+
+A task that fails leaves no marker, since its exception is the report. If the parent is itself a pool's worker, and no process above it has imported `keel`, only that worker's exit code tells.
 
 ## Tests
 
-Four cases of `test_a_workers_unsaved_file_fails_a_parent_that_knows_nothing_of_keel`, in `python/tests/test_closing.py`, are expected to fail.
+`test_a_workers_unsaved_file_fails_a_parent_that_knows_nothing_of_keel` and `test_a_parent_that_knows_nothing_of_keel_fails_unless_the_file_is_saved_in_the_end`, in `python/tests/test_closing.py`.

@@ -1,6 +1,6 @@
 # FP19: a worker's unsaved file passes with exit code 0 in Dask
 
-**State:** narrowed. What is left is the known issue FP19a.
+**State:** narrowed. [FP19a](FP19a.md) has the rest.
 
 ## How it showed
 
@@ -14,10 +14,6 @@ A worker that found any process's file of reports checked no results, though a m
 
 A dropped file fails its task unless the worker reports straight to the main program.
 
-## What is open
-
-Dask's workers, if the main program has not imported `keel`. That needs a hook in Dask, and none was tried.
-
 ## Tests
 
-`test_a_dropped_file_fails_its_task_under_another_worker_or_a_fork_server`, in `python/tests/test_closing.py`. No test runs Dask.
+`test_a_dropped_file_fails_its_task_under_another_worker_or_a_fork_server`, in `python/tests/test_closing.py`.

@@ -1,13 +1,14 @@
 """Makes a worker of `multiprocessing` fail for an unsaved file, as it would for an exception.
 
 A worker runs no exit handler, and its pool ignores its exit code. Python has no hook for the end of a worker or of a
-task, so this wraps the two calls that announce them. It does so only in a worker that has opened a file for writing.
+task, so this wraps the calls that announce them. It does so only in a worker that has opened a file for writing.
 """
 
 import os
 import sys
 from collections.abc import Callable
 from multiprocessing.connection import Connection
+from multiprocessing.reduction import ForkingPickler
 from types import FrameType
 from typing import Any, NoReturn
 
@@ -21,16 +22,27 @@ def check_exit(has_unsaved: Callable[[], bool]) -> None:
     os._exit = _exit
 
 
-def check_results(end_task: Callable[[bool], None]) -> None:
-    """If a task's result cannot be sent, every pool sends the reason in its place."""
+def check_results(end_task: Callable[[bool], bytes]) -> None:
+    """`end_task` gives what to put before the result. If it raises, every pool sends that in the result's place."""
     send, worker = Connection.send_bytes, os.getpid()
 
-    def send_bytes(*args: Any, **kwargs: Any) -> None:
-        if os.getpid() == worker and (has_succeeded := _reports_success(sys._getframe(1))) is not None:
-            end_task(has_succeeded)
-        send(*args, **kwargs)
+    def send_bytes(connection: Any, buf: Any, *args: Any, **kwargs: Any) -> None:
+        has_succeeded = _reports_success(sys._getframe(1)) if os.getpid() == worker else None
+        notice = b"" if has_succeeded is None else end_task(has_succeeded)
+        send(connection, notice + buf if notice else buf, *args, **kwargs)
 
-    Connection.send_bytes = send_bytes  # type: ignore[method-assign]
+    Connection.send_bytes = send_bytes  # type: ignore[method-assign,assignment]
+
+
+def check_messages(notice: Callable[[], bytes]) -> None:
+    """`notice` gives what to put before each object that goes into a pipe or a queue."""
+    dumps, worker = ForkingPickler.dumps, os.getpid()
+
+    def with_notice(*args: Any, **kwargs: Any) -> Any:
+        message = dumps(*args, **kwargs)
+        return memoryview(first + message) if os.getpid() == worker and (first := notice()) else message
+
+    ForkingPickler.dumps = staticmethod(with_notice)  # type: ignore[method-assign]
 
 
 def _reports_success(put: FrameType) -> bool | None:

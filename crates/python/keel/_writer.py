@@ -80,10 +80,10 @@ class Writer(Sequential):
         self._earlier_collection = collection_running()
         self._failures_at_entry: list[BaseException] = []
         self._once_closed: list[Writer] = []
-        self._handover, self._task = Handover(), _unsaved.current_task()
+        self._handover = Handover()
         self._note_change: Callable[[str], None] | None = None
         self._address = f"{project.name}/{path}"
-        _unsaved.count(1)
+        self._task = _unsaved.note_opened(id(self))
 
     def tell(self) -> int:
         return self._size
@@ -198,7 +198,7 @@ class Writer(Sequential):
     def _stop_counting(self) -> None:
         if self._is_counted and self._process == os.getpid():
             self._is_counted = False
-            _unsaved.count(-1)
+            _unsaved.note_closed(id(self), self._task)
 
     def _dealloc_warn(self, wrapper: object) -> None:
         """The wrappers of `io` call this when they are collected, before they close the file."""

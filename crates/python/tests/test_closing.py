@@ -1,5 +1,6 @@
 """A program's file is saved whole, or the program fails and the old one stays."""
 
+import os
 import subprocess
 import sys
 
@@ -372,11 +373,7 @@ def test_utf_16_has_its_byte_order_mark(fs, name, compression):
 @pytest.mark.parametrize("method", ["fork", "spawn"])
 @pytest.mark.parametrize("starter", STARTERS)
 @pytest.mark.parametrize("ending", ["file.close()", "pass", "globals()['log'] = file"])
-def test_a_workers_unsaved_file_fails_a_parent_that_knows_nothing_of_keel(
-    request, project, tmp_path, method, starter, ending
-):
-    stays_open_in_a_pool = "log" in ending and starter != "process"
-    request.applymarker(pytest.mark.xfail(stays_open_in_a_pool, strict=True, reason="known issue CL22a"))
+def test_a_workers_unsaved_file_fails_a_parent_that_knows_nothing_of_keel(project, tmp_path, method, starter, ending):
     program = ONLY_IN_A_WORKER.format(f"keel://{project.name}/a", ending, method, STARTERS[starter])
     (tmp_path / "job.py").write_text(program)
     ended = subprocess.run([sys.executable, tmp_path / "job.py"], capture_output=True, timeout=300)
@@ -402,6 +399,76 @@ with concurrent.futures.ProcessPoolExecutor(1, multiprocessing.get_context("fork
 def test_a_task_fails_neither_for_a_file_that_stays_open_nor_for_another_tasks(project):
     ended = subprocess.run([sys.executable, "-c", SOUND_TASKS, project.name], capture_output=True, timeout=300)
     assert (ended.returncode, project.read("log")) == (0, b"111"), ended.stderr
+
+
+AFTER_ITS_TASK = """
+import fsspec, multiprocessing.util, sys
+def begin():
+    global log
+    (log := fsspec.filesystem("keel").open(sys.argv[1] + "/a", "w")).write("new")
+    return [shared := ["result"], shared, bytes(1 << 20)]
+def close(): log.close()
+def close_at_exit(): multiprocessing.util.Finalize(log, log.close, exitpriority=1)
+def drop(): globals().pop("log")
+def write_anew(): drop(), fsspec.filesystem("keel").pipe(sys.argv[1] + "/a", b"new")
+pool = multiprocessing.get_context("fork").Pool(1)
+first, second, zeros = pool.apply(begin)
+assert first == ["result"] and first is second and zeros == bytes(1 << 20) and "keel" not in sys.modules
+pool.apply(globals()[sys.argv[2]]), pool.close(), pool.join(), print("ended")
+"""
+
+IN_NO_POOL = """
+import fsspec, multiprocessing, sys
+def work():
+    fsspec.filesystem("keel").open(sys.argv[1] + "/a", "w").write("part")
+    theirs.send("first") if sys.argv[2] == "pipe" else queue.put("first")
+    if theirs.recv(): fsspec.filesystem("keel").pipe(sys.argv[1] + "/a", b"new"), theirs.send("second")
+context = multiprocessing.get_context("fork")
+(ours, theirs), queue = context.Pipe(), context.Queue()
+context.Process(target=work, daemon=True).start()
+assert (ours.recv() if sys.argv[2] == "pipe" else queue.get()) == "first"
+if sys.argv[2] == "write_anew": ours.send(True), ours.recv()
+print("ended")
+"""
+
+
+@pytest.mark.parametrize(
+    ("place", "case"),
+    [("pool", case) for case in ["close", "close_at_exit", "drop", "write_anew"]]
+    + [("daemon", case) for case in ["pipe", "queue", "write_anew"]],
+)
+def test_a_parent_that_knows_nothing_of_keel_fails_unless_the_file_is_saved_in_the_end(fs, name, tmp_path, place, case):
+    command = [sys.executable, "-c", AFTER_ITS_TASK if place == "pool" else IN_NO_POOL, name, case]
+    ended = subprocess.run(command, capture_output=True, timeout=300, env=os.environ | {"TMPDIR": str(tmp_path)})
+    is_saved = case not in ["drop", "pipe", "queue"]
+    assert (ended.stdout, ended.returncode == 0, fs.exists(f"{name}/a")) == (b"ended\n", is_saved, is_saved), (
+        ended.stderr
+    )
+    assert list(tmp_path.glob("keel-unsaved-*")) == []
+
+
+IN_DASK = """
+import distributed, fsspec, sys
+def work(ending):
+    fs, path = fsspec.filesystem("keel"), f"{sys.argv[1]}/{ending}"
+    (file := fs.open(path, "w")).write("new")
+    if ending == "close": file.close()
+    if ending == "fail": raise KeyError
+    del file
+    if ending == "write_anew": fs.write_text(path, "new")
+if __name__ == "__main__":
+    with distributed.Client(n_workers=1, host="127.0.0.1", dashboard_address="127.0.0.1:0") as client:
+        for ending in ["drop", "close", "write_anew", "fail", "close"]:
+            print(type(client.submit(work, ending, pure=False).exception()).__name__)
+"""
+
+
+def test_a_dropped_file_fails_its_own_task_of_dasks(fs, name, tmp_path):
+    (tmp_path / "job.py").write_text(IN_DASK)
+    command, environment = [sys.executable, tmp_path / "job.py", name], os.environ | {"TMPDIR": str(tmp_path)}
+    ended = subprocess.run(command, capture_output=True, text=True, timeout=300, env=environment)
+    assert ended.stdout.split() == ["Local", "NoneType", "NoneType", "KeyError", "NoneType"], ended.stderr
+    assert fs.find(name) == [f"{name}/close", f"{name}/write_anew"]
 
 
 FAR_FROM_THE_MAIN_PROGRAM = """

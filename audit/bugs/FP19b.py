@@ -13,14 +13,15 @@ enter()
 fs = fsspec.filesystem("keel")
 JOB = """
 import multiprocessing, sys, fsspec
-def work():
-    global log
-    log = fsspec.filesystem("keel").open("demo/a", "w")
-    log.write("results")
+def task():
+    global file
+    file = fsspec.filesystem("keel").open("demo/a", "w")
+    file.write("results")
     if sys.argv[1] == "True":
-        log.close()
-with multiprocessing.get_context("fork").Pool(1) as pool:
-    pool.apply(work)
+        file.close()
+ours, theirs = multiprocessing.Pipe()
+multiprocessing.get_context("fork").Process(target=lambda: (theirs.send(task()), theirs.recv()), daemon=True).start()
+ours.recv()
 """
 job = subprocess.run([sys.executable, "-c", JOB, str(control)], check=False)
 end(["the job exited with 0, and its file does not exist"] if job.returncode == 0 and not fs.exists("demo/a") else [])
