@@ -23,3 +23,24 @@ A model that had made none of the changes read them.
 | `python/tests/test_caches.py` | A cache's transaction was no longer tried with `write_bytes`, `write_text`, `put` and `put_file`. | All four fail, through both caches. They are expected failures of [CL11](bugs/CL11.md). |
 
 A storm's outcome can change with the size of any message. If one of the three comes to pass, it should become a plain test. That alone does not show that the bug is fixed.
+
+## A second reading
+
+Another model read those repairs, and every other change to an existing test from abf0945c to 99e84ac1. One probe had lost a check, and has it back.
+
+| test | verdict |
+|---|---|
+| The probe `months` | It had gained the check near the limit, but lost one: that the time before a limit is lowered counts. That is added again, and held in one run. |
+| `storms.rs` | Stricter. A listing's failure was ignored, and is now demanded. Any other failure comes first, with other words. |
+| `space`, in `leases.rs` | Stricter: other errors now fail it. |
+| `successors.rs` | Stricter. Its new filter asserts, and loses no message. |
+| `stage.rs`, `unlisted.rs`, `lost_layout.rs`, the mount's `tests/mod.rs`, the models in `spec/` | As strict. Helpers and scenes were added, with the old values as defaults. |
+| `s3/history.rs` | Stricter: a gap, no gap and later pages, with versioning and without. |
+| `kept_model.rs` | As strict, for the rule of [FT8](bugs/FT8.md). The log must have every kept version, S3's listing is exact, and each version is still read by its id. |
+| `overwrites.rs`, and `a_process_that_read_an_earlier_version...` in `mounted.rs` | As strict, for the rule of [FT12](bugs/FT12.md). They demand the copy's bytes where they demanded no copy. That no needless copy is left is now demanded only under a lock: the rest is FM23. |
+| `test_closing.py` | Stricter. Three expected failures must now pass, and the one that was added is a new case. |
+| The planted bug `child-ring-inherits-from-a-fork` | Looser: it takes out two checks, so no test is known to need either alone. [K112](bugs/K112.md) says so. |
+
+The four new `should_panic` tests are simulated, and each gave the same output in three runs on a loaded machine. So none passes by chance, but a change to the protocol's messages or timers can turn one.
+
+The expected failure `lambda-in-own-thread` raced with its program's end, though it went the same way in 150 runs under load. Its thread now waits for the main one.

@@ -254,6 +254,13 @@ def months():
     time.sleep(max(0, last + 140 - now()))
     for key, data in sent.items():
         expect("P6/P7", read(*key) == ((0, data) if is_latest(*key[1:]) else (3, b"")), f"after 140 s of running, {key}")
+    for key in timed:
+        ann.put(key[:2], L.make(key[0], 3000))
+    time.sleep(15)
+    for project in ("open", "secret"):
+        ann.insist("project", "set", project, "--keep-for", "10s", "--yes")
+    time.sleep(5)
+    expect("P6/P7", all(read(*key[:2], 2) == (3, b"") for key in timed), "the time before a limit was lowered counts")
     passes(1)
     drain()
     passes(400)

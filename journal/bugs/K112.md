@@ -4,7 +4,7 @@
 
 **Who found it:** a model, running `cargo xtask mutants`. [The runs](../long-campaigns.md#planted-bugs) have the counts.
 
-**How it showed:** on 30d0e7b7, 42 tests passed with their planted bug switched on. A later run planted the 161 that had been added or changed by abf0945c, and two that the first had skipped. One of those survived. No survivor has shown a bug in Keel, and none was deleted.
+**How it showed:** on 30d0e7b7, 42 tests passed with their planted bug switched on. A later run planted the 161 that had been added or changed by abf0945c, and two that the first had skipped. One of those survived. All 50 that were added or changed from there to 99e84ac1 were caught at once: 36 new and 14 changed. No survivor has shown a bug in Keel, and none was deleted.
 
 ## Causes and fixes
 
