@@ -26,6 +26,8 @@ thread_local! {
     pub static ON_SYNC: std::cell::Cell<Option<OnSync>> = const { std::cell::Cell::new(None) };
     /// Stands in for the space of every disk that this thread looks at.
     pub static SPACE: std::cell::Cell<Option<Space>> = const { std::cell::Cell::new(None) };
+    /// The same for [`spare_inodes`].
+    pub static INODES: std::cell::Cell<Option<u64>> = const { std::cell::Cell::new(None) };
 }
 
 #[cfg(test)]
@@ -105,6 +107,16 @@ pub fn space_under(folder: &Path) -> Option<Space> {
     // Count as `df` does, and leave out the blocks that are reserved for other users.
     let usable = disk.f_blocks.saturating_sub(disk.f_bfree) + disk.f_bavail;
     Some(Space { free: bytes(disk.f_bavail), total: bytes(usable) })
+}
+
+/// How many more files the file system can take, above a reserve for the server's own. Some have no limit.
+pub fn spare_inodes(folder: &Path) -> u64 {
+    #[cfg(test)]
+    if let Some(inodes) = INODES.get() {
+        return inodes;
+    }
+    let disk = rustix::fs::statvfs(folder).ok().filter(|disk| disk.f_files > 0);
+    disk.map_or(u64::MAX, |disk| disk.f_favail.saturating_sub((disk.f_files / 10).min(100_000)))
 }
 
 /// How many files one of the store's three caches of them may keep open: `most`, or a sixteenth of the process's limit.

@@ -109,10 +109,13 @@ fn copy_out(shared: &Shared, dropped: &Dropped, waiting: &mut Waiting) -> io::Re
                 writeln!(labels, "{line}\t{}\t{}", name.escape_debug(), value.escape_ascii())?;
             }
             if let Some(name) = sealed {
-                let mut file = File::create(draft.join(name))?;
                 private.insert(key.project);
-                file.write_all(SealedVersion { key, version }.to_text().as_bytes())?;
-                shared.device.sync(&file)?;
+                let text = SealedVersion { key, version }.to_text();
+                if lacks_inodes(&draft) {
+                    left_out.file(name, text)?;
+                } else {
+                    write_file(shared, &draft.join(name), text.as_bytes())?;
+                }
             }
             has_news = true;
         }
@@ -163,7 +166,7 @@ fn copy_unlisted(
     });
     let in_range = pages.flatten().take_while(|(id, _)| dropped.range.meets(id.project));
     for (id, kept) in in_range.filter(|(id, _)| !listed.contains(id)) {
-        if kept.size > room(folder).saturating_sub(spared) {
+        if kept.size > room(folder).saturating_sub(spared) || lacks_inodes(folder) {
             left_out.chunk(id, kept.size)?;
             left += 1;
         } else if let Some(bytes) = read(shared, &id)? {
@@ -192,7 +195,11 @@ fn chunks_of(
 }
 
 fn write_chunk(shared: &Shared, folder: &Path, id: &ChunkId, bytes: &[u8]) -> io::Result<()> {
-    let mut file = File::create(folder.join(format!("{}.chunk", id.hash)))?;
+    write_file(shared, &folder.join(format!("{}.chunk", id.hash)), bytes)
+}
+
+fn write_file(shared: &Shared, path: &Path, bytes: &[u8]) -> io::Result<()> {
+    let mut file = File::create(path)?;
     file.write_all(bytes).and_then(|()| shared.device.sync(&file))
 }
 
@@ -236,7 +243,12 @@ fn room(folder: &Path) -> u64 {
     device::space_under(folder).filter(|space| space.total > 0).map_or(u64::MAX, |space| space.room())
 }
 
-/// Returns what the list says of this content. It is left out if less room than `spared` would remain.
+/// Small files use up the inodes long before the bytes.
+fn lacks_inodes(folder: &Path) -> bool {
+    device::spare_inodes(folder) == 0
+}
+
+/// Returns what the list says of this content. It is left out if less room than `spared` would remain, or too few inodes do.
 fn copy_or_leave(
     shared: &Shared,
     folder: &Path,
@@ -245,7 +257,8 @@ fn copy_or_leave(
     spared: Option<u64>,
     left_out: &mut LeftOut,
 ) -> io::Result<String> {
-    if spared.is_some_and(|spared| content.size > room(folder).saturating_sub(spared)) {
+    if spared.is_some_and(|spared| content.size > room(folder).saturating_sub(spared)) || lacks_inodes(folder)
+    {
         return left_out.content(shared, project, content);
     }
     copy(shared, folder, project, content)
@@ -325,6 +338,29 @@ mod tests {
         });
         let name = content.root.to_string();
         assert_eq!(said, [format!("no room for {name}"), name.clone(), name]);
+    }
+
+    #[test]
+    fn a_copy_waits_while_the_disk_is_short_of_inodes() {
+        let (data, project) = (tempfile::tempdir().unwrap(), ProjectId(1));
+        let shared = Shared::open(data.path(), &Config::new(Role::Primary), &[], Box::new(drop)).unwrap();
+        let (content, chunks) = keel_proof::content::split(Blob::from(vec![7; 10]));
+        shared.queue_chunk(ChunkId { project, hash: content.root }, &chunks[0].bytes);
+        let folder = data.path().join(FOLDER).join("ring-1-before-epoch-1-0");
+        fs::create_dir_all(&folder).unwrap();
+        device::SPACE.set(Some(Space { free: 300 << 20, total: 400 << 20 }));
+        device::INODES.set(Some(0));
+        let mut left_out = LeftOut::new(&folder).unwrap();
+        let said = copy_or_leave(&shared, &folder, project, content, None, &mut left_out).unwrap();
+        left_out.file("x.private".into(), "sealed".into()).and_then(|()| left_out.sync(&shared)).unwrap();
+        fs::write(folder.join(LIST), format!("x\t{said}\n")).unwrap();
+        let mut waiting = Waiting::open(&shared).unwrap();
+        let copies = [1, 100].map(|inodes| {
+            device::INODES.set(Some(inodes));
+            waiting.go_on(&shared);
+            [content.root.to_string(), "x.private".into()].map(|name| fs::read(folder.join(name)).ok())
+        });
+        assert_eq!(copies, [[None, None], [Some(vec![7; 10]), Some(b"sealed".to_vec())]]);
     }
 
     #[test]

@@ -191,3 +191,48 @@ fn rings_that_kept_a_lost_change_follow_the_catalog_again() {
 fn rings_that_kept_a_lost_change_follow_a_catalog_that_has_repeated_it() {
     rings_that_kept_the_change_take_a_revocation(true);
 }
+
+/// Server d-1 has missed the change, and has left since the first recovery. Server a-1 comes back with the dropped history.
+#[test]
+fn the_second_recovery_takes_no_ring_back_to_the_history_that_had_the_change() {
+    let (mut cluster, new) = (backed_up(Installation::running()), ["a-2", "b-2", "c-2", "d-2"]);
+    succeeds(&mut cluster.keel("una", &["project", "create", "p"]));
+    let saved = ["cp", "cluster.toml", "keel://p/f"];
+    // It must sign a save, to have the project.
+    cluster.stop("c-1", Signal::TERM);
+    succeeds(&mut cluster.keel("una", &saved));
+    cluster.start("c-1");
+    cluster.await_all_well();
+    cluster.stop("d-1", Signal::TERM);
+    succeeds(&mut cluster.order(&[
+        "rotate",
+        "--threshold",
+        "2",
+        &cluster.key_of("ann"),
+        &cluster.key_of("bo"),
+    ]));
+    ["a-1", "b-1", "c-1"].iter().for_each(|name| _ = cluster.stop(name, Signal::TERM));
+    cluster.start("d-1");
+    new.iter().for_each(|name| cluster.prepare(name, &[]));
+    eventually("it runs", || !cluster.get("d-1", "/metrics").is_empty());
+    unaware(&cluster, &["add", "cluster.toml"]);
+    for name in new {
+        cluster.install(name);
+        eventually("it runs", || !cluster.get(name, "/metrics").is_empty());
+    }
+    unaware(&cluster, &["recover", "--lost", "a-1,b-1,c-1"]);
+    unaware(&cluster, &["drain", "d-1"]);
+    cluster.stop("d-1", Signal::TERM);
+    succeeds(&mut cluster.keel("una", &["login", "ann.backup/founding.keel"]));
+    succeeds(&mut cluster.keel("una", &["accept-loss"]));
+    succeeds(&mut cluster.keel("una", &["cp", "cluster.toml", "keel://p/later"]));
+    cluster.start("a-1");
+    eventually("it runs", || !cluster.get("a-1", "/metrics").is_empty());
+    let file = cluster.file().replace(&format!(", {:?}", cluster.key_of("cy")), "");
+    fs::write(cluster.path("cluster.toml"), file).unwrap();
+    succeeds(&mut cluster.order(&["add", "cluster.toml"]));
+    fails(&mut cluster.order(&["recover", "--ring", "1"]), 2, "must come first");
+    let said = succeeds(&mut cluster.order(&["recover", "--lost", "b-1,c-1,d-1"]));
+    assert!(!said.contains("SAVES MAY BE LOST"), "{said}");
+    succeeds(&mut cluster.keel("una", &["cat", "keel://p/later"]));
+}

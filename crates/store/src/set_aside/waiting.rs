@@ -11,7 +11,7 @@ use keel_machine::{Disk, Pinned};
 use keel_proof::content::{ChunkId, Content, Visited};
 use keel_proof::{Hash, ProjectId, RingId, Time};
 
-use super::{FOLDER, LIST, NO_ROOM, chunks_of, copy, holder, read, room, write_chunk};
+use super::{FOLDER, LIST, NO_ROOM, chunks_of, copy, holder, read, room, write_chunk, write_file};
 use crate::shared::Shared;
 
 const FILE: &str = "waiting-for-room";
@@ -26,6 +26,8 @@ enum Entry {
     Part(ChunkId),
     /// A chunk of an unknown version, and its size.
     Loose(ChunkId, u64),
+    /// The name and the text of a file for which there was no inode.
+    File(String, String),
 }
 
 /// Writes a folder's file, which exists only if something was left out.
@@ -55,6 +57,10 @@ impl LeftOut {
         self.add(Entry::Loose(id, size))
     }
 
+    pub fn file(&mut self, name: String, text: String) -> io::Result<()> {
+        self.add(Entry::File(name, text))
+    }
+
     fn add(&mut self, entry: Entry) -> io::Result<()> {
         entry.serialize(match &mut self.file {
             Some(file) => file,
@@ -76,9 +82,9 @@ fn entries(folder: &Path) -> io::Result<impl Iterator<Item = io::Result<Entry>> 
     }))
 }
 
-/// The finished folders that wait, each with the room that its copies will take.
+/// The finished folders that wait, each with the room that its copies will take, and the most files that they can be.
 #[derive(Default)]
-pub struct Waiting(Vec<(PathBuf, u64)>);
+pub struct Waiting(Vec<(PathBuf, u64, u64)>);
 
 impl Waiting {
     /// ⚠ Call it before anything can be discarded.
@@ -103,29 +109,32 @@ impl Waiting {
             io::Error::new(error.kind(), format!("{}: {error}", folder.join(FILE).display()))
         };
         let Some(entries) = crate::device::if_found(entries(folder)).map_err(blame)? else { return Ok(()) };
-        let mut bytes = 0u64;
+        let (mut bytes, mut files) = (0u64, 0);
         for entry in entries {
             let (id, size) = match entry.map_err(blame)? {
                 Entry::Content(_, content) => (None, Some(content.size)),
                 Entry::Part(id) => (Some(id), None),
                 Entry::Loose(id, size) => (Some(id), Some(size)),
+                Entry::File(_, text) => (None, Some(text.len() as u64)),
             };
+            files += 1;
             bytes = bytes.saturating_add(size.map_or(0, |size| size.saturating_add(BLOCK)));
             let pinned = Pinned::Chunks(id.into_iter().collect());
             shared.kept.with_pins(|pins| pins.pin(pins_of(folder), Time(0), &pinned));
         }
-        self.0.push((folder.into(), bytes));
+        self.0.push((folder.into(), bytes, files));
         Ok(())
     }
 
     /// Completes each folder whose rest now fits into half of the room, and lets go of what a deleted one waited for.
     pub fn go_on(&mut self, shared: &Shared) {
-        self.0.retain_mut(|(folder, bytes)| {
+        self.0.retain_mut(|(folder, bytes, files)| {
             // A content is joined only while the packs' disks have room too.
             let room =
                 room(folder).min(shared.space().filter(|it| it.total > 0).map_or(u64::MAX, |it| it.room()));
             if folder.join(FILE).exists()
                 && *bytes <= room / 2
+                && *files <= crate::device::spare_inodes(folder)
                 && let Err(error) = complete(shared, folder)
             {
                 tracing::warn!("cannot complete {} before the next start: {error}", folder.display());
@@ -152,6 +161,7 @@ fn complete(shared: &Shared, folder: &Path) -> io::Result<()> {
                 said.insert(content.root.to_string(), copy(shared, folder, project, content)?);
             }
             Entry::Part(_) => {}
+            Entry::File(name, text) => write_file(shared, &folder.join(name), text.as_bytes())?,
             Entry::Loose(id, _) => {
                 read(shared, &id)?.map_or(Ok(()), |bytes| write_chunk(shared, folder, &id, &bytes))?;
             }

@@ -34,13 +34,9 @@ impl Args {
 
 pub async fn run(admin_ctx: &mut AdminCtx, args: &Args) -> Result<()> {
     recall_removed_servers(admin_ctx, args).await?;
-    if admin_ctx.face_a_lost_rotation().await && args.covers(RingId::CATALOG) {
-        let (operator, survey) = (&admin_ctx.operator, admin_ctx.operator.survey().await);
-        if !operator.has_lost_a_rotation(&survey.rings[&RingId::CATALOG])
-            && !operator.catalog_has_stopped(&survey).await
-        {
-            return Err(keel_admin::Error::LostRotation.into());
-        }
+    let mut joiners = Joiners::default();
+    if admin_ctx.face_a_lost_rotation().await {
+        recover_catalog_first(admin_ctx, args, &mut joiners).await?;
     }
     // A ring's members take no order for it while the catalog does not list it.
     if !admin_ctx.directory().lost().is_empty() {
@@ -50,7 +46,6 @@ pub async fn run(admin_ctx: &mut AdminCtx, args: &Args) -> Result<()> {
         }
     }
     let is_refused = |outcome: &Result<()>| outcome.as_ref().is_err_and(|error| !is_unavailable(error));
-    let mut joiners = Joiners::default();
     let mut recovered = recover_listed(admin_ctx, args, &mut joiners).await;
     if is_refused(&recovered) {
         return recovered;
@@ -69,6 +64,25 @@ pub async fn run(admin_ctx: &mut AdminCtx, args: &Args) -> Result<()> {
     }
     let recovered = first_failure(recovered, super::lost_orders::repeat(admin_ctx).await);
     first_failure(recovered, await_content(admin_ctx, args, joiners).await)
+}
+
+/// Rule O5. What this profile knows of the other rings is from a history that was dropped. A plan that went by that would
+/// take them back to it.
+async fn recover_catalog_first(admin_ctx: &mut AdminCtx, args: &Args, joiners: &mut Joiners) -> Result<()> {
+    if !args.covers(RingId::CATALOG) {
+        return usage(
+            "the catalog has lost a change of administrators, and must come first; add 0 to --ring",
+        );
+    }
+    let (operator, survey) = (&admin_ctx.operator, admin_ctx.operator.survey().await);
+    if !operator.has_lost_a_rotation(&survey.rings[&RingId::CATALOG])
+        && !operator.catalog_has_stopped(&survey).await
+    {
+        return Err(keel_admin::Error::LostRotation.into());
+    }
+    let catalog = Args { lost: args.lost.clone(), ring: vec![RingId::CATALOG], pass_over: Vec::new() };
+    recover_rings(admin_ctx, &catalog, &admin_ctx.servers(&args.lost)?, joiners).await?;
+    admin_ctx.refresh().await
 }
 
 /// Rule W21.
