@@ -12,11 +12,11 @@ That fix lists the versions that only a snapshot keeps. A tool takes each listed
 
 ## Fix
 
-A listing has such a version only if it has the one with the very next number. That is one rule, with versioning and without. A rollback, and a read by id, still find every kept version.
+A listing has such a version only if it has the one with the very next number. That is one rule, with versioning and without. A read by id still finds every kept version. So did a rollback, which was [CL62](CL62.md).
 
 ## Cost
 
-The ring does not record whether a missing version expired or was erased. So a snapshot's version is also unlisted below one that was erased, though deleting all above it makes it current.
+The ring does not record whether a missing version expired or was erased. So a snapshot's version is also unlisted below one that was erased.
 
 ## Tests
 

@@ -58,15 +58,18 @@ Older ids begin with B, G, I, J or K, which mean nothing. Commit messages name s
 - [OP49](OP49.md): the name of a snapshot that 00a1d654 took is used again after a restore
 - [TR5a](TR5a.md): the proof that a stranger has no right shows her some members
 - [TR9a](TR9a.md): an update that is held up applies after its project is restored under another name
-- [CL22b](CL22b.md): a file that is open when a pool ends passes unseen, if only the workers use Keel
 - [CL43](CL43.md): after a dropped save, a mount and S3's uploads in parts saved nothing
-- [CO34](CO34.md): `recover` seats spares whose disks are full or hung
-- [CO35](CO35.md): with no quorum, a lagging secondary hides a snapshot
+- [CL46](CL46.md): while a split project's first ring is down, a mount of another ring's folder can rename nothing
+- [CL51a](CL51a.md): a failed `COPY` with `PER_THREAD_OUTPUT` saves the file of a thread that had finished
+- [CL60](CL60.md): a sync from Keel conflicts with itself when it replaces hard links of one file
+- [CL63](CL63.md): `rclone --s3-version-at` gives older bytes for the time of an erased version
 - [FP13](FP13.md): a failed transaction drops what another thread saved with `open`
-- [FP19a](FP19a.md): a file that a Dask worker never closes is dropped, and the program succeeds
 - [FS15](FS15.md): a survivor that caught up just before a recovery sets no replaced version aside
 - [K112](K112.md): planted bugs survive their tests
 - [KR62](KR62.md): a fresh read times out while rule R2 holds its ring for another
+- [OP53a](OP53a.md): a ring that kept a lost `rotate` takes no order under its repetition
+- [OP55](OP55.md): a user who saw only the first of two lost `rotate`s is shut out of the catalog
+- [OP58](OP58.md): a member that kept a lost `rotate` never votes again
 
 ## Narrowed
 
@@ -96,16 +99,17 @@ Older ids begin with B, G, I, J or K, which mean nothing. Commit messages name s
 - [K89](K89.md): the audit left out many commands and faults
 - [KM2](KM2.md): `sync` lost what a program wrote to a file that it had open
 - [KM7](KM7.md): saves that a quota refused filled the disks
-- [CL22a](CL22a.md): a worker's unsaved file passed unseen if only the workers used Keel
 - [FG10](FG10.md): `keel run` swallowed a signal that was sent by the program's path, and doubles some others
 - [FM8](FM8.md): a reader's `flock` failed in a read-only mount, and without a quorum
-- [FP19](FP19.md): a worker's unsaved file passes with exit code 0 in Dask
 - [OP8b](OP8b.md): a server that an earlier release had added got a second id, and its ring never came back
 - [OP28](OP28.md): a recovery from a secondary's state dropped the backups' version of a file
 - [OP38](OP38.md): a revoked user came back as an owner, with her recovery key
 - [CL26a](CL26a.md): a failed program saved a part, if another thread closed its file
 - [CL26b](CL26b.md): a failed program saved a part, if a pool closed its file through a lambda or a wrapper
+- [CL26c](CL26c.md): a failed program saved a part, if its handler started a thread to close the file
 - [CL51](CL51.md): a failed `COPY` of DuckDB's replaced whole files with parts
+- [FP19](FP19.md): a worker's unsaved file passes with exit code 0 in Dask
+- [FP19a](FP19a.md): a file that a Dask worker never closed was dropped, and the program succeeded
 
 ## Fixed
 
@@ -787,14 +791,28 @@ Older ids begin with B, G, I, J or K, which mean nothing. Commit messages name s
 - [XC12](XC12.md): a watch whose output went to `tee` skipped its last scan
 - [XC13](XC13.md): in an overlay on a tmpfs, no sync saved a write through a mapping
 - [CI2](CI2.md): ten tests failed on a machine whose disk was over 85% full
+- [CI3](CI3.md): a save that fitted failed while an owner set a split project's quota again and again
+- [CL22a](CL22a.md): a worker's unsaved file passed unseen if only the workers used Keel
+- [CL22b](CL22b.md): a file that was open when a pool ended passed unseen, if only the workers used Keel
 - [CL47a](CL47a.md): an S3 tool's sync of a whole bucket ended a mount's lock
 - [CL50](CL50.md): on a disk with coarse times, `cp` saved bytes that the file never had
 - [CL52](CL52.md): `publish --exclude` opened an excluded file's folder to all
 - [CL53](CL53.md): `put` of a folder with a named pipe hung
 - [CL54](CL54.md): the mount of a removed snapshot went on serving an erased version
+- [CL55](CL55.md): a failed program saved part of a binary file that an `ExitStack` closed
+- [CL56](CL56.md): after an uncaught exception, an exit handler saved part of a file
+- [CL57](CL57.md): a failed task saved a part, if its handler shielded or gathered the clean-up
 - [CL58](CL58.md): `sync` and `publish` gave a folder the name of an excluded file
 - [CL59](CL59.md): `cp` garbled a name that is not UTF-8, so one file replaced another
 - [CL61](CL61.md): `cp -r` within Keel took away a folder's mode 700
+- [CL62](CL62.md): `rclone purge` succeeded, and left an object live with a snapshot's old bytes
+- [CL64](CL64.md): without `-r`, `restore` and `rm` of a folder succeeded and touched no file
+- [CL65](CL65.md): `diff` hid a folder's permissions, which `publish` then changed
+- [CL66](CL66.md): in a shared folder, `sync` reported a `chmod` that had failed
+- [CL67](CL67.md): `cp --metadata` of a file onto itself undid a save that raced with it
+- [CO34](CO34.md): `recover` seated spares whose disks were full or hung
+- [CO35](CO35.md): with no quorum, a lagging secondary hid a snapshot
+- [CO36](CO36.md): setting small files aside used up the inodes, and stopped every primary
 - [FC28](FC28.md): the next job's container still replaced the last job's results
 - [FC29](FC29.md): `sync --exclude`, and `cp -r` of two sources, gave a file and a folder one name
 - [FC33](FC33.md): a job replaced another's results from a folder that was bound within a bound one
@@ -805,6 +823,9 @@ Older ids begin with B, G, I, J or K, which mean nothing. Commit messages name s
 - [FM30](FM30.md): `keel pending` garbled a recovery's notice
 - [FP17](FP17.md): clearing a list saves a part, under a text wrapper
 - [FP17a](FP17a.md): dropping a plain text wrapper over zstandard or Arrow saved a part
+- [FP22](FP22.md): a failed transaction saved what pandas, Arrow or DuckDB wrote in it
+- [FP23](FP23.md): a handler's job saved a part, if it flushed the file before it closed it
+- [FP24](FP24.md): the collector of cycles saved a part, through a text wrapper over Arrow
 - [FR16](FR16.md): a retired key kept its power if the first recovery seated a new server
 - [FR17](FR17.md): repeating a lost `rotate` shut out everyone who knew of it
 - [FR2](FR2.md): a recovery from backups filled the disks of all the primaries
@@ -812,6 +833,7 @@ Older ids begin with B, G, I, J or K, which mean nothing. Commit messages name s
 - [FS11](FS11.md): a nearly full survivor gave up a file's last readable version
 - [FS13](FS13.md): `ok-to-stop` counted a member whose disk was so slow that the ring then stalled
 - [FS14](FS14.md): a small disk that small files had filled stayed full after they were deleted
+- [FT10](FT10.md): a cache hid its own process's save
 - [FT11](FT11.md): a failed task saved a part, if a thread closed what `fsspec.open` returned
 - [FT12](FT12.md): an editor that made a file and then started `grep` replaced a colleague's version
 - [FT13](FT13.md): an export dropped the ACL of the file that it replaced
@@ -822,11 +844,18 @@ Older ids begin with B, G, I, J or K, which mean nothing. Commit messages name s
 - [KF1h](KF1h.md): commands failed with a profile on a network file system
 - [MT24](MT24.md): a mount that ran through a recovery kept a folder's lost mode
 - [MT24a](MT24a.md): after a recovery, the mounted folder itself kept a lost mode
+- [OP43a](OP43a.md): an earlier loss excused a later recovery's missing content
 - [OP44](OP44.md): a restore gave retired administrators their power back, and shut out everyone who knew better
+- [OP44a](OP44a.md): a secondary that knew of a lost `rotate` never followed a ring again
+- [OP44b](OP44b.md): retired keys and one liar could have a sound catalog fenced
 - [OP48](OP48.md): a restore put a removed member back in her group
 - [OP48a](OP48a.md): a restore undid an `unshare` that the web site or the library had made
 - [OP52](OP52.md): `recover` seated a server of a second `add`, and did not list it
+- [OP53](OP53.md): a ring that kept a lost `rotate` never again took a revocation
+- [OP54](OP54.md): under a repeated `rotate`, `add` succeeded and was forgotten
 - [OP56](OP56.md): one ring that was down made `accept-loss` skip every lost `unshare`
+- [OP57](OP57.md): a second new site was refused while the catalog was down
+- [OP59](OP59.md): `recover` took working rings back to the history of a lost `rotate`
 - [TR8a](TR8a.md): `unshare` said that a user was out though it could not read her groups
 
 ## No bug

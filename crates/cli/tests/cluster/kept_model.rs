@@ -23,9 +23,15 @@ struct Version {
 
 #[derive(Default)]
 struct File {
-    /// Oldest first. The last is current.
+    /// Oldest first.
     kept: Vec<Version>,
     last_number: u64,
+}
+
+impl File {
+    fn current(&self) -> Option<&Version> {
+        self.kept.last().filter(|it| !it.is_pinned)
+    }
 }
 
 struct Run<'a> {
@@ -74,7 +80,9 @@ impl Run<'_> {
         kept.remove(place);
         if place == kept.len() {
             *last_number += 1;
-            self.reached[0] += u32::from(kept.last_mut().is_some_and(|it| std::mem::take(&mut it.is_pinned)));
+            // A pinned version becomes current only if it was listed.
+            let next = kept.last_mut().filter(|it| it.number + 1 == number);
+            self.reached[0] += u32::from(next.is_some_and(|it| std::mem::take(&mut it.is_pinned)));
         }
     }
 
@@ -99,7 +107,7 @@ impl Run<'_> {
         match kind % 20 {
             0..3 => {
                 shell.run(&format!("snapshot create {project} s{step}"));
-                let files = self.files.each_ref().map(|it| it.kept.last().cloned());
+                let files = self.files.each_ref().map(|it| it.current().cloned());
                 self.snapshots.insert(format!("s{step}"), files);
             }
             3..5 if !self.snapshots.is_empty() => {
@@ -180,7 +188,7 @@ impl Run<'_> {
                 }
             }
             assert_eq!(self.listed(file), listed, "step {step}");
-            assert_reads(format!("/{path}"), kept.last());
+            assert_reads(format!("/{path}"), self.files[file].current());
             kept.iter().for_each(|it| assert_reads(format!("/{path}?versionId={}", it.number), Some(it)));
             for (name, files) in &self.snapshots {
                 assert_reads(format!(".AT.{name}/{path}"), files[file].as_ref());

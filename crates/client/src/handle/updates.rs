@@ -15,8 +15,13 @@ use crate::core::{Done, Operation};
 use crate::{Attributes, Certified, Class, Error, Kind, Pick, Recency, SignedUpdate, Ticket};
 
 /// How often a request that a frozen project or a full ring refused is replaced by a new one, its *successor*. More would
-/// be needed only if an owner kept trying to remove the project. Room under a quota is held for the last.
-const SUCCESSORS: usize = 3;
+/// be needed only if an owner kept trying to remove the project, or kept setting its quota.
+///
+/// ⚠ No call may stop short of the last, since an earlier call may have got that one applied.
+const SUCCESSORS: usize = 7;
+
+/// Room under a quota is held for this successor and each later one. One hold is not enough, since a recount ends it.
+const FIRST_HELD: usize = 3;
 
 impl User {
     /// Saves these bytes as the file's next version, if the condition holds.
@@ -118,10 +123,10 @@ impl User {
                 if thawed.is_ok() {
                     thawed = Box::pin(self.thaw(&signed_update.request().key)).await;
                 }
-            } else if successor == SUCCESSORS && has_room.is_ok() {
-                has_room = Box::pin(self.hold_room_for(signed_update.request())).await;
-            } else if has_room.is_ok() {
+            } else if successor < FIRST_HELD && has_room.is_ok() {
                 has_room = Box::pin(self.make_room_for(signed_update.request())).await;
+            } else if has_room.as_ref().is_ok_and(|has_room| *has_room || successor == FIRST_HELD) {
+                has_room = Box::pin(self.hold_room_for(signed_update.request())).await;
             }
         }
         match (self.submit_once(&signed_update).await?, thawed) {

@@ -116,13 +116,20 @@ impl LocalPath {
         self.entry_of(&folder)
     }
 
-    /// Sets the attributes of a file that already has the right bytes.
-    pub(crate) fn set_attributes(&self, attributes: Attributes, expect: Expect) -> Result<LocalEntry> {
+    /// Sets the attributes of a file that already has the right bytes. `None` if only its owner could set the permissions,
+    /// so that it must be replaced.
+    pub(crate) fn set_attributes(
+        &self,
+        attributes: Attributes,
+        expect: Expect,
+    ) -> Result<Option<LocalEntry>> {
         let (folder, name) = self.open_parent()?;
         let file = open_file(&folder, &name)?;
         self.target(&folder, &name).check(expect)?;
         apply(&file, attributes).and_then(|()| make_durable(&file))?;
-        self.entry_of(&file)
+        let (entry, is_anothers) =
+            (self.entry_of(&file)?, file.metadata()?.uid() != rustix::process::geteuid().as_raw());
+        Ok(Some(entry).filter(|entry| !(is_anothers && attributes.mode_differs(entry.attributes))))
     }
 
     /// Removes a file or a link, and never the link's target.

@@ -21,8 +21,8 @@ pub const AT_ONCE: usize = 64;
 #[derive(clap::Args)]
 #[command(
     after_help = "Each line begins with + for a file that only the second has, - for one that only the first \
-has, M for other bytes, or ~ for the same bytes with other permissions, labels or modification time. Nothing is printed \
-if the two are the same.
+has, M for other bytes, or ~ for the same bytes with other permissions, labels or modification time. A subfolder with other \
+permissions has ~ too. Nothing is printed if the two are the same.
 
 Examples:
   keel diff keel://demo@paper-1 keel://demo
@@ -74,7 +74,13 @@ pub async fn run(user_ctx: &UserCtx, args: &Args) -> Result<()> {
         _ => first.lasting_lack_in(second).or(second.lasting_lack_in(first)),
     };
     let mut differences = differences(&user_ctx.user, first, second, lack).await?;
-    differences.retain(|it| !it.first.iter().chain(&it.second).all(Entry::is_folder));
+    // A folder that only one side has shows by its files, and the top keeps its own permissions in a copy.
+    differences.retain(|it| match (&it.first, &it.second) {
+        (Some(first), Some(second)) if first.is_folder() => {
+            !it.name.is_empty() && lack(first, second).is_some()
+        }
+        (first, second) => !first.iter().chain(second).all(Entry::is_folder),
+    });
     user_ctx.show(differences.iter().map(Difference::line))
 }
 
@@ -141,7 +147,7 @@ impl Difference {
         let (sign, change) = match (&self.first, &self.second) {
             (None, _) => ('+', "added"),
             (_, None) => ('-', "removed"),
-            _ if self.has_same_bytes => ('~', "attributes"),
+            (Some(first), _) if self.has_same_bytes || first.is_folder() => ('~', "attributes"),
             _ => ('M', "changed"),
         };
         let side = |entry: &Option<Entry>| {

@@ -179,6 +179,9 @@ async fn carry_out(
 }
 
 async fn plan_file(user_ctx: &UserCtx, Args { address, version, at, .. }: &Args) -> Result<Step> {
+    if address.is_folder() && version.is_none() {
+        return usage(format!("{address} is a folder; -r restores it"));
+    }
     let key = user_ctx.key(address).await?;
     let latest = match version {
         // Only its number is needed, and a private version that does not open must not stand in the way.

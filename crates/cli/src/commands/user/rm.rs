@@ -1,8 +1,8 @@
 //! `keel rm`
 
 use anyhow::{Context, Result};
-use keel_client::{Error, Pick};
-use keel_proof::{Condition, Outcome, Refusal, VersionNumber};
+use keel_client::{Error, Lister, Pick};
+use keel_proof::{Condition, Listed, Outcome, Refusal, VersionNumber};
 use serde_json::json;
 
 use super::address::Address;
@@ -61,6 +61,11 @@ pub async fn run(user_ctx: &UserCtx, args: &Args) -> Result<()> {
             files.extend(listed.into_iter().map(|file| (file.address, Condition::Version(file.number))));
         } else if address.path.is_empty() {
             return usage(format!("{address} is a whole project; -r deletes all its files"));
+        } else if address.is_folder()
+            && args.erase_version.is_none()
+            && has_contents(user_ctx, address).await?
+        {
+            return usage(format!("{address} is a folder that is not empty; -r deletes all that is in it"));
         } else {
             files.push((address.clone(), asked));
         }
@@ -85,6 +90,18 @@ pub async fn run(user_ctx: &UserCtx, args: &Args) -> Result<()> {
     }
     let jobs = files.iter().map(|(file, condition)| delete(user_ctx, file, *condition));
     batch::run(user_ctx, "deleted", jobs).await
+}
+
+/// Whether a folder has more than its own marker.
+async fn has_contents(user_ctx: &UserCtx, folder: &Address) -> Result<bool> {
+    let mut lister = Lister::new(&user_ctx.user, user_ctx.key(folder).await?, "", user_ctx.recency);
+    while let Some(items) = lister.next_of(2).await.with_context(|| folder.to_string())? {
+        let is_inside = |item: &Listed| matches!(item, Listed::File { path, version } if *path != folder.path && version.content.is_some());
+        if items.iter().any(is_inside) {
+            return Ok(true);
+        }
+    }
+    Ok(false)
 }
 
 /// Shows what the command would do, and fails where that would.

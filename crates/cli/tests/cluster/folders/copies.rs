@@ -325,3 +325,41 @@ fn a_copy_of_a_folder_with_no_permissions_leaves_those_of_the_one_that_it_replac
          test $(stat -c %a out/patients) = 700",
     );
 }
+
+#[test]
+fn a_folder_with_files_is_deleted_or_restored_only_with_r() {
+    let cluster = Cluster::start();
+    let shell = Shell::new(&cluster);
+    shell.script("mkdir -p d/empty; keel cp -r d keel://demo/d; echo 1 | keel cp - keel://demo/d/f");
+    shell.run("rm keel://demo/d/empty/");
+    shell.fails("rm keel://demo/d/", 2, "-r");
+    shell.run("stat keel://demo/d/");
+    shell.run("rm -r keel://demo/d/");
+    shell.fails("restore keel://demo/d/", 2, "-r");
+}
+
+#[test]
+fn a_diff_shows_a_subfolder_with_other_permissions() {
+    let cluster = Cluster::start();
+    let shell = Shell::new(&cluster);
+    shell.script(
+        "umask 022; mkdir -p d/secret d/piped; chmod 700 d/secret; keel cp -r d keel://demo/d; keel rm keel://demo/d/piped/
+         echo 1 > d/piped/f; keel cp d/piped/f keel://demo/d/piped/f",
+    );
+    assert_eq!(shell.run("diff keel://demo/d d"), "");
+    shell.script("chmod 755 d/secret");
+    assert_eq!(shell.run("diff keel://demo/d d"), "~ secret/\n");
+}
+
+#[test]
+fn a_copy_of_a_file_onto_itself_undoes_no_save() {
+    let cluster = Cluster::start();
+    let shell = Shell::new(&cluster);
+    shell.script(
+        "f=keel://demo/f; echo 0 | keel cp - $f
+         { trap 'touch ended' EXIT; for n in $(seq 60); do echo $n | keel cp - $f; done; } &
+         until test -e ended; do keel cp --metadata checked=yes $f $f || test $? = 4; done; wait $!
+         keel cp --metadata checked=yes $f $f
+         for version in $(seq $(keel log $f | wc -l)); do keel cat --version $version $f; done > all; sort -nc all",
+    );
+}

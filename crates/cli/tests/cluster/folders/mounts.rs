@@ -311,3 +311,12 @@ fn a_folder_that_is_bound_within_the_last_jobs_replaces_nothing() {
          umount home; mount --bind . .; cd $PWD; echo more >> home/out/f; save",
     );
 }
+
+#[test]
+fn a_sync_narrows_the_permissions_of_a_file_that_a_colleague_owns() {
+    with_own_mounts(
+        "mkdir up shared; echo 1 > up/f; chmod 664 up/f; cp -p up/f shared; keel sync up keel://demo/s
+         chown 4321 shared/f; fetch() { setpriv --bounding-set=-fowner keel sync keel://demo/s shared; }; fetch
+         chmod 600 up/f; keel sync up keel://demo/s; fetch; test $(stat -c %a shared/f) = 600",
+    );
+}

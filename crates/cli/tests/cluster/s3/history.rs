@@ -74,3 +74,20 @@ fn the_history_has_no_snapshots_version_below_one_that_has_expired() {
         assert_eq!(gateway.status("PUT /demo?versioning=", &[], enabled), 200);
     }
 }
+
+#[test]
+fn deleting_a_version_makes_none_current_that_the_listing_had_left_out() {
+    let cluster = Cluster::start();
+    let shell = Shell::new(&cluster);
+    let gateway = Gateway::start(&shell, "");
+    let enabled = "<VersioningConfiguration><Status>Enabled</Status></VersioningConfiguration>";
+    assert_eq!(gateway.status("PUT /demo?versioning=", &[], enabled), 200);
+    shell.script(
+        "save() { for file; do n=$((n + 1)); echo $n | keel cp - keel://demo/$file; done; }
+         keel project set demo --keep-versions 0 --yes; save gap whole; keel snapshot create demo paper; save gap gap whole",
+    );
+    assert_eq!(gateway.status("DELETE /demo/gap?versionId=3", &[], ""), 204);
+    assert_eq!(gateway.status("DELETE /demo/whole?versionId=2", &[], ""), 204);
+    assert_eq!(gateway.status("HEAD /demo/gap", &[], ""), 404);
+    assert_eq!(shell.run("cat keel://demo@paper/gap keel://demo/whole"), "1\n2\n");
+}

@@ -14,7 +14,7 @@ fn diff_shows_and_publish_saves_the_permissions_that_keel_lacks() {
     let cluster = Cluster::start();
     let shell = Shell::new(&cluster);
     shell.script(&format!("{PIPED}; keel diff keel://demo/r r > diff"));
-    assert_eq!(super::text(&shell, "diff"), "~ run\n~ secret\n");
+    assert_eq!(super::text(&shell, "diff"), "~ run\n~ secret\n~ staff/\n");
     shell.script("keel publish r keel://demo/r; keel cp -r keel://demo/r back");
     let state = |top| shell.script(&format!("cd {top}; stat -c '%a %Y' plain run secret staff"));
     assert_eq!(state("back"), state("r"));

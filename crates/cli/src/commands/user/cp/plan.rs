@@ -126,7 +126,16 @@ impl Plan {
                 plan.add_markers(sources.folders, &to, args.condition());
                 for (name, source) in sources.files {
                     let to = if to_folder { to.join(&name) } else { to.clone() };
-                    plan.copies.push(Copy::Upload(source, to, args.condition()));
+                    // A copy onto itself only sets labels, so it must not undo a save that comes meanwhile.
+                    let condition = match (&source, args.condition()) {
+                        (Source::Keel(file), Condition::Always)
+                            if file.address == to.address && args.version.is_none() =>
+                        {
+                            Condition::Version(file.number)
+                        }
+                        (_, asked) => asked,
+                    };
+                    plan.copies.push(Copy::Upload(source, to, condition));
                 }
                 if args.recursive {
                     plan.refuse_clashes(user_ctx, &to.address).await?;
