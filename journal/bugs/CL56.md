@@ -1,6 +1,6 @@
 # CL56: after an uncaught exception, an exit handler saved part of a file
 
-**State:** fixed
+**State:** narrowed. What is left is the known issue CL56a.
 
 ## How it showed
 
@@ -18,10 +18,10 @@ They count as a `finally` around the program, whose exception is in `sys.last_va
 
 A log that only an exit handler closes is not saved after a crash. Registering `commit` saves it.
 
-## Limits
+## What is open
 
 `sys.exit(1)` leaves no trace that an exit handler can read, so that still saves.
 
 ## Tests
 
-The cases `crash-before-*` and `error-that-was-shown` of `test_the_exit_code_says_whether_the_file_was_saved`, in `python/tests/test_closing.py`, and `test_a_crash_spares_the_files_that_it_has_not_cut_short`.
+The cases `crash-before-*` and `error-that-was-shown` of `test_the_exit_code_says_whether_the_file_was_saved`, in `python/tests/test_closing.py`, and `test_a_crash_spares_the_files_that_it_has_not_cut_short`. The case `exit-code-before-exit-handler` is expected to fail.

@@ -16,7 +16,7 @@ A mapper's `clear` names its root as a folder, and a cache's `pipe` keeps the sl
 
 ## What is open
 
-Addresses that pass through `fsspec.open` or `url_to_fs`. `_strip_protocol` would have to keep the slash, but its result is also each name in listings and each cache's key, and tools join paths to it. That was not tried.
+Addresses that pass through `fsspec.open` or `url_to_fs`. `_strip_protocol` would have to keep the slash, but its result is also each name in listings and each cache's key, and tools join paths to it. That was not tried. It would not help zarr, which strips the slash itself before it deletes. A subclass of `str` could carry the slash through `fsspec.open`, but would leak into listings, and was not built.
 
 ## Tests
 

@@ -149,6 +149,7 @@ FAILING = {
     "stack-closed": IN_A_STACK.format("1 / 0", "stack.close()"),
     "stack-in-pool": IN_A_STACK.format("1 / 0", "concurrent.futures.ThreadPoolExecutor().submit(stack.close).result()"),
     "crash-before-exit-handler": "import atexit; atexit.register((file := fs.open(URL, 'w')).close); 1 / 0",
+    "exit-code-before-exit-handler": "import atexit, sys; atexit.register(fs.open(URL, 'w').close); sys.exit(1)",
     "crash-before-finalizer": "import weakref; weakref.finalize(fs, (file := fs.open(URL, 'wb')).close); 1 / 0",
     **{
         f"job-flushes-{kind}": A_JOB_FINISHES.format(opening, "file.flush()", "file.write('part')")
@@ -219,6 +220,7 @@ def fill(file): threading.Thread(target=write, args=[file], daemon=True).start()
 """
 
 KNOWN = {
+    "exit-code-before-exit-handler": "CL56a",
     "pipe-in-endless-transaction": "CL11",
     "lambda-in-own-thread": "CL26d",
 }
