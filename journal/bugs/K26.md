@@ -43,3 +43,7 @@ In `sim/tests/seats/full_disks.rs`: `a_member_whose_link_is_faster_than_its_ring
 
 With [FU4](FU4.md)'s fix the member voted within the test's time on five seeds of six, the test's own among them. That is no cure: it voted only between copies, and its disk grew to between 72 and 95 MB, for 6 MB of files.
 So the test now also demands that it goes on voting.
+
+## After CO40 and CO41
+
+Those fixes shift the timing of a copy a little, and the member then caught up on the test's one seed. So the test now demands that on six seeds, the first among them. It still fails.

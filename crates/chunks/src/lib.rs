@@ -120,8 +120,10 @@ impl ChunkServer {
                 }
                 let before = self.ctx.seats.continued_by(&snapshot, &blocks);
                 let has_content = queued && before.is_some_and(|before| self.reconciler.has_content(before));
+                let time = snapshot.certificate.header.time;
                 let unbroken = self.ctx.seats.advance(snapshot, &blocks);
                 if !(queued && unbroken) {
+                    self.reconciler.on_gap(ring, time);
                     self.purge.cancel(ring);
                     self.reconciler.start_over(now, ring, has_content, out);
                 }
@@ -129,7 +131,10 @@ impl ChunkServer {
             Event::Checkpointed(ring, time) => self.reconciler.on_checkpoint(now, ring, time, &self.ctx, out),
             Event::Lacking(ring, chunk) => self.ctx.mend(now, ring, chunk),
             Event::Directory(directory) => self.ctx.seats.directory = directory,
-            Event::Behind { epoch_chain, .. } => self.purge.cancel(epoch_chain.committee().ring),
+            Event::Behind { epoch_chain, .. } => {
+                self.purge.cancel(epoch_chain.committee().ring);
+                self.reconciler.on_behind(epoch_chain.committee().ring);
+            }
             Event::Displaced(ring, epoch) => _ = self.ctx.seats.displaced.insert(ring, epoch),
             Event::Refill(order) => self.transfers.on_order(*order),
             Event::Left(epoch_chain) => {
@@ -141,6 +146,8 @@ impl ChunkServer {
                 self.reconciler.on_left(now, epoch_chain.committee(), &self.ctx);
             }
             Event::Copied(_)
+            | Event::Replacing(_)
+            | Event::SetAsideFirst(..)
             | Event::Stored { .. }
             | Event::Counted(..)
             | Event::Introduced(_)

@@ -273,6 +273,12 @@ impl Consensus {
                 self.replicas.open_founded(ctx);
                 self.replicas.iter_mut().for_each(|replica| replica.on_directory(ctx));
             }
+            Event::Replacing(snapshot) => {
+                let (ring, mut dropped) = (snapshot.ring(), Vec::new());
+                self.replicas.visit(ring, |replica| dropped = replica.dropped_by_copy(ctx, &snapshot));
+                let answer = Event::SetAsideFirst(ring, snapshot.certificate.header.root, dropped);
+                ctx.out.push(Action::Tell(keel_machine::Part::Reads, answer));
+            }
             Event::Copied(snapshot) => {
                 self.replicas.visit(snapshot.ring(), |replica| replica.on_copied(ctx, &snapshot));
             }

@@ -93,6 +93,11 @@ pub enum Event {
     ///
     /// While our vote `is_needed`, the transfer does not wait for the content (rule R6).
     Behind { epoch_chain: EpochChain, damaged: bool, from_anyone: bool, is_needed: bool },
+    /// Reads to consensus: this copied state is about to be checkpointed, in place of ours. `SetAsideFirst` always answers it.
+    Replacing(Snapshot),
+    /// Consensus to reads: set these aside, and only then checkpoint the state with this root (rule F6). A restart from that
+    /// checkpoint could no longer find them.
+    SetAsideFirst(RingId, keel_proof::Hash, Vec<crate::Dropped>),
     /// Reads to consensus, in answer to `Behind`: this state is checkpointed, and all its content is synced.
     Copied(Snapshot),
     /// Reads to chunks: fetch these contents of a state that is being copied.

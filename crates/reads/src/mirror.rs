@@ -386,18 +386,37 @@ impl Mirror {
             self.crossing_until = ctx.after(CROSSING);
             ctx.out.push(Action::Tell(Part::Consensus, Event::Copied(snapshot.clone())));
         }
-        // Rule F6. A member's consensus part sets its own state aside.
+        if let Some(dropped) = self.dropped_for(&snapshot) {
+            ctx.out.extend(dropped.map(|it| Action::Write(Write::SetAside(it))));
+            self.advance(ctx, snapshot, Vec::new());
+        }
+    }
+
+    /// `None` if we keep our state in spite of this copy. Otherwise, what rule F6 keeps of it. A member's consensus part
+    /// sets its own state aside.
+    fn dropped_for(&self, snapshot: &Snapshot) -> Option<Option<Box<Dropped>>> {
         let ours = self.chain.as_ref().map(|chain| &chain.snapshot);
         let cut_off = ours.and_then(|ours| Dropped::of(ours, &snapshot.epoch_chain));
         let is_newer = |chain: &Chain| progress(chain.header()) > progress(&snapshot.certificate.header);
-        if cut_off.is_some() || !self.chain.as_ref().is_some_and(is_newer) {
-            let dropped = ours.and_then(|ours| Dropped::beside(ours, &snapshot)).or(cut_off);
-            ctx.out.extend(
-                dropped
-                    .filter(|_| self.is_followed || self.following.is_some())
-                    .map(|it| Action::Write(Write::SetAside(it))),
-            );
-            self.advance(ctx, snapshot, Vec::new());
+        (cut_off.is_some() || !self.chain.as_ref().is_some_and(is_newer)).then(|| {
+            let dropped = ours.and_then(|ours| Dropped::beside(ours, snapshot)).or(cut_off);
+            dropped.filter(|_| self.is_followed || self.following.is_some())
+        })
+    }
+
+    /// Has what a complete copy displaces set aside, ahead of the copy's checkpoint.
+    fn prepare_to_store(&mut self, ctx: &mut Ctx) {
+        let Some(snapshot) = self.transfer.as_mut().and_then(Transfer::take_ready) else { return };
+        ctx.out.extend(self.dropped_for(&snapshot).flatten().map(|it| Action::Write(Write::SetAside(it))));
+        match self.following {
+            Some(_) => self.store_copy(ctx, snapshot.certificate.header.root, Vec::new()),
+            None => ctx.out.push(Action::Tell(Part::Consensus, Event::Replacing(snapshot))),
+        }
+    }
+
+    pub fn store_copy(&mut self, ctx: &mut Ctx, root: Hash, displaced: Vec<Dropped>) {
+        if let Some(transfer) = &mut self.transfer {
+            transfer.store(ctx, root, displaced);
         }
     }
 
@@ -538,6 +557,7 @@ impl Mirror {
                 }
             }
         }
+        self.prepare_to_store(ctx);
         let chain = self.chain.as_ref().filter(|_| self.current);
         if let Some(chain) = chain {
             self.feed.poll(ctx, chain);

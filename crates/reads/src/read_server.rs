@@ -289,6 +289,11 @@ impl ReadServer {
                     mirror.on_behind(&mut ctx, &epoch_chain, damaged, from_anyone, is_needed);
                 }
             }
+            Event::SetAsideFirst(ring, root, displaced) => {
+                if let Some((mirror, mut ctx)) = self.mirror_and_ctx(now, ring, out) {
+                    mirror.store_copy(&mut ctx, root, displaced);
+                }
+            }
             Event::Refilled(ring, refilled) => {
                 if let Some((mirror, _)) = self.mirror_and_ctx(now, ring, out) {
                     mirror.on_refilled(refilled);

@@ -462,3 +462,22 @@ fn a_copy_during_which_the_time_falls_back_misses_no_content() {
     assert!(sim.rare.contains_key(&RareEvent::CopiedState));
     assert_eq!([holders(&sim, b"old"), holders(&sim, b"new")], [4, 4]);
 }
+
+#[test]
+fn a_member_that_has_copied_a_state_collects_once_the_copys_pins_have_ended() {
+    let mut shape = Shape { secondaries: Vec::new(), ..Shape::tolerating(1) };
+    (shape.periods.rest, shape.periods.grace) = (secs(3600), secs(20));
+    let (mut sim, copier) = (Sim::new(1, shape, Detail::Nothing), ServerId(3));
+    let call = sim.ask(0, Ask::Administer(sim.file(""), Op::Configure(vec![NO_HISTORY])));
+    saved(&mut sim, call);
+    save(&mut sim, "a", b"garbage");
+    sim.run_for(secs(60));
+    sim.kill(copier);
+    save(&mut sim, "a", b"new");
+    sim.run_for(secs(100));
+    assert_eq!(holders(&sim, b"garbage"), 1);
+    sim.start(copier);
+    sim.run_for(secs(90));
+    assert!(sim.rare.contains_key(&RareEvent::CopiedState));
+    assert_eq!([holders(&sim, b"garbage"), holders(&sim, b"new")], [0, 4]);
+}

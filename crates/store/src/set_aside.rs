@@ -2,7 +2,7 @@
 //!
 //! ```text
 //! set-aside/ring-R-before-epoch-E-T/versions.tsv   one line for each version, with the name of its content
-//! set-aside/ring-R-before-epoch-E-T/labels.tsv     one line for each label of those versions
+//! set-aside/ring-R-before-epoch-E-T/labels.tsv     one line for each label of those versions that are not private
 //! set-aside/ring-R-before-epoch-E-T/HASH           a version's content
 //! set-aside/ring-R-before-epoch-E-T/HASH.chunk     one chunk of a content that is private, could not be joined, or has lost its name
 //! set-aside/ring-R-before-epoch-E-T/HASH.private   a private version, from which a member can decrypt those chunks
@@ -105,17 +105,14 @@ fn copy_out(shared: &Shared, dropped: &Dropped, waiting: &mut Waiting) -> io::Re
                 .then(|| format!("{}.private", Hash::of_bytes(line.as_bytes())));
             let with = sealed.as_ref().map(|name| format!("{name}, with ")).unwrap_or_default();
             writeln!(list, "{line}\t{with}{}", content.as_deref().unwrap_or("deleted"))?;
-            for (name, value) in version.metadata.iter() {
+            // Sealed labels are large, and of use only in their version's own file.
+            for (name, value) in version.metadata.iter().filter(|_| sealed.is_none()) {
                 writeln!(labels, "{line}\t{}\t{}", name.escape_debug(), value.escape_ascii())?;
             }
             if let Some(name) = sealed {
                 private.insert(key.project);
                 let text = SealedVersion { key, version }.to_text();
-                if lacks_inodes(&draft) {
-                    left_out.file(name, text)?;
-                } else {
-                    write_file(shared, &draft.join(name), text.as_bytes())?;
-                }
+                write_or_leave(shared, &draft, name, text, spared, &mut left_out)?;
             }
             has_news = true;
         }
@@ -248,7 +245,26 @@ fn lacks_inodes(folder: &Path) -> bool {
     device::spare_inodes(folder) == 0
 }
 
-/// Returns what the list says of this content. It is left out if less room than `spared` would remain, or too few inodes do.
+/// Whether a file of this size would leave less room than `spared`, or too few inodes.
+fn must_wait(folder: &Path, size: u64, spared: Option<u64>) -> bool {
+    spared.is_some_and(|spared| size > room(folder).saturating_sub(spared)) || lacks_inodes(folder)
+}
+
+fn write_or_leave(
+    shared: &Shared,
+    folder: &Path,
+    name: String,
+    text: String,
+    spared: Option<u64>,
+    left_out: &mut LeftOut,
+) -> io::Result<()> {
+    if must_wait(folder, text.len() as u64, spared) {
+        return left_out.file(name, text);
+    }
+    write_file(shared, &folder.join(name), text.as_bytes())
+}
+
+/// Returns what the list says of this content.
 fn copy_or_leave(
     shared: &Shared,
     folder: &Path,
@@ -257,8 +273,7 @@ fn copy_or_leave(
     spared: Option<u64>,
     left_out: &mut LeftOut,
 ) -> io::Result<String> {
-    if spared.is_some_and(|spared| content.size > room(folder).saturating_sub(spared)) || lacks_inodes(folder)
-    {
+    if must_wait(folder, content.size, spared) {
         return left_out.content(shared, project, content);
     }
     copy(shared, folder, project, content)
@@ -288,10 +303,13 @@ fn copy(shared: &Shared, folder: &Path, project: ProjectId, content: Content) ->
     Ok(format!("{found} chunks of {name}"))
 }
 
-/// Writes the content as one file. Returns false, and leaves none, if this disk lacks some of it.
+/// Writes the content as one file. Returns false if this disk lacks some of it.
+///
+/// ⚠ Chunks are kept by project, and the file may have been made from another's. So only a whole copy takes its name.
 fn join(shared: &Shared, path: &Path, project: ProjectId, content: Content) -> io::Result<bool> {
+    let draft = path.with_extension("part");
     let (mut walk, mut file) =
-        (Walk::range(content, 0..content.size).map_err(io::Error::other)?, File::create(path)?);
+        (Walk::range(content, 0..content.size).map_err(io::Error::other)?, File::create(&draft)?);
     while let Some(need) = walk.need() {
         let chunk = |hash| read(shared, &ChunkId { project, hash });
         let is_whole = match need {
@@ -301,10 +319,11 @@ fn join(shared: &Shared, path: &Path, project: ProjectId, content: Content) -> i
             }
         };
         if !is_whole {
-            return fs::remove_file(path).map(|()| false);
+            return fs::remove_file(draft).map(|()| false);
         }
     }
-    shared.device.sync(&file).map(|()| true)
+    shared.device.sync(&file)?;
+    fs::rename(draft, path).map(|()| true)
 }
 
 /// `None` only if this disk lacks the chunk. One that cannot be read now is an error, since it is deleted after the copy.
@@ -338,6 +357,38 @@ mod tests {
         });
         let name = content.root.to_string();
         assert_eq!(said, [format!("no room for {name}"), name.clone(), name]);
+    }
+
+    #[test]
+    fn a_private_versions_own_file_waits_for_room_too() {
+        let data = tempfile::tempdir().unwrap();
+        let shared = Shared::open(data.path(), &Config::new(Role::Primary), &[], Box::new(drop)).unwrap();
+        device::SPACE.set(Some(Space { free: 9_000, total: 100_000 }));
+        let mut left_out = LeftOut::new(data.path()).unwrap();
+        let is_written = [Some(0), None].map(|spared| {
+            write_or_leave(&shared, data.path(), "x".into(), "sealed".into(), spared, &mut left_out).unwrap();
+            data.path().join("x").exists()
+        });
+        assert_eq!(is_written, [false, true]);
+    }
+
+    #[test]
+    fn a_copy_outlasts_the_same_content_in_a_project_that_lacks_its_chunks() {
+        let data = tempfile::tempdir().unwrap();
+        let shared = Shared::open(data.path(), &Config::new(Role::Primary), &[], Box::new(drop)).unwrap();
+        let (content, chunks) = keel_proof::content::split(Blob::from(vec![7; 10]));
+        shared.queue_chunk(ChunkId { project: ProjectId(1), hash: content.root }, &chunks[0].bytes);
+        let (folder, name) =
+            (data.path().join(FOLDER).join("ring-1-before-epoch-1-0"), content.root.to_string());
+        fs::create_dir_all(&folder).unwrap();
+        let mut left_out = LeftOut::new(&folder).unwrap();
+        let said = [1, 2].map(|project| left_out.content(&shared, ProjectId(project), content).unwrap());
+        left_out.sync(&shared).unwrap();
+        fs::write(folder.join(LIST), format!("one\t{}\n", said[0])).unwrap();
+        Waiting::open(&shared).unwrap().go_on(&shared);
+        assert_eq!(fs::read(folder.join(&name)).unwrap(), [7; 10]);
+        assert_eq!(fs::read_to_string(folder.join(LIST)).unwrap(), format!("one\t{name}\n"));
+        assert_eq!(fs::read_dir(folder).unwrap().count(), 2);
     }
 
     #[test]

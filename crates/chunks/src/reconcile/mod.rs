@@ -67,6 +67,8 @@ pub struct Reconciler {
     due: BTreeMap<RingId, Instant>,
     /// The rings that are due for a pass that only collects, and since when.
     collection_due: BTreeMap<RingId, Instant>,
+    /// The rings that a state transfer has pinned whole, each with a time that those pins do not pass, once it is known.
+    copied: BTreeMap<RingId, Option<Time>>,
     /// The passes under way. There is at most one among the rings that descend from the same founded ring, since
     /// those may share chunks.
     passes: VecDeque<Pass>,
@@ -90,6 +92,7 @@ impl Reconciler {
             last,
             due,
             collection_due,
+            copied: BTreeMap::new(),
             passes: VecDeque::new(),
             unsynced,
             whole,
@@ -109,8 +112,18 @@ impl Reconciler {
         pass.take_in(snapshot, blocks);
     }
 
-    /// Releases the pins that the checkpoint makes unnecessary, and schedules a pass if the ring has dropped enough
-    /// content to make one worth its cost.
+    /// A state transfer is under way, so that no pass can discard anything for a while.
+    pub fn on_behind(&mut self, ring: RingId) {
+        self.copied.entry(ring).or_default();
+    }
+
+    /// The ring has skipped to a header of this time, as at the end of a state transfer.
+    pub fn on_gap(&mut self, ring: RingId, time: Time) {
+        self.copied.entry(ring).and_modify(|pinned| *pinned = Some(time));
+    }
+
+    /// Releases the pins that the checkpoint makes unnecessary. Schedules a pass if the ring has dropped enough
+    /// content to make one worth its cost, or if a state transfer's pins have ended.
     pub fn on_checkpoint(
         &mut self,
         now: Instant,
@@ -124,9 +137,14 @@ impl Reconciler {
         // A dropped child ring's time never passes its last pins. A later ring with its id has later ones.
         let before = if ctx.seats.is_displaced(ring) { time + PIN_SPAN } else { time - self.periods.grace };
         out.push(Action::Write(Write::Unpin(ring, before)));
-        if let (Some((before, counted)), Ok(released)) =
-            (self.last.get(&ring), snapshot.state.released_bytes())
-            && released.wrapping_sub(*before) > counted / RELEASED_ONE_IN
+        let has_ended =
+            |_: &RingId, pinned: &mut Option<Time>| pinned.is_some_and(|it| it + PIN_SPAN < before);
+        let is_unpinned = self.copied.extract_if(ring..=ring, has_ended).next().is_some();
+        let since_last = self.last.get(&ring).zip(snapshot.state.released_bytes().ok());
+        if is_unpinned
+            || since_last.is_some_and(|((before, counted), released)| {
+                released.wrapping_sub(*before) > counted / RELEASED_ONE_IN
+            })
         {
             self.collection_due.entry(ring).or_insert(now);
             self.schedule_collectors(now, snapshot.epoch_chain.committee(), ctx);
@@ -137,6 +155,7 @@ impl Reconciler {
     pub fn on_left(&mut self, now: Instant, committee: &Committee, ctx: &Ctx) {
         self.doubt(committee.ring);
         self.by_size.remove(&committee.ring);
+        self.copied.remove(&committee.ring);
         self.complete.remove(&committee.ring);
         self.schedule_collectors(now, committee, ctx);
     }

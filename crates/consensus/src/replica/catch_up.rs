@@ -550,29 +550,51 @@ impl Replica {
         self.jump_to(ctx, snapshot);
     }
 
-    /// Makes a snapshot our final state, and skips the blocks in between.
-    pub(super) fn jump_to(&mut self, ctx: &mut Ctx, snapshot: &Snapshot) {
-        // More than f liars can fork a ring's epochs. That must not stop this server's other rings.
+    /// Rule F6: what [`Self::on_copied`] would set aside of the states that we hold.
+    pub fn dropped_by_copy(&self, ctx: &Ctx, snapshot: &Snapshot) -> Vec<Dropped> {
+        let Header { epoch, height, .. } = snapshot.certificate.header;
+        let extended = self.extended_to(ctx, snapshot).filter(|_| !self.epoch_chain.has_lost(epoch, height));
+        let Some(extended) = extended else { return Vec::new() };
+        let is_recovered = self.has_new_recovery(&extended);
+        let is_skipped = !extended.has_lost(self.blocks.last().header.epoch, self.blocks.height())
+            && (height > self.blocks.height() || height == self.blocks.height() && self.catch_up.damaged);
+        let dropped = self.voted_states().into_iter().flat_map(|ours| {
+            let cut = is_recovered.then(|| Dropped::of(ours, &extended));
+            [cut, is_skipped.then(|| skipped(ours, snapshot, self.may_lack_bytes(ctx, &extended)))]
+        });
+        dropped.flatten().flatten().map(|it| *it).collect()
+    }
+
+    /// Our epoch chain, with the snapshot's later epochs. `None` if the two have forked.
+    fn extended_to(&self, ctx: &Ctx, snapshot: &Snapshot) -> Option<EpochChain> {
         let news = snapshot.epoch_chain.since(self.pbft.committee().epoch);
         let mut extended = self.epoch_chain.clone();
-        if self.epoch_chain.conflicts_with(&snapshot.epoch_chain)
-            || extended.extend(&ctx.context.verifier, news).is_err()
-        {
-            return ctx.rare(self.ring(), RareEvent::SawForkedEpochs);
-        }
-        self.set_aside_what_is_cut_by(ctx, &extended);
+        let is_forked = self.epoch_chain.conflicts_with(&snapshot.epoch_chain)
+            || extended.extend(&ctx.context.verifier, news).is_err();
+        (!is_forked).then_some(extended)
+    }
+
+    /// Whether nobody may have the bytes of the versions in a state that was copied from this chain.
+    fn may_lack_bytes(&self, ctx: &Ctx, extended: &EpochChain) -> bool {
         // A recovery may go on from a follower's state, which comes with few of its bytes.
         let is_fenced = self.pbft.state().fenced;
         let mut later = extended.committees().iter().filter(|it| it.epoch > self.blocks.last().header.epoch);
-        let lacks_content = std::mem::take(&mut self.catch_up.copy_lacks_content);
-        let may_lack_bytes = match lacks_content {
+        match self.catch_up.copy_lacks_content {
             true => is_fenced || later.any(|it| it.is_provisional),
             false => is_fenced && !self.holds_the_rings_key(ctx),
+        }
+    }
+
+    /// Makes a snapshot our final state, and skips the blocks in between.
+    pub(super) fn jump_to(&mut self, ctx: &mut Ctx, snapshot: &Snapshot) {
+        // More than f liars can fork a ring's epochs. That must not stop this server's other rings.
+        let Some(extended) = self.extended_to(ctx, snapshot) else {
+            return ctx.rare(self.ring(), RareEvent::SawForkedEpochs);
         };
-        self.set_aside(ctx, |ours| {
-            Dropped::beside(ours, snapshot)
-                .or_else(|| may_lack_bytes.then(|| Dropped::replaced(ours, snapshot)))
-        });
+        self.set_aside_what_is_cut_by(ctx, &extended);
+        let may_lack_bytes = self.may_lack_bytes(ctx, &extended);
+        self.catch_up.copy_lacks_content = false;
+        self.set_aside(ctx, |ours| skipped(ours, snapshot, may_lack_bytes));
         let lost = self.set_aside_what_is_lost_to(ctx, Branch { epoch_chain: &extended, ..snapshot.into() });
         self.membership.settled.extend(lost);
         // The candidates were built on the old state. Some may be prepared, so they are kept and executed again
@@ -591,4 +613,9 @@ impl Replica {
         self.settle_all(ctx);
         self.publish(ctx, Vec::new());
     }
+}
+
+/// What a jump to the snapshot would lose of our state.
+fn skipped(ours: Branch, snapshot: &Snapshot, may_lack_bytes: bool) -> Option<Box<Dropped>> {
+    Dropped::beside(ours, snapshot).or_else(|| may_lack_bytes.then(|| Dropped::replaced(ours, snapshot)))
 }

@@ -130,10 +130,9 @@ impl Replica {
         let (parent, followers) = (proposer.tip, self.others().count().max(1));
         let spacing = proposer.spacing(ctx);
         let bytes = BLOCK_BYTES.min(ctx.context.uplink.block_bytes(spacing) / followers);
-        let (updates, weight) = self.take_updates(Weights {
-            all: proposer.window.room(),
-            bytes: if *ctx.waits_for_checkpoint { 0 } else { bytes },
-        });
+        let room =
+            Weights { all: proposer.window.room(), bytes: if *ctx.waits_for_checkpoint { 0 } else { bytes } };
+        let (updates, weight) = self.take_updates(room, ctx.context.disk.is_exhausted());
         let (now, is_full) = (ctx.instant(), self.pool.any_queued());
         let base = self.blocks.executed(&parent.hash).expect("a leader holds its tip");
         let may_rest = updates.is_empty() && self.watched_until <= now;
@@ -171,7 +170,7 @@ impl Replica {
 
     /// Takes a block's requests from the queue. Guaranteed requests need no room in the window, since there are few
     /// of them.
-    fn take_updates(&mut self, room: Weights) -> (Vec<(RequestKey, Update)>, Weights) {
+    fn take_updates(&mut self, room: Weights, is_exhausted: bool) -> (Vec<(RequestKey, Update)>, Weights) {
         let (mut updates, mut weight) = (Vec::new(), Weights::default());
         while weight.all < BLOCK_WEIGHT
             && weight.bytes < room.bytes
@@ -179,6 +178,11 @@ impl Replica {
             && let Some(request) = self.pool.dequeue()
         {
             let pending = self.pool.get(&request).expect("only a pooled request is dequeued");
+            // Rule X3: we would refuse it now. Each view that we lead would log it again, with its content.
+            if is_exhausted && pending.update.entry.signed.request.adds_a_name() {
+                self.pool.remove(&request);
+                continue;
+            }
             weight.all += pending.weight;
             weight.bytes += pending.wire_bytes;
             updates.push((request, pending.update.clone()));

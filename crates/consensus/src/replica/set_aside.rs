@@ -35,10 +35,15 @@ impl Replica {
         }
     }
 
+    /// Whether this chain has a recovery that we have not followed.
+    pub(super) fn has_new_recovery(&self, epoch_chain: &EpochChain) -> bool {
+        epoch_chain.since(self.pbft.committee().epoch).iter().any(|it| it.recovery_order().is_some())
+    }
+
     /// Sets aside what the recoveries in this chain have left out. Call it before we follow the chain: from then on a
     /// restart does not execute those blocks again.
     pub(super) fn set_aside_what_is_cut_by(&self, ctx: &mut Ctx, epoch_chain: &EpochChain) {
-        if epoch_chain.since(self.pbft.committee().epoch).iter().any(|it| it.recovery_order().is_some()) {
+        if self.has_new_recovery(epoch_chain) {
             self.set_aside(ctx, |ours| Dropped::of(ours, epoch_chain));
         }
         let mut later = epoch_chain.committees().iter().filter(|it| it.epoch > self.pbft.committee().epoch);

@@ -16,7 +16,7 @@ mod supply;
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use keel_machine::{Action, Instant, Pinned, RareEvent, Refilled, Snapshot, Ticket, Write};
+use keel_machine::{Action, Dropped, Instant, Pinned, RareEvent, Refilled, Snapshot, Ticket, Write};
 use keel_proof::state::State;
 use keel_proof::{Blob, Epoch, EpochChain, Hash, Header, Height, Invalid, RingId, ServerId};
 use keel_wire::admin::{Copying, Space};
@@ -87,6 +87,11 @@ enum Stage {
         next_look: Instant,
         /// The size of the nodes that did not fit.
         unwritten: u64,
+    },
+    /// The copy is complete. It is stored once we know what it displaces.
+    Ready {
+        snapshot: Snapshot,
+        is_announced: bool,
     },
     Storing(Snapshot, Ticket),
     Failed(Offence),
@@ -162,6 +167,24 @@ impl Transfer {
     /// Once every source has been dropped: what the last source did wrong.
     pub fn failure(&self) -> Option<Offence> {
         if let Stage::Failed(offence) = self.stage { Some(offence) } else { None }
+    }
+
+    /// The copied state, once, when it only remains to [store](Self::store) it.
+    pub fn take_ready(&mut self) -> Option<Snapshot> {
+        let Stage::Ready { snapshot, is_announced } = &mut self.stage else { return None };
+        (!std::mem::replace(is_announced, true)).then(|| snapshot.clone())
+    }
+
+    /// Checkpoints the copied state, if it has this root.
+    ///
+    /// ⚠ Rule F6: what it displaces is set aside first. The store keeps that order, and stops if the first fails.
+    pub fn store(&mut self, ctx: &mut Ctx, root: Hash, displaced: impl IntoIterator<Item = Dropped>) {
+        if let Stage::Ready { snapshot, .. } = &self.stage
+            && snapshot.certificate.header.root == root
+        {
+            ctx.out.extend(displaced.into_iter().map(|it| Action::Write(Write::SetAside(it.into()))));
+            self.stage = Stage::Storing(snapshot.clone(), ctx.checkpoint(snapshot.clone()));
+        }
     }
 
     /// The copied state, if the checkpoint with this ticket has made it durable.
@@ -280,7 +303,7 @@ impl Transfer {
                     .min()
             }
             Stage::WaitingForRoom { next_look, .. } => Some(*next_look),
-            Stage::Storing(..) | Stage::Failed(_) => None,
+            Stage::Ready { .. } | Stage::Storing(..) | Stage::Failed(_) => None,
         }
     }
 
@@ -368,7 +391,7 @@ impl Transfer {
                 Stage::Fetching(snapshot, descent)
             }
             None => match self.fallback.take() {
-                Some(followed) => Stage::Storing(followed.clone(), ctx.checkpoint(followed)),
+                Some(snapshot) => Stage::Ready { snapshot, is_announced: false },
                 None => Stage::Failed(Offence::Slow),
             },
         };
@@ -395,7 +418,7 @@ impl Transfer {
         if self.rounds < ROUNDS && (LONG_ROUND..before).contains(&took) {
             self.begin_round(ctx);
         } else {
-            self.stage = Stage::Storing(snapshot.clone(), ctx.checkpoint(snapshot.clone()));
+            self.stage = Stage::Ready { snapshot: snapshot.clone(), is_announced: false };
         }
     }
 }

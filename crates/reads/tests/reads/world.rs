@@ -350,6 +350,9 @@ impl World {
                     to.into_iter().for_each(|to| self.send(me, to, message.clone(), ms(0)))
                 }
                 Action::Tell(_, event @ Event::Refill(_)) => self.tell(me, event),
+                Action::Tell(_, Event::Replacing(it)) => {
+                    self.tell(me, Event::SetAsideFirst(it.ring(), it.certificate.header.root, Vec::new()))
+                }
                 Action::Tell(_, event) => self.told.push((me, event)),
                 Action::Write(write) => self.disks[&me].write(write),
                 Action::Checkpoint(ticket, snapshots) => {

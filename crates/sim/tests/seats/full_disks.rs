@@ -1,11 +1,16 @@
 //! Disks that are nearly full, and servers that try to fill them.
 
+use std::cell::Cell;
+use std::rc::Rc;
+use std::time::Duration;
+
 use keel_machine::RareEvent;
 use keel_proof::content::{Chunk, ChunkId, split};
 use keel_proof::{Blob, Condition, Hash, Op, Outcome, ServerId, Setting, SiteId};
 use keel_sim::{Ask, Capacity, Damage, Detail, Node, Shape, Sim, SiteLink};
 use keel_wire::Message;
 use keel_wire::chunks::{Relay, Step, ToChunks, Transfer};
+use keel_wire::consensus::{ToConsensus, ToMember};
 
 use crate::{JOB, RING, begin_replacing, cluster, replace, save, saved, secs, servers};
 
@@ -64,6 +69,28 @@ fn a_copy_stops_at_the_reserve_and_the_member_catches_up_once_there_is_room() {
     sim.resize_disk(SMALL, 40 * MB);
     assert!(sim.run_until(secs(60), |sim| sim.holds_all(SMALL)));
     assert_eq!(sim.check(), Ok(()));
+}
+
+/// Each proposal is logged with its content, and no checkpoint trims the log while nothing becomes final.
+#[test]
+fn a_leader_with_an_exhausted_disk_proposes_no_save_that_it_had_pooled() {
+    let mut sim = without_history(&[]);
+    let proposed = Rc::new(Cell::new(0));
+    let count = Rc::clone(&proposed);
+    sim.lose(move |_, _, message| match message {
+        Message::Consensus(ToConsensus::Member { message: ToMember::Propose { full_block, .. }, .. }) => {
+            count.set(count.get() + full_block.block.batch.entries.len());
+            true
+        }
+        _ => false,
+    });
+    sim.ask(1, Ask::Save(sim.file("file"), vec![7; 100].into(), Condition::Always));
+    sim.run_for(secs(3));
+    servers(0..4).into_iter().for_each(|server| sim.resize_disk(server, 1));
+    sim.run_for(Duration::from_millis(100));
+    assert!(proposed.take() > 0);
+    sim.run_for(secs(20));
+    assert_eq!(proposed.get(), 0);
 }
 
 #[test]
@@ -532,12 +559,16 @@ fn a_joiner_gets_the_uploads_of_a_leaver_that_is_dead() {
     assert!(!sent.is_empty() && sim.run_until(secs(60), |sim| held_chunks(sim, joiner, &upload) == sent));
 }
 
-// Known issue K26.
+// Known issue K26. On a single seed, the member may catch up by chance.
 #[test]
 #[should_panic(expected = "has not caught up")]
 fn a_member_whose_link_is_faster_than_its_ring_catches_up() {
+    (1..=6).for_each(catches_up_over_a_narrow_link);
+}
+
+fn catches_up_over_a_narrow_link(seed: u64) {
     let shape = Shape { links: Some(Capacity::default()), ..Shape::tolerating(1) };
-    let mut sim = drop_history(Sim::new(1, shape, Detail::Faults));
+    let mut sim = drop_history(Sim::new(seed, shape, Detail::Faults));
     // The ring keeps 6 MB, and replaces them at 2.1 Mbit/s, which is less than the member's link carries.
     let save_many = |sim: &mut Sim, round: usize| {
         let ask = |nth| {

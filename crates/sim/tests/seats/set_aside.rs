@@ -263,6 +263,25 @@ fn a_lagging_survivor_sets_its_version_aside_only_if_the_later_one_has_no_bytes(
     }
 }
 
+/// A start from the copy's checkpoint could not find the version, so it must be set aside before that is stored.
+#[test]
+fn a_lagging_survivor_sets_its_version_aside_before_it_stores_the_copy() {
+    let mut sim = cluster(1, 1..4);
+    sim.run_for(secs(3));
+    let number = save(&mut sim, 1, 100);
+    let bytes = bytes_of(&sim, number);
+    sim.run_for(secs(3));
+    sim.kill(ServerId(0));
+    save(&mut sim, 1, crate::LARGE);
+    sim.run_for(secs(100));
+    servers(1..4).into_iter().for_each(|server| sim.kill(server));
+    sim.start(ServerId(0));
+    sim.stall_checkpoints(ServerId(0), secs(3600));
+    let job = sim.operate(async move |operator| keel_sim::recover(&operator, &servers(1..4)).await);
+    _ = sim.finish(&job, secs(100));
+    assert_set_aside(&sim, &servers([0]), number, &bytes);
+}
+
 #[test]
 fn a_nearly_full_survivor_sets_its_version_aside_too() {
     let mut sim = cluster(1, 1..4);

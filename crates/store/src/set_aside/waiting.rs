@@ -158,7 +158,11 @@ fn complete(shared: &Shared, folder: &Path) -> io::Result<()> {
     for entry in entries(folder)? {
         match entry? {
             Entry::Content(project, content) => {
-                said.insert(content.root.to_string(), copy(shared, folder, project, content)?);
+                // A whole copy serves every project that has this content.
+                let (name, copied) = (content.root.to_string(), copy(shared, folder, project, content)?);
+                if said.get(&name) != Some(&name) {
+                    said.insert(name, copied);
+                }
             }
             Entry::Part(_) => {}
             Entry::File(name, text) => write_file(shared, &folder.join(name), text.as_bytes())?,
@@ -180,6 +184,6 @@ fn complete(shared: &Shared, folder: &Path) -> io::Result<()> {
     shared.device.sync_folder(folder)?;
     shared.device.replace(&folder.join(LIST), &list)?;
     fs::remove_file(folder.join(FILE))?;
-    // Copying again, once the chunks are gone, would remove the copies.
+    // Copying again, once the chunks are gone, would list the copies as missing.
     shared.device.sync_folder(folder)
 }
