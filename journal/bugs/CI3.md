@@ -20,7 +20,7 @@ A save that a split project's quota really refuses is sent four more times befor
 
 ## Tests
 
-That test, unchanged. Planted: `w10-crowd-gets-too-little-room`.
+That test, unchanged, which then passed 160 runs of 160 under the same load. It shows the bug only by chance, so no planted bug undoes this fix.
 
 ## What else was weighed
 

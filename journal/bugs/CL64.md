@@ -12,7 +12,7 @@ Both took the address for the folder's marker, which is an ordinary file to them
 
 ## Fix
 
-`rm` refuses a folder that has anything in it. `restore` refuses a folder, unless `--version` names a version of its marker.
+`rm` refuses a folder that has anything in it which the command does not name. `restore` refuses a folder, unless `--version` names a version of its marker.
 
 ## Cost
 

@@ -12,12 +12,14 @@ A model found it, testing the commands as a user who did not own the local file.
 
 ## Fix
 
-If the permissions did not change and the file is someone else's, it is replaced, as one with other hard links is. If she may not replace it, the sync fails.
+If the permissions did not change, and a new file there would have another owner, the sync fails for that file and records nothing. On a disk that keeps no owners, a new file has the same one, so that works as before.
+
+The first fix replaced the file, as for one with other hard links. That was [FC38](FC38.md).
 
 ## Cost
 
-The file is downloaded again, and becomes hers, as after any change of its bytes. A colleague's *folder* cannot be replaced. Its permissions still stay as they are with no word, and only `verify --local` and `diff` show that.
+Such a sync exits with 1 until the owner acts, or the file is removed. A colleague's *folder* is still passed over with no word: that is [FC37](FC37.md).
 
 ## Tests
 
-`folders::mounts::a_sync_narrows_the_permissions_of_a_file_that_a_colleague_owns`. Planted: `a-failed-chmod-counts-as-done`.
+`folders::mounts::a_sync_that_cannot_narrow_a_colleagues_file_says_so`. Planted: `a-failed-chmod-counts-as-done`.

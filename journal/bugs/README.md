@@ -28,7 +28,6 @@ Older ids begin with B, G, I, J or K, which mean nothing. Commit messages name s
 - [G5b](G5b.md): after a pause, reads can stay slow behind links with little room
 - [KH20d](KH20d.md): an owner with many keys can put off their removal from a split project's later rings
 - [K24](K24.md): a lasting overload by a crowd of clients gets almost no save answered
-- [K26](K26.md): a member that copies slowly collects nothing
 - [K29](K29.md): relayed uploads, cold reads and pulls are not shared out among users
 - [K43](K43.md): honest leaders are replaced behind a narrow link
 - [K60](K60.md): a recovery that must drop a save uses its number again
@@ -46,7 +45,6 @@ Older ids begin with B, G, I, J or K, which mean nothing. Commit messages name s
 - [FG4](FG4.md): S3 tools do not remove a folder that was saved under umask 027
 - [FM9](FM9.md): one file that the quota refuses stops renames in the whole mount
 - [FM23](FM23.md): sites that take turns through a pipe get a conflict's copy at each turn
-- [FP20](FP20.md): `x/` still deletes or replaces the file `x`
 - [GW10a](GW10a.md): a key that looks like a `NextMarker` is taken for one
 - [JA3](JA3.md): in a reconciliation, a stolen ring can ask for anyone's revocation
 - [JA5](JA5.md): a change of rights that only the first ring has lost stays in the others
@@ -63,9 +61,14 @@ Older ids begin with B, G, I, J or K, which mean nothing. Commit messages name s
 - [CL51a](CL51a.md): a failed `COPY` with `PER_THREAD_OUTPUT` saves the file of a thread that had finished
 - [CL60](CL60.md): a sync from Keel conflicts with itself when it replaces hard links of one file
 - [CL63](CL63.md): `rclone --s3-version-at` gives older bytes for the time of an erased version
+- [CO38](CO38.md): small files drive a primary with a very small disk to 0 bytes
+- [FC37](FC37.md): a sync does not narrow a colleague's folder, and the next upload opens it again in Keel
+- [FC39](FC39.md): `diff` hides the top folder's permissions, which `publish` then changes
 - [FP13](FP13.md): a failed transaction drops what another thread saved with `open`
+- [FP20](FP20.md): `x/` still deletes or replaces the file `x`
 - [FS15](FS15.md): a survivor that caught up just before a recovery sets no replaced version aside
 - [K112](K112.md): planted bugs survive their tests
+- [K26](K26.md): a member that copies slowly collects nothing
 - [KR62](KR62.md): a fresh read times out while rule R2 holds its ring for another
 - [OP53a](OP53a.md): a ring that kept a lost `rotate` takes no order under its repetition
 - [OP55](OP55.md): a user who saw only the first of two lost `rotate`s is shut out of the catalog
@@ -108,6 +111,7 @@ Older ids begin with B, G, I, J or K, which mean nothing. Commit messages name s
 - [CL26b](CL26b.md): a failed program saved a part, if a pool closed its file through a lambda or a wrapper
 - [CL26c](CL26c.md): a failed program saved a part, if its handler started a thread to close the file
 - [CL51](CL51.md): a failed `COPY` of DuckDB's replaced whole files with parts
+- [CL56](CL56.md): after an uncaught exception, an exit handler saved part of a file
 - [FP19](FP19.md): a worker's unsaved file passes with exit code 0 in Dask
 - [FP19a](FP19a.md): a file that a Dask worker never closed was dropped, and the program succeeded
 
@@ -800,7 +804,6 @@ Older ids begin with B, G, I, J or K, which mean nothing. Commit messages name s
 - [CL53](CL53.md): `put` of a folder with a named pipe hung
 - [CL54](CL54.md): the mount of a removed snapshot went on serving an erased version
 - [CL55](CL55.md): a failed program saved part of a binary file that an `ExitStack` closed
-- [CL56](CL56.md): after an uncaught exception, an exit handler saved part of a file
 - [CL57](CL57.md): a failed task saved a part, if its handler shielded or gathered the clean-up
 - [CL58](CL58.md): `sync` and `publish` gave a folder the name of an excluded file
 - [CL59](CL59.md): `cp` garbled a name that is not UTF-8, so one file replaced another
@@ -813,11 +816,21 @@ Older ids begin with B, G, I, J or K, which mean nothing. Commit messages name s
 - [CO34](CO34.md): `recover` seated spares whose disks were full or hung
 - [CO35](CO35.md): with no quorum, a lagging secondary hid a snapshot
 - [CO36](CO36.md): setting small files aside used up the inodes, and stopped every primary
+- [CO37](CO37.md): setting private versions aside filled a nearly full survivor
+- [CO39](CO39.md): setting a version aside deleted the copy of the same bytes from another project
+- [CO40](CO40.md): a survivor that stopped while it set versions aside never finished
+- [CO41](CO41.md): a member that had copied a state freed nothing for an hour
 - [FC28](FC28.md): the next job's container still replaced the last job's results
 - [FC29](FC29.md): `sync --exclude`, and `cp -r` of two sources, gave a file and a folder one name
 - [FC33](FC33.md): a job replaced another's results from a folder that was bound within a bound one
 - [FC34](FC34.md): in a user namespace, a download could not replace a file whose ACL named an unmapped user
 - [FC35](FC35.md): `sync` gave a file the name of a folder that `--exclude` named
+- [FC36](FC36.md): relabelling a folder undid a racing change of its permissions
+- [FC38](FC38.md): a sync that only narrowed a colleague's file changed its group and dropped its ACL
+- [FC40](FC40.md): below a setgid folder, `diff` listed every subfolder of a fresh download
+- [FC41](FC41.md): in a user namespace, an ordinary default ACL still stopped a download
+- [FC42](FC42.md): `sync` exited with 0 without saving a folder's new permissions
+- [FC43](FC43.md): `rm` refused a folder that was named together with all its files
 - [FM27](FM27.md): a shared lock's holder replaced a colleague's version with no copy
 - [FM29](FM29.md): unmounting a killed mount did not tell of a recovery's loss
 - [FM30](FM30.md): `keel pending` garbled a recovery's notice

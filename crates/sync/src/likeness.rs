@@ -1,11 +1,14 @@
 //! Whether two entries with the same kind and bytes are alike in all else: permissions, time and labels.
 
+use std::os::unix::fs::MetadataExt;
+
 use keel_client::{Attributes, Kind};
 use keel_proof::Metadata;
 
 use crate::{Entry, Stored};
 
 const EXECUTABLE: u32 = 0o111;
+pub(crate) const SET_GROUP: u32 = 0o2000;
 
 /// How the names of the labels begin that Keel's own programs set. They differ between a file and its copy.
 const KEELS_OWN: [&str; 2] = ["keel.", "s3."];
@@ -45,7 +48,14 @@ impl Entry {
         let (Self::Local(mut local), found) = (self.clone(), saved.attributes()) else {
             return self.lasting_lack_in(saved);
         };
-        let Attributes { kind, mode, modified } = local.attributes;
+        let Attributes { kind, mut mode, modified } = local.attributes;
+        // A download leaves a folder the setgid bit that it has from the folder above.
+        if kind == Kind::Folder
+            && mode == found.mode.map(|mode| mode | SET_GROUP)
+            && local.path.to_path().join("..").metadata().is_ok_and(|above| above.mode() & SET_GROUP != 0)
+        {
+            mode = found.mode;
+        }
         let (made_up, needed) = if kind == Kind::File { (0o666, EXECUTABLE) } else { (0o777, 0) };
         local.attributes.mode =
             mode.filter(|mode| found.mode.is_some() || made_up & !umask & !mode != 0 || mode & needed != 0);

@@ -6,7 +6,7 @@ use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicBool, Ordering};
 
 use anyhow::{Context, Result, ensure};
-use keel_client::{Attributes, Error, Kind, Md5, Staged, Timestamp, User};
+use keel_client::{Attributes, Error, Kind, Md5, Pick, Recency, Staged, Timestamp, User};
 use keel_proof::{Condition, Key, Metadata, Outcome, RequestId, VersionNumber};
 use tokio::io::AsyncRead;
 
@@ -143,12 +143,21 @@ pub(crate) async fn upload_noting<Noted: Future<Output = Result<(), Error>>>(
         outcome if has_save_failed.load(Ordering::Relaxed) => outcome?,
         outcome => outcome.context("not saved")?,
     };
-    // Another writer has created the same folder, which is not a real conflict.
-    if is_folder && matches!(outcome.value, Outcome::Conflict { live: true, .. }) {
+    // Another writer has saved the same folder. That is a real conflict only if this save was to change its permissions.
+    if is_folder
+        && matches!(outcome.value, Outcome::Conflict { live: true, .. })
+        && (condition == Condition::Absent || !has_other_mode(user, key, state.attributes).await?)
+    {
         return Ok(copied(Done::Exists(to.address.clone()), None));
     }
     let number = outcome.saved()?;
     Ok(copied(Done::Saved(to.address.clone(), without_proof(outcome)), Some(number)))
+}
+
+async fn has_other_mode(user: &User, key: &Key, wanted: Attributes) -> Result<bool> {
+    let latest = user.stat(key, Pick::Latest, Recency::Fresh).await.context("not saved")?.value;
+    let found = latest.and_then(|latest| Attributes::of_version(&key.path, &latest).mode);
+    Ok(wanted.mode.is_some() && wanted.mode != found)
 }
 
 /// Stages a local entry. The listing may be hours old, so the file is examined again before it is read. It is

@@ -19,6 +19,8 @@ struct Version {
     bytes: Option<String>,
     /// Whether it is past a limit, so that only a snapshot keeps it.
     is_pinned: bool,
+    /// The number under which it last became current again.
+    restored_as: Option<u64>,
 }
 
 #[derive(Default)]
@@ -50,6 +52,17 @@ impl Run<'_> {
         self.snapshots.values().any(|it| it[file].as_ref().is_some_and(|it| it.number == number))
     }
 
+    /// The version that a snapshot saw restored under this number.
+    fn restored_as(&self, file: usize, number: u64) -> Option<u64> {
+        let mut held = self.snapshots.values().filter_map(|it| it[file].as_ref());
+        held.find(|it| it.restored_as == Some(number)).map(|it| it.number)
+    }
+
+    /// The version that is known to have been current just before this one.
+    fn before(&self, file: usize, number: u64) -> u64 {
+        self.restored_as(file, number - 1).unwrap_or(number - 1)
+    }
+
     fn apply_limit(&mut self, limit: usize) {
         for file in 0..PATHS.len() {
             let mut kept = std::mem::take(&mut self.files[file].kept);
@@ -63,7 +76,7 @@ impl Run<'_> {
     fn add(&mut self, file: usize, bytes: Option<String>) {
         let File { kept, last_number } = &mut self.files[file];
         *last_number += 1;
-        kept.push(Version { number: *last_number, bytes, is_pinned: false });
+        kept.push(Version { number: *last_number, bytes, is_pinned: false, restored_as: None });
         self.apply_limit(self.limit);
     }
 
@@ -72,6 +85,7 @@ impl Run<'_> {
         let line = format!("DELETE /{}/{}?versionId={number}", self.project, PATHS[file]);
         let is_held = self.is_in_a_snapshot(file, number);
         assert_eq!(self.gateway.status(&line, &[], ""), if is_held { 403 } else { 204 }, "{line}");
+        let before = self.before(file, number);
         let File { kept, last_number } = &mut self.files[file];
         if is_held {
             self.reached[1] += 1;
@@ -81,8 +95,10 @@ impl Run<'_> {
         if place == kept.len() {
             *last_number += 1;
             // A pinned version becomes current only if it was listed.
-            let next = kept.last_mut().filter(|it| it.number + 1 == number);
-            self.reached[0] += u32::from(next.is_some_and(|it| std::mem::take(&mut it.is_pinned)));
+            if let Some(next) = kept.last_mut().filter(|it| !it.is_pinned || it.number == before) {
+                self.reached[0] += u32::from(std::mem::take(&mut next.is_pinned));
+                next.restored_as = Some(*last_number);
+            }
         }
     }
 
@@ -97,6 +113,7 @@ impl Run<'_> {
         eventually("the project keeps what the model keeps", || {
             self.shell.json(&format!("project show {}", self.project), "old_versions") == [old]
                 && (0..PATHS.len()).all(|file| self.logged(file).len() == self.files[file].kept.len())
+                && (0..PATHS.len()).all(|file| self.has_swept_restorations(file))
         });
     }
 
@@ -147,18 +164,28 @@ impl Run<'_> {
         }
     }
 
-    /// The numbers that `keel log` shows, in rising order, but for those of restorations.
-    fn logged(&self, file: usize) -> Vec<u64> {
+    /// The numbers that `keel log` shows, in rising order: those of restorations, or all the others.
+    fn log(&self, file: usize, restorations: bool) -> Vec<u64> {
         if self.files[file].last_number == 0 {
             return Vec::new();
         }
         let log = self.shell.run(&format!("log --json keel://{}/{}", self.project, PATHS[file]));
         let versions = log.lines().map(|line| serde_json::from_str::<serde_json::Value>(line).unwrap());
-        let mut numbers = Vec::from_iter(
-            versions.filter(|it| it["restores"].is_null()).filter_map(|it| it["version"].as_u64()),
-        );
+        let versions = versions.filter(|it| it["restores"].is_null() != restorations);
+        let versions = versions.filter(|it| it["restores"] != 0);
+        let mut numbers = Vec::from_iter(versions.filter_map(|it| it["version"].as_u64()));
         numbers.sort();
         numbers
+    }
+
+    fn logged(&self, file: usize) -> Vec<u64> {
+        self.log(file, false)
+    }
+
+    fn has_swept_restorations(&self, file: usize) -> bool {
+        let is_kept =
+            |number| number == self.files[file].last_number || self.restored_as(file, number).is_some();
+        self.log(file, true).into_iter().all(is_kept)
     }
 
     /// The ids that S3 lists, in rising order.
@@ -183,7 +210,9 @@ impl Run<'_> {
             assert_eq!(self.logged(file), Vec::from_iter(kept.iter().map(|it| it.number)), "step {step}");
             let mut listed = Vec::new();
             for version in kept.iter().rev() {
-                if !version.is_pinned || listed.first() == Some(&(version.number + 1)) {
+                if !version.is_pinned
+                    || listed.first().is_some_and(|next| self.before(file, *next) == version.number)
+                {
                     listed.insert(0, version.number);
                 }
             }

@@ -51,8 +51,8 @@ pub struct Stack<'a> {
     page_size: u32,
     /// Whether the versions that S3 would have dropped are shown too. See [`Bucket::shows_history`].
     shows_history: bool,
-    /// In a listing, the oldest version so far that it has not left out.
-    listed: Option<VersionNumber>,
+    /// In a listing, the count of the version that was current just before the oldest that it has so far.
+    previous: Option<u64>,
 }
 
 impl Object {
@@ -121,7 +121,7 @@ impl Stack<'_> {
     /// A listing has a version that only a snapshot keeps only if it has the very next one too. A tool that reads at a
     /// time would otherwise take it for those that have expired above it.
     pub fn for_listing(self, shows_history: bool) -> Self {
-        Self { shows_history, listed: Some(self.reached), ..self }
+        Self { shows_history, previous: Some(self.reached.count().saturating_sub(1)), ..self }
     }
 
     pub async fn next(&mut self) -> Result<Option<Object>> {
@@ -148,14 +148,18 @@ impl Stack<'_> {
                 user.history_and_pins(self.key, before, self.page_size, Recency::NEVER_BACKWARD).await?;
             (self.page, self.page_size) = (page.value.into(), PAGE_ITEMS);
             self.reached = self.page.back().map_or(VersionNumber(0), |oldest| oldest.number);
+            if let Some(previous) = &mut self.previous {
+                self.page.retain(|version| {
+                    let (count, original) = (version.number.count(), version.original_number().count());
+                    let stays = !pinned.contains(&version.number) || count == *previous;
+                    if stays {
+                        *previous = if version.is_restoration() { original } else { count.saturating_sub(1) };
+                    }
+                    stays
+                });
+            }
             // A snapshot may keep a restoration, besides the version that it stands for.
             self.page.retain(|version| !version.is_restoration());
-            let Some(listed) = &mut self.listed else { continue };
-            self.page.retain(|&Version { number, .. }| {
-                let stays = !pinned.contains(&number) || number.count() + 1 == listed.count();
-                *listed = if stays { number } else { *listed };
-                stays
-            });
         }
         Ok(self.page.pop_front())
     }
@@ -177,7 +181,7 @@ impl<'a> Bucket<'a> {
             reached,
             page_size: FIRST_PAGE,
             shows_history: false,
-            listed: None,
+            previous: None,
         }
     }
 

@@ -20,7 +20,10 @@ type Entry = [u8; 8];
 /// The tags of a named user and a named group.
 const NAMED: [u8; 2] = [0x02, 0x08];
 /// The tags of the file's group, a named group and everyone else.
-const SHARED: [u8; 3] = [0x04, 0x08, 0x20];
+const SHARED: [u8; 3] = [0x04, 0x08, OTHERS];
+const OTHERS: u8 = 0x20;
+/// The tag of the entry that limits all but those of the owner and everyone else.
+const MASK: u8 = 0x10;
 
 /// Gives a file the list of the one that it replaces, or none if that has none. Call it before copying the mode.
 pub fn inherit_acl(old: &Path, new: &File) -> io::Result<()> {
@@ -40,9 +43,10 @@ fn without_unmapped(acl: &[u8]) -> io::Result<Vec<u8>> {
     let is_unmapped = |[tag, _, _, _, id @ ..]: &Entry| NAMED.contains(tag) && *id == [0xff; 4];
     let (unmapped, kept): (Vec<Entry>, Vec<Entry>) =
         entries.as_chunks().0.iter().copied().partition(is_unmapped);
-    let shared =
-        kept.iter().filter(|[tag, ..]| SHARED.contains(tag)).fold(0, |all, [_, _, rights, ..]| all | rights);
-    if unmapped.iter().any(|[_, _, rights, ..]| shared & !rights != 0) {
+    let mask = kept.iter().find(|[tag, ..]| *tag == MASK).map_or(u8::MAX, |[_, _, rights, ..]| *rights);
+    let rights = |[tag, _, rights, ..]: &Entry| if *tag == OTHERS { *rights } else { rights & mask };
+    let shared = kept.iter().filter(|[tag, ..]| SHARED.contains(tag)).fold(0, |all, it| all | rights(it));
+    if unmapped.iter().any(|it| shared & !rights(it) != 0) {
         return Err(io::Error::other(
             "its ACL restricts someone whom this user namespace cannot name; remove the file first, or choose another name",
         ));

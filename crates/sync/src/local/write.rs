@@ -13,11 +13,11 @@ use rustix::fs::{AtFlags, FileType, Mode, OFlags, Timespec, Timestamps, UTIME_OM
 use rustix::io::Errno;
 
 use super::expect::{Expect, Fate, Target};
+use crate::likeness::SET_GROUP;
 use crate::{LocalEntry, LocalPath};
 
 const OWNER_ALL: u32 = 0o700;
 const OWNER_READ_WRITE: u32 = 0o600;
-const SET_GROUP: u32 = 0o2000;
 
 impl LocalPath {
     pub(crate) fn open_to_read(&self) -> Result<File> {
@@ -116,20 +116,25 @@ impl LocalPath {
         self.entry_of(&folder)
     }
 
-    /// Sets the attributes of a file that already has the right bytes. `None` if only its owner could set the permissions,
-    /// so that it must be replaced.
-    pub(crate) fn set_attributes(
-        &self,
-        attributes: Attributes,
-        expect: Expect,
-    ) -> Result<Option<LocalEntry>> {
+    /// Sets the attributes of a file that already has the right bytes.
+    pub(crate) fn set_attributes(&self, attributes: Attributes, expect: Expect) -> Result<LocalEntry> {
         let (folder, name) = self.open_parent()?;
         let file = open_file(&folder, &name)?;
         self.target(&folder, &name).check(expect)?;
         apply(&file, attributes).and_then(|()| make_durable(&file))?;
-        let (entry, is_anothers) =
-            (self.entry_of(&file)?, file.metadata()?.uid() != rustix::process::geteuid().as_raw());
-        Ok(Some(entry).filter(|entry| !(is_anothers && attributes.mode_differs(entry.attributes))))
+        let entry = self.entry_of(&file)?;
+        if attributes.mode_differs(entry.attributes) && self.is_anothers(&file, attributes)? {
+            bail!("only its owner can change its permissions; ask her to, or remove it and sync again");
+        }
+        Ok(entry)
+    }
+
+    /// Whether a file has another owner than a new one would. On a disk that keeps no owners, none has.
+    fn is_anothers(&self, file: &File, attributes: Attributes) -> Result<bool> {
+        let draft = self.open_draft(attributes)?;
+        let new = draft.file().metadata();
+        draft.discard();
+        Ok(new?.uid() != file.metadata()?.uid())
     }
 
     /// Removes a file or a link, and never the link's target.

@@ -198,38 +198,34 @@ impl Applier<'_> {
         let attributes = file.attributes();
         let path = self.local_path(&name, attributes.kind).with_context(|| file.address.to_string())?;
         self.note_sent(&name, fetch_of(file.request)).await?;
-        let mut left = if let Action::Copy(left) = action { left } else { None };
-        if let (Action::SetAttributes(content), Some(Entry::Local(old))) = (action, &old) {
-            // Even a forced sync checks the stamp here, since the record will state what bytes the file has, and we did
-            // not write them.
-            let expect = Expect::Unchanged(old.stamp, Fate::InKeel);
-            if attributes.kind == Kind::Link {
-                // The link is there already, so it needs no trust.
-                return download(self.user(), file, path, async { Ok(expect) }, &LinkRule::new(true)).await;
+        // ⚠ A file's other names must not change with it.
+        let action = match (action, &old) {
+            (Action::SetAttributes(content), Some(Entry::Local(old))) if old.has_other_names => {
+                Action::Copy(Some(content))
             }
-            // ⚠ A file's other names must not change with it.
-            if !old.has_other_names {
-                let (target, shown) = (path.clone(), path.to_string());
-                let updated =
-                    on_disk(move || target.set_attributes(attributes, expect)).await.context(shown)?;
-                if let Some(mut updated) = updated {
-                    updated.is_settled &= old.is_settled;
-                    let done = Done::Local(LocalChange::Updated, path, Kind::File);
-                    return Ok(Copied {
-                        done,
-                        source: source.state(content),
-                        destination: updated.state(content),
-                    });
-                }
+            (action, _) => action,
+        };
+        let (Action::SetAttributes(content), Some(Entry::Local(old))) = (&action, &old) else {
+            if let Some(Entry::Local(old)) = old.clone().filter(|_| self.pair.is_watched) {
+                // Without the old bytes, the download only takes longer.
+                let size = file.content.size;
+                _ = on_disk(move || old.begin_draft_of_longer(size, attributes)).await;
             }
-            left = Some(content);
+            let left = if let Action::Copy(left) = action { left } else { None };
+            return download(self.user(), file, path, self.expect(&name, old.as_ref(), left), &self.links)
+                .await;
+        };
+        // Even a forced sync checks the stamp here, since the record will state what bytes the file has, and we did
+        // not write them.
+        let expect = Expect::Unchanged(old.stamp, Fate::InKeel);
+        if attributes.kind == Kind::Link {
+            // The link is there already, so it needs no trust.
+            return download(self.user(), file, path, async { Ok(expect) }, &LinkRule::new(true)).await;
         }
-        if let Some(Entry::Local(old)) = old.clone().filter(|_| self.pair.is_watched) {
-            // Without the old bytes, the download only takes longer.
-            let size = file.content.size;
-            _ = on_disk(move || old.begin_draft_of_longer(size, attributes)).await;
-        }
-        download(self.user(), file, path, self.expect(&name, old.as_ref(), left), &self.links).await
+        let (done, shown) = (Done::Local(LocalChange::Updated, path.clone(), Kind::File), path.to_string());
+        let mut updated = on_disk(move || path.set_attributes(attributes, expect)).await.context(shown)?;
+        updated.is_settled &= old.is_settled;
+        Ok(Copied { done, source: source.state(*content), destination: updated.state(*content) })
     }
 
     /// Removes these entries, files before the local folders that hold them. Returns the names that are still

@@ -1,5 +1,7 @@
 //! `keel rm`
 
+use std::collections::BTreeSet;
+
 use anyhow::{Context, Result};
 use keel_client::{Error, Lister, Pick};
 use keel_proof::{Condition, Listed, Outcome, Refusal, VersionNumber};
@@ -63,7 +65,7 @@ pub async fn run(user_ctx: &UserCtx, args: &Args) -> Result<()> {
             return usage(format!("{address} is a whole project; -r deletes all its files"));
         } else if address.is_folder()
             && args.erase_version.is_none()
-            && has_contents(user_ctx, address).await?
+            && has_unnamed(user_ctx, address, &args.addresses).await?
         {
             return usage(format!("{address} is a folder that is not empty; -r deletes all that is in it"));
         } else {
@@ -92,12 +94,17 @@ pub async fn run(user_ctx: &UserCtx, args: &Args) -> Result<()> {
     batch::run(user_ctx, "deleted", jobs).await
 }
 
-/// Whether a folder has more than its own marker.
-async fn has_contents(user_ctx: &UserCtx, folder: &Address) -> Result<bool> {
+/// Whether a folder has anything that is not `named`, as its own marker is.
+async fn has_unnamed(user_ctx: &UserCtx, folder: &Address, named: &[Address]) -> Result<bool> {
+    let named =
+        BTreeSet::from_iter(named.iter().filter(|it| it.project == folder.project).map(|it| &it.path));
+    let is_unnamed = |item: &Listed| match item {
+        Listed::File { path, version } => version.content.is_some() && !named.contains(path),
+        Listed::Folder { .. } => true,
+    };
     let mut lister = Lister::new(&user_ctx.user, user_ctx.key(folder).await?, "", user_ctx.recency);
-    while let Some(items) = lister.next_of(2).await.with_context(|| folder.to_string())? {
-        let is_inside = |item: &Listed| matches!(item, Listed::File { path, version } if *path != folder.path && version.content.is_some());
-        if items.iter().any(is_inside) {
+    while let Some(items) = lister.next().await.with_context(|| folder.to_string())? {
+        if items.iter().any(is_unnamed) {
             return Ok(true);
         }
     }

@@ -334,7 +334,7 @@ fn a_folder_with_files_is_deleted_or_restored_only_with_r() {
     shell.run("rm keel://demo/d/empty/");
     shell.fails("rm keel://demo/d/", 2, "-r");
     shell.run("stat keel://demo/d/");
-    shell.run("rm -r keel://demo/d/");
+    shell.run("rm keel://demo/d/f keel://demo/d/");
     shell.fails("restore keel://demo/d/", 2, "-r");
 }
 
@@ -347,6 +347,8 @@ fn a_diff_shows_a_subfolder_with_other_permissions() {
          echo 1 > d/piped/f; keel cp d/piped/f keel://demo/d/piped/f",
     );
     assert_eq!(shell.run("diff keel://demo/d d"), "");
+    shell.script("mkdir lab; chmod g+s lab; keel sync keel://demo/d lab/d");
+    assert_eq!(shell.run("diff keel://demo/d lab/d"), "");
     shell.script("chmod 755 d/secret");
     assert_eq!(shell.run("diff keel://demo/d d"), "~ secret/\n");
 }
@@ -362,4 +364,24 @@ fn a_copy_of_a_file_onto_itself_undoes_no_save() {
          keel cp --metadata checked=yes $f $f
          for version in $(seq $(keel log $f | wc -l)); do keel cat --version $version $f; done > all; sort -nc all",
     );
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_folders_new_permissions_that_lose_a_race_are_a_conflict() {
+    use keel_proof::{Condition, Metadata, VersionNumber};
+    use keel_sync::{LocalEntry, LocalPath, Remote, Source};
+
+    let cluster = Cluster::start();
+    let shell = Shell::new(&cluster);
+    shell.script("mkdir -p d/sub; chmod 755 d/sub; for turn in 1 2; do keel cp -r d keel://demo/d; done");
+    let user = shell.profile.connect().unwrap();
+    let project = user.client().known_project("demo").unwrap().id;
+    let to = Remote { address: "keel://demo/d/sub/".parse().unwrap(), project };
+    for (mode, is_agreed) in [(755, true), (700, false)] {
+        shell.script(&format!("chmod {mode} d/sub"));
+        let folder = LocalEntry::at(&LocalPath::typed(&shell.path("d/sub")).unwrap()).unwrap().unwrap();
+        let (source, stale) = (Source::Local(folder), Condition::Version(VersionNumber(1)));
+        let saved = keel_sync::upload(&user, &source, &to, stale, &Metadata::new()).await;
+        assert_eq!(saved.is_ok(), is_agreed, "{mode}");
+    }
 }

@@ -131,8 +131,11 @@ fn a_user_whom_the_namespace_cannot_name_is_left_out_of_an_acl_unless_that_gives
         shell.script(&command);
         assert_eq!(acl_of(&file), acl(None, 4));
 
-        write_with_acl(&file, &acl(Some(0), 4));
-        shell.script(&format!("if {command} 2> said; then exit 1; fi; grep 'user namespace' said"));
-        assert_eq!((std::fs::read(&file).unwrap(), acl_of(&file)), (Vec::new(), acl(Some(0), 4)));
+        // In the second, the mask keeps her from running the file, which the others may.
+        for old in [acl(Some(0), 4), acl(Some(7), 5)] {
+            write_with_acl(&file, &old);
+            shell.script(&format!("if {command} 2> said; then exit 1; fi; grep 'user namespace' said"));
+            assert_eq!((std::fs::read(&file).unwrap(), acl_of(&file)), (Vec::new(), old));
+        }
     }
 }

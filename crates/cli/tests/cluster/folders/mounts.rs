@@ -313,10 +313,11 @@ fn a_folder_that_is_bound_within_the_last_jobs_replaces_nothing() {
 }
 
 #[test]
-fn a_sync_narrows_the_permissions_of_a_file_that_a_colleague_owns() {
+fn a_sync_that_cannot_narrow_a_colleagues_file_says_so() {
     with_own_mounts(
         "mkdir up shared; echo 1 > up/f; chmod 664 up/f; cp -p up/f shared; keel sync up keel://demo/s
          chown 4321 shared/f; fetch() { setpriv --bounding-set=-fowner keel sync keel://demo/s shared; }; fetch
-         chmod 600 up/f; keel sync up keel://demo/s; fetch; test $(stat -c %a shared/f) = 600",
+         chmod 600 up/f; keel sync up keel://demo/s; for turn in 1 2; do exits 1 'only its owner' fetch; done
+         test \"$(stat -c '%a %u' shared/f) $(ls -A shared)\" = '664 4321 f'; rm shared/f; fetch; test $(stat -c %a shared/f) = 600",
     );
 }

@@ -51,6 +51,19 @@ struct Sources {
 }
 
 impl Copy {
+    /// A copy onto itself only sets labels, so it must not undo a save that comes meanwhile.
+    fn upload(source: Source, to: Remote, condition: Condition, args: &Args) -> Self {
+        let condition = match (&source, condition) {
+            (Source::Keel(file), Condition::Always)
+                if file.address == to.address && args.version.is_none() =>
+            {
+                Condition::Version(file.number)
+            }
+            (_, asked) => asked,
+        };
+        Self::Upload(source, to, condition)
+    }
+
     pub fn size(&self) -> u64 {
         match self {
             Self::Upload(source, ..) => source.size(),
@@ -123,19 +136,10 @@ impl Plan {
         match &args.destination {
             Place::Keel(to) => {
                 let to = user_ctx.remote_to_save(to).await?;
-                plan.add_markers(sources.folders, &to, args.condition());
+                plan.add_markers(sources.folders, &to, args);
                 for (name, source) in sources.files {
                     let to = if to_folder { to.join(&name) } else { to.clone() };
-                    // A copy onto itself only sets labels, so it must not undo a save that comes meanwhile.
-                    let condition = match (&source, args.condition()) {
-                        (Source::Keel(file), Condition::Always)
-                            if file.address == to.address && args.version.is_none() =>
-                        {
-                            Condition::Version(file.number)
-                        }
-                        (_, asked) => asked,
-                    };
-                    plan.copies.push(Copy::Upload(source, to, condition));
+                    plan.copies.push(Copy::upload(source, to, args.condition(), args));
                 }
                 if args.recursive {
                     plan.refuse_clashes(user_ctx, &to.address).await?;
@@ -173,12 +177,12 @@ impl Plan {
     }
 
     /// Adds the saves of the folders' markers. If the top folder already exists, it keeps its attributes.
-    fn add_markers(&mut self, folders: BTreeMap<String, Entry>, top: &Remote, condition: Condition) {
+    fn add_markers(&mut self, folders: BTreeMap<String, Entry>, top: &Remote, args: &Args) {
         for (name, folder) in folders {
             let (to, condition) =
-                (top.join(&name), if name.is_empty() { Condition::Absent } else { condition });
+                (top.join(&name), if name.is_empty() { Condition::Absent } else { args.condition() });
             if let Some(source) = Source::of_entry(folder) {
-                self.copies.push(Copy::Upload(source, to, condition));
+                self.copies.push(Copy::upload(source, to, condition, args));
             }
         }
     }

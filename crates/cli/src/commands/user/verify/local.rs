@@ -1,19 +1,16 @@
 //! `keel verify --local`: whether what is on this machine would come back from Keel.
 
 use std::collections::BTreeSet;
-use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 
 use anyhow::Result;
 use futures_util::{StreamExt, stream};
-use keel_client::{Attributes, Kind};
+use keel_client::Kind;
 use keel_proof::Key;
 use keel_sync::{Entry, Lack, Listing, LocalEntry, LocalPath, OutwardLink, Unstorable};
 
 use super::AT_ONCE;
 use crate::commands::user::user_ctx::{Stored, UserCtx};
-
-const SET_GROUP: u32 = 0o2000;
 
 const LOST: &str = "Keel has lost its bytes; save it again";
 
@@ -71,19 +68,6 @@ pub async fn check_folder(
     Ok(unsaved)
 }
 
-/// An entry, less a setgid bit that a download would leave it because the folder above has one.
-fn without_inherited_group(local: &Entry, saved: Attributes) -> Entry {
-    let mut entry = local.clone();
-    if let Entry::Local(LocalEntry { path, attributes, .. }) = &mut entry
-        && local.is_folder()
-        && attributes.mode == saved.mode.map(|mode| mode | SET_GROUP)
-        && path.to_path().join("..").metadata().is_ok_and(|above| above.mode() & SET_GROUP != 0)
-    {
-        attributes.mode = saved.mode;
-    }
-    entry
-}
-
 /// How a download of `name` would differ from `local`. Folders' times are not compared, since any
 /// temporary file moves them, and neither are the top's permissions, which a download may leave alone.
 async fn difference(
@@ -98,7 +82,6 @@ async fn difference(
     }
     let other_kind = name.strip_suffix('/').map_or_else(|| format!("{name}/"), str::to_owned);
     let Some(in_keel) = saved.entries.get(name) else { return Ok(Some("it is not in Keel")) };
-    let here = without_inherited_group(local, in_keel.attributes());
     Ok(if saved.entries.contains_key(&other_kind) {
         Some("Keel holds both a file and a folder of this name, and only one can come back")
     } else if in_keel.stored().is_some_and(|file| lost.contains(&file.key)) {
@@ -106,7 +89,7 @@ async fn difference(
     } else if local.shared_content(in_keel, &user_ctx.user).await?.is_none() {
         Some("Keel holds something else")
     } else {
-        here.lack_after_download(in_keel, user_ctx.umask).map(|lack| match lack {
+        local.lack_after_download(in_keel, user_ctx.umask).map(|lack| match lack {
             Lack::Mode => "Keel has other permissions for it",
             Lack::Time => "Keel has another modification time for it",
             Lack::Labels => "Keel has other labels for it",
