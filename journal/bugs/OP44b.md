@@ -1,6 +1,6 @@
-# OP44b: retired keys and one liar could have a sound catalog fenced
+# OP44b: retired keys and one liar can have a sound catalog fenced
 
-**State:** fixed. A model found it, as the second reader of [FR17](FR17.md), and showed it in the simulator only.
+**State:** open. A model found it, as the second reader of [FR17](FR17.md), and showed it in the simulator only.
 
 ## How it showed
 
@@ -12,7 +12,9 @@ A survey prefers a chain that agrees with the catalog's announcement, and nothin
 
 ## Fix
 
-A survey leaves out the chains that contradict the profile's, if at most f servers show one, and more than f members keep to the profile's.
+One was built and taken back. A survey left out the chains that contradict the profile's, if at most f servers showed one, and more than f members kept to the profile's. But stale members do that too, and so it hid a true catalog: [FR22](FR22.md), which needs no liar and loses saves.
+
+A sound form would leave a chain out only while the profile's own catalog certifies new headers. Even that must reckon with a quorum that a recovery gave up ([OP19a](OP19a.md)).
 
 ## What else was weighed
 
@@ -28,4 +30,4 @@ None.
 
 ## Tests
 
-`o5_retired_keys_and_a_liar_do_not_get_a_sound_catalog_recovered` in `sim/tests/keys.rs`. Planted: `o5-a-survey-believes-a-forged-catalog`.
+`o5_retired_keys_and_a_liar_do_not_get_a_sound_catalog_recovered` in `sim/tests/keys.rs`. It is expected to fail.

@@ -62,17 +62,21 @@ Older ids begin with B, G, I, J or K, which mean nothing. Commit messages name s
 - [CL60](CL60.md): a sync from Keel conflicts with itself when it replaces hard links of one file
 - [CL63](CL63.md): `rclone --s3-version-at` gives older bytes for the time of an erased version
 - [CO38](CO38.md): small files drive a primary with a very small disk to 0 bytes
+- [CO42](CO42.md): `ok-to-stop` counts a member whose every second sync is slow
 - [FC37](FC37.md): a sync does not narrow a colleague's folder, and the next upload opens it again in Keel
 - [FC39](FC39.md): `diff` hides the top folder's permissions, which `publish` then changes
 - [FP13](FP13.md): a failed transaction drops what another thread saved with `open`
 - [FP20](FP20.md): `x/` still deletes or replaces the file `x`
+- [FR23](FR23.md): `recover` fails for a loss of bytes that its plan announced
 - [FS15](FS15.md): a survivor that caught up just before a recovery sets no replaced version aside
 - [K112](K112.md): planted bugs survive their tests
 - [K26](K26.md): a member that copies slowly collects nothing
 - [KR62](KR62.md): a fresh read times out while rule R2 holds its ring for another
+- [OP44b](OP44b.md): retired keys and one liar can have a sound catalog fenced
 - [OP53a](OP53a.md): a ring that kept a lost `rotate` takes no order under its repetition
 - [OP55](OP55.md): a user who saw only the first of two lost `rotate`s is shut out of the catalog
 - [OP58](OP58.md): a member that kept a lost `rotate` never votes again
+- [OP61](OP61.md): a `rotate` leaves a server that was added in an outage unable to start
 
 ## Narrowed
 
@@ -843,6 +847,7 @@ Older ids begin with B, G, I, J or K, which mean nothing. Commit messages name s
 - [FR17](FR17.md): repeating a lost `rotate` shut out everyone who knew of it
 - [FR2](FR2.md): a recovery from backups filled the disks of all the primaries
 - [FR21](FR21.md): `login` dropped the new addresses in a server's file
+- [FR22](FR22.md): two stale members hid the true catalog, and `recover` dropped all that it had saved
 - [FS11](FS11.md): a nearly full survivor gave up a file's last readable version
 - [FS13](FS13.md): `ok-to-stop` counted a member whose disk was so slow that the ring then stalled
 - [FS14](FS14.md): a small disk that small files had filled stayed full after they were deleted
@@ -860,7 +865,6 @@ Older ids begin with B, G, I, J or K, which mean nothing. Commit messages name s
 - [OP43a](OP43a.md): an earlier loss excused a later recovery's missing content
 - [OP44](OP44.md): a restore gave retired administrators their power back, and shut out everyone who knew better
 - [OP44a](OP44a.md): a secondary that knew of a lost `rotate` never followed a ring again
-- [OP44b](OP44b.md): retired keys and one liar could have a sound catalog fenced
 - [OP48](OP48.md): a restore put a removed member back in her group
 - [OP48a](OP48a.md): a restore undid an `unshare` that the web site or the library had made
 - [OP52](OP52.md): `recover` seated a server of a second `add`, and did not list it

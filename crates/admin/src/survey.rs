@@ -173,25 +173,6 @@ impl<T: Transport> Operator<T> {
         }
     }
 
-    /// Rule O5. Nothing announces the catalog's own epochs, so retired keys and one liar could show a longer chain of it. Such
-    /// chains are left out if too few servers show one to include an honest one, and enough members keep to what we know.
-    fn without_forgeries(&self, mut shown: BTreeMap<ServerId, EpochChain>) -> BTreeMap<ServerId, EpochChain> {
-        let Some(known) = self.directory.layouts().last().map(|it| it.catalog()) else { return shown };
-        let is_recent =
-            |it: &EpochChain| it.ring() == RingId::CATALOG && it.committee().epoch >= known.committee().epoch;
-        let is_fork = |it: &EpochChain| {
-            is_recent(it) && (self.directory.is_contradicted_by(it) || it.conflicts_with(known))
-        };
-        let keeps_to_it = |(server, it): &(&ServerId, &EpochChain)| {
-            is_recent(it) && !is_fork(it) && it.committee().member(**server).is_ok()
-        };
-        let (forks, faults) = (shown.values().filter(|it| is_fork(it)).count(), known.committee().faults());
-        if forks <= faults && shown.iter().filter(keeps_to_it).count() > faults {
-            shown.retain(|_, it| !is_fork(it));
-        }
-        shown
-    }
-
     /// Combines the reports on one ring. Anything that does not verify is ignored.
     pub(crate) fn combine_reports(
         &self,
@@ -204,15 +185,14 @@ impl<T: Transport> Operator<T> {
                 Some((*server, report.seats.iter().find(|seat| seat.ring == ring)?))
             })
         };
-        let shown = reports.iter().map(|(server, report)| {
+        let shown = reports.values().map(|report| {
             let mut epoch_chain = known.clone();
             let mut own = report.epoch_changes.iter().filter(|epoch_change| epoch_change.ring() == Ok(ring));
             _ = own.try_for_each(|epoch_change| {
                 epoch_chain.extend(verifier, std::slice::from_ref(epoch_change))
             });
-            (*server, epoch_chain)
+            epoch_chain
         });
-        let shown = self.without_forgeries(shown.collect()).into_values();
         // Stolen keys could make a longer chain, but not one that agrees with the catalog's announcement.
         let announced = self.directory.announcements.get(&ring).map(|announcement| &announcement.committee);
         let agrees_with_catalog =

@@ -236,3 +236,34 @@ fn the_second_recovery_takes_no_ring_back_to_the_history_that_had_the_change() {
     assert!(!said.contains("SAVES MAY BE LOST"), "{said}");
     succeeds(&mut cluster.keel("una", &["cat", "keel://p/later"]));
 }
+
+/// Server d-1 has missed the change, and is the only one that the present administrators list in the recovered catalog.
+#[test]
+fn two_members_with_the_dropped_history_do_not_hide_the_catalog_that_saves() {
+    let (mut cluster, new) = (backed_up(Installation::running()), ["a-2", "b-2", "c-2"]);
+    cluster.stop("d-1", Signal::TERM);
+    succeeds(&mut cluster.order(&[
+        "rotate",
+        "--threshold",
+        "2",
+        &cluster.key_of("ann"),
+        &cluster.key_of("bo"),
+    ]));
+    ["a-1", "b-1", "c-1"].iter().for_each(|name| _ = cluster.stop(name, Signal::TERM));
+    cluster.start("d-1");
+    new.iter().for_each(|name| cluster.prepare(name, &[]));
+    eventually("it runs", || !cluster.get("d-1", "/metrics").is_empty());
+    unaware(&cluster, &["add", "cluster.toml"]);
+    for name in new {
+        cluster.install(name);
+        eventually("it runs", || !cluster.get(name, "/metrics").is_empty());
+    }
+    unaware(&cluster, &["recover", "--lost", "a-1,b-1,c-1"]);
+    for name in ["a-1", "b-1"] {
+        cluster.start(name);
+        eventually("it runs", || !cluster.get(name, "/metrics").is_empty());
+    }
+    // Without --yes, a wrong plan is not carried out.
+    let mut recover = cluster.keel("ann", &["admin", "recover", "--lost", "c-1"]);
+    fails(&mut recover, 5, "give those to `keel admin add`");
+}
