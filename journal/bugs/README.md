@@ -873,6 +873,7 @@ Older ids begin with B, G, I, J or K, which mean nothing. Commit messages name s
 - [OP56](OP56.md): one ring that was down made `accept-loss` skip every lost `unshare`
 - [OP57](OP57.md): a second new site was refused while the catalog was down
 - [OP59](OP59.md): `recover` took working rings back to the history of a lost `rotate`
+- [OP60](OP60.md): after a restore at new addresses, `recover` fenced the rings and stalled
 - [TR8a](TR8a.md): `unshare` said that a user was out though it could not read her groups
 
 ## No bug

@@ -141,9 +141,12 @@ impl<T: Transport> Operator<T> {
         servers.iter().zip(replies).filter_map(|(server, heard)| Some((*server, heard?))).collect()
     }
 
-    /// Tells every primary of servers that the catalog does not list yet.
+    /// Tells every server of servers or addresses that the catalog does not list yet. A secondary may have a ring's newest state.
     pub(crate) async fn send_introduction(&self, proven_order: &ProvenOrder) -> Result<(), Error> {
         let primaries = Vec::from_iter(self.directory.primaries().map(|server| server.id));
+        let secondaries =
+            Vec::from_iter(self.directory.servers.keys().copied().filter(|it| !primaries.contains(it)));
+        self.ask_each(&secondaries, &Question::Reserve(proven_order.clone().into())).await;
         let (ring, proven_order) = (RingId::CATALOG, proven_order.clone());
         let instruction = Instruction { ring, proven_order, epoch_changes: Vec::new(), prepared: None };
         self.instruct(&primaries, &instruction).await.map(drop)

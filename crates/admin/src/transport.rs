@@ -43,7 +43,7 @@ pub enum Question {
         nth: u8,
     },
     AdminOrder(Box<Instruction>),
-    /// Leaves a firm reservation with a follower.
+    /// Leaves a firm reservation, or an introduction, with a follower.
     Reserve(Box<ProvenOrder>),
     Read(Box<Read>),
 }

@@ -226,7 +226,11 @@ impl ReadServer {
                 return out.push(Action::Send(from, Message::Consensus(followed)));
             }
             ToReads::Reserve(tag, proven_order) => {
-                self.reservations.keep(&self.topology.context, proven_order);
+                if !matches!(proven_order.command(), keel_proof::Command::Publish(_)) {
+                    self.reservations.keep(&self.topology.context, proven_order);
+                } else if !proven_order.order.has_expired(now.time) {
+                    self.on_event(now, Event::Introduced(proven_order.clone()), out);
+                }
                 return out.push(Action::Send(from, Message::Reply(*tag, self.report(now))));
             }
             ToReads::ShowLayout(proof) => return self.on_shown_layout(from, proof, out),

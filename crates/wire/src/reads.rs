@@ -51,7 +51,8 @@ pub enum ToReads {
         epoch: Epoch,
         nonce: Hash,
     },
-    /// From an operator: show this firm reservation to each member that starts (rule F4). Answered as `GetStatus` is.
+    /// From an operator: show this firm reservation to each member that starts (rule F4), or take this introduction.
+    /// Answered as `GetStatus` is.
     Reserve(Tag, Box<ProvenOrder>),
     /// From a server that was refused as unlisted, and calls as a client: the layout that lists it (rule R5). It has no
     /// answer.

@@ -233,7 +233,7 @@ fn the_second_recovery_takes_no_ring_back_to_the_history_that_had_the_change() {
     succeeds(&mut cluster.order(&["add", "cluster.toml"]));
     fails(&mut cluster.order(&["recover", "--ring", "1"]), 2, "must come first");
     let said = succeeds(&mut cluster.order(&["recover", "--lost", "b-1,c-1,d-1"]));
-    assert!(!said.contains("SAVES MAY BE LOST"), "{said}");
+    assert!(!said.contains("SAVES MAY BE LOST") && !said.contains("members it needs"), "{said}");
     succeeds(&mut cluster.keel("una", &["cat", "keel://p/later"]));
 }
 

@@ -111,6 +111,17 @@ fn secondaries_show_that_all_the_primaries_are_old() {
 }
 
 #[test]
+fn a_recovery_goes_on_from_a_secondary_though_the_primaries_have_new_addresses() {
+    let mut cluster = restored(&["a-s"], true);
+    PRIMARIES.iter().for_each(|name| cluster.readdress(name));
+    succeeds(&mut cluster.order(&["add", "cluster.toml"]));
+    PRIMARIES.iter().for_each(|name| cluster.install(name));
+    cluster.await_status(5, "came back with old or empty disks");
+    let said = succeeds(&mut cluster.order(&["recover"]));
+    assert!(said.contains("The bytes of 1 versions reached no new member"), "{said}");
+}
+
+#[test]
 fn r5_a_secondary_that_is_newer_than_the_backups_shows_that_the_primaries_are_old() {
     waits_for_a_recovery(restored_among(&[], &["a-s"], true, |_, _| {}));
 }
