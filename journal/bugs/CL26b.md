@@ -1,6 +1,6 @@
 # CL26b: a failed program saved a part, if a pool closed its file through a lambda or a wrapper
 
-**State:** narrowed. [CL26c](CL26c.md) has the rest.
+**State:** narrowed. What is left is the known issue CL26c.
 
 ## How it showed
 
@@ -19,6 +19,11 @@ This follows what caused the close. So it spares a writer that only idles in a h
 
 A sound program that has a pool close an older file from an unrelated handler now gets that exception, as it would in one thread. `commit` still saves, and so does `with` on a binary file.
 
+## What is open
+
+A lambda in a thread of the program's own, or of another kind of pool. No fix is possible where a queue tells a waiting thread to close: the package sees the same calls and states as in FP15's sound program.
+Letting a new thread inherit its starter's exception was weighed. Pools start threads in handlers too, and those would then refuse sound files for as long as they live.
+
 ## Tests
 
-The cases `lambda-in-thread`, `lambda-in-pool`, `openers-lambda`, `plain-text-in-thread`, `handlers-jobs` and `job-older-than-the-file` of `test_the_exit_code_says_whether_the_file_was_saved`, in `python/tests/test_closing.py`.
+The cases `lambda-in-thread`, `lambda-in-pool`, `openers-lambda`, `plain-text-in-thread`, `handlers-jobs` and `job-older-than-the-file` of `test_the_exit_code_says_whether_the_file_was_saved`, in `python/tests/test_closing.py`. `lambda-in-own-thread` is expected to fail.

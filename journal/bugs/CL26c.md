@@ -1,6 +1,6 @@
-# CL26c: a failed program saved a part, if its handler started a thread to close the file
+# CL26c: a failed program saves a part, if its handler starts a thread to close the file
 
-**State:** narrowed. What is left is the known issue CL26d.
+**State:** open
 
 ## How it showed
 
@@ -10,20 +10,21 @@ A model found it, as what [CL26b](CL26b.md)'s fix left: a `finally` that starts 
 
 The new thread has no exception.
 
-## What is fixed
+## The attempt that failed
 
-A thread that a handler starts counts as a part of that handler, for the files that were open by then, and only while the handler runs. `_starts.py` wraps `Thread.start`.
-This had been thought impossible, since pools start threads in handlers too, and those would refuse sound files for as long as they live. The two limits answer that.
+e8f22962 wrapped `Thread.start`. A thread that a handler started counted as a part of that handler, for the files that were open by then, and only while the handler ran. The bug's script then passed.
 
-## Cost
+It was undone, since it harmed sound programs. Pools start workers in unrelated handlers, and such a worker dropped a whole file ([FP27](FP27.md)). Finding out whether a handler still ran stalled event loops ([FP26](FP26.md)), and could leave the collector of cycles off ([FP28](FP28.md)).
+The bug takes a program that has failed, and the old version stays in the history.
 
-`Thread.start` is wrapped, and does nothing new outside a handler. An open file keeps such a handler's exception until it is closed, or a later one replaces that. A thread that an unrelated handler starts cannot `close` an older file until that handler ends. `commit` saves.
+Nor did it end the bug. These still saved a part:
 
-## What is open
-
-- **An older thread that a queue tells to close.** The package sees one thread in a handler, and another that closes. So it does in [FP15](FP15.md)'s sound program. To tell them apart it would have to follow every queue, event and shared variable.
+- **An older thread that a queue tells to close.** The package sees one thread in a handler, and another that closes. So it does in [FP15](FP15.md)'s sound program.
 - **A new thread that closes after the handler has ended.** It looks like a worker that was started on demand, in an `except KeyError`.
+- **A new thread that hands the close on to a `ThreadPoolExecutor`.**
+
+The first two were called CL26d for a time, and the last is a part of [FP30](FP30.md).
 
 ## Tests
 
-The cases `lambda-in-awaited-thread`, `lambda-in-another-pool`, `thread-outlives-handler` and `thread-older-than-the-file` of `test_the_exit_code_says_whether_the_file_was_saved`, in `python/tests/test_closing.py`. `lambda-in-own-thread` now closes once the handler has ended, and is expected to fail.
+`audit/bugs/CL26c.py` is expected to fail. So are the cases `lambda-in-own-thread`, `lambda-in-awaited-thread` and `lambda-in-another-pool` of `test_the_exit_code_says_whether_the_file_was_saved`, in `python/tests/test_closing.py`.

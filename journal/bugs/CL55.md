@@ -1,6 +1,6 @@
-# CL55: a failed program saved part of a binary file that an `ExitStack` closed
+# CL55: a failed program saves part of a binary file that an `ExitStack` closes
 
-**State:** fixed
+**State:** open
 
 ## How it showed
 
@@ -8,16 +8,14 @@ A model found it, testing the Python package. `finally: stack.close()` replaced 
 
 ## Cause
 
-`ExitStack.close` tells each file that its block has ended well. The writer then excused every exception that was being handled.
+`ExitStack.close` tells each file that its block has ended well. The writer then excuses every exception that is being handled.
 
-## Fix
+## The attempt that failed
 
-It excuses only those that were being handled when the block began. Text and compressed files excused none.
+9cd3a546 excused only those that were being handled when the block began. That dropped sound programs' whole files, some with exit code 0 ([FP25](FP25.md)), so it was undone.
 
-## Cost
-
-A block that begins outside a handler and ends soundly within one now raises, as it did for a text file. That takes a generator that is finished in a handler, or an `ExitStack` in which a later entry swallows the exception.
+Distrusting only an `ExitStack` would not do. click 8.1 ends every successful command by raising an exception, and calls `ExitStack.close` while that is being handled. The package sees the same calls as in this bug.
 
 ## Tests
 
-The cases `stack-closed`, `stack-in-pool`, `sound-stack` and `block-in-a-handler` of `test_the_exit_code_says_whether_the_file_was_saved`, in `python/tests/test_closing.py`.
+The cases `stack-closed` and `stack-in-pool` of `test_the_exit_code_says_whether_the_file_was_saved`, in `python/tests/test_closing.py`, are expected to fail.

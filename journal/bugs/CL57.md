@@ -1,6 +1,6 @@
-# CL57: a failed task saved a part, if its handler shielded or gathered the clean-up
+# CL57: a failed task saves a part, if its handler shields or gathers the clean-up
 
-**State:** fixed
+**State:** open
 
 ## How it showed
 
@@ -10,18 +10,10 @@ A model found it, testing the Python package, with `finally: await asyncio.shiel
 
 `shield` and `gather` run the coroutine in a new task, which has no exception.
 
-## Fix
+## The attempt that failed
 
-[CL26c](CL26c.md)'s rule holds for tasks too: one that a handler starts counts as a part of it while it runs. The task's context has a mark, which `to_thread` passes on.
-
-## Cost
-
-The `create_task` of asyncio's loops is wrapped. The rest is as for CL26c.
-
-## Limits
-
-A task that closes after the handler has ended is CL26d. Loops of other makers are not wrapped.
+e8f22962 wrapped the `create_task` of asyncio's loops, so that a task counted as a part of the handler that had started it. The bug's script then passed, but [FP30](FP30.md) found four more ways in. It was undone with [CL26c](CL26c.md)'s attempt, for the same reasons.
 
 ## Tests
 
-The cases `shield-*`, `gather-*` and `task-outlives-handler` of `test_the_exit_code_says_whether_the_file_was_saved`, in `python/tests/test_closing.py`.
+The cases `shield-*` and `gather-*` of `test_the_exit_code_says_whether_the_file_was_saved`, in `python/tests/test_closing.py`, are expected to fail.

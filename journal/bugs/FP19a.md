@@ -23,7 +23,7 @@ It goes by the events of `distributed` 2027.1, and no other release was tried. T
 
 ## What is open
 
-A file that is still open when its task ends, or when a worker in no pool sends its last message. Failing the task would break sound programs ([FP18](FP18.md)). A notice would have to go in messages that are not known to reach the parent, in sound programs too, and Dask's program may be on another machine. The worker still warns, and exits with 1 unless it is killed.
+A file that is still open when its task ends, or when a worker in no pool sends its last message. Failing the task would break sound programs ([FP18](FP18.md)). A notice would have to go in messages that are not known to reach the parent, in sound programs too, and Dask's program may be on another machine. The worker still warns, and exits with 1 unless it is killed. An `async def` task that drops a file is not failed either.
 
 ## Tests
 

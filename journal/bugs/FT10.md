@@ -23,4 +23,4 @@ Up to 4 MiB for the counts. Two addresses that share one cost a needless fetch.
 
 ## Tests
 
-`test_a_cache_that_an_earlier_run_filled_shows_this_ones_save` and `test_a_fetch_that_is_under_way_hides_no_save`, in `python/tests/test_caches.py`.
+`test_a_cache_that_an_earlier_run_filled_shows_this_ones_save` and `test_a_fetch_that_is_under_way_hides_no_save`, in `python/tests/test_caches.py`. No test pins the wait for an earlier fetch: the second passes without it.

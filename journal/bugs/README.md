@@ -67,6 +67,14 @@ Older ids begin with B, G, I, J or K, which mean nothing. Commit messages name s
 - [FC39](FC39.md): `diff` hides the top folder's permissions, which `publish` then changes
 - [FP13](FP13.md): a failed transaction drops what another thread saved with `open`
 - [FP20](FP20.md): `x/` still deletes or replaces the file `x`
+- [CL26c](CL26c.md): a failed program saves a part, if its handler starts a thread to close the file
+- [CL57](CL57.md): a failed task saves a part, if its handler shields or gathers the clean-up
+- [CL55](CL55.md): a failed program saves part of a binary file that an `ExitStack` closes
+- [FP30](FP30.md): more clean-ups save a part of a failed program's file
+- [FP31](FP31.md): a transaction in an `ExitStack`, and an exit handler's `with`, save after a failure
+- [FP32](FP32.md): a transaction that is retried and saves everything exits with 1, if its pool appends
+- [FP33](FP33.md): under gevent, `import keel` prints two tracebacks at every exit
+- [FP34](FP34.md): under click 8.1, a text file is not saved, and the program exits with 0
 - [FR23](FR23.md): `recover` fails for a loss of bytes that its plan announced
 - [FS15](FS15.md): a survivor that caught up just before a recovery sets no replaced version aside
 - [K112](K112.md): planted bugs survive their tests
@@ -113,7 +121,6 @@ Older ids begin with B, G, I, J or K, which mean nothing. Commit messages name s
 - [OP38](OP38.md): a revoked user came back as an owner, with her recovery key
 - [CL26a](CL26a.md): a failed program saved a part, if another thread closed its file
 - [CL26b](CL26b.md): a failed program saved a part, if a pool closed its file through a lambda or a wrapper
-- [CL26c](CL26c.md): a failed program saved a part, if its handler started a thread to close the file
 - [CL51](CL51.md): a failed `COPY` of DuckDB's replaced whole files with parts
 - [CL56](CL56.md): after an uncaught exception, an exit handler saved part of a file
 - [FP19](FP19.md): a worker's unsaved file passes with exit code 0 in Dask
@@ -807,8 +814,6 @@ Older ids begin with B, G, I, J or K, which mean nothing. Commit messages name s
 - [CL52](CL52.md): `publish --exclude` opened an excluded file's folder to all
 - [CL53](CL53.md): `put` of a folder with a named pipe hung
 - [CL54](CL54.md): the mount of a removed snapshot went on serving an erased version
-- [CL55](CL55.md): a failed program saved part of a binary file that an `ExitStack` closed
-- [CL57](CL57.md): a failed task saved a part, if its handler shielded or gathered the clean-up
 - [CL58](CL58.md): `sync` and `publish` gave a folder the name of an excluded file
 - [CL59](CL59.md): `cp` garbled a name that is not UTF-8, so one file replaced another
 - [CL61](CL61.md): `cp -r` within Keel took away a folder's mode 700
@@ -843,6 +848,11 @@ Older ids begin with B, G, I, J or K, which mean nothing. Commit messages name s
 - [FP22](FP22.md): a failed transaction saved what pandas, Arrow or DuckDB wrote in it
 - [FP23](FP23.md): a handler's job saved a part, if it flushed the file before it closed it
 - [FP24](FP24.md): the collector of cycles saved a part, through a text wrapper over Arrow
+- [FP25](FP25.md): a `with` block that ended well was not saved, and the program could exit with 0
+- [FP26](FP26.md): with a file open, tasks that retried in handlers stalled the event loop
+- [FP27](FP27.md): under anyio, one task's handled error dropped another's whole file
+- [FP28](FP28.md): the package turned the collector of cycles off for good
+- [FP29](FP29.md): Dask's successful retry failed, because of its first attempt's file
 - [FR16](FR16.md): a retired key kept its power if the first recovery seated a new server
 - [FR17](FR17.md): repeating a lost `rotate` shut out everyone who knew of it
 - [FR2](FR2.md): a recovery from backups filled the disks of all the primaries

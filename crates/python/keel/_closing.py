@@ -9,7 +9,7 @@ from collections.abc import Callable, Iterator
 from functools import partial
 from types import FrameType
 
-from . import _jobs, _starts
+from . import _jobs
 from ._errors import Local
 from ._process import native
 
@@ -26,7 +26,6 @@ _last_phase, _phases_here = Exception("stop", None), threading.local()
 gc.callbacks.extend([partial(Exception.__init__, _last_phase), partial(setattr, _phases_here)])
 
 _jobs.take_over()
-_starts.take_over()
 
 
 class Handover:
@@ -34,15 +33,14 @@ class Handover:
 
     def __init__(self) -> None:
         self._requests: dict[_Party, BaseException | None] = {}
-        self._opened, self._starts = _jobs.now(), _starts.Starts()
+        self._opened = _jobs.now()
 
     def failure_since(self, earlier: list[BaseException]) -> BaseException | None:
-        """Also the exception whose handler has given the caller its job, or has started it, if the file was open."""
-        if (failure := failure_since(earlier)) is not None:
+        """Also the exception in whose handler the caller's job was submitted, if the file was open by then."""
+        if (failure := failure_since(earlier)) is not None or (job := _jobs.current()) is None:
             return failure
-        jobs = [job.failure] if (job := _jobs.current()) and job.submitted > self._opened else []
-        failures = [*jobs, *self._starts.callers_failures()]
-        return next((_as_error(it) for it in failures if not _is_among(it, earlier)), None)
+        is_unrelated = job.submitted < self._opened or _is_among(job.failure, earlier)
+        return None if is_unrelated else _as_error(job.failure)
 
     def note_write(self) -> None:
         """Whoever goes on writing has not given the file up."""
@@ -65,10 +63,6 @@ class Handover:
 
     def forget_requests(self) -> None:
         self._requests.clear()
-
-    def end(self) -> None:
-        self.forget_requests()
-        self._starts.stop()
 
     def known_failure(self) -> BaseException | None:
         """The exception in whose handler someone else took `close`."""

@@ -11,7 +11,7 @@ import sys
 import threading
 import warnings
 from collections.abc import Callable, Mapping
-from typing import TYPE_CHECKING, NoReturn, Self
+from typing import TYPE_CHECKING, NoReturn
 
 from . import _native, _unsaved
 from ._closing import (
@@ -78,7 +78,6 @@ class Writer(Sequential):
         self._earlier_destructors, self._is_append, self._is_counted = (destructors_running(), False, True)
         self._earlier_compiled_destructors = compiled_destructors_running()
         self._earlier_collection = collection_running()
-        self._failures_at_entry: list[BaseException] = []
         self._once_closed: list[Writer] = []
         self._handover = Handover()
         self._note_change: Callable[[str], None] | None = None
@@ -116,9 +115,9 @@ class Writer(Sequential):
     def discard(self) -> None:
         """Closes the file, and saves nothing."""
         with self._turn_unless_forked():
-            self._opened, self._held, self._earlier_failures, self._failures_at_entry = None, bytearray(), [], []
+            self._opened, self._held, self._earlier_failures = None, bytearray(), []
             self._once_closed[:] = [self] if self.saved and not self.autocommit else []
-            self._handover.end()
+            self._handover.forget_requests()
             self._stop_counting()
             super().close()
 
@@ -174,13 +173,8 @@ class Writer(Sequential):
         self._once_closed.append(self)
         super().close()
 
-    def __enter__(self) -> Self:
-        self._failures_at_entry = failures_being_handled()
-        return super().__enter__()
-
     def __exit__(self, kind: object, cause: BaseException | None, *_: object) -> None:
-        """`ExitStack.close` gives no cause, even in a `finally`. So only a handler around the block is excused."""
-        self._earlier_failures = self._earlier_failures + self._failures_at_entry
+        self._earlier_failures = failures_being_handled()
         self._forget_requests()
         self.close() if cause is None else give_up(self, cause)
 

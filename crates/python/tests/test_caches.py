@@ -204,7 +204,8 @@ def test_a_fetch_that_is_under_way_hides_no_save(fs, cache, name, monkeypatch, i
     monkeypatch.setattr(fs, "_get_file", slowly)
     with ThreadPoolExecutor(1 + overlaps) as pool:
         early = pool.submit(read)
-        fetched.wait(), fs.pipe(path, b"new")
+        assert fetched.wait(300)
+        fs.pipe(path, b"new")
         late = pool.submit(read)
         saved.set()
     assert (early.result(), late.result(), read()) == (b"old", b"new", b"new")

@@ -145,7 +145,31 @@ try: stack.enter_context(fs.open(URL, "wb")).write(b"new"), {}
 finally: {}
 """
 
+AS_CLICK_8_1_ENDS = """
+import contextlib
+class Exit(RuntimeError): pass
+stack = contextlib.ExitStack()
+try:
+    try: stack.enter_context({}).write({!r}); raise Exit
+    finally: stack.close()
+except Exit: pass
+"""
+
 FAILING = {
+    "transaction-in-a-stack": """
+import contextlib
+stack = contextlib.ExitStack()
+try: stack.enter_context(fs.transaction), fs.write_text(URL, "the first of two"), 1 / 0
+finally: stack.close()
+""",
+    "block-in-an-exit-handler": """
+import atexit
+file = fs.open(URL, "wb")
+@atexit.register
+def finish():
+    with file: file.write(b"]")
+file.write(b"[part"), 1 / 0
+""",
     "stack-closed": IN_A_STACK.format("1 / 0", "stack.close()"),
     "stack-in-pool": IN_A_STACK.format("1 / 0", "concurrent.futures.ThreadPoolExecutor().submit(stack.close).result()"),
     "crash-before-exit-handler": "import atexit; atexit.register((file := fs.open(URL, 'w')).close); 1 / 0",
@@ -222,10 +246,91 @@ def fill(file): threading.Thread(target=write, args=[file], daemon=True).start()
 KNOWN = {
     "exit-code-before-exit-handler": "CL56a",
     "pipe-in-endless-transaction": "CL11",
-    "lambda-in-own-thread": "CL26d",
+    **dict.fromkeys(["lambda-in-own-thread", "lambda-in-awaited-thread", "lambda-in-another-pool"], "CL26c"),
+    **dict.fromkeys(["stack-closed", "stack-in-pool"], "CL55"),
+    **dict.fromkeys(["shield-closes", "shield-to-thread", "gather-closes", "gather-to-thread"], "CL57"),
+    **dict.fromkeys(["transaction-in-a-stack", "block-in-an-exit-handler"], "FP31"),
+    "retried-append": "FP32",
+    **dict.fromkeys(["clicks-text", "clicks-opener"], "FP34"),
 }
 
 SOUND = {
+    "clicks-binary": AS_CLICK_8_1_ENDS.format("fs.open(URL, 'wb')", b"new"),
+    "clicks-text": AS_CLICK_8_1_ENDS.format("fs.open(URL, 'w')", "new"),
+    "clicks-opener": AS_CLICK_8_1_ENDS.format("fsspec.open(URL, 'wb')", b"new"),
+    "cancelled-recorder": """
+import asyncio, sys
+async def record():
+    with fs.open(URL, "wb") as file:
+        try: file.write(b"new"), await asyncio.Event().wait()
+        except asyncio.CancelledError: pass
+async def main():
+    task = asyncio.create_task(record())
+    await asyncio.sleep(0), sys.exit(0)
+asyncio.run(main())
+""",
+    "drained-after-ctrl-c": """
+import asyncio
+def interrupt(): raise KeyboardInterrupt
+async def work():
+    with fs.open(URL, "wb") as file: file.write(b"n"), loop.call_soon(interrupt), await drains.wait(), file.write(b"ew")
+loop, drains = asyncio.new_event_loop(), asyncio.Event()
+task = loop.create_task(work())
+try: loop.run_forever()
+except KeyboardInterrupt: drains.set(), loop.run_until_complete(task)
+""",
+    "generator-catches": """
+import contextlib
+@contextlib.contextmanager
+def output():
+    with fs.open(URL, "wb") as file:
+        try: yield file
+        except EOFError: pass
+with output() as file: file.write(b"new"); raise EOFError
+""",
+    "handlers-tasks-run-nothing-of-keels": """
+import asyncio, gc, sys
+gc.disable()
+async def fetch():
+    try: 1 / 0
+    except Exception: await asyncio.gather(asyncio.sleep(0))
+async def main(): await asyncio.gather(fetch(), fetch())
+with fs.open(URL, "w") as file:
+    modules = set()
+    sys.setprofile(lambda frame, *_: modules.add(frame.f_globals.get("__package__")))
+    asyncio.run(main()), sys.setprofile(None), file.write("new")
+assert "asyncio" in modules and "keel" not in modules
+""",
+    "worker-of-an-unrelated-handler": """
+import multiprocessing.pool, threading
+(file := fs.open(URL, "w")).write("new")
+pools, began, closed = [], threading.Event(), threading.Event()
+def retry():
+    try: 1 / 0
+    except Exception: pools.append(multiprocessing.pool.ThreadPool(1)), began.set(), closed.wait()
+threading.Thread(target=retry, daemon=True).start(), began.wait()
+pools[0].apply(lambda: file.close()), closed.set()
+""",
+    "collector-is-left-alone": """
+import gc, threading
+with fs.open(URL, "w") as file:
+    calls = []
+    gc.disable = lambda: calls.append("disable")
+    for _ in range(2):
+        try: 1 / 0
+        except Exception: (it := threading.Thread()).start(), it.join()
+    file.write("new")
+assert not calls
+""",
+    "retried-append": """
+import concurrent.futures, contextlib
+fs.pipe(URL, b"n")
+def add():
+    with fs.open(URL, "ab") as file: file.write(b"ew")
+for divisor in [0, 1]:
+    with contextlib.suppress(ZeroDivisionError), fs.transaction, concurrent.futures.ThreadPoolExecutor() as pool:
+        pool.submit(add).result(), 1 / divisor
+""",
     "thread-outlives-handler": A_HANDLERS_THREAD.format(
         "except Exception: threading.Thread(target=lambda: (handled.wait(), file.close())).start()"
     ),
@@ -471,6 +576,42 @@ def test_a_dropped_file_fails_its_own_task_of_dasks(fs, name, tmp_path):
     ended = subprocess.run(command, capture_output=True, text=True, timeout=300, env=environment)
     assert ended.stdout.split() == ["Local", "NoneType", "NoneType", "KeyError", "NoneType"], ended.stderr
     assert fs.find(name) == [f"{name}/close", f"{name}/write_anew"]
+
+
+RETRIED_IN_DASK = """
+import builtins, distributed, fsspec, sys
+def work():
+    fs, held = fsspec.filesystem("keel"), vars(builtins).setdefault("held", [])
+    if not held: held.append(fs.open(sys.argv[1] + "/a", "w")), 1 / 0
+    fs.write_text(sys.argv[1] + "/a", "new"), held.clear()
+if __name__ == "__main__":
+    with distributed.Client(n_workers=1, host="127.0.0.1", dashboard_address="127.0.0.1:0") as client:
+        print(client.submit(work, retries=1).exception())
+"""
+
+
+def test_dasks_retry_does_not_fail_for_the_first_attempts_file(fs, name, tmp_path):
+    (tmp_path / "job.py").write_text(RETRIED_IN_DASK)
+    command, environment = [sys.executable, tmp_path / "job.py", name], os.environ | {"TMPDIR": str(tmp_path)}
+    ended = subprocess.run(command, capture_output=True, text=True, timeout=300, env=environment)
+    assert (ended.stdout, fs.cat(f"{name}/a")) == ("None\n", b"new"), ended.stderr
+
+
+WITH_A_LOCAL_LIKE_GEVENTS = """
+import sys, threading
+class Local(threading.local):
+    def __setattr__(self, name, value, is_finalizing=sys.is_finalizing):
+        if is_finalizing(): raise RuntimeError("greenlet is being finalized")
+        super().__setattr__(name, value)
+threading.local = Local
+import keel
+"""
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="known issue FP33")
+def test_the_exit_is_quiet_under_gevent():
+    ended = subprocess.run([sys.executable, "-c", WITH_A_LOCAL_LIKE_GEVENTS], capture_output=True, check=True)
+    assert ended.stderr == b""
 
 
 FAR_FROM_THE_MAIN_PROGRAM = """

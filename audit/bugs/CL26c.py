@@ -2,7 +2,6 @@
 # marks: timing; needs: root
 import contextlib
 import os
-import queue
 import sys
 import threading
 
@@ -15,14 +14,12 @@ enter()
 fs = fsspec.filesystem("keel")
 fs.pipe("demo/a", b"whole")
 file = fs.open("demo/a", "w")
-jobs = queue.Queue()
-closer = threading.Thread(target=lambda: jobs.get()())
-closer.start()
 with contextlib.suppress(KeyError):
     try:
         file.write("part")
         raise KeyError
     finally:
-        jobs.put(file.close if control else lambda: file.close())
+        closer = threading.Thread(target=file.close if control else lambda: file.close())
+        closer.start()
         closer.join()
 end([] if fs.cat("demo/a") == b"whole" else ["a failed program replaced the file with a part"])
