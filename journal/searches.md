@@ -142,6 +142,25 @@ The record had 176,544 operations, 48 power cuts and 29 recoveries, with rings o
 - In an outage, fsspec's `reference://` mapper leaves keys out, and its `generic` file system says that a file is none.
 - `keel rm FOLDER/` deletes only the marker, and `keel diff` ignores empty folders.
 
+## On 99e84ac1
+
+| part | ids | finds | of them, losses or wrong answers |
+|---|---|---|---|
+| the core, with a checked record | CO36 to CO42 | 7 | 2 |
+| clients and connectors | CL55 to CL67 | 13 | 2 |
+| the operator's tools | OP53 to OP61 | 9 | 2 |
+| the commands' next fixes | FC36 to FC43 | 8 | 0 |
+| Python's next fixes | FP25 to FP34 | 10 | 4 |
+| the recoveries' next fixes | FR22, FR23 | 2 | 1 |
+
+Twelve of the last twenty were caused by those fixes, and the fixes of CL26c, CL55, CL57 and OP44b were taken back. Nobody has tried to break those of CO37, CO39, CO40, OP60, FP29, FC36, FC38 or FC40 to FC43, or the last forms of CL62's and CL66's. The last change to `kept_model.rs` has had no second reader. These leads are new:
+
+- A set-aside folder's lists have no limit, so they can still fill a nearly full small disk. `keel status` mentions no unfinished folder.
+- A secondary that was killed 4 s after a `rotate` followed the retired keys' chain, once. A retired key's own `rotate` may defeat rule O5.
+- With 1,000 versions that lack bytes, the first `recover` gave up, and the second succeeded.
+- After a kill and a reboot, `keel pending` may remove an empty journal without asking about losses.
+- A bulk delete of a key with a control character deletes it and answers 500. `keel cp - ADDRESS` with a closed input saves an empty version.
+
 ## What the fixes cost
 
 Medians of three runs each, in turn, on 32 otherwise idle cores. The mount's are from `FILES=3000 lab/mount.sh loader tree`.
@@ -184,3 +203,13 @@ And for the third set. Only single saves are clearly slower, most likely by FC21
 | `keel cp -r` of 10,000 files in the demo, up and down | 2.27 and 4.39 s | 2.37 and 4.46 s |
 | a mount: eight processes read 6,000 files | 2.16 s | 2.02 s |
 | `tar x`, `tar d` and `rm -r` of 3,000 | 4.22, 3.84 and 5.01 s | 4.21, 3.82 and 4.67 s |
+
+And for the last two sets, all in the demo. Only a snapshot's mount is clearly slower, by CL54's read at each `open`.
+
+| | abf0945c | 6f6c3723 |
+|---|---|---|
+| `keel cp -r` of 3,000 files, up and down | 1.05 and 0.85 s | 1.03 and 0.76 s |
+| `diff -r` of them in a mount | 3.84 s | 3.41 s |
+| and in a snapshot's mount | 1.28 s | 3.12 s |
+| 50 saves that a split project's quota refuses | 22.3 s | 23.2 s |
+| 300 saves from Python | 4.02 s | 3.68 s |

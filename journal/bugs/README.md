@@ -56,9 +56,12 @@ Older ids begin with B, G, I, J or K, which mean nothing. Commit messages name s
 - [OP49](OP49.md): the name of a snapshot that 00a1d654 took is used again after a restore
 - [TR5a](TR5a.md): the proof that a stranger has no right shows her some members
 - [TR9a](TR9a.md): an update that is held up applies after its project is restored under another name
+- [CL26c](CL26c.md): a failed program saves a part, if its handler starts a thread to close the file
 - [CL43](CL43.md): after a dropped save, a mount and S3's uploads in parts saved nothing
 - [CL46](CL46.md): while a split project's first ring is down, a mount of another ring's folder can rename nothing
 - [CL51a](CL51a.md): a failed `COPY` with `PER_THREAD_OUTPUT` saves the file of a thread that had finished
+- [CL55](CL55.md): a failed program saves part of a binary file that an `ExitStack` closes
+- [CL57](CL57.md): a failed task saves a part, if its handler shields or gathers the clean-up
 - [CL60](CL60.md): a sync from Keel conflicts with itself when it replaces hard links of one file
 - [CL63](CL63.md): `rclone --s3-version-at` gives older bytes for the time of an erased version
 - [CO38](CO38.md): small files drive a primary with a very small disk to 0 bytes
@@ -67,9 +70,6 @@ Older ids begin with B, G, I, J or K, which mean nothing. Commit messages name s
 - [FC39](FC39.md): `diff` hides the top folder's permissions, which `publish` then changes
 - [FP13](FP13.md): a failed transaction drops what another thread saved with `open`
 - [FP20](FP20.md): `x/` still deletes or replaces the file `x`
-- [CL26c](CL26c.md): a failed program saves a part, if its handler starts a thread to close the file
-- [CL57](CL57.md): a failed task saves a part, if its handler shields or gathers the clean-up
-- [CL55](CL55.md): a failed program saves part of a binary file that an `ExitStack` closes
 - [FP30](FP30.md): more clean-ups save a part of a failed program's file
 - [FP31](FP31.md): a transaction in an `ExitStack`, and an exit handler's `with`, save after a failure
 - [FP32](FP32.md): a transaction that is retried and saves everything exits with 1, if its pool appends
