@@ -351,7 +351,7 @@ def check_epoch_change(present, epoch_change, has_orders):
         require(first.cluster == present.cluster and (first.range == present.range or takes_back), "an epoch changes its ring's range")
     is_next = first.epoch == present.epoch + 1 or first.era > present.era
     require(first.ring == present.ring and is_next, "a successor is not the next epoch")
-    require(present.ruleset <= first.ruleset <= 2, "a ring goes back to earlier rules, or on to unknown ones")
+    require(present.ruleset <= first.ruleset <= 3, "a ring goes back to earlier rules, or on to unknown ones")
     require(first.ruleset or not first.era, "the first rules have no eras")
     begins_an_era = epoch_change.variant != "Handover" and first.recovered_from is not None and first.ruleset
     require(first.era > present.era if begins_an_era else first.era == present.era, "only a recovery begins an era, and it must")

@@ -1,5 +1,6 @@
 //! Tells the program which commit it is built from, for `keel --version`.
 
+use std::env;
 use std::process::Command;
 
 fn git(arguments: &str) -> Option<String> {
@@ -8,6 +9,12 @@ fn git(arguments: &str) -> Option<String> {
 }
 
 fn main() {
+    // A development build names no commit, since every commit would then compile the program and its tests again.
+    if env::var("PROFILE").as_deref() != Ok("release") {
+        println!("cargo::rustc-env=KEEL_COMMIT=unknown");
+        println!("cargo::rerun-if-changed=build.rs");
+        return;
+    }
     // An unpacked archive has no commit of its own, even if it lies inside another repository.
     let commit = git("log -1 --format=%h --abbrev=8 HEAD")
         .filter(|_| git("ls-files --error-unmatch build.rs").is_some());

@@ -131,8 +131,10 @@ impl Ruleset {
     pub const SECOND: Self = Self(1);
     /// The rules after those, which the same page lists.
     pub const THIRD: Self = Self(2);
+    /// The rules after those, which the same page lists too.
+    pub const FOURTH: Self = Self(3);
     /// The latest rules that this build knows. New rings begin under them.
-    pub const NEWEST: Self = Self::THIRD;
+    pub const NEWEST: Self = Self::FOURTH;
 }
 
 impl RingId {

@@ -30,7 +30,7 @@ use reply::Reply;
 pub use tag::Tag;
 
 /// Changes with any change to these types. Links between different versions are refused.
-pub const VERSION: u16 = 7;
+pub const VERSION: u16 = 8;
 
 /// The version of Keel that this build is. Many releases share one [`VERSION`].
 pub const RELEASE: &str = env!("CARGO_PKG_VERSION");

@@ -15,7 +15,7 @@ fn assert_bytes(message: Message, fields: &str) {
         vec![u8::from_str_radix(byte, 16).unwrap(); times.parse().unwrap()]
     };
     let bytes: Vec<u8> = fields.split_whitespace().flat_map(expand).collect();
-    assert_eq!((VERSION, encode(&message)), (7, bytes.clone()));
+    assert_eq!((VERSION, encode(&message)), (8, bytes.clone()));
     assert_eq!(borsh::from_slice::<Message>(&bytes).unwrap(), message);
 }
 

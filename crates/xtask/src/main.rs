@@ -131,5 +131,5 @@ fn perform(Arguments { built, task }: Arguments) -> anyhow::Result<()> {
 }
 
 fn build_programs() -> anyhow::Result<()> {
-    cargo("build --locked --package keel-cli --package keel-lab --package keel-python", &[])
+    cargo("programs", &[])
 }
