@@ -6,7 +6,7 @@ source "$KEEL_REPO/audit/bugs/recovery.sh" || exit 2
 found $old; enrol una; enrol bo; enrol eve; spares a-2 b-2 c-2
 key() { as $1 whoami --json | jq -r .key; }
 add() { as $1 $(una share p $(key $1) --right write 2>&1 | grep -o 'project accept p [^ `]*') > /dev/null || unsure sharing; }
-una project create p --private > /dev/null || unsure project
+una project create p --private --no-recovery-key > /dev/null || unsure project
 add bo; add eve; sleep 2
 [ $control ] || stop d-1
 una unshare p $(key eve) > /dev/null || unsure unshare

@@ -45,7 +45,7 @@ class Programs(Case):
     settings = ("--keep-versions", 1)
 
     def begin(self) -> None:
-        self.create("programs-private", "--private")
+        self.create("programs-private", "--private", "--no-recovery-key")
         self.di.join(self.ann, self.name)
 
     def play(self, n: int) -> None:

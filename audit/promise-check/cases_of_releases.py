@@ -42,7 +42,7 @@ class Pinned(Case):
 
 class Cited(Case):
     def begin(self) -> None:
-        self.create("cited-private", "--private")
+        self.create("cited-private", "--private", "--no-recovery-key")
         self.cluster = must(self.ann, "whoami")[0]["cluster"]
         self.cited: list[tuple[str, str, Files]] = []
 

@@ -107,7 +107,7 @@ def large_uploads():
     w = cluster(SIX + SIX[:4], SIX[:2])
     ann, bob = users(w, "bergen", "ann", "bob")
     ring = project(ann, "open", bob)
-    project(ann, "secret", bob, flags=["--private"])
+    project(ann, "secret", bob, flags=["--private", "--no-recovery-key"])
     s3, sent = L.Gateway(ann, 9000).s3, {}
 
     def upload(name, how):
@@ -260,7 +260,7 @@ def saw_only():
     """P59, P62: each command has looked, and is held back from the primaries while a colleague saves. Then the leader loses power."""
     w = cluster(secondaries=["bergen", "boston"])
     (ann,), (bob,) = users(w, "bergen", "ann"), users(w, "boston", "bob")
-    project(ann, "p", bob), project(ann, "q", bob), project(ann, "secret", bob, flags=["--private"])
+    project(ann, "p", bob), project(ann, "q", bob), project(ann, "secret", bob, flags=["--private", "--no-recovery-key"])
     keel(None, "admin", "split", "--at", "p/y")
     for name in ("p", "secret"):
         url, local = lambda case, path="": f"keel://{name}/{case}/{path}", lambda case: ann.home / f"{name}-{case}"
@@ -611,7 +611,7 @@ def empty_listings():
     keel(None, "admin", "group", "lab", "--manager", "ann"), ann.insist("group", "add", "lab", cy.key)
     readers = {"new": (ann, bob, cy), "split": (ann, bob, cy), "secret": (ann, bob)}
     for name in readers:
-        ann.insist("project", "create", name, "--home", "bergen", *["--private"] * (name == "secret"))
+        ann.insist("project", "create", name, "--home", "bergen", *["--private", "--no-recovery-key"] * (name == "secret"))
         if fingerprint := ann.insist("share", name, bob.key, "--right", "read")[0].get("fingerprint"):
             bob.insist("project", "accept", name, fingerprint)
         if name != "secret":
@@ -714,7 +714,7 @@ def refused_uploads():
     w = cluster(SIX[:4], [])
     ann, bob, cy = users(w, "bergen", "ann", "former", "reader")
     for name in ("open", "secret"):
-        project(ann, name, bob, cy, flags=["--private"] * (name == "secret"))
+        project(ann, name, bob, cy, flags=["--private", "--no-recovery-key"] * (name == "secret"))
         keel(None, "admin", "split", "--at", f"{name}/m"), keel(bob, "cp", "-", f"keel://{name}/z", content=b"x")
         ann.insist("share", name, cy.key, "--right", "read"), DOCTORED or ann.insist("unshare", name, bob.key)
     cases = [(user, name, size) for user in (bob, cy) for name in ("open", "secret") for size in (10, 3_000_000)]

@@ -59,7 +59,7 @@ def former_member():
     w = cluster(SIX[:4], ["boston"])
     heard, cache = tap(w.servers), w.servers[-1]
     (ann, bob, dee), (cy,) = users(w, "bergen", "ann", "bob", "dee"), users(w, "boston", "cy")
-    project(ann, "secret", dee, flags=["--private"]), project(ann, "open")
+    project(ann, "secret", dee, flags=["--private", "--no-recovery-key"]), project(ann, "open")
     ann.insist("unshare", "secret", dee.key)  # The search needs a generation above 0.
     bob.join(ann, "secret"), cy.join(ann, "secret"), keel(None, "admin", "split", "--at", "secret/m")
     keel(ann, "cp", "-", "keel://open/a", content=marked("public", 100))
@@ -113,7 +113,7 @@ def forged_keyring():
     w = cluster(SIX[:4], [])
     heard = tap(w.servers)
     ann, bob, cy, dee, eve = users(w, "bergen", "ann", "bob", "cy", "dee", "eve")
-    ring, ours = project(ann, "secret", bob, dee, flags=["--private"]), id_of(ann)
+    ring, ours = project(ann, "secret", bob, dee, flags=["--private", "--no-recovery-key"]), id_of(ann)
     ann.insist("share", "secret", cy.key, "--right", "owner"), ann.insist("unshare", "secret", cy.key)
     fingerprint = re.search(r"([0-9a-f]+)-([0-9a-f]{64})", quietly(ann, "project", "show", "secret")[1])
     number, parent = int(fingerprint[1], 16), b"\1" + bytes.fromhex(fingerprint[2])
@@ -313,7 +313,7 @@ def garbled():
     w = cluster(SIX[:5], ["bergen", "boston"])
     ann, eve = users(w, "bergen", "ann", "eve")
     ring, ours, link = project(ann, "p"), id_of(ann), forger.ed25519.Ed25519PrivateKey.generate()
-    project(ann, "secret", flags=["--private"]), project(eve, "own"), project(eve, "hidden", flags=["--private"])
+    project(ann, "secret", flags=["--private", "--no-recovery-key"]), project(eve, "own"), project(eve, "hidden", flags=["--private", "--no-recovery-key"])
     liars, keys = [w.hosts["bergen-p1"], w.hosts["bergen-s1"]], [secret_of(ann), secret_of(eve), key_in(w.admin / "user.key")]
     identities = {public(key): (key, s.id) for s in w.servers for key in [key_in(s.folder / "identity.key")]}
     corpus, counts, hers = {who: collections.defaultdict(list) for who in ("server", "user")}, collections.Counter(), delegation_of(ours, keys[1], link)
@@ -415,7 +415,7 @@ def junk():
     """P40: well signed S3 calls with absurd values, junk for the web site and the metrics' port, and garbled files with a true checksum."""
     w = cluster(SIX[:4], [], wan=0)
     (ann,) = users(w, "bergen", "ann")
-    project(ann, "open"), project(ann, "secret", flags=["--private"])
+    project(ann, "open"), project(ann, "secret", flags=["--private", "--no-recovery-key"])
     gateway, site, calls, counts, slow = L.Gateway(ann, 9000), L.Site(ann, 9003), [], collections.Counter(), []
     s3, env = gateway.s3, gateway.environment
     s3.meta.events.register("before-send.s3", lambda request, **_: calls.append((request.method, request.url, dict(request.headers), request.body if isinstance(request.body, bytes) else b"body")))

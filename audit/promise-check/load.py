@@ -413,7 +413,7 @@ class Load:
         self.guest = User(world, "guest", sites[-1])
         with ThreadPoolExecutor(16) as pool:
             list(pool.map(User.enrol, [*self.users, self.guest]))
-            list(pool.map(lambda p: self.owner.insist("project", "create", p, "--faults", projects[p][0], "--home", projects[p][1], *["--private"] * (p == "secret")), projects))
+            list(pool.map(lambda p: self.owner.insist("project", "create", p, "--faults", projects[p][0], "--home", projects[p][1], *["--private", "--no-recovery-key"] * (p == "secret")), projects))
             list(pool.map(lambda p: [user.join(self.owner, p) for user in self.users], projects))
             own = Gateway(self.owner, 9100)
             self.buckets = [p for p in projects if p != "brief"]

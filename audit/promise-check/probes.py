@@ -62,7 +62,7 @@ def cut_off_site():
     cluster()
     ann, bob = (L.User(w, name, "seattle").enrol() for name in ("ann", "bob"))
     for project in ("open", "secret"):
-        ann.insist("project", "create", project, "--home", "bergen", *["--private"] * (project == "secret"))
+        ann.insist("project", "create", project, "--home", "bergen", *["--private", "--no-recovery-key"] * (project == "secret"))
         bob.join(ann, project)
         for path in "az":
             keel(ann, "cp", "-", f"keel://{project}/{path}", content=b"text")
@@ -197,7 +197,7 @@ def months():
     w.keel(w.admin, "admin", "invite", "late", "--out", out / "scratch/late", "--yes", must=True)
     sent, parts, uploads, DAY = {}, {}, {}, 86400
     for project in ("open", "secret"):
-        ann.insist("project", "create", project, *["--private"] * (project == "secret"))
+        ann.insist("project", "create", project, *["--private", "--no-recovery-key"] * (project == "secret"))
         bob.join(ann, project), cy.join(ann, project)
     s3 = L.Gateway(ann, 9000).s3
     for project in ("open", "secret"):
@@ -448,7 +448,7 @@ def slow_link():
         (folder / str(n)).write_bytes(os.urandom(500_000))
     (big := ann.home / "big").write_bytes(os.urandom(12_000_000))
     for project, mbit_s in (("open", 6), ("secret", 20)):
-        ann.insist("project", "create", project, *["--private"] * (project == "secret"))
+        ann.insist("project", "create", project, *["--private", "--no-recovery-key"] * (project == "secret"))
         keel(ann, "cp", "-", f"keel://{project}/a", content=b"x")
         silent = members(ring_of(ann, f"keel://{project}/a"))[: project == "secret"]
         each(lambda s: s.send(signal.SIGSTOP), silent)
@@ -556,7 +556,7 @@ def hostile_servers():
             project and bob.insist("cp", w.scratch / "cluster.toml", f"keel://{project}/a")
 
     keep("before")
-    ann.insist("project", "create", "trial", "--private")
+    ann.insist("project", "create", "trial", "--private", "--no-recovery-key")
     bob.join(ann, "trial")
     expect("the probe", save(ann, "first") == 0 and learns(bob, "first"), "a member reads")
     keep("shared")

@@ -197,7 +197,7 @@ def mixed_up() -> None:
     """P202, P203: a server is given another's folder, and a user goes on from the backup of her key."""
     w = cluster(SIX[:4], [], wan=0)
     (ann,) = users(w, "bergen", "ann")
-    project(ann, "p", flags=["--private"])
+    project(ann, "p", flags=["--private", "--no-recovery-key"])
     one, other = w.servers[:2]
     each(Server.stop, [one, other])
     if not DOCTORED:

@@ -56,7 +56,7 @@ def paths(project):
 
 @through(Command, Sync, S3, Python, Library)
 def test_private_stays_private(user, project, name):
-    for kind, options in [("plain", []), ("private", ["--private"])]:
+    for kind, options in [("plain", []), ("private", ["--private", "--no-recovery-key"])]:
         command("project", "create", f"{name}-{kind}", *options)
         keel.Keel().project(f"{name}-{kind}").write("d/a", b"1")
     user.copy_folder(f"{name}-plain/d", f"{name}/plain", "a")

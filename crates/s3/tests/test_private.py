@@ -19,7 +19,7 @@ FOUR_SITES = Path(__file__).parents[3] / "lab/four-sites.toml"
 @pytest.fixture
 def private(user, client):
     bucket = Bucket(client, "private-" + secrets.token_hex(6))
-    user.run("keel", "project", "create", bucket.name, "--private")
+    user.run("keel", "project", "create", bucket.name, "--private", "--no-recovery-key")
     return bucket
 
 
@@ -127,7 +127,7 @@ def test_no_server_stores_or_is_sent_the_plain_text_or_a_hash_of_it(user, tmp_pa
     sought = {}
     try:
         watched = User(lab.environment)
-        for seed, (project, flags) in enumerate({"open": [], "secret": ["--private"]}.items()):
+        for seed, (project, flags) in enumerate({"open": [], "secret": ["--private", "--no-recovery-key"]}.items()):
             bodies = [noise(size, 10 * seed + index) for index, size in enumerate([200, 300_000, PART, 900])]
             label, folder = secrets.token_hex(12), tmp_path / project
             folder.mkdir()

@@ -13,7 +13,7 @@ from harness import Bucket, refused
 from tools import read_tree
 
 
-@pytest.fixture(params=[[], ["--private"]], ids=["plain", "private"])
+@pytest.fixture(params=[[], ["--private", "--no-recovery-key"]], ids=["plain", "private"])
 def project(request, user, client):
     project = Bucket(client, "keel-" + secrets.token_hex(6))
     user.run("keel", "project", "create", project.name, *request.param)

@@ -121,7 +121,7 @@ def test_a_long_folder_is_shown_in_pages(cluster, browser, project, tmp_path):
 
 def test_a_private_project_is_shared_by_key_and_works_as_any_other(cluster, browser, project, tmp_path):
     bo = str(cluster.enrol("bo", tmp_path))
-    cluster.keel("project", "create", "trial", "--private")
+    cluster.keel("project", "create", "trial", "--private", "--no-recovery-key")
     content = "".join(f"patient {number}\n" for number in range(200_000))
     (tmp_path / "patients.txt").write_text(content)
     browser.press("Projects")

@@ -11,7 +11,7 @@ use crate::projects::Shell;
 async fn a_folder_has_no_certificate_and_an_old_one_says_what_it_leaves_out() {
     let cluster = Cluster::start();
     let (shell, user) = (Shell::new(&cluster), cluster.profile().connect().unwrap());
-    shell.script("keel project create trial --private; mkdir results; : > empty");
+    shell.script("keel project create trial --private --no-recovery-key; mkdir results; : > empty");
     for name in ["demo", "trial"] {
         shell
             .script(&format!("keel cp empty keel://{name}/results/a; keel cp empty keel://{name}/implied/a"));

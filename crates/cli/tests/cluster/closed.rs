@@ -121,7 +121,7 @@ fn a_private_project_comes_back_with_its_keys_and_a_new_name_must_be_accepted() 
     assert_eq!(member.run("cat --version 1 keel://trial/z"), "late");
 
     close(&owner, &["trial"]);
-    owner.script("keel project forget trial; keel project create trial --private");
+    owner.script("keel project forget trial; keel project create trial --private --no-recovery-key");
     assert!(owner.run("project restore trial --as old").contains("keel project accept old"));
     owner.run("restore -r keel://old");
     member.fails("cp /etc/passwd keel://trial/", 7, "trial");
@@ -145,7 +145,7 @@ fn a_restoration_accepts_no_later_name_of_a_private_project_on_the_catalogs_word
     let cluster = Cluster::start();
     let (owner, laptop) = (Shell::new(&cluster), Shell::elsewhere(&cluster));
     owner.script(
-        "keel project create trial --private; printf 1 | keel cp - keel://trial/a; keel rm keel://trial/a",
+        "keel project create trial --private --no-recovery-key; printf 1 | keel cp - keel://trial/a; keel rm keel://trial/a",
     );
     for (old, new) in [("trial", "second"), ("second", "third")] {
         close(&owner, &[old]);

@@ -121,7 +121,7 @@ fn a_move_between_private_projects_that_was_cut_short_is_simply_run_again() {
     let cluster = Cluster::start();
     let shell = Shell::new(&cluster);
     shell.script(
-        "for name in one two; do keel project create --private $name; echo same | keel cp - keel://$name/d/a; done
+        "for name in one two; do keel project create --private --no-recovery-key $name; echo same | keel cp - keel://$name/d/a; done
          keel mv -r keel://one/d keel://two/d; echo else | keel cp - keel://one/d/a",
     );
     shell.fails("mv -r keel://one/d keel://two/d", 2, "--yes");
@@ -133,7 +133,7 @@ fn nothing_leaves_a_private_project_for_a_plain_one_without_a_yes() {
     let cluster = Cluster::start();
     let shell = Shell::new(&cluster);
     shell.script(
-        "keel project create --private trial; keel project create --private other
+        "keel project create --private --no-recovery-key trial; keel project create --private --no-recovery-key other
          printf secret | keel cp - keel://trial/d/a",
     );
     for line in [

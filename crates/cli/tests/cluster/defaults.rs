@@ -22,12 +22,17 @@ fn a_cluster_can_make_new_projects_private() {
         shell.run("admin private-by-default on --yes");
     }
 
-    assert!(shell.run("project create typed").contains("only those you share it with"));
+    shell.fails("project create typed", 2, "--recovery-key FILE");
+    assert!(
+        shell
+            .run("project create typed --recovery-key typed.recovery")
+            .contains("only those you share it with")
+    );
     assert!(shell.run("project create open --plain").contains("not private"));
     assert!(shell.run("project create before").contains("not private"));
     let (status, why) = gateway.ask("PUT /bucket", &[], "");
     assert!(status == 403 && why.contains("--recovery-key"), "{why}");
-    assert!(shell.run("project create bucket").contains("only those you share it with"));
+    assert!(shell.run("project create bucket --no-recovery-key").contains("only those you share it with"));
     assert_eq!(gateway.status("PUT /bucket", &[], ""), 409);
     assert_eq!(gateway.status("PUT /bucket/a", &[], "a patient's name"), 200);
     assert_eq!(shell.run("cat keel://bucket/a"), "a patient's name");
@@ -42,6 +47,17 @@ fn a_cluster_can_make_new_projects_private() {
     {
         assert_eq!(shell.json(&format!("project show {name}"), "private"), [is_private], "{name}");
     }
+}
+
+#[test]
+fn a_private_project_is_created_only_once_its_creator_has_decided_on_a_recovery_key() {
+    let cluster = Cluster::start();
+    let shell = Shell::new(&cluster);
+    shell.fails("project create trial --private", 2, "--no-recovery-key");
+    shell.fails("project create trial --recovery-key key --no-recovery-key", 2, "cannot be used with");
+    shell.fails("project create trial --plain --no-recovery-key", 2, "cannot be used with");
+    assert_eq!(shell.json("project ls", "name"), ["demo"]);
+    assert!(shell.run("project create trial --private --no-recovery-key").contains("It has no recovery key"));
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -80,7 +96,7 @@ fn s3_deletes_no_project_that_it_did_not_create() {
 fn no_gateway_serves_in_the_clear_or_decrypts_for_anyone_unasked() {
     let cluster = Cluster::start();
     let shell = Shell::new(&cluster);
-    shell.run("project create --private trial");
+    shell.run("project create --private --no-recovery-key trial");
     for (command, advice) in [
         ("web --listen 0.0.0.0:0", "tls-cert"),
         ("s3 --listen 0.0.0.0:0", "tls-cert"),

@@ -254,5 +254,5 @@ fn a_plain_project_keeps_exactly_the_versions_that_the_model_keeps() {
 
 #[test]
 fn a_private_project_keeps_exactly_the_versions_that_the_model_keeps() {
-    run("private", "--private");
+    run("private", "--private --no-recovery-key");
 }

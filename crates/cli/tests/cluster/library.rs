@@ -343,7 +343,9 @@ async fn no_way_of_naming_a_project_saves_into_a_strangers_project_of_the_same_n
 async fn a_copy_leaves_a_private_project_only_with_consent() {
     let cluster = Cluster::start();
     let shell = Shell::new(&cluster);
-    shell.script("keel project create trial --private; echo secret | keel cp - keel://trial/a");
+    shell.script(
+        "keel project create trial --private --no-recovery-key; echo secret | keel cp - keel://trial/a",
+    );
     let keel = keel_with(&shell, |_| ()).await;
     let (plain, private) = (keel.project("demo").await.unwrap(), keel.project("trial").await.unwrap());
     let source = private.open("a").await.unwrap();

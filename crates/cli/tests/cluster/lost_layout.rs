@@ -271,7 +271,9 @@ fn a_recovery_repeats_the_profiles_revocations_and_its_order_for_private_project
     assert!(succeeds(&mut cluster.admin(&["users"])).contains("revoked"));
     succeeds(&mut cluster.order(&["invite", "ada"]));
     succeeds(&mut cluster.keel("ada", &["login", "ada.invite"]));
-    assert!(succeeds(&mut cluster.keel("ada", &["project", "create", "p"])).contains("It is private"));
+    let refused = cluster.keel("ada", &["project", "create", "p"]).output().unwrap();
+    assert_eq!(refused.status.code(), Some(2));
+    assert!(String::from_utf8_lossy(&refused.stderr).contains("new projects are private in this cluster"));
 
     let off = ["admin", "--yes", "--key", "ann/user.key", "private-by-default", "off"];
     succeeds(&mut cluster.keel("bo", &off));

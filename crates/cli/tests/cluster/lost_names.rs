@@ -160,7 +160,7 @@ fn w16_a_removal_that_a_ring_has_lost_is_finished_and_erases_no_save() {
         assert_eq!(scene.run("ada", &format!("cat --version 1 keel://old-{name}/a")), "precious");
     }
     // No ring confirms the old project's name, so it may be made private, and by anyone.
-    scene.run("ada", "project create theirs --private");
+    scene.run("ada", "project create theirs --private --no-recovery-key");
     scene.run("una", "project rm --erase-history empty");
 }
 
@@ -549,7 +549,7 @@ fn n9_the_address_of_a_snapshot_whose_project_is_lost_means_no_other_files() {
 #[test]
 fn a_private_save_goes_on_after_a_loss_and_hides_nothing() {
     let mut scene = Scene::new();
-    scene.run("ada", "project create reef --private");
+    scene.run("ada", "project create reef --private --no-recovery-key");
     fs::set_permissions(scene.0.path("precious"), fs::Permissions::from_mode(0o600)).unwrap();
     scene.run("ada", "cp precious keel://reef/old");
     scene.run("ada", "project create plain");

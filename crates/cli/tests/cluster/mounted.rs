@@ -33,7 +33,7 @@ fn a_mount_and_a_copy_agree_on_bytes_modes_times_links_and_folders() {
         mkdir -p in/bin in/empty; printf '#!/bin/sh\necho ran\n' > in/bin/run; chmod 750 in/bin/run in/bin; ln -s bin/run in/link
         head -c 3000000 /dev/urandom > 'in/é large'; : > in/nothing; touch -d 1960-01-01T00:00:00.25 in/nothing
         show() { (cd $1; find . -printf '%p %y %m %T@ %l\n' | sort; find . -type f -exec md5sum {} + | sort); }
-        keel project create vault --private
+        keel project create vault --private --no-recovery-key
         for at in keel://demo keel://vault; do
           keel cp -r in $at/copied; keel mount -b --read-only $at/copied ro
           diff <(show in) <(show ro); test $(ro/link) = ran; exits 1 Read-only touch ro/new; keel unmount ro
@@ -59,7 +59,7 @@ fn unmounting_ends_though_a_container_has_a_copy_of_the_mount() {
 #[test]
 fn a_large_file_is_changed_in_place_and_fsync_saves_it() {
     run(r#"
-        head -c 14000000 /dev/urandom > first; keel project create vault --private
+        head -c 14000000 /dev/urandom > first; keel project create vault --private --no-recovery-key
         cat > edit.py <<'END'
 import mmap, os, sys
 with open(sys.argv[1], "r+b", buffering=0) as file:
@@ -114,7 +114,7 @@ fn ordinary_programs_work_in_a_project_of_two_rings() {
 #[test]
 fn pending_files_are_copied_out_after_their_project_is_removed() {
     run(r#"
-        keel project create vault --private; echo old | keel cp - keel://vault/log; keel project set vault --quota 1B
+        keel project create vault --private --no-recovery-key; echo old | keel cp - keel://vault/log; keel project set vault --quota 1B
         export KEEL_JOURNALS=$PWD/journals; head -c 300000 /dev/urandom > new; start keel://vault m
         mkdir m/d; cat new > m/d/new; echo more >> m/log; exits 2 'no stopped mount' keel pending --copy-to out
         kill -9 $pid; wait $pid || true; keel rm -r --yes keel://vault; keel project rm --erase-history --yes vault
@@ -231,7 +231,7 @@ fn the_kernel_keeps_nothing_older_than_the_users_own_save() {
 #[test]
 fn sqlite_at_another_site_leaves_a_running_transaction_alone() {
     run(r#"
-        keel project create vault --private
+        keel project create vault --private --no-recovery-key
         cat > check.py <<'END'
 import os, sqlite3, sys, time
 def count(path):
@@ -281,7 +281,7 @@ fn several_writers_wait_for_room_in_a_small_journal() {
 #[test]
 fn a_line_that_is_appended_to_a_large_log_counts_only_its_new_chunks() {
     run(r#"
-        keel project create vault --private; head -c 9000000 /dev/urandom > start
+        keel project create vault --private --no-recovery-key; head -c 9000000 /dev/urandom > start
         for project in demo vault; do
           keel project set $project --quota 26MB; cp start log; keel cp log keel://$project/log; keel mount -b keel://$project m
           for line in 1 2 3 4; do echo $line >> log; echo $line >> m/log; sync m/log; done
@@ -330,7 +330,7 @@ fn a_saved_folder_whose_move_does_not_fit_in_the_quota_keeps_its_name() {
 #[test]
 fn a_mount_of_an_earlier_time_reads_below_folders_whose_markers_have_expired() {
     run(r#"
-        keel project create vault --private
+        keel project create vault --private --no-recovery-key
         for project in demo vault; do
           keel project set $project --keep-versions 0 --yes; keel mount -b keel://$project m
           mkdir -p m/0/e; echo old > m/0/e/f; sync m; sleep 2; then=$(date -u +%FT%TZ); sleep 2
@@ -419,7 +419,7 @@ fn a_read_only_mounts_shared_lock_on_an_empty_file_keeps_a_writer_out() {
 #[test]
 fn shared_locks_on_an_empty_file_let_each_other_in() {
     run(r#"
-        keel project create vault --private; : | keel cp - keel://vault/lock
+        keel project create vault --private --no-recovery-key; : | keel cp - keel://vault/lock
         keel mount -b --read-only keel://vault ro; keel mount -b keel://vault m; keel mount -b keel://vault other
         exits 9 failed flock -s ro/lock flock -sn m/lock flock --verbose -n -E 9 other/lock true
         exits 9 failed flock other/lock flock --verbose -sn -E 9 ro/lock true
@@ -446,7 +446,7 @@ fn a_read_only_mounts_exclusive_lock_keeps_other_sites_out_or_fails() {
 #[test]
 fn a_lock_is_no_part_of_a_citation_or_a_download_and_no_publication_ends_it() {
     run(r#"
-        mkdir paper; echo 1 > paper/a; keel project create lab; keel project create vault --private
+        mkdir paper; echo 1 > paper/a; keel project create lab; keel project create vault --private --no-recovery-key
         for at in keel://lab keel://vault; do
           keel publish paper $at; start $at m; exec 3< m/a; flock 3; kill -9 $pid; wait $pid || true; exec 3<&-
           keel snapshot create $at s; keel certificate export $at@s/ cert; keel certificate check cert --local paper

@@ -455,7 +455,7 @@ async fn an_unshare_that_is_killed_takes_the_owners_recovery_key_out_of_every_ri
     shell.script(
         r#"eve() { KEEL_HOME=$PWD/eve keel "$@"; }
         keel admin invite eve --yes; eve login eve.invite
-        keel project create trial --private; keel admin split --at trial/m --yes
+        keel project create trial --private --no-recovery-key; keel admin split --at trial/m --yes
         eve $(keel share trial $(eve whoami --json | sed 's/.*"key":"\([0-9a-f]*\)".*/\1/') --right owner | grep -o 'project accept .*')
         eve project recovery-key trial eve.recovery"#,
     );

@@ -70,7 +70,7 @@ fn no_listing_is_mixed_while_publishers_race_or_are_killed() {
 #[tokio::test(flavor = "multi_thread")]
 async fn a_publication_survives_a_crash_and_of_two_only_one_wins() {
     let mut cluster = Cluster::start();
-    Shell::new(&cluster).run("project create secret --private");
+    Shell::new(&cluster).run("project create secret --private --no-recovery-key");
     let (user, large) = (cluster.profile().connect().unwrap(), "large ".repeat(400_000));
     let project = user.project("secret", Recency::Fresh).await.unwrap().id;
     let mut publications = Vec::new();
@@ -157,7 +157,7 @@ fn a_publication_removes_a_file_from_a_private_project() {
     let cluster = Cluster::start();
     let shell = Shell::new(&cluster);
     shell.script(
-        "keel project create secret --private; mkdir d; echo 1 > d/a; echo 2 > d/b
+        "keel project create secret --private --no-recovery-key; mkdir d; echo 1 > d/a; echo 2 > d/b
          keel publish d keel://secret/d --yes; rm d/b; keel publish d keel://secret/d --yes",
     );
     assert_eq!(shell.run("ls keel://secret/d/"), "d/a\n");

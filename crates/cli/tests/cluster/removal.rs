@@ -245,7 +245,7 @@ async fn once_a_project_is_made_anew_as_private_no_save_is_meant_for_the_old_one
     other.run("ls keel://trial");
     let running = other.profile.connect().unwrap().with_patience(PATIENCE);
     assert!(!running.project("trial", Recency::Fresh).await.unwrap().id.is_private());
-    shell.script("keel project rm trial; keel project create trial --private");
+    shell.script("keel project rm trial; keel project create trial --private --no-recovery-key");
     assert!(running.project("trial", Recency::Fresh).await.unwrap().id.is_private());
     other.script("echo secret | keel --max-stale 1h cp - keel://trial/a");
 }
@@ -257,7 +257,7 @@ async fn a_save_that_is_under_way_sends_no_more_to_a_project_that_is_made_anew_a
     shell.run("project create trial");
     let running = other.profile.connect().unwrap().with_patience(PATIENCE);
     let key = Key::new(running.project("trial", Recency::Fresh).await.unwrap().id, "a");
-    shell.script("keel project rm trial; keel project create trial --private");
+    shell.script("keel project rm trial; keel project create trial --private --no-recovery-key");
     for size in [6, 4 << 20] {
         let staged = running.stage(&key, &vec![7; size][..]).await;
         let error = staged.err().map(|error| error.to_string()).unwrap_or_default();

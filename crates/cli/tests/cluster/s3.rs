@@ -906,7 +906,7 @@ fn the_certificate_of_a_file_that_was_joined_from_parts_matches_its_bytes() {
 
 #[test]
 fn the_certificate_of_a_private_file_that_was_joined_from_parts_matches_its_bytes() {
-    check_the_certificate_of_a_joined_file("secret", "--private");
+    check_the_certificate_of_a_joined_file("secret", "--private --no-recovery-key");
 }
 
 fn check_the_certificate_of_a_joined_file(project: &str, options: &str) {
@@ -944,7 +944,7 @@ fn a_name_close_to_a_private_projects_is_not_created() {
     let cluster = Cluster::start();
     let shell = Shell::new(&cluster);
     let gateway = Gateway::start(&shell, "");
-    shell.run("project create --private trial");
+    shell.run("project create --private --no-recovery-key trial");
     assert_eq!(["PUT /trail", "PUT /dome"].map(|line| gateway.status(line, &[], "")), [403, 200]);
 }
 
@@ -1159,7 +1159,8 @@ fn a_gateway_follows_a_bucket_that_its_user_has_made_anew() {
         let deleted = as_an_sdk("POST /reef?delete=", "<Delete><Object><Key>b</Key></Object></Delete>");
         assert!(deleted.as_ref().is_some_and(|reply| reply.1.contains("<Deleted>")), "{deleted:?}");
     }
-    shell.script("keel project rm --erase-history reef; keel project create reef --private");
+    shell
+        .script("keel project rm --erase-history reef; keel project create reef --private --no-recovery-key");
     assert_eq!(gateway.status("PUT /reef/a", &[], "secret"), 200);
 }
 
@@ -1172,7 +1173,7 @@ fn a_gateway_finds_a_project_that_its_profile_has_made_anew_as_private() {
     let gateway = Gateway::start(&shell, "--max-stale 1h");
     assert_eq!(gateway.status("HEAD /reef", &[], ""), 200);
     shell
-        .script("keel project rm reef; keel project create reef --private; echo a | keel cp - keel://reef/a");
+        .script("keel project rm reef; keel project create reef --private --no-recovery-key; echo a | keel cp - keel://reef/a");
     assert_eq!(gateway.ask("GET /reef/a", &[], ""), (200, "a\n".into()));
 }
 

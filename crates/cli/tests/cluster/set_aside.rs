@@ -84,7 +84,7 @@ fn the_author_decrypts_a_private_file_that_was_set_aside_with_its_labels() {
     spares.iter().for_each(|name| cluster.install(name));
     // The survivor must sign the project and its key.
     cluster.stop("c-1", Signal::KILL);
-    succeeds(&mut cluster.keel("una", &["project", "create", "p", "--private"]));
+    succeeds(&mut cluster.keel("una", &["project", "create", "p", "--private", "--no-recovery-key"]));
     cluster.start("c-1");
     cluster.await_all_well();
 
@@ -132,7 +132,7 @@ fn a_dropped_private_project_opens_with_its_authors_key_alone_and_can_be_created
 
     cluster.stop("d-1", Signal::KILL);
     fs::write(cluster.path("f"), "thesis").unwrap();
-    succeeds(&mut cluster.keel("una", &["project", "create", "p", "--private"]));
+    succeeds(&mut cluster.keel("una", &["project", "create", "p", "--private", "--no-recovery-key"]));
     succeeds(&mut cluster.keel("una", &["cp", "f", "keel://p/f"]));
     LOST.iter().for_each(|name| _ = cluster.stop(name, Signal::KILL));
     cluster.start("d-1");
@@ -151,7 +151,7 @@ fn a_dropped_private_project_opens_with_its_authors_key_alone_and_can_be_created
         })
     });
 
-    succeeds(&mut cluster.keel("una", &["project", "create", "p", "--private"]));
+    succeeds(&mut cluster.keel("una", &["project", "create", "p", "--private", "--no-recovery-key"]));
     succeeds(&mut cluster.keel("una", &["cp", "f", "keel://p/f"]));
     assert_eq!(succeeds(&mut cluster.keel("laptop", &["cat", "keel://p/f"])), "thesis");
 }

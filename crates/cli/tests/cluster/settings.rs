@@ -372,7 +372,7 @@ async fn w14_saves_during_recounts_fill_a_quota_exactly() {
 fn w20_a_growing_file_fits_in_a_quota_that_two_copies_would_not() {
     let cluster = Cluster::start();
     let shell = Shell::new(&cluster);
-    for (name, option) in [("reef", ""), ("vault", "--private")] {
+    for (name, option) in [("reef", ""), ("vault", "--private --no-recovery-key")] {
         shell.script(&format!(
             "keel project create {name} {option}; keel project set {name} --quota 35MB
              head -c 20000000 /dev/urandom > log; head -c 20000000 /dev/urandom > other

@@ -78,7 +78,7 @@ fn a_snapshot_outlives_its_history_splits_a_crash_and_a_move() {
     let at = cluster.folder().display().to_string();
     let script = |cluster: &Cluster, text: &str| Shell::new(cluster).script(&format!("cd {at}; {text}"));
     script(&cluster, &format!(
-        "{TWO_RELEASES}; keel project create secret --private
+        "{TWO_RELEASES}; keel project create secret --private --no-recovery-key
         for p in demo secret; do
             keel project set $p --keep-versions 0 --yes; keel cp -r old keel://$p/d; keel snapshot create keel://$p v1
             keel admin split --at $p/d/m --yes; keel sync --delete --force --discard new keel://$p/d
@@ -193,7 +193,7 @@ async fn a_citation_depends_only_on_names_and_bytes_and_checks_a_folder_with_no_
     let cluster = Cluster::start();
     let (shell, reader) = (Shell::new(&cluster), Shell::stranger(&cluster));
     shell.script(&format!(
-        "{TWO_RELEASES}; keel project create secret --private; keel cp -r old keel://demo/d; touch old/a; chmod 600 old/z
+        "{TWO_RELEASES}; keel project create secret --private --no-recovery-key; keel cp -r old keel://demo/d; touch old/a; chmod 600 old/z
         keel cp -r old/ keel://secret; keel admin split --at demo/d/m --yes; keel share demo {}
         for p in demo secret; do keel snapshot create $p v1; keel project set $p --keep-versions 0 --yes; keel rm -r --yes keel://$p; done",
         reader.profile.key().public()

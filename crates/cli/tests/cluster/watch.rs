@@ -69,7 +69,9 @@ fn a_watcher_misses_nothing_across_a_split_a_crash_of_every_server_and_its_own_k
 fn a_private_project_is_watched_only_by_its_members() {
     let cluster = Cluster::start();
     let (owner, stranger) = (Shell::new(&cluster), Shell::stranger(&cluster));
-    owner.script("keel project create --private vault; printf secret | keel cp - keel://vault/a");
+    owner.script(
+        "keel project create --private --no-recovery-key vault; printf secret | keel cp - keel://vault/a",
+    );
     assert!(owner.run("watch keel://vault --since start --once --json").contains(r#""size":6,"#));
     stranger.fails("watch keel://vault --once", 6, "");
     owner.fails("watch keel://vault --once --since 00ff", 2, "the cursor is mistyped");

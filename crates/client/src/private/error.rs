@@ -11,9 +11,7 @@ pub enum PrivacyError {
     NoKey,
     #[error("the key that was shared with you is not this project's; ask an owner to run `keel share` again")]
     WrongKey,
-    #[error(
-        "this private project has no key yet; its creator must run `keel project create --private` again"
-    )]
+    #[error("this private project has no key yet; its creator must run the same `keel project create` again")]
     NoKeyring,
     #[error(
         "this version does not decrypt with the project's keys, so none of their holders wrote it as it is"

@@ -173,7 +173,7 @@ fn new_project(account: &Account) -> Markup {
             p #name-rule.faint { "Small letters, digits, dots, dashes and underscores." }
             p.faint {
                 "Unless the list then marks it Private, the operator of any server can read it, and so can its members. "
-                code { "keel project create --private" } " makes a private one."
+                code { "keel project create NAME --private --recovery-key FILE" } " makes a private one."
             }
             label for="home" { "Home, where saves are quickest" }
             select #home name="home" {

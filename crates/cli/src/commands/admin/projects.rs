@@ -36,11 +36,11 @@ pub struct SetQuota {
     size: Limit,
 }
 
-/// Make new projects private unless their creator gives --plain, whether `keel`, an S3 tool or the web site creates them.
+/// Make new projects private unless their creator gives --plain. S3 tools and the web site then create none.
 #[derive(clap::Args)]
 #[command(
     after_help = "Existing projects stay as they are. A private project cannot be shared with a group, and is lost \
-if all its members lose their keys, unless an owner has run `keel project recovery-key`.
+if all its members lose their keys. So `keel project create` then needs --recovery-key FILE, --no-recovery-key or --plain.
 
 Example:
   keel admin private-by-default on"

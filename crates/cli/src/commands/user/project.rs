@@ -77,15 +77,38 @@ pub struct Create {
     #[arg(short, long, value_name = "F")]
     faults: Option<u8>,
     /// Encrypt its files, so that no server can read them. If its members lose their keys, nobody can.
-    /// The administrators can make this the default.
+    /// It needs --recovery-key or --no-recovery-key. The administrators can make this the default.
     #[arg(long)]
     private: bool,
     /// Do not encrypt its files, even if that is the cluster's default. The operator of any server can then read them.
-    #[arg(long, conflicts_with_all = ["private", "recovery_key"])]
+    #[arg(long, conflicts_with_all = ["private", "recovery_key", "no_recovery_key"])]
     plain: bool,
     /// Make it private, and write a key to this file that gets it back even if every member's key is lost.
     #[arg(long, value_name = "FILE")]
     recovery_key: Option<PathBuf>,
+    /// Make it private, and accept that its files are lost for good if every member's key is.
+    #[arg(long, conflicts_with = "recovery_key")]
+    no_recovery_key: bool,
+}
+
+impl Create {
+    /// Whether the project is private. Its creator must then have said whether it gets a recovery key.
+    async fn is_private(&self, user_ctx: &UserCtx) -> Result<bool> {
+        if self.recovery_key.is_some() || self.no_recovery_key {
+            return Ok(true);
+        }
+        let choice = "Its files are lost for good with its members' keys, unless it has a recovery key. Add \
+                      `--recovery-key FILE` to make one, or `--no-recovery-key`";
+        if self.private {
+            return usage(format!("nothing was created: the project would be private. {choice}"));
+        }
+        if !self.plain && user_ctx.user.is_private_by_default(&self.name).await? {
+            return usage(format!(
+                "nothing was created: new projects are private in this cluster, unless you add `--plain`. {choice}"
+            ));
+        }
+        Ok(false)
+    }
 }
 
 pub async fn run(user_ctx: &UserCtx, command: &Command) -> Result<()> {
@@ -106,10 +129,8 @@ pub async fn run(user_ctx: &UserCtx, command: &Command) -> Result<()> {
     }
 }
 
-async fn create(
-    user_ctx: &UserCtx,
-    Create { name, home, faults, private, plain, recovery_key }: &Create,
-) -> Result<()> {
+async fn create(user_ctx: &UserCtx, args: &Create) -> Result<()> {
+    let Create { name, home, faults, recovery_key, .. } = args;
     recovery_key.as_deref().map_or(Ok(()), private::require_unused)?;
     let client = user_ctx.user.client();
     // The site may have joined since this profile last read the layout.
@@ -119,8 +140,7 @@ async fn create(
     let directory = client.directory();
     let home = home.as_ref().map_or(Ok(client.site()), |name| site_named(&directory, name))?;
     let faults = faults.unwrap_or(directory.usual_faults(home));
-    let private =
-        *private || recovery_key.is_some() || !plain && user_ctx.user.is_private_by_default(name).await?;
+    let private = args.is_private(user_ctx).await?;
     let project = match user_ctx
         .user
         .create_project_once(name, home, faults, private, None, keel_proof::Condition::Absent)
@@ -141,7 +161,7 @@ async fn create(
         );
     } else {
         text += "\nIt is not private: besides those you share it with, the operator of any of the cluster's servers can read \
-                 it. For secrets, create a project with --private.";
+                 it. For secrets, create a project with `--private --recovery-key FILE`.";
     }
     user_ctx.show([Line { text, ..line(user_ctx, &project, "you") }])
 }

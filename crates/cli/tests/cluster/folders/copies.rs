@@ -212,7 +212,7 @@ fn a_restore_goes_on_after_it_has_pushed_out_the_versions_that_it_brought_back()
 #[test]
 fn a_restore_knows_what_it_has_brought_back_under_a_new_key() {
     Shell::new(&Cluster::start()).script(
-        "keel project create trial --private; keel project set trial --keep-versions 1 --yes
+        "keel project create trial --private --no-recovery-key; keel project set trial --keep-versions 1 --yes
          mkdir d; echo good > d/small; seq 400000 > d/large; keel cp d/small d/large keel://trial/d/
          sleep 4; date -u +%FT%T.%6NZ > then; sleep 4; for name in small large junk; do echo bad | keel cp - keel://trial/d/$name; done
          vandal=$(keel admin keygen vandal.key); keel share trial $vandal --right write; keel unshare trial $vandal

@@ -50,7 +50,7 @@ async fn a_certificate_matches_a_file_however_it_was_cut_and_under_whichever_key
     let cluster = Cluster::start();
     let shell = Shell::new(&cluster);
     shell.script(
-        "seq 500000 > a; seq 2 500001 > b; keel project create trial --private; keel cp a b keel://demo/; keel cp a keel://trial/
+        "seq 500000 > a; seq 2 500001 > b; keel project create trial --private --no-recovery-key; keel cp a b keel://demo/; keel cp a keel://trial/
          other=$(keel admin keygen other.key); keel share trial $other; keel unshare trial $other; keel cp b keel://trial/
          (tail -c +8 a; head -c 2500000 b) > joined; sed s/499999/499990/ joined > changed; cat joined b > longer",
     );

@@ -59,7 +59,7 @@ fn anothers_link_stays_anothers_when_it_is_moved_restored_or_copied_through_s3()
     let cluster = Cluster::start();
     let (user, other) = two_writers(&cluster);
     let gateway = Gateway::start(&user, "");
-    user.run("project create --private vault");
+    user.run("project create --private --no-recovery-key vault");
     let shared = user.run(&format!("share vault {} --right write", other.profile.key().public()));
     other.run(shared.lines().find_map(|line| line.trim().strip_prefix("keel ")).unwrap());
     other.script("mkdir s; ln -s /etc s/theirs; ln -s own s/in");

@@ -27,7 +27,7 @@ fn a_copy_takes_no_lagging_servers_word_that_its_destination_is_no_folder() {
 fn a_private_project_is_shown_without_a_quorum_if_the_user_allows_that() {
     let cluster = Cluster::start();
     let shell = Shell::new(&cluster);
-    shell.script("keel project create trial --private; keel project show trial");
+    shell.script("keel project create trial --private --no-recovery-key; keel project show trial");
     end_the_quorum(&cluster, "trial");
     for option in ["--max-stale 1h", "--newest"] {
         assert!(shell.run(&format!("project show trial --timeout 60 {option}")).contains("1 hold its key"));

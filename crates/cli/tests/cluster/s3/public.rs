@@ -203,7 +203,7 @@ fn a_listings_place_does_not_show_the_name_at_which_its_ring_ends() {
 fn a_private_projects_folder_is_served_decrypted_and_no_answer_has_a_version_id() {
     let cluster = Cluster::start();
     let shell = Shell::new(&cluster);
-    shell.run("project create --private reef");
+    shell.run("project create --private --no-recovery-key reef");
     let enabled = "<VersioningConfiguration><Status>Enabled</Status></VersioningConfiguration>";
     assert_eq!(Gateway::start(&shell, "").status("PUT /reef?versioning=", &[], enabled), 200);
     shell.script("seq 500000 > n; keel cp n 'keel://reef/open/<b>'; keel cp n keel://reef/opener");

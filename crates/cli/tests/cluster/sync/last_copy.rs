@@ -174,7 +174,7 @@ fn nothing_in_keel_is_replaced_or_deleted_unless_the_project_keeps_it_for_a_week
 fn a_local_file_is_kept_unless_keel_proves_that_it_has_its_bytes() {
     let cluster = Cluster::start();
     let shell = Shell::new(&cluster);
-    shell.run("project create --private trial");
+    shell.run("project create --private --no-recovery-key trial");
     for project in ["demo", "trial"] {
         let at = format!("keel://{project}/d");
         shell.script(&format!(

@@ -126,7 +126,7 @@ fn a_sync_changes_no_other_name_of_a_file() {
 #[test]
 fn the_same_bytes_under_a_new_key_are_no_conflict() {
     Shell::new(&Cluster::start()).script(
-        "keel project create trial --private; mkdir d; echo one | tee d/a > d/b; keel sync d keel://trial/d
+        "keel project create trial --private --no-recovery-key; mkdir d; echo one | tee d/a > d/b; keel sync d keel://trial/d
          keel unshare trial $(keel admin keygen someone.key); keel cp d/a d/b keel://trial/d/
          echo two > d/a; rm d/b; keel sync --delete d keel://trial/d; test -z \"$(keel diff d keel://trial/d)\"",
     );

@@ -128,7 +128,7 @@ fn no_server_is_sent_a_digest_of_a_private_file_that_looks_like_a_key() {
     let shell = Shell::new(&cluster);
     let hashes = [0u8, 1, 2, 3].map(|nth| Hash::of("patient", &nth));
     hashes.iter().enumerate().for_each(|(nth, hash)| shell.write(&format!("ids/{nth}"), hash.to_string()));
-    shell.script("keel project create trial --private; keel sync ids keel://trial/ids");
+    shell.script("keel project create trial --private --no-recovery-key; keel sync ids keel://trial/ids");
     let pid = |name| pid_in(&cluster.server(name)).as_raw_nonzero().to_string();
     let directory = shell.profile.directory();
     let pids = Vec::from_iter(directory.servers.values().map(|server| pid(&server.name))).join(" ");

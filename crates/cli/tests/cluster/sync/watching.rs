@@ -304,7 +304,7 @@ fn an_excluded_file_is_no_lag() {
 fn a_rotated_log_goes_through_two_private_projects() {
     let cluster = Cluster::start();
     let shell = Shell::new(&cluster);
-    shell.script("keel project create --private one; keel project create --private two");
+    shell.script("keel project create --private --no-recovery-key one; keel project create --private --no-recovery-key two");
     shell.write("a/log", noise(1, 3));
     let watches = [
         watch(&shell, "up", "--every 0.2 --delete a keel://one/d"),
