@@ -241,7 +241,7 @@ impl Error {
             | Self::StillFrozen(_)
             | Self::RoomElsewhere(_)
             | Self::Recounting
-            | Self::Refused(Refusal::Frozen | Refusal::Provisional | Refusal::Shedding)
+            | Self::Refused(Refusal::Frozen | Refusal::Provisional | Refusal::Shedding | Refusal::Early)
             | Self::NotSent
             | Self::Stalled(_)
             | Self::NameUnconfirmed(_)

@@ -245,8 +245,12 @@ impl Execution {
     pub(crate) fn operate(&mut self, id: RequestId, request: &Request) -> Step<Outcome> {
         self.request = Some(id);
         require(!self.rules.postpones(&request.op), Refusal::Provisional)?;
+        if let Op::After(after) = &request.op {
+            // Rule X6.
+            require(self.state.outcome(&after.earlier)?.is_some_and(Outcome::is_applied), Refusal::Early)?;
+        }
         match request.op.plain() {
-            Op::Extending(_) => return Err(Refusal::Invalid.into()),
+            Op::Extending(_) | Op::After(_) => return Err(Refusal::Invalid.into()),
             Op::Save { condition, content, metadata } => {
                 self.authorize_write(request)?;
                 return self.write(id, request, Write::save(*condition, *content, metadata));

@@ -156,8 +156,8 @@ impl Core {
                 }
             },
             Operation::PutChunk { key, chunk } => Box::new(PutChunk::new(ctx, session, &key, chunk)?),
-            Operation::GetReceipts { key, content, began } => {
-                Box::new(GetReceipts::new(ctx, session, &key, content, began, None)?)
+            Operation::GetReceipts { key, content, began, chunk } => {
+                Box::new(GetReceipts::new(ctx, session, &key, content, began, chunk)?)
             }
             Operation::Fetch { key, need } => Box::new(Fetch::hedged_request(ctx, session, &key, need)?),
             Operation::Read { query, span, recency: Recency::Newest } => {

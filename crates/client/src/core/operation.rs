@@ -37,6 +37,8 @@ pub enum Operation {
         content: Content,
         /// When its upload began, or its copy. The members read back whatever they have had for longer.
         began: Time,
+        /// Its only chunk, if that has yet to be stored.
+        chunk: Option<Blob>,
     },
     /// Reads an index or a piece of this file's content.
     Fetch {

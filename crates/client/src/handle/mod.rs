@@ -14,6 +14,7 @@ mod ended_rights;
 mod exposure;
 pub(crate) mod feed;
 mod groups;
+mod in_order;
 mod left_behind;
 mod links;
 mod lister;

@@ -9,9 +9,10 @@ use futures_util::future::try_join_all;
 use futures_util::{StreamExt, TryStreamExt, stream};
 pub use keel_client::{Error as Cause, LEASE_SECONDS, LEASES, MOUNT_LABEL};
 use keel_client::{Feed, Kind, Lister, Pick, Recency, Staged, Survivors, origin_of};
+pub use keel_proof::RequestKey;
 use keel_proof::content::CHUNK_BYTES;
 pub use keel_proof::content::{CONTENT_BYTES, Content};
-use keel_proof::{Condition, Hash, Key, Metadata, Move, Right, Version, VersionNumber};
+use keel_proof::{Condition, Hash, Key, Metadata, Move, Op, Refusal, Right, Version, VersionNumber};
 use parking_lot::Mutex;
 use tokio::io::AsyncRead;
 
@@ -64,9 +65,23 @@ pub struct News {
 }
 
 /// Content that is ready for [`Exact::commit`].
+#[derive(Clone)]
 pub struct Upload {
     staged: Staged,
     labels: Metadata,
+}
+
+/// An update's part in a run that applies in one order, though all of it is sent at once.
+pub struct Turn<OnSent> {
+    /// Unless this request has applied, the update fails, and [`is_early`] is true of the error. See [`Exact::can_follow`].
+    pub after: Option<RequestKey>,
+    /// Is given the update's own request once that has left, so that the next can.
+    pub on_sent: OnSent,
+}
+
+/// Whether an update reached the ring before the request that it names had applied. It will never apply itself.
+pub fn is_early(error: &Error) -> bool {
+    matches!(error.as_raw(), Cause::Refused(Refusal::Early))
 }
 
 /// A part of a file for [`Exact::splice`].
@@ -310,17 +325,59 @@ impl Exact {
     pub async fn commit(
         &self,
         path: &str,
+        upload: Upload,
+        replaces: VersionNumber,
+        more_labels: Metadata,
+    ) -> Result<(VersionNumber, Content)> {
+        self.commit_in_turn(path, upload, replaces, more_labels, Turn { after: None, on_sent: drop }).await
+    }
+
+    /// Uploads what a commit would first have to, so that the next in its run cannot overtake it.
+    pub async fn store(&self, path: &str, Upload { staged, labels }: Upload) -> Result<Upload> {
+        Ok(Upload { staged: self.project.keel.user.store(&self.project.key(path)?, staged).await?, labels })
+    }
+
+    /// Whether an update of `later` can name one of `earlier` in its [`Turn`]. If not, it must wait for that one's answer.
+    pub fn can_follow(&self, earlier: &str, later: &str) -> bool {
+        let [earlier, later] = [earlier, later].map(|path| Key::new(self.project.record.id, path));
+        self.project.keel.user.client().can_follow(&earlier, &later)
+    }
+
+    /// As [`Self::commit`], for an upload that is [stored](Self::store).
+    pub async fn commit_in_turn(
+        &self,
+        path: &str,
         Upload { staged, mut labels }: Upload,
         replaces: VersionNumber,
         more_labels: Metadata,
+        Turn { after, on_sent }: Turn<impl FnOnce(RequestKey)>,
     ) -> Result<(VersionNumber, Content)> {
         let (user, key, content) = (&self.project.keel.user, self.project.key(path)?, staged.content);
         labels.extend(more_labels);
         let save = async {
-            let update = user.prepare_staged(&key, staged, Condition::Version(replaces), labels).await?;
-            Ok((user.submit(&update).await?.saved()?, content))
+            let update =
+                user.prepare_staged(&key, staged.after(after), Condition::Version(replaces), labels).await?;
+            let outcome = user.submit_ahead(&update, || on_sent(update.request_key())).await?;
+            Ok((outcome.saved()?, content))
         };
         self.project.keel.updating(save).await
+    }
+
+    /// Deletes a file, if this is its latest version.
+    pub async fn remove_in_turn(
+        &self,
+        path: &str,
+        version: VersionNumber,
+        Turn { after, on_sent }: Turn<impl FnOnce(RequestKey)>,
+    ) -> Result<()> {
+        let (user, key) = (&self.project.keel.user, self.project.key(path)?);
+        let remove = async {
+            let update =
+                user.prepare(key, Op::Delete { condition: Condition::Version(version) }.after(after))?;
+            user.submit_ahead(&update, || on_sent(update.request_key())).await?.saved()?;
+            Ok(())
+        };
+        self.project.keel.updating(remove).await
     }
 
     /// Whether one ring holds both paths, as far as is known here.

@@ -1,5 +1,6 @@
 //! Updates and queries of files, and their results.
 
+pub mod after;
 pub(crate) mod attested;
 pub mod call;
 pub mod citation;

@@ -42,15 +42,18 @@ impl Op {
         Self::Extending(Box::new(Extending { start, op: self }))
     }
 
-    /// The operation, without its proof of a common start.
+    /// The operation, without the request that it follows, and without its proof of a common start.
     pub fn plain(&self) -> &Self {
-        if let Self::Extending(extending) = self { &extending.op } else { self }
+        match self.unordered() {
+            Self::Extending(extending) => &extending.op,
+            op => op,
+        }
     }
 }
 
 impl Request {
     pub fn common_start(&self) -> Option<&CommonStart> {
-        if let Op::Extending(extending) = &self.op { Some(&extending.start) } else { None }
+        if let Op::Extending(extending) = self.op.unordered() { Some(&extending.start) } else { None }
     }
 }
 

@@ -9,6 +9,7 @@ use std::{fmt, io};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
+use crate::after::After;
 use crate::balance::Observation;
 use crate::call::{Action, Call, Effect};
 use crate::catalog::{Fact, Invitation};
@@ -197,6 +198,7 @@ pub enum Op {
     /// Tells the catalog that this project has had a snapshot under the free name at the request's key (rule N8). The author
     /// is an enrolled user, or else a member of this ring.
     KeepName(ProjectId, Option<RingId>),
+    After(Box<After>),
 }
 
 /// What must be true of a file for a save or a delete to apply. Otherwise the outcome is a conflict.
@@ -322,6 +324,8 @@ pub enum Refusal {
     ProjectNameKept,
     #[error("the project has just been split, and its rings still count each other's files; try again soon")]
     Shedding,
+    #[error("a change that must come before it has not applied")]
+    Early,
 }
 
 /// The form that is shown to people: `ID@EXPIRY`.
@@ -376,6 +380,7 @@ impl Op {
             | Self::RetireSnapshotNames(_)
             | Self::KeepName(..)
             | Self::VouchForLoss(..) => Ruleset::THIRD..=Ruleset::NEWEST,
+            Self::After(_) => Ruleset::FOURTH..=Ruleset::NEWEST,
             _ => Ruleset::FIRST..=Ruleset::NEWEST,
         }
     }

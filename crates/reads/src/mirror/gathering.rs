@@ -53,7 +53,7 @@ pub(super) fn is_plain_after(push: &Push, ours: &Header) -> bool {
             .first()
             .is_some_and(|first| first.header.height.0.checked_sub(1) == Some(ours.height.0))
         && push.blocks.last().is_some_and(|last| last.header == *theirs)
-        && requests(push).all(|request| matches!(request.op, Op::Save { .. } | Op::Delete { .. }))
+        && requests(push).all(|request| matches!(request.op.unordered(), Op::Save { .. } | Op::Delete { .. }))
 }
 
 /// Whether a read needs a plain push, which follows `ours`.

@@ -315,8 +315,12 @@ impl User {
         };
         burst.unspread.remove(&tag);
         if let Some(content) = burst.signed.request().content().filter(|_| burst.unspread.is_empty()) {
-            let operation =
-                Operation::GetReceipts { key: burst.signed.request().key.clone(), content, began: now.time };
+            let operation = Operation::GetReceipts {
+                key: burst.signed.request().key.clone(),
+                content,
+                began: now.time,
+                chunk: None,
+            };
             let early = Some(self.start(now, id, operation, Stage::Bursting));
             self.bursts.entry(id).and_modify(|burst| burst.early = early);
         }

@@ -127,6 +127,8 @@ fn requests(pins: &mut Pins) {
         Op::RetireSnapshotNames(vec!["name".into()]),
         Op::VouchForLoss(TIME, TIME),
         Op::KeepName(ProjectId(9), Some(RING)),
+        Op::Delete { condition: Condition::Always }
+            .after(Some(RequestKey { expires: TIME, id: RequestId(HASH) })),
     ]);
     pins.variants([
         News::Revoked(USER),
@@ -410,6 +412,7 @@ fn state(pins: &mut Pins) {
         TooMuchToPublish,
         ProjectNameKept,
         Shedding,
+        Early,
     ]);
 }
 

@@ -15,7 +15,9 @@ use futures_util::{FutureExt, StreamExt};
 use keel_proof::call::Action;
 use keel_proof::content::{CHUNK_BYTES, CommonStart, Content};
 use keel_proof::limits::INLINE_BYTES;
-use keel_proof::{Blob, Condition, Key, Ledger, Metadata, Op, ProjectId, Receipt, Refusal, Right, Time};
+use keel_proof::{
+    Blob, Condition, Key, Ledger, Metadata, Op, ProjectId, Receipt, Refusal, RequestKey, Right, Time,
+};
 use keel_wire::reply::Declined;
 use tokio::io::{AsyncRead, AsyncReadExt};
 use tokio::sync::watch;
@@ -57,6 +59,8 @@ pub struct Staged {
     began: Time,
     /// Set if the content extends its file's latest version.
     pub(super) start: Option<Box<CommonStart>>,
+    /// The request that must have applied before the save does.
+    earlier: Option<RequestKey>,
 }
 
 impl Staged {
@@ -67,7 +71,12 @@ impl Staged {
         receipts: Vec<Receipt>,
         began: Time,
     ) -> Self {
-        Self { content: readers, stored, project, bytes, receipts, began, start: None }
+        Self { content: readers, stored, project, bytes, receipts, began, start: None, earlier: None }
+    }
+
+    /// Has the save apply only if this request has (rule X6). Pass the content through [`User::store`] first.
+    pub fn after(self, earlier: Option<RequestKey>) -> Self {
+        Self { earlier, ..self }
     }
 
     pub(in crate::handle) fn roots(&self) -> Roots {
@@ -113,7 +122,7 @@ impl User {
         op: Op,
         staged: Staged,
     ) -> Result<SignedUpdate, Error> {
-        let Staged { project, bytes, receipts, began, start, .. } = staged;
+        let Staged { project, bytes, receipts, began, start, earlier, .. } = staged;
         if project != key.project && (project.is_private() || key.project.is_private()) {
             return Err(PrivacyError::Bypassed.into());
         }
@@ -122,7 +131,7 @@ impl User {
             Some(start) => op.extending(*start),
             None => op,
         };
-        let signed_update = self.sign(key, op, bytes)?;
+        let signed_update = self.sign(key, op.after(earlier), bytes)?;
         signed_update.set_receipts(receipts);
         signed_update.set_upload_began(began);
         Ok(signed_update)
@@ -155,6 +164,16 @@ impl User {
             Err(error) => Err(self.explain(key, error).await),
             staged => staged,
         }
+    }
+
+    /// Uploads what the save would first have to, so that it can leave as soon as it is submitted.
+    pub async fn store(&self, key: &Key, staged: Staged) -> Result<Staged, Error> {
+        if staged.stored.size <= INLINE_BYTES || !staged.receipts.is_empty() {
+            return Ok(staged);
+        }
+        let stored =
+            self.get_receipts_with(key, staged.roots(), staged.began, Some(staged.bytes.clone())).await?;
+        Ok(Staged { receipts: stored.receipts, ..staged })
     }
 
     /// Stages a file of one chunk. Nothing is uploaded until the save.
@@ -335,10 +354,20 @@ impl User {
     }
 
     pub(super) async fn get_receipts(&self, key: &Key, roots: Roots, began: Time) -> Result<Staged, Error> {
+        self.get_receipts_with(key, roots, began, None).await
+    }
+
+    async fn get_receipts_with(
+        &self,
+        key: &Key,
+        roots: Roots,
+        began: Time,
+        chunk: Option<Blob>,
+    ) -> Result<Staged, Error> {
         let content = roots.stored;
         let patience = UPDATE_PATIENCE + Duration::from_secs(content.size / BYTES_A_SECOND);
         match self
-            .persist(key, Operation::GetReceipts { key: key.clone(), content, began }, patience, None)
+            .persist(key, Operation::GetReceipts { key: key.clone(), content, began, chunk }, patience, None)
             .await
         {
             Ok(Done::Receipts(receipts)) => {
