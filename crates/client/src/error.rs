@@ -188,6 +188,8 @@ pub enum ServerError {
         "answered for a recovery that is not finished; if that lasts, ask an administrator to run `keel admin recover` again"
     )]
     Provisional,
+    #[error("says that you may not read this project, and too few of the ring's members have confirmed that")]
+    Denied,
     /// No honest server would have sent this reply.
     #[error("sent a false answer ({0})")]
     Lied(Invalid),
@@ -342,6 +344,7 @@ impl FailureReport {
                     | ServerError::Retired
                     | ServerError::Diverged
                     | ServerError::Provisional
+                    | ServerError::Denied
             )
         });
         if liars > faults && !explained { Error::Unverified(self) } else { Error::Unavailable(self) }

@@ -26,7 +26,8 @@ pub enum Reply {
         batch_signature: BatchSignature,
         proof: Proof,
     },
-    /// The reader may not read this project. The answer proves that the reader has no right there.
+    /// The sender's word that the reader has no right in the project, under the answer's header (rule Q9). The proof shows
+    /// only that header's past.
     Denied {
         answer: Answer,
         freshness: Option<Freshness>,

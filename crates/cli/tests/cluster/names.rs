@@ -325,9 +325,7 @@ fn no_run_of_removals_and_restorations_leads_a_name_to_the_wrong_project() {
     });
 }
 
-// Known issue TR5a.
 #[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "a stranger is shown a member's key")]
 async fn the_proof_that_a_stranger_has_no_right_names_no_member() {
     let cluster = Cluster::start();
     let member = keel_proof::SecretKey::from_seed([9; 32]).public();

@@ -33,8 +33,8 @@ pub fn honest(moment: &Moment, read: &Read, bytes: &[u8]) -> Reply {
     }
 }
 
-fn denial(moment: &Moment, ring: &Ring, read: &Read) -> Reply {
-    let answer = moment.answer(&Query::Right(ring.project, read.delegation.user));
+fn denial(moment: &Moment, read: &Read) -> Reply {
+    let answer = Answer { proof: Proof::default(), ..moment.answer(&read.query) };
     Reply::Denied { answer, freshness: read.nonce.map(|nonce| moment.freshness(nonce)) }
 }
 
@@ -220,18 +220,61 @@ fn retired_members_cannot_answer_once_the_handover_is_known() {
 }
 
 #[test]
-fn a_denial_needs_its_proof_and_for_a_fresh_read_its_freshness() {
-    let (mut ring, _, before, mut stage) = two_versions();
-    let (server, read) = stage.read(&ring, PLAIN);
-    stage.catches(server, denial(&before, &ring, &read));
+fn q9_no_secondaries_and_no_f_members_can_deny_a_read() {
+    for recency in [PLAIN, Recency::Fresh] {
+        let (ring, _, two, mut stage) = two_versions();
+        let (_, read) = stage.read(&ring, recency);
+        let members = Vec::from_iter(two.committee.servers());
+        let secondaries = ring.directory.servers.keys().filter(|server| !members.contains(server));
+        let (liars, honest_members) = members.split_at(two.committee.faults());
+        for server in secondaries.chain(liars).chain(liars) {
+            stage.reply(*server, denial(&two, &read));
+            assert!(stage.result().is_none(), "{server:?} was believed");
+        }
+        stage.reply(honest_members[0], honest(&two, &read, b"two"));
+        assert!(stage.result().unwrap().is_ok());
+    }
+}
 
+#[test]
+fn q9_a_stranger_is_denied_once_f_plus_one_members_agree_and_they_are_asked_together() {
+    let (ring, _, two, _) = two_versions();
+    let mut stage = Stage::new(&ring, HOME, secret("user", 1));
+    let (secondary, read) = stage.read(&ring, PLAIN);
+    stage.reply(secondary, denial(&two, &read));
+    let asked = stage.sent();
+    assert_eq!(asked.len(), two.committee.faults() + 1);
+    for (member, _) in asked {
+        assert!(stage.result().is_none());
+        stage.reply(member, denial(&two, &read));
+    }
+    assert!(matches!(stage.result(), Some(Err(Error::Denied))));
+    assert_eq!(stage.read(&ring, PLAIN).0, secondary, "a true denial was held against its sender");
+}
+
+#[test]
+fn q9_a_secondary_that_denies_falsely_is_avoided() {
+    let (ring, _, two, mut stage) = two_versions();
+    let liar = stage.read(&ring, PLAIN).0;
+    for _ in 0..4 {
+        let (server, read) = stage.read(&ring, PLAIN);
+        if server != liar {
+            return;
+        }
+        stage.reply(liar, denial(&two, &read));
+        let member = stage.sent()[0].0;
+        stage.reply(member, honest(&two, &read, b"two"));
+        assert!(stage.result().unwrap().is_ok());
+    }
+    panic!("every read begins at the liar");
+}
+
+#[test]
+fn q9_the_denial_of_a_fresh_read_must_be_fresh() {
+    let (mut ring, _, before, _) = two_versions();
     let guest = secret("user", 1);
     let mut stage = Stage::new(&ring, HOME, guest.clone());
-    let (server, read) = stage.read(&ring, Recency::Fresh);
-    stage.reply(server, denial(&before, &ring, &read));
-    assert!(matches!(stage.result(), Some(Err(Error::Denied))));
-
-    let replay = denial(&before, &ring, &read);
+    let replay = denial(&before, &stage.read(&ring, Recency::Fresh).1);
     ring.apply(&owner(), "", Op::Share { grants: vec![(guest.public(), Some(Right::Read))] });
     let (server, _) = stage.read(&ring, Recency::Fresh);
     stage.catches(server, replay);

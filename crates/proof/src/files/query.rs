@@ -43,7 +43,7 @@ pub enum Query {
         limit: u32,
     },
     Outcome(RequestKey),
-    /// A user's right in a project, whether it is the user's own or a group's. It also proves a denial.
+    /// A user's right in a project, whether it is the user's own or a group's.
     Right(ProjectId, PublicKey),
     /// The ledger of the key's project. The path only picks the ring.
     Ledger(Key),
@@ -297,7 +297,7 @@ impl Query {
     /// project holds, and a primary for the changes and the credit that it must bring into its own rings.
     pub fn guarded_project(&self, user: &PublicKey, directory: &Directory) -> Option<ProjectId> {
         match self {
-            Self::Right(_, whose) | Self::Standing(_, whose) if whose == user => None,
+            _ if self.result_without_a_right(user).is_some() => None,
             Self::Ledger(_) if directory.administrators.keys.contains(user) => None,
             Self::NextChange { .. } | Self::Account(_)
                 if directory.primaries().any(|server| server.identity == *user) =>
@@ -305,6 +305,15 @@ impl Query {
                 None
             }
             _ => self.project(),
+        }
+    }
+
+    /// If `user` asks for their own right, the result that says that they have none. A denial stands for it (rule Q9).
+    pub fn result_without_a_right(&self, user: &PublicKey) -> Option<Found> {
+        match self {
+            Self::Right(_, whose) if whose == user => Some(Found::Right(None)),
+            Self::Standing(_, whose) if whose == user => Some(Found::Standing(None)),
+            _ => None,
         }
     }
 

@@ -31,7 +31,7 @@ impl Proved {
 }
 
 pub enum LookedUp {
-    /// The proof that the reader has no right.
+    /// The header under which the reader has no right.
     Denied(Answer),
     Found {
         proved: Proved,
@@ -69,13 +69,16 @@ pub fn look_up(
         let (found, answer) = prove(newest, *epoch, &floor.marks, query)?;
         (found, Proved::Whole(answer, None))
     };
+    if query.result_without_a_right(&key).is_some_and(|none| found == none) {
+        return Ok(LookedUp::Denied(without_a_lookup(newest, *epoch, &floor.marks)?));
+    }
     let user = match query.project() {
         // Only a primary reads a project's log without a right. A flood of strangers must not hold that up.
         Some(_) if project.is_none() && matches!(query, Query::NextChange { .. }) => {
             Some(KnownUser::alone(key))
         }
         _ if directory.administrators.keys.contains(&key) => Some(KnownUser::alone(key)),
-        Some(project) if is_known(newest, read, &found)? => {
+        Some(project) if is_known(newest, read)? => {
             Some(KnownUser::in_project(&newest.state, project, key)?)
         }
         _ => None,
@@ -124,13 +127,12 @@ fn may_abridge(read: &Read, newest: &Snapshot) -> bool {
 }
 
 /// Whether a read that was not denied shows that its user is enrolled or has a right. Not every read does: anyone
-/// may read the catalog, their own right, and an outcome.
-fn is_known(snapshot: &Snapshot, read: &Read, found: &Found) -> Result<bool, MissingNode> {
-    Ok(match (read.query.project(), found) {
-        (Some(ProjectId::CATALOG), _) => is_enrolled(snapshot, &read.delegation.user)?,
-        (None, _) | (_, Found::Right(None)) => false,
-        (Some(_), _) => true,
-    })
+/// may read the catalog, and an outcome.
+fn is_known(snapshot: &Snapshot, read: &Read) -> Result<bool, MissingNode> {
+    match read.query.project() {
+        Some(ProjectId::CATALOG) => is_enrolled(snapshot, &read.delegation.user),
+        project => Ok(project.is_some()),
+    }
 }
 
 pub fn is_enrolled(catalog: &Snapshot, user: &PublicKey) -> Result<bool, MissingNode> {
@@ -139,7 +141,7 @@ pub fn is_enrolled(catalog: &Snapshot, user: &PublicKey) -> Result<bool, Missing
     Ok(matches!(record, Some(Record::User(user)) if !user.revoked))
 }
 
-/// The proof that `user` may not read the project, if that is so.
+/// The answer to `user`, if she may not read the project.
 pub fn denial(
     snapshot: &Snapshot,
     epoch: Epoch,
@@ -150,7 +152,12 @@ pub fn denial(
     if snapshot.state.right(project, user)?.is_some() {
         return Ok(None);
     }
-    Ok(Some(prove(snapshot, epoch, marks, &Query::Right(project, *user))?.1))
+    without_a_lookup(snapshot, epoch, marks).map(Some)
+}
+
+/// ⚠ An answer that shows a header and its past. The proof that a key has no right would be a leaf of keys that have one.
+fn without_a_lookup(snapshot: &Snapshot, epoch: Epoch, marks: &[Mark]) -> Result<Answer, MissingNode> {
+    complete(snapshot, epoch, marks, Proof::default())
 }
 
 fn prove(
@@ -159,8 +166,12 @@ fn prove(
     marks: &[Mark],
     query: &Query,
 ) -> Result<(Found, Answer), MissingNode> {
-    let (found, mut proof) = snapshot.state.prove(&snapshot.certificate.header.range, query)?;
+    let (found, proof) = snapshot.state.prove(&snapshot.certificate.header.range, query)?;
+    Ok((found, complete(snapshot, epoch, marks, proof)?))
+}
+
+fn complete(snapshot: &Snapshot, epoch: Epoch, marks: &[Mark], mut proof: Proof) -> Result<Answer, MissingNode> {
     snapshot.state.prove_past(&snapshot.certificate.header, marks, &mut proof)?;
     let epoch_changes = snapshot.epoch_chain.page(epoch).to_vec();
-    Ok((found, Answer { epoch_changes, certificate: (*snapshot.certificate).clone(), proof }))
+    Ok(Answer { epoch_changes, certificate: (*snapshot.certificate).clone(), proof })
 }

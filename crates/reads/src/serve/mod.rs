@@ -1,7 +1,7 @@
 //! Serves reads: checks the reader, waits for a header that is new enough, proves the answer, and adds content.
 //!
 //! Honest servers serve a project only to users with a right in it. The newest header always decides that, even if
-//! an older, [`recent`] header proves the answer. A denial is proved like any other answer.
+//! an older, [`recent`] header proves the answer. A denial has no proof, which would show who has a right (rule Q9).
 
 pub mod answers;
 pub mod cold;

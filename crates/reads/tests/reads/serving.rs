@@ -39,16 +39,17 @@ fn members_and_followers_serve_and_other_primaries_do_not() {
 }
 
 #[test]
-fn a_stranger_is_denied_with_proof_and_a_borrowed_delegation_is_refused() {
+fn a_stranger_is_denied_with_no_proof_and_a_borrowed_delegation_is_refused() {
     let mut world = with_file(1);
     let (server, stranger) = (world.ranked(HOME)[0], key("stranger", 0));
-    let read = Read { delegation: world.delegation(&stranger), ..world.fresh_reading("a") };
-    let Reply::Denied { answer, freshness } = world.read(server, &read) else { panic!("not denied") };
-    let right = Query::Right(world.project, stranger.public());
-    assert_eq!(
-        *world.verify(&read, answer.clone(), freshness).lookup(&right, &answer.proof).unwrap(),
-        Found::Right(None)
-    );
+    let file = world.fresh_reading("a").query;
+    let standing = Query::Standing(file.key().unwrap(), stranger.public());
+    for query in [file, standing, Query::Right(world.project, stranger.public())] {
+        let read = Read { delegation: world.delegation(&stranger), query, ..world.fresh_reading("a") };
+        let Reply::Denied { answer, freshness } = world.read(server, &read) else { panic!("not denied") };
+        world.verify(&read, answer.clone(), freshness);
+        assert!(answer.proof.0.is_empty(), "{:?}", read.query);
+    }
 
     let delegation = Delegation::new(&key("owner", 0), world.directory.cluster, &key("link", 1).public());
     let read = Read { delegation, ..world.reading("a") };
@@ -65,7 +66,7 @@ fn a_chunk_goes_only_to_a_reader_of_its_project_and_by_its_own_ring() {
         world.reply(tag)
     };
     assert!(matches!(read(1, "owner", RING), Reply::Slice(_)));
-    assert!(matches!(read(2, "stranger", RING), Reply::Denied { .. }));
+    assert!(matches!(read(2, "stranger", RING), Reply::Denied { answer, .. } if answer.proof.0.is_empty()));
     assert!(matches!(read(3, "stranger", RingId::CATALOG), Reply::Declined(Declined::NotHere(_))));
 }
 

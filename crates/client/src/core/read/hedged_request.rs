@@ -2,7 +2,7 @@
 //!
 //! A request to a late server is not cancelled, so the first valid answer wins, whoever sends it. The cost of one
 //! read is bounded, however many servers are late. In its 10 s a read sends at most 22 requests, and at most 9
-//! unless servers refuse it:
+//! unless servers refuse it. A denial adds f+1:
 //!
 //! | requests | when |
 //! |---|---|
@@ -11,6 +11,7 @@
 //! | 2 | past a late server, with tokens that answers have earned ([`Hedges`](keel_machine::Hedges)) |
 //! | 5 | past a late server, after a wait of 150 ms, and then waits that double from 600 ms |
 //! | 4 | at once, past a refusal, a lie or a broken link |
+//! | f+1 | at once, to the nearest members, after the first denial (rule Q9) |
 //! | the rest | at the [beats](super::beat), once the route is used up or has refused five times |
 //!
 //! A chunk's first hedge also pings the other servers of the route at the reader's site.
@@ -28,7 +29,7 @@ use keel_wire::reply::{Declined, Reply};
 
 use super::beat::Beat;
 use super::overtaken::LateServer;
-use super::route::{LATE_BEFORE_MEMBERS, Urgency};
+use super::route::{Choice, LATE_BEFORE_MEMBERS, Urgency};
 use crate::core::operation::Done;
 use crate::core::task::{Ctx, ServerErrors, Step, Task};
 use crate::{Error, FailureReport, ServerError};
@@ -86,6 +87,8 @@ pub(crate) struct HedgedRequest<Q> {
     /// The servers that were late. That is held against them only if another server answers in time, or the read
     /// fails. Otherwise a general slowdown would drive a site's reads from its secondaries to its primary.
     late: Vec<ServerId>,
+    /// The servers that have denied the read. That is held against them only if another server answers it.
+    deniers: Vec<ServerId>,
     /// The servers that were asked, each with the time of its last request.
     asked: Vec<(ServerId, Instant)>,
     /// The server asked last, until it is late or fails.
@@ -128,8 +131,12 @@ impl<Q: Question> Task for HedgedRequest<Q> {
     }
 
     fn hear(&mut self, ctx: &mut Ctx, from: ServerId, reply: Reply) -> Step {
+        let is_denial = matches!(reply, Reply::Denied { .. });
         let server_error = match self.question.judge(ctx, from, reply) {
             Ok(result) => {
+                for denier in self.deniers.iter().filter(|_| !is_denial) {
+                    ctx.cluster_view.route(self.ring, self.fresh).0.missed(ctx.now.instant, *denier);
+                }
                 ctx.cluster_view.downlink.arrived(ctx.now.instant, ctx.tag, from);
                 self.found(ctx, from);
                 return Some(result);
@@ -137,6 +144,10 @@ impl<Q: Question> Task for HedgedRequest<Q> {
             Err(server_error) => server_error,
         };
         ctx.cluster_view.downlink.end(ctx.tag, from);
+        if server_error == ServerError::Denied {
+            self.on_denial(ctx, from);
+            return None;
+        }
         let idle = server_error == ServerError::Declined(Declined::Behind(None));
         self.may_be_away |= !matches!(server_error, ServerError::Declined(Declined::Busy(_)));
         self.server_errors.note(ctx, from, server_error);
@@ -198,6 +209,7 @@ impl<Q: Question> HedgedRequest<Q> {
             beat: Beat::default(),
             may_be_away: false,
             late: Vec::new(),
+            deniers: Vec::new(),
             asked: Vec::new(),
             awaited: None,
             timer: None,
@@ -232,6 +244,43 @@ impl<Q: Question> HedgedRequest<Q> {
         self.refusals += 1;
     }
 
+    /// Moves on after a denial that too few members have confirmed.
+    fn on_denial(&mut self, ctx: &mut Ctx, from: ServerId) {
+        self.server_errors.note(ctx, from, ServerError::Denied);
+        self.beat.on_refusal(from);
+        if self.deniers.is_empty() {
+            self.ask_enough_members(ctx);
+        }
+        if !self.deniers.contains(&from) {
+            self.deniers.push(from);
+        }
+        if self.awaited == Some(from) {
+            self.awaited = None;
+            self.retry(ctx);
+        }
+    }
+
+    /// Asks the best members together, until f+1 have been asked, and waits for the last.
+    fn ask_enough_members(&mut self, ctx: &mut Ctx) {
+        let committee = Arc::clone(ctx.cluster_view.committee(self.ring));
+        let asked = committee.servers().filter(|member| self.asked_at(*member).is_some()).count();
+        for _ in asked..=committee.faults() {
+            let (route, servers) = ctx.cluster_view.route(self.ring, self.fresh);
+            let is_no_use = |it| committee.member(it).is_err() || self.asked_at(it).is_some();
+            let Some(choice) = route.choose(ctx.now.instant, servers, self.urgency(), is_no_use) else { return };
+            self.ask(ctx, choice, None);
+        }
+    }
+
+    fn urgency(&self) -> Urgency {
+        Urgency {
+            late: self.late.len(),
+            is_bulk: self.chunk_bytes.is_some(),
+            is_for_member: self.question.is_for_member(),
+            user: self.question.user(),
+        }
+    }
+
     /// If the ring is away and not slow, a longer wait for a silent server could miss its return.
     /// A chunk may be on its way, and is waited for.
     fn keep_the_beat(&mut self) {
@@ -249,12 +298,7 @@ impl<Q: Question> HedgedRequest<Q> {
         }
         let committee = Arc::clone(ctx.cluster_view.committee(self.ring));
         let (route, servers) = ctx.cluster_view.route(self.ring, self.fresh);
-        let urgency = Urgency {
-            late: self.late.len(),
-            is_bulk: self.chunk_bytes.is_some(),
-            is_for_member: self.question.is_for_member(),
-            user: self.question.user(),
-        };
+        let urgency = self.urgency();
         let is_walking = self.refusals <= PROMPT_RETRIES;
         let unasked =
             is_walking.then(|| route.choose(now, servers, urgency, |it| self.asked_at(it).is_some()));
@@ -268,6 +312,12 @@ impl<Q: Question> HedgedRequest<Q> {
         };
         let is_first_request = self.timer.is_none();
         let probe = if is_first_request { route.probe(now, servers, urgency, choice.server) } else { None };
+        self.ask(ctx, choice, probe);
+    }
+
+    /// Sends the request to the chosen server, and waits for it. The `probe` is not waited for.
+    fn ask(&mut self, ctx: &mut Ctx, choice: Choice, probe: Option<ServerId>) {
+        let now = ctx.now.instant;
         for server in probe.into_iter().chain([choice.server]) {
             self.asked.retain(|(asked, _)| *asked != server);
             self.asked.push((server, now));

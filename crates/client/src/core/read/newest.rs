@@ -129,6 +129,10 @@ impl Task for Newest {
             Ok(result) => {
                 if let Ok(Done::Read(reading)) = &result {
                     header = rank(&reading.certificate.header);
+                } else if matches!(result, Err(Error::Denied))
+                    && let Some(denial) = self.plain.denials.believed(ctx.cluster_view.committee(self.ring))
+                {
+                    header = rank(&denial.evidence.certificate.header);
                 }
                 if self.best.as_ref().is_none_or(|best| best.header < header) {
                     self.best = Some(Verdict { header, result, floors: self.plain.session.floors() });

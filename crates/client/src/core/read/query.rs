@@ -12,12 +12,13 @@ use keel_proof::limits::{LEAP, OUTCOME_RETENTION};
 use keel_proof::map::Node;
 use keel_proof::state::{MOST_MARKS, Past};
 use keel_proof::{Answer, Blob, Certificate, Epoch, Found, Freshness, Hash, Invalid, Key, PublicKey, Query};
-use keel_proof::{Era, Height, Proof, RingId, ServerId, Time, Version};
+use keel_proof::{Era, Header, Height, Proof, RingId, ServerId, Time, Verified, Version};
 use keel_wire::Message;
 use keel_wire::consensus::ToConsensus;
 use keel_wire::reads::{self, Span, ToReads};
 use keel_wire::reply::{Declined, Reply};
 
+use super::denials::{Denial, Denials};
 use super::hedged_request::{HedgedRequest, Question};
 use super::proof_cache::CachedParts;
 use crate::core::floors::{Floor, Floors, Verdict};
@@ -62,6 +63,7 @@ pub(crate) struct Read {
     is_for_member: bool,
     /// The members that have been shown the floor's certificate.
     shown: Vec<ServerId>,
+    pub(super) denials: Denials,
 }
 
 impl Read {
@@ -130,21 +132,18 @@ impl Read {
             cached,
             is_for_member,
             shown: Vec::new(),
+            denials: Denials::default(),
         })
     }
 
-    /// Checks an answer against rules Q1, Q2, Q4 and S5. `left_out` are the cached nodes that its proof may omit.
-    /// It also gives what the answer shows of the header's past, and whether the answer is fresh.
-    fn verify(
+    /// Checks an answer's header against rules Q1, Q2 and Q4. It also gives whether the header is fresh.
+    fn verify_header(
         &self,
         ctx: &mut Ctx,
-        server: ServerId,
-        query: &Query,
-        answer: Answer,
+        answer: &Answer,
         freshness: Option<Freshness>,
-        left_out: &[Arc<Node>],
-    ) -> Result<(Certified<Found>, Past, bool), ServerError> {
-        let certificate = ctx.certificate(self.ring, self.known, &answer)?;
+    ) -> Result<(Verified<Certificate>, bool), ServerError> {
+        let certificate = ctx.certificate(self.ring, self.known, answer)?;
         let header = &certificate.header;
         let nonce = self.nonce.or(self.doubt.filter(|_| freshness.is_some()));
         // Rule Q2.
@@ -159,39 +158,91 @@ impl Read {
         }
         // Rule W16. The ring may still have a project whose removal it has lost.
         let signers = ctx.cluster_view.ring(self.ring).epoch_chain.committee_at(header.epoch);
-        if signers.is_some_and(|it| it.is_provisional) && query.project() > Some(ProjectId::CATALOG) {
+        if signers.is_some_and(|it| it.is_provisional) && self.query.project() > Some(ProjectId::CATALOG) {
             return Err(ServerError::Provisional);
         }
         let committee = ctx.cluster_view.committee(self.ring);
         if nonce.is_some() && header.epoch < committee.epoch {
             return Err(ServerError::Retired);
         }
-        let mut age = ctx.now.time.since(header.time);
         if let Some(nonce) = &nonce {
             let freshness = freshness.ok_or(Invalid::NotFresh)?;
             ctx.cluster_view.verifier().freshness(committee, &certificate, nonce, &freshness)?;
-            age = Duration::ZERO;
         }
-        let (value, visited, past) = certificate.lookup_holding(query, &answer.proof, left_out)?;
-        // Rule S5. Both halves of a split hold outcomes and rights, but only the half with the key has the latest.
-        // ⚠ A header from before a split covers both halves, and the user may have seen newer state in the other
-        // half.
+        Ok((certificate, nonce.is_some()))
+    }
+
+    /// Rule S5. Both halves of a split hold outcomes and rights, but only the half with the key has the latest.
+    /// ⚠ A header from before a split covers both halves, and the user may have seen newer state in the other half.
+    fn check_range(&self, ctx: &Ctx, header: &Header) -> Result<(), ServerError> {
         if !header.range.contains(&self.key) || ctx.cluster_view.is_divided(header) {
             return Err(ServerError::Retired);
         }
+        Ok(())
+    }
+
+    /// Checks an answer. `left_out` are the cached nodes that its proof may omit. It also gives what the answer shows of
+    /// the header's past, and whether the answer is fresh.
+    fn verify(
+        &self,
+        ctx: &mut Ctx,
+        server: ServerId,
+        answer: Answer,
+        freshness: Option<Freshness>,
+        left_out: &[Arc<Node>],
+    ) -> Result<(Certified<Found>, Past, bool), ServerError> {
+        let (certificate, is_fresh) = self.verify_header(ctx, &answer, freshness)?;
+        let header = &certificate.header;
+        let (value, visited, past) = certificate.lookup_holding(&self.query, &answer.proof, left_out)?;
+        self.check_range(ctx, header)?;
+        let age = age_of(ctx, header, is_fresh);
         let proof = proof_of(&visited, &past);
         let ring = ctx.cluster_view.ring(self.ring);
         let is_from_member = ring.committee().member(server).is_ok();
         if !is_from_member {
             ring.unpushed.note_pushed(header);
-        } else if nonce.is_some() {
+        } else if is_fresh {
             ring.unpushed.note(ctx.now.instant, header);
         }
         // The secondary that serves the plain reads may never be pushed this very header.
         if !(self.is_for_member && is_from_member && ctx.cluster_view.proofs.has_certificate(self.ring)) {
-            ctx.cluster_view.proofs.keep(query, &certificate, visited);
+            ctx.cluster_view.proofs.keep(&self.query, &certificate, visited);
         }
-        Ok((Certified { value: value.into_inner(), certificate, proof, age, server }, past, nonce.is_some()))
+        Ok((Certified { value: value.into_inner(), certificate, proof, age, server }, past, is_fresh))
+    }
+
+    /// Counts a denial, whose header must pass the same checks as an answer's. It ends the read only by rule Q9.
+    fn count_denial(
+        &mut self,
+        ctx: &mut Ctx,
+        server: ServerId,
+        answer: Answer,
+        freshness: Option<Freshness>,
+    ) -> Result<Result<Done, Error>, ServerError> {
+        self.query.project().ok_or(Invalid::Malformed("an outcome cannot be denied"))?;
+        let user = self.session.user();
+        let result = self.query.result_without_a_right(&user);
+        // A server that denies an administrator may not have heard of the appointment yet, so ask another server.
+        if result.is_none() && self.query.guarded_project(&user, ctx.cluster_view.directory()).is_none() {
+            return Err(ServerError::Declined(Declined::Behind(None)));
+        }
+        let (certificate, is_fresh) = self.verify_header(ctx, &answer, freshness)?;
+        self.check_range(ctx, &certificate.header)?;
+        let past = Past::new(&certificate.header, &answer.proof.0)?;
+        if let Err(loss) = self.check_floors(ctx, &certificate, &past, is_fresh)? {
+            return Ok(Err(loss));
+        }
+        let age = age_of(ctx, &certificate.header, is_fresh);
+        let evidence = Certified { value: (), certificate, proof: Proof::default(), age, server };
+        self.denials.note(Denial { evidence, past });
+
+        let believed = self.denials.believed(ctx.cluster_view.committee(self.ring));
+        let Denial { evidence, past } = believed.ok_or(ServerError::Denied)?;
+        self.session.saw(&evidence.certificate, past);
+        Ok(match result {
+            Some(found) => Ok(Done::Read(evidence.clone().with(Reading { found, bytes: None }))),
+            None => Err(Error::Denied),
+        })
     }
 
     /// The lowest header that a plain read takes.
@@ -353,33 +404,17 @@ impl Question for Read {
         }
         match reply {
             Reply::Answer { answer, freshness, slice } => {
-                let answer = self.verify(ctx, from, &self.query, answer, freshness, &[])?;
+                let answer = self.verify(ctx, from, answer, freshness, &[])?;
                 self.finish(ctx, answer, slice)
             }
             Reply::Abridged { certificate, proof, slice } => {
                 let certificate = certificate.or_else(|| self.cached.certificate.clone());
                 let certificate = certificate.ok_or(Invalid::Malformed("it has no certificate"))?;
                 let answer = Answer { epoch_changes: Vec::new(), certificate, proof };
-                let answer = self.verify(ctx, from, &self.query, answer, None, &self.cached.nodes)?;
+                let answer = self.verify(ctx, from, answer, None, &self.cached.nodes)?;
                 self.finish(ctx, answer, slice)
             }
-            Reply::Denied { answer, freshness } => {
-                let project =
-                    self.query.project().ok_or(Invalid::Malformed("an outcome cannot be denied"))?;
-                // A server that denies an administrator may not have heard of the appointment yet, so ask another
-                // server.
-                if self.query.guarded_project(&self.session.user(), ctx.cluster_view.directory()).is_none() {
-                    return Err(ServerError::Declined(Declined::Behind(None)));
-                }
-                let right = Query::Right(project, self.session.user());
-                let (denial, past, is_fresh) = self.verify(ctx, from, &right, answer, freshness, &[])?;
-                if denial.value != Found::Right(None) {
-                    return Err(Invalid::Malformed("it denies a right that its proof shows").into());
-                }
-                let certificate = &denial.certificate;
-                let kept = self.check_floors(ctx, certificate, &past, is_fresh)?;
-                Ok(kept.map(|()| self.session.saw(certificate, &past)).and(Err(Error::Denied)))
-            }
+            Reply::Denied { answer, freshness } => self.count_denial(ctx, from, answer, freshness),
             // A header that is later than the floor, and yet lower, suggests that the ring has been put back.
             Reply::Declined(behind @ Declined::Behind(Some(stamp)))
                 if stamp >= self.not_before
@@ -402,6 +437,10 @@ impl Question for Read {
             _ => report.into_failed_read(faults),
         }
     }
+}
+
+fn age_of(ctx: &Ctx, header: &Header, is_fresh: bool) -> Duration {
+    if is_fresh { Duration::ZERO } else { ctx.now.time.since(header.time) }
 }
 
 /// The proof of a lookup alone. The nodes of a reply share one buffer, so they are copied if the reply had others.

@@ -86,7 +86,7 @@ impl Introductions {
 
     /// Notes an answer. It is not verified, since it only decides when to ask the same server again.
     pub fn hear(&mut self, now: Instant, from: ServerId, reply: &Reply) {
-        if let Reply::Answer { answer, .. } = reply
+        if let Reply::Answer { answer, .. } | Reply::Denied { answer, .. } = reply
             && let Some(next) = self.next.get_mut(&(from, answer.certificate.header.ring))
         {
             next.spacing = (next.spacing * 2).clamp(RETRY, REFRESH);
