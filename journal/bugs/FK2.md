@@ -12,7 +12,7 @@ The recovery key restored the project before its maker was checked. A closed pro
 
 ## Fix
 
-`project recover` restores a removed project only for an enrolled user, as `project restore` does. Like OP38's, that check is the client's.
+`project recover` restores a removed project only for an enrolled user, as `project restore` does. That check was the client's, until [OP38a](OP38a.md) made it the ring's.
 
 ## Cost
 

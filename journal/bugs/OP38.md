@@ -1,6 +1,6 @@
 # OP38: a revoked user came back as an owner, with her recovery key
 
-**State:** narrowed
+**State:** fixed, by [OP38a](OP38a.md), which replaced the check below
 
 ## How it showed
 
@@ -24,4 +24,4 @@ Two reads of the catalog in `project recover`.
 
 ## Tests
 
-`a_revoked_users_recovery_key_is_taken_only_from_an_enrolled_user` in `cli/tests/cluster/private_projects.rs`. Planted: `revoked-users-recovery-key-serves-anyone`.
+`a_revoked_users_recovery_key_is_taken_only_from_an_enrolled_user` in `cli/tests/cluster/private_projects.rs`.

@@ -300,8 +300,7 @@ impl PrivacyError {
             | Self::NotAccepted
             | Self::Renamed(_)
             | Self::WouldExpose
-            | Self::MakerRevoked
-            | Self::RestorerNotEnrolled
+            | Self::HeirNotEnrolled
             | Self::RemovalLost(..)
             | Self::NotOwner => Class::Denied,
             Self::Undecryptable

@@ -32,7 +32,7 @@ pub use error::{Class, Error, FailureReport, ServerError, ServerReport};
 pub use etag::{ETAG_LABEL, Md5};
 pub use floor_store::FloorStore;
 pub use handle::{Access, Change, ClosedProject, DeletedFile, DeletedPage, Earlier, Identity, IdentityKind};
-pub use handle::{AddedKeys, KeyHolders, LeftBehind, Lister, MissedRings, Survivors, origin_of};
+pub use handle::{AddedKeys, KeyHolders, LeftBehind, Lister, MissedRings, NewKey, Survivors, origin_of};
 pub use handle::{Applied, Client, Draft, File, Page, Paging, Pick, Staged, User, WHOLE, moves_that_fit};
 pub use handle::{Changed, EndedRight, Feed, PlaceOfRight};
 pub use handle::{ListedSnapshot, Publication, TakenSnapshot, name_at, split_name};

@@ -272,6 +272,7 @@ impl Execution {
                 self.require_first_ring(request)?;
                 self.set_owner(request, proven_order, self.time_for(proven_order), self.time)?
             }
+            Op::Recover { owner, enrolment } => self.recover(request, *owner, enrolment)?,
             Op::SetCap(proven_order) => {
                 self.require_first_ring(request)?;
                 self.set_cap(request, proven_order, self.time_for(proven_order))?

@@ -38,6 +38,7 @@ mod proven_order;
 mod publications;
 mod reconcile;
 mod recount;
+mod recovery_keys;
 mod rekey;
 mod removal;
 mod renewal;

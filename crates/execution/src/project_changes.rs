@@ -25,12 +25,15 @@ use crate::recount::names_a_limit;
 /// The first ring's side.
 impl Execution {
     /// Checks that the author is an owner, and that this is the project's first ring.
-    ///
-    /// The other rings apply changes one by one. So each owner has a pace (rule W9), or one could put her own removal
-    /// behind as many changes as she liked.
     pub(crate) fn authorize_decision(&self, request: &Request) -> Step {
         self.authorize(request, Right::Own)?;
         self.require_first_ring(request)?;
+        self.require_turn(request)
+    }
+
+    /// The other rings apply changes one by one. So each owner has a pace (rule W9), or one could put her own removal
+    /// behind as many changes as she liked.
+    pub(crate) fn require_turn(&self, request: &Request) -> Step {
         let paced_until = self.state.paced_until(request.key.project, &request.author)?;
         require(paced_until < self.steady_time() + CHANGE_PERIOD * CHANGE_BURST, Refusal::TooOften)
     }
@@ -130,6 +133,10 @@ impl Execution {
         match request.op.unguarded() {
             Op::SetOwner(proven_order) => self.set_owner(request, proven_order, change.time, change.time)?,
             Op::SetCap(proven_order) => self.set_cap(request, proven_order, change.time)?,
+            Op::Recover { owner, .. } => {
+                self.require_recovery_key(request)?;
+                self.add_owner(request, *owner)?
+            }
             _ if !is_owner => return Err(Refusal::Denied.into()),
             Op::Share { grants } => self.change_rights(project, grants)?,
             Op::AppendToKeyring { position, entry, grants } => {

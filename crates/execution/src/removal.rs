@@ -195,8 +195,8 @@ impl Execution {
             let is_sound = restored.id == *project && restored.check().is_ok();
             require(is_sound && closed_in == standing.closure.map(|it| it.attempt), Refusal::Invalid)?;
             let record = Record::Project(restored.clone());
-            // A recovery key is not enrolled, so it may take no name but the one that its project has just had.
-            let is_rescue = self.follows(Ruleset::THIRD)
+            // Under these rules a recovery key restored its project itself, though it was not enrolled.
+            let is_rescue = self.rules.committee.ruleset == Ruleset::THIRD
                 && project.is_private()
                 && self.was_last_at(&record.key(), *project)?;
             require(is_rescue || self.is_enrolled(&request.author)?, Refusal::Denied)?;

@@ -270,7 +270,7 @@ impl User {
     }
 
     /// This user, whose pins keep no request from a project that has lost its name. Nothing is saved with it.
-    fn unpinned(&self) -> Self {
+    pub(super) fn unpinned(&self) -> Self {
         Self { private: Arc::default(), ..self.clone() }
     }
 }

@@ -73,7 +73,7 @@ pub use moves::moves_that_fit;
 pub use past::{Change, DeletedFile, DeletedPage, Earlier};
 pub use people::{Access, Identity, IdentityKind};
 use private::PrivateProjects;
-pub use private::{AddedKeys, KeyHolders};
+pub use private::{AddedKeys, KeyHolders, NewKey};
 pub use publication::Publication;
 pub use reads::{File, Page, Paging, Pick, WHOLE};
 pub use snapshots::{ListedSnapshot, TakenSnapshot};

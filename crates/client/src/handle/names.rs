@@ -95,7 +95,12 @@ impl User {
         if let Some(project) = meant() {
             let key = Key::new(project.id, "");
             match self.recency_for(&key, recency) {
-                Recency::Fresh => _ = self.try_to_confirm(&key, name).await,
+                Recency::Fresh => {
+                    tokio::join!(
+                        self.try_to_confirm(&key, name),
+                        Box::pin(self.try_to_review_holders(project.id))
+                    );
+                }
                 recency => self.glance_at_name(project.id, name, recency).await,
             }
         }

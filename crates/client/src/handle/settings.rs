@@ -10,7 +10,7 @@ use keel_proof::propagation::CHANGE_PERIOD;
 use keel_proof::{Found, Invalid, Key, Op, Outcome, ProjectId, PublicKey, Query, Refusal, Right, Setting};
 
 use super::{PlaceOfRight, User};
-use crate::{AddedKeys, Certified, Error, Recency, Role};
+use crate::{AddedKeys, Certified, Error, Recency};
 
 /// The outcome of a conditional change when another change came first.
 pub(super) const OVERTAKEN: Outcome = Outcome::Refused(Refusal::Outdated);
@@ -60,7 +60,7 @@ impl User {
                 let why = "a private project cannot be shared with a group; share it with each person";
                 return Err(Error::Invalid(Invalid::Malformed(why)));
             }
-            return Box::pin(self.change_holders(project, &grants, Role::Owner, None)).await;
+            return Box::pin(self.change_holders(project, &grants, None)).await;
         }
         let decided = self.decide(project, Op::Share { grants: grants.clone() }).await?;
         let made = if decided.value.is_applied() { grants } else { Vec::new() };
@@ -78,7 +78,7 @@ impl User {
         added_keys: Option<AddedKeys>,
     ) -> Result<Certified<Outcome>, Error> {
         if project.is_private() {
-            return Box::pin(self.change_holders(project, &[(user, None)], Role::Owner, added_keys)).await;
+            return Box::pin(self.change_holders(project, &[(user, None)], added_keys)).await;
         }
         if added_keys == Some(AddedKeys::Remove) {
             let why = "nothing was changed: only a private project records who brought a key in; unshare each key by itself";
@@ -130,7 +130,7 @@ impl User {
         loop {
             let (reading, provenance) =
                 self.ask(key, Query::Members { key: key.clone(), from }, None, recency).await?;
-            let Found::Members { members, next } = reading.found else {
+            let Found::Members { members, next, .. } = reading.found else {
                 unreachable!("members were looked up")
             };
             grants.extend(members);

@@ -51,13 +51,9 @@ pub enum PrivacyError {
     #[error("only an owner who was given the key as an owner can share a private project")]
     NotOwner,
     #[error(
-        "whoever made this recovery key has been revoked, so only an enrolled user may use it; ask for an invitation"
+        "a recovery key makes only an enrolled user an owner; ask for an invitation, and run `keel login`"
     )]
-    MakerRevoked,
-    #[error(
-        "the project has been removed, and only an enrolled user may bring it back; ask for an invitation"
-    )]
-    RestorerNotEnrolled,
+    HeirNotEnrolled,
     #[error(
         "you would know the new key, so you cannot remove yourself from a private project; ask another owner"
     )]

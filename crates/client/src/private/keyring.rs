@@ -26,7 +26,8 @@ pub(super) const MOST_HOLDERS: usize = 400;
 pub enum Role {
     Member,
     Owner,
-    /// An owner whose secret key is kept in a file, for use when other keys are lost.
+    /// A key that is kept in a file, for use when other keys are lost. It signs entries as an owner does, but a ring takes
+    /// none from it.
     Recovery,
 }
 

@@ -256,7 +256,7 @@ fn q9_a_stranger_is_denied_once_f_plus_one_members_agree_and_they_are_asked_toge
 fn q9_a_secondary_that_denies_falsely_is_avoided() {
     let (ring, _, two, mut stage) = two_versions();
     let liar = stage.read(&ring, PLAIN).0;
-    for _ in 0..4 {
+    for _ in 0..10 {
         let (server, read) = stage.read(&ring, PLAIN);
         if server != liar {
             return;

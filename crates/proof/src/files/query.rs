@@ -158,6 +158,8 @@ pub enum Found {
     /// The users and groups with a right, including revoked users. `next` is the `from` of the following page.
     Members {
         members: Vec<(PublicKey, Right)>,
+        /// Those of them whom the ring knows to be revoked.
+        revoked: Vec<PublicKey>,
         next: Option<PublicKey>,
     },
     /// `None` if there is no such upload, or it has ended.

@@ -199,6 +199,11 @@ pub enum Op {
     /// is an enrolled user, or else a member of this ring.
     KeepName(ProjectId, Option<RingId>),
     After(Box<After>),
+    /// A recovery key makes this user an owner, in the project's first ring. The fact is her record in the catalog (rule W25).
+    Recover {
+        owner: PublicKey,
+        enrolment: Box<Fact>,
+    },
 }
 
 /// What must be true of a file for a save or a delete to apply. Otherwise the outcome is a conflict.
@@ -211,12 +216,15 @@ pub enum Condition {
     Version(VersionNumber),
 }
 
-/// Each right includes those before it.
+/// Rights are ordered by their numbers, and encoded by their places. From `Read` on, each includes those below it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
+#[borsh(use_discriminant = false)]
 pub enum Right {
-    Read,
-    Write,
-    Own,
+    Read = 1,
+    Write = 2,
+    Own = 3,
+    /// A recovery key's grant, which allows [`Op::Recover`] and nothing else. A lookup of a user's right never gives it.
+    Recover = 0,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -380,7 +388,7 @@ impl Op {
             | Self::RetireSnapshotNames(_)
             | Self::KeepName(..)
             | Self::VouchForLoss(..) => Ruleset::THIRD..=Ruleset::NEWEST,
-            Self::After(_) => Ruleset::FOURTH..=Ruleset::NEWEST,
+            Self::After(_) | Self::Recover { .. } => Ruleset::FOURTH..=Ruleset::NEWEST,
             _ => Ruleset::FIRST..=Ruleset::NEWEST,
         }
     }

@@ -84,17 +84,21 @@ pub(super) fn outcome(map: &mut Reader<impl Fetch>, request: &RequestKey) -> Loo
 
 fn members(map: &mut Reader<impl Fetch>, project: ProjectId, from: &PublicKey) -> Lookup<Found> {
     let (mut members, mut cursor) = (Vec::new(), map.section(&section(project, Part::Rights))?);
+    let mut revoked = Vec::new();
     let mut item = cursor.seek(map, &from.0)?;
     while let Some(grant) = item
         && let Ok(user) = grant.key().try_into().map(PublicKey)
     {
-        if members.len() == PAGE_ITEMS as usize {
-            return Ok(Found::Members { members, next: Some(user) });
+        if !members.is_empty() && is_full(map, members.len(), PAGE_ITEMS) {
+            return Ok(Found::Members { members, revoked, next: Some(user) });
         }
         members.push((user, grant.decode()?));
+        if rights::is_revoked(map, &user)? {
+            revoked.push(user);
+        }
         item = cursor.next(map)?;
     }
-    Ok(Found::Members { members, next: None })
+    Ok(Found::Members { members, revoked, next: None })
 }
 
 /// One version of a file. Counts run from 1 without a gap. So if a count below the latest is neither in the history nor pinned, that

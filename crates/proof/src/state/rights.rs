@@ -40,7 +40,8 @@ pub(super) fn closure(map: &mut impl Entries, project: ProjectId) -> Result<Opti
     map.entry(&section(project, Part::Rights), &[])
 }
 
-/// A group gives at most the right to write. Otherwise the group's manager could take the project over.
+/// A group gives at most the right to write. Otherwise the group's manager could take the project over. A recovery
+/// key has no right at all here, so no read and no other operation needs to know of it (rule W25).
 pub(super) fn right_while_open(
     map: &mut impl Entries,
     project: ProjectId,
@@ -49,7 +50,7 @@ pub(super) fn right_while_open(
     if project == ProjectId::CATALOG {
         return Ok(Some(Right::Read));
     }
-    if map.entry::<()>(REVOKED, &user.0)?.is_some() {
+    if is_revoked(map, user)? {
         return Ok(None);
     }
     let grants = section(project, Part::Rights);
@@ -62,7 +63,11 @@ pub(super) fn right_while_open(
             right = right.max(map.entry(&grants, &group.0)?.min(Some(Right::Write)));
         }
     }
-    Ok(right)
+    Ok(right.filter(|right| *right != Right::Recover))
+}
+
+pub(super) fn is_revoked(map: &mut impl Entries, user: &PublicKey) -> Result<bool, MissingNode> {
+    Ok(map.entry::<()>(REVOKED, &user.0)?.is_some())
 }
 
 impl Changes {

@@ -78,9 +78,7 @@ pub fn look_up(
             Some(KnownUser::alone(key))
         }
         _ if directory.administrators.keys.contains(&key) => Some(KnownUser::alone(key)),
-        Some(project) if is_known(newest, read)? => {
-            Some(KnownUser::in_project(&newest.state, project, key)?)
-        }
+        Some(project) if is_known(newest, read)? => Some(KnownUser::in_project(&newest.state, project, key)?),
         _ => None,
     };
     let content = if let Found::Version(Some(version)) = found { version.content } else { None };
@@ -170,7 +168,12 @@ fn prove(
     Ok((found, complete(snapshot, epoch, marks, proof)?))
 }
 
-fn complete(snapshot: &Snapshot, epoch: Epoch, marks: &[Mark], mut proof: Proof) -> Result<Answer, MissingNode> {
+fn complete(
+    snapshot: &Snapshot,
+    epoch: Epoch,
+    marks: &[Mark],
+    mut proof: Proof,
+) -> Result<Answer, MissingNode> {
     snapshot.state.prove_past(&snapshot.certificate.header, marks, &mut proof)?;
     let epoch_changes = snapshot.epoch_chain.page(epoch).to_vec();
     Ok(Answer { epoch_changes, certificate: (*snapshot.certificate).clone(), proof })

@@ -103,6 +103,7 @@ pub fn right(right: Right) -> &'static str {
         Right::Read => "Reader",
         Right::Write => "Writer",
         Right::Own => "Owner",
+        Right::Recover => "Recovery key",
     }
 }
 

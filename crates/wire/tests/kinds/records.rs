@@ -129,6 +129,7 @@ fn requests(pins: &mut Pins) {
         Op::KeepName(ProjectId(9), Some(RING)),
         Op::Delete { condition: Condition::Always }
             .after(Some(RequestKey { expires: TIME, id: RequestId(HASH) })),
+        Op::Recover { owner: USER, enrolment: Box::new(fact()) },
     ]);
     pins.variants([
         News::Revoked(USER),
@@ -378,7 +379,7 @@ fn state(pins: &mut Pins) {
     pins.structure(Limits { split_by_name: true, ..Limits::default() });
     pins.structure(Split { ring: RING, range: range(), at: None, by_name: true, expires: TIME });
     pins.structure(Takeover { order: HASH, owner: USER, time: TIME });
-    pins.variants([Right::Read, Right::Write, Right::Own]);
+    pins.variants([Right::Read, Right::Write, Right::Own, Right::Recover]);
     pins.variants([
         Outcome::Saved(NUMBER),
         Outcome::Conflict { latest: NUMBER, live: true },

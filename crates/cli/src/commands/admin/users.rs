@@ -147,8 +147,10 @@ pub async fn revoke(admin_ctx: &AdminCtx, args: &Revoke) -> Result<()> {
         admin_ctx.operator.amend(&admin_ctx.keyring, amendments).await?;
     }
     spread(admin_ctx, &users).await?;
+    admin_ctx.user_ctx.user.outlast_reviews().await?;
     say!(
-        "Every ring has certified the revocation. A private project keeps its key until an owner runs `keel unshare`."
+        "Every ring has certified the revocation. A private project gets a new key with an owner's next command, and then loses \
+         the recovery keys that the revoked key made."
     );
     Ok(())
 }

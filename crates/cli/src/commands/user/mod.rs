@@ -150,6 +150,9 @@ async fn run_command(command: &Command, options: &Options) -> Result<()> {
         Command::Whoami => whoami::run(&user_ctx).await,
         Command::Find(_) => exit::usage(elsewhere::FIND),
     };
+    for new_key in user_ctx.user.take_new_keys() {
+        eprintln!("{new_key}");
+    }
     if let Some(age) = user_ctx.user.client().greatest_age_of_newest() {
         let age = humantime::format_duration(std::time::Duration::from_secs(age.as_secs() + 1));
         eprintln!("no quorum answered; the newest state that could be proved is {age} old");

@@ -9,7 +9,7 @@ use anyhow::{Context, Result, ensure};
 use borsh::{BorshDeserialize, BorshSerialize};
 use keel_client::{Access, Error, Fingerprint, KeyHolders, PrivacyError, Recency, Role};
 use keel_proof::catalog::Project;
-use keel_proof::{ClusterId, Document, ProjectId, PublicKey, Refusal, Right, SecretKey};
+use keel_proof::{ClusterId, Document, ProjectId, PublicKey, Right, SecretKey};
 use serde_json::json;
 
 use super::address::project_name;
@@ -33,7 +33,7 @@ pub struct Accept {
     unchecked: bool,
 }
 
-/// Make a recovery key for a private project that you own. Whoever has the file can read and share the project.
+/// Make a recovery key for a private project that you own. Any enrolled user who has the file can become an owner.
 #[derive(clap::Args)]
 #[command(after_help = "Example:
   keel project recovery-key trial /media/usb/trial.recovery")]
@@ -106,17 +106,17 @@ pub async fn recover(user_ctx: &UserCtx, file: &Path) -> Result<()> {
         Err(error @ (Error::Denied | Error::Privacy(PrivacyError::NoKey))) => {
             return Err(error).context("this recovery key has been removed from the project");
         }
-        Err(error @ (Error::NameTaken(_) | Error::Refused(Refusal::Denied))) => {
+        Err(error @ Error::NameTaken(_)) => {
             return Err(error).context(format!(
-                "the project was removed, and its name has been used since. Have the administrators run `keel admin set-owner \
-                 {name}~{:x} YOU`, run `keel project restore --as` with a new name, and then run this again",
+                "the project was removed, and its name has been used since. Run `keel project restore {name}~{:x} --as` with a \
+                 new name, and then run this again",
                 fingerprint.project.0
             ));
         }
         shared => shared?,
     };
     let text = format!(
-        "keel://{name} is yours. Remove each key that was lost with `keel unshare {name} KEY`. These hold its key:\n{}",
+        "keel://{name} is yours. If one of the keys that hold it was lost, run `keel unshare {name} KEY`:\n{}",
         holder_lines(user_ctx, &shared)
     );
     user_ctx.show([Line { text, json: json!({ "name": name, "outcome": "recovered" }) }])
@@ -139,15 +139,14 @@ async fn inherit(user_ctx: &UserCtx, former: &SecretKey) -> Result<()> {
         };
         match inherited.await {
             Ok(Some(KeyHolders { fingerprint, .. })) => {
-                let accept = if fingerprint.is_none() {
-                    format!("`keel project accept {name}` and ")
-                } else {
-                    String::new()
+                let text = match fingerprint {
+                    Some(_) => format!(
+                        "keel://{name} is yours. Once the old key is revoked, your next command there shuts it out."
+                    ),
+                    None => format!(
+                        "keel://{name} is yours. To shut the revoked key out, run `keel project accept {name}`, and then any command there."
+                    ),
                 };
-                let text = format!(
-                    "keel://{name} is yours. To shut the old key out, run {accept}`keel unshare {name} {}`.",
-                    former.public()
-                );
                 lines.push(Line { text, json: json!({ "name": name, "outcome": "recovered" }) });
             }
             Ok(None) => {}

@@ -267,7 +267,9 @@ impl<Q: Question> HedgedRequest<Q> {
         for _ in asked..=committee.faults() {
             let (route, servers) = ctx.cluster_view.route(self.ring, self.fresh);
             let is_no_use = |it| committee.member(it).is_err() || self.asked_at(it).is_some();
-            let Some(choice) = route.choose(ctx.now.instant, servers, self.urgency(), is_no_use) else { return };
+            let Some(choice) = route.choose(ctx.now.instant, servers, self.urgency(), is_no_use) else {
+                return;
+            };
             self.ask(ctx, choice, None);
         }
     }

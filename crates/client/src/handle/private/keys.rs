@@ -12,6 +12,7 @@ use keel_proof::{Blob, Era, Found, Key, KeyRange, ProjectId, Query, Time};
 use parking_lot::Mutex;
 
 use super::copies::Copies;
+use super::review::Reviews;
 use crate::handle::UPDATE_PATIENCE;
 use crate::handle::turns::Turns;
 use crate::private::cipher::{Keys, ProjectKey};
@@ -24,14 +25,14 @@ pub(super) const LEASE: Duration = Duration::from_secs(5);
 
 /// A nearby server's copy of the keyring renews the lease, if it is at most `NEARBY_AGE` old and arrives within
 /// `NEARBY_PATIENCE`.
-const NEARBY_AGE: Duration = Duration::from_secs(2);
-const NEARBY_PATIENCE: Duration = Duration::from_secs(1);
+pub(super) const NEARBY_AGE: Duration = Duration::from_secs(2);
+pub(super) const NEARBY_PATIENCE: Duration = Duration::from_secs(1);
 
 /// A writer renews a lease of this age in the background, so that a busy writer never waits for one.
-const RENEWAL_AGE: Duration = Duration::from_secs(3);
+pub(super) const RENEWAL_AGE: Duration = Duration::from_secs(3);
 
 /// How long a read of the keyring waits for another that is under way.
-const SHARED_FOR: Duration = Duration::from_secs(2);
+pub(super) const SHARED_FOR: Duration = Duration::from_secs(2);
 
 /// What is kept in memory of one private project.
 #[derive(Default)]
@@ -42,6 +43,7 @@ pub(super) struct Cached {
     confirmed: Mutex<Time>,
     /// Concurrent saves and reads share one read of the keyring.
     reading: Turns,
+    pub reviews: Reviews,
     pub copies: Mutex<Copies>,
     /// The era of a split project's first ring, and the last era in which the other rings' copies were compared with it.
     eras: Mutex<(Era, Era)>,
@@ -60,11 +62,9 @@ pub(super) struct Log {
     as_of: Time,
 }
 
-impl Cached {
-    /// Whether the keyring was confirmed no more than `age` before `time`. A clock that was set back ends the lease.
-    fn is_confirmed(&self, time: Time, age: Duration) -> bool {
-        (time - age..=keel_net::now()).contains(&self.confirmed.lock())
-    }
+/// Whether `stamp` is no more than `age` before `time`. One in the future is not, since the clock has been set back.
+pub(super) fn is_within(stamp: Time, time: Time, age: Duration) -> bool {
+    (time - age..=keel_net::now()).contains(&stamp)
 }
 
 impl User {
@@ -79,10 +79,10 @@ impl User {
 
     pub(super) async fn current_key(&self, project: ProjectId) -> Result<Arc<ProjectKey>, Error> {
         let (cached, began) = (self.cached(project), keel_net::now());
-        if !cached.is_confirmed(began, LEASE) {
+        if !self.has_lease(project, began, LEASE) {
             let user = self.clone();
             let renewal = async move {
-                if user.cached(project).is_confirmed(began, LEASE) {
+                if user.has_lease(project, began, LEASE) {
                     return Ok(());
                 }
                 // Connecting to the leader then overlaps with renewing the lease.
@@ -90,7 +90,7 @@ impl User {
                 user.renew_lease(project).await
             };
             cached.reading.take(SHARED_FOR, Box::pin(renewal)).await?;
-        } else if !cached.is_confirmed(began, RENEWAL_AGE) {
+        } else if !self.has_lease(project, began, RENEWAL_AGE) {
             let user = self.clone();
             // If this fails, the first save after the lease has ended tries again, and reports the error.
             cached.reading.take_if_free(Box::pin(async move { _ = user.renew_lease(project).await }));
@@ -261,7 +261,20 @@ impl User {
         });
     }
 
+    /// Whether the keyring was confirmed no more than `age` before `time`, and by an owner also reviewed.
+    fn has_lease(&self, project: ProjectId, time: Time, age: Duration) -> bool {
+        let confirmed = *self.cached(project).confirmed.lock();
+        is_within(confirmed, time, age) && !self.is_review_due(project, time, age)
+    }
+
     async fn renew_lease(&self, project: ProjectId) -> Result<(), Error> {
+        let (confirmed, reviewed) = tokio::join!(self.confirm_keyring(project), self.review_holders(project));
+        confirmed.and(reviewed)?;
+        // The keyring may only now have shown that this user is an owner.
+        self.review_holders(project).await
+    }
+
+    async fn confirm_keyring(&self, project: ProjectId) -> Result<(), Error> {
         let nearby = self.with_patience(NEARBY_PATIENCE);
         if nearby.read_keyring(project, Recency::Within(NEARBY_AGE)).await.is_ok()
             && self.known_keys(project).is_ok()

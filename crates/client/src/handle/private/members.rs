@@ -5,15 +5,15 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use keel_proof::catalog::Project;
-use keel_proof::{Blob, Era, KeyRange, Op, Outcome, ProjectId, PublicKey, Refusal, Right, SecretKey, Time};
+use keel_proof::{Blob, Era, Op, Outcome, ProjectId, PublicKey, Refusal, Right, Time};
 
 use super::keys::{LEASE, Log};
 use crate::handle::settings::{Grant, OVERTAKEN};
 use crate::private::keyring::Keyring;
-use crate::{Certified, Class, Error, Fingerprint, Holder, IdentityKind, PrivacyError, Recency, Role, User};
+use crate::{Certified, Class, Error, Fingerprint, Holder, PrivacyError, Recency, Role, User};
 
 /// How often an entry is tried. It is tried again only if another owner's entry was appended first.
-const ATTEMPTS: usize = 16;
+pub(super) const ATTEMPTS: usize = 16;
 
 /// The longest wait for leases to end. No ring takes a request from a client whose clock is this far behind the
 /// ring's.
@@ -80,92 +80,6 @@ impl User {
         Ok(())
     }
 
-    /// Makes this user an owner, by the authority of a recovery key that was made at `fingerprint`.
-    ///
-    /// Nobody checks the fingerprint that results. So the recovery key signs only on top of all that this user has
-    /// verified, and servers cannot use it to move the user to a former owner's branch of the keyring.
-    pub async fn recover_project(
-        &self,
-        name: &str,
-        fingerprint: &Fingerprint,
-        recovery_key: SecretKey,
-    ) -> Result<KeyHolders, Error> {
-        let project = fingerprint.project;
-        let (rescuer, known) = (self.client.user(recovery_key), self.known_keyring(project));
-        let rescuer = User { patience: self.patience, ..rescuer };
-        if self.client.look_up_project(name, Recency::Fresh).await?.is_none_or(|it| it.id != project) {
-            // An S3 tool may have removed it, and a closed project takes no new owner from a member.
-            let closed = Box::pin(rescuer.closed_projects(name)).await?;
-            if let Some(closed) = closed.iter().find(|it| it.project.id == project) {
-                // A closed project does not show who made the key, and that user may have been revoked.
-                if !matches!(self.identify(self.key()).await?, IdentityKind::User { revoked: false, .. }) {
-                    return Err(PrivacyError::RestorerNotEnrolled.into());
-                }
-                Box::pin(rescuer.restore_project(closed, name)).await?;
-            }
-        } else if rescuer.right(project, Recency::Fresh).await?.is_none() {
-            // An earlier run may have been cut short.
-            Box::pin(rescuer.import_removal(&KeyRange::of(project))).await?;
-        }
-        if known.includes(fingerprint) {
-            rescuer.learn_keyring(&known, Some(keel_net::now()));
-        } else {
-            rescuer.accept_project(name, fingerprint).await?;
-            if !rescuer.known_keyring(project).extends(&known) {
-                return Err(PrivacyError::KeyringRolledBack.into());
-            }
-        }
-        Box::pin(self.require_not_shut_out(&rescuer.key_holders(project).await?, rescuer.key())).await?;
-        rescuer.share(project, vec![(self.key(), Some(Right::Own))]).await?.saved()?;
-        let shared = rescuer.key_holders(project).await?;
-        self.accept_project(name, &shared.fingerprint.ok_or(PrivacyError::NotAccepted)?).await?;
-        Ok(shared)
-    }
-
-    /// A revoked user may have kept the recovery keys that she made. So they serve only someone who has been enrolled.
-    async fn require_not_shut_out(&self, now: &KeyHolders, recovery_key: PublicKey) -> Result<(), Error> {
-        let Some(holder) = now.holders.get(&recovery_key) else { return Ok(()) };
-        let is_shut_out =
-            matches!(self.identify(holder.added_by).await?, IdentityKind::User { revoked: true, .. })
-                && !matches!(self.identify(self.key()).await?, IdentityKind::User { revoked: false, .. });
-        if is_shut_out { Err(PrivacyError::MakerRevoked.into()) } else { Ok(()) }
-    }
-
-    /// Gives this user the key of a project in which she has an owner's right, by the authority of an owner's key that may
-    /// have been revoked. That key only signs the entry, and this user submits it. Returns whether it is such a key.
-    pub async fn inherit_key(&self, project: ProjectId, former: &SecretKey) -> Result<bool, Error> {
-        for _ in 0..ATTEMPTS {
-            let mut log =
-                self.read_keyring_from((*self.known_keyring(project)).clone(), Recency::Fresh).await?;
-            let role = |user| log.keyring.holders().get(&user).map(|holder| holder.role);
-            if role(former.public()).is_none_or(|role| role == Role::Member) {
-                return Ok(false);
-            }
-            // She trusts the keyring as far as a profile of her former key would.
-            let is_founder = log.keyring.founder() == Some(former.public());
-            self.learn_keyring(&log.keyring, is_founder.then(keel_net::now));
-            if role(self.key()) == Some(Role::Owner) {
-                return self.await_rings(project).await.map(|()| true);
-            }
-            (log, _) = self.keyring_to_change(project, &[]).await?;
-            let changes = BTreeMap::from([(self.key(), Some(Role::Owner))]);
-            let entry = log.keyring.change(former, log.length, &changes, keel_net::entropy())?;
-            let outcome = self.append(log, entry, Vec::new()).await?;
-            if outcome.value != OVERTAKEN {
-                outcome.saved()?;
-            }
-        }
-        Err(Error::Refused(Refusal::Outdated))
-    }
-
-    /// Adds a recovery key: an owner that lasts only while this user is an owner. Write its secret to disk first.
-    pub async fn add_recovery_key(&self, project: ProjectId, key: PublicKey) -> Result<(), Error> {
-        self.change_holders(project, &[(key, Some(Right::Own))], Role::Recovery, None)
-            .await?
-            .saved()
-            .map(drop)
-    }
-
     /// Gives a new private project its first key, unless it has one.
     pub(in crate::handle) async fn found_keyring(&self, project: &Project) -> Result<(), Error> {
         for _ in 0..ATTEMPTS {
@@ -182,27 +96,36 @@ impl User {
         Err(Error::Refused(Refusal::Outdated))
     }
 
-    /// Changes these users' rights and the keyring together. Anyone who becomes an owner gets `owners_role`. After a
-    /// removal, it returns only once no writer can still be using the old key.
+    /// Changes these users' rights and the keyring together. After a removal, it returns only once no writer can still be
+    /// using the old key.
     pub(in crate::handle) async fn change_holders(
         &self,
         project: ProjectId,
         grants: &[Grant],
-        owners_role: Role,
         added_keys: Option<AddedKeys>,
     ) -> Result<Certified<Outcome>, Error> {
+        let (decided, is_new_key) = self.decide_holders(project, grants, added_keys).await?;
+        self.await_decision(project, &decided).await?;
+        if decided.saved().is_ok() && is_new_key {
+            outlast_leases(decided.certificate.header.time).await;
+        }
+        Ok(decided)
+    }
+
+    /// Submits that change to the first ring, and waits for nothing else. It also returns whether the entry has a new key.
+    pub(super) async fn decide_holders(
+        &self,
+        project: ProjectId,
+        grants: &[Grant],
+        added_keys: Option<AddedKeys>,
+    ) -> Result<(Certified<Outcome>, bool), Error> {
         let asked = BTreeMap::from_iter(grants.iter().copied());
         for _ in 0..ATTEMPTS {
             let (log, repeated) = self.keyring_to_change(project, grants).await?;
             if let Some(decided) = repeated {
-                return self.await_decision(project, &decided).await.map(|()| decided);
+                return Ok((decided, false));
             }
-            let role = |user, right| match (right, log.keyring.holders().get(user)) {
-                (Right::Own, Some(Holder { role: Role::Recovery, .. })) => Role::Recovery,
-                (Right::Own, _) => owners_role,
-                _ => Role::Member,
-            };
-            let changes = asked.iter().map(|(user, right)| (*user, right.map(|right| role(user, right))));
+            let changes = asked.iter().map(|(user, right)| (*user, right.map(role_with)));
             let mut changes = log.keyring.with_consequences(changes.collect());
             // An owner who only loses that right is no leaver, though her recovery keys go.
             let is_removal = asked.values().any(Option::is_none);
@@ -222,14 +145,9 @@ impl User {
             let grants =
                 Vec::from_iter(changes.keys().map(|user| (*user, asked.get(user).copied().flatten())));
             let decided = self.append(log, entry, grants).await?;
-            if decided.value == OVERTAKEN {
-                continue;
+            if decided.value != OVERTAKEN {
+                return Ok((decided, changes.values().any(Option::is_none)));
             }
-            self.await_decision(project, &decided).await?;
-            if decided.saved().is_ok() && changes.values().any(Option::is_none) {
-                outlast_leases(decided.certificate.header.time).await;
-            }
-            return Ok(decided);
         }
         Err(Error::Refused(Refusal::Outdated))
     }
@@ -296,7 +214,11 @@ impl User {
     }
 
     /// The keyring, once it has again whatever entries a recovery took from it. See [`Self::restore_keyring`].
-    async fn keyring_to_change(&self, project: ProjectId, wanted: &[Grant]) -> Result<Restored, Error> {
+    pub(super) async fn keyring_to_change(
+        &self,
+        project: ProjectId,
+        wanted: &[Grant],
+    ) -> Result<Restored, Error> {
         match self.read_keyring(project, Recency::Fresh).await {
             Err(Error::Privacy(PrivacyError::KeyringRolledBack)) => {
                 self.restore_keyring(project, wanted).await
@@ -328,7 +250,7 @@ impl User {
         let suits = |keyring: &Keyring| {
             wanted.iter().all(|(user, right)| {
                 keyring.holders().contains_key(user)
-                    && right.is_some_and(|it| (it == Right::Own) == keyring.is_owner(user))
+                    && right.is_some_and(|it| (role_with(it) != Role::Member) == keyring.is_owner(user))
             })
         };
         let (mut restored, mut repeated) = ((*shown).clone(), None);
@@ -359,7 +281,12 @@ impl User {
     }
 
     /// Appends an entry. Once saved, it is remembered at once, so that servers cannot hide it from its own author.
-    async fn append(&self, log: Log, entry: Blob, grants: Vec<Grant>) -> Result<Certified<Outcome>, Error> {
+    pub(super) async fn append(
+        &self,
+        log: Log,
+        entry: Blob,
+        grants: Vec<Grant>,
+    ) -> Result<Certified<Outcome>, Error> {
         let (mut keyring, position) = (Arc::unwrap_or_clone(log.keyring), log.length);
         let is_valid = keyring.apply(&self.verifier(), position, &entry);
         assert!(is_valid, "a keyring takes the entry that it made");
@@ -371,8 +298,16 @@ impl User {
     }
 }
 
+fn role_with(right: Right) -> Role {
+    match right {
+        Right::Read | Right::Write => Role::Member,
+        Right::Own => Role::Owner,
+        Right::Recover => Role::Recovery,
+    }
+}
+
 /// Waits until every lease on the old key has ended. Each such lease started either at a header's timestamp no
 /// later than `changed`, or at a fresh read that began before now.
-async fn outlast_leases(changed: Time) {
+pub(super) async fn outlast_leases(changed: Time) {
     tokio::time::sleep((LEASE + changed.since(keel_net::now())).min(LONGEST_WAIT)).await;
 }

@@ -3,6 +3,8 @@
 mod copies;
 mod keys;
 mod members;
+mod recovery;
+mod review;
 mod set_aside;
 mod versions;
 
@@ -20,6 +22,7 @@ use crate::private::trust::{Known, Trust};
 use crate::{Error, PrivacyError};
 use keys::Cached;
 pub use members::{AddedKeys, KeyHolders};
+pub use review::NewKey;
 pub(super) use versions::{stored_piece, stored_span};
 
 /// What one user knows of private projects, and of the names of all projects.
@@ -29,6 +32,7 @@ pub(super) struct PrivateProjects {
     /// How many times `trust` has changed.
     revision: AtomicU64,
     cached: Mutex<BTreeMap<ProjectId, Arc<Cached>>>,
+    new_keys: Mutex<Vec<NewKey>>,
     /// The name by which each project was last found.
     pub found_as: Mutex<BTreeMap<ProjectId, Arc<str>>>,
     pub namings: Mutex<BTreeMap<(ProjectId, String), Arc<Naming>>>,
