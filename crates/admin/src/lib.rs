@@ -6,6 +6,7 @@
 //!
 //! The jobs reach the cluster through a [`Transport`], so the simulator runs the same code as `keel admin`.
 
+pub mod monitor;
 pub mod status;
 pub mod words;
 

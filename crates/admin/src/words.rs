@@ -18,11 +18,16 @@ pub fn date(time: Time) -> String {
 
 /// The sites of the members that signed this certificate.
 pub fn signers<T>(directory: &Directory, evidence: &Certified<T>) -> Vec<String> {
+    signers_of(directory, &evidence.certificate)
+}
+
+/// As [`signers`], for a bare certificate.
+pub fn signers_of(directory: &Directory, certificate: &keel_proof::Certificate) -> Vec<String> {
     let site = |id: &ServerId| match directory.servers.get(id) {
         Some(server) => directory.site_name(server.site),
         None => format!("server {id}"),
     };
-    evidence.certificate.votes.iter().map(|(server, _)| site(server)).collect()
+    certificate.votes.iter().map(|(server, _)| site(server)).collect()
 }
 
 pub fn size(bytes: u64) -> String {

@@ -307,7 +307,7 @@ fn cannot_record(folder: &Path) -> impl FnOnce(io::Error) -> Error {
                 kind,
                 format!(
                     "{cause}; even a read is recorded there, so that no later read goes backward; \
-                     copy the profile to a folder that you can write, and set {HOME_VARIABLE} to it"
+                     copy the profile to a folder that you can write, and set {HOME_VARIABLE} to the copy"
                 ),
             ),
             _ => cause,

@@ -1,17 +1,46 @@
 //! How a call can fail.
 
-use std::io;
+use std::{fmt, io};
 
 use keel_client::{Class, Error as Cause, Ticket};
-use keel_proof::{Invalid, Refusal};
+use keel_proof::{Invalid, Refusal, Version, VersionNumber};
+
+use crate::Address;
 
 /// The result of any call.
 pub type Result<T> = std::result::Result<T, Error>;
 
 /// A failure, with a message for a person and a [kind](Self::kind) for a program.
 #[derive(Debug, thiserror::Error)]
-#[error(transparent)]
-pub struct Error(Box<Cause>);
+pub struct Error(Box<Details>);
+
+#[derive(Debug)]
+struct Details {
+    cause: Cause,
+    /// What the message begins with, such as a file's address and a colon.
+    about: String,
+    /// The rest of the message, if the cause's own words will not do.
+    words: Option<String>,
+    culprit: Option<Culprit>,
+}
+
+/// The file or folder that a conflict is with.
+#[derive(Debug)]
+enum Culprit {
+    InTheWay(String),
+    Changed(String, Version),
+}
+
+/// Says what an error is about, as in "keel://demo/a: there is no such file".
+pub(crate) trait About<T> {
+    fn about(self, what: impl fmt::Display) -> Result<T>;
+}
+
+impl<T, E: Into<Error>> About<T> for std::result::Result<T, E> {
+    fn about(self, what: impl fmt::Display) -> Result<T> {
+        self.map_err(|error| error.into().about(what))
+    }
+}
 
 /// What a program needs to know of an [`Error`]. Only after [`Self::OutcomeUnknown`] or [`Self::Local`] may a file have
 /// been changed.
@@ -47,7 +76,7 @@ pub enum ErrorKind {
 impl Error {
     /// The kind of failure.
     pub fn kind(&self) -> ErrorKind {
-        match (&*self.0, self.0.class()) {
+        match (&self.0.cause, self.0.cause.class()) {
             (Cause::Unknown { .. }, _) => ErrorKind::OutcomeUnknown,
             (Cause::Refused(Refusal::Quota), _) => ErrorKind::Quota,
             (Cause::Refused(Refusal::SpansRings), _) => ErrorKind::CrossesRings,
@@ -73,12 +102,70 @@ impl Error {
 
     /// If an update's outcome is unknown, the ticket for [`Project::outcome`](crate::Project::outcome).
     pub fn ticket(&self) -> Option<Ticket> {
-        if let Cause::Unknown { request, .. } = *self.0 { Some(request) } else { None }
+        if let Cause::Unknown { request, .. } = self.0.cause { Some(request) } else { None }
     }
 
     /// The client's own error, for the users of [`crate::raw`].
     pub fn as_raw(&self) -> &Cause {
-        &self.0
+        &self.0.cause
+    }
+
+    /// If a save would have given a file and a folder one name, the path of the one that is there.
+    pub fn obstacle(&self) -> Option<&str> {
+        if let Some(Culprit::InTheWay(path)) = &self.0.culprit { Some(path) } else { None }
+    }
+
+    /// If a folder is no longer as it was [shown](crate::Shown), a path in it and the version that was saved there since.
+    pub fn changed(&self) -> Option<(&str, &Version)> {
+        if let Some(Culprit::Changed(path, version)) = &self.0.culprit { Some((path, version)) } else { None }
+    }
+
+    /// If a condition on a version did not hold, the number of the latest.
+    pub fn latest(&self) -> Option<VersionNumber> {
+        match (&self.0.cause, &self.0.culprit) {
+            (Cause::Conflict { latest, .. }, None) => Some(*latest),
+            _ => None,
+        }
+    }
+
+    pub(crate) fn about(mut self, what: impl fmt::Display) -> Self {
+        self.0.about.insert_str(0, &format!("{what}: "));
+        self
+    }
+
+    /// The same failure, in other words.
+    pub(crate) fn saying(mut self, words: impl Into<String>) -> Self {
+        self.0.words = Some(words.into());
+        self
+    }
+
+    /// See [`Cause::without_ticket`].
+    pub(crate) fn without_ticket(self) -> Self {
+        Self(Box::new(Details { cause: self.0.cause.without_ticket(), ..*self.0 }))
+    }
+
+    pub(crate) fn usage(why: String) -> Self {
+        Self::invalid("the call makes no sense").saying(why)
+    }
+
+    pub(crate) fn in_the_way(wanted: &Address, obstacle: String) -> Self {
+        let kind = if obstacle.ends_with('/') { "folder" } else { "file" };
+        let words = format!(
+            "not saved: {wanted}: the {kind} {} is in the way, and a file and a folder cannot share a name",
+            wanted.with_path(&obstacle)
+        );
+        Self::conflict_with(Culprit::InTheWay(obstacle)).saying(words)
+    }
+
+    pub(crate) fn changed_since_shown(file: Address, version: &Version) -> Self {
+        let words = format!("{file} was saved after its folder was shown, so nothing was changed");
+        Self::conflict_with(Culprit::Changed(file.path, version.clone())).saying(words)
+    }
+
+    fn conflict_with(culprit: Culprit) -> Self {
+        let mut error = Self::from(Cause::Refused(Refusal::Overtaken));
+        error.0.culprit = Some(culprit);
+        error
     }
 
     pub(crate) fn invalid(why: &'static str) -> Self {
@@ -90,15 +177,25 @@ impl Error {
     }
 }
 
+impl fmt::Display for Error {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let Details { cause, about, words, .. } = &*self.0;
+        match words {
+            Some(words) => write!(f, "{about}{words}"),
+            None => write!(f, "{about}{cause}"),
+        }
+    }
+}
+
 impl From<Cause> for Error {
     fn from(cause: Cause) -> Self {
-        Self(Box::new(cause))
+        Self(Box::new(Details { cause, about: String::new(), words: None, culprit: None }))
     }
 }
 
 impl From<Error> for Cause {
     fn from(error: Error) -> Self {
-        *error.0
+        error.0.cause
     }
 }
 

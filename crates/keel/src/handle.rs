@@ -1,13 +1,16 @@
 //! The connection to a cluster, for one user.
 
+mod cluster;
+
 use std::io;
 use std::path::PathBuf;
 use std::time::Duration;
 
-use keel_client::{Profile, Recency};
+use keel_client::{Certified, LeftBehind, Profile, Recency, split_name};
 
 use crate::raw::{Handle, Settings, directory_with_site};
 use crate::{Project, Result};
+pub use cluster::Catalog;
 
 /// `keel run` sets this environment variable. A program that finds it may use [`Freshness::SinceOpen`].
 pub const JOB_VARIABLE: &str = "KEEL_JOB";
@@ -60,6 +63,12 @@ impl Default for Options {
     }
 }
 
+impl From<Handle> for Keel {
+    fn from(handle: Handle) -> Self {
+        Self(handle)
+    }
+}
+
 impl Keel {
     /// Opens the user's profile, with the default [`Options`].
     pub async fn open() -> Result<Self> {
@@ -89,17 +98,58 @@ impl Keel {
         self.0.user.client().age_of_newest()
     }
 
+    /// Whether this answer has every save that ended before it was asked for, or before the start of a job.
+    pub fn is_fresh<T>(&self, answer: &Certified<T>) -> bool {
+        self.0.recency == Recency::Fresh || self.0.recency == Recency::Newest && answer.age.is_zero()
+    }
+
     /// The project that this name means to the user. If that project was removed and someone else has taken the name,
     /// this fails. The handle stays with one project, whatever happens to the name afterwards.
     ///
     /// `demo@paper-1` opens a snapshot, and `demo@2027-03-01T09:00:00Z` the project as it was then. Those can only be read.
+    /// `demo~ID` opens a project that has lost its name.
     pub async fn project(&self, name: &str) -> Result<Project> {
-        let (reader, project) = self.0.remembering(self.0.reader.open_project(name, self.0.recency)).await?;
+        self.open_project(name, self.0.recency).await
+    }
+
+    /// As [`Self::project`], for a project that is about to be given files. Its name and its files are read
+    /// [fresh](Project::fresh), and the name may have no `@` or `~`.
+    pub async fn project_to_save(&self, name: &str) -> Result<Project> {
+        if split_name(name).1.is_some() {
+            return Err(keel_client::Error::ReadOnly.into());
+        }
+        let project = self.open_project(name, Recency::Fresh).await?;
+        project.require_takes_files()?;
+        Ok(project.fresh())
+    }
+
+    async fn open_project(&self, name: &str, recency: Recency) -> Result<Project> {
+        self.0.recall()?;
+        let known = self.0.user.client().known_project(name).map(|project| project.id);
+        let opened = Box::pin(self.find_project(name, recency)).await;
+        // To confirm a name shows the user nothing new, so it need not wait for the disk.
+        if !opened.as_ref().is_ok_and(|project| Some(project.id()) == known) {
+            self.0.remember().await?;
+        }
+        opened
+    }
+
+    async fn find_project(&self, name: &str, recency: Recency) -> Result<Project> {
         let mut handle = self.0.clone();
+        let id = if let Some(left) = LeftBehind::parse(name) {
+            handle.reader = handle.reader.reader_of(left.project, name).await?;
+            left.project
+        } else {
+            let (reader, project) = handle.reader.open_project(name, recency).await?;
+            handle.reader = reader;
+            handle.user = handle.user.by_name(&project);
+            project.id
+        };
         // The project's own handle acts through the user who reads its state, and who refuses every change.
-        handle.user = if reader.earlier().is_some() { reader.clone() } else { handle.user.by_name(&project) };
-        handle.reader = reader;
-        Ok(Project::new(handle, project))
+        if handle.reader.earlier().is_some() {
+            handle.user = handle.reader.clone();
+        }
+        Ok(Project::new(handle, id, name))
     }
 
     /// The names of all projects, whether or not the user may read them.

@@ -28,26 +28,42 @@
 
 #![warn(missing_docs)]
 
+mod address;
 mod cache;
 mod entry;
 mod error;
 mod handle;
 mod just_listed;
+mod likeness;
 mod listing;
+mod live;
 mod next_files;
+mod pages;
+pub mod plan;
 mod project;
 pub mod raw;
 mod read_ahead;
 mod reader;
+mod retention;
+mod saving;
+mod shown;
 mod writer;
 
+pub use address::{Address, SCHEME};
 pub use bytes::Bytes;
 pub use entry::Entry;
 pub use error::{Error, ErrorKind, Result};
-pub use handle::{Freshness, JOB_VARIABLE, Keel, Options};
-pub use keel_client::{Attributes, Kind, Ticket, Timestamp};
+pub use handle::{Catalog, Freshness, JOB_VARIABLE, Keel, Options};
+pub use keel_client::{Access, Fingerprint, Identity, IdentityKind, Role};
+pub use keel_client::{Attributes, Certified, DeletedFile, Kind, Ticket, Timestamp, printable};
+pub use keel_client::{ListedSnapshot, TakenSnapshot};
 pub use keel_proof::{Certificate, Condition, Metadata, Version, VersionNumber};
 pub use listing::Listing;
+pub use pages::{Pages, Scan, Window};
+pub use project::sharing::Grant;
 pub use project::{Project, exact};
 pub use reader::Reader;
-pub use writer::{Saved, Writer};
+pub use retention::Retention;
+pub use saving::Saved;
+pub use shown::Shown;
+pub use writer::Writer;

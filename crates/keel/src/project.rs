@@ -1,28 +1,60 @@
 //! The calls on one project's files.
 
+mod clashes;
 pub mod exact;
+mod looking;
+mod saving;
+pub(crate) mod sharing;
+mod snapshots;
 
 use std::sync::Arc;
 
 use bytes::Bytes;
-use keel_client::{Attributes, Error as Cause, Kind, Lister, Pick, Recency, Ticket, WHOLE, is_plain_path};
-use keel_proof::limits::{PAGE_ITEMS, PATH_BYTES};
-use keel_proof::{Condition, Document, Key, Move, Version, VersionNumber, catalog};
+use keel_client::{Attributes, Error as Cause, Kind, LeftBehind, Lister, Pick, Recency, Ticket, WHOLE};
+use keel_client::{is_plain_path, split_name};
+use keel_proof::limits::{CLOCK_TOLERANCE, PAGE_ITEMS, PATH_BYTES, REQUEST_LIFETIME};
+use keel_proof::{Condition, Document, Key, Move, ProjectId, RequestKey, Version, VersionNumber};
 
 use crate::entry::folder_prefix;
 use crate::raw::{Handle, first_in};
-use crate::{Entry, Error, Listing, Reader, Result, Saved, Writer};
+use crate::{Address, Entry, Error, Listing, Reader, Result, Saved, Writer};
 
 /// A tree of files. Paths are relative to its top, with `/` between folders. Clones are cheap.
 #[derive(Clone)]
 pub struct Project {
-    keel: Handle,
-    record: Arc<catalog::Project>,
+    pub(crate) keel: Handle,
+    record: Arc<Record>,
+}
+
+struct Record {
+    id: ProjectId,
+    /// The name by which it was opened, with any `@`.
+    name: String,
 }
 
 impl Project {
-    pub(crate) fn new(keel: Handle, record: catalog::Project) -> Self {
-        Self { keel, record: Arc::new(record) }
+    pub(crate) fn new(keel: Handle, id: ProjectId, name: &str) -> Self {
+        Self { keel, record: Arc::new(Record { id, name: name.into() }) }
+    }
+
+    /// What tells this project from any other that has had its name.
+    pub fn id(&self) -> ProjectId {
+        self.record.id
+    }
+
+    /// The name by which it was opened, with any `@`.
+    pub fn name(&self) -> &str {
+        &self.record.name
+    }
+
+    /// The name of the project as it is now, with no `@`.
+    pub fn present_name(&self) -> &str {
+        split_name(self.name()).0
+    }
+
+    /// The address of this path.
+    pub fn address(&self, path: &str) -> Address {
+        Address { project: self.name().into(), path: path.into() }
     }
 
     /// Whether the files are encrypted before they leave this machine.
@@ -33,6 +65,14 @@ impl Project {
     /// Whether this is a snapshot or an earlier time. Its files then never change.
     pub fn is_read_only(&self) -> bool {
         self.keel.user.earlier().is_some()
+    }
+
+    /// The same project, whose reads are fresh whatever the [`Freshness`](crate::Freshness) allows. It is for the reads on
+    /// which a change will rest.
+    pub fn fresh(&self) -> Self {
+        let mut project = self.clone();
+        project.keel.recency = Recency::Fresh;
+        project
     }
 
     /// The file, link or folder at this path. If a file and a folder have one name, a final slash picks the folder.
@@ -163,8 +203,7 @@ impl Project {
 
     /// Deletes a file, a link or a folder's marker, if the condition holds. Its history stays.
     pub async fn remove(&self, path: &str, condition: Condition) -> Result<Saved> {
-        let key = self.key(path)?;
-        self.keel.updating(async { Saved::of(self.keel.user.delete(&key, condition).await?) }).await
+        self.keel.updating(self.delete(path, condition)).await
     }
 
     /// Moves a file or a link in one step, if the condition holds at `to`. Its history stays with the old path. If
@@ -203,7 +242,7 @@ impl Project {
     pub async fn certificate(&self, path: &str, version: VersionNumber) -> Result<String> {
         let (user, key) = (&self.keel.user, self.key(path)?);
         self.keel
-            .remembering(async { Ok(user.save_proof(&self.record.name, &key, version).await?.to_text()) })
+            .remembering(async { Ok(user.save_proof(self.present_name(), &key, version).await?.to_text()) })
             .await
     }
 
@@ -214,10 +253,33 @@ impl Project {
         let ask = async {
             match self.keel.user.recall(&key, ticket).await {
                 Err(Cause::Expired) => Ok(None),
+                Err(unknown @ Cause::Unknown { .. }) => {
+                    self.made_by(&key, ticket.request).await?.map(Some).ok_or(unknown.into())
+                }
                 outcome => Saved::of(outcome?).map(Some),
             }
         };
         self.keel.updating(ask).await
+    }
+
+    /// Searches a file's history for the version that this request made. The ring forgets outcomes after some minutes, but
+    /// a version names its request for as long as it is kept.
+    async fn made_by(&self, key: &Key, request: RequestKey) -> Result<Option<Saved>> {
+        let earliest = request.expires - REQUEST_LIFETIME - CLOCK_TOLERANCE;
+        let mut before = None;
+        loop {
+            let page = self.keel.user.history(key, before, PAGE_ITEMS, Recency::NEVER_BACKWARD).await?;
+            if let Some(version) = page.value.iter().find(|version| version.request == request.id) {
+                return Ok(Some(Saved {
+                    version: version.number,
+                    certificate: page.certificate.into_inner(),
+                }));
+            }
+            match page.last() {
+                Some(oldest) if oldest.time >= earliest => before = Some(oldest.number),
+                _ => return Ok(None),
+            }
+        }
     }
 
     async fn latest(&self, key: &Key) -> Result<Option<Version>> {
@@ -243,7 +305,30 @@ impl Project {
         }
     }
 
-    fn key(&self, path: &str) -> Result<Key> {
+    /// This project, for a change at or below this path and the reads on which that rests.
+    pub(crate) fn to_change(&self, path: &str) -> Result<Self> {
+        if self.is_read_only() {
+            return Err(Error::from(Cause::ReadOnly).about(self.address(path)));
+        }
+        Ok(Self { keel: self.keel.for_one_call(), record: Arc::clone(&self.record) })
+    }
+
+    /// Whether it has lost its name, and was opened as `NAME~ID`.
+    fn is_left_behind(&self) -> bool {
+        LeftBehind::parse(self.name()).is_some()
+    }
+
+    pub(crate) fn require_takes_files(&self) -> Result<()> {
+        if self.is_read_only() {
+            Err(Cause::ReadOnly.into())
+        } else if self.is_left_behind() {
+            Err(Error::invalid("a project that was left behind takes no new files; save them in another"))
+        } else {
+            Ok(())
+        }
+    }
+
+    pub(crate) fn key(&self, path: &str) -> Result<Key> {
         if !(1..=PATH_BYTES).contains(&path.len()) {
             return Err(Error::invalid("a file's path must have 1 to 1024 bytes"));
         }
@@ -252,9 +337,7 @@ impl Project {
 
     /// Keel resolves no path, and a download leaves out a file whose path a disk would read in another way.
     fn key_to_save(&self, path: &str) -> Result<Key> {
-        if self.is_read_only() {
-            return Err(Cause::ReadOnly.into());
-        }
+        self.require_takes_files()?;
         if !is_plain_path(path) {
             return Err(Error::invalid(
                 "a new file's path may not begin with a slash, or have //, . or .. in it",
@@ -266,7 +349,7 @@ impl Project {
     fn no_file(&self, path: &str) -> Error {
         Error::not_found(format!(
             "there is no file or version {path:?} in the project {:?}",
-            self.record.name
+            self.present_name()
         ))
     }
 }

@@ -3,10 +3,10 @@
 //! They show certificates, and speak S3's calls, so they work with the client's types and errors. Those may change with
 //! any release.
 
-mod clashes;
 mod creation;
+mod jobs;
 mod moves;
-mod restores;
+mod pace;
 
 use std::io;
 use std::ops::Range;
@@ -15,16 +15,20 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures_util::Stream;
-use keel_client::{Attributes, Error, FloorStore, Kind, Lister, Md5, Pick, Profile, Recency, Staged, User};
+pub use keel_client::Profile;
+use keel_client::{Attributes, Error, FloorStore, Kind, Lister, Md5, Pick, Recency, Staged, User};
 use keel_proof::content::{CHUNK_BYTES, Content};
 use keel_proof::{Directory, Key, Listed, Metadata, ProjectId, Version};
 use tokio::io::AsyncRead;
 
 use crate::cache::Cache;
 use crate::just_listed::JustListed;
+pub use crate::likeness::users_labels;
 use crate::next_files::NextFiles;
 use crate::read_ahead::{Places, Source};
+pub use crate::saving::save_staged;
 use crate::{Entry, Reader};
+pub use jobs::run_jobs;
 
 /// One user's connections, floors and cache. Clones share all three.
 #[derive(Clone)]
@@ -37,6 +41,8 @@ pub struct Handle {
     pub reader: User,
     /// How recent those reads must be.
     pub recency: Recency,
+    /// Whether the reader has made its start.
+    is_fresh_once: bool,
     shared: Arc<Shared>,
     floors: Arc<FloorStore>,
     next_files: Arc<NextFiles>,
@@ -88,7 +94,27 @@ impl Handle {
         let reader = if is_fresh_once { user.since_now() } else { user.clone() };
         let floors = FloorStore::new(profile.clone(), user.clone());
         let (next_files, just_listed) = Default::default();
-        Self { profile: Arc::new(profile), user, reader, recency, shared, floors, next_files, just_listed }
+        Self {
+            profile: Arc::new(profile),
+            user,
+            reader,
+            recency,
+            is_fresh_once,
+            shared,
+            floors,
+            next_files,
+            just_listed,
+        }
+    }
+
+    /// This user with a session of its own, whose reads never reach the profile. It is for testing the cluster.
+    pub fn prober(&self) -> User {
+        self.user.client().user(self.profile.key().clone())
+    }
+
+    /// Connects to the servers of the user's projects, and keeps those links open from now on.
+    pub async fn keep_warm(self) {
+        self.user.client().warm(&[]).await;
     }
 
     /// Fails if the profile cannot be written. A program that runs for long asks at its start.
@@ -106,6 +132,26 @@ impl Handle {
         let answer = call.await;
         self.floors.remember().await?;
         answer
+    }
+
+    /// Raises the user's floors to the profile's.
+    pub(crate) fn recall(&self) -> Result<(), Error> {
+        self.floors.recall()
+    }
+
+    /// Returns once all that the user has seen is in the profile.
+    pub(crate) async fn remember(&self) -> Result<(), Error> {
+        self.floors.remember().await
+    }
+
+    /// This handle, for a call that makes many reads. Only the first of them in each ring takes a round trip between sites.
+    pub(crate) fn for_one_call(&self) -> Self {
+        let mut handle = self.clone();
+        if !self.is_fresh_once {
+            handle.reader = self.reader.since_now();
+            handle.is_fresh_once = true;
+        }
+        handle
     }
 
     /// A number that rises whenever any program of this profile has seen a newer state.

@@ -3,6 +3,7 @@
 use std::ops::Range;
 
 use bytes::{Bytes, BytesMut};
+use futures_util::{Stream, TryStreamExt};
 use keel_proof::content::{CHUNK_BYTES, Content};
 use keel_proof::{Key, VersionNumber};
 use tokio::io::{AsyncWrite, AsyncWriteExt};
@@ -101,6 +102,13 @@ impl Reader {
             sink.flush().await
         };
         Ok(write.await.map_err(keel_client::Error::io("cannot write what was read"))?)
+    }
+
+    /// A range of the file, as far as it exists, past the cache. The stream ends at its first error. While nothing is taken
+    /// from it, it soon holds only one block.
+    pub fn stream(&self, range: Range<u64>) -> impl Stream<Item = Result<Bytes>> + Send + use<> {
+        let Source { handle, key, content } = &self.source;
+        handle.stream(key.clone(), *content, self.within(range)).map_err(Into::into)
     }
 
     fn within(&self, Range { start, end }: Range<u64>) -> Range<u64> {

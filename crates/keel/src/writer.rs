@@ -3,14 +3,15 @@
 use std::io;
 
 use bytes::Bytes;
-use keel_client::{Attributes, Certified, Error as Cause, Md5, Staged, origin_of};
+use keel_client::{Attributes, Error as Cause, Md5, Staged, origin_of};
 use keel_proof::content::CHUNK_BYTES;
-use keel_proof::{Certificate, Condition, Key, Metadata, Outcome, VersionNumber};
+use keel_proof::{Condition, Key, Metadata};
 use tokio::io::{AsyncWriteExt, DuplexStream};
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::raw::Handle;
-use crate::{Error, Reader, Result};
+use crate::saving::{submit, unnoted};
+use crate::{Error, Reader, Result, Saved};
 
 /// The next version of a file. Its bytes are uploaded as they are written, and nobody sees any of them before
 /// [`Self::commit`]. Dropping it changes no file.
@@ -34,23 +35,6 @@ enum Upload {
 }
 
 type Staging = AbortOnDropHandle<std::result::Result<(Staged, Metadata), Cause>>;
-
-/// An update that is saved.
-#[derive(Clone, Debug)]
-#[non_exhaustive]
-pub struct Saved {
-    /// The version that it made.
-    pub version: VersionNumber,
-    /// The verified signatures of 2f+1 members of the file's ring. [`Project::certificate`](crate::Project::certificate)
-    /// gives a proof that anyone can check.
-    pub certificate: Certificate,
-}
-
-impl Saved {
-    pub(crate) fn of(outcome: Certified<Outcome>) -> Result<Self> {
-        Ok(Self { version: outcome.saved()?, certificate: outcome.certificate.into_inner() })
-    }
-}
 
 impl Writer {
     pub(crate) fn new(keel: Handle, key: Key, condition: Condition) -> Self {
@@ -125,11 +109,8 @@ impl Writer {
         self.keel.reader.begin_fresh_round(self.key.project);
         let (user, key) = (&self.keel.user, &self.key);
         let update = async {
-            let staged = &stage.await?;
-            let save = |condition, labels| async move {
-                user.submit(&user.prepare_staged(key, staged.clone(), condition, labels).await?).await
-            };
-            Saved::of(user.keeping_mode(key, self.condition, self.metadata.clone(), save).await?)
+            let staged = stage.await?;
+            Saved::of(submit(user, key, &staged, self.metadata.clone(), self.condition, unnoted).await?)
         };
         self.keel.updating(update).await
     }

@@ -1,20 +1,7 @@
-//! How a file or a folder in Keel is named.
+//! An address that has been looked up.
 
-use std::fmt;
-use std::str::FromStr;
-
-use keel_client::{printable, split_name};
+use keel::Address;
 use keel_proof::{Key, ProjectId};
-
-pub const SCHEME: &str = "keel://";
-
-/// `keel://project/path`. The path is taken literally: nothing in it is decoded or resolved.
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub struct Address {
-    /// It may end in `@SNAPSHOT` or `@TIME`, which names an earlier state.
-    pub project: String,
-    pub path: String,
-}
 
 /// An address, with the project that its name meant when it was looked up. Whatever is done with it is done to that
 /// project, even if another takes the name meanwhile.
@@ -22,57 +9,6 @@ pub struct Address {
 pub struct Remote {
     pub address: Address,
     pub project: ProjectId,
-}
-
-impl Address {
-    pub fn is_folder(&self) -> bool {
-        self.path.is_empty() || self.path.ends_with('/')
-    }
-
-    pub fn is_earlier(&self) -> bool {
-        split_name(&self.project).1.is_some()
-    }
-
-    pub fn with_path(&self, path: impl Into<String>) -> Self {
-        Self { project: self.project.clone(), path: path.into() }
-    }
-
-    /// The address of `name` inside this address, which is taken as a folder.
-    pub fn join(&self, name: &str) -> Self {
-        self.with_path(format!("{}{}{name}", self.path, if self.is_folder() { "" } else { "/" }))
-    }
-
-    /// The path relative to `folder`, which must contain it.
-    pub fn name_in(&self, folder: &Self) -> &str {
-        &self.path[folder.join("").path.len()..]
-    }
-
-    /// Whether the two addresses, taken as folders, are the same or one contains the other.
-    pub fn overlaps(&self, other: &Self) -> bool {
-        let (a, b) = (self.join("").url(), other.join("").url());
-        a.starts_with(&b) || b.starts_with(&a)
-    }
-
-    pub fn file_name(&self) -> &str {
-        self.path.rsplit('/').next().unwrap_or_default()
-    }
-
-    /// The address for programs, with the path exactly as it is stored. `Display` escapes it for a terminal.
-    pub fn url(&self) -> String {
-        format!("{SCHEME}{}/{}", self.project, self.path)
-    }
-
-    /// Whether a disk would read the path as it stands: it has no part that is empty, `.` or `..`.
-    pub fn is_plain(&self) -> bool {
-        keel_client::is_plain_path(&self.path)
-    }
-
-    /// Parses an address that must name a file.
-    pub fn of_file(text: &str) -> Result<Self, String> {
-        Some(text.parse::<Self>()?)
-            .filter(|address| !address.path.is_empty())
-            .ok_or_else(|| format!("name a file in the project, as in {SCHEME}project/path"))
-    }
 }
 
 impl Remote {
@@ -88,28 +24,7 @@ impl Remote {
     /// As [`Address::overlaps`], however the two name their projects.
     pub fn overlaps(&self, other: &Self) -> bool {
         self.project == other.project
-            && split_name(&self.address.project).1 == split_name(&other.address.project).1
+            && self.address.when() == other.address.when()
             && self.address.overlaps(&self.address.with_path(&other.address.path))
-    }
-}
-
-impl FromStr for Address {
-    type Err = String;
-
-    fn from_str(text: &str) -> Result<Self, String> {
-        let rest = text.strip_prefix(SCHEME).unwrap_or_default();
-        match rest.split_once('/').unwrap_or((rest, "")) {
-            ("", _) => Err(format!("an address looks like {SCHEME}project/path")),
-            (_, path) if path.len() > keel_proof::limits::PATH_BYTES => {
-                Err("a path may have at most 1024 bytes".into())
-            }
-            (project, path) => Ok(Self { project: project.to_owned(), path: path.to_owned() }),
-        }
-    }
-}
-
-impl fmt::Display for Address {
-    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        f.write_str(&printable(&self.url()))
     }
 }

@@ -10,9 +10,6 @@ use crate::{Entry, Stored};
 const EXECUTABLE: u32 = 0o111;
 pub(crate) const SET_GROUP: u32 = 0o2000;
 
-/// How the names of the labels begin that Keel's own programs set. They differ between a file and its copy.
-const KEELS_OWN: [&str; 2] = ["keel.", "s3."];
-
 /// What a copy lacks of its original.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Lack {
@@ -67,11 +64,7 @@ impl Entry {
 impl Stored {
     /// The labels that users have set, besides the permissions and the time.
     pub(crate) fn labels(&self) -> Metadata {
-        let (mut labels, attributes) = (self.metadata.clone(), self.attributes().to_labels());
-        labels.retain(|name, _| {
-            !attributes.contains_key(name) && !KEELS_OWN.iter().any(|own| name.starts_with(own))
-        });
-        labels
+        keel::raw::users_labels(&self.metadata, self.attributes())
     }
 
     /// This version, with all that it lacks of an original with the same bytes. To save that moves no bytes.
@@ -82,12 +75,5 @@ impl Stored {
         }
         self.metadata.extend(original.attributes().to_labels());
         self
-    }
-
-    /// Whether this version, in the place of `old`, may give someone a permission that `old` does not.
-    pub fn widens(&self, old: &Self) -> bool {
-        let Attributes { kind, mode, .. } = self.attributes();
-        let mode = mode.unwrap_or(if kind == Kind::File { 0o644 } else { 0o755 });
-        old.attributes().mode.is_some_and(|old| mode & !old != 0)
     }
 }

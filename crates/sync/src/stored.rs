@@ -1,7 +1,6 @@
 //! Files as Keel has them.
 
 use std::ffi::OsString;
-use std::io::ErrorKind::{PermissionDenied, ReadOnlyFilesystem};
 use std::os::unix::ffi::OsStringExt;
 use std::time::Duration;
 
@@ -51,15 +50,7 @@ pub struct Stored {
 impl Session<'_> {
     /// Makes what the user has seen durable in the profile.
     pub fn remember(&self) -> Result<()> {
-        self.profile.remember(self.user).map_err(|error| match &error {
-            Error::Io { cause, .. } if matches!(cause.kind(), PermissionDenied | ReadOnlyFilesystem) => {
-                anyhow::Error::new(error).context(
-                    "the profile records what you have read, so that no later read goes back. If it is read-only, \
-                     copy it to a folder that you can write, and set KEEL_HOME to the copy",
-                )
-            }
-            _ => error.into(),
-        })
+        Ok(self.profile.remember(self.user)?)
     }
 
     /// Every file, link and folder marker in a folder and below it. A folder with none of these does not exist.

@@ -56,12 +56,6 @@ async function keepFresh(pause, warning) {
 // The page has paths as the hex of their bytes, which HTML cannot alter, and which sorts as Keel sorts them.
 const hex = (text) => Array.from(new TextEncoder().encode(text), (byte) => byte.toString(16).padStart(2, "0")).join("");
 
-// Whether a version was made after this page was first shown. Only times of one ring can be compared.
-function isAfterPage(path, { time, height }) {
-  const page = [...document.querySelectorAll(".moment")].findLast((ring) => ring.dataset.from <= path).dataset;
-  return time > Number(page.time) || (time === Number(page.time) && height > Number(page.height));
-}
-
 class Uploads {
   #panel;
   // By path, the last version that this page saved.
@@ -78,8 +72,7 @@ class Uploads {
   // Each entry is a file, and its path below the folder that is shown.
   add(entries) {
     const rows = [...document.querySelectorAll("tr[data-version]")].map(({ dataset }) => [dataset.path, dataset.version]);
-    // The user is asked about existing files once for each batch.
-    const batch = { replaces: undefined, shown: new Map(rows) };
+    const batch = { answers: new Map(), shown: new Map(rows) };
     for (const { file, path } of entries) {
       const row = document.getElementById("upload-row").content.firstElementChild.cloneNode(true);
       const cancel = new AbortController();
@@ -113,29 +106,44 @@ class Uploads {
 
   async #save(upload) {
     const name = encodeURIComponent(upload.path);
-    const response = await fetch(this.#panel.dataset.latest + name, { signal: upload.signal }).catch((error) => {
+    const path = this.#panel.dataset.folder + hex(upload.path);
+    // The page has a moment for each ring, which begins with that ring's first path.
+    const moment = this.#panel.dataset.shown.split(",").findLast((part) => part.split(".")[0] <= path);
+    const address = `${this.#panel.dataset.latest}${name}&shown=${moment}`;
+    const response = await fetch(address, { signal: upload.signal }).catch((error) => {
       upload.signal.throwIfAborted();
       throw new Error("Not saved, since keel web does not answer. Start it again, and open the address that it prints.", {
         cause: error,
       });
     });
     if (!response.ok) throw new Error(failureIn(await response.text()));
-    const { latest, live, ...made } = await response.json();
+    const { latest, live, author, newer } = await response.json();
     if (live && upload.path.endsWith("/")) return "The folder exists.";
-    const path = this.#panel.dataset.folder + hex(upload.path);
     const shown = upload.batch.shown.get(path);
-    if (latest !== this.#saved.get(path) && (shown ? latest !== shown : isAfterPage(path, made))) {
+    if (latest !== this.#saved.get(path) && (shown ? latest !== shown : newer)) {
       const change = live ? "saved" : "deleted";
       throw new Error(`Skipped, since it was ${change} after this page was shown. Reload, look at it, and upload it again.`);
     }
     if (live) {
-      const question = `${upload.path} exists. Save over it, and over any others that exist?`;
-      upload.batch.replaces ??= confirm(`${question} ${this.#panel.dataset.retention}`);
-      if (!upload.batch.replaces) throw new Error("Skipped, since it exists.");
+      // An answer covers one person's files in this batch. Those that are newer than the page get their own.
+      const { answers } = upload.batch;
+      const whose = `${author} ${newer}`;
+      if (!answers.has(whose)) answers.set(whose, this.#ask(upload.path, latest, newer));
+      if (!(await answers.get(whose))) throw new Error("Skipped, since it exists.");
     }
     const receipt = await put(`${this.#panel.dataset.content}${name}&latest=${latest}`, upload);
     this.#saved.set(path, receipt.querySelector("data").value);
     return receipt.textContent;
+  }
+
+  async #ask(path, version, newer) {
+    const response = await fetch(`${this.#panel.dataset.author}${encodeURIComponent(path)}&version=${version}`);
+    if (!response.ok) throw new Error(failureIn(await response.text()));
+    const saved = parse(await response.text()).body;
+    showLocalTimes(saved);
+    const fact = `${path} exists. It was ${saved.textContent}${newer ? ", after you opened this page" : ""}.`;
+    const question = `Save over it, and over any others that the same person saved${newer ? " since" : ""}?`;
+    return confirm(`${fact} ${question} ${this.#panel.dataset.retention}`);
   }
 
   #summarise() {

@@ -1,28 +1,23 @@
 //! One user of the site, and the project or file that a request of theirs names.
 
-use std::ops::Deref;
 use std::sync::{Arc, OnceLock};
 
-use axum::extract::{FromRequestParts, Path, Query, Request, State};
+use axum::extract::{FromRequestParts, Path, Query};
 use axum::http::StatusCode;
 use axum::http::request::Parts;
-use axum::middleware::Next;
-use axum::response::Response;
-use keel::raw::Handle;
-use keel_client::{Certified, Error, Pick, Recency, User};
+use keel::{Certified, Keel, Project, Version, VersionNumber};
 use keel_http::Budget;
-use keel_proof::catalog::Project;
+use keel_proof::Right;
 use keel_proof::limits::PATH_BYTES;
-use keel_proof::{Key, Right, Version, VersionNumber};
 use serde::Deserialize;
 
 use super::credentials::Credentials;
 use crate::failure::{Failure, Result};
 use crate::links::{Links, ProjectLinks};
-use crate::monitor::Monitor;
+use keel_admin::monitor::Monitor;
 
 pub struct Account {
-    pub keel: Handle,
+    pub keel: Keel,
     pub budget: Budget,
     pub credentials: Credentials,
     /// The name under which the user is enrolled, once it has been read from the catalog.
@@ -34,12 +29,10 @@ pub struct Account {
 /// What a request's address names: a project, a path in it, and perhaps a version.
 pub struct Target {
     pub account: Arc<Account>,
+    /// The project, or the earlier state of it that the address names.
     pub project: Project,
-    /// The project's name, with its `@` if the address names an earlier state.
-    pub name: String,
-    reader: User,
-    pub key: Key,
-    pub pick: Pick,
+    path: String,
+    pub number: Option<VersionNumber>,
 }
 
 #[derive(Deserialize)]
@@ -53,35 +46,18 @@ struct TargetQuery {
     id: Option<String>,
 }
 
-impl Deref for Account {
-    type Target = Handle;
-
-    fn deref(&self) -> &Handle {
-        &self.keel
-    }
-}
-
 impl Account {
     /// Reads the user's name from the catalog. If the catalog does not answer, the pages show no name.
     pub async fn learn_name(self: Arc<Self>) {
-        if let Ok(Some(enrolment)) = self.user.enrolment(Recency::NEVER_BACKWARD).await {
-            self.name.get_or_init(|| enrolment.name);
+        let me = self.keel.identities(vec![self.keel.key()]).await;
+        if let Some(name) = me.into_values().find_map(|identity| identity.name()) {
+            self.name.get_or_init(|| name);
         }
     }
 
     pub fn links(&self) -> Links<'_> {
         Links::under(self.credentials.prefix())
     }
-}
-
-/// Loads the user's floors from the profile before a request, and stores them afterwards. So the site, the user's
-/// commands and the user's gateways never show an older state than one of them has shown.
-pub async fn never_backward(
-    State(account): State<Arc<Account>>,
-    request: Request,
-    next: Next,
-) -> Result<Response> {
-    account.remembering(async { Ok(next.run(request).await) }).await
 }
 
 impl FromRequestParts<Arc<Account>> for Target {
@@ -102,61 +78,48 @@ impl FromRequestParts<Arc<Account>> for Target {
         if path.len() > PATH_BYTES {
             return Err(Failure::malformed(format!("a path may have at most {PATH_BYTES} bytes")));
         }
-        let recency = if parts.method.is_safe() { account.recency } else { Recency::Fresh };
-        let (reader, project) = account.user.open_project(&name, recency).await?;
-        if reader.earlier().is_some() && !parts.method.is_safe() {
-            return Err(Error::ReadOnly.into());
-        }
-        if id.is_some_and(|id| id != project.id.to_string()) {
+        let project = match parts.method.is_safe() {
+            true => account.keel.project(&name).await?,
+            false => account.keel.project_to_save(&name).await?,
+        };
+        if id.is_some_and(|id| id != project.id().to_string()) {
             let advice = "this name has passed to another project since the page was shown, so nothing was changed; reload the page";
             return Err(Failure::new(StatusCode::CONFLICT, advice));
         }
-        let pick = version.map(VersionNumber).map_or(Pick::Latest, Pick::Version);
-        Ok(Self {
-            account: Arc::clone(account),
-            key: Key::new(project.id, path),
-            project,
-            name,
-            reader,
-            pick,
-        })
+        Ok(Self { account: Arc::clone(account), project, path, number: version.map(VersionNumber) })
     }
 }
 
 impl Target {
     /// The folder of this name. Someone who types its address may leave out the last slash.
     pub fn into_folder(mut self) -> Self {
-        if !self.key.path.is_empty() && !self.key.path.ends_with('/') {
-            self.key.path.push('/');
+        if !self.path.is_empty() && !self.path.ends_with('/') {
+            self.path.push('/');
         }
         self
     }
 
-    pub fn user(&self) -> &User {
-        &self.reader
+    pub fn keel(&self) -> &Keel {
+        &self.account.keel
     }
 
     pub fn path(&self) -> &str {
-        &self.key.path
+        &self.path
     }
 
     pub fn links(&self) -> ProjectLinks<'_> {
-        self.account.links().project(&self.name).showing(self.project.id)
+        self.account.links().project(self.project.name()).showing(self.project.id())
     }
 
     /// The user's right in the target's ring. It only decides which buttons are shown: the ring enforces it.
-    pub async fn right(&self) -> Result<Option<Right>, Error> {
-        if self.reader.earlier().is_some() {
-            return Ok(Some(Right::Read));
-        }
-        self.reader.right_at(&self.key, self.account.recency).await
+    pub async fn right(&self) -> Result<Option<Right>> {
+        Ok(self.project.right_at(&self.path).await?)
     }
 
     /// The version that the address names, which may be a delete, and the certified answer that it came in.
-    pub async fn version(&self) -> Result<(Version, Certified<Option<Version>>), Error> {
-        let found = self.user().stat(&self.key, self.pick, self.account.recency).await?;
-        let version =
-            found.value.clone().ok_or_else(|| Error::NotFound("there is no such file or version".into()))?;
-        Ok((version, found))
+    pub async fn version(&self) -> Result<(Version, Certified<Option<Version>>)> {
+        let found = self.project.look_up(&self.path, self.number).await?;
+        let absent = || Failure::new(StatusCode::NOT_FOUND, "there is no such file or version");
+        Ok((found.value.clone().ok_or_else(absent)?, found))
     }
 }

@@ -10,7 +10,6 @@ use axum::http::{HeaderMap, StatusCode, header};
 use axum::response::{IntoResponse, Response};
 use futures_util::{FutureExt, TryStreamExt};
 use headers::{AcceptRanges, ContentLength, ContentRange, ETag, HeaderMapExt, IfRange};
-use keel_client::{Error, Pick, Recency, is_plain_path};
 use keel_proof::Document;
 use maud::Markup;
 use serde::Deserialize;
@@ -18,8 +17,7 @@ use tokio_util::io::StreamReader;
 
 use crate::account::{Account, Target};
 use crate::failure::{Failure, Result};
-use crate::folders::require_no_clash;
-use crate::forms::Seen;
+use crate::forms::{Page, Seen};
 use crate::guard::CONTENT_POLICY;
 use crate::links::escape_name;
 use crate::pages;
@@ -47,13 +45,14 @@ fn attachment(name: &str, media_type: &str, body: impl Into<Body>) -> Response {
 /// Serves a version's bytes, or one range of them so that a browser can resume.
 pub async fn download(target: Target, request: HeaderMap) -> Result<Response> {
     let (version, _) = target.version().await?;
-    let content = version.content.ok_or_else(|| Error::NotFound("that version is a delete".into()))?;
+    let content =
+        version.content.ok_or_else(|| Failure::new(StatusCode::NOT_FOUND, "that version is a delete"))?;
     let tag: ETag = format!("\"{}\"", content.root).parse().expect("a quoted hash is an entity tag");
     let part = wanted_range(&request, &tag, content.size);
     let range = part.clone().unwrap_or(0..content.size);
 
     // If the download fails, the body ends in an error, and the browser sees a broken transfer.
-    let body = Body::from_stream(target.account.stream(target.key.clone(), content, range.clone()));
+    let body = Body::from_stream(target.project.open_found(target.path(), version)?.stream(range.clone()));
     let mut response =
         attachment(pages::name_of(target.path()), image_type(target.path()).unwrap_or(OPAQUE), body);
     // The length tells a browser that a download was cut short, and the tag lets it resume.
@@ -81,48 +80,38 @@ fn wanted_range(request: &HeaderMap, tag: &ETag, size: u64) -> Option<Range<u64>
     (!range.is_empty()).then_some(range)
 }
 
-/// Tells the script which version an upload would replace: the latest version's number, whether that is a live
-/// file, and the time and the height of its block. It fails if a new file of that name would clash with a folder.
-pub async fn latest(target: Target) -> Result<impl IntoResponse> {
-    let stat = async { Ok(target.user().stat(&target.key, Pick::Latest, Recency::Fresh).await?.value) };
-    let (found, clash) =
-        tokio::try_join!(stat, require_no_clash(&target, target.path()).map(Ok::<_, Failure>))?;
+/// Tells the script which version an upload would replace: its number, whether it is a live file, its author, and whether it
+/// was made after the page was shown. It fails if a new file of that name would clash with a folder.
+pub async fn latest(target: Target, Query(page): Query<Page>) -> Result<impl IntoResponse> {
+    let project = target.project.fresh();
+    let path = target.path();
+    let (found, room) = tokio::try_join!(project.look_up(path, None), project.require_room(path).map(Ok))?;
+    let is_live = found.as_ref().is_some_and(|version| version.content.is_some());
     // A file that exists can be saved again, even if another program has given its name to a folder too.
-    if found.as_ref().is_none_or(|version| version.content.is_none()) {
-        clash?;
+    if !is_live {
+        room?;
     }
-    let (number, is_live, time, height) =
-        found.map_or((0, false, 0, 0), |it| (it.number.0, it.content.is_some(), it.time.0, it.born.0));
-    let json = format!(r#"{{"latest":"{number}","live":{is_live},"time":{time},"height":{height}}}"#);
+    let number = found.as_ref().map_or(0, |version| version.number.0);
+    let author = found.as_ref().map(|version| version.author.to_string()).unwrap_or_default();
+    let shown = page.shown()?;
+    let is_newer = found.as_ref().is_some_and(|it| shown.is_none_or(|shown| shown.is_before(path, it)));
+    let json = format!(r#"{{"latest":"{number}","live":{is_live},"author":"{author}","newer":{is_newer}}}"#);
     Ok(([(header::CONTENT_TYPE, "application/json")], json))
 }
 
 /// Saves the request's body. A body that is cut short is an error, and saves nothing.
 pub async fn upload(target: Target, Query(seen): Query<Seen>, body: Body) -> Result<Markup> {
-    let (user, key) = (target.user(), &target.key);
-    // A file that an S3 tool gave such a path can still be saved again.
-    if !is_plain_path(&key.path)
-        && user.stat(key, Pick::Latest, Recency::Fresh).await?.as_ref().is_none_or(|it| it.content.is_none())
-    {
-        return Err(Failure::malformed(
-            "a new file's path may not begin with a slash, or have //, . or .. in it",
-        ));
-    }
     let _share = target.account.budget.for_upload(body.size_hint().upper()).await;
     let bytes = StreamReader::new(body.into_data_stream().map_err(io::Error::other));
-    let (ref staged, labels) = target.account.stage(key, bytes).await?;
-    let save = |condition, labels| async move {
-        user.submit(&user.prepare_staged(key, staged.clone(), condition, labels).await?).await
-    };
-    let outcome = user.keeping_mode(key, seen.condition(), labels, save).await?;
-    Ok(pages::receipt(&target, outcome.saved()?, &outcome))
+    let saved = target.project.write_from(target.path(), bytes, seen.condition()).await?;
+    Ok(pages::receipt(&target, &saved))
 }
 
 /// Serves the same file as `keel certificate export` writes.
 pub async fn certificate(target: Target) -> Result<Response> {
     let (version, _) = target.version().await?;
-    let save_proof = target.user().save_proof(&target.project.name, &target.key, version.number).await?;
-    Ok(attachment(&pages::certificate_name(target.path(), version.number), OPAQUE, save_proof.to_text()))
+    let proof = target.project.certificate(target.path(), version.number).await?;
+    Ok(attachment(&pages::certificate_name(target.path(), version.number), OPAQUE, proof))
 }
 
 /// Serves the same file as `keel admin evidence export` writes.

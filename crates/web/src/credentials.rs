@@ -3,7 +3,8 @@
 use std::path::PathBuf;
 
 use axum::http::header::{self, HeaderMap, HeaderValue};
-use keel_client::{Error, Profile};
+use keel::Error;
+use keel::raw::Profile;
 use keel_http::new_secret;
 use keel_proof::Hash;
 use parking_lot::{Mutex, MutexGuard};

@@ -1,6 +1,6 @@
 //! The HTML document around every page, and the error page, which needs nothing else.
 
-use keel_client::printable;
+use keel::printable;
 use maud::{DOCTYPE, Markup, html};
 
 pub fn document(title: &str, navigation: Markup, main: Markup) -> Markup {

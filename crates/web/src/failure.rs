@@ -4,7 +4,7 @@ use std::fmt::Display;
 
 use axum::http::StatusCode;
 use axum::response::{IntoResponse, Response};
-use keel_client::{Class, Error};
+use keel::{Error, ErrorKind};
 
 use crate::document;
 
@@ -34,30 +34,29 @@ impl Failure {
     }
 
     pub fn status_of(error: &Error) -> StatusCode {
-        match error.class() {
-            Class::Usage => StatusCode::BAD_REQUEST,
-            Class::NotFound => StatusCode::NOT_FOUND,
-            Class::Conflict => StatusCode::CONFLICT,
-            Class::Unavailable => StatusCode::SERVICE_UNAVAILABLE,
-            Class::Denied => StatusCode::FORBIDDEN,
-            Class::Unverified => StatusCode::BAD_GATEWAY,
-            Class::Local => StatusCode::INTERNAL_SERVER_ERROR,
+        match error.kind() {
+            ErrorKind::Invalid | ErrorKind::ReadOnly => StatusCode::BAD_REQUEST,
+            ErrorKind::NotFound | ErrorKind::NoLongerKept => StatusCode::NOT_FOUND,
+            ErrorKind::Conflict | ErrorKind::CrossesRings => StatusCode::CONFLICT,
+            ErrorKind::Unavailable | ErrorKind::OutcomeUnknown => StatusCode::SERVICE_UNAVAILABLE,
+            ErrorKind::Denied | ErrorKind::Quota => StatusCode::FORBIDDEN,
+            ErrorKind::Unverified => StatusCode::BAD_GATEWAY,
+            _ => StatusCode::INTERNAL_SERVER_ERROR,
         }
     }
 }
 
 impl From<Error> for Failure {
     fn from(error: Error) -> Self {
-        let status = Self::status_of(&error);
-        match error {
-            Error::Conflict { latest, .. } => Self::new(
-                status,
-                format!(
-                    "the file is now at version {latest}, so nothing was changed; look at it, and try again"
-                ),
-            ),
-            error => Self::new(status, error),
-        }
+        let detail = if let Some(latest) = error.latest() {
+            format!("the file is now at version {latest}, so nothing was changed; look at it, and try again")
+        } else if let Some(obstacle) = error.obstacle() {
+            let (name, kind) = obstacle.strip_suffix('/').map_or((obstacle, "file"), |name| (name, "folder"));
+            format!("{name} is a {kind} here, and a file and a folder cannot share a name")
+        } else {
+            error.to_string()
+        };
+        Self::new(Self::status_of(&error), detail)
     }
 }
 

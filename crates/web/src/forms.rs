@@ -4,16 +4,14 @@ use std::sync::Arc;
 
 use axum::Form;
 use axum::extract::{Query, State};
-use axum::http::StatusCode;
 use axum::response::{IntoResponse, Redirect, Response};
-use keel_client::{Class, Error, Pick, Recency};
-use keel_proof::content::Content;
-use keel_proof::{Condition, PublicKey, Refusal, Right, VersionNumber};
+use keel::plan::{Consent, Restore};
+use keel::{Condition, ErrorKind, Shown, VersionNumber};
+use keel_proof::Right;
 use serde::Deserialize;
 
 use crate::account::{Account, Target};
 use crate::failure::{Failure, Result};
-use crate::folders::require_no_clash;
 use crate::links::with;
 use crate::pages;
 
@@ -22,6 +20,12 @@ use crate::pages;
 #[derive(Deserialize)]
 pub struct Seen {
     latest: u64,
+}
+
+/// The folder's page from which a request comes.
+#[derive(Deserialize)]
+pub struct Page {
+    shown: Option<String>,
 }
 
 #[derive(Deserialize)]
@@ -34,6 +38,8 @@ pub struct NewProject {
 pub struct Grant {
     who: String,
     right: Level,
+    /// The right that the user has agreed to lower.
+    had: Option<String>,
 }
 
 #[derive(Deserialize)]
@@ -46,13 +52,19 @@ enum Level {
 }
 
 impl Level {
-    fn as_str(&self) -> &'static str {
+    fn right(&self) -> Option<Right> {
         match self {
-            Self::None => "none",
-            Self::Read => "read",
-            Self::Write => "write",
-            Self::Own => "own",
+            Self::None => None,
+            Self::Read => Some(Right::Read),
+            Self::Write => Some(Right::Write),
+            Self::Own => Some(Right::Own),
         }
+    }
+}
+
+impl Page {
+    pub fn shown(&self) -> Result<Option<Shown>> {
+        self.shown.as_deref().map(str::parse).transpose().map_err(Failure::malformed)
     }
 }
 
@@ -66,100 +78,67 @@ pub async fn create_project(
     State(account): State<Arc<Account>>,
     Form(form): Form<NewProject>,
 ) -> Result<Redirect> {
-    let directory = account.user.client().directory();
-    let home = directory.site_named(&form.home).ok_or_else(|| Failure::malformed("there is no such site"))?;
-    let (user, name, faults) = (&account.user, form.name.trim(), directory.usual_faults(home));
-    let claimed = user.client().look_up_project(name, Recency::Fresh).await?;
-    if let Some(project) = &claimed {
-        // With no right, the name is another's, or the user's own creation was cut short and goes on.
-        if user.right(project.id, Recency::Fresh).await?.is_some() {
-            return Err(Failure::new(StatusCode::CONFLICT, "you already have a project of this name"));
-        }
-    } else if let Some(advice) = account.why_only_the_command_creates(name).await? {
-        return Err(Failure::new(StatusCode::FORBIDDEN, advice));
-    }
-    let is_private = claimed.is_some_and(|project| project.id.is_private());
-    match user.create_project_once(name, home, faults, is_private, None, Condition::Absent).await {
-        Err(Error::Refused(Refusal::Denied)) => Err(Failure::new(
-            StatusCode::FORBIDDEN,
-            "only users whom the administrators enrolled create projects",
-        )),
-        created => Ok(Redirect::to(&account.links().project(&created?.name).folder(""))),
-    }
+    let home = account.keel.directory().site_named(&form.home);
+    let home = home.ok_or_else(|| Failure::malformed("there is no such site"))?;
+    let created = account.keel.create_project(form.name.trim(), home).await?;
+    Ok(Redirect::to(&account.links().project(created.name()).folder("")))
 }
 
 pub async fn delete(target: Target, Query(seen): Query<Seen>) -> Result<Redirect> {
-    let outcome = target.user().delete(&target.key, seen.condition()).await?;
-    unless_repeated(&target, outcome.saved(), None).await?;
+    let deleted = target.project.remove(target.path(), seen.condition()).await;
+    unless_repeated(&target, deleted.map(|saved| saved.version), None).await?;
     Ok(Redirect::to(&target.links().file(target.path())))
 }
 
 /// Saves an old version again, as the newest.
 pub async fn restore(target: Target, Query(seen): Query<Seen>) -> Result<Redirect> {
-    let (old, _) = target.version().await?;
-    let latest = target.user().stat(&target.key, Pick::Latest, Recency::Fresh).await?.value;
-    if old.content.is_some()
-        && latest.is_some_and(|it| it.content.is_none() && it.number == VersionNumber(seen.latest))
-    {
-        require_no_clash(&target, target.path()).await?;
-        target.account.restore_folders_above(&target.key, &old).await?;
-    }
-    let outcome = target.user().restore(&target.key, &old, VersionNumber(seen.latest)).await?;
-    let new = unless_repeated(&target, outcome.saved(), old.content).await?;
-    Ok(Redirect::to(&with(&target.links().version(target.path(), new), "restored", old.number)))
+    let number = target.number.ok_or_else(|| Failure::malformed("name the version to restore"))?;
+    let restore = Restore::Version { number, replaces: Some(VersionNumber(seen.latest)) };
+    let restored = async {
+        let plan = target.project.plan_restore(target.path(), restore).await?;
+        let done = plan.run(Consent::Withheld, || {}).await?.into_result()?;
+        Ok(done.into_iter().find_map(|done| done.saved).expect("a restore saves a version").version)
+    };
+    let new = unless_repeated(&target, restored.await, Some(number)).await?;
+    Ok(Redirect::to(&with(&target.links().version(target.path(), new), "restored", number)))
 }
 
-/// Turns a conflict into a success if the user's own latest version has the `wanted` content, which is `None` for a
-/// delete. A browser shows only the answer to the last of two clicks, and that one conflicts with the first.
+/// Turns a conflict into a success if the user's own latest version has the bytes of the `wanted` one, which is `None`
+/// for a delete. A browser shows only the answer to the last of two clicks, and that one conflicts with the first.
 async fn unless_repeated(
     target: &Target,
-    saved: Result<VersionNumber, Error>,
-    wanted: Option<Content>,
-) -> Result<VersionNumber, Error> {
-    let (user, key) = (target.user(), &target.key);
-    if matches!(saved, Err(Error::Conflict { .. }))
-        && let Some(latest) = user.stat(key, Pick::Latest, Recency::NEVER_BACKWARD).await?.value
-        && latest.author == user.key()
-        && match (latest.content, wanted) {
-            (Some(now), Some(wanted)) => user.have_same_bytes((key, now), (key, wanted)).await?,
-            (now, wanted) => now == wanted,
+    saved: keel::Result<VersionNumber>,
+    wanted: Option<VersionNumber>,
+) -> Result<VersionNumber> {
+    if saved.as_ref().is_err_and(|error| error.latest().is_some()) {
+        let wanted = match wanted {
+            Some(number) => Some(target.project.find(target.path(), Some(number)).await?.value),
+            None => None,
+        };
+        if let Some(latest) = target.project.own_latest_like(target.path(), wanted.as_ref()).await? {
+            return Ok(latest);
         }
-    {
-        return Ok(latest.number);
     }
-    saved
+    Ok(saved?)
 }
 
-pub async fn share(target: Target, Form(grant): Form<Grant>) -> Result<Response> {
-    let who = grant.who.trim();
-    // A name is not accepted, because whoever controls the catalog could put their own key under a colleague's
-    // name.
-    if target.project.id.is_private() && who.parse::<PublicKey>().is_err() {
-        return Err(Failure::malformed(
-            "share a private project by the key that your colleague's `keel whoami` shows",
-        ));
-    }
-    let key = match target.user().key_named(who).await {
-        Err(error) if matches!(error.class(), Class::NotFound | Class::Usage) => {
-            let page = pages::people_after_a_slip(&target, who, grant.right.as_str(), &error).await?;
+pub async fn share(target: Target, Form(form): Form<Grant>) -> Result<Response> {
+    let who = form.who.trim();
+    let right = form.right.right();
+    let grant = match target.project.plan_grant(who, right).await {
+        Err(error) if target.project.is_private() => return Err(error.into()),
+        Err(error) if matches!(error.kind(), ErrorKind::NotFound | ErrorKind::Invalid) => {
+            let page = pages::people_after_a_slip(&target, who, right, &error).await?;
             return Ok((Failure::status_of(&error), page).into_response());
         }
-        key => key?,
+        grant => grant?,
     };
-    let right = match grant.right {
-        Level::None => None,
-        Level::Read => Some(Right::Read),
-        Level::Write => Some(Right::Write),
-        Level::Own => Some(Right::Own),
-    };
-    match target.user().share(target.project.id, vec![(key, right)]).await?.saved() {
-        Err(Error::Refused(Refusal::Invalid)) => Err(Failure::malformed(
-            "a project must keep an owner, a group cannot be one, and a key must not be revoked",
-        )),
-        Err(error) => Err(error.into()),
-        Ok(_) if key == target.user().key() && right.is_none() => {
-            Ok(Redirect::to(&target.account.links().projects()).into_response())
-        }
-        Ok(_) => Ok(Redirect::to(&with(&target.links().people(), "changed", key)).into_response()),
+    if grant.lowers() && form.had != Some(pages::form_word(grant.had)) {
+        return Ok(pages::lower_right(&target, &grant).await.into_response());
     }
+    grant.run(Consent::Given).await?;
+    if grant.key == target.keel().key() && right.is_none() {
+        return Ok(Redirect::to(&target.account.links().projects()).into_response());
+    }
+    Ok(Redirect::to(&with(&target.links().people(), "changed", grant.key)).into_response())
 }

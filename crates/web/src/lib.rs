@@ -7,7 +7,7 @@
 //! - `guard` authenticates the user, and limits what a browser may do with the answer.
 //! - `pages` renders HTML, `content` moves a file's bytes, and `folders` and `forms` make the other changes.
 //!
-//! `monitor` watches the cluster for the cluster's page. The browser gets one style sheet and one script, from
+//! [`keel_admin::monitor`] watches the cluster for the cluster's page. The browser gets one style sheet and one script, from
 //! `assets/`, which are served as they were written.
 
 mod account;
@@ -19,7 +19,6 @@ mod folders;
 mod forms;
 mod guard;
 mod links;
-mod monitor;
 mod pages;
 mod retention;
 mod site;

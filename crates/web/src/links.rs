@@ -103,13 +103,17 @@ impl ProjectLinks<'_> {
         with(&self.to("/certificate", path), "version", version)
     }
 
-    /// The script appends an escaped file name to this address, and to that of [`Self::latest_in`].
+    /// The script appends an escaped file name to this address, and to the next two.
     pub fn upload_into(self, folder: &str) -> String {
         self.to_change("/content", folder)
     }
 
     pub fn latest_in(self, folder: &str) -> String {
         self.to_change("/latest", folder)
+    }
+
+    pub fn author_in(self, folder: &str) -> String {
+        self.to_change("/author", folder)
     }
 
     pub fn deleted(self, folder: &str) -> String {

@@ -1,24 +1,22 @@
 //! What a project keeps of a file that is deleted or replaced, in words.
 
-use keel_client::Error;
-use keel_proof::Settings;
-
 use crate::account::Target;
+use crate::failure::Result;
 use crate::pages::count;
 
 /// It is empty on a page of an earlier state, which changes nothing, and needs no quorum.
-pub struct Retention(Option<Settings>);
+pub struct Retention(Option<keel::Retention>);
 
 impl Retention {
-    pub async fn of(target: &Target) -> Result<Self, Error> {
-        if target.user().earlier().is_some() {
+    pub async fn of(target: &Target) -> Result<Self> {
+        if target.project.is_read_only() {
             return Ok(Self(None));
         }
-        Ok(Self(Some(target.user().ledger_at(&target.key, target.account.recency).await?.settings)))
+        Ok(Self(Some(target.project.retention_at(target.path()).await?)))
     }
 
     pub fn keeps_nothing(&self) -> bool {
-        self.0.is_some_and(|rule| rule.keep_versions == Some(0) || rule.keep_seconds == Some(0))
+        self.0.is_some_and(keel::Retention::keeps_nothing)
     }
 
     pub fn in_words(&self) -> String {
@@ -28,10 +26,10 @@ impl Retention {
                     snapshot has it."
                 .into();
         }
-        let which = rule.keep_versions.map_or("old versions and deleted files".into(), |most| {
+        let which = rule.versions.map_or("old versions and deleted files".into(), |most| {
             format!("at most {} of each file, deleted or not,", count(most, "old version"))
         });
-        format!("This project keeps {which} for {}.", rule.keep_seconds.map_or("ever".into(), span))
+        format!("This project keeps {which} for {}.", rule.seconds.map_or("ever".into(), span))
     }
 }
 

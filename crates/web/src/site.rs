@@ -8,15 +8,16 @@ use axum::http::header::CONTENT_TYPE;
 use axum::middleware::{from_fn, from_fn_with_state, map_response};
 use axum::routing::{MethodRouter, get, post};
 use hyper_util::service::TowerToHyperService;
-use keel_client::{Error, Profile};
+use keel::Error;
+use keel::raw::Profile;
 use keel_http::{Listener, Options, cannot_serve};
 use tokio::task::JoinSet;
 
 use super::credentials::Credentials;
-use crate::account::{self, Account};
+use crate::account::Account;
 use crate::guard;
-use crate::monitor::Monitor;
 use crate::{content, folders, forms, pages};
+use keel_admin::monitor::Monitor;
 
 /// The most that a form may hold. An upload is streamed, and has no limit.
 const FORM_BYTES: usize = 16_000;
@@ -33,21 +34,21 @@ impl Site {
     /// a tokio runtime.
     pub fn start(profile: &Profile, others: &[Profile], options: &Options) -> Result<Self, Error> {
         let listener = Listener::bind(options.listen, options.tls.as_ref())?;
-        let users = options.connect(profile, others)?;
-        let client = users[0].0.user.client().clone();
-        // The monitor has a session of its own, so that its tests cause no writes to the profile.
-        let monitor = Arc::new(Monitor::new(client.user(profile.key().clone())));
+        // The site outlasts any job.
+        let users = Options { is_fresh_once: false, tls: None, ..*options }.connect(profile, others)?;
+        let first = users[0].0.clone();
+        let monitor = Arc::new(Monitor::new(first.prober()));
 
         let (mut accounts, mut tokens) = (Vec::<Arc<Account>>::new(), Vec::new());
         for (keel, budget) in users {
             let credentials = Credentials::of(&keel.profile, options.tls.is_some())?;
             let token = credentials.token()?;
             if tokens.contains(&token) {
-                return Err(cannot_serve(&keel.profile, "an earlier profile has the same web.token"));
+                return Err(cannot_serve(&keel.profile, "an earlier profile has the same web.token").into());
             }
             tokens.push(token);
             let (name, monitor) = (OnceLock::new(), Arc::clone(&monitor));
-            accounts.push(Arc::new(Account { keel, budget, credentials, name, monitor }));
+            accounts.push(Arc::new(Account { keel: keel.into(), budget, credentials, name, monitor }));
         }
 
         let url = listener.url().to_owned();
@@ -57,7 +58,7 @@ impl Site {
         }
         tasks.spawn(listener.serve(TowerToHyperService::new(routes(accounts))));
         tasks.spawn(async move { monitor.run().await });
-        tasks.spawn(async move { client.warm(&[]).await });
+        tasks.spawn(first.keep_warm());
         Ok(Self { url, tokens, _tasks: tasks })
     }
 
@@ -96,6 +97,7 @@ fn routes_of(account: Arc<Account>) -> Router {
         .route("/projects/{project}/file", get(pages::file))
         .route("/projects/{project}/content", get(content::download).put(content::upload))
         .route("/projects/{project}/latest", get(content::latest))
+        .route("/projects/{project}/author", get(pages::author))
         .route("/projects/{project}/certificate", get(content::certificate))
         .route("/projects/{project}/deleted", get(pages::deleted))
         .route("/projects/{project}/delete", post(forms::delete))
@@ -106,7 +108,6 @@ fn routes_of(account: Arc<Account>) -> Router {
         .route("/cluster", get(pages::cluster))
         .route("/cluster/evidence", get(content::evidence))
         .route("/sign-out", post(guard::sign_out))
-        .route_layer(from_fn_with_state(Arc::clone(&account), account::never_backward))
         .route_layer(from_fn_with_state(Arc::clone(&account), guard::require_session))
         .with_state(account)
 }

@@ -116,8 +116,15 @@ impl User {
 
     /// Whoever has a right in the ring that decides rights. No other ring is needed.
     pub async fn access_in_first_ring(&self, project: ProjectId) -> Result<BTreeSet<PublicKey>, Error> {
-        let members = self.members_at(&Key::new(project, ""), Recency::Fresh).await?.value;
-        Ok(members.into_keys().collect())
+        Ok(self.rights_in_first_ring(project).await?.into_keys().collect())
+    }
+
+    /// As [`Self::access_in_first_ring`], with each one's own right.
+    pub async fn rights_in_first_ring(
+        &self,
+        project: ProjectId,
+    ) -> Result<BTreeMap<PublicKey, Right>, Error> {
+        Ok(self.members_at(&Key::new(project, ""), Recency::Fresh).await?.value)
     }
 
     /// The grants in the ring that holds `key`. The evidence is that of the last page.

@@ -9,7 +9,7 @@ use super::Handle;
 
 impl Handle {
     /// Divides a project's moves into the fewest steps, each of which is one request to one ring.
-    pub fn steps<T>(
+    pub(crate) fn steps<T>(
         &self,
         project: ProjectId,
         files: impl IntoIterator<Item = T>,
@@ -30,7 +30,7 @@ impl Handle {
     }
 
     /// Whether one ring of one project holds both keys, as far as is known here. Only then is a move one request.
-    pub fn share_a_ring(&self, one: &Key, other: &Key) -> bool {
+    pub(crate) fn share_a_ring(&self, one: &Key, other: &Key) -> bool {
         let ring = |key| self.user.client().ring_of(key).ok();
         one.project == other.project && ring(one) == ring(other)
     }

@@ -3,8 +3,8 @@
 use std::cmp::Reverse;
 
 use axum::extract::Query;
+use keel::{DeletedFile, Scan};
 use keel_admin::words::size;
-use keel_client::{DeletedFile, Paging};
 use keel_proof::{Listed, Right};
 use maud::{Markup, html};
 
@@ -17,9 +17,8 @@ use crate::retention::Retention;
 
 pub async fn deleted(target: Target, Query(view): Query<View>) -> Result<Markup> {
     let target = target.into_folder();
-    let (user, paging) = (target.user(), Paging { deleted: true, ..Paging::starting_at("") });
     let (mut window, right, retention) =
-        tokio::try_join!(view.read(&target, paging), target.right(), Retention::of(&target))?;
+        tokio::try_join!(view.read(&target, Scan::BelowWithDeleted), target.right(), Retention::of(&target))?;
     // A folder's marker is not listed, since restoring any of its files brings the folder back.
     let deleted_at = |item: &Listed| match item {
         Listed::File { path, version } if version.content.is_none() && !path.ends_with('/') => {
@@ -31,8 +30,8 @@ pub async fn deleted(target: Target, Query(view): Query<View>) -> Result<Markup>
     window.items.sort_by_key(|item| Reverse(deleted_at(item)));
     let has_none = window.items.is_empty() && view.has_all(&window);
     let pager = view.turn(&target, &mut window, &target.links().deleted(target.path()), "deleted file");
-    let files = user.deleted_among(target.project.id, window.items).await?;
-    let people = People::of(user, files.iter().map(|file| file.delete.author)).await;
+    let files = target.project.deleted_among(window.items).await?;
+    let people = People::of(target.keel(), files.iter().map(|file| file.delete.author).collect()).await;
 
     let main = html! {
         div.tools {

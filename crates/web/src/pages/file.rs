@@ -1,9 +1,9 @@
 //! One version of a file: a preview, the sites that signed for it, and the file's history.
 
 use axum::extract::Query;
+use futures_util::TryFutureExt;
+use keel::{Attributes, Certified, Kind, printable};
 use keel_admin::words::size;
-use keel_client::{Attributes, Certified, Error, Kind, printable};
-use keel_proof::content::Content;
 use keel_proof::{Right, Version, VersionNumber};
 use maud::{Markup, html};
 use serde::Deserialize;
@@ -29,17 +29,18 @@ pub struct View {
 }
 
 pub async fn file(target: Target, Query(view): Query<View>) -> Result<Markup> {
-    let (user, key, links, recency) = (target.user(), &target.key, target.links(), target.account.recency);
+    let path = target.path();
+    let links = target.links();
     let ((version, evidence), newest, history, right, retention) = tokio::try_join!(
         target.version(),
-        user.history(key, None, 1, recency),
-        user.history(key, view.before.map(VersionNumber), PAGE_VERSIONS, recency),
+        target.project.versions(path, None, 1).err_into(),
+        target.project.versions(path, view.before.map(VersionNumber), PAGE_VERSIONS).err_into(),
         target.right(),
         Retention::of(&target),
     )?;
     let latest = newest.first().map_or(version.number, |newest| newest.number.max(version.number));
-    let authors = history.iter().chain([&version]).map(|version| version.author);
-    let (people, preview) = tokio::join!(People::of(user, authors), preview(&target, &version));
+    let authors = history.iter().chain([&version]).map(|version| version.author).collect();
+    let (people, preview) = tokio::join!(People::of(target.keel(), authors), preview(&target, &version));
     let may_write = right >= Some(Right::Write);
     let history =
         history_list(&target, &history, version.number, view.before, &people, may_write.then_some(latest));
@@ -53,7 +54,7 @@ pub async fn file(target: Target, Query(view): Query<View>) -> Result<Markup> {
                 "This is version "
                 (version.number)
                 ". "
-                a href=(links.file(&key.path)) { "The latest is version " (latest) }
+                a href=(links.file(path)) { "The latest is version " (latest) }
                 "."
             }
         }
@@ -61,7 +62,7 @@ pub async fn file(target: Target, Query(view): Query<View>) -> Result<Markup> {
             div {
                 @if version.content.is_some() {
                     div.tools {
-                        a #download.button.primary href=(links.content(&key.path, version.number)) {
+                        a #download.button.primary href=(links.content(path, version.number)) {
                             (icon(Icon::Download))
                             "Download "
                             (size(version.size()))
@@ -69,13 +70,13 @@ pub async fn file(target: Target, Query(view): Query<View>) -> Result<Markup> {
                         @if may_write && version.number == latest {
                             form
                                 method="post"
-                                action=(links.delete(&key.path, latest))
+                                action=(links.delete(path, latest))
                                 data-confirm={ "Delete this file? " (retention.in_words()) }
                             {
                                 button #delete { (icon(Icon::Bin)) "Delete" }
                             }
                         } @else if may_write {
-                            form method="post" action=(links.restore(&key.path, version.number, latest)) {
+                            form method="post" action=(links.restore(path, version.number, latest)) {
                                 button { (icon(Icon::Restore)) "Restore this version" }
                             }
                         }
@@ -159,7 +160,7 @@ async fn preview(target: &Target, version: &Version) -> Markup {
         };
     }
     let is_prose = [".md", ".tex", ".txt"].iter().any(|ending| target.path().ends_with(ending));
-    match text_at_start(target, content).await {
+    match text_at_start(target, version).await {
         Ok(Some(text)) if is_link => html! {
             p.empty { "This is a link to " (printable(&text)) }
         },
@@ -185,11 +186,12 @@ async fn preview(target: &Target, version: &Version) -> Markup {
 }
 
 /// The start of the file as text. `None` if that is not UTF-8 text.
-async fn text_at_start(target: &Target, content: Content) -> Result<Option<String>, Error> {
-    let bytes = target.user().fetch(&target.key, content, 0..TEXT_PREVIEW_BYTES).await?;
+async fn text_at_start(target: &Target, version: &Version) -> keel::Result<Option<String>> {
+    let file = target.project.open_found(target.path(), version.clone())?;
+    let bytes = file.read_at(0, TEXT_PREVIEW_BYTES as usize).await?;
     let text = match str::from_utf8(&bytes) {
         // The preview may end in the middle of a character.
-        Err(flaw) if flaw.error_len().is_none() && content.size > TEXT_PREVIEW_BYTES => {
+        Err(flaw) if flaw.error_len().is_none() && version.size() > TEXT_PREVIEW_BYTES => {
             str::from_utf8(&bytes[..flaw.valid_up_to()])
         }
         text => text,
@@ -198,9 +200,10 @@ async fn text_at_start(target: &Target, content: Content) -> Result<Option<Strin
 }
 
 fn signatures(target: &Target, version: &Version, evidence: &Certified<Option<Version>>) -> Markup {
-    let (client, certificate) = (target.user().client(), &evidence.certificate);
-    let (directory, committee) = (client.directory(), client.committee(certificate.header.ring));
-    let signers = signers(target.user(), evidence);
+    let certificate = &evidence.certificate;
+    let directory = target.keel().directory();
+    let committee = target.keel().committee_of(evidence);
+    let signers = signers(target.keel(), certificate);
     html! {
         section.card.proof {
             h2 { (icon(Icon::Shield)) "Signed by " (signers.len()) " of " (committee.members.len()) " sites" }

@@ -1,26 +1,26 @@
 //! One page of a folder's listing, and the means to add to the folder.
 
 use axum::extract::Query;
+use keel::{Attributes, Kind, Saved, Scan, Shown, Version};
 use keel_admin::words::size;
-use keel_client::{Attributes, Certified, Kind, Paging};
-use keel_proof::state::Moment;
-use keel_proof::{Height, KeyRange, Listed, Outcome, Right, Time, Version, VersionNumber};
+use keel_proof::{Listed, Right};
 use maud::{Markup, html};
 
 use super::frame::{Tab, project_page};
 use super::parts::image_type;
-use super::parts::{Icon, People, icon, name, name_of, signers, time, verified};
+use super::parts::{Icon, People, icon, name, name_of, saved_by, signers, time, verified};
 use super::window::{ROWS_IN_SIGHT, View};
 use crate::account::Target;
 use crate::failure::Result;
+use crate::links::with;
 use crate::retention::Retention;
 
 pub async fn folder(target: Target, Query(view): Query<View>) -> Result<Markup> {
     let target = target.into_folder();
-    let (user, links, path) = (target.user(), target.links(), target.path());
-    let paging = Paging { delimiter: Some("/"), ..Paging::starting_at("") };
+    let links = target.links();
+    let path = target.path();
     let (mut window, right, retention) =
-        tokio::try_join!(view.read(&target, paging), target.right(), Retention::of(&target))?;
+        tokio::try_join!(view.read(&target, Scan::Level), target.right(), Retention::of(&target))?;
     let exists = path.is_empty() || !window.items.is_empty() || !view.has_all(&window);
     // The empty file that marks this folder is not listed.
     window.items.retain(
@@ -35,16 +35,17 @@ pub async fn folder(target: Target, Query(view): Query<View>) -> Result<Markup> 
             Listed::File { path, version } => files.push((path.as_str(), version)),
         }
     }
-    let people = People::of(user, files.iter().map(|(_, version)| version.author)).await;
+    let people = People::of(target.keel(), files.iter().map(|(_, version)| version.author).collect()).await;
     let may_write = right >= Some(Right::Write);
-    let moments = if may_write { moments(&target, &window.moments).await } else { Vec::new() };
+    // ⚠ This stays outside the live part, since a refresh shows nothing of subfolders or of other pages.
+    let shown = if may_write { Some(target.project.shown(path, &window).await) } else { None };
 
     let main = html! {
         div.tools {
-            @if may_write { (buttons(&target, exists)) }
+            @if let Some(shown) = &shown { (buttons(&target, exists, shown)) }
             (view.search_form(&target))
         }
-        @if may_write { (tools(&target, &retention)) }
+        @if let Some(shown) = &shown { (tools(&target, &retention, shown)) }
         div #listing data-live {
             @if !exists {
                 p.card.empty {
@@ -61,38 +62,10 @@ pub async fn folder(target: Target, Query(view): Query<View>) -> Result<Markup> 
                 @if !window.items.is_empty() { (table(&target, &folders, &files, &people)) }
                 @if window.items.len() > ROWS_IN_SIGHT { (pager) }
             }
-            (verified(user, "This listing", &window.first))
-        }
-        // ⚠ These stay outside the live part, since a refresh shows nothing of subfolders or of other pages.
-        @for (from, Moment { time, height, .. }) in &moments {
-            span.moment hidden data-from=(hex::encode(from)) data-time=(time.0) data-height=(height.0) {}
+            (verified(target.keel(), "This listing", &window.evidence.certificate))
         }
     };
     Ok(project_page(&target, Tab::Files, main))
-}
-
-/// The page's moment in each ring that holds part of the folder, with the path at which that part begins. The script
-/// saves over no file that has changed since, unless a row has shown that version.
-async fn moments(target: &Target, listed: &[(Moment, KeyRange)]) -> Vec<(String, Moment)> {
-    let (mut moments, mut key) = (Vec::new(), target.key.clone());
-    while key.project == target.key.project && key.path.starts_with(target.path()) {
-        let (moment, range) = match listed.iter().find(|(_, range)| range.contains(&key)) {
-            Some(listed) => listed.clone(),
-            None => match target.user().ledger_at(&key, target.account.recency).await {
-                Ok(ledger) => (
-                    Moment::of(&ledger.certificate.header, &ledger.proof),
-                    ledger.certificate.header.range.clone(),
-                ),
-                // The page does not need this ring. Every file from here on then counts as changed.
-                Err(_) => {
-                    moments.push((key.path, Moment { time: Time(0), height: Height(0), serial: 0 }));
-                    break;
-                }
-            },
-        };
-        moments.push((std::mem::replace(&mut key, range.end).path, moment));
-    }
-    moments
 }
 
 fn table(target: &Target, folders: &[&str], files: &[(&str, &Version)], people: &People) -> Markup {
@@ -138,7 +111,7 @@ fn table(target: &Target, folders: &[&str], files: &[(&str, &Version)], people: 
     }
 }
 
-fn buttons(target: &Target, exists: bool) -> Markup {
+fn buttons(target: &Target, exists: bool, shown: &Shown) -> Markup {
     html! {
         button.primary data-opens="pick-files" { (icon(Icon::Upload)) "Upload files" }
         button data-opens="pick-folder" { (icon(Icon::Folder)) "Upload a folder" }
@@ -146,13 +119,16 @@ fn buttons(target: &Target, exists: bool) -> Markup {
         input #pick-files type="file" multiple hidden;
         input #pick-folder type="file" webkitdirectory hidden;
         @if exists && !target.path().is_empty() {
-            a.button href=(target.links().delete_folder(target.path())) { (icon(Icon::Bin)) "Delete this folder" }
+            a.button href=(with(&target.links().delete_folder(target.path()), "shown", shown)) {
+                (icon(Icon::Bin))
+                "Delete this folder"
+            }
         }
     }
 }
 
 /// What the buttons open. The script drives `#uploads`, and copies `#upload-row` for each file.
-fn tools(target: &Target, retention: &Retention) -> Markup {
+fn tools(target: &Target, retention: &Retention, shown: &Shown) -> Markup {
     let (links, folder) = (target.links(), target.path());
     html! {
         form #new-folder.card popover method="post" action=(links.create_in(folder)) {
@@ -169,6 +145,8 @@ fn tools(target: &Target, retention: &Retention) -> Markup {
             data-folder=(hex::encode(folder))
             data-content=(links.upload_into(folder))
             data-latest=(links.latest_in(folder))
+            data-author=(links.author_in(folder))
+            data-shown=(shown)
             data-retention=(retention.in_words())
         {
             p role="status" {}
@@ -188,13 +166,19 @@ fn tools(target: &Target, retention: &Retention) -> Markup {
     }
 }
 
+/// What the script says of a file before it saves over it.
+pub async fn author(target: Target) -> Result<Markup> {
+    let version = target.project.fresh().find(target.path(), target.number).await?;
+    Ok(saved_by(target.keel(), &version).await)
+}
+
 /// What the script shows beside a file that it has saved.
-pub fn receipt(target: &Target, number: VersionNumber, outcome: &Certified<Outcome>) -> Markup {
+pub fn receipt(target: &Target, saved: &Saved) -> Markup {
     html! {
         "Saved as version "
-        data value=(number.0) { (number) }
+        data value=(saved.version.0) { (saved.version) }
         ". Signed by "
-        (signers(target.user(), outcome).join(", "))
+        (signers(target.keel(), &saved.certificate).join(", "))
         "."
     }
 }

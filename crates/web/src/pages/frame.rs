@@ -1,7 +1,7 @@
 //! What surrounds every page, and the pages that need no account.
 
 use axum::http::StatusCode;
-use keel_client::{printable, split_name};
+use keel::printable;
 use maud::{Markup, html};
 
 use super::parts::{Icon, icon, name, name_of};
@@ -24,8 +24,8 @@ pub enum Tab {
 }
 
 pub fn page(account: &Account, section: Section, title: &str, main: Markup) -> Markup {
-    let (links, client) = (account.links(), account.user.client());
-    let directory = client.directory();
+    let links = account.links();
+    let directory = account.keel.directory();
     let navigation = html! {
         nav aria-label="Sections" {
             a href=(links.projects()) aria-current=[(section == Section::Projects).then_some("true")] {
@@ -39,7 +39,7 @@ pub fn page(account: &Account, section: Section, title: &str, main: Markup) -> M
             @if let Some(user) = account.name.get() { (name(user)) " · " }
             (printable(&directory.founding.name))
             ", from "
-            (printable(&directory.site_name(client.site())))
+            (printable(&directory.site_name(account.keel.site())))
         }
         form method="post" action=(links.sign_out()) {
             button { "Sign out" }
@@ -52,7 +52,9 @@ pub fn page(account: &Account, section: Section, title: &str, main: Markup) -> M
 pub fn project_page(target: &Target, tab: Tab, main: Markup) -> Markup {
     let (links, path) = (target.links(), target.path());
     let folder = &path[..path.rfind('/').map_or(0, |slash| slash + 1)];
-    let (present, when) = (target.account.links().project(&target.project.name), split_name(&target.name).1);
+    let present = target.account.links().project(target.project.present_name());
+    let address = target.project.address(path);
+    let when = address.when();
     let tab = if when.is_some() { Tab::Snapshots } else { tab };
     let tabs = [
         (Tab::Files, Icon::Folder, "Files", present.folder(folder)),
@@ -62,7 +64,7 @@ pub fn project_page(target: &Target, tab: Tab, main: Markup) -> Markup {
     ];
     let main = html! {
         h1.path {
-            a href=(links.folder("")) { (target.name) }
+            a href=(links.folder("")) { (address.project) }
             @for (slash, _) in folder.match_indices('/') {
                 span.slash { "/" }
                 a href=(links.folder(&path[..=slash])) { (name(name_of(&path[..=slash]))) }
@@ -82,7 +84,7 @@ pub fn project_page(target: &Target, tab: Tab, main: Markup) -> Markup {
         }
         (main)
     };
-    page(&target.account, Section::Projects, &format!("{}/{path}", target.name), main)
+    page(&target.account, Section::Projects, &format!("{}/{path}", address.project), main)
 }
 
 pub fn sign_in(complaint: Option<&str>) -> Markup {

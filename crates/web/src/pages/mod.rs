@@ -1,4 +1,4 @@
-//! The pages. Each reads what it needs through the client, and renders it with `maud`, which escapes every value.
+//! The pages. Each reads what it needs through the library, and renders it with `maud`, which escapes every value.
 
 mod cluster;
 mod delete_folder;
@@ -16,9 +16,9 @@ pub use cluster::cluster;
 pub use delete_folder::delete_folder;
 pub use deleted::deleted;
 pub use file::{certificate_name, file};
-pub use folder::{folder, receipt};
+pub use folder::{author, folder, receipt};
 pub use frame::{not_found, sign_in};
 pub use parts::{count, image_type, name_of};
-pub use people::{people, people_after_a_slip};
+pub use people::{form_word, lower_right, people, people_after_a_slip};
 pub use projects::projects;
 pub use snapshots::snapshots;

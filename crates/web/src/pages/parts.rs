@@ -2,8 +2,8 @@
 
 use std::collections::BTreeMap;
 
+use keel::{Certificate, Identity, IdentityKind, Keel, Version, printable};
 use keel_admin::words;
-use keel_client::{Certified, Identity, IdentityKind, User, printable};
 use keel_proof::{PublicKey, Right, Time};
 use maud::{Markup, html};
 
@@ -31,8 +31,8 @@ pub struct People {
 }
 
 impl People {
-    pub async fn of(user: &User, keys: impl IntoIterator<Item = PublicKey>) -> Self {
-        Self { me: user.key(), identities: user.identities(Vec::from_iter(keys)).await }
+    pub async fn of(keel: &Keel, keys: Vec<PublicKey>) -> Self {
+        Self { me: keel.key(), identities: keel.identities(keys).await }
     }
 
     pub fn show(&self, key: &PublicKey) -> Markup {
@@ -63,6 +63,12 @@ pub fn person(who: &Identity, me: PublicKey) -> Markup {
         " "
         code.key title=(who.key) { (format!("{:.8}", who.key)) }
     }
+}
+
+/// Says whose work a version is.
+pub async fn saved_by(keel: &Keel, version: &Version) -> Markup {
+    let people = People::of(keel, vec![version.author]).await;
+    html! { "saved by " (people.show(&version.author)) " on " (time(version.time)) }
 }
 
 /// Shows a name that someone else chose. Its invisible characters are spelt out, and it cannot reorder the text
@@ -108,16 +114,16 @@ pub fn right(right: Right) -> &'static str {
 }
 
 /// The sites whose members signed a certificate.
-pub fn signers<T>(user: &User, evidence: &Certified<T>) -> Vec<String> {
-    words::signers(&user.client().directory(), evidence).iter().map(|site| printable(site)).collect()
+pub fn signers(keel: &Keel, certificate: &Certificate) -> Vec<String> {
+    words::signers_of(&keel.directory(), certificate).iter().map(|site| printable(site)).collect()
 }
 
 /// A line that says which sites signed what the page shows.
-pub fn verified<T>(user: &User, what: &str, evidence: &Certified<T>) -> Markup {
+pub fn verified(keel: &Keel, what: &str, certificate: &Certificate) -> Markup {
     html! {
         p.verified {
             (icon(Icon::Shield))
-            span { (what) " was verified here. Signed by " (signers(user, evidence).join(", ")) "." }
+            span { (what) " was verified here. Signed by " (signers(keel, certificate).join(", ")) "." }
         }
     }
 }

@@ -1,10 +1,8 @@
 //! Who has access to a project, and the forms with which an owner changes that.
 
-use std::collections::BTreeMap;
-
 use axum::extract::Query;
-use futures_util::{StreamExt, TryStreamExt, stream};
-use keel_client::{Access, Error, IdentityKind, Recency, Role, printable};
+use futures_util::TryFutureExt;
+use keel::{Access, Error, Grant, Role, printable};
 use keel_proof::{PublicKey, Right};
 use maud::{Markup, html};
 use serde::Deserialize;
@@ -13,8 +11,6 @@ use super::frame::{Tab, project_page};
 use super::parts::{self, Icon, People, icon, person};
 use crate::account::Target;
 use crate::failure::Result;
-
-const LOOKUPS_AT_ONCE: usize = 64;
 
 #[derive(Deserialize)]
 pub struct View {
@@ -25,7 +21,7 @@ pub struct View {
 /// What the form was sent with, and why that was refused.
 struct Slip<'a> {
     who: &'a str,
-    right: &'a str,
+    right: Option<Right>,
     error: &'a Error,
 }
 
@@ -34,49 +30,56 @@ pub async fn people(target: Target, Query(view): Query<View>) -> Result<Markup> 
 }
 
 /// The page again, after its form named nobody.
-pub async fn people_after_a_slip(target: &Target, who: &str, right: &str, error: &Error) -> Result<Markup> {
+pub async fn people_after_a_slip(
+    target: &Target,
+    who: &str,
+    right: Option<Right>,
+    error: &Error,
+) -> Result<Markup> {
     show(target, None, Some(Slip { who, right, error })).await
 }
 
-/// The rights that a group gives to the members, or to the key that was `changed`, beyond their own.
-async fn through_groups(
-    target: &Target,
-    members: &[Access],
-    changed: Option<PublicKey>,
-) -> Result<BTreeMap<PublicKey, Right>, Error> {
-    // A group whose name could not be read is of an unknown kind.
-    if !members
-        .iter()
-        .any(|member| matches!(member.who.kind, IdentityKind::Group { .. } | IdentityKind::Unknown))
-    {
-        return Ok(BTreeMap::new());
-    }
-    let mut own = BTreeMap::from_iter(changed.map(|key| (key, None)));
-    own.extend(members.iter().map(|member| (member.who.key, member.right)));
-    let beyond = stream::iter(own).map(async |(key, own)| {
-        let right = target.user().right_of(key, target.project.id, Recency::NEVER_BACKWARD).await?;
-        Ok::<_, Error>(right.filter(|_| right > own).map(|right| (key, right)))
-    });
-    let beyond: Vec<_> = beyond.buffer_unordered(LOOKUPS_AT_ONCE).try_collect().await?;
-    Ok(beyond.into_iter().flatten().collect())
+/// The question that comes before a right is lowered.
+pub async fn lower_right(target: &Target, grant: &Grant) -> Markup {
+    let people = People::of(target.keel(), vec![grant.key]).await;
+    let [had, right] = [grant.had, grant.right].map(|right| right.map_or("None", parts::right));
+    let main = html! {
+        form.card method="post" action=(target.links().share()) {
+            h2 { "Lower the access of " (people.show(&grant.key)) " from " (had) " to " (right) "?" }
+            @if grant.key == target.keel().key() {
+                p.notice.bad { "You cannot undo this yourself. Only an owner can give your access back." }
+            }
+            input type="hidden" name="who" value=(grant.key);
+            input type="hidden" name="right" value=(form_word(grant.right));
+            input type="hidden" name="had" value=(form_word(grant.had));
+            div.tools {
+                button.primary { "Lower the access" }
+                a.button href=(target.links().people()) { "Keep it" }
+            }
+        }
+    };
+    project_page(target, Tab::People, main)
+}
+
+/// How a form names a right.
+pub fn form_word(right: Option<Right>) -> String {
+    right.map_or("none".into(), |right| format!("{right:?}").to_lowercase())
 }
 
 async fn show(target: &Target, changed: Option<PublicKey>, slip: Option<Slip<'_>>) -> Result<Markup> {
-    let (user, action) = (target.user(), target.links().share());
-    let (project, recency) = (target.project.id, target.account.recency);
+    let project = &target.project;
+    let action = target.links().share();
     let (members, right, takeovers) =
-        tokio::try_join!(user.access(project, recency), target.right(), user.takeovers(project, recency))?;
-    let (is_owner, is_private) = (right == Some(Right::Own), target.project.id.is_private());
+        tokio::try_join!(project.members().err_into(), target.right(), project.takeovers().err_into())?;
+    let is_owner = right == Some(Right::Own);
+    let is_private = project.is_private();
     let recovery_keys = members.iter().filter(|member| member.role == Some(Role::Recovery)).count();
-    let fingerprint = match is_owner && is_private {
-        true => user.key_holders(target.project.id).await?.fingerprint,
-        false => None,
-    };
+    let fingerprint = if is_owner { project.fingerprint().await? } else { None };
 
-    let by_group = through_groups(target, &members, changed).await?;
+    let by_group = project.rights_through_groups(&members, changed).await?;
     let kept = changed.and_then(|key| by_group.get_key_value(&key));
     let named = takeovers.iter().map(|takeover| takeover.owner).chain(kept.map(|(key, _)| *key));
-    let people = People::of(user, Vec::from_iter(named)).await;
+    let people = People::of(target.keel(), Vec::from_iter(named)).await;
 
     let main = html! {
         @if let Some((key, right)) = kept {
@@ -100,13 +103,13 @@ async fn show(target: &Target, changed: Option<PublicKey>, slip: Option<Slip<'_>
         @if let Some(fingerprint) = fingerprint {
             p.notice {
                 "This project is private. Send each new member this command, by some way other than Keel: "
-                code #accept { "keel project accept " (target.project.name) " " (fingerprint) }
+                code #accept { "keel project accept " (project.present_name()) " " (fingerprint) }
             }
         }
         @if is_owner && is_private && recovery_keys == 0 {
             p.notice.warn {
                 "This project has no recovery key. If its members lose their keys, its files are lost for good. To make one: "
-                code { "keel project recovery-key " (target.project.name) " FILE" }
+                code { "keel project recovery-key " (project.present_name()) " FILE" }
             }
         }
         table.card.list {
@@ -120,7 +123,7 @@ async fn show(target: &Target, changed: Option<PublicKey>, slip: Option<Slip<'_>
             tbody {
                 @for member in &members {
                     tr {
-                        td { (person(&member.who, user.key())) }
+                        td { (person(&member.who, target.keel().key())) }
                         td {
                             span.tag { (label(member)) }
                             @if let Some(right) = by_group.get(&member.who.key) {
@@ -148,6 +151,7 @@ async fn show(target: &Target, changed: Option<PublicKey>, slip: Option<Slip<'_>
                                     }
                                 {
                                     input type="hidden" name="who" value=(member.who.key);
+                                    input type="hidden" name="had" value=(form_word(member.right));
                                     button name="right" value="none" aria-label={ "Remove " (member.who) } {
                                         (icon(Icon::Cross))
                                         "Remove"
@@ -171,11 +175,8 @@ fn label(member: &Access) -> &'static str {
 }
 
 fn share_form(target: &Target, slip: Option<&Slip>) -> Markup {
-    let hint = if target.project.id.is_private() {
-        "Their key, from keel whoami"
-    } else {
-        "A name, a @group or a key"
-    };
+    let hint =
+        if target.project.is_private() { "Their key, from keel whoami" } else { "A name, a @group or a key" };
     html! {
         form.card.share method="post" action=(target.links().share()) {
             div {
@@ -186,7 +187,7 @@ fn share_form(target: &Target, slip: Option<&Slip>) -> Markup {
                 label for="right" { "As" }
                 select #right name="right" {
                     @for (right, words) in [("read", "Reader"), ("write", "Writer"), ("own", "Owner, who may share too")] {
-                        option value=(right) selected[slip.is_some_and(|slip| slip.right == right)] { (words) }
+                        option value=(right) selected[slip.is_some_and(|slip| form_word(slip.right) == right)] { (words) }
                     }
                 }
             }

@@ -1,17 +1,15 @@
 //! The projects that the user may open, and the form for a new one.
 
 use std::sync::Arc;
-use std::time::Duration;
 
 use axum::extract::{Query, State};
 use futures_util::future::join_all;
+use keel::{Catalog, Error, ErrorKind, printable};
 use keel_admin::words::size;
-use keel_client::{Class, Error, Recency, printable};
 use keel_proof::catalog::Project;
 use keel_proof::{Ledger, Right};
 use maud::{Markup, html};
 use serde::Deserialize;
-use tokio::time::timeout;
 
 use super::frame::{Section, page};
 use super::parts::{self, Icon, count, icon};
@@ -21,9 +19,6 @@ use crate::links::with;
 
 /// The most projects on a page. Only a project's own ring knows who may use it, so each project costs a read.
 const PAGE_PROJECTS: usize = 60;
-
-/// How long each read may take, so that one ring that is down does not hold up the list.
-const PATIENCE: Duration = Duration::from_secs(3);
 
 #[derive(Deserialize)]
 pub struct Search {
@@ -40,13 +35,9 @@ enum Access {
 }
 
 pub async fn projects(State(account): State<Arc<Account>>, Query(search): Query<Search>) -> Result<Markup> {
-    let (client, links) = (account.user.client(), account.links());
-    let (mut all, is_current) = list(&account).await?;
+    let links = account.links();
+    let Catalog { projects: mut all, is_current, .. } = account.keel.catalog().await?;
     all.retain(|project| project.name.contains(&search.name.trim().to_lowercase()));
-    // The projects that the user created or has opened before come first.
-    all.sort_by_key(|project| {
-        project.owner != account.user.key() && client.known_project(&project.name).is_none()
-    });
     let shown = Vec::from_iter(all.iter().skip(search.skip).take(PAGE_PROJECTS));
     let accesses = join_all(shown.iter().map(|project| access(&account, project))).await;
     let (closed, open): (Vec<_>, Vec<_>) =
@@ -76,7 +67,7 @@ pub async fn projects(State(account): State<Arc<Account>>, Query(search): Query<
         } @else if open.is_empty() {
             p.card.empty {
                 "No project here is open to you. Create one, or ask an owner to share theirs with your key: "
-                code { (account.user.key()) }
+                code { (account.keel.key()) }
             }
         }
         ul.cards {
@@ -101,26 +92,16 @@ pub async fn projects(State(account): State<Arc<Account>>, Query(search): Query<
     Ok(page(&account, Section::Projects, "Projects", main))
 }
 
-/// All projects, and whether the list is as recent as was wanted. Projects still work while the catalog has no
-/// quorum, so a stale list is shown rather than an error.
-async fn list(account: &Account) -> Result<(Vec<Project>, bool), Error> {
-    match timeout(PATIENCE, account.user.projects(account.recency)).await {
-        Ok(Ok(projects)) => Ok((projects, true)),
-        _ => Ok((account.user.projects(Recency::NEVER_BACKWARD).await?, false)),
+async fn access(account: &Account, project: &Project) -> Access {
+    match account.keel.overview(project).await {
+        Ok(Some((right, ledger))) => Access::Granted(right, ledger),
+        Ok(None) => Access::Denied,
+        Err(error) => Access::Unknown(error),
     }
 }
 
-async fn access(account: &Account, project: &Project) -> Access {
-    let user = account.user.with_patience(PATIENCE);
-    let read = async {
-        let Some(right) = user.right(project.id, account.recency).await? else { return Ok(Access::Denied) };
-        Ok::<_, Error>(Access::Granted(right, user.ledger(project.id, account.recency).await?.value))
-    };
-    read.await.unwrap_or_else(Access::Unknown)
-}
-
 fn card(account: &Account, project: &Project, access: &Access) -> Markup {
-    let home = printable(&account.user.client().directory().site_name(project.home));
+    let home = printable(&account.keel.directory().site_name(project.home));
     let sites = 3 * u64::from(project.faults) + 1;
     html! {
         a.card.project href=(account.links().project(&project.name).folder("")) {
@@ -143,7 +124,7 @@ fn card(account: &Account, project: &Project, access: &Access) -> Markup {
             }
             @if let Access::Unknown(error) = access {
                 span.warn {
-                    @if error.class() == Class::Unavailable {
+                    @if error.kind() == ErrorKind::Unavailable {
                         "Its servers did not answer in time"
                     } @else {
                         (printable(&error.to_string()))
@@ -156,7 +137,6 @@ fn card(account: &Account, project: &Project, access: &Access) -> Markup {
 }
 
 fn new_project(account: &Account) -> Markup {
-    let client = account.user.client();
     html! {
         form #new-project.card popover method="post" action=(account.links().projects()) {
             h2 { "New project" }
@@ -177,8 +157,8 @@ fn new_project(account: &Account) -> Markup {
             }
             label for="home" { "Home, where saves are quickest" }
             select #home name="home" {
-                @for site in client.directory().sites.values() {
-                    option value=(site.name) selected[site.id == client.site()] { (printable(&site.name)) }
+                @for site in account.keel.directory().sites.values() {
+                    option value=(site.name) selected[site.id == account.keel.site()] { (printable(&site.name)) }
                 }
             }
             button.primary { "Create" }

@@ -1,6 +1,6 @@
 //! A project's snapshots, each a link to its files.
 
-use keel_client::ListedSnapshot;
+use keel::ListedSnapshot;
 use maud::{Markup, html};
 
 use super::frame::{Tab, project_page};
@@ -9,9 +9,10 @@ use crate::account::Target;
 use crate::failure::Result;
 
 pub async fn snapshots(target: Target) -> Result<Markup> {
-    let (user, project, links) = (target.user(), &target.project.name, target.account.links());
-    let all = user.snapshots(target.project.id, target.account.recency).await?;
-    let people = People::of(user, Vec::from_iter(all.iter().map(|it| it.snapshot.author))).await;
+    let project = target.project.present_name();
+    let links = target.account.links();
+    let all = target.project.snapshots().await?;
+    let people = People::of(target.keel(), Vec::from_iter(all.iter().map(|it| it.snapshot.author))).await;
     let main = html! {
         @if all.is_empty() {
             p.card.empty { "This project has no snapshots." }

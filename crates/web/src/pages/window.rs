@@ -3,15 +3,15 @@
 //! A ring lists only by prefix. So a page reads a *window* of names, and searches and counts those. Most folders fit
 //! in one.
 
-use keel_client::{Certified, Error, Lister, Paging};
-use keel_proof::state::Moment;
-use keel_proof::{KeyRange, Listed};
+use keel::{Scan, Window};
+use keel_proof::Listed;
 use maud::{Markup, html};
 use serde::Deserialize;
 use unicode_normalization::UnicodeNormalization;
 
 use super::parts::count;
 use crate::account::Target;
+use crate::failure::Result;
 use crate::links::with;
 
 const WINDOW_NAMES: usize = 10_000;
@@ -32,45 +32,14 @@ pub struct View {
     skip: usize,
 }
 
-pub struct Window {
-    pub items: Vec<Listed>,
-    /// The path at which the next window starts.
-    pub next: Option<String>,
-    /// The first of the answers that it came in. The others are no older.
-    pub first: Certified<()>,
-    /// The moment at which each ring was listed, and that ring's range.
-    pub moments: Vec<(Moment, KeyRange)>,
-}
-
 fn path_of((Listed::File { path, .. } | Listed::Folder { path }): &Listed) -> &str {
     path
 }
 
 impl View {
-    /// Reads the window under the target, at one moment of each ring. `paging` says what is listed.
-    pub async fn read(&self, target: &Target, paging: Paging<'_>) -> Result<Window, Error> {
-        match self.read_up_to(WINDOW_NAMES, target, paging).await {
-            // One answer of a ring cannot be torn.
-            Err(Error::KeepsMoving) => self.read_up_to(PAGE_NAMES, target, paging).await,
-            window => window,
-        }
-    }
-
-    async fn read_up_to(&self, names: usize, target: &Target, paging: Paging<'_>) -> Result<Window, Error> {
-        let mut lister = Lister::new(target.user(), target.key.clone(), &self.from, target.account.recency);
-        (lister.delimiter, lister.deleted) = (paging.delimiter, paging.deleted);
-        let (mut items, mut moments, mut first) = (Vec::new(), Vec::new(), None);
-        while items.len() < names
-            && let Some(more) = lister.next_of(names - items.len()).await?
-        {
-            if items.is_empty() {
-                first = lister.evidence.take().or(first);
-            }
-            items.extend(more);
-            moments.extend(lister.fixed.clone());
-        }
-        let first = first.expect("a listing reads a page");
-        Ok(Window { items, next: lister.rest().map(str::to_owned), first, moments })
+    /// Reads the window under the target, at one moment of each ring.
+    pub async fn read(&self, target: &Target, scan: Scan) -> Result<Window> {
+        Ok(target.project.scan_from(target.path(), &self.from, scan).window(PAGE_NAMES, WINDOW_NAMES).await?)
     }
 
     /// Whether the window has the whole listing.

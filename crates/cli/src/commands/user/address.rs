@@ -4,10 +4,9 @@ use std::path::{Path, PathBuf};
 use std::str::FromStr;
 
 use clap::builder::{OsStringValueParser, TypedValueParser, ValueParser, ValueParserFactory};
-use keel_client::{name_at, printable};
+pub use keel::Address;
+use keel::{SCHEME, printable};
 use keel_proof::Time;
-pub use keel_sync::Address;
-use keel_sync::SCHEME;
 
 use super::exit::usage;
 use crate::commands::typed;
@@ -41,7 +40,7 @@ impl When {
             if address.is_earlier() {
                 return usage(format!("{address} names a snapshot or a time already, so leave out --at"));
             }
-            address.project = name_at(&address.project, time);
+            *address = address.at(time);
         }
         Ok(())
     }

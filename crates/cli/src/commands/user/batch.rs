@@ -1,22 +1,25 @@
 //! Runs one job for each of many files, many at a time. A job that fails does not stop the others.
 
 use anyhow::Result;
+use futures_util::future::join_all;
+use keel::plan::{Done, Report};
 
+use super::consent::Agreed;
 use super::exit;
 use super::progress::Progress;
 use super::show::Line;
 use super::user_ctx::UserCtx;
 
-/// Runs jobs that move no bytes, and reports on them. See [`Batch::run`] and [`Batch::summarize`].
-pub async fn run(
-    user_ctx: &UserCtx,
-    did: &str,
-    jobs: impl ExactSizeIterator<Item = impl Future<Output = Result<Line>>>,
-) -> Result<()> {
-    let mut batch = Batch::new(user_ctx);
-    batch.run(vec![0; jobs.len()], jobs).await;
-    batch.summarize(did);
-    batch.finish()
+/// Runs plans side by side, with one progress bar.
+pub async fn run_plans(user_ctx: &UserCtx, plans: Vec<Agreed>) -> Vec<keel::Result<Report>> {
+    let sizes = Vec::from_iter(plans.iter().flat_map(|it| it.plan().steps()).map(|step| step.travels()));
+    let progress = Progress::of(sizes.into_iter());
+    let runs = join_all(plans.into_iter().map(|plan| plan.run(|| progress.count_one())));
+    progress.shown_during(user_ctx, runs).await
+}
+
+pub async fn run_plan(user_ctx: &UserCtx, plan: Agreed) -> keel::Result<Report> {
+    run_plans(user_ctx, vec![plan]).await.remove(0)
 }
 
 /// The results of a command that works in several steps.
@@ -64,10 +67,14 @@ impl<'a> Batch<'a> {
         }
     }
 
-    /// Counts one error that leaves this many files undone.
-    pub fn add_error_for(&mut self, error: anyhow::Error, files: usize) {
-        self.undone += files;
-        self.errors.push(error);
+    /// Counts what became of a plan. If that could not be recorded, showing it says so.
+    pub fn add_report(&mut self, report: Report, line: impl Fn(Done) -> Line) {
+        self.lines.extend(report.done.into_iter().map(line));
+        self.undone += report.not_begun.len();
+        for failure in report.failed {
+            self.undone += failure.steps.len().max(1);
+            self.errors.push(failure.error.into());
+        }
     }
 
     /// Keeps an error for the end, without counting it as a file in the summary.

@@ -1,13 +1,12 @@
 //! `keel cat`
 
-use std::iter;
 use std::ops::Range;
 use std::str::FromStr;
 
 use anyhow::{Context, Result};
 use futures_util::FutureExt;
 use futures_util::future::join_all;
-use keel_client::Error;
+use keel::Reader;
 use tokio::io::AsyncWriteExt;
 
 use super::address::{Address, When};
@@ -15,7 +14,7 @@ use super::exit::usage;
 use super::folder::Kind;
 use super::pipes;
 use super::show::printable;
-use super::user_ctx::{LOOKUPS_AT_ONCE, Stored, UserCtx};
+use super::user_ctx::{LOOKUPS_AT_ONCE, UserCtx};
 
 /// The most bytes of later files that are held in memory.
 const AHEAD_BYTES: u64 = 16 << 20;
@@ -59,45 +58,63 @@ pub async fn write_out(
     version: Option<u64>,
     bytes: Bytes,
 ) -> Result<()> {
-    let (user, mut output) = (&user_ctx.user, pipes::output());
-    let range = |file: &Stored| bytes.within(file.content.size);
-    let mut files = user_ctx.find_all(addresses, version).await?.into_iter().peekable();
-    while let Some(file) = files.next().transpose()? {
-        require_a_file(user_ctx, &file).await?;
+    let mut output = pipes::output();
+    let found = user_ctx.find_all(addresses, version).await.into_iter();
+    let mut files = found.map(|found| found.and_then(|it| Ok((it.open()?, it.address)))).peekable();
+    while let Some((file, address)) = files.next().transpose()? {
+        require_a_file(&file, &address).await?;
         // While one file is streamed, those that follow it are fetched into memory, as many as fit.
-        let mut room = Some(AHEAD_BYTES);
-        let mut fits = |next: &Stored| {
-            room = room.and_then(|room| room.checked_sub(range(next).end - range(next).start));
-            room.is_some() && next.attributes().kind == Kind::File
-        };
-        let following = iter::from_fn(|| files.next_if(|next| next.as_ref().is_ok_and(&mut fits))?.ok());
-        let following = Vec::from_iter(following.take(LOOKUPS_AT_ONCE));
-        let fetches = join_all(following.iter().map(|next| user.fetch(&next.key, next.content, range(next))));
-        let stream = user.download(&file.key, file.content, range(&file), &mut output);
+        let mut following = Vec::new();
+        let mut room = AHEAD_BYTES;
+        while following.len() < LOOKUPS_AT_ONCE
+            && let Some(Ok((next, _))) = files.peek()
+            && next.entry().attributes.kind == Kind::File
+            && let Some(left) = room.checked_sub(bytes.count_in(next))
+        {
+            room = left;
+            following.extend(files.next().transpose()?);
+        }
+        let fetches = following.iter().map(|(next, _)| {
+            next.read_at(bytes.within(next.entry().size).start, bytes.count_in(next) as usize)
+        });
+        let stream = file.copy_to(bytes.within(file.entry().size), &mut output);
         let ((), fetched) =
-            tokio::try_join!(stream, fetches.map(Ok)).with_context(|| file.address.to_string())?;
-        for (next, fetched) in following.iter().zip(fetched) {
-            let fetched = fetched.with_context(|| next.address.to_string())?;
-            let written = output.write_all(&fetched).await.and(output.flush().await);
-            written.map_err(Error::io("cannot write what was read"))?;
+            tokio::try_join!(stream, join_all(fetches).map(Ok)).with_context(|| address.to_string())?;
+        for ((_, address), fetched) in following.iter().zip(fetched) {
+            let fetched = fetched.with_context(|| address.to_string())?;
+            output
+                .write_all(&fetched)
+                .await
+                .and(output.flush().await)
+                .context("cannot write what was read")?;
         }
     }
     Ok(())
 }
 
-async fn require_a_file(user_ctx: &UserCtx, file: &Stored) -> Result<()> {
-    match file.attributes().kind {
+async fn require_a_file(file: &Reader, address: &Address) -> Result<()> {
+    match file.entry().attributes.kind {
         Kind::File => Ok(()),
-        Kind::Folder => usage(format!("{} is a folder", file.address)),
+        Kind::Folder => usage(format!("{address} is a folder")),
         Kind::Link => {
-            let target = printable(&file.link_target(&user_ctx.user).await?.to_string_lossy());
-            usage(format!("{} is a link to {target}, and Keel follows no links", file.address))
+            let target = printable(&link_target(file).await?);
+            usage(format!("{address} is a link to {target}, and Keel follows no links"))
         }
     }
 }
 
+/// As much of a link's target as a disk could hold.
+pub async fn link_target(link: &Reader) -> Result<String> {
+    Ok(String::from_utf8_lossy(&link.read_at(0, 4095).await?).into_owned())
+}
+
 impl Bytes {
     pub const ALL: Self = Self::Between(0, u64::MAX);
+
+    fn count_in(self, file: &Reader) -> u64 {
+        let range = self.within(file.entry().size);
+        range.end - range.start
+    }
 
     fn within(self, size: u64) -> Range<u64> {
         match self {

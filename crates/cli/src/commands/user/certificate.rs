@@ -64,7 +64,7 @@ pub async fn export(user_ctx: &UserCtx, Export { address, file, version }: &Expo
         return citation::export(user_ctx, address, file).await;
     }
     let stored = match user_ctx.find(address, *version).await {
-        Ok((stored, _)) => stored,
+        Ok(found) => found.stored(),
         Err(_) if is_folder(user_ctx, address).await => {
             return citation::export(user_ctx, &address.join(""), file).await;
         }

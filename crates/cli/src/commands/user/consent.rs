@@ -7,8 +7,8 @@ use std::collections::BTreeMap;
 use std::io::{self, IsTerminal, Write};
 
 use anyhow::Result;
-use keel_client::{Error, Recency, printable};
-use keel_proof::Key;
+use keel::plan::{self, Intent, Loss, Need, Plan};
+use keel::{Retention, printable};
 
 use super::address::Address;
 use super::exit::{note, usage};
@@ -29,6 +29,9 @@ pub enum Script {
     IsRefused,
 }
 
+/// A plan that has been asked about.
+pub struct Agreed(Plan);
+
 impl Consent {
     /// Says what is about to happen, and fails unless it may.
     pub fn ask(self, user_ctx: &UserCtx, what: &str, script: Script) -> Result<()> {
@@ -48,22 +51,32 @@ impl Consent {
         Ok(())
     }
 
-    /// Asks before these files of one project are replaced or deleted, if that cannot be undone. If it can, it asks only
-    /// with `if_undoable`.
+    /// Asks about each thing that the library says a change needs.
+    pub fn to_all(self, user_ctx: &UserCtx, needs: impl IntoIterator<Item = Need>) -> Result<()> {
+        for need in needs {
+            let script = if need.is_required() { Script::IsRefused } else { Script::IsTold };
+            self.ask(user_ctx, &in_words(&need), script)?;
+        }
+        Ok(())
+    }
+
+    pub async fn to_run(self, user_ctx: &UserCtx, plan: Plan) -> Result<Agreed> {
+        self.to_all(user_ctx, plan.needs().await?)?;
+        Ok(Agreed(plan))
+    }
+
+    /// Asks before these files of one project are replaced or deleted, if that needs it.
     pub async fn to_destroy(
         self,
         user_ctx: &UserCtx,
         files: &[&Stored],
-        what: &str,
-        if_undoable: Option<Script>,
+        what: String,
+        intent: Intent,
     ) -> Result<()> {
-        let Some(first) = files.iter().find(|file| !file.address.is_folder() || file.content.size > 0) else {
-            return Ok(());
-        };
-        let (fate, script) = fate_of_old_versions(user_ctx, &first.key).await?;
-        let script = if script == Script::IsRefused { Some(script) } else { if_undoable };
-        let what = format!("{what}: {}; {fate}", amount_of(files.iter().copied()));
-        script.map_or(Ok(()), |script| self.ask(user_ctx, &what, script))
+        let Some(first) = files.first() else { return Ok(()) };
+        let sizes = Vec::from_iter(files.iter().map(|file| (&*file.address.path, file.content.size)));
+        let need = user_ctx.present(&first.address).await?.need_to_lose(&sizes, what, intent).await?;
+        self.to_all(user_ctx, need)
     }
 
     /// Asks before files are saved where they were probably not meant to go. `sources` are those that are in Keel.
@@ -73,27 +86,13 @@ impl Consent {
         sources: impl IntoIterator<Item = &Address>,
         to: &Address,
     ) -> Result<()> {
-        if !to.is_plain() {
-            let what = format!(
-                "{to} has a part that is empty, . or .., which Keel does not resolve. This saves under that very name, \
-                 and a download of its folder then leaves the file out"
-            );
-            self.ask(user_ctx, &what, Script::IsRefused)?;
-        }
-        let mut is_exposed = false;
+        let mut projects = Vec::new();
         for from in BTreeMap::from_iter(sources.into_iter().map(|from| (&from.project, from))).into_values() {
-            let (source, destination) =
-                (user_ctx.remote(from).await?.project, user_ctx.key(to).await?.project);
-            if user_ctx.user.require_stays_private(source, destination).is_err() {
-                let what = format!(
-                    "{} is private and {} is not, so this puts the files in the clear, where the operator of any server \
-                     can read them",
-                    from.project, to.project
-                );
-                self.ask(user_ctx, &what, Script::IsRefused)?;
-                is_exposed = true;
-            }
+            projects.push(user_ctx.project_of(from).await?);
         }
+        let needs = user_ctx.project_to_save(to).await?.needs_to_save(&to.path, &projects);
+        let is_exposed = needs.iter().any(|need| matches!(need, Need::Exposure { .. }));
+        self.to_all(user_ctx, needs)?;
         if is_exposed {
             user_ctx.user.consent_to_exposure();
         }
@@ -101,35 +100,39 @@ impl Consent {
     }
 }
 
-/// What becomes of a version that is deleted or replaced at this key: in words, and for a script.
-async fn fate_of_old_versions(user_ctx: &UserCtx, key: &Key) -> Result<(String, Script)> {
-    const DAY: u64 = 24 * 3600;
-    let settings = user_ctx.user.ledger_at(key, Recency::Fresh).await?.settings;
-    Ok(match (settings.keep_versions, settings.keep_seconds) {
-        (Some(0), _) | (_, Some(0)) => {
-            ("the project keeps no old versions, so that cannot be undone".into(), Script::IsRefused)
-        }
-        (_, Some(seconds)) => (
-            format!("`keel restore` can undo that for {}", show::age(seconds)),
-            if seconds < DAY { Script::IsRefused } else { Script::IsTold },
+impl Agreed {
+    pub fn plan(&self) -> &Plan {
+        &self.0
+    }
+
+    pub async fn run(self, count_one: impl Fn()) -> keel::Result<plan::Report> {
+        self.0.run(plan::Consent::Given, count_one).await
+    }
+}
+
+fn in_words(need: &Need) -> String {
+    match need {
+        Need::OddPath(to) => format!(
+            "{to} has a part that is empty, . or .., which Keel does not resolve. This saves under that very name, \
+             and a download of its folder then leaves the file out"
         ),
-        (_, None) => ("`keel restore` can undo that".into(), Script::IsTold),
-    })
-}
-
-/// The files in a folder, if their project would not keep them once they are replaced. Otherwise it is not listed.
-pub async fn irreplaceable_in(user_ctx: &UserCtx, folder: &Address) -> Result<Vec<Stored>> {
-    if fate_of_old_versions(user_ctx, &user_ctx.key(folder).await?).await?.1 == Script::IsTold {
-        return Ok(Vec::new());
-    }
-    match user_ctx.files_in(folder).await {
-        Err(error) if matches!(error.downcast_ref(), Some(Error::NotFound(_))) => Ok(Vec::new()),
-        files => files,
+        Need::Exposure { from, to } => format!(
+            "{from} is private and {to} is not, so this puts the files in the clear, where the operator of any server \
+             can read them"
+        ),
+        Need::Loss(Loss { what, files, bytes, retention, .. }) => {
+            format!("{what}: {}; {}", show::amount(*files, "file", *bytes), way_back(*retention))
+        }
+        Need::Erasure { versions, bytes } => {
+            format!("this erases for good: {}", show::amount(*versions, "version", *bytes))
+        }
     }
 }
 
-/// How many of these are files, and their size. A folder's marker does not count.
-fn amount_of<'a>(files: impl Iterator<Item = &'a Stored>) -> String {
-    let sizes = Vec::from_iter(files.filter(|file| !file.address.is_folder()).map(|file| file.content.size));
-    show::amount(sizes.len() as u64, "file", sizes.iter().copied().fold(0, u64::saturating_add))
+fn way_back(retention: Retention) -> String {
+    if retention.keeps_nothing() {
+        return "the project keeps no old versions, so that cannot be undone".into();
+    }
+    let until = retention.seconds.map(|seconds| format!(" for {}", show::age(seconds)));
+    format!("`keel restore` can undo that{}", until.unwrap_or_default())
 }

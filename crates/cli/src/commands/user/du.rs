@@ -2,7 +2,8 @@
 
 use std::collections::BTreeMap;
 
-use anyhow::Result;
+use anyhow::{Context, Result};
+use keel::Scan;
 use keel_proof::Listed;
 use serde_json::json;
 
@@ -31,8 +32,12 @@ struct Sum {
 
 pub async fn run(user_ctx: &UserCtx, args: &Args) -> Result<()> {
     let folder = args.address.join("");
-    let (mut total, mut below) = (Sum::default(), BTreeMap::<String, Sum>::new());
-    let add = |items: Vec<Listed>| {
+    let mut total = Sum::default();
+    let mut below = BTreeMap::<String, Sum>::new();
+    let mut exists = folder.path.is_empty();
+    let mut pages = user_ctx.project_of(&folder).await?.scan(&folder.path, Scan::Below);
+    while let Some(items) = pages.next().await.with_context(|| folder.to_string())? {
+        exists |= !items.is_empty();
         for item in items {
             let Listed::File { path, version } = item else { continue };
             let files = u64::from(Attributes::of_version(&path, &version).kind != Kind::Folder);
@@ -41,9 +46,8 @@ pub async fn run(user_ctx: &UserCtx, args: &Args) -> Result<()> {
                 below.entry(format!("{name}/")).or_default().add(files, version.size());
             }
         }
-        Ok(())
-    };
-    if user_ctx.list(&folder, None, add).await? == 0 && !folder.path.is_empty() {
+    }
+    if !exists {
         return Err(not_found(&folder, "there is no such folder"));
     }
     user_ctx.show(below.iter().map(|(name, sum)| sum.line(&folder.join(name))).chain([total.line(&folder)]))

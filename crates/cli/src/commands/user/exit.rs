@@ -5,7 +5,7 @@ use std::io::{self, Write};
 use std::process::ExitCode;
 
 use keel_client::{Class, Error, printable};
-use keel_sync::Conflict;
+use keel_sync::{Conflict, keel_cause};
 
 pub const CODES: &str = "\
 Exit codes:
@@ -40,6 +40,10 @@ pub fn mismatch<T>(why: impl Into<String>) -> anyhow::Result<T> {
 pub struct Reworded {
     pub why: String,
     pub class: Class,
+}
+
+pub fn absent<T>(why: impl Into<String>) -> anyhow::Result<T> {
+    Err(Reworded { why: why.into(), class: Class::NotFound }.into())
 }
 
 /// Fails a job that some rings or servers were not there for.
@@ -95,7 +99,7 @@ pub fn report(result: anyhow::Result<()>, json: bool) -> ExitCode {
 
 pub fn warn(error: &anyhow::Error, json: bool) {
     let unknown =
-        if let Some(Error::Unknown { request, .. }) = error.downcast_ref() { Some(request) } else { None };
+        if let Some(Error::Unknown { request, .. }) = keel_cause(error) { Some(request) } else { None };
     if json {
         let (message, request) = (format!("{error:#}"), unknown.map(ToString::to_string));
         let line = serde_json::json!({ "error": message, "code": code(error), "request": request });
@@ -121,8 +125,8 @@ pub fn write_note(message: fmt::Arguments) {
 }
 
 fn class(error: &anyhow::Error) -> Option<Class> {
-    (error.downcast_ref().map(Error::class))
-        .or(error.downcast_ref().map(keel::Error::as_raw).map(Error::class))
+    keel_cause(error)
+        .map(Error::class)
         .or(error.downcast_ref().map(keel_admin::Error::class))
         .or(error.downcast_ref::<Reworded>().map(|reworded| reworded.class))
         .or(error.is::<Usage>().then_some(Class::Usage))
@@ -143,7 +147,7 @@ fn code(error: &anyhow::Error) -> u8 {
 }
 
 fn io_kind(error: &anyhow::Error) -> Option<io::ErrorKind> {
-    match error.downcast_ref() {
+    match keel_cause(error) {
         Some(Error::Io { cause, .. }) => Some(cause.kind()),
         _ => error.downcast_ref().map(io::Error::kind),
     }

@@ -5,7 +5,7 @@ use std::io::{self, Write};
 use std::path::Path;
 
 use anyhow::Result;
-pub use keel_client::{Attributes, Kind};
+pub use keel::{Attributes, Kind};
 use keel_sync::{Done, Excludes, Exclusions, LocalChange, LocalPath, OutwardLink};
 use serde_json::{Value, json};
 
@@ -117,9 +117,9 @@ fn counted(count: usize, thing: &str) -> String {
 }
 
 pub fn line(user_ctx: &UserCtx, done: Done) -> Line {
-    let update = |did, address, outcome| {
-        let line = show::update(&user_ctx.user.client().directory(), did, &address, &outcome);
-        line.expect("what is done has applied")
+    let update = |did, address, outcome: keel::Certified<keel_proof::Outcome>| {
+        let number = outcome.saved().expect("what is done has applied");
+        show::update(&user_ctx.keel.directory(), did, &address, number, &outcome.certificate)
     };
     match done {
         Done::Saved(address, outcome) => update("saved", address, outcome),
@@ -128,9 +128,7 @@ pub fn line(user_ctx: &UserCtx, done: Done) -> Line {
             text: format!("{at} has been deleted already"),
             json: json!({ "url": at.url(), "outcome": "absent" }),
         },
-        Done::Exists(to) => {
-            Line { text: format!("{to} exists"), json: json!({ "url": to.url(), "outcome": "exists" }) }
-        }
+        Done::Exists(to) => super::steps::exists(&to),
         Done::Wrote { from, number, size, path } => {
             let path = path.display().to_string();
             Line {

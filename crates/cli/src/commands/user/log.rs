@@ -1,7 +1,7 @@
 //! `keel log`
 
 use anyhow::{Context, Result};
-use keel_client::{Identity, Recency};
+use keel::Identity;
 use keel_proof::limits::PAGE_ITEMS;
 use keel_proof::{Version, VersionNumber};
 
@@ -23,15 +23,16 @@ pub struct Args {
 }
 
 pub async fn run(user_ctx: &UserCtx, Args { address, limit }: &Args) -> Result<()> {
-    let (reader, key) = user_ctx.reader(address).await?;
-    let (mut before, mut recency, mut left) = (None, user_ctx.recency, limit.unwrap_or(u32::MAX));
+    let project = user_ctx.project_of(address).await?;
+    let mut before = None;
+    let mut left = limit.unwrap_or(u32::MAX);
     while left > 0 {
-        let page = reader.history(&key, before, left.min(PAGE_ITEMS), recency).await;
-        let versions = page.with_context(|| address.to_string())?.value;
+        let page = project.versions(&address.path, before, left.min(PAGE_ITEMS)).await;
+        let versions = page.with_context(|| address.to_string())?;
         let Some(oldest) = versions.last() else { break };
-        (before, recency, left) =
-            (Some(oldest.number), Recency::NEVER_BACKWARD, left - versions.len() as u32);
-        let authors = user_ctx.user.identities(versions.iter().map(|version| version.author)).await;
+        before = Some(oldest.number);
+        left -= versions.len() as u32;
+        let authors = user_ctx.keel.identities(versions.iter().map(|version| version.author).collect()).await;
         user_ctx.show(versions.iter().map(|version| line(address, version, &authors[&version.author])))?;
     }
     before.map(drop).ok_or_else(|| not_found(address, "there is no such file"))

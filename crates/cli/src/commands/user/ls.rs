@@ -1,7 +1,7 @@
 //! `keel ls`
 
 use anyhow::{Context, Result};
-use keel_client::{DeletedFile, Identity};
+use keel::{DeletedFile, Identity, Scan};
 use keel_proof::Listed;
 use serde_json::json;
 
@@ -62,7 +62,11 @@ async fn list(user_ctx: &UserCtx, args: &Args, prefix: &Address) -> Result<usize
     let folder_line = |path| line(prefix, &Listed::Folder { path }, args.long);
     // The last marker is held back until the next item shows whether its folder is empty.
     let mut marker: Option<String> = None;
-    let show = |items: Vec<Listed>| {
+    let mut count = 0;
+    let scan = if args.recursive { Scan::Below } else { Scan::Level };
+    let mut pages = user_ctx.project_of(prefix).await?.scan(&prefix.path, scan);
+    while let Some(items) = pages.next().await.with_context(|| prefix.to_string())? {
+        count += items.len();
         let mut lines = Vec::new();
         for item in items {
             let (Listed::File { path, .. } | Listed::Folder { path }) = &item;
@@ -76,19 +80,18 @@ async fn list(user_ctx: &UserCtx, args: &Args, prefix: &Address) -> Result<usize
                 _ => lines.push(line(prefix, &item, args.long)),
             }
         }
-        user_ctx.show(lines)
-    };
-    let count = user_ctx.list(prefix, (!args.recursive).then_some("/"), show).await?;
+        user_ctx.show(lines)?;
+    }
     user_ctx.show(marker.map(folder_line))?;
     Ok(count)
 }
 
 async fn list_deleted(user_ctx: &UserCtx, folder: &Address) -> Result<()> {
-    let (project, mut lister) =
-        (user_ctx.key(folder).await?.project, user_ctx.lister_with_deleted(folder).await?);
-    while let Some(items) = lister.next().await.with_context(|| folder.to_string())? {
-        let files = user_ctx.user.deleted_among(project, items).await.with_context(|| folder.to_string())?;
-        let authors = user_ctx.user.identities(files.iter().map(|file| file.delete.author)).await;
+    let project = user_ctx.present(folder).await?;
+    let mut pages = project.scan(&folder.path, Scan::BelowWithDeleted);
+    while let Some(items) = pages.next().await.with_context(|| folder.to_string())? {
+        let files = project.deleted_among(items).await.with_context(|| folder.to_string())?;
+        let authors = user_ctx.keel.identities(files.iter().map(|file| file.delete.author).collect()).await;
         user_ctx.show(files.iter().map(|file| deleted_line(folder, file, &authors[&file.delete.author])))?;
     }
     Ok(())

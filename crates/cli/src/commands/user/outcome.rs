@@ -1,13 +1,11 @@
 //! `keel outcome`
 
 use anyhow::Result;
-use keel_client::{Class, Error, Recency, Ticket};
-use keel_proof::limits::{CLOCK_TOLERANCE, PAGE_ITEMS, REQUEST_LIFETIME};
-use keel_proof::{RequestKey, VersionNumber};
+use keel::{Ticket, VersionNumber};
 use serde_json::json;
 
 use super::address::Address;
-use super::exit::usage;
+use super::exit::{absent, is_not_found, usage};
 use super::show::Line;
 use super::user_ctx::UserCtx;
 
@@ -30,42 +28,20 @@ pub struct Args {
 
 pub async fn run(user_ctx: &UserCtx, Args { address, request }: &Args) -> Result<()> {
     // Exit code 3 would say that the update never applies.
-    let key = user_ctx.key(address).await.or_else(|error| match error.downcast_ref().map(Error::class) {
-        Some(Class::NotFound) => usage(format!("{error:#}")),
-        _ => Err(error),
-    })?;
-    let number = match user_ctx.user.recall(&key, *request).await {
-        Err(unknown @ Error::Unknown { .. }) => {
-            made_by(user_ctx, address, &request.request).await?.ok_or(unknown)?
-        }
-        Err(Error::Expired) => {
-            return Err(Error::NotFound(Error::Expired.to_string()).into());
-        }
-        outcome => outcome?.saved()?,
+    let project = match user_ctx.present(address).await {
+        Err(error) if is_not_found(&error) => return usage(format!("{error:#}")),
+        project => project?,
     };
+    let Some(saved) = project.outcome(&address.path, *request).await? else {
+        return absent(
+            "the request expired, or found no credit in its ring, and will never apply; it is safe to make a new one",
+        );
+    };
+    let number = saved.version;
     let text = match number {
         VersionNumber(0) => format!("it took effect on {address}"),
         number => format!("it was saved as version {number} of {address}"),
     };
     user_ctx
         .show([Line { text, json: json!({ "url": address.url(), "outcome": "saved", "version": number.0 }) }])
-}
-
-/// Searches the file's history for the version that this request made. The ring forgets outcomes after some
-/// minutes, but a version names its request for as long as it is kept.
-async fn made_by(
-    user_ctx: &UserCtx,
-    address: &Address,
-    request: &RequestKey,
-) -> Result<Option<VersionNumber>> {
-    let earliest = request.expires - REQUEST_LIFETIME - CLOCK_TOLERANCE;
-    let (key, mut before) = (user_ctx.key(address).await?, None);
-    loop {
-        let page = user_ctx.user.history(&key, before, PAGE_ITEMS, Recency::NEVER_BACKWARD).await?.value;
-        before = page.last().map(|oldest| oldest.number);
-        let found = page.iter().find(|version| version.request == request.id).map(|version| version.number);
-        if found.is_some() || page.last().is_none_or(|oldest| oldest.time < earliest) {
-            return Ok(found);
-        }
-    }
 }

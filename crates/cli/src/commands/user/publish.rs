@@ -11,7 +11,7 @@ use keel_sync::{Entry, Listing, LocalPath, Remote, Source, upload};
 use serde_json::json;
 
 use super::address::Address;
-use super::consent::{Consent, Script};
+use super::consent::Consent;
 use super::diff::{AT_ONCE, Difference, differences};
 use super::exit::{self, Reworded, usage};
 use super::folder::{Picking, tell_findings};
@@ -47,7 +47,7 @@ pub async fn run(user_ctx: &UserCtx, args: &Args) -> Result<()> {
     args.consent.to_save(user_ctx, [], &args.destination).await?;
     let (to, excludes) =
         (user_ctx.remote_to_save(&args.destination).await?.join(""), args.picking.excludes()?);
-    super::clash::require_room_for(user_ctx, &to.address).await.context("nothing was published")?;
+    user_ctx.require_room_for(&to.address).await.context("nothing was published")?;
     let top = LocalPath::anchored(&args.folder)?;
     let mut local = Listing::of_local(&top, &to.address, &excludes, args.picking.follow_links)?;
     if let Some(unstorable) = local.unstorable.pop() {
@@ -172,7 +172,8 @@ async fn ask_before_replacing(
     );
     let what =
         format!("this leaves {files} in place of the {had} files in {}, and replaces or deletes", to.address);
-    args.consent.to_destroy(user_ctx, &replaced, &what, (2 * files < had).then_some(Script::IsRefused)).await
+    let intent = if 2 * files < had { keel::plan::Intent::Unknowing } else { keel::plan::Intent::Usual };
+    args.consent.to_destroy(user_ctx, &replaced, what, intent).await
 }
 
 /// Stages every change, or stops at the first that fails.

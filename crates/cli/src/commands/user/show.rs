@@ -4,11 +4,10 @@ use std::borrow::Borrow;
 use std::io::{self, BufWriter, Write};
 use std::time::Duration;
 
-pub use keel_admin::words::{date, signers, size};
-pub use keel_client::printable;
-use keel_client::{Attributes, Certified};
-use keel_proof::{Certificate, Committee, Directory, Outcome, Version};
-use keel_sync::Address;
+pub use keel::printable;
+use keel::{Address, Attributes, Certified};
+pub use keel_admin::words::{date, signers, signers_of, size};
+use keel_proof::{Certificate, Committee, Directory, Version, VersionNumber};
 use serde_json::{Value, json};
 
 /// One result, in both forms.
@@ -59,13 +58,17 @@ pub fn age(seconds: u64) -> String {
 }
 
 pub fn certificate<T>(directory: &Directory, evidence: &Certified<T>) -> Value {
-    let header = &evidence.certificate.header;
+    bare_certificate(directory, &evidence.certificate)
+}
+
+pub fn bare_certificate(directory: &Directory, certificate: &Certificate) -> Value {
+    let header = &certificate.header;
     json!({
         "ring": header.ring.to_string(),
         "epoch": header.epoch.0,
         "height": header.height.0,
         "time": date(header.time),
-        "signers": signers(directory, evidence),
+        "signers": signers_of(directory, certificate),
     })
 }
 
@@ -88,26 +91,24 @@ pub fn version(address: &Address, version: &Version) -> Value {
     })
 }
 
-/// The result line for an update. `did` is its verb, such as "saved". A conflict or a refusal becomes an error.
+/// The result line for an update that has made this version. `did` is its verb, such as "saved".
 pub fn update(
     directory: &Directory,
     did: &str,
     address: &Address,
-    outcome: &Certified<Outcome>,
-) -> Result<Line, keel_client::Error> {
-    let number = outcome.saved()?;
-    Ok(Line {
-        text: format!(
-            "{did} {address} as version {number}, signed by {}",
-            signers(directory, outcome).join(", ")
-        ),
+    number: VersionNumber,
+    certificate: &Certificate,
+) -> Line {
+    let signers = signers_of(directory, certificate).join(", ");
+    Line {
+        text: format!("{did} {address} as version {number}, signed by {signers}"),
         json: json!({
             "url": address.url(),
             "outcome": did,
             "version": number.0,
-            "certificate": certificate(directory, outcome),
+            "certificate": bare_certificate(directory, certificate),
         }),
-    })
+    }
 }
 
 /// The sites whose members signed.

@@ -1,7 +1,7 @@
 //! `keel snapshot`
 
 use anyhow::{Context, Result};
-use keel_client::{ListedSnapshot, TakenSnapshot, split_name};
+use keel::{ListedSnapshot, Project, TakenSnapshot};
 use keel_proof::snapshot::Snapshot;
 use serde_json::{Value, json};
 
@@ -51,8 +51,9 @@ pub struct Named {
 
 impl Named {
     fn parts(&self) -> Result<(&str, &str)> {
-        match (split_name(&self.project), self.name.as_deref()) {
-            ((project, Some(name)), None) | ((project, None), Some(name)) => Ok((project, name)),
+        match (self.project.split_once('@'), self.name.as_deref()) {
+            (Some(parts), None) => Ok(parts),
+            (None, Some(name)) => Ok((&self.project, name)),
             _ => usage("name one snapshot, as in `keel://demo paper-1`"),
         }
     }
@@ -67,8 +68,8 @@ pub async fn run(user_ctx: &UserCtx, command: &Command) -> Result<()> {
 }
 
 async fn create(user_ctx: &UserCtx, (project, name): (&str, &str)) -> Result<()> {
-    let (id, address) = (user_ctx.project(project).await?.id, address_of(project, name));
-    let taken = user_ctx.user.take_snapshot(id, name).await.with_context(|| address.to_string());
+    let address = address_of(project, name);
+    let taken = open(user_ctx, project).await?.take_snapshot(name).await.with_context(|| address.to_string());
     let TakenSnapshot { snapshot, is_one_instant } = taken?;
     if !is_one_instant && !user_ctx.json {
         note!(
@@ -82,8 +83,8 @@ async fn create(user_ctx: &UserCtx, (project, name): (&str, &str)) -> Result<()>
 }
 
 async fn list(user_ctx: &UserCtx, project: &str) -> Result<()> {
-    let all = user_ctx.user.snapshots(user_ctx.project(project).await?.id, user_ctx.recency).await?;
-    let authors = user_ctx.user.identities(all.iter().map(|it| it.snapshot.author)).await;
+    let all = open(user_ctx, project).await?.snapshots().await?;
+    let authors = user_ctx.keel.identities(all.iter().map(|it| it.snapshot.author).collect()).await;
     user_ctx.show(all.iter().map(|ListedSnapshot { snapshot, is_whole }| {
         let (author, mut json) = (&authors[&snapshot.author], describe(project, snapshot));
         (json["author_name"], json["whole"]) = (author.name().into(), (*is_whole).into());
@@ -101,12 +102,17 @@ async fn list(user_ctx: &UserCtx, project: &str) -> Result<()> {
 }
 
 async fn remove(user_ctx: &UserCtx, (project, name): (&str, &str), consent: Consent) -> Result<()> {
-    let (id, address) = (user_ctx.project(project).await?.id, address_of(project, name));
+    let address = address_of(project, name);
+    let project = open(user_ctx, project).await?;
     let what = format!("this removes {address} for good, with the versions that only it keeps");
     consent.ask(user_ctx, &what, Script::IsTold)?;
-    user_ctx.user.remove_snapshot(id, name).await.with_context(|| address.to_string())?;
+    project.remove_snapshot(name).await.with_context(|| address.to_string())?;
     let json = json!({ "url": address.url(), "name": name, "outcome": "removed" });
     user_ctx.show([Line { text: format!("removed {address}"), json }])
+}
+
+async fn open(user_ctx: &UserCtx, project: &str) -> Result<Project> {
+    user_ctx.present(&Address { project: project.into(), path: String::new() }).await
 }
 
 fn address_of(project: &str, name: &str) -> Address {

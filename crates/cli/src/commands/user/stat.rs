@@ -1,9 +1,9 @@
 //! `keel stat`
 
 use anyhow::Result;
-use keel_client::Recency;
 
 use super::address::Address;
+use super::cat::link_target;
 use super::folder::Kind;
 use super::show::{self, Line, printable};
 use super::user_ctx::UserCtx;
@@ -22,26 +22,26 @@ pub struct Args {
 }
 
 pub async fn run(user_ctx: &UserCtx, args: &Args) -> Result<()> {
-    let (file, found) = user_ctx.find(&args.address, args.version).await?;
-    let version = found.as_ref().expect("it was found");
-    let (directory, header) = (user_ctx.user.client().directory(), &found.certificate.header);
-    let age = found.age.as_secs_f64();
-    let is_fresh =
-        user_ctx.recency == Recency::Fresh || user_ctx.recency == Recency::Newest && found.age.is_zero();
-    let kind = file.attributes().kind;
-    let author = &user_ctx.user.identities([version.author]).await[&version.author];
+    let found = user_ctx.find(&args.address, args.version).await?;
+    let file = found.open()?;
+    let version = &found.version;
+    let directory = user_ctx.keel.directory();
+    let header = &version.certificate.header;
+    let age = version.age.as_secs_f64();
+    let kind = file.entry().attributes.kind;
+    let author = &user_ctx.keel.identities(vec![version.author]).await[&version.author];
     let mut rows = vec![
-        (kind.name(), file.address.to_string()),
-        ("version", file.number.to_string()),
-        ("size", format!("{} bytes", file.content.size)),
-        ("root", file.content.root.to_string()),
+        (kind.name(), args.address.to_string()),
+        ("version", version.number.to_string()),
+        ("size", format!("{} bytes", version.size())),
+        ("root", version.content.map(|content| content.root.to_string()).unwrap_or_default()),
         ("saved", show::date(version.time)),
         ("author", author.to_string()),
-        ("signed by", show::signers(&directory, &found).join(", ")),
+        ("signed by", show::signers(&directory, version).join(", ")),
         ("header", format!("ring {}, epoch {}, height {}", header.ring, header.epoch, header.height)),
         (
             "answer",
-            if is_fresh && !args.address.is_earlier() {
+            if user_ctx.keel.is_fresh(version) && !args.address.is_earlier() {
                 "fresh".into()
             } else {
                 format!("at most {age:.1} s old")
@@ -52,14 +52,14 @@ pub async fn run(user_ctx: &UserCtx, args: &Args) -> Result<()> {
         |(name, value): (_, &keel_proof::Blob)| format!("{name} = {}", String::from_utf8_lossy(value));
     rows.extend(version.metadata.iter().map(|entry| ("metadata", printable(&label(entry)))));
 
-    let mut json = show::version(&file.address, version);
+    let mut json = show::version(&args.address, version);
     if kind == Kind::Link {
-        let target = file.link_target(&user_ctx.user).await?.to_string_lossy().into_owned();
+        let target = link_target(&file).await?;
         rows.insert(1, ("target", printable(&target)));
         json["target"] = target.into();
     }
     json["author_name"] = author.name().into();
     json["age_s"] = age.into();
-    json["certificate"] = show::certificate(&directory, &found);
+    json["certificate"] = show::certificate(&directory, version);
     user_ctx.show([Line { text: show::table(&rows), json }])
 }

@@ -166,7 +166,7 @@ async fn sides(user_ctx: &UserCtx, args: &Args) -> Result<(Side, Side)> {
     }
     let to = user_ctx.remote_to_save(to).await?;
     if user_ctx.recency == keel_client::Recency::Fresh {
-        super::clash::require_room_for(user_ctx, &to.address).await?;
+        user_ctx.require_room_for(&to.address).await?;
     }
     Ok((from, Side::Keel(to)))
 }

@@ -11,9 +11,10 @@ use std::time::Duration;
 use anyhow::{Context, Result};
 use futures_util::{StreamExt, stream};
 use keel::raw::{Handle, Settings, directory_with_site};
-use keel_client::{Certified, Class, Error, LeftBehind, Lister, Pick, Profile, Recency, User};
+use keel::{Certified, Keel, Reader};
+use keel_client::{Class, Error, LeftBehind, Profile, Recency, User};
 use keel_proof::catalog::Project;
-use keel_proof::{Directory, Key, Listed, ProjectId, SiteId, Version, VersionNumber};
+use keel_proof::{Directory, Key, ProjectId, SiteId, Version, VersionNumber};
 pub use keel_sync::Stored;
 use keel_sync::{Remote, Session};
 use rustix::fs::Mode;
@@ -48,11 +49,30 @@ pub struct Options {
 
 pub struct UserCtx {
     /// Its fresh reads need only have what was saved before the command began (rule Q6).
-    keel: Handle,
+    pub keel: Keel,
+    /// The same user, for the commands that still work with the client.
+    handle: Handle,
     pub json: bool,
     pub umask: u32,
     /// The project that each name has meant in this command.
     projects: Mutex<BTreeMap<String, ProjectId>>,
+}
+
+/// A version that is not a delete, and the certified answer that it came in.
+pub struct Found {
+    pub address: Address,
+    pub version: Certified<Version>,
+    project: keel::Project,
+}
+
+impl Found {
+    pub fn open(&self) -> Result<Reader> {
+        Ok(self.project.open_found(&self.address.path, self.version.value.clone())?)
+    }
+
+    pub fn stored(self) -> Stored {
+        Stored::of(self.address, self.project.id(), self.version.value).expect("a delete is not found")
+    }
 }
 
 impl Options {
@@ -72,7 +92,7 @@ impl Deref for UserCtx {
     type Target = Handle;
 
     fn deref(&self) -> &Handle {
-        &self.keel
+        &self.handle
     }
 }
 
@@ -85,32 +105,55 @@ impl UserCtx {
             patience: options.timeout,
             cache_bytes: 0,
         };
+        let handle = Handle::new(options.profile()?, settings)?;
         Ok(Self {
-            keel: Handle::new(options.profile()?, settings)?,
+            keel: handle.clone().into(),
+            handle,
             json: options.json,
             umask: umask(),
             projects: Mutex::default(),
         })
     }
 
+    /// The project that an address names, or its earlier state.
+    pub async fn project_of(&self, address: &Address) -> Result<keel::Project> {
+        let project = self.keel.project(&address.project).await;
+        let project =
+            if address.is_earlier() { project.with_context(|| address.to_string())? } else { project? };
+        self.require_not_made_anew(project.present_name(), project.id()).map(|()| project)
+    }
+
+    /// As [`Self::project_of`]. An earlier state is refused, so that no command takes it for the present.
+    pub async fn present(&self, address: &Address) -> Result<keel::Project> {
+        if address.is_earlier() {
+            return Err(Error::ReadOnly).with_context(|| address.to_string());
+        }
+        self.project_of(address).await
+    }
+
+    /// The project to which bytes are about to be sent. `--max-stale` does not apply to its name.
+    pub async fn project_to_save(&self, address: &Address) -> Result<keel::Project> {
+        let project = self.keel.project_to_save(&address.project).await?;
+        self.require_not_made_anew(project.present_name(), project.id()).map(|()| project)
+    }
+
     pub async fn project(&self, name: &str) -> Result<Project> {
-        self.same_project(name, self.recency).await
+        self.unless_made_anew(self.user.project(name, self.recency).await?)
+    }
+
+    fn unless_made_anew(&self, project: Project) -> Result<Project> {
+        self.require_not_made_anew(&project.name, project.id).map(|()| project)
     }
 
     /// ⚠ A name means one project for the whole command. What was planned for a project that has been removed
     /// meanwhile must not be done to the next, where the same version numbers are other files.
-    async fn same_project(&self, name: &str, recency: Recency) -> Result<Project> {
-        self.unless_made_anew(self.user.project(name, recency).await?)
-    }
-
-    fn unless_made_anew(&self, project: Project) -> Result<Project> {
-        let name = &project.name;
+    fn require_not_made_anew(&self, name: &str, id: ProjectId) -> Result<()> {
         let mut projects = self.projects.lock().unwrap_or_else(PoisonError::into_inner);
-        if *projects.entry(name.into()).or_insert(project.id) != project.id {
+        if *projects.entry(name.into()).or_insert(id) != id {
             let why = format!("the project {name:?} has just been made anew; run the command again");
             return Err(Error::NotFound(why).into());
         }
-        Ok(project)
+        Ok(())
     }
 
     /// The key of a present file. An earlier state is refused, so that no command takes it for the present.
@@ -149,22 +192,15 @@ impl UserCtx {
         Ok(())
     }
 
-    /// The key to which bytes are about to be sent. `--max-stale` does not apply to its project's name.
-    pub async fn key_to_save(&self, address: &Address) -> Result<Key> {
-        if LeftBehind::parse(&address.project).is_some() {
-            return usage("a project that was left behind takes no new files; save them in another");
-        }
-        Ok(Key::new(self.same_project(&address.project, Recency::Fresh).await?.id, address.path.clone()))
-    }
-
     /// The latest version of a file, or the one with this number. A delete is "not found".
-    pub async fn find(
-        &self,
-        address: &Address,
-        number: Option<u64>,
-    ) -> Result<(Stored, Certified<Option<Version>>)> {
-        let found = self.look_up(address, number).await;
-        self.remember().and(found)
+    pub async fn find(&self, address: &Address, number: Option<u64>) -> Result<Found> {
+        let project = self.project_of(address).await?;
+        let version = project.find(&address.path, number.map(VersionNumber)).await;
+        Ok(Found {
+            version: version.with_context(|| address.to_string())?,
+            address: address.clone(),
+            project,
+        })
     }
 
     /// As [`Self::find`], for many files at once. The results are in order, and end with the first error.
@@ -172,79 +208,26 @@ impl UserCtx {
         &self,
         addresses: impl IntoIterator<Item = &Address>,
         number: Option<u64>,
-    ) -> Result<Vec<Result<Stored>>> {
-        let lookups = stream::iter(addresses).map(|address| self.look_up(address, number));
-        let (mut lookups, mut files) = (lookups.buffered(LOOKUPS_AT_ONCE), Vec::new());
+    ) -> Vec<Result<Found>> {
+        let lookups = stream::iter(addresses).map(|address| self.find(address, number));
+        let mut lookups = lookups.buffered(LOOKUPS_AT_ONCE);
+        let mut files = Vec::new();
         while files.last().is_none_or(Result::is_ok)
             && let Some(found) = lookups.next().await
         {
-            files.push(found.map(|(file, _)| file));
+            files.push(found);
         }
-        files.first().map(|_| self.remember()).transpose()?;
-        Ok(files)
+        files
     }
 
-    async fn look_up(
-        &self,
-        address: &Address,
-        number: Option<u64>,
-    ) -> Result<(Stored, Certified<Option<Version>>)> {
-        let ((reader, key), pick) =
-            (self.reader(address).await?, number.map(VersionNumber).map_or(Pick::Latest, Pick::Version));
-        let found = reader.stat(&key, pick, self.recency).await.with_context(|| address.to_string())?;
-        if let Some(file) =
-            found.value.clone().and_then(|version| Stored::of(address.clone(), key.project, version))
-        {
-            return Ok((file, found));
-        }
-        let why = match (&found.value, number) {
-            (Some(delete), _) => format!("deleted by version {}; `keel log` shows the others", delete.number),
-            (None, Some(number)) => format!("there is no version {number}"),
-            (None, None) => "there is no such file".into(),
-        };
-        Err(not_found(address, why))
+    /// Fails if a file has the name of this folder, or of one above it.
+    pub async fn require_room_for(&self, folder: &Address) -> Result<()> {
+        Ok(self.project_to_save(folder).await?.require_room(&folder.join("").path).await?)
     }
 
-    /// Passes each page of a listing to `take`, and returns how many items there were.
-    pub async fn list(
-        &self,
-        prefix: &Address,
-        delimiter: Option<&str>,
-        mut take: impl FnMut(Vec<Listed>) -> Result<()>,
-    ) -> Result<usize> {
-        let mut lister = self.lister(prefix).await?;
-        lister.delimiter = delimiter;
-        let mut count = 0;
-        while let Some(items) = lister.next().await.with_context(|| prefix.to_string())? {
-            count += items.len();
-            take(items)?;
-        }
-        Ok(count)
-    }
-
-    async fn lister(&self, prefix: &Address) -> Result<Lister<'_>> {
-        let (reader, key) = self.reader(prefix).await?;
-        let mut lister = Lister::new(&reader, key, "", self.recency);
-        lister.skips_denied = LeftBehind::parse(&prefix.project).is_some();
-        Ok(lister)
-    }
-
-    /// A listing of a folder and all below it, with the deleted files.
-    pub async fn lister_with_deleted(&self, folder: &Address) -> Result<Lister<'_>> {
-        let mut lister = self.lister(folder).await?;
-        lister.deleted = true;
-        Ok(lister)
-    }
-
-    /// Every present file, link and folder marker in a folder and below it. A folder with none of these does not exist.
-    pub async fn files_in(&self, folder: &Address) -> Result<Vec<Stored>> {
-        self.key(folder).await?;
-        self.session().files_in(&self.remote(folder).await?).await
-    }
-
-    /// As [`Self::key_to_save`].
+    /// See [`Self::project_to_save`].
     pub async fn remote_to_save(&self, address: &Address) -> Result<Remote> {
-        Ok(Remote { address: address.clone(), project: self.key_to_save(address).await?.project })
+        Ok(Remote { address: address.clone(), project: self.project_to_save(address).await?.id() })
     }
 
     pub fn session(&self) -> Session<'_> {

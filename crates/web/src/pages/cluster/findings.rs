@@ -2,16 +2,16 @@
 
 use std::collections::VecDeque;
 
+use keel::printable;
 use keel_admin::status::{Finding, Severity};
 use keel_admin::{Progress, Stage, words};
-use keel_client::printable;
 use keel_proof::ServerId;
 use maud::{Markup, html};
 
 use super::verdict::Verdict;
 use crate::links::Links;
-use crate::monitor::{Event, Health, Snapshot};
 use crate::pages::parts::{Icon, count, icon, time};
+use keel_admin::monitor::{Event, Health, Snapshot};
 
 /// The most lines in each list.
 const LINES: usize = 8;

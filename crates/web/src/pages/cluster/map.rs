@@ -4,12 +4,12 @@ use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use std::f64::consts::TAU;
 
+use keel::printable;
 use keel_admin::words;
-use keel_client::printable;
 use keel_proof::{RingId, Role, Server, Site, SiteId};
 use maud::{Markup, html};
 
-use crate::monitor::{Health, Member, Snapshot};
+use keel_admin::monitor::{Health, Member, Snapshot};
 
 /// The width and height of a site's box, in the picture's own units.
 const BOX: (f64, f64) = (140.0, 74.0);

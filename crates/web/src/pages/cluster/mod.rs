@@ -17,7 +17,7 @@ use serde::Deserialize;
 use super::frame::{Section, page};
 use super::parts::time;
 use crate::account::Account;
-use crate::monitor::{Report, Snapshot};
+use keel_admin::monitor::{Report, Snapshot};
 use verdict::Verdict;
 
 #[derive(Deserialize)]

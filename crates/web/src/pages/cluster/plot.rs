@@ -6,7 +6,7 @@ use std::time::Duration;
 use keel_proof::Time;
 use maud::{Markup, html};
 
-use crate::monitor::Series;
+use keel_admin::monitor::Series;
 
 /// The width and height of the SVG's coordinate space.
 const SIDE: f64 = 1000.0;

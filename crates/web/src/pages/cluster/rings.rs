@@ -1,14 +1,14 @@
 //! The table of rings: a row for each ring, and a column for each site.
 
+use keel::printable;
 use keel_admin::status::Ring;
 use keel_admin::words::size;
-use keel_client::printable;
 use keel_proof::{RingId, Role};
 use maud::{Markup, html};
 
 use super::map::Mark;
 use crate::links::Links;
-use crate::monitor::{Member, Snapshot};
+use keel_admin::monitor::{Member, Snapshot};
 
 /// The most rings in the table. If there are more, those that can lose the fewest further members are shown.
 const ROWS: usize = 100;

@@ -3,8 +3,8 @@
 use keel_admin::status::Severity;
 use maud::{Markup, html};
 
-use crate::monitor::{Health, Report};
 use crate::pages::parts::{Icon, icon};
+use keel_admin::monitor::{Health, Report};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Verdict {
@@ -72,7 +72,7 @@ mod tests {
     use keel_proof::Time;
 
     use super::*;
-    use crate::monitor::Pulse;
+    use keel_admin::monitor::Pulse;
 
     #[test]
     fn the_verdict_does_not_wait_for_a_survey_to_end() {

@@ -1,7 +1,7 @@
 //! The metadata that `cp` sets. It is stored as S3 stores it, so S3 clients and the web site see it too.
 
 use anyhow::Result;
-use keel_client::{Attributes, Kind, Timestamp};
+use keel::{Attributes, Kind, Timestamp};
 use keel_proof::Metadata;
 
 use crate::commands::user::exit::usage;

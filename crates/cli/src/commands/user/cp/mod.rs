@@ -7,15 +7,15 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::path::Path;
 
 use anyhow::{Context, Result, ensure};
-use keel_client::{Kind, WHOLE};
+use keel::Kind;
+use keel::plan::Intent;
 use keel_proof::{Condition, Metadata, VersionNumber};
-pub use keel_sync::Source;
-use keel_sync::{Done, Entry, Expect, LinkRule, LocalChange, Stored, download, upload};
+use keel_sync::{Done, Entry, Expect, LinkRule, LocalChange, Source, Stored, download, upload};
 
 use super::address::{Address, Place, When};
 use super::batch::Batch;
 use super::cat::{Bytes, write_out};
-use super::consent::{Consent, irreplaceable_in};
+use super::consent::Consent;
 use super::exit::usage;
 use super::folder::{Picking, line, tell_findings};
 use super::show::Line;
@@ -126,11 +126,16 @@ async fn ask_before_replacing(
     to: &Address,
     copies: &[Copy],
 ) -> Result<()> {
-    let (files, mut replaced) = (irreplaceable_in(user_ctx, to).await?, Vec::new());
-    let files = BTreeMap::from_iter(files.iter().map(|file| (&file.address.path, file)));
+    let project = user_ctx.project_to_save(to).await?;
+    let mut files = BTreeMap::new();
+    for entry in project.irreplaceable_in(&to.path).await? {
+        let file = entry.version.and_then(|it| Stored::of(to.with_path(&entry.path), project.id(), it));
+        files.extend(file.map(|file| (entry.path, file)));
+    }
+    let mut replaced = Vec::new();
     for copy in copies {
         let Copy::Upload(source, to, _) = copy else { continue };
-        let Some(&old) = files.get(&to.address.path) else { continue };
+        let Some(old) = files.get(&to.address.path) else { continue };
         let new = match source {
             Source::Local(local) => Entry::Local(local.clone()),
             Source::Keel(file) => Entry::Keel(file.clone()),
@@ -141,7 +146,7 @@ async fn ask_before_replacing(
             replaced.push(old);
         }
     }
-    consent.to_destroy(user_ctx, &replaced, &format!("this replaces files in {to}"), None).await
+    consent.to_destroy(user_ctx, &replaced, format!("this replaces files in {to}"), Intent::Usual).await
 }
 
 async fn run_one(user_ctx: &UserCtx, copy: Copy, labels: &Metadata, links: &LinkRule) -> Result<Line> {
@@ -158,18 +163,12 @@ async fn run_one(user_ctx: &UserCtx, copy: Copy, labels: &Metadata, links: &Link
     Ok(line(user_ctx, done))
 }
 
-/// Saves one copy, with no labels but its source's.
-pub async fn save(user_ctx: &UserCtx, source: &Source, to: &Address, condition: Condition) -> Result<Line> {
-    let to = user_ctx.remote_to_save(to).await?;
-    Ok(line(user_ctx, upload(&user_ctx.user, source, &to, condition, &Metadata::new()).await?.done))
-}
-
 /// Writes to a device or a pipe that the user named.
 async fn to_stream(user_ctx: &UserCtx, file: Stored, path: &Path) -> Result<Done> {
     ensure!(file.attributes().kind == Kind::File, "{} is a link, and Keel follows no links", file.address);
     let stream = tokio::fs::File::options().write(true).truncate(true).open(path).await;
     let stream = stream.with_context(|| format!("cannot write {}", path.display()))?;
-    let written = user_ctx.user.download(&file.key, file.content, WHOLE, stream).await;
+    let written = user_ctx.user.download(&file.key, file.content, 0..u64::MAX, stream).await;
     written.with_context(|| file.address.to_string())?;
     Ok(Done::Wrote { from: file.address, number: file.number, size: file.content.size, path: path.into() })
 }

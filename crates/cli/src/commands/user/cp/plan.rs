@@ -7,16 +7,16 @@ use std::os::unix::ffi::OsStrExt;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, anyhow};
-use keel_client::{Attributes, Class, Error, Kind, printable};
+use keel::{Attributes, Kind, printable};
 use keel_proof::Condition;
 use keel_sync::{Entry, Excludes, Exclusions, Listing, LocalPath, OutwardLink, Remote, Source, Stored};
 
 use super::Args;
 use crate::commands::user::address::{Address, Place};
-use crate::commands::user::exit::usage;
+use crate::commands::user::exit::{absent, usage};
 use crate::commands::user::folder::require_slash_on_link;
-use crate::commands::user::user_ctx::UserCtx;
-use crate::commands::user::{clash, pipes};
+use crate::commands::user::pipes;
+use crate::commands::user::user_ctx::{Found, UserCtx};
 
 /// The folders in which the system keeps links to a process's own streams.
 const STREAM_FOLDERS: [&str; 3] = ["/dev", "/dev/fd", "/proc/self/fd"];
@@ -96,7 +96,8 @@ impl Plan {
     pub async fn make(user_ctx: &UserCtx, args: &Args) -> Result<Self> {
         let (mut sources, excludes) = (Sources::default(), args.picking.excludes()?);
         let named = args.sources_in_keel().filter(|address| !args.recursive && !address.is_folder());
-        let mut named = user_ctx.find_all(named, args.version).await?.into_iter();
+        let mut named =
+            user_ctx.find_all(named, args.version).await.into_iter().map(|it| it.map(Found::stored));
         for source in &args.sources {
             sources.gather(user_ctx, args, &excludes, source, &mut named).await?;
         }
@@ -109,7 +110,9 @@ impl Plan {
         if let Place::Keel(to) = &args.destination {
             args.consent.to_save(user_ctx, args.sources_in_keel(), to).await?;
             // A condition on a version is about a file.
-            to_folder = to_folder || args.if_version.is_none() && is_only_a_folder(user_ctx, to).await?;
+            if !to_folder && args.if_version.is_none() {
+                to_folder = user_ctx.project_to_save(to).await?.is_only_a_folder(&to.path).await?;
+            }
         }
         if args.sources.len() > 1 && !to_folder {
             return usage("with several sources, the destination is a folder: end it with /");
@@ -167,12 +170,10 @@ impl Plan {
     }
 
     async fn refuse_clashes(&mut self, user_ctx: &UserCtx, top: &Address) -> Result<()> {
-        let paths = self.copies.iter().filter_map(Copy::in_keel).map(|to| &to.path);
-        let clashes = clash::among(user_ctx, top, paths).await?;
+        let paths = Vec::from_iter(self.copies.iter().filter_map(Copy::in_keel).map(|to| &*to.path));
+        let clashes = user_ctx.project_to_save(top).await?.clashes(&paths).await?;
         self.copies.retain(|copy| copy.in_keel().is_none_or(|to| !clashes.contains_key(&to.path)));
-        self.failures.extend(
-            clashes.into_iter().map(|(path, obstacle)| clash::error(&top.with_path(path), &obstacle)),
-        );
+        self.failures.extend(clashes.into_values().map(anyhow::Error::new));
         Ok(())
     }
 
@@ -303,16 +304,6 @@ fn names_a_folder(destination: &Place) -> Result<bool> {
     }
 }
 
-/// Whether Keel has a folder at this address, and no file. As with the system's `cp`, a file then goes into it.
-async fn is_only_a_folder(user_ctx: &UserCtx, address: &Address) -> Result<bool> {
-    let key = user_ctx.key_to_save(address).await?;
-    match user_ctx.is_only_a_folder(&key).await {
-        // The save itself says why this user may not, or that there is no such project.
-        Err(error) if matches!(error.class(), Class::Denied | Class::NotFound) => Ok(false),
-        found => found.with_context(|| format!("not saved: cannot tell whether {address} is a folder")),
-    }
-}
-
 /// `-r` copies what is in a folder, where the system's `cp` would copy the folder itself into one that exists. Into the
 /// top of a project or the working folder that is seldom meant, unless the source ends in a slash.
 fn refuse_to_spill(name: &str, source: &str, destination: &Place) -> Result<()> {
@@ -338,7 +329,7 @@ fn typed(path: &Path) -> Result<Source> {
     match fs::metadata(path) {
         Ok(file) => Ok(Source::Typed { path: path.into(), size: file.is_file().then_some(file.len()) }),
         Err(error) if error.kind() == ErrorKind::NotFound => {
-            Err(Error::NotFound(format!("{}: there is no such local file", LocalPath::top(path))).into())
+            absent(format!("{}: there is no such local file", LocalPath::top(path)))
         }
         Err(error) => Err(error).with_context(|| format!("cannot read {}", LocalPath::top(path))),
     }

@@ -64,7 +64,7 @@ pub async fn run(user_ctx: &UserCtx, args: &Args) -> Result<()> {
     };
     let files = match &listing {
         Some(listing) => listing.entries.values().filter_map(Entry::stored).cloned().collect(),
-        None => vec![user_ctx.find(address, None).await?.0],
+        None => vec![user_ctx.find(address, None).await?.stored()],
     };
     let mut excluded = listing.as_ref().map(|listing| listing.excluded.clone()).unwrap_or_default();
     let lost = lost_among(user_ctx, &files).await?;

@@ -11,13 +11,13 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use futures_util::future::{join3, join4};
-use keel_admin::{Operator, Remote, STOPPED_AFTER, Survey, Watched};
 use keel_client::{Client, Error, Pick, Recency, User};
 use keel_proof::{Key, Op, ProjectId, RingId, ServerId, Time, Verifier};
 use parking_lot::Mutex;
 use tokio::sync::{Notify, watch};
 use tokio::time::{sleep, timeout};
 
+use crate::{Operator, Remote, STOPPED_AFTER, Survey, Watched};
 pub use events::Event;
 pub use snapshot::{Health, Member, Snapshot};
 

@@ -4,12 +4,12 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use keel_admin::status::{FULL_PERCENT, Status};
-use keel_admin::{EvidenceFile, Operator, Progress, Remote, RingSurvey, Stage, Survey, Watched};
 use keel_proof::{Directory, RingId, Server, ServerId, SiteId, Time};
 use keel_wire::admin::Holdings;
 
 use super::Lies;
+use crate::status::{FULL_PERCENT, Status};
+use crate::{EvidenceFile, Operator, Progress, Remote, RingSurvey, Stage, Survey, Watched};
 
 type AllHoldings = BTreeMap<ServerId, (Holdings, Duration)>;
 

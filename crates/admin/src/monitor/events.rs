@@ -2,10 +2,10 @@
 
 use std::collections::BTreeMap;
 
-use keel_admin::status::Severity;
 use keel_proof::Time;
 
 use super::{Health, Snapshot};
+use crate::status::Severity;
 
 #[derive(Clone)]
 pub struct Event {

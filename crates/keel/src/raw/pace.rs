@@ -1,4 +1,4 @@
-//! How many of the [jobs](crate::run_jobs) are in flight, and when they are given up.
+//! How many of the [jobs](super::run_jobs) are in flight, and when they are given up.
 //!
 //! A file's timeouts run from when its job starts. So a job must not start while the user's link is still busy with
 //! many seconds of other files. The window starts narrow, and widens for as long as files are done promptly.

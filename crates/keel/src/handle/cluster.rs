@@ -1,0 +1,116 @@
+//! What a user sees of the cluster: its sites, its people and its projects.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use keel_client::{Certified, Error as Cause, Identity, Recency};
+use keel_proof::{Committee, Condition, Directory, Ledger, PublicKey, Refusal, Right, SiteId, catalog};
+
+use super::Keel;
+use crate::{Error, Project, Result};
+
+/// How long an overview waits for each answer, so that one ring that is down does not hold it up.
+const OVERVIEW_PATIENCE: Duration = Duration::from_secs(3);
+
+/// The result of [`Keel::catalog`].
+#[non_exhaustive]
+pub struct Catalog {
+    /// All projects. Those that the user created or has opened before come first.
+    pub projects: Vec<catalog::Project>,
+    /// Whether the list is as recent as the user's reads. Projects work while the catalog has no quorum.
+    pub is_current: bool,
+}
+
+impl Keel {
+    /// The user's key.
+    pub fn key(&self) -> PublicKey {
+        self.0.user.key()
+    }
+
+    /// The site from which the user works.
+    pub fn site(&self) -> SiteId {
+        self.0.user.client().site()
+    }
+
+    /// The cluster's sites, servers and rings, as far as they are known here.
+    pub fn directory(&self) -> Arc<Directory> {
+        self.0.user.client().directory()
+    }
+
+    /// The present members of the ring that has given this user an answer.
+    pub fn committee_of<T>(&self, answer: &Certified<T>) -> Arc<Committee> {
+        self.0.user.client().committee(answer.certificate.header.ring)
+    }
+
+    /// Whose these keys are. It has an entry for each, even if the catalog does not answer soon.
+    pub async fn identities(&self, keys: Vec<PublicKey>) -> BTreeMap<PublicKey, Identity> {
+        self.0.user.identities(keys).await
+    }
+
+    /// The user's own record, if she is enrolled. It waits for no longer than an overview does.
+    pub async fn enrolment(&self) -> Result<Option<catalog::User>> {
+        Ok(self.0.user.with_patience(OVERVIEW_PATIENCE).enrolment(self.0.recency).await?)
+    }
+
+    /// All projects, whether or not the user may read them.
+    pub async fn catalog(&self) -> Result<Catalog> {
+        let user = &self.0.user;
+        let list = async {
+            match tokio::time::timeout(OVERVIEW_PATIENCE, user.projects(self.0.recency)).await {
+                Ok(Ok(projects)) => Ok::<_, Cause>(Catalog { projects, is_current: true }),
+                _ => {
+                    Ok(Catalog { projects: user.projects(Recency::NEVER_BACKWARD).await?, is_current: false })
+                }
+            }
+        };
+        let mut catalog = self.0.remembering(list).await?;
+        catalog
+            .projects
+            .sort_by_key(|it| it.owner != user.key() && user.client().known_project(&it.name).is_none());
+        Ok(catalog)
+    }
+
+    /// The user's right in a project of the [catalog](Self::catalog), and what the project holds. `None` if she has no
+    /// right. Unlike [`Self::project`], this does not tie the name to that project.
+    pub async fn overview(&self, project: &catalog::Project) -> Result<Option<(Right, Ledger)>> {
+        let user = self.0.user.with_patience(OVERVIEW_PATIENCE);
+        let read = async {
+            let Some(right) = user.right(project.id, self.0.recency).await? else { return Ok(None) };
+            Ok(Some((right, user.ledger(project.id, self.0.recency).await?.value)))
+        };
+        self.0.remembering(read).await
+    }
+
+    /// Creates a project that the user owns, or goes on with a creation of hers that was cut short. If it would be private,
+    /// it is [denied](crate::ErrorKind::Denied), since only `keel project create` can hand over a recovery key.
+    pub async fn create_project(&self, name: &str, home: SiteId) -> Result<Project> {
+        let user = &self.0.user;
+        let create = async {
+            let claimed = user.client().look_up_project(name, Recency::Fresh).await?;
+            if let Some(project) = &claimed {
+                // With no right, the name is another's, or the user's own creation was cut short and goes on.
+                if user.right(project.id, Recency::Fresh).await?.is_some() {
+                    return Err(Error::from(Cause::NameTaken(name.into()))
+                        .saying("you already have a project of this name"));
+                }
+            } else if let Some(advice) = self.0.why_only_the_command_creates(name).await? {
+                return Err(Error::from(Cause::Refused(Refusal::Denied)).saying(advice));
+            }
+            let faults = self.directory().usual_faults(home);
+            let is_private = claimed.is_some_and(|project| project.id.is_private());
+            match user.create_project_once(name, home, faults, is_private, None, Condition::Absent).await {
+                Err(denied @ Cause::Refused(Refusal::Denied)) => {
+                    Err(Error::from(denied)
+                        .saying("only users whom the administrators enrolled create projects"))
+                }
+                created => Ok(created?),
+            }
+        };
+        let created = self.0.updating(create).await?;
+        let mut handle = self.0.clone();
+        handle.user = handle.user.by_name(&created);
+        handle.reader = handle.reader.by_name(&created);
+        Ok(Project::new(handle, created.id, &created.name))
+    }
+}

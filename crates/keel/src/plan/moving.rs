@@ -1,0 +1,436 @@
+//! Moving a file or a folder: in one request where one ring holds both names, and otherwise by a copy and a delete.
+
+use std::path::PathBuf;
+
+use futures_util::stream::FuturesOrdered;
+use futures_util::{StreamExt, TryStreamExt, stream};
+use keel_client::{Error as Cause, Pick, Recency, is_lease};
+use keel_proof::limits::PATH_BYTES;
+use keel_proof::{Condition, Hash, Key, Move, Outcome, VersionNumber};
+
+use super::needs::{Intent, Need};
+use super::report::{Action, Failure, Report, Step};
+use crate::entry::folder_prefix;
+use crate::error::About;
+use crate::likeness::widens;
+use crate::live::Live;
+use crate::{Error, ErrorKind, Project, Result, Saved};
+
+/// How many destinations are looked up together.
+const LOOKUPS_AT_ONCE: usize = 512;
+
+/// How many of a large folder's requests are under way together. No two of them name the same path.
+const REQUESTS_AT_ONCE: usize = 16;
+
+/// What is moved.
+#[derive(Clone, Copy, Debug)]
+pub enum Source<'a> {
+    /// The file or link at this path.
+    File(&'a str),
+    /// All that is in this folder, and below it.
+    Folder(&'a str),
+}
+
+/// What becomes of a file that is in the way.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Existing {
+    /// It is replaced, which the plan then [needs](super::Plan::needs) consent for, unless it has the same bytes.
+    Replace,
+    /// There is no plan, so nothing moves.
+    Refuse,
+}
+
+pub(super) struct Moving {
+    ends: Ends,
+    /// The groups that each move in one request.
+    requests: Vec<Vec<Item>>,
+    /// The files whose two names are in different rings or projects.
+    copies: Vec<Item>,
+    /// The markers that are only deleted, since the destination keeps its own, or is a project's top.
+    markers: Vec<Live>,
+}
+
+/// The two ends of a move, as the user named them.
+struct Ends {
+    source: Project,
+    destination: Project,
+    to: String,
+    existing: Existing,
+    /// For a folder that may replace nothing: a file in the profile, which exists from when the move begins to copy
+    /// until it has ended well.
+    mark: Option<PathBuf>,
+    is_resumed: bool,
+}
+
+/// One file to move, with the latest version that was seen at its destination.
+struct Item {
+    file: Live,
+    to: String,
+    replaces: VersionNumber,
+    meets: Meets,
+}
+
+/// What a file meets at its destination.
+enum Meets {
+    /// Nothing that it would take away.
+    Nothing,
+    /// A file of this size, with other bytes or fewer permissions.
+    Another(u64),
+    /// A folder that keeps its own marker.
+    KeptFolder,
+}
+
+impl<'a> Source<'a> {
+    pub(super) fn path(self) -> &'a str {
+        let (Self::File(path) | Self::Folder(path)) = self;
+        path
+    }
+}
+
+impl Moving {
+    pub async fn plan(
+        project: Project,
+        source: Source<'_>,
+        destination: Project,
+        to: &str,
+        existing: Existing,
+    ) -> Result<Self> {
+        let ends = Ends::new(project, source, destination, to, existing);
+        let mut pairs = match source {
+            Source::File(path) => vec![ends.pair_file(path).await?],
+            Source::Folder(path) => ends.pair_folder(path).await?,
+        };
+        let mut markers = Vec::from_iter(pairs.extract_if(.., |(_, to)| to.is_empty()).map(|(file, _)| file));
+        if let Some(file) = markers.iter().find(|file| !file.is_folder()) {
+            return Err(Error::usage(format!(
+                "{} holds bytes, and a project's root cannot, so nothing was moved; move the folder to a folder",
+                ends.source.address(&file.path)
+            )));
+        }
+        let lookups = stream::iter(pairs).map(|(file, to)| ends.look_at_destination(file, to));
+        let mut items: Vec<_> = lookups.buffered(LOOKUPS_AT_ONCE).try_collect().await?;
+        markers
+            .extend(items.extract_if(.., |item| matches!(item.meets, Meets::KeptFolder)).map(|it| it.file));
+        ends.require_room(source, &items).await?;
+
+        let (moves, copies): (Vec<_>, _) =
+            items.into_iter().partition(|item| ends.share_a_ring(&item.file.path, &item.to));
+        let requests = ends.destination.keel.steps(ends.destination.id(), moves, Item::as_move)?;
+        Ok(Self { ends, requests, copies, markers })
+    }
+
+    fn items(&self) -> impl Iterator<Item = &Item> {
+        self.requests.iter().flatten().chain(&self.copies)
+    }
+
+    pub fn requests(&self) -> usize {
+        self.requests.len()
+    }
+
+    pub fn steps(&self) -> Vec<Step> {
+        let moves = self.requests.iter().flatten().map(Item::step_by_move);
+        moves
+            .chain(self.copies.iter().map(Item::step_by_copy))
+            .chain(self.markers.iter().map(delete_of))
+            .collect()
+    }
+
+    pub fn seen(&self) -> Vec<(&str, VersionNumber)> {
+        let files = self.items().map(|item| &item.file).chain(&self.markers);
+        let sources = files.map(|file| (&*file.path, file.version.number));
+        sources.chain(self.items().map(|item| (&*item.to, item.replaces))).collect()
+    }
+
+    pub async fn needs(&self) -> Result<Vec<Need>> {
+        let Ends { source, destination, to, .. } = &self.ends;
+        let mut needs = destination.needs_to_save(to, [source]);
+        let mut displaced = Vec::new();
+        for item in self.items() {
+            if let Meets::Another(size) = item.meets {
+                displaced.push((&*item.to, size));
+            }
+        }
+        if let Some((first, _)) = displaced.first() {
+            let others = if displaced.len() > 1 { " and others" } else { "" };
+            let what = format!("this replaces {}{others}", destination.address(first));
+            // Whoever names the very file means to replace it. One who names a folder cannot know what is in the way.
+            let intent = if first == to { Intent::Named } else { Intent::Unknowing };
+            needs.extend(destination.need_to_lose(&displaced, what, intent).await?);
+        }
+        Ok(needs)
+    }
+
+    /// After a failure no request begins. The other files stay where they are, and the next plan moves them.
+    pub async fn run(self: Box<Self>, count_one: &impl Fn()) -> Result<Report> {
+        let Self { mut ends, requests, copies, markers } = *self;
+        ends.destination = ends.destination.in_the_clear();
+        let ends = &ends;
+        let mut report = ends.run_requests(requests, count_one).await;
+        if report.has_failed() {
+            report.not_begun.extend(copies.iter().map(Item::step_by_copy));
+        } else {
+            ends.run_copies(copies, &mut report, count_one).await;
+        }
+        if report.has_failed() {
+            report.held.extend(markers.iter().map(delete_of));
+            return Ok(report);
+        }
+        report.run(markers, delete_of, |marker| ends.delete_marker(marker), count_one).await;
+        if let Some(mark) = ends.mark.as_ref().filter(|_| !report.has_failed()) {
+            _ = std::fs::remove_file(mark);
+        }
+        Ok(report)
+    }
+}
+
+impl Ends {
+    fn new(project: Project, source: Source, destination: Project, to: &str, existing: Existing) -> Self {
+        let mut mark = None;
+        if let (Source::Folder(from), Existing::Refuse) = (source, existing) {
+            let keys = (Key::new(destination.id(), to), Key::new(project.id(), from));
+            mark = Some(project.keel.profile.folder().join(format!("moving-{}", Hash::of("move 1", &keys))));
+        }
+        let is_resumed = mark.as_ref().is_some_and(|mark| mark.exists());
+        Self { source: project, destination, to: to.into(), existing, mark, is_resumed }
+    }
+
+    fn is_one_project(&self) -> bool {
+        self.source.id() == self.destination.id()
+    }
+
+    fn share_a_ring(&self, from: &str, to: &str) -> bool {
+        self.source.keel.share_a_ring(&Key::new(self.source.id(), from), &Key::new(self.destination.id(), to))
+    }
+
+    async fn pair_file(&self, path: &str) -> Result<(Live, String)> {
+        let from = self.source.address(path);
+        let named = self.destination.address(&self.to);
+        let to = if named.is_folder() { named.join(from.file_name()) } else { named.clone() };
+        if from.is_folder() {
+            Err(Error::usage(format!("{from} is a folder; use -r")))
+        } else if self.is_one_project() && to.path == path {
+            Err(Error::usage("the source and the destination are the same file, in the same project".into()))
+        } else if !named.is_folder() && self.destination.is_only_a_folder(&to.path).await? {
+            Err(Error::usage(format!("{to} is a folder; to move the file into it, end the address with /")))
+        } else {
+            Ok((self.source.live(path, None).await.about(from)?, to.path))
+        }
+    }
+
+    async fn pair_folder(&self, folder: &str) -> Result<Vec<(Live, String)>> {
+        let from = folder_prefix(folder);
+        let to = folder_prefix(&self.to);
+        if self.is_one_project() && (from.starts_with(&to) || to.starts_with(&from)) {
+            return Err(Error::usage("neither folder may be inside the other".into()));
+        }
+        let mut pairs = Vec::new();
+        for file in self.source.files_in(folder).await? {
+            if !is_lease(&file.path, &file.version.metadata) {
+                let path = format!("{to}{}", &file.path[from.len()..]);
+                pairs.push((file, path));
+            }
+        }
+        Ok(pairs)
+    }
+
+    async fn look_at_destination(&self, file: Live, to: String) -> Result<Item> {
+        if to.len() > PATH_BYTES {
+            let from = self.source.address(&file.path);
+            let why = format!("the new path of {from} would have over 1024 bytes, so nothing was moved");
+            return Err(Error::usage(why));
+        }
+        let key = Key::new(self.destination.id(), &to);
+        let latest = self.destination.keel.reader.stat(&key, Pick::Latest, Recency::Fresh).await;
+        let latest = latest.about(self.destination.address(&to))?.value;
+        let replaces = latest.as_ref().map_or(VersionNumber(0), |version| version.number);
+        let meets = match latest.and_then(|version| Live::of(to.clone(), version)) {
+            Some(old) => Box::pin(self.meet(&file, &old)).await?,
+            None => Meets::Nothing,
+        };
+        Ok(Item { file, to, replaces, meets })
+    }
+
+    async fn meet(&self, file: &Live, old: &Live) -> Result<Meets> {
+        let is_wider = widens(file.attributes(), old.attributes());
+        // Two folders of the same name are merged. The one that the user named keeps its permissions, and no other gains any.
+        if file.is_folder() && old.is_folder() {
+            let kept = old.attributes().mode;
+            let is_named = old.path == folder_prefix(&self.to);
+            let stays = is_wider || is_named && kept.is_some() && file.attributes().mode != kept;
+            return Ok(if stays { Meets::KeptFolder } else { Meets::Nothing });
+        }
+        if self.existing == Existing::Replace {
+            let loses_nothing = !is_wider && self.has_same_bytes(file, old).await;
+            return Ok(if loses_nothing { Meets::Nothing } else { Meets::Another(old.content.size) });
+        }
+        // A folder's move that was cut short has left such a copy.
+        let may_be_its_copy =
+            self.is_resumed && !self.share_a_ring(&file.path, &old.path) && file.is_labelled_like(old);
+        if may_be_its_copy && self.has_same_bytes(file, old).await {
+            return Ok(Meets::Nothing);
+        }
+        Err(Cause::Conflict { latest: old.version.number, live: true })
+            .about(format!("{} exists, so nothing was moved", self.destination.address(&old.path)))
+    }
+
+    /// Whether the two are of one kind, and the servers are shown to keep the same bytes for both.
+    async fn has_same_bytes(&self, file: &Live, old: &Live) -> bool {
+        let user = &self.destination.keel.user;
+        let from = Key::new(self.source.id(), &file.path);
+        let to = Key::new(self.destination.id(), &old.path);
+        file.attributes().kind == old.attributes().kind
+            && user.have_same_bytes((&from, file.content), (&to, old.content)).await.unwrap_or(false)
+            && user.is_kept(&from, file.version.number, file.content).await.unwrap_or(false)
+            && user.is_kept(&to, old.version.number, old.content).await.unwrap_or(false)
+    }
+
+    async fn require_room(&self, source: Source<'_>, items: &[Item]) -> Result<()> {
+        let paths = Vec::from_iter(items.iter().map(|item| &*item.to));
+        for (path, obstacle) in self.destination.obstacles(&paths).await? {
+            // A file may move into a new folder of its own name.
+            if !(self.is_one_project() && matches!(source, Source::File(from) if from == obstacle)) {
+                return Err(self.destination.in_the_way(path, obstacle)).about("nothing was moved");
+            }
+        }
+        Ok(())
+    }
+
+    async fn run_requests(&self, requests: Vec<Vec<Item>>, count_one: &impl Fn()) -> Report {
+        let mut report = Report::default();
+        let mut waiting = requests.into_iter();
+        let mut under_way = FuturesOrdered::new();
+        loop {
+            while !report.has_failed()
+                && under_way.len() < REQUESTS_AT_ONCE
+                && let Some(items) = waiting.next()
+            {
+                under_way.push_back(async move { (self.move_together(&items).await, items) });
+            }
+            let Some((result, items)) = under_way.next().await else { break };
+            let steps = Vec::from_iter(items.iter().map(Item::step_by_move));
+            steps.iter().for_each(|_| count_one());
+            match result {
+                Ok(saves) => {
+                    steps.into_iter().zip(saves).for_each(|(step, it)| report.add(step, Ok(Some(it))))
+                }
+                Err(error) => report.failed.push(Failure { error, steps }),
+            }
+        }
+        report.not_begun.extend(waiting.flatten().map(|item| item.step_by_move()));
+        report
+    }
+
+    /// Returns each file's new version.
+    async fn move_together(&self, items: &[Item]) -> Result<Vec<Saved>> {
+        let mut what = format!(
+            "{} to {}",
+            self.source.address(&items[0].file.path),
+            self.destination.address(&items[0].to)
+        );
+        if items.len() > 1 {
+            what += &format!(", with {} more", items.len() - 1);
+        }
+        let moves = Vec::from_iter(items.iter().map(|item| (item.as_move(), item.file.attributes().kind)));
+        let outcome = self.destination.keel.user.move_files(self.destination.id(), moves).await;
+        let outcome = outcome.about(format!("moving {what}"))?;
+        if let Outcome::Conflict { .. } = outcome.value {
+            what += ", since someone has just changed one of them";
+        }
+        let first = Saved::of(outcome).about(format!("did not move {what}"))?;
+        let mut saves = Vec::new();
+        for item in items {
+            // The outcome has only the first file's number. The others were made in the same era.
+            let version = item.replaces.next_in(first.version.era()).expect("the ring has made that version");
+            saves.push(Saved { version, certificate: first.certificate.clone() });
+        }
+        Ok(saves)
+    }
+
+    /// A folder's marker is copied first and deleted last, so that no file is ever without its folder's permissions.
+    async fn run_copies(&self, copies: Vec<Item>, report: &mut Report, count_one: &impl Fn()) {
+        if let Some(mark) = self.mark.as_ref().filter(|_| !copies.is_empty())
+            && let Err(error) = std::fs::write(mark, "")
+        {
+            let error = Cause::io(format!("cannot write {}", mark.display()))(error).into();
+            return report
+                .failed
+                .push(Failure { error, steps: copies.iter().map(Item::step_by_copy).collect() });
+        }
+        let (folders, files): (Vec<_>, Vec<_>) = copies.into_iter().partition(|item| item.file.is_folder());
+        let making = stream::iter(folders).map(|item| async move { (self.copy(&item).await, item) });
+        let mut made = Vec::new();
+        for (result, item) in making.buffered(LOOKUPS_AT_ONCE).collect::<Vec<_>>().await {
+            match result {
+                Ok(saved) => made.push((item, saved)),
+                failed => report.add(item.step_by_copy(), failed),
+            }
+        }
+        if report.has_failed() {
+            report.not_begun.extend(files.iter().map(Item::step_by_copy));
+        } else {
+            report.run(files, Item::step_by_copy, |item| self.copy_and_delete(item), count_one).await;
+        }
+        if report.has_failed() {
+            report.not_begun.extend(made.iter().map(|(item, _)| item.step_by_copy()));
+        } else {
+            let delete = |(item, saved)| self.delete_copied(item, saved);
+            report.run(made, |(item, _)| item.step_by_copy(), delete, count_one).await;
+        }
+    }
+
+    async fn copy_and_delete(&self, item: Item) -> Result<Option<Saved>> {
+        let saved = self.copy(&item).await?;
+        self.delete_copied(item, saved).await
+    }
+
+    async fn copy(&self, item: &Item) -> Result<Option<Saved>> {
+        let from = self.source.address(&item.file.path);
+        let to = self.destination.address(&item.to);
+        let condition = Condition::Version(item.replaces);
+        match self.destination.save_copy(&self.source, &item.file, &item.to, condition).await {
+            Err(error) if matches!(error.kind(), ErrorKind::Unavailable | ErrorKind::OutcomeUnknown) => Err(
+                error.without_ticket(),
+            )
+            .about(format!("{from} was not moved, though its copy may reach {to}; run the command again")),
+            result => result.about(to),
+        }
+    }
+
+    async fn delete_copied(&self, item: Item, saved: Option<Saved>) -> Result<Option<Saved>> {
+        let from = self.source.address(&item.file.path);
+        let to = self.destination.address(&item.to);
+        let deleted = self.source.delete(&item.file.path, Condition::Version(item.file.version.number)).await;
+        deleted.about(format!("{from} was copied to {to}, but its delete is not confirmed"))?;
+        Ok(saved)
+    }
+
+    async fn delete_marker(&self, marker: Live) -> Result<Option<Saved>> {
+        let deleted = self.source.delete(&marker.path, Condition::Version(marker.version.number)).await;
+        deleted.map(Some).about(self.source.address(&marker.path))
+    }
+}
+
+impl Item {
+    fn step_by_move(&self) -> Step {
+        Step::new(&self.to, Action::Move(self.file.path.clone()), self.file.content.size)
+    }
+
+    fn step_by_copy(&self) -> Step {
+        Step::new(&self.to, Action::CopyAndDelete(self.file.path.clone()), self.file.content.size)
+    }
+
+    fn as_move(&self) -> Move {
+        Move {
+            from: self.file.path.clone(),
+            version: self.file.version.number,
+            content: self.file.content,
+            to: self.to.clone(),
+            replaces: self.replaces,
+            path_tag: None,
+        }
+    }
+}
+
+fn delete_of(marker: &Live) -> Step {
+    Step::new(&marker.path, Action::Delete, 0)
+}
